@@ -1,0 +1,22 @@
+include(GoogleTest)
+
+# Builds the sources of the current directory, except main.cc, as the static library deed_<name>.
+# The remaining arguments are its dependencies.
+function(deed_add_layer name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(deed_${name} STATIC ${sources})
+  target_include_directories(deed_${name} PUBLIC
+    ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(deed_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the sources of the current directory as the GoogleTest program <name>_test.
+# The remaining arguments are its dependencies.
+function(deed_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+    PROPERTIES TIMEOUT 600 ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
+endfunction()

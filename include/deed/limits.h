@@ -1,0 +1,24 @@
+// Input limits. A request above one of them fails with kTooLarge and commits nothing.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace deed {
+
+inline constexpr size_t kMaxServerIdBytes = 255;
+inline constexpr size_t kMaxNamespaceBytes = 255;
+inline constexpr size_t kMaxPartNameBytes = 1024;
+inline constexpr size_t kMaxFilePathBytes = 1024;
+inline constexpr size_t kMaxFilesPerPart = 100'000;
+inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;
+inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
+inline constexpr size_t kMaxNamespacesPerTransaction = 16;
+inline constexpr size_t kMaxListLimit = 10'000;
+// Total size of the ranges of one Node::Read call. Node::ReadStream has no limit.
+inline constexpr size_t kMaxReadBytes = size_t{256} << 20;
+
+// A PartWriter does not block while its part is at most this large.
+inline constexpr size_t kNonBlockingPartBytes = size_t{4} << 20;
+
+}  // namespace deed

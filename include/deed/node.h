@@ -1,0 +1,122 @@
+// The entry point of the library: a node embedded in the calling process.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "deed/operation_id.h"
+#include "deed/options.h"
+#include "deed/part.h"
+#include "deed/part_writer.h"
+#include "deed/status.h"
+#include "deed/transaction.h"
+
+namespace deed {
+
+struct PartRequest {
+  std::string namespace_name;
+  std::string name;
+  // Selects this version, even if it was replaced. Default: the current version.
+  std::optional<std::string> version = {};
+  std::chrono::milliseconds timeout = kDefaultTimeout;
+};
+
+struct OperationRequest {
+  std::string home_namespace;
+  OperationId operation_id;
+  std::chrono::milliseconds timeout = kDefaultTimeout;
+};
+
+struct NodeStatus {
+  std::string server_id;
+  std::string pool_id;
+  std::string log_id;  // Empty while the node has no open log.
+  std::string peer_address;
+  uint64_t epoch = 0;
+  std::vector<std::string> led_namespaces;
+  uint64_t pending_operation_count = 0;
+  uint64_t buffered_bytes = 0;
+  // Event counts since the node opened, such as "attempt.committed_by_read_back".
+  std::map<std::string, uint64_t> counters;
+};
+
+// Receives consecutive pieces of a file. An error stops the read and becomes its result.
+using ByteSink = std::function<Status(std::string_view)>;
+
+// All methods are thread-safe. Each asynchronous method has a blocking counterpart.
+class Node {
+ public:
+  // Opens the pool. Unless the mode is kReadOnly, creates a missing pool after a probe has shown
+  // that the store enforces conditional writes.
+  static Result<std::unique_ptr<Node>> Open(const NodeOptions& options);
+
+  // Releases the node's namespaces and seals its log, within a bounded time. Pending mutations
+  // complete as kUnresolved, and pending reads with kUnavailable.
+  virtual ~Node() = default;
+
+  virtual OperationId CreateOperationId() = 0;
+
+  // `timeout` bounds each wait of the writer for buffer space.
+  virtual std::unique_ptr<PartWriter> CreatePartWriter(
+      std::chrono::milliseconds timeout = kDefaultTimeout) = 0;
+
+  // An error means that the request itself is wrong and that this call changed nothing. Every
+  // failure of the store or a peer is a kUnresolved outcome.
+  virtual void CommitAsync(Transaction transaction, Callback<Outcome> callback) = 0;
+  Result<Outcome> Commit(Transaction transaction);
+
+  // Waits for the outcome of an operation that was submitted on any node.
+  virtual void WaitForOperationAsync(OperationRequest request, Callback<Outcome> callback) = 0;
+  Result<Outcome> WaitForOperation(OperationRequest request);
+
+  // Refuses the operation unless it has an outcome, and returns its final outcome.
+  virtual void AbortOperationAsync(OperationRequest request, Callback<Outcome> callback) = 0;
+  Result<Outcome> AbortOperation(OperationRequest request);
+
+  // Linearizable. kNotFound is proven absence; kExpired is a version that is no longer retained.
+  virtual void ResolveAsync(PartRequest request, Callback<Part> callback) = 0;
+  Result<Part> Resolve(PartRequest request);
+
+  // Linearizable.
+  virtual void ListPartsAsync(std::string namespace_name, ListOptions options,
+                              std::chrono::milliseconds timeout, Callback<PartPage> callback) = 0;
+  Result<PartPage> ListParts(std::string namespace_name, ListOptions options = {},
+                             std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Lists every namespace that was ever written, including those that are now empty.
+  virtual void ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,
+                                   Callback<NamespacePage> callback) = 0;
+  Result<NamespacePage> ListNamespaces(ListOptions options = {},
+                                       std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Returns the verified bytes of each range. Adjacent ranges share store requests. Fails with
+  // kNotFound for a path that the part lacks, and with kExpired after the retention period.
+  virtual void ReadAsync(const Part& part, std::vector<FileRange> ranges,
+                         std::chrono::milliseconds timeout,
+                         Callback<std::vector<std::string>> callback) = 0;
+  Result<std::vector<std::string>> Read(const Part& part, std::vector<FileRange> ranges,
+                                        std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Streams a range of any size to `sink` on the calling thread, with bounded read-ahead.
+  // `timeout` bounds each piece.
+  Status ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
+                    std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  virtual void GetStatusAsync(Callback<NodeStatus> callback) = 0;
+  Result<NodeStatus> GetStatus();
+};
+
+// Checks that the store enforces create-if-absent and overwrite-if-version-matches, also when
+// writers race. Fails with kMisconfigured, naming the failed check, if it does not. Returns a
+// description of each check that passed.
+Result<std::vector<std::string>> ProbeStore(const StoreOptions& options,
+                                            std::chrono::milliseconds timeout = kDefaultTimeout);
+
+}  // namespace deed

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+namespace deed {
+
+inline constexpr std::chrono::milliseconds kDefaultTimeout{30'000};
+
+enum class AddressingStyle {
+  kAutomatic,  // Path style with an explicit endpoint, virtual-host style on AWS.
+  kPath,
+  kVirtualHost,
+};
+
+// Locates a pool. An empty field takes its value from the usual AWS variables and files.
+struct StoreOptions {
+  std::string pool_url;  // s3://BUCKET/PREFIX; default: DEED_POOL.
+  std::string endpoint;  // http(s)://HOST[:PORT]; default: AWS_ENDPOINT_URL, then AWS S3.
+  std::string region;
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;
+  std::string ca_file;  // PEM trust anchors; default: AWS_CA_BUNDLE, then the system's.
+  AddressingStyle addressing_style = AddressingStyle::kAutomatic;
+};
+
+// Fixed when the pool is created. A node that opens an existing pool uses the stored settings.
+struct PoolSettings {
+  // Smaller files share a segment or a pack. Zero stores every file as blobs.
+  uint64_t pack_threshold_bytes = uint64_t{1} << 20;
+  // Other files are cut into chunks of this size, which are deduplicated across the pool.
+  uint64_t chunk_bytes = uint64_t{16} << 20;
+  uint32_t member_shard_count = 16;
+  // Healthy service time for which an operation's outcome can be retrieved.
+  std::chrono::milliseconds receipt_retention = std::chrono::minutes(15);
+};
+
+struct CollectorOptions {
+  bool is_enabled = true;
+  // Time between the starts of two rounds.
+  std::chrono::milliseconds interval = std::chrono::seconds(30);
+  // Time for which a replaced version stays readable.
+  std::chrono::milliseconds retention = std::chrono::minutes(8);
+};
+
+enum class NodeMode {
+  // A long-running node: leads namespaces and runs the collector.
+  kServer,
+  // A short-lived process: opens a log only when it must lead a namespace or upload large files.
+  kTransient,
+  // Reads from the store alone. Needs neither write access nor a route to any node.
+  kReadOnly,
+};
+
+struct NodeOptions {
+  StoreOptions store;
+  NodeMode mode = NodeMode::kServer;
+  // The owner of the parts that this node binds. A server that starts takes over from earlier
+  // processes with the same id. Required except in kReadOnly mode.
+  std::string server_id;
+  // HOST:PORT on which other nodes forward operations. Port 0 selects a free port.
+  std::string peer_listen = "127.0.0.1:0";
+  // HOST[:PORT] that other nodes dial. Default: `peer_listen`, or the host name if that is a
+  // wildcard address.
+  std::string peer_advertise;
+  // Bound on file bytes buffered by uploads and pending operations.
+  uint64_t buffer_limit_bytes = uint64_t{256} << 20;
+  // Bound on Node::Open.
+  std::chrono::milliseconds open_timeout = kDefaultTimeout;
+  PoolSettings pool_settings;
+  CollectorOptions collector;
+};
+
+}  // namespace deed

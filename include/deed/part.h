@@ -1,0 +1,63 @@
+// Descriptions of committed parts, and the arguments of reads.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "deed/operation_id.h"
+
+namespace deed {
+
+struct PartInfo {
+  std::string name;
+  std::string version;  // Opaque, and never reused within a namespace.
+  std::string owner;    // Server id of the node whose operation bound the name.
+  OperationId operation_id;
+  std::string manifest_id;      // Hexadecimal SHA-256; equal for parts with equal files.
+  uint64_t size = 0;            // Sum of the file sizes.
+  uint64_t commit_time_ms = 0;  // The leader's wall clock; informational.
+};
+
+struct FileInfo {
+  std::string path;
+  uint64_t size = 0;
+};
+
+struct PartLocations;
+
+// One version of a part. It stays readable for the retention period after it is replaced.
+struct Part {
+  std::string namespace_name;
+  PartInfo info;
+  std::vector<FileInfo> files;  // Sorted by path.
+  std::shared_ptr<const PartLocations> locations;
+};
+
+// A range of one file. A range that extends past the end of the file is shortened.
+struct FileRange {
+  std::string path;
+  uint64_t offset = 0;
+  uint64_t length = std::numeric_limits<uint64_t>::max();
+};
+
+struct ListOptions {
+  std::string prefix;
+  std::string start_after;
+  size_t limit = 1000;  // 1 to kMaxListLimit.
+};
+
+// The names in one range at one instant, in byte order.
+struct PartPage {
+  std::vector<PartInfo> parts;
+  bool is_truncated = false;
+};
+
+struct NamespacePage {
+  std::vector<std::string> namespace_names;
+  bool is_truncated = false;
+};
+
+}  // namespace deed

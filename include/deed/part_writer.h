@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "deed/status.h"
+
+namespace deed {
+
+// The files of a part that has no name yet. Nothing is saved until a transaction commits the
+// upload on the node that staged it. Dropping the last reference abandons it.
+class StagedUpload;
+using Upload = std::shared_ptr<StagedUpload>;
+
+// Streams the files of one part from bounded memory. One thread uses a writer at a time, and that
+// thread hashes the bytes.
+//
+// While the part is at most kNonBlockingPartBytes large, no call blocks: a node without buffer
+// space returns kOverloaded. Above that size, calls wait for buffer space. After an error, every
+// call returns that error.
+class PartWriter {
+ public:
+  virtual ~PartWriter() = default;
+
+  // Ends the previous file and starts one at `path`: a unique, relative, `/`-separated UTF-8 path
+  // with no empty, `.` or `..` component.
+  virtual Status BeginFile(std::string_view path) = 0;
+
+  virtual Status Append(std::string_view bytes) = 0;
+
+  // Ends the last file. Transfers continue in the background, and a commit waits for them.
+  virtual Result<Upload> Finish() = 0;
+};
+
+}  // namespace deed

@@ -1,0 +1,133 @@
+// Mutations and their three outcomes.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "deed/operation_id.h"
+#include "deed/options.h"
+#include "deed/part_writer.h"
+
+namespace deed {
+
+// Binds `name` to an upload: create-if-absent, unless `if_version` or `overwrite` is set.
+struct Put {
+  std::string namespace_name;
+  std::string name;
+  // Null stands for an upload that was lost, for example in a restart. The outcome is then that
+  // of an earlier try with the same operation id, or a refusal with kUploadLost.
+  Upload upload;
+  std::optional<std::string> if_version = {};
+  bool overwrite = false;
+};
+
+struct Remove {
+  std::string namespace_name;
+  std::string name;
+  std::optional<std::string> if_version = {};
+};
+
+// Moves a part to an absent name. An empty `to_namespace` means `namespace_name`.
+struct Rename {
+  std::string namespace_name;
+  std::string name;
+  std::string to_name;
+  std::string to_namespace = {};
+  std::optional<std::string> if_version = {};
+};
+
+// Binds an absent name to a version of the source that was current during the call, and copies no
+// bytes. An empty `to_namespace` means `namespace_name`.
+struct Clone {
+  std::string namespace_name;
+  std::string name;
+  std::string to_name;
+  std::string to_namespace = {};
+  std::optional<std::string> if_version = {};
+  // Files to add or replace. A present but null upload was lost; see Put::upload.
+  std::optional<Upload> upload = {};
+  // Files of the source to leave out.
+  std::vector<std::string> remove_paths = {};
+};
+
+// Removes every part of a namespace.
+struct Drop {
+  std::string namespace_name;
+};
+
+// Clones every part of a namespace, as of one instant, into the empty `to_namespace`.
+struct Snapshot {
+  std::string namespace_name;
+  std::string to_namespace;
+};
+
+using Mutation = std::variant<Put, Remove, Rename, Clone, Drop, Snapshot>;
+
+// The mutations apply in order, all or none.
+struct Transaction {
+  std::vector<Mutation> mutations;
+  // Set it to retry an operation, or to find its outcome after a crash. Default: a new id.
+  std::optional<OperationId> operation_id = {};
+  // The outcome is kUnresolved if nothing is proven within this time.
+  std::chrono::milliseconds timeout = kDefaultTimeout;
+};
+
+// Returns the namespace that keeps the operation's receipt: the least one that it mutates.
+std::string GetHomeNamespace(const std::vector<Mutation>& mutations);
+
+enum class OutcomeKind {
+  kCommitted,   // Durable, and proven to be this operation's.
+  kRefused,     // Proven never to take effect.
+  kUnresolved,  // Not proven either way. Retry with the same operation id, wait, or abort.
+};
+
+enum class Reason {
+  kNone,
+  // Reasons of kRefused.
+  kAlreadyExists,
+  kNotFound,
+  kVersionMismatch,
+  kUploadLost,
+  kAborted,
+  kInvalidManifest,  // The files of a derived part would exceed a limit or collide.
+  // Reasons of kUnresolved.
+  kTimeout,
+  kOverloaded,
+  kBelowHorizon,  // The operation id is older than the receipts that the namespace keeps.
+};
+
+// Return snake_case names, such as "committed" and "already_exists".
+std::string_view GetOutcomeName(OutcomeKind kind);
+std::string_view GetReasonName(Reason reason);
+
+struct BoundName {
+  std::string namespace_name;
+  std::string name;
+  std::string version;
+};
+
+// Identifies the stored object that proves an outcome.
+struct Evidence {
+  std::string segment_key;  // Relative to the pool.
+  std::string attempt_id;   // Hexadecimal; stored in that segment.
+};
+
+struct [[nodiscard]] Outcome {
+  OutcomeKind kind = OutcomeKind::kUnresolved;
+  OperationId operation_id;
+  std::string home_namespace;
+  // For kCommitted: the names bound by each Put, Rename and Clone, in order.
+  std::vector<BoundName> parts;
+  Reason reason = Reason::kNone;
+  std::string message;
+  std::optional<Evidence> evidence;
+  // For kBelowHorizon: new operations need an id with at least this timestamp.
+  uint64_t horizon_ms = 0;
+};
+
+}  // namespace deed

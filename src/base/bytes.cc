@@ -1,0 +1,23 @@
+#include "base/bytes.h"
+
+#include <absl/strings/escaping.h>
+
+namespace deed {
+
+std::string EncodeHex(std::string_view bytes) { return absl::BytesToHexString(ToAbslView(bytes)); }
+
+void AppendBigEndian(uint64_t value, size_t width, std::string& output) {
+  for (size_t index = width; index > 0; --index) {
+    output.push_back(static_cast<char>(value >> (8 * (index - 1))));
+  }
+}
+
+uint64_t ParseBigEndian(std::string_view bytes) {
+  uint64_t value = 0;
+  for (const char byte : bytes) {
+    value = (value << 8) | static_cast<uint8_t>(byte);
+  }
+  return value;
+}
+
+}  // namespace deed

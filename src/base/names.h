@@ -1,0 +1,20 @@
+// Validation of the names that users supply.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "deed/status.h"
+
+namespace deed {
+
+// Requires 1 to `max_bytes` bytes of UTF-8 without NUL. The error message names `field`.
+Status ValidateName(std::string_view field, std::string_view value, size_t max_bytes);
+
+// Requires a valid name that is a relative path with no empty, `.` or `..` component.
+Status ValidateFilePath(std::string_view path);
+
+// Returns `text` in double quotes, escaped and shortened for an error message or a log line.
+std::string QuoteText(std::string_view text);
+
+}  // namespace deed

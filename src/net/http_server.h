@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "deed/status.h"
+#include "net/http_message.h"
+#include "runtime/event_loop.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// One request and its response. Use it only on the thread of GetLoop(). If the handler ends
+// without a complete response, the connection is reset.
+class HttpExchange {
+ public:
+  virtual ~HttpExchange() = default;
+
+  virtual EventLoop& GetLoop() = 0;
+  virtual const HttpRequestHead& GetRequest() const = 0;
+  // Unset for a chunked body.
+  virtual std::optional<uint64_t> GetContentLength() const = 0;
+
+  // Returns the next `max_bytes` of the body, or fewer at its end. The first call answers
+  // "Expect: 100-continue". Fails if the connection ends before the body does.
+  virtual Task<Result<Cord>> ReadBodyPiece(size_t max_bytes) = 0;
+
+  // Returns the rest of the body. Fails with kTooLarge above `max_bytes`.
+  Task<Result<Cord>> ReadBody(size_t max_bytes);
+
+  // Sends a whole response. For HEAD, sends only the length of the body.
+  Task<Status> Respond(HttpResponse response);
+
+  // Sends `response` with a Content-Length of `content_length`; WriteBody sends the bytes that
+  // follow `response.body`. For HEAD, the response is complete without them.
+  virtual Task<Status> StartResponse(HttpResponse response, uint64_t content_length) = 0;
+  virtual Task<Status> WriteBody(Cord bytes) = 0;
+
+  // Waits until the client closes the connection or `deadline` passes.
+  virtual Task<> WaitForDisconnect(TimePoint deadline) = 0;
+};
+
+struct HttpServerOptions {
+  std::string listen_address = "127.0.0.1:0";  // HOST:PORT; port 0 selects a free port.
+  size_t thread_count = 1;
+  size_t max_connection_count = 16'384;
+  // Bounds each wait for the client: between requests, and for progress within one.
+  Duration idle_timeout = 120s;
+};
+
+// An HTTP/1.1 server on its own threads, each with an EventLoop. The destructor closes all
+// connections and cancels the running handlers.
+class HttpServer {
+ public:
+  // Called concurrently from all threads.
+  using Handler = std::function<Task<>(HttpExchange&)>;
+
+  static Result<std::unique_ptr<HttpServer>> Start(HttpServerOptions options, Handler handler);
+
+  virtual ~HttpServer() = default;
+
+  // Returns HOST:PORT with the bound port.
+  virtual const std::string& GetAddress() const = 0;
+};
+
+// Returns true if the host of HOST:PORT resolves to loopback addresses only.
+Result<bool> IsLoopbackAddress(const std::string& listen_address);
+
+}  // namespace deed

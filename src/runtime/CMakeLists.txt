@@ -1,0 +1,1 @@
+deed_add_layer(runtime deed_base OpenSSL::Crypto PkgConfig::isal Threads::Threads)

@@ -1,0 +1,28 @@
+#include "runtime/counters.h"
+
+namespace deed {
+namespace {
+
+std::vector<const char*>& GetRegisteredNames() {
+  static std::vector<const char*> names;
+  return names;
+}
+
+}  // namespace
+
+size_t RegisterCounter(const char* name) {
+  GetRegisteredNames().push_back(name);
+  return GetRegisteredNames().size() - 1;
+}
+
+Counters::Counters() : values_(GetRegisteredNames().size()) {}
+
+std::map<std::string, uint64_t> Counters::GetAll() const {
+  std::map<std::string, uint64_t> values_by_name;
+  for (size_t index = 0; index < values_.size(); ++index) {
+    values_by_name[GetRegisteredNames()[index]] = values_[index];
+  }
+  return values_by_name;
+}
+
+}  // namespace deed

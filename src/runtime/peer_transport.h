@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/bytes.h"
+#include "deed/status.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+inline constexpr size_t kMaxPeerMessageBytes = size_t{256} << 20;
+
+// Authenticated request-reply messaging between the nodes of one pool.
+class PeerTransport {
+ public:
+  using Handler = std::function<Task<Cord>(Cord request)>;
+
+  virtual ~PeerTransport() = default;
+
+  // Returns the address that other nodes pass to Call.
+  virtual const std::string& GetAddress() const = 0;
+
+  // Serves each incoming request in its own Task. Replacing the handler cancels the running Tasks;
+  // with a null handler, requests fail.
+  virtual void SetHandler(Handler handler) = 0;
+
+  // Sends `request` at most once. After an error it may or may not have been served. Calls to one
+  // address are concurrent, so a slow handler delays no other call.
+  virtual Task<Result<Cord>> Call(std::string address, Cord request, TimePoint deadline) = 0;
+};
+
+}  // namespace deed

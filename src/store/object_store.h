@@ -1,0 +1,104 @@
+// The object store as protocol code sees it. Keys are relative to the pool.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "deed/status.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Each class has its own connections, so that bulk transfers cannot starve the logs.
+enum class TrafficClass { kControl, kBulk };
+
+// The store's name for one content of a key (an ETag). It says nothing about authorship.
+struct VersionToken {
+  bool operator==(const VersionToken&) const = default;
+
+  std::string value;
+};
+
+// Every write is conditional.
+struct PutRequest {
+  std::string key;
+  Cord body;
+  // Overwrite-if-version-matches when set, create-if-absent otherwise.
+  std::optional<VersionToken> if_match;
+  TrafficClass traffic_class = TrafficClass::kControl;
+};
+
+// `length` is positive. A range that extends past the object is shortened.
+struct ByteRange {
+  // When unset, the range is the last `length` bytes.
+  std::optional<uint64_t> offset;
+  uint64_t length = 0;
+};
+
+struct GetRequest {
+  std::string key;
+  std::optional<ByteRange> range;
+  TrafficClass traffic_class = TrafficClass::kControl;
+};
+
+struct GetReply {
+  Cord body;  // Empty if the range starts at or after the end of the object.
+  VersionToken token;
+  uint64_t object_size = 0;
+};
+
+struct ListRequest {
+  std::string prefix;
+  std::string start_after;
+  std::string continuation_token;  // From the previous page; empty for the first.
+};
+
+struct ListedObject {
+  std::string key;
+  uint64_t size = 0;
+};
+
+// A page may be short or empty although more pages follow.
+struct ListReply {
+  std::vector<ListedObject> objects;
+  std::string continuation_token;  // Empty on the last page.
+};
+
+struct DeleteFailure {
+  std::string key;
+  Status error;
+};
+
+inline constexpr size_t kMaxKeysPerDelete = 1000;
+
+// Each call sends at most one request, and ends by `deadline`. A write that failed, timed out or
+// was cancelled may still be applied at any later time.
+//
+// Errors: kNotFound only for a GET of a key that does not exist in an existing bucket;
+// kPreconditionFailed for a PUT answered with 412, 409 or 404 NoSuchKey; kOverloaded for
+// throttling; kPermissionDenied; kMisconfigured for a missing bucket, a wrong region or a rejected
+// certificate; kUnavailable for the rest.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Only src/attempt calls this.
+  virtual Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) = 0;
+
+  virtual Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) = 0;
+
+  virtual Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) = 0;
+
+  // Deletes 1 to kMaxKeysPerDelete keys. A missing key is no failure.
+  virtual Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
+                                                          TimePoint deadline) = 0;
+
+  // Returns true if the bucket keeps deleted objects as noncurrent versions.
+  virtual Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) = 0;
+};
+
+}  // namespace deed
