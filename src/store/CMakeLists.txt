@@ -1,0 +1,1 @@
+deed_add_layer(store deed_runtime Boost::url OpenSSL::Crypto pugixml::pugixml)

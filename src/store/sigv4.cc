@@ -1,0 +1,155 @@
+#include "store/sigv4.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/chrono.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <boost/url/encode.hpp>
+#include <boost/url/pct_string_view.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <map>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+Sha256Digest ComputeHmac(std::string_view key, std::string_view message) {
+  Sha256Digest digest{};
+  DEED_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                  reinterpret_cast<const uint8_t*>(message.data()), message.size(), digest.data(),
+                  nullptr) != nullptr);
+  return digest;
+}
+
+std::string ComputeSha256Hex(std::string_view bytes) {
+  return EncodeHex(ViewBytes(ComputeSha256(bytes)));
+}
+
+// Decodes `encoded`, then encodes every byte that is not in `literal_characters`.
+Result<std::string> NormalizeEncoding(std::string_view encoded,
+                                      const boost::urls::grammar::lut_chars& literal_characters) {
+  const auto view = boost::urls::make_pct_string_view(encoded);
+  if (!view) {
+    return MakeError(StatusCode::kInvalidArgument, "malformed percent-encoding in {}",
+                     QuoteText(encoded));
+  }
+  return boost::urls::encode(view->decode(), literal_characters);
+}
+
+Result<std::string> BuildCanonicalQuery(std::string_view query) {
+  const std::string unescaped = absl::StrReplaceAll(ToAbslView(query), {{"+", " "}});
+  std::vector<std::pair<std::string, std::string>> parameters;
+  for (const absl::string_view parameter : absl::StrSplit(unescaped, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> fields =
+        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    DEED_ASSIGN_OR_RETURN(auto name,
+                          NormalizeEncoding(fields.first, boost::urls::unreserved_chars));
+    DEED_ASSIGN_OR_RETURN(auto value,
+                          NormalizeEncoding(fields.second, boost::urls::unreserved_chars));
+    if (name != "X-Amz-Signature") {
+      parameters.emplace_back(std::move(name), std::move(value));
+    }
+  }
+  std::ranges::sort(parameters);
+  return absl::StrJoin(parameters, "&", absl::PairFormatter("="));
+}
+
+// Maps each lowercase name to its values, with whitespace collapsed, joined by commas.
+std::map<std::string, std::string> MergeHeaders(const HttpHeaders& headers) {
+  std::map<std::string, std::string> merged;
+  for (auto [name, value] : headers) {
+    absl::AsciiStrToLower(&name);
+    absl::RemoveExtraAsciiWhitespace(&value);
+    if (const auto [entry, is_new] = merged.try_emplace(name, value); !is_new) {
+      entry->second += "," + value;
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+std::string FormatSigningTimestamp(uint64_t unix_time_ms) {
+  return fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(static_cast<time_t>(unix_time_ms / 1000)));
+}
+
+Result<CanonicalRequest> BuildCanonicalRequest(std::string_view method, std::string_view target,
+                                               const HttpHeaders& signed_headers,
+                                               std::string_view payload_hash) {
+  const std::pair<std::string, std::string> target_fields =
+      absl::StrSplit(ToAbslView(target), absl::MaxSplits('?', 1));
+  DEED_ASSIGN_OR_RETURN(
+      const std::string path,
+      NormalizeEncoding(target_fields.first, boost::urls::unreserved_chars + '/'));
+  DEED_ASSIGN_OR_RETURN(const std::string query, BuildCanonicalQuery(target_fields.second));
+
+  CanonicalRequest request;
+  request.text = fmt::format("{}\n{}\n{}\n", method, path, query);
+  for (const auto& [name, value] : MergeHeaders(signed_headers)) {
+    absl::StrAppend(&request.text, name, ":", value, "\n");
+    absl::StrAppend(&request.signed_header_names, request.signed_header_names.empty() ? "" : ";",
+                    name);
+  }
+  request.text += fmt::format("\n{}\n{}", request.signed_header_names, payload_hash);
+  return request;
+}
+
+SigningKey::SigningKey(std::string_view secret_access_key, const SigningScope& scope)
+    : scope_(fmt::format("{}/{}/{}/aws4_request", scope.date, scope.region, scope.service)),
+      key_(ComputeHmac(fmt::format("AWS4{}", secret_access_key), scope.date)) {
+  key_ = ComputeHmac(ViewBytes(key_), scope.region);
+  key_ = ComputeHmac(ViewBytes(key_), scope.service);
+  key_ = ComputeHmac(ViewBytes(key_), "aws4_request");
+}
+
+std::string SigningKey::SignRequest(std::string_view timestamp,
+                                    const CanonicalRequest& request) const {
+  return Sign("", timestamp, ComputeSha256Hex(request.text));
+}
+
+std::string SigningKey::SignChunk(std::string_view timestamp, std::string_view previous_signature,
+                                  const Sha256Digest& chunk_digest) const {
+  return Sign("-PAYLOAD", timestamp,
+              fmt::format("{}\n{}\n{}", previous_signature, kEmptyPayloadHash,
+                          EncodeHex(ViewBytes(chunk_digest))));
+}
+
+std::string SigningKey::SignTrailer(std::string_view timestamp, std::string_view previous_signature,
+                                    std::string_view trailer) const {
+  return Sign("-TRAILER", timestamp,
+              fmt::format("{}\n{}", previous_signature, ComputeSha256Hex(trailer)));
+}
+
+std::string SigningKey::BuildAuthorization(std::string_view access_key_id,
+                                           std::string_view timestamp,
+                                           const CanonicalRequest& request) const {
+  return fmt::format("{} Credential={}/{}, SignedHeaders={}, Signature={}", kSigningAlgorithm,
+                     access_key_id, scope_, request.signed_header_names,
+                     SignRequest(timestamp, request));
+}
+
+std::string SigningKey::Sign(std::string_view algorithm_suffix, std::string_view timestamp,
+                             std::string_view content) const {
+  const std::string string_to_sign = fmt::format("{}{}\n{}\n{}\n{}", kSigningAlgorithm,
+                                                 algorithm_suffix, timestamp, scope_, content);
+  return EncodeHex(ViewBytes(ComputeHmac(ViewBytes(key_), string_to_sign)));
+}
+
+const SigningKey& SigningKeyCache::GetKey(std::string_view secret_access_key,
+                                          const SigningScope& scope) {
+  if (!key_ || scope != scope_ || secret_access_key != secret_access_key_) {
+    secret_access_key_ = secret_access_key;
+    scope_ = scope;
+    return key_.emplace(secret_access_key, scope);
+  }
+  return *key_;
+}
+
+}  // namespace deed

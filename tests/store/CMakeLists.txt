@@ -1,0 +1,1 @@
+deed_add_test(store deed_store)
