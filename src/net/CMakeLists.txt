@@ -1,0 +1,1 @@
+deed_add_layer(net deed_runtime Boost::url OpenSSL::SSL)

@@ -1,0 +1,109 @@
+#include "net/url.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <boost/url/authority_view.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/pct_string_view.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <charconv>
+
+#include "base/bytes.h"
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+namespace urls = boost::urls;
+
+Result<std::string> DecodeQueryText(absl::string_view text) {
+  std::string with_spaces(text);
+  std::ranges::replace(with_spaces, '+', ' ');
+  return PercentDecode(with_spaces);
+}
+
+}  // namespace
+
+std::string PercentEncode(std::string_view text) {
+  return urls::encode(text, urls::unreserved_chars);
+}
+
+std::string PercentEncodePath(std::string_view path) {
+  return urls::encode(path, urls::unreserved_chars + urls::grammar::lut_chars('/'));
+}
+
+Result<std::string> PercentDecode(std::string_view text) {
+  // Boost 1.81 reads past the end of a text that ends inside an escape.
+  const bool is_truncated =
+      text.substr(text.size() - std::min<size_t>(text.size(), 2)).contains('%');
+  if (!is_truncated) {
+    if (const auto encoded = urls::make_pct_string_view(text)) {
+      return encoded->decode();
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument, "invalid percent-encoding in {}", QuoteText(text));
+}
+
+std::optional<std::string_view> RequestTarget::FindParameter(std::string_view name) const {
+  for (const auto& [parameter_name, value] : parameters) {
+    if (parameter_name == name) {
+      return value;
+    }
+  }
+  return std::nullopt;
+}
+
+// Boost.URL's segment views drop a leading "/.", so the target is split here.
+Result<RequestTarget> ParseRequestTarget(std::string_view target) {
+  if (!target.starts_with('/')) {
+    return MakeError(StatusCode::kInvalidArgument, "request target {} must start with '/'",
+                     QuoteText(target));
+  }
+  using ViewPair = std::pair<absl::string_view, absl::string_view>;
+  const ViewPair path_and_query =
+      absl::StrSplit(ToAbslView(target.substr(1)), absl::MaxSplits('?', 1));
+  RequestTarget parsed;
+  for (const absl::string_view segment : absl::StrSplit(path_and_query.first, '/')) {
+    DEED_ASSIGN_OR_RETURN(parsed.segments.emplace_back(), PercentDecode(ToStdView(segment)));
+  }
+  for (const auto parameter : absl::StrSplit(path_and_query.second, '&', absl::SkipEmpty())) {
+    const ViewPair encoded = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    auto& [name, value] = parsed.parameters.emplace_back();
+    DEED_ASSIGN_OR_RETURN(name, DecodeQueryText(encoded.first));
+    DEED_ASSIGN_OR_RETURN(value, DecodeQueryText(encoded.second));
+  }
+  return parsed;
+}
+
+Result<HostPort> ParseHostPort(std::string_view address, std::optional<uint16_t> default_port) {
+  const auto create_error = [&] {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "address {} must be HOST:PORT or [IPV6]:PORT with a port from 0 to 65535",
+                     QuoteText(address));
+  };
+  if (address.contains('%')) {
+    return create_error();
+  }
+  const auto authority = urls::parse_authority(address);
+  if (!authority || authority->has_userinfo() || authority->encoded_host_address().empty()) {
+    return create_error();
+  }
+  HostPort parsed{.host = authority->host_address(), .port = default_port.value_or(0)};
+  if (!authority->has_port() && default_port) {
+    return parsed;
+  }
+  const std::string_view port = authority->port();
+  if (std::from_chars(port.begin(), port.end(), parsed.port).ec != std::errc()) {
+    return create_error();
+  }
+  return parsed;
+}
+
+std::string FormatHostPort(const HostPort& address) {
+  return address.host.contains(':') ? fmt::format("[{}]:{}", address.host, address.port)
+                                    : fmt::format("{}:{}", address.host, address.port);
+}
+
+}  // namespace deed
