@@ -1,0 +1,1 @@
+deed_add_layer(store_model deed_runtime)

@@ -1,0 +1,137 @@
+#include "emulator/model/model_store.h"
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+// Makes a continuation token non-empty even if the listing continues at its start.
+constexpr char kContinuationMarker = '>';
+
+// Follows the error contract of ObjectStore.
+Status ConvertOutcome(StoreOutcome outcome, StoreMethod method) {
+  switch (outcome) {
+    case StoreOutcome::kOk:
+      return {};
+    case StoreOutcome::kNoSuchKey:
+      return {method == StoreMethod::kPut ? StatusCode::kPreconditionFailed : StatusCode::kNotFound,
+              "404 NoSuchKey"};
+    case StoreOutcome::kConflict:
+      return {StatusCode::kPreconditionFailed, "409 ConditionalRequestConflict"};
+    case StoreOutcome::kPreconditionFailed:
+      return {StatusCode::kPreconditionFailed, "412 PreconditionFailed"};
+    case StoreOutcome::kInternalError:
+      return {StatusCode::kUnavailable, "500 InternalError"};
+    case StoreOutcome::kServiceUnavailable:
+      return {StatusCode::kUnavailable, "503 ServiceUnavailable"};
+    case StoreOutcome::kSlowDown:
+      return {StatusCode::kOverloaded, "503 SlowDown"};
+    case StoreOutcome::kConnectionReset:
+    case StoreOutcome::kTruncatedBody:
+      return {StatusCode::kUnavailable, "connection reset"};
+    case StoreOutcome::kNoReply:
+      return {StatusCode::kUnavailable, "no reply before the deadline"};
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+ModelServer::ModelServer(Runtime& runtime, const StoreModelOptions& options)
+    : runtime_(runtime),
+      model_(options),
+      objects_(std::make_shared<ObjectTable>(options.shard_count)),
+      requests_(runtime) {}
+
+Future<StoreReply> ModelServer::Submit(StoreRequest request) {
+  request.table = objects_;
+  request.arrival_time = runtime_.GetTime() + kNetworkDelay;
+  Future<StoreReply> future;
+  requests_.Spawn(Serve(std::move(request), future));
+  return future;
+}
+
+Task<> ModelServer::Serve(StoreRequest request, Future<StoreReply> future) {
+  co_await SleepUntil(request.arrival_time);
+  StoreReply reply = co_await model_.Execute(runtime_, request);
+  if (reply.late_apply_time) {
+    requests_.Spawn(model_.ApplyLate(runtime_, std::move(request), *reply.late_apply_time));
+  }
+  if (reply.outcome != StoreOutcome::kNoReply) {
+    co_await Sleep(runtime_, kNetworkDelay);
+    future.Set(std::move(reply));
+  }
+}
+
+Task<Result<VersionToken>> ModelStore::Put(PutRequest request, TimePoint deadline) {
+  StoreRequest put{.method = StoreMethod::kPut,
+                   .keys = {std::move(request.key)},
+                   .object = MakeStoredObject(std::move(request.body)),
+                   .condition = {.requires_absence = !request.if_match}};
+  if (request.if_match) {
+    put.condition.required_etag = request.if_match->value;
+  }
+  VersionToken token{put.object.etag};
+  DEED_CO_RETURN_IF_ERROR((co_await Send(std::move(put), deadline)).status());
+  co_return token;
+}
+
+Task<Result<GetReply>> ModelStore::Get(GetRequest request, TimePoint deadline) {
+  DEED_CHECK(!request.range || request.range->length > 0);
+  StoreRequest get{.keys = {std::move(request.key)}, .range = request.range};
+  DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(get), deadline));
+  co_return GetReply{std::move(reply.object.body), {reply.object.etag}, reply.object.size};
+}
+
+Task<Result<ListReply>> ModelStore::List(ListRequest request, TimePoint deadline) {
+  const std::string& token = request.continuation_token;
+  StoreRequest list{
+      .method = StoreMethod::kList,
+      .keys = {request.prefix},
+      .list_query = {.prefix = request.prefix,
+                     .start_after = token.empty() ? request.start_after : token.substr(1)}};
+  DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(list), deadline));
+  ListReply result;
+  for (ListEntry& entry : reply.page.entries) {
+    result.objects.push_back({std::move(entry.key), entry.object ? entry.object->size : 0});
+  }
+  if (reply.page.next_start_after) {
+    result.continuation_token = kContinuationMarker + *reply.page.next_start_after;
+  }
+  co_return result;
+}
+
+Task<Result<std::vector<DeleteFailure>>> ModelStore::Delete(std::vector<std::string> keys,
+                                                            TimePoint deadline) {
+  DEED_CHECK(!keys.empty() && keys.size() <= kMaxKeysPerDelete);
+  StoreRequest request{.method = StoreMethod::kDelete, .keys = std::move(keys)};
+  DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(request), deadline));
+  std::vector<DeleteFailure> failures;
+  failures.reserve(reply.undeleted_keys.size());
+  for (std::string& key : reply.undeleted_keys) {
+    failures.push_back({std::move(key), {StatusCode::kUnavailable, "InternalError"}});
+  }
+  co_return failures;
+}
+
+Task<Result<bool>> ModelStore::IsVersioningEnabled(TimePoint /*deadline*/) {
+  co_return server_.options().defects.is_versioned;
+}
+
+Task<Result<StoreReply>> ModelStore::Send(StoreRequest request, TimePoint deadline) {
+  const StoreMethod method = request.method;
+  const std::string key = request.keys.front();
+  request.client = client_;
+  const Future<StoreReply> future = server_.Submit(std::move(request));
+  const bool has_reply = co_await future.Wait(deadline);
+  const Status status =
+      ConvertOutcome(has_reply ? future.Get().outcome : StoreOutcome::kNoReply, method);
+  if (!status.ok()) {
+    co_return AddContext(status, fmt::format("{} {}", kStoreMethodNames[std::to_underlying(method)],
+                                             QuoteText(key)));
+  }
+  co_return std::move(future.Get());
+}
+
+}  // namespace deed

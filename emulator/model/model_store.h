@@ -1,0 +1,86 @@
+// An in-process store for unit tests and the simulator.
+//
+//   ModelServer server(runtime, {.latency = kS3Latency, .seed = seed});
+//   ModelStore store(server, "server-0");
+//   server.SetFaults({{.key_prefix = "logs/", .methods = {StoreMethod::kPut}, .late_apply = 1,
+//                      .late_apply_ms = 5000, .max_fault_count = 1}});
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "emulator/model/store_model.h"
+#include "runtime/condition.h"
+#include "runtime/task_scope.h"
+#include "store/object_store.h"
+
+namespace deed {
+
+// The server side: one bucket, whose requests run on `runtime`. Its clients may use other runtimes
+// of the same thread. Create, use and destroy it on that thread.
+class ModelServer {
+ public:
+  // The least time that a request or a reply travels, so that virtual time always advances.
+  static constexpr Duration kNetworkDelay = 10us;
+
+  explicit ModelServer(Runtime& runtime, const StoreModelOptions& options = {});
+
+  // Direct access, without faults, latency or counting.
+  ObjectTable& objects() { return *objects_; }
+
+  // Replaces the fault rules; an empty vector clears them.
+  void SetFaults(const std::vector<FaultSettings>& rules) { model_.SetFaults(rules); }
+
+  void SetObserver(StoreModel::Observer observer) { model_.SetObserver(std::move(observer)); }
+
+  // Counts the keys whose first path component, with its slash, starts with `prefix`.
+  StoreCounters GetCounters(std::string_view prefix = "") {
+    return model_.statistics().GetTotal(prefix);
+  }
+
+  // Returns the number of requests that have not ended, late writes included.
+  size_t GetPendingRequestCount() const { return requests_.size(); }
+
+  // Waits until no request is pending. Returns false if `deadline` passes first.
+  Task<bool> WaitUntilIdle(TimePoint deadline = kNoDeadline) { return requests_.Join(0, deadline); }
+
+  const StoreModelOptions& options() const { return model_.options(); }
+
+  // Starts `request`, which runs to its end whatever happens to the caller. A dropped reply leaves
+  // the future unset.
+  Future<StoreReply> Submit(StoreRequest request);
+
+ private:
+  Task<> Serve(StoreRequest request, Future<StoreReply> future);
+
+  Runtime& runtime_;
+  StoreModel model_;
+  std::shared_ptr<ObjectTable> objects_;
+  TaskScope requests_;
+};
+
+// One client of a ModelServer. `client` is what the `client` fault filter matches. Destroying it,
+// or cancelling a call, does not recall the requests that were sent.
+class ModelStore final : public ObjectStore {
+ public:
+  explicit ModelStore(ModelServer& server, std::string client = "client")
+      : server_(server), client_(std::move(client)) {}
+
+  Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) override;
+  Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override;
+  Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override;
+  Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
+                                                  TimePoint deadline) override;
+  Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) override;
+
+ private:
+  Task<Result<StoreReply>> Send(StoreRequest request, TimePoint deadline);
+
+  ModelServer& server_;
+  std::string client_;
+};
+
+}  // namespace deed

@@ -1,0 +1,87 @@
+// The behaviour of an S3-like store under latency and faults, shared by the emulator and the
+// simulator.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "emulator/model/fault_injector.h"
+#include "emulator/model/latency_model.h"
+#include "emulator/model/rate_limiter.h"
+#include "emulator/model/store_request.h"
+#include "emulator/model/store_statistics.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Properties that make a store unfit for a pool, for tests of the probe.
+struct StoreDefects {
+  bool ignores_conditions = false;
+  // A create checks for the key on arrival, and writes unconditionally later.
+  bool lets_racing_creates_win = false;
+  bool is_versioned = false;
+};
+
+struct StoreModelOptions {
+  LatencyModel latency = kNoLatency;
+  uint64_t seed = 0;
+  StoreDefects defects;
+  // Limits each key prefix (up to the last slash) to 3,500 writes and 5,500 reads per second.
+  bool enforces_prefix_rates = false;
+  size_t shard_count = 1;
+  size_t statistics_group_depth = 1;
+};
+
+struct AppliedChange {
+  const std::string& client;
+  const std::string& key;
+  bool is_delete;
+  const Cord& body;  // The written or the removed body.
+};
+
+// All methods but SetObserver are thread-safe. On one thread, the behaviour is a function of the
+// seeds, the requests and the runtime's clock.
+class StoreModel {
+ public:
+  using Observer = std::function<void(const AppliedChange&)>;
+
+  explicit StoreModel(const StoreModelOptions& options);
+
+  const StoreModelOptions& options() const { return options_; }
+  StoreStatistics& statistics() { return statistics_; }
+
+  // Replaces the fault rules. Requests that have arrived keep their faults.
+  void SetFaults(const std::vector<FaultSettings>& rules) { fault_injector_.SetRules(rules); }
+
+  // `observer` runs after each applied write and each delete of an existing key, with no lock held.
+  void SetObserver(Observer observer) { observer_ = std::move(observer); }
+
+  // Ends when the reply is due. The request takes effect strictly between its arrival and then.
+  // Run it in a Task that outlives the sender, because cancelling it discards the request.
+  Task<StoreReply> Execute(Runtime& runtime, const StoreRequest& request);
+
+  // Applies `request` at `time`, checking its condition then.
+  Task<> ApplyLate(Runtime& runtime, StoreRequest request, TimePoint time);
+
+ private:
+  FaultDecision AdmitRequest(const StoreRequest& request);
+  Task<StoreReply> Apply(Runtime& runtime, StoreRequest request);
+  StoreReply ApplyNow(const StoreRequest& request);
+  StoreReply ApplyPut(const StoreRequest& request);
+  StoreReply ApplyDelete(const StoreRequest& request);
+
+  const StoreModelOptions options_;
+  FaultInjector fault_injector_;
+  StoreStatistics statistics_;
+  RateLimiter prefix_write_limiter_{3500};
+  RateLimiter prefix_read_limiter_{5500};
+  Observer observer_;
+  std::atomic<uint64_t> request_count_ = 0;
+};
+
+}  // namespace deed
