@@ -1,0 +1,14 @@
+// The registration function of each command group. Each is defined in a file of its own.
+#pragma once
+
+#include "cli/program.h"
+
+namespace deed {
+
+void AddNodeCommand(Program& program);
+void AddClusterCommands(Program& program);
+void AddMutationCommands(Program& program);
+void AddReadCommands(Program& program);
+void AddStatusCommands(Program& program);
+
+}  // namespace deed

@@ -1,0 +1,65 @@
+#include "cli/common_options.h"
+
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+
+#include "base/errors.h"
+#include "cli/cluster_file.h"
+#include "cli/file_io.h"
+
+namespace deed {
+
+Result<StoreOptions> GetStoreOptions(const CommonOptions& options) {
+  StoreOptions store = options.store;
+  if (options.cluster_directory.empty()) {
+    return store;
+  }
+  DEED_ASSIGN_OR_RETURN(const ClusterFile cluster, ReadClusterFile(options.cluster_directory));
+  const auto set_default = [](std::string& field, const std::string& value) {
+    field = field.empty() ? value : field;
+  };
+  Environment env = cluster.env;
+  set_default(store.pool_url, cluster.pool);
+  set_default(store.endpoint, cluster.endpoint);
+  set_default(store.region, env["AWS_REGION"]);
+  set_default(store.access_key_id, env["AWS_ACCESS_KEY_ID"]);
+  set_default(store.secret_access_key, env["AWS_SECRET_ACCESS_KEY"]);
+  set_default(store.session_token, env["AWS_SESSION_TOKEN"]);
+  set_default(store.ca_file, env["AWS_CA_BUNDLE"]);
+  return store;
+}
+
+Result<std::string> GetToken(const CommonOptions& options) {
+  constexpr size_t kMaxTokenBytes = 4096;
+  const char* variable = std::getenv("DEED_TOKEN");  // NOLINT(concurrency-mt-unsafe)
+  std::string token = variable == nullptr ? "" : variable;
+  if (!options.token_file.empty()) {
+    DEED_ASSIGN_OR_RETURN(token, ReadTextFile(options.token_file, kMaxTokenBytes));
+  }
+  absl::StripAsciiWhitespace(&token);
+  if ((token.empty() && !options.token_file.empty()) || token.size() > kMaxTokenBytes ||
+      !std::ranges::all_of(token, absl::ascii_isgraph)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the token must be 1 to {} printable ASCII characters without spaces",
+                     kMaxTokenBytes);
+  }
+  return token;
+}
+
+Result<NodeOptions> GetNodeOptions(const CommonOptions& options, NodeMode mode) {
+  NodeOptions node{.mode = mode, .server_id = options.server_id, .open_timeout = options.timeout};
+  DEED_ASSIGN_OR_RETURN(node.store, GetStoreOptions(options));
+  if (node.server_id.empty()) {
+    std::array<char, HOST_NAME_MAX + 1> host_name{};
+    gethostname(host_name.data(), HOST_NAME_MAX);
+    node.server_id = fmt::format("cli-{}-{}", host_name.data(), getpid());
+  }
+  return node;
+}
+
+}  // namespace deed

@@ -1,0 +1,35 @@
+// The options that every command accepts.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+
+#include "deed/node.h"
+#include "deed/options.h"
+#include "deed/status.h"
+
+namespace deed {
+
+struct CommonOptions {
+  StoreOptions store;             // --pool, --endpoint, --region. Read it with GetStoreOptions.
+  std::string cluster_directory;  // --dir
+  std::string node_url;           // --node
+  std::string token_file;         // --token-file. Read it with GetToken.
+  std::string server_id;          // --server-id
+  std::chrono::milliseconds timeout = kDefaultTimeout;
+  bool is_json = false;
+};
+
+// Returns the store options of the flags, completed from cluster.json if --dir is given. The
+// library completes the rest from the environment.
+Result<StoreOptions> GetStoreOptions(const CommonOptions& options);
+
+// Returns the bearer token from --token-file or DEED_TOKEN, or an empty string if there is none.
+Result<std::string> GetToken(const CommonOptions& options);
+
+// Returns the options of a node embedded in this process. Without --server-id, the server id is
+// unique to the process, because a node takes over from others with its id.
+Result<NodeOptions> GetNodeOptions(const CommonOptions& options, NodeMode mode);
+
+}  // namespace deed

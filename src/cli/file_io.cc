@@ -1,0 +1,62 @@
+#include "cli/file_io.h"
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+
+Status MakeFileError(std::string_view action, const std::filesystem::path& path, int error_number) {
+  const bool is_wrong_path = error_number == ENOENT || error_number == ENOTDIR ||
+                             error_number == EISDIR || error_number == EEXIST ||
+                             error_number == ENOTEMPTY;
+  return MakeError(is_wrong_path ? StatusCode::kInvalidArgument : StatusCode::kUnavailable,
+                   "cannot {} {}: {}", action, QuoteText(path.native()),
+                   std::generic_category().message(error_number));
+}
+
+Result<FileHandle> OpenFile(const std::filesystem::path& path, const char* mode) {
+  FileHandle file(std::fopen(path.c_str(), mode), std::fclose);
+  if (file == nullptr) {
+    return MakeFileError("open", path, errno);
+  }
+  return file;
+}
+
+Status ReadFilePieces(const std::filesystem::path& path, const ByteSink& sink) {
+  constexpr size_t kPieceBytes = size_t{256} << 10;
+  DEED_ASSIGN_OR_RETURN(const FileHandle file, OpenFile(path, "rbe"));
+  const auto buffer = std::make_unique_for_overwrite<std::array<char, kPieceBytes>>();
+  while (std::feof(file.get()) == 0) {
+    const size_t size = std::fread(buffer->data(), 1, buffer->size(), file.get());
+    if (std::ferror(file.get()) != 0) {
+      return MakeFileError("read", path, errno);
+    }
+    DEED_RETURN_IF_ERROR(sink({buffer->data(), size}));
+  }
+  return {};
+}
+
+Result<std::string> ReadTextFile(const std::filesystem::path& path, size_t max_bytes) {
+  std::string text;
+  DEED_RETURN_IF_ERROR(ReadFilePieces(path, [&](std::string_view piece) {
+    text += piece;
+    return text.size() <= max_bytes
+               ? Status()
+               : MakeError(StatusCode::kTooLarge, "{} exceeds the limit of {} bytes",
+                           QuoteText(path.native()), max_bytes);
+  }));
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+Status WriteBytes(std::FILE* file, const std::filesystem::path& path, std::string_view bytes) {
+  if (!bytes.empty() && std::fwrite(bytes.data(), 1, bytes.size(), file) != bytes.size()) {
+    return MakeFileError("write", path, errno);
+  }
+  return {};
+}
+
+}  // namespace deed

@@ -1,0 +1,32 @@
+// Local file input and output that reports errors as values.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "deed/node.h"
+#include "deed/status.h"
+
+namespace deed {
+
+using FileHandle = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+// Returns "cannot ACTION PATH: reason". A missing or conflicting path is kInvalidArgument.
+Status MakeFileError(std::string_view action, const std::filesystem::path& path, int error_number);
+
+// `mode` is that of fopen.
+Result<FileHandle> OpenFile(const std::filesystem::path& path, const char* mode);
+
+// Passes the content of a file to `sink` in pieces.
+Status ReadFilePieces(const std::filesystem::path& path, const ByteSink& sink);
+
+// Returns the content without a UTF-8 byte order mark. Fails with kTooLarge above `max_bytes`.
+Result<std::string> ReadTextFile(const std::filesystem::path& path, size_t max_bytes);
+
+// `path` only names the file in an error.
+Status WriteBytes(std::FILE* file, const std::filesystem::path& path, std::string_view bytes);
+
+}  // namespace deed

@@ -1,0 +1,32 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "cli/commands.h"
+#include "cli/program.h"
+
+namespace {
+
+// A node holds a connection per client and per peer, which exceeds the usual soft limit of 1,024.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("deed"));
+  RaiseOpenFileLimit();
+
+  deed::Program program;
+  deed::AddNodeCommand(program);
+  deed::AddClusterCommands(program);
+  deed::AddMutationCommands(program);
+  deed::AddReadCommands(program);
+  deed::AddStatusCommands(program);
+  return program.Run(argc, argv);
+}

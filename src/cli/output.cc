@@ -1,0 +1,78 @@
+#include "cli/output.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "server/error_encoding.h"
+
+namespace deed {
+namespace {
+
+// A write error is sticky, and Program reports it when the command ends.
+void WriteText(std::FILE* file, std::string_view text) {
+  static_cast<void>(std::fwrite(text.data(), 1, text.size(), file));
+}
+
+std::string FormatRow(const Json& row) {
+  return absl::StrJoin(row.begin(), row.end(), "\t",
+                       [](std::string* text, const Json& value) { *text += FormatValue(value); });
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the depth is that of the program's own results.
+void AppendFields(const Json& object, const std::string& indent, std::string& text) {
+  for (const auto& [key, value] : object.items()) {
+    text += indent + FormatValue(key) + ':';
+    text += value.is_structured() ? "\n" : ' ' + FormatValue(value) + '\n';
+    if (value.is_object()) {
+      AppendFields(value, indent + "  ", text);
+    } else if (value.is_array()) {
+      for (const Json& row : value) {
+        text += indent + "  " + FormatRow(row) + '\n';
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void PrintResult(const CommonOptions& options, const Json& json, std::string_view text) {
+  WriteText(stdout, options.is_json ? FormatJson(json) : text);
+  static_cast<void>(std::fflush(stdout));
+}
+
+std::string FormatFields(const Json& object) {
+  std::string text;
+  AppendFields(object, "", text);
+  return text;
+}
+
+std::string FormatValue(const Json& value) {
+  if (value.is_string() &&
+      std::ranges::none_of(value.get_ref<const std::string&>(), absl::ascii_iscntrl)) {
+    return value.get<std::string>();
+  }
+  std::string text = FormatJson(value);
+  text.pop_back();
+  return text;
+}
+
+ExitCode PrintOutcome(const CommonOptions& options, const Json& outcome) {
+  PrintResult(options, outcome, FormatFields(outcome));
+  const std::string kind = GetString(outcome, "outcome");
+  if (kind == "committed") {
+    return ExitCode::kSuccess;
+  }
+  return kind == "refused" ? ExitCode::kRefused : ExitCode::kUnresolved;
+}
+
+ExitCode PrintError(const CommonOptions& options, const Status& error) {
+  PrintResult(options, EncodeError(error), "");
+  WriteText(stderr, fmt::format("deed: {}: {}\n", GetCodeName(error.code()), error.message()));
+  return IsRequestError(error.code()) ? ExitCode::kInvalidInput : ExitCode::kFailure;
+}
+
+}  // namespace deed

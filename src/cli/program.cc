@@ -1,0 +1,94 @@
+#include "cli/program.h"
+
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <cmath>
+#include <cstdio>
+#include <utility>
+
+#include "cli/file_io.h"
+
+namespace deed {
+
+Program::Program()
+    : app_("deedstore: content-addressed parts with proven ownership on an object store", "deed") {
+  app_.require_subcommand(0, 1);
+  app_.set_version_flag("--version", DEED_VERSION);
+  AddCommonOptions(app_);
+}
+
+CLI::App& Program::AddGroup(const std::string& name, const std::string& description) {
+  return *app_.add_subcommand(name, description)->require_subcommand(1);
+}
+
+CLI::App& Program::AddCommand(const std::string& name, const std::string& description,
+                              Action action, CLI::App* group) {
+  CLI::App& command = *(group == nullptr ? app_ : *group).add_subcommand(name, description);
+  command.callback([this, action = std::move(action)] { selected_action_ = action; });
+  AddCommonOptions(command);
+  return command;
+}
+
+int Program::Run(int argc, char** argv) {
+  try {
+    app_.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    return app_.exit(request);
+  } catch (const CLI::ParseError& error) {
+    const Status usage_error(StatusCode::kInvalidArgument,
+                             fmt::format("{} (see --help)", error.what()));
+    return std::to_underlying(PrintError(options_, usage_error));
+  }
+  if (!selected_action_) {
+    fmt::print(stderr, "{}", app_.help());
+    return std::to_underlying(ExitCode::kInvalidInput);
+  }
+  Result<ExitCode> result = selected_action_(options_);
+  if (result.ok() && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+    result = MakeFileError("write", "standard output", errno);
+  }
+  return std::to_underlying(result.ok() ? *result : PrintError(options_, result.status()));
+}
+
+void Program::AddCommonOptions(CLI::App& command) {
+  const std::string group = "Common options";
+  const auto add_text = [&](const char* name, std::string& value, const char* type_name,
+                            const char* description) {
+    command.add_option(name, value, description)->type_name(type_name)->group(group);
+  };
+  add_text("--pool", options_.store.pool_url, "URL", "s3://BUCKET/PREFIX (default: DEED_POOL)");
+  add_text("--endpoint", options_.store.endpoint, "URL", "Store (default: AWS_ENDPOINT_URL)");
+  add_text("--region", options_.store.region, "REGION", "Signing region (default: AWS_REGION)");
+  add_text("--dir", options_.cluster_directory, "DIR",
+           "Local cluster; supplies the pool, the endpoint and the credentials");
+  add_text("--node", options_.node_url, "URL", "Go through this node instead of embedding one");
+  add_text("--token-file", options_.token_file, "FILE", "API bearer token (default: DEED_TOKEN)");
+  add_text("--server-id", options_.server_id, "ID", "Owner of the parts that this process binds");
+  AddSecondsOption(command, "--timeout", options_.timeout, "Bound on each wait")->group(group);
+  command.add_flag("--json", options_.is_json, "Print the result as JSON")->group(group);
+}
+
+CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name,
+                              std::chrono::milliseconds& duration, const std::string& description) {
+  static constexpr double kMaxSeconds = 365.0 * 24 * 3600;
+  const auto set_duration = [&duration, name](const double& seconds) {
+    if (std::isnan(seconds) || seconds < 0 || seconds > kMaxSeconds) {
+      throw CLI::ValidationError(name, fmt::format("must be 0 to {} seconds", kMaxSeconds));
+    }
+    duration = std::chrono::milliseconds(std::llround(seconds * 1000));
+  };
+  return command.add_option_function<double>(name, set_duration, description)
+      ->type_name("SECONDS")
+      ->default_str(fmt::format("{}", std::chrono::duration<double>(duration).count()));
+}
+
+CLI::Option* AddBytesOption(CLI::App& command, const std::string& name, uint64_t& bytes,
+                            const std::string& description) {
+  return command.add_option(name, bytes, description)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->type_name("BYTES")
+      ->capture_default_str();
+}
+
+}  // namespace deed

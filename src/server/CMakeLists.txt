@@ -1,0 +1,2 @@
+add_subdirectory(tar)
+deed_add_layer(server deed_tar nlohmann_json::nlohmann_json)

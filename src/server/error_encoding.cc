@@ -1,0 +1,46 @@
+#include "server/error_encoding.h"
+
+#include <utility>
+
+namespace deed {
+
+bool IsRequestError(StatusCode code) {
+  return code == StatusCode::kInvalidArgument || code == StatusCode::kTooLarge ||
+         code == StatusCode::kOperationIdReused;
+}
+
+int GetHttpStatus(StatusCode code) {
+  switch (code) {
+    case StatusCode::kInvalidArgument:
+      return 400;
+    case StatusCode::kNotFound:
+      return 404;
+    case StatusCode::kExpired:
+      return 410;
+    case StatusCode::kPreconditionFailed:
+      return 412;
+    case StatusCode::kTooLarge:
+      return 413;
+    case StatusCode::kOperationIdReused:
+      return 422;
+    default:
+      return 503;
+  }
+}
+
+Json EncodeError(const Status& error) {
+  return {{"error", GetCodeName(error.code())}, {"message", error.message()}};
+}
+
+Status DecodeError(const Json& json) {
+  const std::string name = GetString(json, "error");
+  for (int index = std::to_underlying(StatusCode::kInvalidArgument);
+       index <= std::to_underlying(StatusCode::kUnsupportedFormat); ++index) {
+    if (const auto code = static_cast<StatusCode>(index); GetCodeName(code) == name) {
+      return {code, GetString(json, "message")};
+    }
+  }
+  return {StatusCode::kUnavailable, GetString(json, "message")};
+}
+
+}  // namespace deed

@@ -1,0 +1,26 @@
+// JSON text, parsed and printed without exceptions.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "deed/status.h"
+
+namespace deed {
+
+using Json = nlohmann::ordered_json;
+
+inline constexpr size_t kMaxJsonBytes = size_t{16} << 20;
+
+// Parses an object from untrusted text. Rejects duplicate keys, and bounds the size, the depth and
+// the number of values.
+Result<Json> ParseJsonObject(std::string_view text);
+
+// Returns one line of JSON, with its line feed.
+std::string FormatJson(const Json& value);
+
+// Returns the string at `key`, or an empty one if `object` has none.
+std::string GetString(const Json& object, std::string_view key);
+
+}  // namespace deed

@@ -1,0 +1,15 @@
+// The JSON form of results, shared by the HTTP API and the command line.
+#pragma once
+
+#include "deed/node.h"
+#include "server/json.h"
+
+namespace deed {
+
+Json EncodeResult(const Outcome& outcome);
+Json EncodeResult(const Part& part);
+Json EncodeResult(const PartPage& page);
+Json EncodeResult(const NamespacePage& page);
+Json EncodeResult(const NodeStatus& status);
+
+}  // namespace deed

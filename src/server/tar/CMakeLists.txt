@@ -1,0 +1,1 @@
+deed_add_layer(tar deed_base LibArchive::LibArchive)

@@ -1,0 +1,39 @@
+"""Fixtures of the end-to-end tests. DEED_BIN_DIR selects the binaries."""
+
+import contextlib
+import uuid
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster  # noqa: E402
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Returns a function that starts a private cluster, which is stopped after the test."""
+    with contextlib.ExitStack() as cleanup:
+
+        def start(node_count, *arguments, env=None, directory=None):
+            directory = directory or tmp_path / f"cluster-{uuid.uuid4().hex[:8]}"
+            started = Cluster(directory, node_count, *arguments, env=env)
+            cleanup.callback(started.stop)
+            return started
+
+        yield start
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Three nodes with 1 MiB chunks, shared by the tests that inject no fault."""
+    directory = tmp_path_factory.mktemp("cluster")
+    shared = Cluster(directory, 3, "--in-memory", "--chunk-size", "1MiB")
+    yield shared
+    shared.stop()
+
+
+@pytest.fixture
+def namespace():
+    """A namespace that no other test uses."""
+    return f"db.table_{uuid.uuid4().hex[:12]}"

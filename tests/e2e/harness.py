@@ -1,0 +1,241 @@
+"""Real `deed` processes and an HTTP client for the end-to-end tests."""
+
+import contextlib
+import dataclasses
+import http.client
+import io
+import json
+import os
+import signal
+import subprocess
+import tarfile
+import time
+import urllib.parse
+import uuid
+from pathlib import Path
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+BINARY_DIRECTORY = Path(os.environ.get("DEED_BIN_DIR", REPOSITORY_ROOT / "build/release/bin"))
+DEED = str(BINARY_DIRECTORY.resolve() / "deed")
+TIMEOUT_S = 120
+
+
+def create_environment(overrides=None):
+    """Returns the environment without the caller's own AWS or deedstore configuration."""
+    inherited = {k: v for k, v in os.environ.items() if not k.startswith(("AWS_", "DEED_"))}
+    isolation = {
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "AWS_CONFIG_FILE": os.devnull,
+        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
+    }
+    return inherited | isolation | (overrides or {})
+
+
+def run_deed(*arguments, env=None, exit_code=0, stdin=b"", timeout_s=TIMEOUT_S):
+    """Runs `deed` and asserts its exit code, unless `exit_code` is None."""
+    result = subprocess.run(
+        [DEED, *map(str, arguments)],
+        env=create_environment(env),
+        input=stdin,
+        capture_output=True,
+        timeout=timeout_s,
+        check=False,
+    )
+    assert exit_code in (None, result.returncode), result
+    return result
+
+
+def wait_until(predicate, timeout_s=TIMEOUT_S):
+    """Returns the first true value of `predicate`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := predicate()):
+        assert time.monotonic() < deadline, f"{predicate} stayed false for {timeout_s} s"
+        time.sleep(0.02)
+    return value
+
+
+def is_running(pid):
+    try:
+        thread_states = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except OSError:
+        return Path(f"/proc/{pid}").exists()
+    return any(state.rpartition(") ")[2][0] not in "ZX" for state in thread_states)
+
+
+def create_operation_id(timestamp_ms=None):
+    timestamp_ms = time.time_ns() // 10**6 if timestamp_ms is None else timestamp_ms
+    text = str(uuid.UUID(bytes=timestamp_ms.to_bytes(6, "big") + os.urandom(10), version=4))
+    return text[:14] + "7" + text[15:]
+
+
+def create_tar(files, tar_format=tarfile.PAX_FORMAT):
+    """Returns a tar archive of a {path: content} dictionary."""
+    output = io.BytesIO()
+    with tarfile.open(fileobj=output, mode="w", format=tar_format, encoding="utf-8") as archive:
+        for path, content in files.items():
+            entry = tarfile.TarInfo(path)
+            entry.size = len(content)
+            archive.addfile(entry, io.BytesIO(content))
+    return output.getvalue()
+
+
+def extract_tar(archive_bytes):
+    with tarfile.open(fileobj=io.BytesIO(archive_bytes), encoding="utf-8") as archive:
+        return {entry.name: archive.extractfile(entry).read() for entry in archive}
+
+
+def create_files(file_count=10, file_bytes=1000):
+    return {f"column_{index}.bin": os.urandom(file_bytes) for index in range(file_count)}
+
+
+def write_directory(directory, files):
+    directory.mkdir(parents=True)
+    for path, content in files.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_bytes(content)
+    return directory
+
+
+def read_directory(directory):
+    paths = (path for path in directory.rglob("*") if path.is_file())
+    return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
+
+
+def format_path(namespace, *segments):
+    """Returns /v1/namespaces/NAMESPACE/SEGMENT/..., percent-encoded."""
+    encoded = (urllib.parse.quote(segment, safe="") for segment in (namespace, *segments))
+    return "/v1/namespaces/" + "/".join(encoded)
+
+
+@dataclasses.dataclass
+class Response:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    @property
+    def json(self):
+        return json.loads(self.body)
+
+    def expect(self, status):
+        assert self.status == status, (self.status, self.body[:1000])
+        return self
+
+    def get_version(self):
+        """Returns the version of the first name that a committed outcome bound."""
+        return self.expect(200).json["parts"][0]["version"]
+
+
+def send_request(url, method, path, body=None, headers=None, **query):
+    """Sends one request on a new connection. A dictionary `body` is sent as JSON."""
+    if isinstance(body, dict):
+        body = json.dumps(body).encode()
+    if query:
+        path += "?" + urllib.parse.urlencode(query)
+    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=TIMEOUT_S)
+    with contextlib.closing(connection):
+        connection.request(method, path, body, headers or {})
+        response = connection.getresponse()
+        return Response(response.status, response.headers, response.read())
+
+
+class Node:
+    """One entry of `nodes` in cluster.json, and a client of its HTTP API."""
+
+    def __init__(self, description):
+        self.description = description
+        self.server_id = description["server_id"]
+        self.url = description["url"]
+
+    def request(self, method, path, body=None, headers=None, **query):
+        return send_request(self.url, method, path, body, headers, **query)
+
+    def publish(self, namespace, name, files, headers=None, **query):
+        path = format_path(namespace, "parts", name)
+        return self.request("PUT", path, create_tar(files), headers, **query)
+
+    def resolve(self, namespace, name, **query):
+        return self.request("GET", format_path(namespace, "parts", name), **query)
+
+    def read_part(self, namespace, name, **query):
+        """Returns the {path: content} dictionary of a part."""
+        path = format_path(namespace, "parts", name, "archive")
+        return extract_tar(self.request("GET", path, **query).expect(200).body)
+
+    def list_names(self, namespace):
+        page = self.request("GET", format_path(namespace, "parts"), limit=10_000).expect(200).json
+        assert not page["truncated"]
+        return [part["name"] for part in page["parts"]]
+
+    def stage(self, namespace, files):
+        response = self.request("POST", format_path(namespace, "uploads"), create_tar(files))
+        return response.expect(200).json["upload_id"]
+
+    def commit(self, *mutations, headers=None, **query):
+        return self.request("POST", "/v1/transactions", {"mutations": mutations}, headers, **query)
+
+    def get_status(self):
+        return self.request("GET", "/v1/status").expect(200).json
+
+    def is_ready(self):
+        try:
+            return self.request("GET", "/healthz").status == 200
+        except OSError:
+            return False
+
+    def send_signal(self, signal_number):
+        os.kill(self.description["pid"], signal_number)
+
+    def kill(self, signal_number=signal.SIGKILL):
+        self.send_signal(signal_number)
+        wait_until(lambda: not is_running(self.description["pid"]))
+
+
+class Cluster:
+    """A cluster started by `deed cluster up`; `arguments` are further options of that command."""
+
+    def __init__(self, directory, node_count, *arguments, env=None):
+        self.directory = directory
+        if "--latency" not in arguments and "--endpoint" not in arguments:
+            arguments += ("--latency", "none")
+        run_deed("cluster", "up", "--dir", directory, "--nodes", node_count, *arguments, env=env)
+        self.description = json.loads((directory / "cluster.json").read_text())
+        self.endpoint = self.description["endpoint"]
+        self.env = self.description["env"]
+        self.nodes = [Node(node) for node in self.description["nodes"]]
+        self.restarted_processes = []
+
+    def run_deed(self, *arguments, **options):
+        """Runs `deed` with an embedded node on this cluster's pool."""
+        return run_deed(*arguments, "--dir", self.directory, **options)
+
+    def restart_node(self, node):
+        """Starts a killed node again on its ports, and waits until it is ready."""
+        with open(self.directory / "logs" / f"{node.server_id}.log", "ab") as log:
+            process = subprocess.Popen(
+                node.description["command"],
+                env=create_environment(node.description["env"]),
+                stdout=log,
+                stderr=log,
+            )
+        self.restarted_processes.append(process)
+        node.description["pid"] = process.pid
+        (self.directory / "cluster.json").write_text(json.dumps(self.description))
+        wait_until(lambda: process.poll() is not None or node.is_ready())
+        assert process.poll() is None, self.read_log(node)
+
+    def read_log(self, node):
+        return (self.directory / "logs" / f"{node.server_id}.log").read_text()
+
+    def set_faults(self, **faults):
+        """Replaces the emulator's fault settings; no argument clears them."""
+        response = send_request(self.endpoint, "PUT", "/_emulator/faults", faults)
+        assert response.status < 300, response
+
+    def get_store_statistics(self):
+        return send_request(self.endpoint, "GET", "/_emulator/stats").expect(200).json
+
+    def stop(self):
+        run_deed("cluster", "down", "--dir", self.directory)
+        for process in self.restarted_processes:
+            process.wait(TIMEOUT_S)
