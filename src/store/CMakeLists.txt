@@ -1,1 +1,1 @@
-deed_add_layer(store deed_runtime Boost::url OpenSSL::Crypto pugixml::pugixml)
+deed_add_layer(store deed_net absl::time Boost::url OpenSSL::Crypto pugixml::pugixml)

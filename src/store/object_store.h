@@ -46,8 +46,8 @@ struct GetRequest {
 };
 
 struct GetReply {
-  Cord body;  // Empty if the range starts at or after the end of the object.
-  VersionToken token;
+  Cord body;           // Empty if the range starts at or after the end of the object.
+  VersionToken token;  // May be empty in that case.
   uint64_t object_size = 0;
 };
 
@@ -80,8 +80,8 @@ inline constexpr size_t kMaxKeysPerDelete = 1000;
 //
 // Errors: kNotFound only for a GET of a key that does not exist in an existing bucket;
 // kPreconditionFailed for a PUT answered with 412, 409 or 404 NoSuchKey; kOverloaded for
-// throttling; kPermissionDenied; kMisconfigured for a missing bucket, a wrong region or a rejected
-// certificate; kUnavailable for the rest.
+// throttling; kPermissionDenied; kMisconfigured for a missing bucket, a wrong region, a rejected
+// certificate or an unimplemented request; kUnavailable for the rest.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;

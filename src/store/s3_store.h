@@ -5,11 +5,17 @@
 #include "deed/options.h"
 #include "deed/status.h"
 #include "runtime/event_loop.h"
+#include "store/credentials.h"
 #include "store/object_store.h"
+#include "store/store_config.h"
 
 namespace deed {
 
 // Returns the S3 client for the pool that `options` and the environment name. Sends no request.
 Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, const StoreOptions& options);
+
+// Like the above, but signs with the credentials of `provider` instead of `config.credentials`.
+Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, StoreConfig config,
+                                                   std::unique_ptr<CredentialsProvider> provider);
 
 }  // namespace deed

@@ -2,20 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <openssl/hmac.h>
 
 #include <algorithm>
-#include <boost/url/encode.hpp>
-#include <boost/url/pct_string_view.hpp>
-#include <boost/url/rfc/unreserved_chars.hpp>
 #include <map>
 #include <vector>
 
 #include "base/errors.h"
-#include "base/names.h"
+#include "net/url.h"
 
 namespace deed {
 namespace {
@@ -32,29 +27,11 @@ std::string ComputeSha256Hex(std::string_view bytes) {
   return EncodeHex(ViewBytes(ComputeSha256(bytes)));
 }
 
-// Decodes `encoded`, then encodes every byte that is not in `literal_characters`.
-Result<std::string> NormalizeEncoding(std::string_view encoded,
-                                      const boost::urls::grammar::lut_chars& literal_characters) {
-  const auto view = boost::urls::make_pct_string_view(encoded);
-  if (!view) {
-    return MakeError(StatusCode::kInvalidArgument, "malformed percent-encoding in {}",
-                     QuoteText(encoded));
-  }
-  return boost::urls::encode(view->decode(), literal_characters);
-}
-
-Result<std::string> BuildCanonicalQuery(std::string_view query) {
-  const std::string unescaped = absl::StrReplaceAll(ToAbslView(query), {{"+", " "}});
+std::string BuildCanonicalQuery(const RequestTarget& target) {
   std::vector<std::pair<std::string, std::string>> parameters;
-  for (const absl::string_view parameter : absl::StrSplit(unescaped, '&', absl::SkipEmpty())) {
-    const std::pair<std::string, std::string> fields =
-        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
-    DEED_ASSIGN_OR_RETURN(auto name,
-                          NormalizeEncoding(fields.first, boost::urls::unreserved_chars));
-    DEED_ASSIGN_OR_RETURN(auto value,
-                          NormalizeEncoding(fields.second, boost::urls::unreserved_chars));
+  for (const auto& [name, value] : target.parameters) {
     if (name != "X-Amz-Signature") {
-      parameters.emplace_back(std::move(name), std::move(value));
+      parameters.emplace_back(PercentEncode(name), PercentEncode(value));
     }
   }
   std::ranges::sort(parameters);
@@ -83,15 +60,11 @@ std::string FormatSigningTimestamp(uint64_t unix_time_ms) {
 Result<CanonicalRequest> BuildCanonicalRequest(std::string_view method, std::string_view target,
                                                const HttpHeaders& signed_headers,
                                                std::string_view payload_hash) {
-  const std::pair<std::string, std::string> target_fields =
-      absl::StrSplit(ToAbslView(target), absl::MaxSplits('?', 1));
-  DEED_ASSIGN_OR_RETURN(
-      const std::string path,
-      NormalizeEncoding(target_fields.first, boost::urls::unreserved_chars + '/'));
-  DEED_ASSIGN_OR_RETURN(const std::string query, BuildCanonicalQuery(target_fields.second));
-
+  DEED_ASSIGN_OR_RETURN(const RequestTarget parsed, ParseRequestTarget(target));
   CanonicalRequest request;
-  request.text = fmt::format("{}\n{}\n{}\n", method, path, query);
+  request.text =
+      fmt::format("{}\n/{}\n{}\n", method, PercentEncodePath(absl::StrJoin(parsed.segments, "/")),
+                  BuildCanonicalQuery(parsed));
   for (const auto& [name, value] : MergeHeaders(signed_headers)) {
     absl::StrAppend(&request.text, name, ":", value, "\n");
     absl::StrAppend(&request.signed_header_names, request.signed_header_names.empty() ? "" : ";",

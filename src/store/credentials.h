@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "deed/status.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+struct Credentials {
+  bool operator==(const Credentials&) const = default;
+
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;  // Empty for long-term credentials.
+};
+
+// The source of the credentials that sign requests.
+class CredentialsProvider {
+ public:
+  virtual ~CredentialsProvider() = default;
+
+  // Called for every request, so a provider of expiring credentials must cache them.
+  virtual Task<Result<Credentials>> GetCredentials(TimePoint deadline) = 0;
+};
+
+class StaticCredentialsProvider final : public CredentialsProvider {
+ public:
+  explicit StaticCredentialsProvider(Credentials credentials)
+      : credentials_(std::move(credentials)) {}
+
+  Task<Result<Credentials>> GetCredentials(TimePoint /*deadline*/) override {
+    co_return credentials_;
+  }
+
+ private:
+  const Credentials credentials_;
+};
+
+}  // namespace deed

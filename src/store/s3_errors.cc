@@ -1,0 +1,128 @@
+#include "store/s3_errors.h"
+
+#include <algorithm>
+#include <array>
+#include <pugixml.hpp>
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxErrorBodyBytes = size_t{64} << 10;
+
+constexpr std::string_view kCredentialsHint = "check the access key id and the secret access key";
+constexpr std::string_view kTokenHint = "renew the credentials and their session token";
+constexpr std::string_view kPermissionsHint =
+    "check the credentials, and that they allow s3:GetObject, s3:ListBucket and, for writers, "
+    "s3:PutObject and s3:DeleteObject";
+constexpr std::string_view kRegionHint = "check the region (AWS_REGION) and the endpoint";
+constexpr std::string_view kBucketHint = "create the bucket or correct the pool URL";
+
+struct Diagnosis {
+  StatusCode status_code;
+  std::string_view hint;
+};
+
+using CodeDiagnosis = std::pair<std::string_view, Diagnosis>;
+
+constexpr auto kCodeDiagnoses = std::to_array<CodeDiagnosis>({
+    {"AccessDenied", {StatusCode::kPermissionDenied, kPermissionsHint}},
+    {"InvalidAccessKeyId", {StatusCode::kPermissionDenied, kCredentialsHint}},
+    {"SignatureDoesNotMatch", {StatusCode::kPermissionDenied, kCredentialsHint}},
+    {"ExpiredToken", {StatusCode::kPermissionDenied, kTokenHint}},
+    {"InvalidToken", {StatusCode::kPermissionDenied, kTokenHint}},
+    {"InvalidTokenId", {StatusCode::kPermissionDenied, kTokenHint}},
+    {"TokenRefreshRequired", {StatusCode::kPermissionDenied, kTokenHint}},
+    // The client signs the next request with the store's time, so a retry can succeed.
+    {"RequestTimeTooSkewed", {StatusCode::kUnavailable, "synchronize the clock of this machine"}},
+    {"NoSuchBucket", {StatusCode::kMisconfigured, kBucketHint}},
+    {"InvalidBucketName", {StatusCode::kMisconfigured, kBucketHint}},
+    {"AuthorizationHeaderMalformed", {StatusCode::kMisconfigured, kRegionHint}},
+    {"IllegalLocationConstraintException", {StatusCode::kMisconfigured, kRegionHint}},
+    {"InvalidRegion", {StatusCode::kMisconfigured, kRegionHint}},
+    {"SlowDown", {StatusCode::kOverloaded, ""}},
+    {"SlowDownRead", {StatusCode::kOverloaded, ""}},
+    {"SlowDownWrite", {StatusCode::kOverloaded, ""}},
+    {"RequestLimitExceeded", {StatusCode::kOverloaded, ""}},
+    {"TooManyRequests", {StatusCode::kOverloaded, ""}},
+});
+
+Diagnosis DiagnoseHttpStatus(int http_status) {
+  switch (http_status) {
+    case 301:
+    case 302:
+    case 307:
+    case 308:
+      return {StatusCode::kMisconfigured, kRegionHint};
+    case 401:
+    case 403:
+      return {StatusCode::kPermissionDenied, kPermissionsHint};
+    case 404:
+      return {StatusCode::kUnavailable, "check that the endpoint serves the S3 API"};
+    case 429:
+      return {StatusCode::kOverloaded, ""};
+    case 501:
+      return {StatusCode::kMisconfigured, "use a store that implements this request"};
+    default:
+      return {StatusCode::kUnavailable, ""};
+  }
+}
+
+Diagnosis Diagnose(S3Operation operation, const S3Error& error) {
+  // A 404 without this code can come from a proxy or a missing bucket, and proves no absence.
+  const bool is_key_absent = error.http_status == 404 && error.code == "NoSuchKey";
+  if (operation == S3Operation::kGetObject && is_key_absent) {
+    return {StatusCode::kNotFound, ""};
+  }
+  if (operation == S3Operation::kPutObject &&
+      (is_key_absent || error.http_status == 409 || error.http_status == 412)) {
+    return {StatusCode::kPreconditionFailed, ""};
+  }
+  const auto* found = std::ranges::find(kCodeDiagnoses, error.code, &CodeDiagnosis::first);
+  return found == kCodeDiagnoses.end() ? DiagnoseHttpStatus(error.http_status) : found->second;
+}
+
+}  // namespace
+
+std::string_view GetOperationName(S3Operation operation) {
+  constexpr std::array kNames = {"PutObject", "GetObject", "ListObjectsV2", "DeleteObjects",
+                                 "GetBucketVersioning"};
+  return kNames.at(static_cast<size_t>(operation));
+}
+
+S3Error ParseS3Error(const HttpResponse& response) {
+  std::string body(response.body.Subcord(0, kMaxErrorBodyBytes));
+  pugi::xml_document document;
+  const pugi::xml_node root = document.load_buffer_inplace(body.data(), body.size())
+                                  ? document.child("Error")
+                                  : pugi::xml_node();
+  return {
+      .http_status = response.status,
+      .code = root.child_value("Code"),
+      .message = root.child_value("Message"),
+      .bucket_region = std::string(
+          FindHeader(response.headers, "x-amz-bucket-region").value_or(root.child_value("Region"))),
+      .object_size = root.child_value("ActualObjectSize")};
+}
+
+Status ConvertS3Error(S3Operation operation, const S3Error& error) {
+  const Diagnosis diagnosis = Diagnose(operation, error);
+  std::string message = fmt::format("HTTP {}", error.http_status);
+  if (!error.code.empty()) {
+    message += fmt::format(", code {}", QuoteText(error.code));
+  }
+  if (!error.message.empty()) {
+    message += fmt::format(", message {}", QuoteText(error.message));
+  }
+  if (diagnosis.hint == kRegionHint && !error.bucket_region.empty()) {
+    message += fmt::format("; the bucket is in region {}", QuoteText(error.bucket_region));
+  }
+  if (!diagnosis.hint.empty()) {
+    message += fmt::format("; {}", diagnosis.hint);
+  }
+  return {diagnosis.status_code, std::move(message)};
+}
+
+}  // namespace deed

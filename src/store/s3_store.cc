@@ -1,0 +1,232 @@
+#include "store/s3_store.h"
+
+#include <absl/time/time.h>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "net/http_client.h"
+#include "net/url.h"
+#include "store/s3_errors.h"
+#include "store/s3_messages.h"
+#include "store/sigv4.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kControlConnectionCount = 128;
+constexpr size_t kBulkConnectionCount = 64;
+
+struct S3Request {
+  S3Operation operation;
+  // The key, or what identifies a bucket operation in error messages. Relative to the pool.
+  std::string subject;
+  HttpRequestHead head;
+  Cord body;
+  std::string payload_hash{kEmptyPayloadHash};
+  // Bucket operations serve the collector, and must not delay the logs.
+  TrafficClass traffic_class = TrafficClass::kBulk;
+};
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(Runtime& runtime, StoreConfig config, std::unique_ptr<CredentialsProvider> provider,
+          std::unique_ptr<HttpClient> control_client, std::unique_ptr<HttpClient> bulk_client)
+      : runtime_(runtime),
+        config_(std::move(config)),
+        provider_(std::move(provider)),
+        control_client_(std::move(control_client)),
+        bulk_client_(std::move(bulk_client)) {}
+
+  Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) override {
+    runtime_.Count<"store.put_requests">();
+    // CRC32C protects the body. A signed payload would need a second SHA-256 pass over each byte.
+    S3Request put{.operation = S3Operation::kPutObject,
+                  .subject = request.key,
+                  .head = {"PUT", BuildObjectTarget(request.key), BuildPutHeaders(request)},
+                  .body = std::move(request.body),
+                  .payload_hash = std::string(kUnsignedPayload),
+                  .traffic_class = request.traffic_class};
+    co_return co_await Execute(std::move(put), deadline, ParsePutResponse);
+  }
+
+  Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override {
+    runtime_.Count<"store.get_requests">();
+    S3Request get{.operation = S3Operation::kGetObject,
+                  .subject = request.key,
+                  .head = {.method = "GET", .target = BuildObjectTarget(request.key)},
+                  .traffic_class = request.traffic_class};
+    if (request.range) {
+      DEED_CHECK(request.range->length > 0);
+      get.head.headers.emplace_back("range", FormatRangeHeader(*request.range));
+    }
+    co_return co_await Execute(std::move(get), deadline, [&](HttpResponse response) {
+      return ParseGetResponse(request.range, std::move(response));
+    });
+  }
+
+  Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override {
+    runtime_.Count<"store.list_requests">();
+    const std::string query = BuildListQuery(config_.key_prefix, request);
+    S3Request list{.operation = S3Operation::kListObjects,
+                   .subject = request.prefix,
+                   .head = {.method = "GET", .target = BuildBucketTarget(query)}};
+    co_return co_await Execute(std::move(list), deadline, [&](const HttpResponse& response) {
+      return ParseListResponse(config_.key_prefix, request, response);
+    });
+  }
+
+  Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
+                                                  TimePoint deadline) override {
+    DEED_CHECK(!keys.empty() && keys.size() <= kMaxKeysPerDelete);
+    runtime_.Count<"store.delete_requests">();
+    const std::string body = BuildDeleteBody(config_.key_prefix, keys);
+    S3Request deletion{.operation = S3Operation::kDeleteObjects,
+                       .subject = keys.front(),
+                       .head = {"POST", BuildBucketTarget("delete="), BuildDeleteHeaders(body)},
+                       .body = Cord(body),
+                       .payload_hash = EncodeHex(ViewBytes(ComputeSha256(body)))};
+    auto failures =
+        co_await Execute(std::move(deletion), deadline, [&](const HttpResponse& response) {
+          return ParseDeleteResponse(config_.key_prefix, keys, response);
+        });
+    if (failures.ok()) {
+      for (DeleteFailure& failure : *failures) {
+        failure.error = RecordError(S3Operation::kDeleteObjects, failure.key, failure.error);
+      }
+    }
+    co_return failures;
+  }
+
+  Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) override {
+    runtime_.Count<"store.get_requests">();
+    S3Request get{.operation = S3Operation::kGetBucketVersioning,
+                  .head = {.method = "GET", .target = BuildBucketTarget("versioning=")}};
+    co_return co_await Execute(std::move(get), deadline, ParseVersioningResponse);
+  }
+
+ private:
+  std::string BuildObjectTarget(const std::string& key) const {
+    return fmt::format("/{}{}", config_.is_path_style ? config_.bucket + "/" : "",
+                       PercentEncodePath(config_.key_prefix + key));
+  }
+
+  std::string BuildBucketTarget(std::string_view query) const {
+    return fmt::format("/{}?{}", config_.is_path_style ? config_.bucket : "", query);
+  }
+
+  // Sends `request` once and returns the result of `parse_response`.
+  template <typename ParseResponse,
+            typename Reply = std::invoke_result_t<ParseResponse, HttpResponse>>
+  Task<Reply> Execute(S3Request request, TimePoint deadline, ParseResponse parse_response) {
+    Result<HttpResponse> response = co_await Send(request, deadline);
+    Reply reply = response.ok() ? parse_response(*std::move(response)) : response.status();
+    if (!reply.ok()) {
+      co_return RecordError(request.operation, request.subject, reply.status());
+    }
+    co_return reply;
+  }
+
+  // Consumes the head and the body of `request`.
+  Task<Result<HttpResponse>> Send(S3Request& request, TimePoint deadline) {
+    DEED_CO_ASSIGN_OR_RETURN(const Credentials credentials,
+                             co_await provider_->GetCredentials(deadline));
+    HttpClient& client =
+        request.traffic_class == TrafficClass::kControl ? *control_client_ : *bulk_client_;
+    Sign(credentials, client.GetHost(), request.payload_hash, request.head);
+    runtime_.Count<"store.bytes_sent">(request.body.size());
+    Result<HttpResponse> response =
+        co_await client.Send(std::move(request.head), std::move(request.body), deadline);
+    if (response.code() == StatusCode::kUnavailable) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "{}; check that the endpoint is correct and reachable",
+                          response.status().message());
+    }
+    if (response.ok()) {
+      runtime_.Count<"store.bytes_received">(response->body.size());
+      CorrectClockSkew(*response);
+    }
+    co_return response;
+  }
+
+  // Signs all headers of `head`, so that no intermediary can drop or change a precondition.
+  void Sign(const Credentials& credentials, const std::string& host,
+            const std::string& payload_hash, HttpRequestHead& head) {
+    const std::string timestamp =
+        FormatSigningTimestamp(runtime_.GetWallTimeMs() + clock_offset_ms_);
+    head.headers.emplace_back("x-amz-content-sha256", payload_hash);
+    head.headers.emplace_back("x-amz-date", timestamp);
+    if (!credentials.session_token.empty()) {
+      head.headers.emplace_back("x-amz-security-token", credentials.session_token);
+    }
+    head.headers.emplace_back("host", host);
+    const auto canonical_request =
+        BuildCanonicalRequest(head.method, head.target, head.headers, payload_hash);
+    DEED_CHECK(canonical_request.ok());
+    head.headers.pop_back();  // HttpClient adds Host.
+    const SigningKey& key = signing_keys_.GetKey(
+        credentials.secret_access_key, {.date = timestamp.substr(0, 8), .region = config_.region});
+    head.headers.emplace_back(
+        "authorization",
+        key.BuildAuthorization(credentials.access_key_id, timestamp, *canonical_request));
+  }
+
+  // Adopts the store's time for later signatures, so that a node needs no synchronized clock.
+  void CorrectClockSkew(const HttpResponse& response) {
+    if (response.status != 403 || ParseS3Error(response).code != "RequestTimeTooSkewed") {
+      return;
+    }
+    const std::string_view date = FindHeader(response.headers, "Date").value_or("");
+    absl::Time store_time;
+    // ParseTime also accepts "infinite-future", which has no timestamp.
+    if (date.ends_with("GMT") &&
+        absl::ParseTime("%a, %d %b %E4Y %H:%M:%S GMT", ToAbslView(date), &store_time, nullptr) &&
+        store_time > absl::UnixEpoch()) {
+      runtime_.Count<"store.clock_corrections">();
+      clock_offset_ms_ =
+          absl::ToUnixMillis(store_time) - static_cast<int64_t>(runtime_.GetWallTimeMs());
+    }
+  }
+
+  // Counts `error` unless it is an expected answer, and returns it with the request's identity.
+  Status RecordError(S3Operation operation, const std::string& key, const Status& error) {
+    if (error.code() != StatusCode::kNotFound && error.code() != StatusCode::kPreconditionFailed) {
+      runtime_.Count<"store.errors">();
+    }
+    if (error.code() == StatusCode::kOverloaded) {
+      runtime_.Count<"store.throttled_requests">();
+    }
+    return AddContext(error, fmt::format("{} {} in {} at {}", GetOperationName(operation),
+                                         QuoteText(key), config_.GetPoolUrl(), config_.endpoint));
+  }
+
+  Runtime& runtime_;
+  const StoreConfig config_;
+  const std::unique_ptr<CredentialsProvider> provider_;
+  const std::unique_ptr<HttpClient> control_client_;
+  const std::unique_ptr<HttpClient> bulk_client_;
+  SigningKeyCache signing_keys_;
+  int64_t clock_offset_ms_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, const StoreOptions& options) {
+  DEED_ASSIGN_OR_RETURN(StoreConfig config, ResolveStoreConfig(options));
+  auto provider = std::make_unique<StaticCredentialsProvider>(config.credentials);
+  return CreateS3Store(loop, std::move(config), std::move(provider));
+}
+
+Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, StoreConfig config,
+                                                   std::unique_ptr<CredentialsProvider> provider) {
+  const auto create_client = [&](size_t connection_count) {
+    return HttpClient::Create(loop, {.base_url = config.GetBaseUrl(),
+                                     .ca_file = config.ca_file,
+                                     .max_connection_count = connection_count});
+  };
+  DEED_ASSIGN_OR_RETURN(auto control_client, create_client(kControlConnectionCount));
+  DEED_ASSIGN_OR_RETURN(auto bulk_client, create_client(kBulkConnectionCount));
+  return {std::make_unique<S3Store>(loop, std::move(config), std::move(provider),
+                                    std::move(control_client), std::move(bulk_client))};
+}
+
+}  // namespace deed

@@ -1,0 +1,212 @@
+#include "store/store_config.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <boost/url/parse.hpp>
+#include <cstdlib>
+#include <initializer_list>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "net/url.h"
+#include "store/aws_profile.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxBucketBytes = 255;
+// S3 allows 1024 bytes for a key, and the rest is for the pool's own keys.
+constexpr size_t kMaxPrefixBytes = 200;
+
+std::string SelectFirst(std::initializer_list<std::string> candidates) {
+  const auto* found = std::ranges::find_if_not(candidates, &std::string::empty);
+  return found == candidates.end() ? "" : *found;
+}
+
+// Returns true if `text` has only letters, digits and the characters of `punctuation`.
+bool IsIdentifier(std::string_view text, std::string_view punctuation) {
+  return std::ranges::all_of(text, [&](char character) {
+    return absl::ascii_isalnum(character) || punctuation.contains(character);
+  });
+}
+
+Result<AwsProfile> LoadSelectedProfile(const EnvironmentReader& read_variable) {
+  const auto get_path = [&](const char* variable, const char* default_path) {
+    const std::string path = SelectFirst({read_variable(variable), default_path});
+    return path.starts_with("~/") ? read_variable("HOME") + path.substr(1) : path;
+  };
+  return LoadAwsProfile(SelectFirst({read_variable("AWS_PROFILE"), "default"}),
+                        get_path("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
+                        get_path("AWS_CONFIG_FILE", "~/.aws/config"));
+}
+
+Status ParsePoolUrl(std::string_view pool_url, StoreConfig& config) {
+  constexpr std::string_view kScheme = "s3://";
+  if (pool_url.empty()) {
+    return {StatusCode::kInvalidArgument,
+            "no pool is set: pass s3://BUCKET/PREFIX or set DEED_POOL"};
+  }
+  const std::string_view path = pool_url.substr(std::min(kScheme.size(), pool_url.size()));
+  config.bucket = path.substr(0, path.find('/'));
+  if (!pool_url.starts_with(kScheme) || config.bucket.empty() ||
+      config.bucket.size() > kMaxBucketBytes || !IsIdentifier(config.bucket, "-._") ||
+      !absl::ascii_isalnum(config.bucket.front())) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "pool {} must be s3://BUCKET/PREFIX, where BUCKET has 1 to {} letters, "
+                     "digits, '-', '.' or '_' and starts with a letter or digit",
+                     QuoteText(pool_url), kMaxBucketBytes);
+  }
+  std::string_view prefix = path.substr(std::min(config.bucket.size() + 1, path.size()));
+  prefix = prefix.substr(0, prefix.find_last_not_of('/') + 1);
+  if (prefix.empty()) {
+    return {};
+  }
+  DEED_RETURN_IF_ERROR(ValidateName("pool prefix", prefix, kMaxPrefixBytes));
+  // Some stores and proxies normalize such paths, and XML cannot carry control characters.
+  if (!ValidateFilePath(prefix).ok() || std::ranges::any_of(prefix, absl::ascii_iscntrl)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "pool prefix {} has a control character or an empty, '.' or '..' component",
+                     QuoteText(prefix));
+  }
+  config.key_prefix = fmt::format("{}/", prefix);
+  return {};
+}
+
+// Returns the URL of `endpoint`, which must outlive it.
+Result<boost::urls::url_view> ParseEndpoint(const std::string& endpoint) {
+  if (endpoint.contains('@')) {  // The message omits the URL, which may hold a password.
+    return MakeError(StatusCode::kInvalidArgument, "endpoint must not contain credentials");
+  }
+  if (!endpoint.contains('%')) {
+    const auto url = boost::urls::parse_absolute_uri(endpoint);
+    if (url && (url->scheme() == "http" || url->scheme() == "https") && !url->has_query() &&
+        (url->path().empty() || url->path() == "/") &&
+        ParseHostPort(std::string(url->encoded_authority()), 0).ok()) {
+      return *url;
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument, "endpoint {} must be http(s)://HOST[:PORT]",
+                   QuoteText(endpoint));
+}
+
+// Requires `config.bucket` and `config.region`. An empty `endpoint` selects AWS.
+Status ResolveEndpoint(std::string endpoint, AddressingStyle style,
+                       const std::string& profile_style, StoreConfig& config) {
+  const bool is_aws = endpoint.empty();
+  if (is_aws) {
+    endpoint = fmt::format("https://s3.{}.amazonaws.com{}", config.region,
+                           config.region.starts_with("cn-") ? ".cn" : "");
+  }
+  DEED_ASSIGN_OR_RETURN(const boost::urls::url_view url, ParseEndpoint(endpoint));
+  config.endpoint = std::string(url.encoded_origin());
+  const bool has_host_name = url.host_type() == boost::urls::host_type::name;
+  if (style == AddressingStyle::kVirtualHost && !has_host_name) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "virtual-host addressing requires a host name, but the endpoint is {}",
+                     endpoint);
+  }
+  // A wildcard certificate covers only a bucket name that is one DNS label.
+  const bool is_dns_label =
+      IsIdentifier(config.bucket, "-") && std::ranges::none_of(config.bucket, absl::ascii_isupper);
+  const bool prefers_virtual_host =
+      profile_style == "virtual" || (is_aws && profile_style != "path");
+  config.is_path_style = style == AddressingStyle::kAutomatic
+                             ? !(prefers_virtual_host && is_dns_label && has_host_name)
+                             : style == AddressingStyle::kPath;
+  return {};
+}
+
+// The messages omit the values.
+Result<Credentials> ValidateCredentials(Credentials credentials, std::string_view source) {
+  if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {
+    return MakeError(StatusCode::kPermissionDenied, "the credentials in {} have no {}", source,
+                     credentials.access_key_id.empty() ? "access key id" : "secret access key");
+  }
+  if (!std::ranges::all_of(credentials.access_key_id + credentials.session_token,
+                           absl::ascii_isgraph) ||
+      std::ranges::any_of(credentials.secret_access_key, absl::ascii_iscntrl)) {
+    return MakeError(StatusCode::kPermissionDenied,
+                     "the credentials in {} contain whitespace or a non-printable character",
+                     source);
+  }
+  return credentials;
+}
+
+Result<Credentials> ResolveCredentials(const StoreOptions& options,
+                                       const EnvironmentReader& read_variable,
+                                       AwsProfile& profile) {
+  const Credentials from_options{options.access_key_id, options.secret_access_key,
+                                 options.session_token};
+  if (from_options != Credentials()) {
+    return ValidateCredentials(from_options, "the store options");
+  }
+  const Credentials from_environment{read_variable("AWS_ACCESS_KEY_ID"),
+                                     read_variable("AWS_SECRET_ACCESS_KEY"),
+                                     read_variable("AWS_SESSION_TOKEN")};
+  if (!from_environment.access_key_id.empty() || !from_environment.secret_access_key.empty()) {
+    return ValidateCredentials(from_environment, "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+  }
+  // Keys beside one of these settings would be another identity than the one that AWS tools use.
+  for (const char* setting : {"role_arn", "sso_session", "sso_start_url", "credential_process"}) {
+    if (profile.contains(setting)) {
+      return MakeError(StatusCode::kPermissionDenied,
+                       "the AWS profile uses {}, which is not supported; set the variables that "
+                       "`aws configure export-credentials --format env` prints",
+                       setting);
+    }
+  }
+  const Credentials from_profile{profile["aws_access_key_id"], profile["aws_secret_access_key"],
+                                 profile["aws_session_token"]};
+  if (from_profile != Credentials()) {
+    return ValidateCredentials(from_profile, "the AWS profile");
+  }
+  return MakeError(StatusCode::kPermissionDenied,
+                   "no credentials are set: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
+                   "add them to a profile in ~/.aws/credentials");
+}
+
+}  // namespace
+
+std::string StoreConfig::GetPoolUrl() const {
+  std::string url = fmt::format("s3://{}/{}", bucket, key_prefix);
+  url.pop_back();
+  return url;
+}
+
+std::string StoreConfig::GetBaseUrl() const {
+  std::string url = endpoint;
+  return is_path_style ? url : url.insert(url.find("://") + 3, bucket + ".");
+}
+
+std::string ReadProcessEnvironment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+Result<StoreConfig> ResolveStoreConfig(const StoreOptions& options,
+                                       const EnvironmentReader& read_variable) {
+  StoreConfig config;
+  DEED_RETURN_IF_ERROR(
+      ParsePoolUrl(SelectFirst({options.pool_url, read_variable("DEED_POOL")}), config));
+  DEED_ASSIGN_OR_RETURN(AwsProfile profile, LoadSelectedProfile(read_variable));
+  config.region =
+      SelectFirst({options.region, read_variable("AWS_REGION"), read_variable("AWS_DEFAULT_REGION"),
+                   profile["region"], "us-east-1"});
+  if (!IsIdentifier(config.region, "-_")) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "region {} must have only letters, digits, '-' and '_'",
+                     QuoteText(config.region));
+  }
+  const std::string endpoint = SelectFirst({options.endpoint, read_variable("AWS_ENDPOINT_URL_S3"),
+                                            read_variable("AWS_ENDPOINT_URL"),
+                                            profile["s3.endpoint_url"], profile["endpoint_url"]});
+  DEED_RETURN_IF_ERROR(
+      ResolveEndpoint(endpoint, options.addressing_style, profile["s3.addressing_style"], config));
+  config.ca_file =
+      SelectFirst({options.ca_file, read_variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
+  DEED_ASSIGN_OR_RETURN(config.credentials, ResolveCredentials(options, read_variable, profile));
+  return config;
+}
+
+}  // namespace deed

@@ -1,0 +1,52 @@
+// Resolution of StoreOptions against the environment and the shared AWS files.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "deed/options.h"
+#include "deed/status.h"
+#include "store/credentials.h"
+
+namespace deed {
+
+// A complete and validated location of a pool.
+struct StoreConfig {
+  // Returns s3://BUCKET[/PREFIX].
+  std::string GetPoolUrl() const;
+
+  // Returns the origin that receives requests: `endpoint`, with the bucket in virtual-host style.
+  std::string GetBaseUrl() const;
+
+  std::string bucket;
+  std::string key_prefix;  // Empty, or ends with '/'.
+  std::string endpoint;    // http(s)://HOST[:PORT]
+  std::string region;
+  std::string ca_file;
+  bool is_path_style = true;
+  Credentials credentials;
+};
+
+// Returns the value of an environment variable, or an empty string.
+using EnvironmentReader = std::function<std::string(const char* name)>;
+
+std::string ReadProcessEnvironment(const char* name);
+
+// Takes each setting from the first source that has it. Uses no network.
+//
+//   setting      environment variables                      profile settings
+//   pool_url     DEED_POOL
+//   endpoint     AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL      s3.endpoint_url, endpoint_url
+//   region       AWS_REGION, AWS_DEFAULT_REGION             region (default: us-east-1)
+//   ca_file      AWS_CA_BUNDLE                              ca_bundle
+//   addressing                                              s3.addressing_style
+//   credentials  AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY,  the same names in lowercase
+//                AWS_SESSION_TOKEN
+//
+// `options` comes first, and the three credentials always come from one source. The profile is
+// AWS_PROFILE in AWS_SHARED_CREDENTIALS_FILE and AWS_CONFIG_FILE, by default "default" in
+// ~/.aws/credentials and ~/.aws/config.
+Result<StoreConfig> ResolveStoreConfig(
+    const StoreOptions& options, const EnvironmentReader& read_variable = ReadProcessEnvironment);
+
+}  // namespace deed
