@@ -3,8 +3,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <boost/url/authority_view.hpp>
 #include <boost/url/encode.hpp>
+#include <boost/url/ipv6_address.hpp>
 #include <boost/url/pct_string_view.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <charconv>
@@ -77,26 +77,29 @@ Result<RequestTarget> ParseRequestTarget(std::string_view target) {
   return parsed;
 }
 
+// Boost 1.81's authority parser rejects host names that start with an IPv4 address.
 Result<HostPort> ParseHostPort(std::string_view address, std::optional<uint16_t> default_port) {
-  const auto create_error = [&] {
+  const size_t host_size = address.starts_with('[') ? address.find(']') + 1 : address.find(':');
+  std::string_view host = address.substr(0, host_size);
+  const std::string_view suffix = address.substr(host.size());
+  bool is_valid = !host.empty();
+  if (host.starts_with('[')) {
+    host = host.substr(1, host.size() - 2);
+    is_valid = urls::parse_ipv6_address(host).has_value();
+  } else {
+    is_valid = is_valid && std::ranges::all_of(host, urls::unreserved_chars);
+  }
+  HostPort parsed{.host = std::string(host), .port = default_port.value_or(0)};
+  if (suffix.starts_with(':')) {
+    const auto [end, error] = std::from_chars(suffix.begin() + 1, suffix.end(), parsed.port);
+    is_valid = is_valid && error == std::errc() && end == suffix.end();
+  } else {
+    is_valid = is_valid && suffix.empty() && default_port.has_value();
+  }
+  if (!is_valid) {
     return MakeError(StatusCode::kInvalidArgument,
                      "address {} must be HOST:PORT or [IPV6]:PORT with a port from 0 to 65535",
                      QuoteText(address));
-  };
-  if (address.contains('%')) {
-    return create_error();
-  }
-  const auto authority = urls::parse_authority(address);
-  if (!authority || authority->has_userinfo() || authority->encoded_host_address().empty()) {
-    return create_error();
-  }
-  HostPort parsed{.host = authority->host_address(), .port = default_port.value_or(0)};
-  if (!authority->has_port() && default_port) {
-    return parsed;
-  }
-  const std::string_view port = authority->port();
-  if (std::from_chars(port.begin(), port.end(), parsed.port).ec != std::errc()) {
-    return create_error();
   }
   return parsed;
 }

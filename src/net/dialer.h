@@ -1,0 +1,34 @@
+// Internal to the net layer: the connecting side of TCP connections.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/stream.h"
+#include "net/url.h"
+
+namespace deed {
+
+// Opens connections to one host, in rotation over its addresses, which it caches for a few seconds.
+class Dialer {
+ public:
+  Dialer(EventLoop& loop, HostPort address) : loop_(loop), address_(std::move(address)) {}
+
+  // Tries each address once. Concurrent calls share one DNS lookup.
+  Task<Result<std::unique_ptr<Stream>>> Connect();
+
+ private:
+  using Lookup = Future<Result<std::vector<Tcp::endpoint>>>;
+
+  Lookup GetLookup();
+  Task<Result<std::unique_ptr<Stream>>> ConnectTo(Tcp::endpoint endpoint);
+
+  EventLoop& loop_;
+  HostPort address_;
+  std::optional<Lookup> lookup_;
+  TimePoint lookup_time_;
+  size_t next_endpoint_index_ = 0;
+};
+
+}  // namespace deed

@@ -1,0 +1,240 @@
+#include "net/http_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "net/http_client_connection.h"
+#include "net/http_wire.h"
+
+namespace deed {
+namespace {
+
+// S3 closes an idle connection after about 20 s. Closing first avoids a race with the next request.
+constexpr Duration kMaxIdleTime = 15s;
+constexpr Duration kMaxAbandonedTime = 2s;
+constexpr Duration kSweepInterval = 500ms;
+
+// Each call holds one of `max_connection_count` slots, granted in FIFO order. A spare connection
+// (idle, or busy with an abandoned request) holds none, and is closed when a call needs its room.
+class ConnectionPool {
+ public:
+  ConnectionPool(HttpOrigin origin, size_t max_connection_count)
+      : origin_(std::move(origin)),
+        max_connection_count_(max_connection_count),
+        sweeper_(origin_.loop) {}
+
+  Task<Result<HttpResponse>> Send(Cord request, bool is_head_request, TimePoint deadline) {
+    Call call(*this);
+    waiting_calls_.push_back(call);
+    GrantSlots();
+    if (!call.has_slot && !is_closed_) {
+      co_await call.slot_granted.Wait(deadline);
+    }
+    if (is_closed_) {
+      co_return GetClosedError();
+    }
+    if (!call.has_slot || origin_.loop.GetTime() >= deadline) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout before the request was sent");
+    }
+    call.connection = TakeConnection();
+    call.result = call.connection->StartExchange(std::move(request), is_head_request);
+    if (!co_await call.result.Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout before the response was complete");
+    }
+    co_return std::move(call.result.Get());
+  }
+
+  // Fails all calls and closes all connections.
+  void Close() {
+    is_closed_ = true;
+    sweeper_.CancelAll();
+    spares_.clear();
+    for (Call& call : waiting_calls_) {
+      call.slot_granted.NotifyAll();
+    }
+    for (Call& call : running_calls_) {
+      call.connection.reset();
+      call.result.Set(GetClosedError());
+    }
+  }
+
+ private:
+  struct Call : boost::intrusive::list_base_hook<AutoUnlink> {
+    explicit Call(ConnectionPool& owner) : pool(owner) {}
+    Call(const Call&) = delete;
+    Call& operator=(const Call&) = delete;
+    ~Call() { pool.Release(*this); }
+
+    ConnectionPool& pool;
+    bool has_slot = false;
+    Condition slot_granted;
+    std::unique_ptr<HttpClientConnection> connection;
+    Future<Result<HttpResponse>> result;
+  };
+
+  struct Spare {
+    std::unique_ptr<HttpClientConnection> connection;
+    TimePoint release_time;
+  };
+
+  static Status GetClosedError() { return {StatusCode::kUnavailable, "HTTP client was destroyed"}; }
+
+  void GrantSlots() {
+    while (used_slot_count_ < max_connection_count_ && !waiting_calls_.empty()) {
+      Call& call = waiting_calls_.front();
+      waiting_calls_.pop_front();
+      running_calls_.push_back(call);
+      ++used_slot_count_;
+      call.has_slot = true;
+      call.slot_granted.NotifyAll();
+    }
+  }
+
+  void Release(Call& call) {
+    call.unlink();
+    if (call.connection != nullptr && !call.connection->IsClosed()) {
+      call.connection->Abandon();
+      spares_.push_back({std::move(call.connection), origin_.loop.GetTime()});
+      if (sweeper_.size() == 0) {
+        sweeper_.Spawn(SweepSpares());
+      }
+    }
+    used_slot_count_ -= call.has_slot ? 1 : 0;
+    GrantSlots();
+  }
+
+  // Prefers the most recently used connection, so that surplus connections expire.
+  std::unique_ptr<HttpClientConnection> TakeConnection() {
+    for (auto position = spares_.end(); position != spares_.begin();) {
+      if ((--position)->connection->IsBusy()) {
+        continue;
+      }
+      std::unique_ptr<HttpClientConnection> connection = std::move(position->connection);
+      position = spares_.erase(position);
+      connection->CloseIfStale();
+      if (!connection->IsClosed()) {
+        return connection;
+      }
+    }
+    if (used_slot_count_ + spares_.size() > max_connection_count_) {
+      origin_.loop.Count<"net.abandoned_connection_evicted">();
+      spares_.pop_front();
+    }
+    return std::make_unique<HttpClientConnection>(origin_);
+  }
+
+  Task<> SweepSpares() {
+    while (!spares_.empty()) {
+      co_await Sleep(origin_.loop, kSweepInterval);
+      const TimePoint now = origin_.loop.GetTime();
+      std::erase_if(spares_, [now](const Spare& spare) {
+        spare.connection->CloseIfStale();
+        const Duration max_age = spare.connection->IsBusy() ? kMaxAbandonedTime : kMaxIdleTime;
+        return spare.connection->IsClosed() || now - spare.release_time >= max_age;
+      });
+    }
+  }
+
+  HttpOrigin origin_;
+  size_t max_connection_count_;
+  size_t used_slot_count_ = 0;
+  bool is_closed_ = false;
+  boost::intrusive::list<Call, VariableTimeSize> waiting_calls_;
+  boost::intrusive::list<Call, VariableTimeSize> running_calls_;
+  std::deque<Spare> spares_;
+  TaskScope sweeper_;
+};
+
+Result<Cord> SerializeRequest(const HttpRequestHead& head, const std::string& host, Cord body) {
+  if (!IsHttpToken(head.method) || head.target.empty() ||
+      !std::ranges::all_of(head.target, absl::ascii_isgraph)) {
+    return MakeError(StatusCode::kInvalidArgument, "invalid method {} or unencoded target {}",
+                     QuoteText(head.method), QuoteText(head.target));
+  }
+  std::string text = fmt::format("{} {} HTTP/1.1\r\n", head.method, head.target);
+  if (!FindHeader(head.headers, "Host")) {
+    text += fmt::format("Host: {}\r\n", host);
+  }
+  DEED_RETURN_IF_ERROR(AppendHeaders(head.headers, text));
+  if (!body.empty() || head.method == "PUT" || head.method == "POST") {
+    text += fmt::format("Content-Length: {}\r\n", body.size());
+  }
+  Cord request(std::move(text) + "\r\n");
+  request.Append(std::move(body));
+  return request;
+}
+
+class PooledHttpClient final : public HttpClient {
+ public:
+  PooledHttpClient(std::string host, std::shared_ptr<ConnectionPool> pool)
+      : host_(std::move(host)), pool_(std::move(pool)) {}
+  ~PooledHttpClient() override { pool_->Close(); }
+
+  const std::string& GetHost() const override { return host_; }
+
+  Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline) override {
+    return SendWithPool(pool_, host_, std::move(head), std::move(body), deadline);
+  }
+
+ private:
+  // Shares the pool, because the client may be destroyed first.
+  static Task<Result<HttpResponse>> SendWithPool(std::shared_ptr<ConnectionPool> pool,
+                                                 std::string host, HttpRequestHead head, Cord body,
+                                                 TimePoint deadline) {
+    DEED_CO_ASSIGN_OR_RETURN(Cord request, SerializeRequest(head, host, std::move(body)));
+    auto response = co_await pool->Send(std::move(request), head.method == "HEAD", deadline);
+    if (!response.ok()) {
+      co_return AddContext(response.status(), host);
+    }
+    co_return response;
+  }
+
+  std::string host_;
+  std::shared_ptr<ConnectionPool> pool_;
+};
+
+Result<TlsContext> CreateVerifyingContext(const std::string& ca_file) {
+  TlsContext context = CreateTlsContext();
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context.get())
+                       : SSL_CTX_load_verify_file(context.get(), ca_file.c_str())) != 1) {
+    return MakeError(StatusCode::kMisconfigured, "cannot load PEM certificates from ca_file {}",
+                     QuoteText(ca_file));
+  }
+  return context;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HttpClient>> HttpClient::Create(EventLoop& loop, HttpClientOptions options) {
+  absl::string_view authority = absl::StripSuffix(options.base_url, "/");
+  const bool is_secure = absl::ConsumePrefix(&authority, "https://");
+  const uint16_t default_port = is_secure ? 443 : 80;
+  const bool has_scheme = is_secure || absl::ConsumePrefix(&authority, "http://");
+  const Result<HostPort> address = ParseHostPort(ToStdView(authority), default_port);
+  if (!has_scheme || !address.ok()) {
+    return MakeError(StatusCode::kInvalidArgument, "URL {} must be http(s)://HOST[:PORT]",
+                     QuoteText(options.base_url));
+  }
+  if (options.max_connection_count == 0) {
+    return MakeError(StatusCode::kInvalidArgument, "max_connection_count must be at least 1");
+  }
+  HttpOrigin origin{.loop = loop,
+                    .host = address->host,
+                    .dialer = Dialer(loop, *address),
+                    .max_response_bytes = options.max_response_bytes};
+  if (is_secure) {
+    DEED_ASSIGN_OR_RETURN(origin.tls_context, CreateVerifyingContext(options.ca_file));
+  }
+  return std::unique_ptr<HttpClient>(std::make_unique<PooledHttpClient>(
+      std::string(absl::StripSuffix(authority, fmt::format(":{}", default_port))),
+      std::make_shared<ConnectionPool>(std::move(origin), options.max_connection_count)));
+}
+
+}  // namespace deed

@@ -1,0 +1,109 @@
+#include "net/http_client_connection.h"
+
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/errors.h"
+#include "net/http_wire.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr int kMaxInterimResponseCount = 8;
+
+}  // namespace
+
+Future<Result<HttpResponse>> HttpClientConnection::StartExchange(Cord request,
+                                                                 bool is_head_request) {
+  is_busy_ = true;
+  is_abandoned_ = false;
+  Future<Result<HttpResponse>> result;
+  tasks_.Spawn(RunExchange(std::move(request), is_head_request, result));
+  return result;
+}
+
+void HttpClientConnection::CloseIfStale() {
+  if (!is_busy_ && stream_ != nullptr && !stream_->IsOpenAndIdle()) {
+    origin_.loop.Count<"net.stale_connection_closed">();
+    stream_.reset();
+  }
+}
+
+Task<> HttpClientConnection::RunExchange(Cord request, bool is_head_request,
+                                         Future<Result<HttpResponse>> result) {
+  is_reusable_ = false;
+  result.Set(co_await Exchange(std::move(request), is_head_request));
+  if (!is_reusable_) {
+    stream_.reset();
+  }
+  is_busy_ = false;
+}
+
+Task<Status> HttpClientConnection::Connect() {
+  DEED_CO_ASSIGN_OR_RETURN(stream_, co_await origin_.dialer.Connect());
+  origin_.loop.Count<"net.http_connection_opened">();
+  if (origin_.tls_context == nullptr) {
+    co_return Status();
+  }
+  SSL* tls = stream_->EnableTls(origin_.tls_context.get());
+  SSL_set_connect_state(tls);
+  const char* host = origin_.host.c_str();
+  // An IP address is checked against the certificate's addresses, and is not a valid SNI value.
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host) != 1) {
+    SSL_set_hostflags(tls, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
+    if (SSL_set1_host(tls, host) != 1 || SSL_set_tlsext_host_name(tls, host) != 1) {
+      co_return MakeError(StatusCode::kMisconfigured, "host name is not valid for TLS");
+    }
+  }
+  co_return co_await stream_->RunHandshake();
+}
+
+Task<Result<HttpResponse>> HttpClientConnection::Exchange(Cord request, bool is_head_request) {
+  if (stream_ == nullptr) {
+    DEED_CO_RETURN_IF_ERROR(co_await Connect());
+  }
+  if (is_abandoned_) {
+    is_reusable_ = true;
+    co_return MakeError(StatusCode::kUnavailable, "request was cancelled");
+  }
+  // The server may respond before it reads the body. A failed write also ends the read.
+  TaskScope writer(origin_.loop);
+  const Future<Status> sent = SpawnFuture(writer, stream_->Write(std::move(request)));
+  Result<HttpResponse> response = co_await ReadResponse(is_head_request);
+  is_reusable_ = is_reusable_ && sent.IsReady() && sent.Get().ok();
+  co_return response;
+}
+
+Task<Result<HttpResponse>> HttpClientConnection::ReadResponse(bool is_head_request) {
+  const size_t max_bytes = origin_.max_response_bytes;
+  for (int count = 0; count <= kMaxInterimResponseCount; ++count) {
+    HttpReader<false> reader(*stream_);
+    reader.skip(is_head_request);
+    if (const Status status = co_await reader.ReadHead(); !status.ok()) {
+      co_return Status(StatusCode::kUnavailable, status.message());
+    }
+    if (reader.GetStatusCode() < 200) {
+      continue;
+    }
+    Result<Cord> body = Cord();
+    if (reader.GetUnreadBytes().value_or(0) <= max_bytes) {
+      body = co_await reader.ReadBodyPiece(std::max(max_bytes, max_bytes + 1));
+    }
+    if (!body.ok()) {
+      co_return Status(StatusCode::kUnavailable, body.status().message());
+    }
+    if (body->size() > max_bytes || reader.GetUnreadBytes() != 0) {
+      co_return MakeError(StatusCode::kTooLarge, "response body exceeds {} bytes", max_bytes);
+    }
+    // MinIO closes the connection after a 412 without notice. Its FIN could race the next request.
+    is_reusable_ = reader.keep_alive() && reader.GetStatusCode() != 412;
+    co_return HttpResponse{.status = reader.GetStatusCode(),
+                           .headers = std::move(reader.GetHead().headers),
+                           .body = *std::move(body)};
+  }
+  co_return MakeError(StatusCode::kUnavailable, "more than {} interim responses",
+                      kMaxInterimResponseCount);
+}
+
+}  // namespace deed

@@ -1,0 +1,201 @@
+#include "net/http_server_connection.h"
+
+#include <absl/strings/match.h>
+
+#include <boost/beast/http/status.hpp>
+#include <limits>
+
+#include "base/errors.h"
+#include "net/http_wire.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// Up to this many unread body bytes are discarded to keep the connection.
+constexpr uint64_t kMaxDrainBytes = uint64_t{1} << 20;
+constexpr Duration kLingerIdleTimeout = 5s;
+constexpr Duration kMaxLingerTime = 60s;
+
+// Discards input until the connection ends or is idle for too long, and returns the cause.
+Task<Status> DiscardInput(Stream& stream) {
+  while (true) {
+    stream.ConsumeInput(stream.GetInput().size());
+    DEED_CO_RETURN_IF_ERROR(co_await stream.ReadMoreInput());
+  }
+}
+
+class ServerExchange final : public HttpExchange {
+ public:
+  ServerExchange(EventLoop& loop, Stream& stream) : loop_(loop), stream_(stream), reader_(stream) {}
+
+  // Returns true if the connection can carry another request.
+  Task<bool> Serve(const HttpServer::Handler& handler) {
+    const Status status = co_await reader_.ReadHead();
+    if (status.code() == StatusCode::kUnavailable) {
+      co_return false;
+    }
+    if (status.ok()) {
+      const std::string_view expectation = FindHeader(GetRequest().headers, "Expect").value_or("");
+      is_continue_pending_ = !reader_.IsHttp10() && reader_.GetUnreadBytes() != 0 &&
+                             absl::EqualsIgnoreCase(ToAbslView(expectation), "100-continue");
+      co_await handler(*this);
+    } else {
+      malformed_error_ = status;
+    }
+    if (!malformed_error_.ok() && !is_response_started_) {
+      std::ignore = co_await Respond({.status = status.code() == StatusCode::kTooLarge ? 431 : 400,
+                                      .headers = {{"Content-Type", "text/plain"}},
+                                      .body = Cord(malformed_error_.message() + "\n")});
+    }
+    co_return co_await Finish();
+  }
+
+  EventLoop& GetLoop() override { return loop_; }
+  const HttpRequestHead& GetRequest() const override { return reader_.GetHead(); }
+  std::optional<uint64_t> GetContentLength() const override { return reader_.GetContentLength(); }
+
+  Task<Result<Cord>> ReadBodyPiece(size_t max_bytes) override {
+    if (std::exchange(is_continue_pending_, false) && !is_response_started_) {
+      DEED_CO_RETURN_IF_ERROR(co_await Write(Cord("HTTP/1.1 100 Continue\r\n\r\n")));
+    }
+    Result<Cord> piece = co_await reader_.ReadBodyPiece(max_bytes);
+    if (!piece.ok() && piece.code() != StatusCode::kUnavailable) {
+      malformed_error_ = piece.status();
+    }
+    co_return piece;
+  }
+
+  Task<Status> StartResponse(HttpResponse response, uint64_t content_length) override {
+    if (is_response_started_ || response.body.size() > content_length) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "response was already started, or its body exceeds content_length {}",
+                          content_length);
+    }
+    DEED_CO_ASSIGN_OR_RETURN(std::string head, FormatHead(response, content_length));
+    is_response_started_ = true;
+    is_body_omitted_ = GetRequest().method == "HEAD" || !HasBody(response.status);
+    Cord bytes(std::move(head));
+    if (!is_body_omitted_) {
+      unsent_bytes_ = content_length - response.body.size();
+      bytes.Append(std::move(response.body));
+    }
+    co_return co_await Write(std::move(bytes));
+  }
+
+  Task<Status> WriteBody(Cord bytes) override {
+    if (is_body_omitted_) {
+      co_return Status();
+    }
+    if (bytes.size() > unsent_bytes_) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "{} bytes exceed the {} bytes that remain of content_length",
+                          bytes.size(), unsent_bytes_);
+    }
+    unsent_bytes_ -= bytes.size();
+    co_return co_await Write(std::move(bytes));
+  }
+
+  Task<> WaitForDisconnect(TimePoint deadline) override {
+    // Input is kept, because the handler may still respond. The idle timeout does not apply.
+    while (stream_.GetInput().size() <= kMaxDrainBytes) {
+      const auto status = co_await RunWithDeadline(loop_, stream_.ReadMoreInput(), deadline);
+      if (!status || (!status->ok() && !stream_.IsOpenAndIdle())) {
+        co_return;
+      }
+    }
+    is_input_discarded_ = true;
+    co_await RunWithDeadline(loop_, DiscardInput(stream_), deadline);
+  }
+
+ private:
+  static bool HasBody(int status_code) { return status_code != 204 && status_code != 304; }
+
+  Result<std::string> FormatHead(const HttpResponse& response, uint64_t content_length) {
+    namespace http = boost::beast::http;
+    const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+    std::string head = fmt::format("HTTP/1.1 {} {}\r\n", response.status, reason);
+    DEED_RETURN_IF_ERROR(AppendHeaders(response.headers, head));
+    if (HasBody(response.status)) {
+      head += fmt::format("Content-Length: {}\r\n", content_length);
+    }
+    const auto connection_header = FindHeader(response.headers, "Connection");
+    is_persistent_ = connection_header != "close" && CanDrainRequest() && reader_.keep_alive();
+    if (!connection_header && (!is_persistent_ || reader_.IsHttp10())) {
+      head += is_persistent_ ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
+    }
+    return head + "\r\n";
+  }
+
+  // A client that waits for "100 Continue" may or may not send its body.
+  bool CanDrainRequest() const {
+    return malformed_error_.ok() && !is_continue_pending_ && !is_input_discarded_ &&
+           reader_.GetUnreadBytes().value_or(kMaxDrainBytes + 1) <= kMaxDrainBytes;
+  }
+
+  Task<Status> Write(Cord bytes) {
+    if (std::exchange(is_write_incomplete_, true)) {
+      co_return MakeError(StatusCode::kUnavailable, "an earlier write did not complete");
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await stream_.Write(std::move(bytes)));
+    is_write_incomplete_ = false;
+    co_return Status();
+  }
+
+  Task<bool> Finish() {
+    boost::system::error_code ignored;
+    if (!is_response_started_ || is_write_incomplete_ || unsent_bytes_ > 0) {
+      stream_.GetSocket().set_option(Tcp::socket::linger(true, 0), ignored);  // Close sends RST.
+      co_return false;
+    }
+    if (is_persistent_ && CanDrainRequest()) {
+      co_return reader_.GetUnreadBytes() == 0 ||
+          (co_await reader_.ReadBodyPiece(kMaxDrainBytes)).ok();
+    }
+    // Closing with unread input would send RST, which can destroy the response in transit.
+    stream_.GetSocket().shutdown(Tcp::socket::shutdown_send, ignored);
+    stream_.SetIdleTimeout(kLingerIdleTimeout);
+    co_await RunWithDeadline(loop_, DiscardInput(stream_), loop_.GetTime() + kMaxLingerTime);
+    co_return false;
+  }
+
+  EventLoop& loop_;
+  Stream& stream_;
+  HttpReader<true> reader_;
+  Status malformed_error_;
+  uint64_t unsent_bytes_ = 0;
+  bool is_continue_pending_ = false;
+  bool is_input_discarded_ = false;
+  bool is_response_started_ = false;
+  bool is_body_omitted_ = false;
+  bool is_write_incomplete_ = false;
+  bool is_persistent_ = false;
+};
+
+}  // namespace
+
+Task<Result<Cord>> HttpExchange::ReadBody(size_t max_bytes) {
+  if (GetContentLength().value_or(0) <= max_bytes) {
+    const size_t probe_bytes = std::min(max_bytes, std::numeric_limits<size_t>::max() - 1) + 1;
+    Result<Cord> body = co_await ReadBodyPiece(probe_bytes);
+    if (!body.ok() || body->size() <= max_bytes) {
+      co_return body;
+    }
+  }
+  co_return MakeError(StatusCode::kTooLarge, "request body exceeds {} bytes", max_bytes);
+}
+
+Task<Status> HttpExchange::Respond(HttpResponse response) {
+  const uint64_t content_length = response.body.size();
+  return StartResponse(std::move(response), content_length);
+}
+
+Task<> ServeHttpConnection(EventLoop& loop, Stream& stream, const HttpServer::Handler& handler) {
+  bool is_persistent = true;
+  while (is_persistent) {
+    ServerExchange exchange(loop, stream);
+    is_persistent = co_await exchange.Serve(handler);
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,146 @@
+#include "net/http_wire.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+
+namespace http = boost::beast::http;
+
+bool IsHttpToken(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-!#$%&'*+.^_`|~").contains(character);
+  });
+}
+
+Status AppendHeaders(const HttpHeaders& headers, std::string& output) {
+  for (const auto& [name, value] : headers) {
+    if (!IsHttpToken(name) || value.contains('\r') || value.contains('\n') ||
+        value.contains('\0')) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "header {} needs a token as its name and a value without CR, LF or NUL",
+                       QuoteText(name));
+    }
+    if (!absl::EqualsIgnoreCase(name, "Content-Length") &&
+        !absl::EqualsIgnoreCase(name, "Transfer-Encoding")) {
+      absl::StrAppend(&output, name, ": ", value, "\r\n");
+    }
+  }
+  return {};
+}
+
+template <bool IsRequest>
+HttpReader<IsRequest>::HttpReader(Stream& stream) : stream_(stream) {
+  this->header_limit(kMaxHttpHeadBytes);
+  this->body_limit(std::numeric_limits<uint64_t>::max());
+}
+
+template <bool IsRequest>
+Task<Status> HttpReader<IsRequest>::ReadHead() {
+  while (!this->is_header_done()) {
+    DEED_CO_RETURN_IF_ERROR(co_await ParseNextElement());
+  }
+  if (IsRequest && !this->chunked() && FindHeader(head_.headers, "Transfer-Encoding")) {
+    co_return MakeError(StatusCode::kInvalidArgument, "Transfer-Encoding must be chunked");
+  }
+  if (this->is_done() || this->content_length()) {
+    content_length_ = this->content_length().value_or(0);
+    remaining_bytes_ = this->is_done() ? 0 : *content_length_;
+  }
+  co_return Status();
+}
+
+template <bool IsRequest>
+Task<Result<Cord>> HttpReader<IsRequest>::ReadBodyPiece(size_t max_bytes) {
+  if (std::exchange(is_position_lost_, true)) {
+    co_return MakeError(StatusCode::kUnavailable, "an earlier read of the body did not complete");
+  }
+  Cord piece;
+  if (content_length_) {
+    DEED_CO_ASSIGN_OR_RETURN(piece,
+                             co_await stream_.ReadExactly(std::min(max_bytes, remaining_bytes_)));
+    remaining_bytes_ -= piece.size();
+  } else {
+    while (decoded_body_.size() < max_bytes && !this->is_done()) {
+      DEED_CO_RETURN_IF_ERROR(co_await ParseNextElement());
+    }
+    piece = decoded_body_.Subcord(0, max_bytes);
+    decoded_body_.RemovePrefix(piece.size());
+  }
+  is_position_lost_ = false;
+  co_return piece;
+}
+
+template <bool IsRequest>
+std::optional<uint64_t> HttpReader<IsRequest>::GetUnreadBytes() const {
+  if (is_position_lost_ || !(content_length_ || this->is_done())) {
+    return std::nullopt;
+  }
+  return remaining_bytes_;
+}
+
+template <bool IsRequest>
+Task<Status> HttpReader<IsRequest>::ParseNextElement() {
+  const std::string_view input = stream_.GetInput();
+  Error error = http::error::need_more;
+  if (!input.empty()) {
+    error = {};
+    stream_.ConsumeInput(this->put(boost::asio::const_buffer(input.data(), input.size()), error));
+  }
+  const bool is_incomplete = error == http::error::need_more;
+  if (error == http::error::header_limit ||
+      (is_incomplete && stream_.GetInput().size() > kMaxHttpHeadBytes)) {
+    co_return MakeError(StatusCode::kTooLarge, "HTTP headers exceed {} bytes", kMaxHttpHeadBytes);
+  }
+  if (is_incomplete) {
+    Status status = co_await stream_.ReadMoreInput();
+    if (status.ok() || !stream_.IsAtEnd() || !this->is_header_done() || !this->need_eof()) {
+      co_return status;
+    }
+    this->put_eof(error);
+  }
+  co_return error ? MakeError(StatusCode::kInvalidArgument, "malformed HTTP: {}", error.message())
+                  : Status();
+}
+
+template <bool IsRequest>
+void HttpReader<IsRequest>::on_request_impl(http::verb /*verb*/, Text method, Text target,
+                                            int version, Error& /*error*/) {
+  head_.method = method;
+  head_.target = target;
+  version_ = version;
+}
+
+template <bool IsRequest>
+void HttpReader<IsRequest>::on_response_impl(int code, Text /*reason*/, int version,
+                                             Error& /*error*/) {
+  status_code_ = code;
+  version_ = version;
+}
+
+template <bool IsRequest>
+void HttpReader<IsRequest>::on_field_impl(http::field /*field*/, Text name, Text value,
+                                          Error& /*error*/) {
+  if (!this->is_header_done()) {  // Trailers are dropped.
+    head_.headers.emplace_back(name, value);
+  }
+}
+
+template <bool IsRequest>
+size_t HttpReader<IsRequest>::on_body_impl(Text body, Error& /*error*/) {
+  decoded_body_.Append(absl::string_view(body.data(), body.size()));
+  return body.size();
+}
+
+template class HttpReader<true>;
+template class HttpReader<false>;
+
+}  // namespace deed

@@ -1,0 +1,36 @@
+// Internal to the net layer: the accepting side of TCP connections.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/stream.h"
+#include "net/url.h"
+
+namespace deed {
+
+// Resolves the host of a listen address. Blocks the calling thread.
+Result<std::vector<Tcp::endpoint>> ResolveListenAddress(const HostPort& address);
+
+class Listener {
+ public:
+  // Binds HOST:PORT, preferring IPv4 if the host has both kinds of address.
+  static Result<Listener> Bind(EventLoop& loop, const std::string& listen_address);
+
+  // Returns the host as given, and the bound port.
+  const HostPort& GetAddress() const { return address_; }
+  bool IsWildcard() const { return is_wildcard_; }
+
+  // Returns the next connection, as a socket of `target_loop`. Retries after errors such as EMFILE.
+  Task<Tcp::socket> Accept(EventLoop& target_loop);
+
+ private:
+  Listener(EventLoop& loop, HostPort address);
+
+  EventLoop* loop_;
+  Tcp::acceptor acceptor_;
+  HostPort address_;
+  bool is_wildcard_ = false;
+};
+
+}  // namespace deed
