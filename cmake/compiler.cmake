@@ -15,3 +15,7 @@ if(DEED_SANITIZERS)
   add_compile_options(-fsanitize=${DEED_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${DEED_SANITIZERS})
 endif()
+
+# Debian builds Abseil with GCC 12. Clang 18 changed the mangling of some template parameters, after
+# which Cord(std::string&&) would be an undefined symbol.
+add_compile_options(-fclang-abi-compat=17)
