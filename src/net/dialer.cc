@@ -64,7 +64,7 @@ Task<Result<std::unique_ptr<Stream>>> Dialer::ConnectTo(Tcp::endpoint endpoint) 
   // Linux may connect a socket to itself if the port has no listener and is an ephemeral one.
   error_code ignored;
   if (!result.Get() && socket.local_endpoint(ignored) == endpoint) {
-    socket.set_option(Tcp::socket::linger(true, 0), ignored);
+    ResetConnection(socket);
     result.Get() = boost::asio::error::connection_refused;
   }
   if (result.Get()) {

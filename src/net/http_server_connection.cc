@@ -145,7 +145,7 @@ class ServerExchange final : public HttpExchange {
   Task<bool> Finish() {
     boost::system::error_code ignored;
     if (!is_response_started_ || is_write_incomplete_ || unsent_bytes_ > 0) {
-      stream_.GetSocket().set_option(Tcp::socket::linger(true, 0), ignored);  // Close sends RST.
+      ResetConnection(stream_.GetSocket());
       co_return false;
     }
     if (is_persistent_ && CanDrainRequest()) {

@@ -37,6 +37,12 @@ Result<size_t> ConvertTransferResult(size_t size, const error_code& error) {
 
 }  // namespace
 
+void ResetConnection(Tcp::socket& socket) {
+  error_code ignored;
+  socket.set_option(Tcp::socket::linger(true, 0), ignored);
+  socket.close(ignored);  // The destructor would clear the option first.
+}
+
 Stream::Stream(EventLoop& loop, Tcp::socket socket)
     : loop_(loop), socket_(std::move(socket)), tls_(nullptr, SSL_free) {
   error_code ignored;  // A broken socket fails its first transfer.

@@ -24,6 +24,9 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // Returns a context that requires TLS 1.2 or later and frees the buffers of idle connections.
 TlsContext CreateTlsContext();
 
+// Closes `socket` with RST, which discards unsent bytes.
+void ResetConnection(Tcp::socket& socket);
+
 // Asio only reports readiness, and each transfer is a non-blocking call made by the Task itself.
 // So no callback refers to a buffer, and a Task may be cancelled at any co_await. One reader and
 // one writer may run at the same time. A cancelled ReadExactly or Write loses its position, after
