@@ -1,0 +1,103 @@
+"""Checks that layers depend one way, and that protocol code uses only injected interfaces."""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+PUBLIC_LAYER = "include/deed"
+PROTOCOL_LAYERS = {f"src/{name}" for name in ("attempt", "log", "catalog", "data", "gc", "node")}
+
+# The simulator cannot control or replay what these patterns match.
+FORBIDDEN_IN_PROTOCOL_CODE = {
+    "a real clock; use Runtime::GetTime or GetWallTimeMs": (
+        r"\w*[cC]lock::now\b|\babsl::(Now|GetCurrentTimeNanos|SleepFor)\b"
+        r"|\b(clock_gettime|gettimeofday|nanosleep|usleep)\b"
+        r"|(?<![\w.>])(time\((nullptr|NULL|0|&)|sleep\()"
+    ),
+    "a thread; use Tasks or RunOnWorker": (
+        r"\bstd::(j?thread|this_thread|async|\w*mutex|condition_variable)\b"
+        r"|\b(pthread_\w+|absl::Mutex)\b"
+    ),
+    "unseeded randomness; use Runtime::FillRandom": (
+        r"\b(random_device|RAND_\w*bytes|getrandom|getentropy|\w*BitGen)\b"
+        r"|(?<![\w.>])(s?rand|random|[dlm]rand48)\("
+    ),
+    "real I/O; use Runtime, ObjectStore or PeerTransport": r"\b(asio|beast|EventLoop)\b",
+}
+FORBIDDEN_PROTOCOL_INCLUDE = re.compile(
+    r"boost/(asio|beast).*|runtime/event_loop\.h|store/(s3_.*|store_config\.h)|net/(?!url\.h).*"
+)
+DIRECT_WRITE = re.compile(r"\bPutRequest\b|store\w*(\(\))?(\.|->)Put\(")
+INCLUDE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
+COMMENT_OR_LITERAL = re.compile(
+    r"""//[^\n]*|/\*.*?\*/|"(\\.|[^"\\\n])*"|'(\\.|[^'\\\n])'""", re.DOTALL
+)
+
+
+def read_layers(root: Path) -> list[str]:
+    """Returns the directories of the layers, lowest first, as CMakeLists.txt lists them."""
+    match = re.search(r"foreach\(directory\s([^)]*)\)", (root / "CMakeLists.txt").read_text())
+    if match is None:
+        raise SystemExit("CMakeLists.txt has no foreach(directory ...) that lists the layers")
+    return [PUBLIC_LAYER, *match[1].split()]
+
+
+def find_layer(path: str, layers: list[str]) -> str | None:
+    enclosing_layers = [layer for layer in layers if path.startswith(f"{layer}/")]
+    return max(enclosing_layers, key=len) if enclosing_layers else None
+
+
+def check_include(header: str, layer: str, layers: list[str]) -> Iterator[str]:
+    if ".." in Path(header).parts:
+        yield f"includes {header}; use a path relative to src/ or the root"
+    for include_directory in ("include/", "src/", ""):
+        included_layer = find_layer(include_directory + header, layers)
+        if included_layer and layers.index(included_layer) > layers.index(layer):
+            yield f"includes {header} from the higher layer {included_layer}"
+    if header.startswith("tests/"):
+        yield f"includes the test header {header}"
+    if layer == PUBLIC_LAYER and "/" in header and not header.startswith("deed/"):
+        yield f"includes {header}; a public header may include only deed/ and standard headers"
+    if layer in PROTOCOL_LAYERS and FORBIDDEN_PROTOCOL_INCLUDE.fullmatch(header):
+        yield f"protocol code includes {header}; use Runtime, ObjectStore or PeerTransport"
+
+
+def check_protocol_line(code: str, layer: str) -> Iterator[str]:
+    for description, pattern in FORBIDDEN_IN_PROTOCOL_CODE.items():
+        if match := re.search(pattern, code):
+            yield f"protocol code uses {match[0]}, which is {description}"
+    if layer != "src/attempt" and DIRECT_WRITE.search(code):
+        yield "writes to the store directly; only src/attempt proves the authorship of a write"
+
+
+def check_source(text: str, layer: str, layers: list[str]) -> Iterator[tuple[int, str]]:
+    """Yields the line number and the description of each violation."""
+    code = COMMENT_OR_LITERAL.sub(lambda match: "\n" * match[0].count("\n"), text)
+    lines = zip(text.split("\n"), code.split("\n"), strict=True)
+    for line_number, (line, code_line) in enumerate(lines, start=1):
+        if include := INCLUDE.match(line):
+            yield from ((line_number, error) for error in check_include(include[1], layer, layers))
+        elif layer in PROTOCOL_LAYERS:
+            yield from ((line_number, error) for error in check_protocol_line(code_line, layer))
+
+
+def check_repository(root: Path) -> list[str]:
+    layers = read_layers(root)
+    errors: list[str] = []
+    for top_directory in sorted({layer.split("/")[0] for layer in layers}):
+        for path in sorted((root / top_directory).rglob("*")):
+            if path.suffix not in (".h", ".cc"):
+                continue
+            relative_path = str(path.relative_to(root))
+            layer = find_layer(relative_path, layers)
+            if layer is None:
+                errors.append(f"{relative_path}: is in no layer that CMakeLists.txt lists")
+                continue
+            for line_number, error in check_source(path.read_text(encoding="utf-8"), layer, layers):
+                errors.append(f"{relative_path}:{line_number}: {error}")
+    return errors
+
+
+if __name__ == "__main__":
+    sys.exit("\n".join(check_repository(Path(__file__).resolve().parents[1])) or None)

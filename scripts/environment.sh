@@ -1,0 +1,103 @@
+# shellcheck shell=bash disable=SC2034
+# The dependencies of ./run, and the resources of this machine. Sourced from the repository root.
+
+# Debian's Python modules are installed only for Debian's interpreter.
+readonly PYTHON=/usr/bin/python3
+
+readonly BUILD_PACKAGES=(
+  ca-certificates ccache clang-19 cmake libclang-rt-19-dev lld-19 llvm-19 ninja-build pkg-config
+  protobuf-compiler python3
+  libabsl-dev libarchive-dev libboost-url1.81-dev libboost1.81-dev libcli11-dev libfmt-dev
+  libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libprotobuf-dev libpugixml-dev
+  libspdlog-dev libssl-dev libzstd-dev nlohmann-json3-dev
+)
+readonly TEST_PACKAGES=(awscli curl g++ gcc openssl python3-pytest python3-pytest-xdist spin)
+readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)
+
+# Debian 12 does not have these, so they come from conda-forge.
+readonly CONDA_TOOLS=(minio-server=2025.01.20.14.49.07 ruff=0.16.9 seaweedfs=4.18)
+
+# The largest translation units need about this much under the sanitizers.
+readonly MEMORY_MIB_PER_JOB=2048
+
+export AWS_EC2_METADATA_DISABLED=true
+
+print_step() {
+  printf '\n==> %s\n' "$1"
+}
+
+exit_with_error() {
+  printf 'error: %s\n' "$1" >&2
+  exit 1
+}
+
+# Prints the available memory, within the limit of the container if there is one.
+get_memory_mib() {
+  local memory_mib limit_file limit_bytes
+  memory_mib=$(awk '$1 == "MemAvailable:" { print int($2 / 1024) }' /proc/meminfo)
+  for limit_file in /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; do
+    limit_bytes=$(cat "$limit_file" 2>/dev/null || true)
+    if [[ $limit_bytes =~ ^[0-9]+$ ]] && ((limit_bytes >> 20 < memory_mib)); then
+      memory_mib=$((limit_bytes >> 20))
+    fi
+  done
+  echo "$memory_mib"
+}
+
+# Usage: get_job_count MEMORY_MIB
+get_job_count() {
+  local job_count=$(($1 / MEMORY_MIB_PER_JOB)) core_count
+  core_count=$(nproc)
+  job_count=$((job_count > core_count ? core_count : job_count))
+  job_count=${DEED_JOB_COUNT:-$((job_count > 0 ? job_count : 1))}
+  if [[ ! $job_count =~ ^[1-9][0-9]*$ ]]; then
+    exit_with_error "DEED_JOB_COUNT is \"$job_count\"; it must be a positive integer"
+  fi
+  echo "$job_count"
+}
+
+# Usage: install_debian_packages PACKAGE...
+install_debian_packages() {
+  local package missing_packages=() apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
+  if ! command -v dpkg-query >/dev/null; then
+    exit_with_error "./run supports Debian 12. Elsewhere, install the equivalents of: $*"
+  fi
+  for package in "$@"; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+      missing_packages+=("$package")
+    fi
+  done
+  if [[ ${#missing_packages[@]} -eq 0 ]]; then
+    return
+  fi
+  if [[ $EUID -ne 0 ]]; then
+    if ! command -v sudo >/dev/null; then
+      exit_with_error "sudo is missing. As root, run: apt-get install ${missing_packages[*]}"
+    fi
+    apt_get=(sudo "${apt_get[@]}")
+  fi
+  print_step "Installing ${missing_packages[*]}"
+  "${apt_get[@]}" update
+  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}"
+}
+
+# Installs CONDA_TOOLS into .tools/bin, unless these versions are there.
+install_conda_tools() {
+  local version_file=.tools/installed-versions
+  if [[ -f $version_file && $(<"$version_file") == "${CONDA_TOOLS[*]}" ]]; then
+    return
+  fi
+  if ! command -v micromamba >/dev/null; then
+    exit_with_error "micromamba is not on PATH, and Debian 12 has no package for it.
+The tests and linters use it to install MinIO, SeaweedFS and ruff from conda-forge into .tools/.
+Download the single executable micromamba-linux-64 (or -aarch64) from the releases of
+https://github.com/mamba-org/micromamba-releases, then run:
+  sudo install micromamba-linux-64 /usr/local/bin/micromamba
+\"./run build\" and \"./run demo\" do not need it."
+  fi
+  print_step "Installing ${CONDA_TOOLS[*]} into .tools/"
+  rm -rf .tools
+  micromamba create --quiet --yes --prefix "$PWD/.tools" --override-channels \
+    --channel conda-forge "${CONDA_TOOLS[@]}"
+  echo "${CONDA_TOOLS[*]}" >"$version_file"
+}
