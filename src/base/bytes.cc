@@ -1,10 +1,18 @@
 #include "base/bytes.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 namespace deed {
 
 std::string EncodeHex(std::string_view bytes) { return absl::BytesToHexString(ToAbslView(bytes)); }
+
+std::optional<std::string> DecodeHex(std::string_view text) {
+  if (text.size() % 2 != 0 || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
+    return std::nullopt;
+  }
+  return absl::HexStringToBytes(ToAbslView(text));
+}
 
 void AppendBigEndian(uint64_t value, size_t width, std::string& output) {
   for (size_t index = width; index > 0; --index) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -33,6 +34,9 @@ std::array<uint8_t, Size> CopyBytes(std::string_view view) {
 
 // Returns lowercase hexadecimal.
 std::string EncodeHex(std::string_view bytes);
+
+// Returns nullopt unless `text` is an even number of hexadecimal digits.
+std::optional<std::string> DecodeHex(std::string_view text);
 
 // Appends the `width` low bytes of `value`, most significant first.
 void AppendBigEndian(uint64_t value, size_t width, std::string& output);

@@ -1,7 +1,6 @@
 #include "deed/operation_id.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -19,9 +18,8 @@ constexpr size_t kVariantIndex = 8;
 }  // namespace
 
 Result<OperationId> OperationId::Parse(std::string_view text) {
-  const std::string digits = absl::StrReplaceAll(ToAbslView(text), {{"-", ""}});
-  if (digits.size() == 32 && std::ranges::all_of(digits, absl::ascii_isxdigit)) {
-    const OperationId id{CopyBytes<16>(absl::HexStringToBytes(digits))};
+  if (const auto bytes = DecodeHex(absl::StrReplaceAll(ToAbslView(text), {{"-", ""}}))) {
+    const OperationId id{CopyBytes<16>(*bytes)};
     if (id == Create(id.GetTimestampMs(), id.bytes) &&
         id.ToString() == absl::AsciiStrToLower(ToAbslView(text))) {
       return id;

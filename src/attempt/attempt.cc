@@ -1,0 +1,40 @@
+#include "attempt/attempt.h"
+
+#include "base/errors.h"
+#include "format/control.pb.h"
+
+namespace deed {
+
+Result<std::optional<AttemptOutcome>> JudgeReadBack(const Attempt& attempt,
+                                                    const GetReply& object) {
+  using Verdict = std::optional<AttemptOutcome>;
+  DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(object.body));
+  if (trailer.attempt_id == attempt.id) {
+    return Verdict(Committed{object.token});
+  }
+  if (attempt.revision == 0) {
+    return Verdict(Conflict{});
+  }
+
+  DEED_ASSIGN_OR_RETURN(const std::string metadata, DecodeMetadata(object.body, trailer));
+  pb::Register stored;
+  DEED_RETURN_IF_ERROR(ParseMessage(metadata, stored));
+  if (stored.revision() < attempt.revision) {
+    return Verdict();
+  }
+  if (stored.revision() == attempt.revision) {
+    return Verdict(Conflict{});
+  }
+  const uint64_t history_index = stored.revision() - attempt.revision - 1;
+  if (history_index >= static_cast<uint64_t>(stored.earlier_attempt_ids_size())) {
+    return Verdict(Unresolved{MakeError(StatusCode::kUnavailable,
+                                        "revision {} of {} is older than the object's history",
+                                        attempt.revision, attempt.request.key)});
+  }
+  if (stored.earlier_attempt_ids(static_cast<int>(history_index)) == ViewBytes(attempt.id.bytes)) {
+    return Verdict(Committed{});
+  }
+  return Verdict(Conflict{});
+}
+
+}  // namespace deed

@@ -1,0 +1,109 @@
+#include "attempt/reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr int kMaxCorruptReadCount = 6;
+
+// Sends `request`, and a second copy if the first is slow. Returns the first reply.
+Task<Result<GetReply>> SendHedged(PoolAccess& pool, const GetRequest& request, TimePoint deadline) {
+  Runtime& runtime = pool.runtime;
+  RequestPolicy& policy = pool.GetReadPolicy(request.traffic_class);
+  const size_t size = request.range ? request.range->length : 0;
+  const TimePoint start_time = runtime.GetTime();
+  deadline = std::min(deadline, start_time + GetRequestTimeout(size));
+
+  TaskScope scope(runtime);
+  const Future<Result<GetReply>> reply = SpawnFuture(scope, pool.store.Get(request, deadline));
+  policy.retry_budget.RecordFirstTransmission();
+  if (!co_await reply.Wait(start_time + policy.latency.GetHedgeDelay(size)) &&
+      runtime.GetTime() < deadline && policy.retry_budget.TryWithdraw()) {
+    runtime.Count<"attempt.hedged_reads">();
+    scope.Spawn(SetFuture(pool.store.Get(request, deadline), reply));
+  }
+  Result<GetReply> result = co_await reply.Take();
+  if (!IsTransient(result.code())) {
+    policy.latency.Record(runtime.GetTime() - start_time, result.ok() ? result->body.size() : 0);
+  }
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
+                                    std::function<Status(const GetReply&)> verify,
+                                    TimePoint deadline) {
+  Backoff backoff(pool.runtime, 2ms);
+  int corrupt_read_count = 0;
+  while (true) {
+    Result<GetReply> reply = co_await SendHedged(pool, request, deadline);
+    Status status = reply.ok() ? verify(*reply) : reply.status();
+    if (status.ok()) {
+      co_return reply;
+    }
+    if (reply.ok()) {
+      status = AddContext(status, request.key);
+    }
+    if (status.code() == StatusCode::kCorrupt && ++corrupt_read_count < kMaxCorruptReadCount) {
+      pool.runtime.Count<"attempt.corrupt_reads">();
+      status = {StatusCode::kUnavailable, status.message()};
+    }
+    if (!IsTransient(status.code()) || !co_await backoff.Wait(deadline)) {
+      co_return status;
+    }
+  }
+}
+
+Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, TimePoint deadline,
+                                          size_t expected_bytes) {
+  ObjectMetadata object;
+  size_t required_bytes = std::max(expected_bytes, kTrailerBytes);
+  const auto decode = [&](const GetReply& reply) -> Status {
+    DEED_ASSIGN_OR_RETURN(object.trailer, DecodeTrailer(reply.body));
+    required_bytes = object.trailer.metadata_size + kTrailerBytes;
+    if (required_bytes <= reply.body.size() || required_bytes > reply.object_size) {
+      DEED_ASSIGN_OR_RETURN(object.metadata, DecodeMetadata(reply.body, object.trailer));
+    }
+    return {};
+  };
+  // A register can grow between two reads, so even the second read may be too short.
+  while (true) {
+    GetRequest request{.key = key, .range = ByteRange{.length = required_bytes}};
+    DEED_CO_ASSIGN_OR_RETURN(GetReply reply,
+                             co_await ReadVerified(pool, std::move(request), decode, deadline));
+    if (required_bytes <= reply.body.size()) {
+      object.token = std::move(reply.token);
+      object.payload_size = reply.object_size - required_bytes;
+      co_return object;
+    }
+  }
+}
+
+Status ParseMetadata(const std::string& key, const ObjectMetadata& object, ObjectKind kind,
+                     google::protobuf::MessageLite& message) {
+  if (object.trailer.kind != kind) {
+    return MakeError(StatusCode::kCorrupt, "{}: corrupt object: its kind is {} instead of {}", key,
+                     std::to_underlying(object.trailer.kind), std::to_underlying(kind));
+  }
+  const Status status = ParseMessage(object.metadata, message);
+  return status.ok() ? status : AddContext(status, key);
+}
+
+Task<Result<ListReply>> ListPage(PoolAccess& pool, ListRequest request, TimePoint deadline) {
+  Backoff backoff(pool.runtime);
+  while (true) {
+    Result<ListReply> page = co_await pool.store.List(
+        request, std::min(deadline, pool.runtime.GetTime() + GetRequestTimeout(0)));
+    if (!IsTransient(page.code()) || !co_await backoff.Wait(deadline)) {
+      co_return page;
+    }
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,93 @@
+// Registers: objects that are overwritten if their version matches, and never deleted (S3).
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "attempt/attempt.h"
+#include "attempt/pool_access.h"
+#include "attempt/resolver.h"
+#include "base/errors.h"
+#include "format/control.pb.h"
+#include "runtime/backoff.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// One revision of a register, with its value still serialized.
+struct StoredRevision {
+  pb::Register contents;  // Revision 0 stands for a missing object.
+  AttemptId attempt_id;
+  // Unset for a missing object, and for a revision that is known to be replaced (S1).
+  std::optional<VersionToken> token;
+};
+
+Task<Result<StoredRevision>> ReadRevision(PoolAccess& pool, std::string key, TimePoint deadline);
+
+// Returns the revision that follows `base` with a new attempt id, and the attempt that writes it.
+// `base` must be missing or have a token.
+std::pair<StoredRevision, Attempt> PrepareOverwrite(PoolAccess& pool, std::string key,
+                                                    const StoredRevision& base, std::string value);
+
+template <typename Message>
+struct Revision {
+  bool exists() const { return stored.contents.revision() > 0; }
+
+  Message value;  // The default value for a missing object.
+  StoredRevision stored;
+  // Set by UpdateRegister: an attempt of that call is proven to have written this revision.
+  bool is_own_write = false;
+};
+
+template <typename Message>
+Task<Result<Revision<Message>>> ReadRegister(PoolAccess& pool, std::string key,
+                                             TimePoint deadline) {
+  Revision<Message> revision;
+  DEED_CO_ASSIGN_OR_RETURN(revision.stored, co_await ReadRevision(pool, key, deadline));
+  if (Status status = ParseMessage(revision.stored.contents.value(), revision.value);
+      !status.ok()) {
+    co_return AddContext(status, key);
+  }
+  co_return revision;
+}
+
+// Overwrites the register with the value that `edit` makes of the current one, and returns the
+// revision written. If `edit` returns false, returns the revision that it was given.
+//
+// After a conflict, `edit` runs again on the newer value. That value may already contain the edit,
+// because an attempt that left the history is unresolved. After an error, an attempt may still be
+// applied. `base` saves the first read; `edit` must tolerate its age.
+template <typename Message>
+Task<Result<Revision<Message>>> UpdateRegister(
+    PoolAccess& pool, std::string key, std::function<bool(Message&)> edit, TimePoint deadline,
+    std::optional<Revision<Message>> base = std::nullopt) {
+  Backoff backoff(pool.runtime, 2ms, 250ms);
+  while (true) {
+    if (!base || (base->exists() && !base->stored.token)) {
+      DEED_CO_ASSIGN_OR_RETURN(base, co_await ReadRegister<Message>(pool, key, deadline));
+    }
+    Message value = base->value;
+    if (!edit(value)) {
+      base->is_own_write = false;
+      co_return std::move(*base);
+    }
+    auto [next, attempt] = PrepareOverwrite(pool, key, base->stored, value.SerializeAsString());
+    AttemptOutcome outcome = co_await ResolveAttempt(pool, std::move(attempt), deadline);
+    if (auto* committed = std::get_if<Committed>(&outcome)) {
+      next.token = std::move(committed->token);
+      co_return Revision<Message>{std::move(value), std::move(next), true};
+    }
+    const auto* unresolved = std::get_if<Unresolved>(&outcome);
+    const Status cause = unresolved != nullptr
+                             ? unresolved->cause
+                             : MakeError(StatusCode::kUnavailable, "{} is contended", key);
+    if (!IsTransient(cause.code()) || !co_await backoff.Wait(deadline)) {
+      co_return cause;
+    }
+    base.reset();
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,30 @@
+// The only code that sends writes to the store.
+#pragma once
+
+#include <string>
+
+#include "attempt/attempt.h"
+#include "attempt/pool_access.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Sends `attempt`, and settles any ambiguity with hedged read-backs and retransmissions. Returns
+// Unresolved at `deadline`, after an error that a retry does not cure, or when the register's
+// history no longer covers the attempt.
+Task<AttemptOutcome> ResolveAttempt(PoolAccess& pool, Attempt attempt, TimePoint deadline);
+
+// Resolves a new create-if-absent attempt.
+Task<AttemptOutcome> CreateObject(PoolAccess& pool, std::string key, ObjectBody body,
+                                  TimePoint deadline,
+                                  TrafficClass traffic_class = TrafficClass::kControl);
+
+// Resolves `attempt` however long that takes, and returns true if it is Committed. For the writer
+// of a log, which cannot continue before it knows.
+Task<bool> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt);
+
+// Transmits `attempt` once and returns the store's reply, which proves no conflict. For ProbeStore.
+Task<Result<VersionToken>> TransmitAttempt(PoolAccess& pool, const Attempt& attempt,
+                                           TimePoint deadline);
+
+}  // namespace deed

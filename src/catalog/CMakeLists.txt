@@ -1,0 +1,1 @@
+deed_add_layer(catalog deed_format PkgConfig::zstd)

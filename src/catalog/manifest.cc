@@ -1,0 +1,139 @@
+#include "catalog/manifest.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <string_view>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "deed/limits.h"
+#include "format/envelope.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+// `files` is sorted by path.
+Status CheckPathCollisions(const pb::FileList& files) {
+  const auto& list = files.files();
+  const auto is_before = [](const pb::File& file, std::string_view path) {
+    return file.path() < path;
+  };
+  for (auto file = list.begin(); file != list.end(); ++file) {
+    const std::string& path = file->path();
+    if (file != list.begin() && path == std::prev(file)->path()) {
+      return MakeError(StatusCode::kInvalidArgument, "duplicate file path {}", QuoteText(path));
+    }
+    for (size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
+      const std::string_view directory(path.data(), end);
+      if (std::lower_bound(list.begin(), file, directory, is_before)->path() == directory) {
+        return MakeError(StatusCode::kInvalidArgument, "file path {} is also the directory of {}",
+                         QuoteText(directory), QuoteText(path));
+      }
+    }
+  }
+  return {};
+}
+
+// A file is named by its SHA-256, and a chunked file by the SHA-256 of its chunk hashes.
+void AppendManifestEntry(const pb::File& file, std::string& manifest) {
+  AppendBigEndian(file.path().size(), 4, manifest);
+  manifest += file.path();
+  AppendBigEndian(GetFileSize(file), 8, manifest);
+  if (file.extents_size() == 1) {
+    manifest += file.extents(0).hash();
+    return;
+  }
+  std::string chunk_hashes;
+  for (const pb::Extent& extent : file.extents()) {
+    chunk_hashes += extent.hash();
+  }
+  manifest += ViewBytes(ComputeSha256(chunk_hashes));
+}
+
+}  // namespace
+
+uint64_t GetFileSize(const pb::File& file) {
+  uint64_t size = 0;
+  for (const pb::Extent& extent : file.extents()) {
+    size += extent.size();
+  }
+  return size;
+}
+
+Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>& spans) {
+  if (static_cast<size_t>(files.files_size()) > kMaxFilesPerPart) {
+    return MakeError(StatusCode::kTooLarge, "the part has {} files; the limit is {}",
+                     files.files_size(), kMaxFilesPerPart);
+  }
+  std::sort(files.mutable_files()->pointer_begin(), files.mutable_files()->pointer_end(),
+            [](const pb::File* a, const pb::File* b) { return a->path() < b->path(); });
+  DEED_RETURN_IF_ERROR(CheckPathCollisions(files));
+
+  pb::Content content;
+  std::string manifest;
+  std::vector<std::optional<uint32_t>> new_span_indexes(spans.size());
+  for (pb::File& file : *files.mutable_files()) {
+    for (pb::Extent& extent : *file.mutable_extents()) {
+      std::optional<uint32_t>& span_index = new_span_indexes.at(extent.span_index());
+      if (!span_index) {
+        span_index = content.spans_size();
+        *content.add_spans() = spans[extent.span_index()];
+      }
+      extent.set_span_index(*span_index);
+    }
+    AppendManifestEntry(file, manifest);
+    content.set_size(content.size() + GetFileSize(file));
+  }
+  if (content.size() > kMaxPartBytes) {
+    return MakeError(StatusCode::kTooLarge, "the part has {} bytes; the limit is {}",
+                     content.size(), kMaxPartBytes);
+  }
+  content.set_manifest_id(std::string(ViewBytes(ComputeSha256(manifest))));
+  content.set_files(files.SerializeAsString());
+  return content;
+}
+
+Result<pb::FileList> DecodeFiles(const pb::Content& content) {
+  pb::FileList files;
+  DEED_RETURN_IF_ERROR(ParseMessage(content.files(), files));
+  for (const pb::File& file : files.files()) {
+    for (const pb::Extent& extent : file.extents()) {
+      if (extent.span_index() >= static_cast<uint32_t>(content.spans_size())) {
+        return MakeError(StatusCode::kCorrupt, "corrupt manifest: file {} has no location",
+                         QuoteText(file.path()));
+      }
+    }
+  }
+  return files;
+}
+
+Result<pb::Content> DeriveContent(const pb::Content& source, const pb::Content& added,
+                                  const std::vector<std::string>& removed_paths) {
+  DEED_ASSIGN_OR_RETURN(pb::FileList source_files, DecodeFiles(source));
+  DEED_ASSIGN_OR_RETURN(pb::FileList files, DecodeFiles(added));
+  std::vector<pb::Span> spans(source.spans().begin(), source.spans().end());
+  spans.insert(spans.end(), added.spans().begin(), added.spans().end());
+
+  std::set<std::string> added_paths;
+  for (pb::File& file : *files.mutable_files()) {
+    added_paths.insert(file.path());
+    for (pb::Extent& extent : *file.mutable_extents()) {
+      extent.set_span_index(extent.span_index() + source.spans_size());
+    }
+  }
+  std::set<std::string> unmatched_paths(removed_paths.begin(), removed_paths.end());
+  for (pb::File& file : *source_files.mutable_files()) {
+    if (unmatched_paths.erase(file.path()) == 0 && !added_paths.contains(file.path())) {
+      *files.add_files() = std::move(file);
+    }
+  }
+  if (!unmatched_paths.empty()) {
+    return MakeError(StatusCode::kNotFound, "the source has no file {}",
+                     QuoteText(*unmatched_paths.begin()));
+  }
+  return BuildContent(std::move(files), spans);
+}
+
+}  // namespace deed

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "deed/part.h"
+#include "format/records.pb.h"
+
+namespace deed {
+
+// The type behind Part::locations.
+struct PartLocations {
+  pb::FileList files;
+  google::protobuf::RepeatedPtrField<pb::Span> spans;
+};
+
+}  // namespace deed

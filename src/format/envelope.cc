@@ -1,0 +1,77 @@
+#include "format/envelope.h"
+
+#include <limits>
+#include <string_view>
+#include <utility>
+
+#include "base/errors.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+constexpr std::string_view kMagic = "DEED";
+constexpr size_t kChecksummedBytes = 28;
+
+}  // namespace
+
+Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
+  DEED_CHECK(body.metadata.size() <= std::numeric_limits<int32_t>::max());
+  std::string trailer;
+  AppendBigEndian(body.metadata.size(), 4, trailer);
+  AppendBigEndian(ComputeCrc32c(body.metadata), 4, trailer);
+  trailer += ViewBytes(attempt_id.bytes);
+  AppendBigEndian(std::to_underlying(body.kind), 2, trailer);
+  AppendBigEndian(kFormatVersion, 2, trailer);
+  AppendBigEndian(ComputeCrc32c(trailer), 4, trailer);
+  trailer += kMagic;
+
+  Cord object = std::move(body.payload);
+  object.Append(std::move(body.metadata));
+  object.Append(std::move(trailer));
+  return object;
+}
+
+Result<Trailer> DecodeTrailer(const Cord& suffix) {
+  if (suffix.size() < kTrailerBytes) {
+    return MakeError(StatusCode::kCorrupt, "corrupt object: {} bytes are too few for a trailer",
+                     suffix.size());
+  }
+  const std::string bytes(suffix.Subcord(suffix.size() - kTrailerBytes, kTrailerBytes));
+  const std::string_view view = bytes;
+  if (!view.ends_with(kMagic) || ParseBigEndian(view.substr(kChecksummedBytes, 4)) !=
+                                     ComputeCrc32c(view.substr(0, kChecksummedBytes))) {
+    return MakeError(StatusCode::kCorrupt, "corrupt object: the trailer fails its checksum");
+  }
+  if (const uint64_t version = ParseBigEndian(view.substr(26, 2)); version != kFormatVersion) {
+    return MakeError(StatusCode::kUnsupportedFormat,
+                     "the object has format version {}, and this build reads version {}; upgrade "
+                     "deedstore",
+                     version, kFormatVersion);
+  }
+  return Trailer{.metadata_size = static_cast<uint32_t>(ParseBigEndian(view.substr(0, 4))),
+                 .metadata_crc32c = static_cast<uint32_t>(ParseBigEndian(view.substr(4, 4))),
+                 .attempt_id = {CopyBytes<16>(view.substr(8))},
+                 .kind = static_cast<ObjectKind>(ParseBigEndian(view.substr(24, 2)))};
+}
+
+Result<std::string> DecodeMetadata(const Cord& suffix, const Trailer& trailer) {
+  const size_t tail_size = size_t{trailer.metadata_size} + kTrailerBytes;
+  if (suffix.size() >= tail_size) {
+    std::string metadata(suffix.Subcord(suffix.size() - tail_size, trailer.metadata_size));
+    if (ComputeCrc32c(metadata) == trailer.metadata_crc32c) {
+      return metadata;
+    }
+  }
+  return MakeError(StatusCode::kCorrupt, "corrupt object: the metadata fails its checksum");
+}
+
+Status ParseMessage(std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (bytes.size() > std::numeric_limits<int>::max() ||
+      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return MakeError(StatusCode::kCorrupt, "corrupt {} message", message.GetTypeName());
+  }
+  return {};
+}
+
+}  // namespace deed

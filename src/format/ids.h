@@ -1,0 +1,68 @@
+// Identifiers of attempts, logs, rounds and collected objects.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "runtime/hash.h"
+
+namespace deed {
+
+// Random, and stored in the object that the attempt writes.
+struct AttemptId {
+  auto operator<=>(const AttemptId&) const = default;
+
+  std::array<uint8_t, 16> bytes{};
+};
+
+// Random and not zero. Creating the log's head proves that it is unique.
+struct LogId {
+  auto operator<=>(const LogId&) const = default;
+  std::string ToString() const;
+
+  uint64_t value = 0;
+};
+
+// The number of an announced collector round; 0 before the first.
+using Epoch = uint64_t;
+
+// Names an object that the collector counts references to. Encodings sort by kind, then segments
+// and checkpoints by (log, number), packs by generation, and blobs by (hash, generation).
+class ObjectId {
+ public:
+  enum class Kind : char { kBlob = 'b', kCheckpoint = 'c', kPack = 'p', kSegment = 's' };
+
+  static ObjectId ForSegment(LogId log, uint64_t sequence);
+  static ObjectId ForCheckpoint(LogId log, uint64_t number);
+  static ObjectId ForPack(Epoch generation, const AttemptId& attempt);
+  static ObjectId ForBlob(const Sha256Digest& hash, Epoch generation);
+
+  // Each returns nullopt for input that encoded() or ToKey() does not produce.
+  static std::optional<ObjectId> Decode(std::string_view encoded);
+  static std::optional<ObjectId> ParseKey(std::string_view key);
+
+  auto operator<=>(const ObjectId&) const = default;
+
+  const std::string& encoded() const { return encoded_; }
+  Kind kind() const { return static_cast<Kind>(encoded_.front()); }
+  std::string ToKey() const;
+
+  // For a segment or a checkpoint.
+  LogId GetLog() const;
+  uint64_t GetNumber() const;
+
+  // For a pack or a blob.
+  Epoch GetGeneration() const;
+
+ private:
+  explicit ObjectId(std::string encoded) : encoded_(std::move(encoded)) {}
+
+  std::string encoded_;
+};
+
+}  // namespace deed

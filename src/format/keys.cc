@@ -1,0 +1,43 @@
+#include "format/keys.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "base/bytes.h"
+
+namespace deed {
+namespace {
+
+constexpr const char* kBindingDirectory = "namespaces/";
+// Sorts before '/' and the digits, and keeps a key from being the directory of another.
+constexpr const char* kBindingSuffix = ".ns";
+// Stores that map keys to files limit a path component to 255 bytes.
+constexpr size_t kComponentDigits = 200;
+
+}  // namespace
+
+std::string GetMemberShardKey(uint32_t shard_index) {
+  return fmt::format("members/{}", shard_index);
+}
+
+std::string GetHeadKey(LogId log) { return fmt::format("logs/{}/head", log.ToString()); }
+
+std::string GetBindingKeyPrefix(std::string_view prefix) {
+  const std::string digits = EncodeHex(prefix);
+  return kBindingDirectory +
+         absl::StrJoin(absl::StrSplit(digits, absl::ByLength(kComponentDigits)), "/");
+}
+
+std::string GetBindingKey(std::string_view namespace_name) {
+  return GetBindingKeyPrefix(namespace_name) + kBindingSuffix;
+}
+
+std::optional<std::string> ParseBindingKey(std::string_view key) {
+  std::optional<std::string> name = DecodeHex(absl::StrReplaceAll(
+      ToAbslView(key), {{kBindingDirectory, ""}, {kBindingSuffix, ""}, {"/", ""}}));
+  return name && GetBindingKey(*name) == key ? name : std::nullopt;
+}
+
+}  // namespace deed

@@ -1,0 +1,30 @@
+// The keys of control objects. ObjectId::ToKey gives those of collected objects.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "format/ids.h"
+
+namespace deed {
+
+inline constexpr const char* kPoolKey = "pool";
+inline constexpr const char* kPeerSecretKey = "secret";
+inline constexpr const char* kCollectorStateKey = "gc/state";
+
+std::string GetMemberShardKey(uint32_t shard_index);
+
+std::string GetHeadKey(LogId log);
+
+// Binding keys sort like their namespaces, and hold no character that a store treats specially.
+std::string GetBindingKey(std::string_view namespace_name);
+
+// Returns the common prefix of the binding keys of the namespaces that start with `prefix`.
+std::string GetBindingKeyPrefix(std::string_view prefix);
+
+// Returns the namespace of a binding key, or nullopt for any other key.
+std::optional<std::string> ParseBindingKey(std::string_view key);
+
+}  // namespace deed

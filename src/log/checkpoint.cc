@@ -1,0 +1,196 @@
+#include "log/checkpoint.h"
+
+#include <algorithm>
+
+#include "attempt/reader.h"
+#include "log/reference_deltas.h"
+
+namespace deed {
+namespace {
+
+using Section = pb::Checkpoint::Section;
+using TermState = pb::Checkpoint::TermState;
+using SectionList = google::protobuf::RepeatedPtrField<Section>;
+
+// The bytes that one more request is worth when a state is loaded.
+constexpr uint64_t kRequestCostBytes = uint64_t{128} << 10;
+
+uint64_t SumSizes(const SectionList& sections) {
+  uint64_t size = 0;
+  for (const Section& section : sections) {
+    size += section.size();
+  }
+  return size;
+}
+
+void AddSection(std::string bytes, SectionList& sections, BuiltCheckpoint& checkpoint) {
+  Section& section = *sections.Add();
+  section.set_checkpoint_number(checkpoint.metadata.number());
+  section.set_position(checkpoint.metadata.position());
+  section.set_offset(checkpoint.payload.size());
+  section.set_size(bytes.size());
+  section.set_crc32c(ComputeCrc32c(bytes));
+  checkpoint.payload.Append(std::move(bytes));
+}
+
+void AppendToDelta(const pb::Slot& slot, const pb::Change& change, pb::SegmentList& delta) {
+  if (delta.segments().empty() || delta.segments().rbegin()->slot().sequence() != slot.sequence()) {
+    *delta.add_segments()->mutable_slot() = slot;
+  }
+  pb::Change& copy = *delta.mutable_segments()->rbegin()->add_changes();
+  copy = change;
+  for (pb::Part& part : *copy.mutable_removed()) {
+    part.clear_content();
+  }
+}
+
+void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
+  std::map<TermKey, TermState> terms;
+  for (TermState& term : *input.previous.mutable_terms()) {
+    TermKey key(term.namespace_name(), term.term());
+    if (!input.dropped_terms.contains(key)) {
+      terms.emplace(std::move(key), std::move(term));
+    }
+  }
+  for (auto& [key, encode] : input.snapshots) {
+    TermState& term = terms[key];
+    term.set_namespace_name(key.first);
+    term.set_term(key.second);
+    term.clear_snapshot();
+    term.clear_deltas();
+    for (std::string& piece : encode()) {
+      AddSection(std::move(piece), *term.mutable_snapshot(), checkpoint);
+    }
+  }
+  std::map<TermKey, pb::SegmentList> deltas;
+  for (const SegmentPointer& segment : input.segments) {
+    for (const pb::Change& change : segment->changes()) {
+      const TermKey key(change.namespace_name(), change.term());
+      DEED_CHECK(terms.contains(key));
+      if (change.is_release()) {
+        terms[key].set_is_released(true);
+      }
+      if (!input.snapshots.contains(key)) {
+        AppendToDelta(segment->slot(), change, deltas[key]);
+      }
+    }
+  }
+  for (const auto& [key, delta] : deltas) {
+    AddSection(delta.SerializeAsString(), *terms[key].mutable_deltas(), checkpoint);
+  }
+  for (auto& [key, term] : terms) {
+    *checkpoint.metadata.add_terms() = std::move(term);
+  }
+}
+
+void AddRetained(const CheckpointInput& input, BuiltCheckpoint& checkpoint,
+                 ReferenceDeltas& references) {
+  std::set<uint64_t> named_numbers;
+  for (const TermState& term : checkpoint.metadata.terms()) {
+    for (const SectionList* sections : {&term.snapshot(), &term.deltas()}) {
+      for (const Section& section : *sections) {
+        named_numbers.insert(section.checkpoint_number());
+      }
+    }
+  }
+  for (const pb::Checkpoint::Retained& retained : input.previous.retained()) {
+    if (named_numbers.contains(retained.number())) {
+      *checkpoint.metadata.add_retained() = retained;
+    } else {
+      references.Add(ObjectId::ForCheckpoint(input.log, retained.number()), -1,
+                     retained.payload_size());
+    }
+  }
+  pb::Checkpoint::Retained& own = *checkpoint.metadata.add_retained();
+  own.set_number(checkpoint.metadata.number());
+  own.set_payload_size(checkpoint.payload.size());
+  references.Add(ObjectId::ForCheckpoint(input.log, own.number()), 1, own.payload_size());
+}
+
+}  // namespace
+
+BuiltCheckpoint BuildCheckpoint(CheckpointInput input) {
+  BuiltCheckpoint checkpoint;
+  checkpoint.metadata.set_log_id(input.log.value);
+  checkpoint.metadata.set_number(input.previous.number() + 1);
+  checkpoint.metadata.set_position(input.previous.position() + input.segments.size());
+  AddTerms(input, checkpoint);
+
+  ReferenceDeltas references;
+  ReferenceDeltas holds;
+  holds.AddAll(input.previous.open_holds());
+  for (const SegmentPointer& segment : input.segments) {
+    references.AddSegment(*segment);
+    holds.AddAll(segment->hold_deltas());
+  }
+  AddRetained(input, checkpoint, references);
+  for (const auto& [object_id, delta] : references.entries()) {
+    *checkpoint.metadata.add_reference_deltas() = delta;
+  }
+  for (const auto& [object_id, hold] : holds.entries()) {
+    if (hold.count() != 0) {
+      *checkpoint.metadata.add_open_holds() = hold;
+    }
+  }
+  return checkpoint;
+}
+
+const TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key) {
+  const auto get_key = [](const TermState& term) {
+    return TermKey(term.namespace_name(), term.term());
+  };
+  const auto term = std::lower_bound(
+      checkpoint.terms().begin(), checkpoint.terms().end(), key,
+      [&](const TermState& entry, const TermKey& bound) { return get_key(entry) < bound; });
+  return term != checkpoint.terms().end() && get_key(*term) == key ? &*term : nullptr;
+}
+
+bool IsSnapshotDue(const TermState& term) {
+  return SumSizes(term.deltas()) + kRequestCostBytes * term.deltas_size() >
+         SumSizes(term.snapshot());
+}
+
+bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint) {
+  uint64_t used_bytes = 0;
+  for (const TermState& term : checkpoint.terms()) {
+    used_bytes += SumSizes(term.snapshot()) + SumSizes(term.deltas());
+  }
+  uint64_t retained_bytes = 0;
+  for (const pb::Checkpoint::Retained& retained : checkpoint.retained()) {
+    retained_bytes += retained.payload_size();
+  }
+  return retained_bytes > 3 * used_bytes;
+}
+
+Task<Result<pb::Checkpoint>> ReadCheckpoint(PoolAccess& pool, LogId log, uint64_t number,
+                                            TimePoint deadline) {
+  const std::string key = ObjectId::ForCheckpoint(log, number).ToKey();
+  DEED_CO_ASSIGN_OR_RETURN(
+      pb::Checkpoint checkpoint,
+      co_await ReadMessage<pb::Checkpoint>(pool, key, ObjectKind::kCheckpoint, deadline));
+  if (checkpoint.log_id() != log.value || checkpoint.number() != number) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it holds another checkpoint",
+                        key);
+  }
+  co_return checkpoint;
+}
+
+Task<Result<Cord>> ReadSection(PoolAccess& pool, LogId log, Section section, TimePoint deadline) {
+  if (section.size() == 0) {
+    co_return Cord();
+  }
+  const auto verify = [&](const GetReply& reply) {
+    return reply.body.size() == section.size() && ComputeCrc32c(reply.body) == section.crc32c()
+               ? Status()
+               : MakeError(StatusCode::kCorrupt,
+                           "corrupt object: the section at offset {} fails its checksum",
+                           section.offset());
+  };
+  GetRequest request{.key = ObjectId::ForCheckpoint(log, section.checkpoint_number()).ToKey(),
+                     .range = ByteRange{section.offset(), section.size()}};
+  DEED_CO_ASSIGN_OR_RETURN(GetReply reply,
+                           co_await ReadVerified(pool, std::move(request), verify, deadline));
+  co_return std::move(reply.body);
+}
+
+}  // namespace deed

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// No writer has more unproven segments, so no segment lies further than this after a seal.
+inline constexpr uint64_t kMaxPipelineDepth = 64;
+
+struct LogOptions {
+  // A batch of this size is sent without waiting for the flush interval.
+  size_t flush_bytes = size_t{1} << 20;
+  // A record whose changes are larger than this continues in the next segment.
+  size_t max_segment_metadata_bytes = size_t{8} << 20;
+  // While a segment is in flight, the next follows after this fraction of the median write
+  // latency. So a slow store gets larger batches, not more requests.
+  double flush_interval_fraction = 0.5;
+  uint64_t pipeline_depth = kMaxPipelineDepth;
+  // Back-pressure starts when the unproven segments hold this many bytes.
+  size_t max_unproven_bytes = size_t{256} << 20;
+
+  // A checkpoint bounds the tail that a takeover reads, by count and by size.
+  size_t checkpoint_segment_count = 96;
+  size_t checkpoint_metadata_bytes = size_t{16} << 20;
+
+  // How soon a writer notices a fence or a release request.
+  Duration busy_head_poll_interval = 200ms;
+  Duration idle_head_poll_interval = 1500ms;
+};
+
+}  // namespace deed

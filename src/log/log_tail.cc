@@ -1,0 +1,171 @@
+#include "log/log_tail.h"
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "attempt/register.h"
+#include "format/keys.h"
+#include "log/checkpoint.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kRunTimeout = 30s;
+// The read-ahead of a walk grows by kWindowGrowth slots for each segment that it finds.
+constexpr size_t kFirstWalkWindow = 16;
+constexpr size_t kLaterWalkWindow = 2;
+constexpr size_t kWindowGrowth = 3;
+constexpr size_t kMaxWindow = 64;
+
+}  // namespace
+
+LogTail::LogTail(PoolAccess& pool, LogId log)
+    : pool_(pool),
+      log_(log),
+      refresher_(pool.runtime, [this] { return ReadView(); }),
+      sealer_(pool.runtime, [this] { return CreateSeal(); }) {}
+
+Task<Result<std::shared_ptr<const LogView>>> LogTail::Refresh(TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
+  co_return view_;
+}
+
+Task<Result<std::shared_ptr<const LogView>>> LogTail::Seal(TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await sealer_.Run(deadline));
+  co_return view_;
+}
+
+Task<Status> LogTail::CreateSeal() {
+  if (view_ && view_->is_sealed) {
+    co_return Status();
+  }
+  const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
+  const auto fence = [](pb::Head& head) {
+    const bool is_open = head.state() == pb::Head::OPEN;
+    head.set_state(pb::Head::FENCED);
+    return is_open;
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(log_), fence, deadline)).status());
+  while (true) {
+    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
+    if (view_->is_sealed) {
+      co_return Status();
+    }
+    // Whoever wins the slot, the next refresh reads it and checks it against the floor (S8).
+    const AttemptOutcome outcome =
+        co_await CreateObject(pool_, ObjectId::ForSegment(log_, view_->end_position).ToKey(),
+                              {ObjectKind::kSeal}, deadline);
+    if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+      co_return unresolved->cause;
+    }
+    std::holds_alternative<Committed>(outcome) ? pool_.runtime.Count<"log.seals_created">()
+                                               : pool_.runtime.Count<"log.seal_conflicts">();
+  }
+}
+
+Task<Status> LogTail::ReadView() {
+  const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
+  if (!view_) {
+    DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
+  }
+  while (head_.state() != pb::Head::RETIRED) {
+    const uint64_t required_position = reported_position_;
+    DEED_CO_RETURN_IF_ERROR(co_await Walk(deadline));
+    const uint64_t end_position = GetEndPosition();
+    // S8: an empty slot or a seal ends the log only if the floor has not passed it.
+    DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
+    if (end_position < head_.floor()) {
+      pool_.runtime.Count<"log.walks_below_floor">();
+    } else if (end_position < required_position && head_.state() != pb::Head::RETIRED) {
+      co_return MakeError(StatusCode::kCorrupt, "{}: a proven segment is missing from the store",
+                          ObjectId::ForSegment(log_, end_position).ToKey());
+    } else if (end_position >= reported_position_) {
+      break;
+    }
+  }
+  PublishView();
+  co_return Status();
+}
+
+// Reads the head and the checkpoint that it names, and drops the segments below that.
+Task<Status> LogTail::FollowHead(TimePoint deadline) {
+  std::optional<uint64_t> missing_number;
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
+                             co_await ReadRegister<pb::Head>(pool_, GetHeadKey(log_), deadline));
+    const uint64_t number = head.value.checkpoint_number();
+    if (head.value.state() != pb::Head::RETIRED && number != checkpoint_->number()) {
+      Result<pb::Checkpoint> checkpoint = co_await ReadCheckpoint(pool_, log_, number, deadline);
+      if (checkpoint.code() == StatusCode::kNotFound) {
+        if (std::exchange(missing_number, number) == number) {
+          co_return MakeError(StatusCode::kCorrupt, "{}: the checkpoint is missing from the store",
+                              ObjectId::ForCheckpoint(log_, number).ToKey());
+        }
+        continue;
+      }
+      DEED_CO_RETURN_IF_ERROR(checkpoint.status());
+      const auto is_folded = [&](const SegmentPointer& segment) {
+        return segment->slot().sequence() < checkpoint->position();
+      };
+      std::erase_if(segments_, is_folded);
+      checkpoint_ = std::make_shared<pb::Checkpoint>(*std::move(checkpoint));
+    }
+    head_ = std::move(head.value);
+    co_return Status();
+  }
+}
+
+// Appends segments until a slot is empty or holds a seal.
+Task<Status> LogTail::Walk(TimePoint deadline) {
+  std::deque<Future<Result<SegmentPointer>>> reads;
+  TaskScope scope(pool_.runtime);
+  size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
+  while (true) {
+    while (reads.size() < window) {
+      reads.push_back(
+          SpawnFuture(scope, ReadSlot(pool_, log_, GetEndPosition() + reads.size(), deadline)));
+    }
+    Result<SegmentPointer> slot = co_await reads.front().Take();
+    reads.pop_front();
+    if (slot.code() == StatusCode::kNotFound || (slot.ok() && *slot == nullptr)) {
+      is_at_seal_ = slot.ok();
+      break;
+    }
+    DEED_CO_RETURN_IF_ERROR(slot.status());
+    segments_.push_back(*std::move(slot));
+    window = std::min(window + kWindowGrowth, kMaxWindow);
+  }
+  // A segment after the end takes no effect, but it shows whether the end is a lost segment.
+  for (const Future<Result<SegmentPointer>>& read : reads) {
+    const Result<SegmentPointer> slot = co_await read.Take();
+    if (!slot.ok() || *slot == nullptr) {
+      break;
+    }
+    reported_position_ = std::max(reported_position_, (*slot)->proven_position());
+  }
+  co_return Status();
+}
+
+void LogTail::PublishView() {
+  auto view = std::make_shared<LogView>();
+  view->head = head_;
+  if (head_.state() == pb::Head::RETIRED) {
+    view->end_position = head_.floor();
+    view->is_sealed = true;
+  } else {
+    view->checkpoint = checkpoint_;
+    view->segments = segments_;
+    while (!view->segments.empty() && view->segments.back()->is_continued()) {
+      pool_.runtime.Count<"log.unfinished_records_skipped">();
+      view->segments.pop_back();
+    }
+    view->end_position = GetEndPosition();
+    view->is_sealed = is_at_seal_;
+  }
+  view_ = std::move(view);
+}
+
+}  // namespace deed

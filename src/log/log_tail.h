@@ -1,0 +1,61 @@
+// Reading and sealing the log of another writer (S6-S8).
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "attempt/pool_access.h"
+#include "format/control.pb.h"
+#include "log/segment.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// A log at one instant: its checkpoint and the segments after it. A retired log has neither.
+struct LogView {
+  pb::Head head;
+  // The default value if the head names no checkpoint.
+  std::shared_ptr<const pb::Checkpoint> checkpoint = std::make_shared<pb::Checkpoint>();
+  // The segments that are in effect, from the floor on.
+  std::vector<SegmentPointer> segments;
+  // The first slot that holds no segment. Slots between `segments` and this one hold the start of
+  // an unfinished record.
+  uint64_t end_position = 0;
+  bool is_sealed = false;  // The slot at `end_position` holds the log's seal.
+};
+
+// Follows one log. Concurrent callers share the reads, and a refresh reads only new slots.
+class LogTail {
+ public:
+  LogTail(PoolAccess& pool, LogId log);
+
+  // Returns a view that includes every segment that was in effect when the call began. Fails with
+  // kCorrupt if a segment or the checkpoint is damaged or lost.
+  Task<Result<std::shared_ptr<const LogView>>> Refresh(TimePoint deadline);
+
+  // Fences the head, creates the seal unless one exists, and returns the final view.
+  Task<Result<std::shared_ptr<const LogView>>> Seal(TimePoint deadline);
+
+ private:
+  Task<Status> ReadView();
+  Task<Status> CreateSeal();
+  Task<Status> FollowHead(TimePoint deadline);
+  Task<Status> Walk(TimePoint deadline);
+  uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
+  void PublishView();
+
+  PoolAccess& pool_;
+  const LogId log_;
+  pb::Head head_;
+  std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
+  std::vector<SegmentPointer> segments_;
+  bool is_at_seal_ = false;
+  // The greatest position that any segment reports as proven.
+  uint64_t reported_position_ = 0;
+  std::shared_ptr<const LogView> view_;
+  Coalescer refresher_;
+  Coalescer sealer_;
+};
+
+}  // namespace deed

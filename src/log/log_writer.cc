@@ -1,0 +1,196 @@
+#include "log/log_writer.h"
+
+#include <utility>
+
+#include "attempt/resolver.h"
+#include "base/errors.h"
+
+namespace deed {
+
+LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
+    : pool_(pool), log_(log), options_(options), tasks_(pool.runtime) {
+  DEED_CHECK(options.pipeline_depth <= kMaxPipelineDepth);
+  OpenBatch(0);
+  tasks_.Spawn(RunFlusher());
+}
+
+uint64_t LogWriter::Append(Record record, ChangeVisitor visit) {
+  DEED_CHECK(!is_ended_ && !record.changes.empty());
+  const ObjectId payload_object = GetSegmentId(open_batch_.segment->slot());
+  const size_t payload_offset = open_batch_.payload.size();
+  open_batch_.total_bytes += record.payload.size();
+  unproven_bytes_ += record.payload.size();
+  open_batch_.payload.Append(std::move(record.payload));
+
+  for (pb::Change& change : record.changes) {
+    for (pb::Part& part : *change.mutable_added()) {
+      for (pb::Span& span : *part.mutable_content()->mutable_spans()) {
+        if (span.object_id().empty()) {
+          span.set_object_id(payload_object.encoded());
+          span.set_offset(span.offset() + payload_offset);
+        }
+      }
+    }
+    if (&change != &record.changes.front() &&
+        open_batch_.metadata_bytes >= options_.max_segment_metadata_bytes) {
+      pool_.runtime.Count<"log.continued_segments">();
+      open_batch_.segment->set_is_continued(true);
+      CloseBatch();
+    }
+    visit(change, open_batch_.segment->slot());
+    const size_t change_bytes = change.ByteSizeLong();
+    open_batch_.metadata_bytes += change_bytes;
+    open_batch_.total_bytes += change_bytes;
+    unproven_bytes_ += change_bytes;
+    open_batch_.segment->mutable_changes()->Add(std::move(change));
+  }
+
+  const uint64_t position = GetAppendedPosition();
+  if (open_batch_.total_bytes >= options_.flush_bytes) {
+    CloseBatch();
+  } else if (!std::exchange(is_flush_needed_, true)) {
+    flusher_wakeup_.NotifyAll();
+  }
+  return position;
+}
+
+void LogWriter::AppendHoldDelta(pb::ReferenceDelta delta) {
+  open_batch_.segment->mutable_hold_deltas()->Add(std::move(delta));
+}
+
+uint64_t LogWriter::GetAppendedPosition() const {
+  return open_batch_.segment->slot().sequence() + (IsOpenBatchEmpty() ? 0 : 1);
+}
+
+Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
+  if (position > open_batch_.segment->slot().sequence() && !std::exchange(is_flush_needed_, true)) {
+    flusher_wakeup_.NotifyAll();
+  }
+  while (proven_position_ < position) {
+    if (is_ended_) {
+      co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", log_.ToString());
+    }
+    if (!co_await progress_.Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable, "the write of {} is not proven yet",
+                          ObjectId::ForSegment(log_, proven_position_).ToKey());
+    }
+  }
+  co_return Status();
+}
+
+std::vector<SegmentPointer> LogWriter::TakeSegments() {
+  if (!IsOpenBatchEmpty()) {
+    CloseBatch();
+  }
+  untaken_metadata_bytes_ = 0;
+  return std::exchange(untaken_segments_, {});
+}
+
+void LogWriter::End() {
+  is_ended_ = true;
+  flusher_wakeup_.NotifyAll();
+  progress_.NotifyAll();
+  ended_.NotifyAll();
+}
+
+Task<> LogWriter::WaitUntilEnded() {
+  co_await ended_.WaitUntil([this] { return is_ended_; });
+}
+
+bool LogWriter::IsCheckpointDue() const {
+  return untaken_segments_.size() >= options_.checkpoint_segment_count ||
+         untaken_metadata_bytes_ >= options_.checkpoint_metadata_bytes;
+}
+
+Duration LogWriter::GetStallDuration() const {
+  return sent_position_ == proven_position_
+             ? Duration::zero()
+             : pool_.runtime.GetTime() - closed_batches_.front().send_time;
+}
+
+void LogWriter::OpenBatch(uint64_t sequence) {
+  open_batch_ = {};
+  is_flush_needed_ = false;
+  pb::Slot& slot = *open_batch_.segment->mutable_slot();
+  slot.set_log_id(log_.value);
+  slot.set_sequence(sequence);
+  slot.set_attempt_id(std::string(ViewBytes(pool_.CreateAttemptId().bytes)));
+}
+
+void LogWriter::CloseBatch() {
+  pb::Segment& segment = *open_batch_.segment;
+  segment.set_proven_position(proven_position_);
+  segment.set_payload_size(open_batch_.payload.size());
+  untaken_segments_.push_back(open_batch_.segment);
+  untaken_metadata_bytes_ += open_batch_.metadata_bytes;
+  closed_batches_.push_back(std::move(open_batch_));
+  OpenBatch(segment.slot().sequence() + 1);
+  flusher_wakeup_.NotifyAll();
+}
+
+bool LogWriter::IsOpenBatchEmpty() const {
+  return open_batch_.segment->changes().empty() && open_batch_.segment->hold_deltas().empty();
+}
+
+TimePoint LogWriter::GetNextSendTime() const {
+  const uint64_t in_flight_count = sent_position_ - proven_position_;
+  if (in_flight_count >= options_.pipeline_depth) {
+    return kNoDeadline;
+  }
+  if (in_flight_count < closed_batches_.size()) {
+    return TimePoint::min();
+  }
+  if (!is_flush_needed_) {
+    return kNoDeadline;
+  }
+  if (in_flight_count == 0) {
+    return TimePoint::min();
+  }
+  // Later segments cannot take effect before a stalled one, so they wait longer and grow.
+  const Duration latency = std::max(pool_.control_writes.latency.median(),
+                                    (last_send_time_ - closed_batches_.front().send_time) / 4);
+  return last_send_time_ +
+         std::chrono::duration_cast<Duration>(latency * options_.flush_interval_fraction);
+}
+
+Task<> LogWriter::RunFlusher() {
+  while (!is_ended_) {
+    const TimePoint now = pool_.runtime.GetTime();
+    if (const TimePoint send_time = GetNextSendTime(); send_time > now) {
+      co_await flusher_wakeup_.Wait(send_time);
+      continue;
+    }
+    const size_t index = sent_position_ - proven_position_;
+    if (index == closed_batches_.size()) {
+      CloseBatch();
+    }
+    closed_batches_[index].send_time = now;
+    last_send_time_ = now;
+    ++sent_position_;
+    tasks_.Spawn(WriteBatch(closed_batches_[index]));
+  }
+}
+
+Task<> LogWriter::WriteBatch(Batch& batch) {
+  const pb::Slot& slot = batch.segment->slot();
+  Attempt attempt = Attempt::Create(
+      GetSegmentId(slot).ToKey(),
+      {ObjectKind::kSegment, batch.segment->SerializeAsString(), std::move(batch.payload)},
+      {CopyBytes<16>(slot.attempt_id())});
+  pool_.runtime.Count<"log.segments">();
+  if (!co_await ResolveAttemptToEnd(pool_, std::move(attempt))) {
+    pool_.runtime.Count<"log.seal_found">();  // S6: the only foreign object in a log is a seal.
+    End();
+    co_return;
+  }
+  batch.is_proven = true;
+  while (!closed_batches_.empty() && closed_batches_.front().is_proven) {
+    unproven_bytes_ -= closed_batches_.front().total_bytes;
+    closed_batches_.pop_front();
+    ++proven_position_;
+    progress_.NotifyAll();
+  }
+  flusher_wakeup_.NotifyAll();
+}
+
+}  // namespace deed

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "attempt/pool_access.h"
+#include "log/log_options.h"
+#include "log/segment.h"
+#include "runtime/condition.h"
+#include "runtime/task_scope.h"
+
+namespace deed {
+
+// Changes that take effect together.
+struct Record {
+  std::vector<pb::Change> changes;
+  // The bytes of the added spans that have no object id yet.
+  Cord payload = {};
+};
+
+// Group commit: batches records into segments and creates them in consecutive slots.
+//
+// A position counts slots: the records below position p are those in slots 0 to p - 1.
+class LogWriter {
+ public:
+  using ChangeVisitor = absl::FunctionRef<void(const pb::Change&, const pb::Slot&)>;
+
+  LogWriter(PoolAccess& pool, LogId log, const LogOptions& options);
+
+  // Adds `record` to the open batch, and calls `visit` for each of its changes with the locations
+  // filled in. Returns the position at which the record takes effect.
+  uint64_t Append(Record record, ChangeVisitor visit);
+
+  // Adds a hold or its release to the open batch, but does not cause a flush.
+  void AppendHoldDelta(pb::ReferenceDelta delta);
+
+  // Returns the position that covers everything appended so far.
+  uint64_t GetAppendedPosition() const;
+
+  // Returns once every slot below `position` is proven (S5). An error decides nothing about the
+  // records in those slots (S9).
+  Task<Status> WaitUntilProven(uint64_t position, TimePoint deadline);
+
+  // Closes the open batch, and returns the segments closed since the previous call.
+  std::vector<SegmentPointer> TakeSegments();
+
+  // Stops all writes, because the log is fenced or sealed.
+  void End();
+  Task<> WaitUntilEnded();
+
+  LogId log() const { return log_; }
+  bool is_ended() const { return is_ended_; }
+  uint64_t proven_position() const { return proven_position_; }
+  bool IsOverloaded() const { return unproven_bytes_ > options_.max_unproven_bytes; }
+  bool IsCheckpointDue() const;
+  TimePoint last_send_time() const { return last_send_time_; }
+
+  // Returns the time for which the oldest unproven segment has been in flight.
+  Duration GetStallDuration() const;
+
+ private:
+  struct Batch {
+    std::shared_ptr<pb::Segment> segment = std::make_shared<pb::Segment>();
+    Cord payload;
+    size_t metadata_bytes = 0;
+    size_t total_bytes = 0;
+    TimePoint send_time;
+    bool is_proven = false;
+  };
+
+  void OpenBatch(uint64_t sequence);
+  void CloseBatch();
+  bool IsOpenBatchEmpty() const;
+  TimePoint GetNextSendTime() const;
+  Task<> RunFlusher();
+  Task<> WriteBatch(Batch& batch);
+
+  PoolAccess& pool_;
+  const LogId log_;
+  const LogOptions options_;
+
+  Batch open_batch_;
+  bool is_flush_needed_ = false;
+  // The batch of slot `proven_position_` and all later closed batches.
+  std::deque<Batch> closed_batches_;
+  uint64_t proven_position_ = 0;
+  uint64_t sent_position_ = 0;
+  size_t unproven_bytes_ = 0;
+  TimePoint last_send_time_;
+  std::vector<SegmentPointer> untaken_segments_;
+  size_t untaken_metadata_bytes_ = 0;
+  bool is_ended_ = false;
+
+  Condition flusher_wakeup_;
+  Condition progress_;
+  Condition ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace deed

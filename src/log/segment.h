@@ -1,0 +1,24 @@
+// Reading one slot of a log.
+#pragma once
+
+#include <memory>
+
+#include "attempt/pool_access.h"
+#include "format/ids.h"
+#include "format/records.pb.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+using SegmentPointer = std::shared_ptr<const pb::Segment>;
+
+inline ObjectId GetSegmentId(const pb::Slot& slot) {
+  return ObjectId::ForSegment({slot.log_id()}, slot.sequence());
+}
+
+// Returns the records of the segment in a slot, or null for a seal. Fails with kNotFound for an
+// empty slot.
+Task<Result<SegmentPointer>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
+                                      TimePoint deadline);
+
+}  // namespace deed

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "attempt/pool_access.h"
+#include "data/reference_source.h"
+#include "deed/node.h"
+#include "format/control.pb.h"
+#include "node/node_tuning.h"
+#include "runtime/peer_transport.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// A node on injected interfaces and one thread. The methods are those of deed::Node. Destroying it
+// without Close is a crash. Its Tasks and Holds must be destroyed before it.
+class NodeCore {
+ public:
+  // `transport` is null in kReadOnly mode. `pool` and `transport` must outlive the node.
+  NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings, NodeOptions options,
+           NodeTuning tuning = {});
+  ~NodeCore();
+
+  // In kServer mode, opens the node's log and seals those of earlier processes with its server id.
+  Task<Status> Start(TimePoint deadline);
+
+  // Stops serving, checkpoints and seals the log, so that peers take over without a timeout.
+  Task<> Close(TimePoint deadline);
+
+  // Thread-safe if the Runtime's wall clock and random generator are.
+  OperationId CreateOperationId();
+
+  Task<Result<Outcome>> Commit(Transaction transaction);
+  Task<Result<Outcome>> WaitForOperation(OperationRequest request);
+  Task<Result<Outcome>> AbortOperation(OperationRequest request);
+  Task<Result<Part>> Resolve(PartRequest request);
+  Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
+                                   TimePoint deadline);
+  Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
+
+  // Leaves `buffered_bytes` zero.
+  NodeStatus GetStatus() const;
+
+  ReferenceSource& GetReferenceSource();
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace deed

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "log/log_options.h"
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// Sizes and timeouts that users need not set. They decide when a node acts, never what is true, so
+// every value is safe; the simulator draws its own.
+struct NodeTuning {
+  LogOptions log;
+
+  // A peer that was silent for `ping_delay` during a call is pinged, and is unreachable if it does
+  // not answer within `ping_timeout`.
+  Duration ping_delay = 150ms;
+  Duration ping_timeout = 250ms;
+  // An unreachable leader is sealed if its log stands still for this long, plus a few store round
+  // trips, after a release request.
+  Duration seal_grace = 300ms;
+  // A leader that has not reached the store for `stall_threshold` is sealed by a node that has
+  // reached it for `stall_grace`.
+  Duration stall_threshold = 4s;
+  Duration stall_grace = 4s;
+  // A leader whose log advances is sealed only if it ignores a release request for this long.
+  Duration max_release_wait = 20s;
+  // How long a node waits for another node's takeover before it starts its own.
+  Duration claim_timeout = 1500ms;
+
+  // Period of checkpoint, epoch and horizon checks.
+  Duration maintenance_interval = 100ms;
+  // A checkpoint follows an adoption after this delay, so that the predecessors can be dropped.
+  Duration adoption_checkpoint_delay = 2s;
+  // A large record is split into changes of at most this many parts.
+  int max_parts_per_change = 1000;
+};
+
+}  // namespace deed
