@@ -1,1 +1,10 @@
 add_subdirectory(model)
+
+deed_add_layer(emulator deed_s3_server deed_store_model nlohmann_json::nlohmann_json)
+
+add_executable(deed-emulator main.cc)
+target_link_libraries(deed-emulator PRIVATE deed_emulator CLI11::CLI11)
+if(NOT DEED_SANITIZERS)
+  find_package(mimalloc REQUIRED)
+  target_link_libraries(deed-emulator PRIVATE mimalloc)
+endif()

@@ -107,12 +107,7 @@ Task<Result<std::vector<DeleteFailure>>> ModelStore::Delete(std::vector<std::str
   DEED_CHECK(!keys.empty() && keys.size() <= kMaxKeysPerDelete);
   StoreRequest request{.method = StoreMethod::kDelete, .keys = std::move(keys)};
   DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(request), deadline));
-  std::vector<DeleteFailure> failures;
-  failures.reserve(reply.undeleted_keys.size());
-  for (std::string& key : reply.undeleted_keys) {
-    failures.push_back({std::move(key), {StatusCode::kUnavailable, "InternalError"}});
-  }
-  co_return failures;
+  co_return ListDeleteFailures(reply, {StatusCode::kUnavailable, "InternalError"});
 }
 
 Task<Result<bool>> ModelStore::IsVersioningEnabled(TimePoint /*deadline*/) {

@@ -85,8 +85,7 @@ Task<StoreReply> StoreModel::Execute(Runtime& runtime, const StoreRequest& reque
     latency = std::max(latency, kMinRaceLatency);
   }
   const TimePoint upload_end_time =
-      request.arrival_time +
-      model.GetTransferTime(request.is_body_uploaded ? request.object.size : 0);
+      request.arrival_time + model.GetTransferTime(request.GetUploadedBytes());
   const TimePoint apply_time =
       upload_end_time + ScaleDuration(latency, 0.1 + 0.8 * random.GenerateFraction());
   TimePoint reply_time = upload_end_time + latency;
@@ -134,7 +133,7 @@ FaultDecision StoreModel::AdmitRequest(const StoreRequest& request) {
                                        : FaultDecision{.fault = Fault::kPrefixRateLimit};
   statistics_.UpdateCounters(key, [&](StoreCounters& counters) {
     ++counters.request_counts[std::to_underlying(request.method)];
-    counters.uploaded_bytes += request.is_body_uploaded ? request.object.size : 0;
+    counters.uploaded_bytes += request.GetUploadedBytes();
     if (decision.fault) {
       counters.fault_counts[std::to_underlying(*decision.fault)] +=
           std::max<size_t>(decision.undeleted_keys.size(), 1);
@@ -155,7 +154,7 @@ Task<StoreReply> StoreModel::Apply(Runtime& runtime, StoreRequest request) {
 StoreReply StoreModel::ApplyNow(const StoreRequest& request) {
   switch (request.method) {
     case StoreMethod::kPut:
-      return ApplyPut(request);
+      return request.put_kind == PutKind::kStaging ? StoreReply() : ApplyPut(request);
     case StoreMethod::kDelete:
       return ApplyDelete(request);
     case StoreMethod::kList:

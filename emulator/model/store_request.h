@@ -24,7 +24,15 @@ inline bool IsWrite(StoreMethod method) {
   return method == StoreMethod::kPut || method == StoreMethod::kDelete;
 }
 
+enum class PutKind {
+  kUpload,
+  kCopy,     // The bytes come from inside the store, so they take no transfer time.
+  kStaging,  // A step of a multipart upload, which has latency and faults but changes no object.
+};
+
 struct StoreRequest {
+  uint64_t GetUploadedBytes() const { return put_kind == PutKind::kCopy ? 0 : object.size; }
+
   StoreMethod method = StoreMethod::kGet;
   std::shared_ptr<ObjectTable> table;
   std::string client;
@@ -33,9 +41,9 @@ struct StoreRequest {
   // When the first byte arrived. The latency counts from then.
   TimePoint arrival_time;
 
-  StoredObject object;             // PUT.
-  WriteCondition condition;        // PUT.
-  bool is_body_uploaded = true;    // PUT: false for a copy inside the store.
+  StoredObject object;       // PUT.
+  WriteCondition condition;  // PUT.
+  PutKind put_kind = PutKind::kUpload;
   std::optional<ByteRange> range;  // GET and HEAD.
   ListQuery list_query;            // LIST.
 };
@@ -62,5 +70,15 @@ struct StoreReply {
   // When set, the caller must run StoreModel::ApplyLate, whatever happens to the sender.
   std::optional<TimePoint> late_apply_time;
 };
+
+// Pairs each of the reply's undeleted keys with `error`.
+inline std::vector<DeleteFailure> ListDeleteFailures(const StoreReply& reply, const Status& error) {
+  std::vector<DeleteFailure> failures;
+  failures.reserve(reply.undeleted_keys.size());
+  for (const std::string& key : reply.undeleted_keys) {
+    failures.push_back({key, error});
+  }
+  return failures;
+}
 
 }  // namespace deed

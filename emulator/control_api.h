@@ -1,0 +1,23 @@
+// The /_emulator endpoints.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "emulator/model/store_model.h"
+#include "net/http_server.h"
+
+namespace deed {
+
+inline constexpr std::string_view kControlPathPrefix = "/_emulator/";
+
+// Parses a JSON object of fault settings, or an array of such objects.
+Result<std::vector<FaultSettings>> ParseFaultRules(std::string_view json_text);
+
+// Requires "Authorization: Bearer `token`" if `token` is set.
+Task<> ServeControlRequest(StoreModel& model, const std::optional<std::string>& token,
+                           HttpExchange& exchange);
+
+}  // namespace deed

@@ -1,0 +1,53 @@
+#include "emulator/emulator.h"
+
+#include <functional>
+
+#include "base/errors.h"
+#include "emulator/control_api.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxConnectionCount = 262'144;
+
+}  // namespace
+
+Result<std::unique_ptr<Emulator>> Emulator::Start(const EmulatorOptions& options) {
+  std::unique_ptr<Emulator> emulator(new Emulator(options));
+  DEED_ASSIGN_OR_RETURN(const bool is_loopback, IsLoopbackAddress(options.listen_address));
+  if (!is_loopback) {
+    if (!options.has_explicit_credentials) {
+      return MakeError(
+          StatusCode::kMisconfigured,
+          "the non-loopback listener {} requires --access-key-id and --secret-access-key",
+          options.listen_address);
+    }
+    emulator->control_token_ = options.credentials.secret_access_key;
+  }
+  DEED_ASSIGN_OR_RETURN(emulator->buckets_,
+                        BucketRegistry::Open(options.data_directory, emulator->model_));
+  for (const std::string& name : options.buckets) {
+    if (!emulator->buckets_->FindBucket(name).ok()) {
+      DEED_RETURN_IF_ERROR(emulator->buckets_->CreateBucket(name));
+    }
+  }
+  emulator->backend_ =
+      std::make_unique<ModelBackend>(emulator->model_, *emulator->buckets_, options.credentials);
+  const HttpServerOptions http_options{.listen_address = options.listen_address,
+                                       .thread_count = options.thread_count,
+                                       .max_connection_count = kMaxConnectionCount};
+  DEED_ASSIGN_OR_RETURN(
+      emulator->http_server_,
+      HttpServer::Start(http_options, std::bind_front(&Emulator::ServeRequest, emulator.get())));
+  return emulator;
+}
+
+Task<> Emulator::ServeRequest(HttpExchange& exchange) {
+  // No bucket name starts with an underscore.
+  if (exchange.GetRequest().target.starts_with(kControlPathPrefix)) {
+    return ServeControlRequest(model_, control_token_, exchange);
+  }
+  return ServeS3Request(*backend_, server_options_, exchange);
+}
+
+}  // namespace deed

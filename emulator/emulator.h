@@ -1,0 +1,55 @@
+// The S3 emulator: the store model behind an HTTP server. See docs/emulator.md.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "emulator/bucket_registry.h"
+#include "emulator/model/store_model.h"
+#include "emulator/model_backend.h"
+#include "net/http_server.h"
+#include "s3_server/s3_server.h"
+
+namespace deed {
+
+struct EmulatorOptions {
+  std::string listen_address = "127.0.0.1:0";
+  size_t thread_count = 1;
+  std::filesystem::path data_directory;  // Empty keeps the objects in memory.
+  std::vector<std::string> buckets = {"deed"};
+  EmulatorCredentials credentials;
+  bool has_explicit_credentials = false;  // Required for a non-loopback listener.
+  S3ServerOptions server;
+  StoreModelOptions model = {.shard_count = 256, .statistics_group_depth = 2};
+};
+
+class Emulator {
+ public:
+  // Returns once the emulator accepts connections.
+  static Result<std::unique_ptr<Emulator>> Start(const EmulatorOptions& options);
+
+  // Returns http://HOST:PORT.
+  std::string GetEndpoint() const { return "http://" + http_server_->GetAddress(); }
+
+  StoreModel& model() { return model_; }
+  BucketRegistry& buckets() { return *buckets_; }
+
+ private:
+  explicit Emulator(const EmulatorOptions& options)
+      : server_options_(options.server), model_(options.model) {}
+
+  Task<> ServeRequest(HttpExchange& exchange);
+
+  S3ServerOptions server_options_;
+  std::optional<std::string> control_token_;
+  StoreModel model_;
+  std::unique_ptr<BucketRegistry> buckets_;
+  std::unique_ptr<ModelBackend> backend_;
+  std::unique_ptr<HttpServer> http_server_;
+};
+
+}  // namespace deed

@@ -1,0 +1,111 @@
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <string>
+#include <thread>
+
+#include "emulator/emulator.h"
+
+namespace deed {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+void AddServerOptions(CLI::App& app, EmulatorOptions& options) {
+  EmulatorCredentials& credentials = options.credentials;
+  app.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port");
+  app.add_option("--data-dir", options.data_directory, "Keep objects durably in this directory");
+  app.add_option("--bucket", options.buckets, "Create this bucket if it is missing; repeatable");
+  app.add_option("--threads", options.thread_count, "Number of I/O threads")
+      ->check(CLI::Range(1, 1024));
+  app.add_option("--domain", options.server.domain, "Serve BUCKET.DOMAIN in virtual-host style");
+  const CLI::Validator non_empty(
+      [](const std::string& value) { return value.empty() ? "must not be empty" : ""; }, "");
+  app.add_option("--access-key-id", credentials.access_key_id, "Also accepted as ID.CLIENT")
+      ->check(non_empty);
+  app.add_option("--secret-access-key", credentials.secret_access_key)->check(non_empty);
+}
+
+void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
+  static const std::map<std::string, LatencyModel> kLatencyModels{
+      {"s3", kS3Latency}, {"express", kExpressLatency}, {"none", kNoLatency}};
+  options.latency = kS3Latency;
+  app.add_option_function<std::string>(
+         "--latency", [&](const std::string& name) { options.latency = kLatencyModels.at(name); },
+         "Latency model")
+      ->check(CLI::IsMember(kLatencyModels))
+      ->default_str("s3");
+  app.add_option("--seed", options.seed, "Seed of the latencies and of faults without their own");
+  app.add_option("--stats-depth", options.statistics_group_depth,
+                 "Number of leading path components by which statistics are grouped")
+      ->check(CLI::Range(0, 16));
+  app.add_flag("--enforce-prefix-rates", options.enforces_prefix_rates,
+               "Throttle each key prefix above 3,500 writes or 5,500 reads per second");
+  app.add_flag("--ignore-conditions", options.defects.ignores_conditions,
+               "Defect: ignore If-None-Match and If-Match in writes");
+  app.add_flag("--racing-creates-win", options.defects.lets_racing_creates_win,
+               "Defect: let concurrent creates of one key all succeed");
+  app.add_flag("--versioned", options.defects.is_versioned,
+               "Defect: report that versioning is enabled");
+}
+
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+int RunEmulator(const EmulatorOptions& options) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("deed-emulator"));
+  RaiseOpenFileLimit();
+  std::signal(SIGPIPE, SIG_IGN);
+  // Blocked before any thread starts, so that only sigwait receives them.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  const Result<std::unique_ptr<Emulator>> emulator = Emulator::Start(options);
+  if (!emulator.ok()) {
+    fmt::print(stderr, "deed-emulator: {}\n", emulator.status().message());
+    return EXIT_FAILURE;
+  }
+  fmt::print("{{\"endpoint\": \"{}\"}}\n", (*emulator)->GetEndpoint());
+  std::fflush(stdout);
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  // Every acknowledged write is already durable, and freeing millions of objects takes seconds.
+  std::_Exit(EXIT_SUCCESS);
+}
+
+}  // namespace
+}  // namespace deed
+
+int main(int argc, char** argv) {
+  deed::EmulatorOptions options{
+      .listen_address = "127.0.0.1:9000",
+      .thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, 16U)};
+  CLI::App app("An S3 emulator with latency models and fault injection.", "deed-emulator");
+  app.option_defaults()->always_capture_default();
+  deed::AddServerOptions(app, options);
+  deed::AddModelOptions(app, options.model);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : deed::kUsageExitCode;
+  }
+  options.has_explicit_credentials =
+      app.count("--access-key-id") > 0 && app.count("--secret-access-key") > 0;
+  return deed::RunEmulator(options);
+}

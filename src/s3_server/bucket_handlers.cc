@@ -1,0 +1,183 @@
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "s3_server/handlers.h"
+#include "s3_server/s3_server.h"
+#include "s3_server/xml_response.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kMaxListEntryCount = 1000;
+// Makes a continuation token non-empty even if the listing continues at its start.
+constexpr char kTokenVersion = '1';
+
+Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
+  DEED_ASSIGN_OR_RETURN(const uint64_t max_keys,
+                        call.ParseNumberParameter("max-keys", kMaxListEntryCount));
+  S3ListQuery query{.prefix = call.GetParameter("prefix"),
+                    .delimiter = call.GetParameter("delimiter"),
+                    .start_after = call.GetParameter(is_version_2 ? "start-after" : "marker"),
+                    .max_entry_count = std::min(max_keys, kMaxListEntryCount)};
+  const std::string token = call.GetParameter("continuation-token");
+  if (is_version_2 && !token.empty() &&
+      (token[0] != kTokenVersion || !absl::Base64Unescape(token.substr(1), &query.start_after))) {
+    return MakeS3Error(S3Error::kInvalidArgument, "continuation-token is not from this server");
+  }
+  if (call.target.FindParameter("encoding-type").value_or("url") != "url") {
+    return MakeS3Error(S3Error::kInvalidArgument, "encoding-type must be url");
+  }
+  return query;
+}
+
+// Applies the request's encoding-type.
+std::string EncodeKey(const S3Call& call, const std::string& key) {
+  return call.target.FindParameter("encoding-type") ? PercentEncodePath(key) : key;
+}
+
+void AppendPosition(const S3Call& call, const S3ListPage& page, bool is_version_2,
+                    XmlResponse& xml) {
+  xml.Append("IsTruncated", page.next_start_after.has_value());
+  if (!is_version_2) {
+    xml.Append("Marker", EncodeKey(call, call.GetParameter("marker")));
+    if (page.next_start_after) {
+      xml.Append("NextMarker", EncodeKey(call, *page.next_start_after));
+    }
+    return;
+  }
+  xml.Append("KeyCount", page.objects.size() + page.common_prefixes.size());
+  if (call.target.FindParameter("start-after")) {
+    xml.Append("StartAfter", EncodeKey(call, call.GetParameter("start-after")));
+  }
+  if (call.target.FindParameter("continuation-token")) {
+    xml.Append("ContinuationToken", call.GetParameter("continuation-token"));
+  }
+  if (page.next_start_after) {
+    xml.Append("NextContinuationToken", kTokenVersion + absl::Base64Escape(*page.next_start_after));
+  }
+}
+
+void AppendEntries(const S3Call& call, const S3ListPage& page, XmlResponse& xml) {
+  for (const S3ListedObject& object : page.objects) {
+    const pugi::xml_node contents = xml.root().append_child("Contents");
+    AppendElement(contents, "Key", EncodeKey(call, object.key));
+    AppendObjectInfo(contents, object.info);
+    AppendElement(contents, "StorageClass", "STANDARD");
+  }
+  for (const std::string& prefix : page.common_prefixes) {
+    AppendElement(xml.root().append_child("CommonPrefixes"), "Prefix", EncodeKey(call, prefix));
+  }
+}
+
+Result<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
+  std::vector<std::string> keys;
+  for (const pugi::xml_node object : root.children("Object")) {
+    if (object.child("ETag") || object.child("VersionId")) {
+      return MakeS3Error(S3Error::kNotImplemented, "Object supports neither ETag nor VersionId");
+    }
+    keys.emplace_back(object.child_value("Key"));
+    DEED_RETURN_IF_ERROR(ValidateObjectKey(keys.back()));
+  }
+  if (keys.empty() || keys.size() > kMaxKeysPerDelete) {
+    return MakeS3Error(S3Error::kMalformedXml, "Delete must have 1 to {} Object elements",
+                       kMaxKeysPerDelete);
+  }
+  return keys;
+}
+
+}  // namespace
+
+Task<Status> HandleListBuckets(const S3Call& call) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto buckets, co_await call.backend.ListBuckets(call.request));
+  const XmlResponse xml("ListAllMyBucketsResult");
+  pugi::xml_node list = xml.root().append_child("Buckets");
+  for (const S3BucketInfo& bucket : buckets) {
+    const pugi::xml_node entry = list.append_child("Bucket");
+    AppendElement(entry, "Name", bucket.name);
+    // Backends keep no creation time, but clients require the element.
+    AppendElement(entry, "CreationDate", "1970-01-01T00:00:00.000Z");
+  }
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+Task<Status> HandleCreateBucket(const S3Call& call) {
+  DEED_CO_RETURN_IF_ERROR(ValidateBucketName(call.request.bucket));
+  DEED_CO_RETURN_IF_ERROR(co_await call.backend.CreateBucket(call.request));
+  co_return co_await call.Respond({.headers = {{"Location", "/" + call.request.bucket}}});
+}
+
+Task<Status> HandleHeadBucket(const S3Call& call) {
+  DEED_CO_RETURN_IF_ERROR((co_await call.backend.GetBucket(call.request)).status());
+  co_return co_await call.Respond({});
+}
+
+Task<Status> HandleDeleteBucket(const S3Call& call) {
+  DEED_CO_RETURN_IF_ERROR(co_await call.backend.DeleteBucket(call.request));
+  co_return co_await call.Respond({.status = 204});
+}
+
+Task<Status> HandleGetBucketVersioning(const S3Call& call) {
+  DEED_CO_ASSIGN_OR_RETURN(const S3BucketInfo info, co_await call.backend.GetBucket(call.request));
+  XmlResponse xml("VersioningConfiguration");
+  if (info.is_versioned) {
+    xml.Append("Status", "Enabled");
+  }
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+Task<Status> HandleGetBucketLocation(const S3Call& call) {
+  DEED_CO_RETURN_IF_ERROR((co_await call.backend.GetBucket(call.request)).status());
+  co_return co_await call.Respond(XmlResponse("LocationConstraint").Serialize());
+}
+
+Task<Status> HandleListObjects(const S3Call& call) {
+  const bool is_version_2 = call.GetParameter("list-type") == "2";
+  DEED_CO_ASSIGN_OR_RETURN(const S3ListQuery query, ParseListQuery(call, is_version_2));
+  DEED_CO_ASSIGN_OR_RETURN(S3ListPage page, co_await call.backend.ListObjects(call.request, query));
+  if (query.max_entry_count == 0) {
+    page.next_start_after.reset();  // As in S3, so that a paginator ends.
+  }
+  XmlResponse xml("ListBucketResult");
+  xml.Append("Name", call.request.bucket);
+  xml.Append("Prefix", EncodeKey(call, query.prefix));
+  xml.Append("MaxKeys", query.max_entry_count);
+  if (!query.delimiter.empty()) {
+    xml.Append("Delimiter", EncodeKey(call, query.delimiter));
+  }
+  if (call.target.FindParameter("encoding-type")) {
+    xml.Append("EncodingType", "url");
+  }
+  AppendPosition(call, page, is_version_2, xml);
+  AppendEntries(call, page, xml);
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+Task<Status> HandleDeleteObjects(const S3Call& call) {
+  pugi::xml_document document;
+  DEED_CO_ASSIGN_OR_RETURN(const pugi::xml_node root,
+                           co_await call.ReadXml("Delete", {.requires_checksum = true}, document));
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, ParseDeletedKeys(root));
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
+                           co_await call.backend.DeleteObjects(call.request, keys));
+  const XmlResponse xml("DeleteResult");
+  const bool is_quiet = root.child("Quiet").text().as_bool();
+  for (const std::string& key : keys) {
+    const auto failure = std::ranges::find(failures, key, &DeleteFailure::key);
+    if (failure != failures.end()) {
+      const S3ErrorDescription error = DescribeS3Error(failure->error);
+      const pugi::xml_node entry = xml.root().append_child("Error");
+      AppendElement(entry, "Key", key);
+      AppendElement(entry, "Code", error.code);
+      AppendElement(entry, "Message", error.message);
+    } else if (!is_quiet) {
+      AppendElement(xml.root().append_child("Deleted"), "Key", key);
+    }
+  }
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+}  // namespace deed

@@ -1,0 +1,96 @@
+#include "s3_server/checksum.h"
+
+#include <isa-l/crc.h>
+#include <openssl/evp.h>
+
+#include <boost/crc.hpp>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/errors.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+class DigestChecksum final : public Checksum {
+ public:
+  explicit DigestChecksum(const EVP_MD* algorithm) : digest_(EVP_MD_get_size(algorithm), '\0') {
+    DEED_CHECK(EVP_DigestInit_ex2(context_.get(), algorithm, nullptr) == 1);
+  }
+
+  void Update(std::string_view bytes) override {
+    DEED_CHECK(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
+  }
+
+  std::string Finish() override {
+    auto* output = reinterpret_cast<uint8_t*>(digest_.data());
+    DEED_CHECK(EVP_DigestFinal_ex(context_.get(), output, nullptr) == 1);
+    return digest_;
+  }
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+  std::string digest_;
+};
+
+template <typename Value>
+class CrcChecksum final : public Checksum {
+ public:
+  using Extend = Value (*)(std::string_view bytes, Value previous_crc);
+
+  explicit CrcChecksum(Extend extend) : extend_(extend) {}
+
+  void Update(std::string_view bytes) override { crc_ = extend_(bytes, crc_); }
+
+  std::string Finish() override {
+    std::string bytes;
+    AppendBigEndian(crc_, sizeof(Value), bytes);
+    return bytes;
+  }
+
+ private:
+  Extend extend_;
+  Value crc_ = 0;
+};
+
+uint32_t ComputeCrc32(std::string_view bytes, uint32_t previous_crc) {
+  return crc32_gzip_refl(previous_crc, reinterpret_cast<const uint8_t*>(bytes.data()),
+                         bytes.size());
+}
+
+uint64_t ComputeCrc64Nvme(std::string_view bytes, uint64_t previous_crc) {
+  constexpr uint64_t kAllOnes = ~uint64_t{0};
+  // Boost takes the initial remainder unreflected.
+  boost::crc_optimal<64, 0xad93d23594c93659, kAllOnes, kAllOnes, true, true> crc(
+      __builtin_bitreverse64(~previous_crc));
+  crc.process_bytes(bytes.data(), bytes.size());
+  return crc.checksum();
+}
+
+}  // namespace
+
+std::unique_ptr<Checksum> Checksum::CreateForHeader(std::string_view header_name) {
+  if (header_name == "content-md5") {
+    return std::make_unique<DigestChecksum>(EVP_md5());
+  }
+  if (header_name == "x-amz-checksum-sha1") {
+    return std::make_unique<DigestChecksum>(EVP_sha1());
+  }
+  if (header_name == "x-amz-checksum-sha256") {
+    return std::make_unique<DigestChecksum>(EVP_sha256());
+  }
+  if (header_name == "x-amz-checksum-crc32") {
+    return std::make_unique<CrcChecksum<uint32_t>>(ComputeCrc32);
+  }
+  if (header_name == "x-amz-checksum-crc32c") {
+    return std::make_unique<CrcChecksum<uint32_t>>(
+        static_cast<CrcChecksum<uint32_t>::Extend>(ComputeCrc32c));
+  }
+  if (header_name == "x-amz-checksum-crc64nvme") {
+    return std::make_unique<CrcChecksum<uint64_t>>(ComputeCrc64Nvme);
+  }
+  return nullptr;
+}
+
+}  // namespace deed

@@ -1,0 +1,150 @@
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "s3_server/handlers.h"
+#include "s3_server/xml_response.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kMaxPartNumber = 10'000;
+constexpr uint64_t kMinPartBytes = uint64_t{5} << 20;
+constexpr uint64_t kMaxListedPartCount = 1000;
+
+void AppendBucketAndKey(const S3Call& call, XmlResponse& xml) {
+  xml.Append("Bucket", call.request.bucket);
+  xml.Append("Key", call.request.key);
+}
+
+// Returns the parts of `uploaded_parts` that the Part elements of `root` name.
+Result<std::vector<S3Part>> SelectParts(pugi::xml_node root,
+                                        const std::vector<S3Part>& uploaded_parts) {
+  std::vector<S3Part> parts;
+  for (const pugi::xml_node element : root.children("Part")) {
+    const uint64_t number = element.child("PartNumber").text().as_ullong();
+    if (!parts.empty() && number <= parts.back().number) {
+      return MakeS3Error(S3Error::kInvalidPartOrder, "part numbers must ascend");
+    }
+    const auto part = std::ranges::lower_bound(uploaded_parts, number, {}, &S3Part::number);
+    if (part == uploaded_parts.end() || part->number != number ||
+        part->info.etag != UnquoteEtag(element.child_value("ETag"))) {
+      return MakeS3Error(S3Error::kInvalidPart, "part {} is missing or has another ETag", number);
+    }
+    if (!parts.empty() && parts.back().info.size < kMinPartBytes) {
+      return MakeS3Error(S3Error::kEntityTooSmall, "part {} is smaller than {} bytes",
+                         parts.back().number, kMinPartBytes);
+    }
+    parts.push_back(*part);
+  }
+  if (parts.empty()) {
+    return MakeS3Error(S3Error::kMalformedXml, "CompleteMultipartUpload has no Part element");
+  }
+  return parts;
+}
+
+Task<Status> HandleUploadPartCopy(const S3Call& call, uint64_t part_number) {
+  DEED_CO_ASSIGN_OR_RETURN(const S3CopySource source, call.ParseCopySource());
+  const std::optional<std::string_view> range_header = call.FindHeader("x-amz-copy-source-range");
+  const std::optional<ByteRange> range = range_header.and_then(ParseByteRange);
+  S3Request source_request = call.request;
+  source_request.bucket = source.bucket;
+  source_request.key = source.key;
+  DEED_CO_ASSIGN_OR_RETURN(const S3Object object,
+                           co_await call.backend.GetObject(source_request, range));
+  if (range_header && (!range || range->length != object.length)) {
+    co_return MakeS3Error(S3Error::kInvalidArgument,
+                          "x-amz-copy-source-range must be bytes=FIRST-LAST within {} bytes",
+                          object.info.size);
+  }
+  if (source.if_match.value_or(object.info.etag) != object.info.etag) {
+    co_return MakeS3Error(S3Error::kPreconditionFailed, "x-amz-copy-source-if-match does not hold");
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info, co_await call.backend.UploadPart(
+                                                        call.request, call.GetParameter("uploadId"),
+                                                        part_number, *object.body));
+  const XmlResponse xml("CopyPartResult");
+  AppendObjectInfo(xml.root(), info);
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+}  // namespace
+
+Task<Status> HandleCreateUpload(const S3Call& call) {
+  DEED_CO_ASSIGN_OR_RETURN(HttpHeaders metadata, call.ParseMetadata());
+  DEED_CO_ASSIGN_OR_RETURN(const std::string upload_id,
+                           co_await call.backend.CreateUpload(call.request, std::move(metadata)));
+  XmlResponse xml("InitiateMultipartUploadResult");
+  AppendBucketAndKey(call, xml);
+  xml.Append("UploadId", upload_id);
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+Task<Status> HandleUploadPart(const S3Call& call) {
+  DEED_CO_ASSIGN_OR_RETURN(const uint64_t number, call.ParseNumberParameter("partNumber", 0));
+  if (number < 1 || number > kMaxPartNumber) {
+    co_return MakeS3Error(S3Error::kInvalidArgument, "partNumber must be 1 to {}", kMaxPartNumber);
+  }
+  if (call.FindHeader("x-amz-copy-source")) {
+    co_return co_await HandleUploadPartCopy(call, number);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const auto body,
+                           RequestBody::Open(call.request.exchange, call.signature));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const S3ObjectInfo info,
+      co_await call.backend.UploadPart(call.request, call.GetParameter("uploadId"), number, *body));
+  co_return co_await call.Respond({.headers = {{"ETag", QuoteEtag(info.etag)}}});
+}
+
+Task<Status> HandleListParts(const S3Call& call) {
+  const std::string upload_id = call.GetParameter("uploadId");
+  DEED_CO_ASSIGN_OR_RETURN(const uint64_t marker,
+                           call.ParseNumberParameter("part-number-marker", 0));
+  DEED_CO_ASSIGN_OR_RETURN(uint64_t max_count,
+                           call.ParseNumberParameter("max-parts", kMaxListedPartCount));
+  max_count = std::min(max_count, kMaxListedPartCount);
+  DEED_CO_ASSIGN_OR_RETURN(auto parts, co_await call.backend.ListParts(call.request, upload_id));
+  std::erase_if(parts, [marker](const S3Part& part) { return part.number <= marker; });
+  XmlResponse xml("ListPartsResult");
+  AppendBucketAndKey(call, xml);
+  xml.Append("UploadId", upload_id);
+  xml.Append("PartNumberMarker", marker);
+  xml.Append("MaxParts", max_count);
+  xml.Append("IsTruncated", max_count > 0 && parts.size() > max_count);
+  parts.resize(std::min(parts.size(), max_count));
+  xml.Append("NextPartNumberMarker", parts.empty() ? marker : parts.back().number);
+  for (const S3Part& part : parts) {
+    const pugi::xml_node element = xml.root().append_child("Part");
+    AppendElement(element, "PartNumber", part.number);
+    AppendObjectInfo(element, part.info);
+  }
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+Task<Status> HandleCompleteUpload(const S3Call& call) {
+  const std::string upload_id = call.GetParameter("uploadId");
+  DEED_CO_ASSIGN_OR_RETURN(const S3WriteCondition condition, call.ParseWriteCondition());
+  pugi::xml_document document;
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pugi::xml_node root,
+      co_await call.ReadXml("CompleteMultipartUpload", {.ignores_amz_checksums = true}, document));
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<S3Part> uploaded_parts,
+                           co_await call.backend.ListParts(call.request, upload_id));
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<S3Part> parts, SelectParts(root, uploaded_parts));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const S3ObjectInfo info,
+      co_await call.backend.CompleteUpload(call.request, upload_id, std::move(parts), condition));
+  XmlResponse xml("CompleteMultipartUploadResult");
+  AppendBucketAndKey(call, xml);
+  xml.Append("ETag", QuoteEtag(info.etag));
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+Task<Status> HandleAbortUpload(const S3Call& call) {
+  DEED_CO_RETURN_IF_ERROR(
+      co_await call.backend.AbortUpload(call.request, call.GetParameter("uploadId")));
+  co_return co_await call.Respond({.status = 204});
+}
+
+}  // namespace deed

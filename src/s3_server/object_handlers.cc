@@ -1,0 +1,159 @@
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "s3_server/handlers.h"
+#include "s3_server/xml_response.h"
+
+namespace deed {
+namespace {
+
+constexpr const char* kHttpDateFormat = "%a, %d %b %Y %H:%M:%S GMT";
+
+bool MatchesEtagList(std::string_view header, const std::string& etag) {
+  const std::vector<std::string> candidates =
+      absl::StrSplit(ToAbslView(header), absl::ByAnyChar(", \""), absl::SkipEmpty());
+  return header == "*" || std::ranges::count(candidates, etag) > 0;
+}
+
+// Returns whether the object is newer than the date in `header_name`, if that is a valid date.
+std::optional<bool> IsModifiedSince(const S3Call& call, std::string_view header_name,
+                                    const S3ObjectInfo& info) {
+  const std::optional<std::string_view> header = call.FindHeader(header_name);
+  absl::Time time;
+  if (!header || !absl::ParseTime(kHttpDateFormat, ToAbslView(*header), &time, nullptr)) {
+    return std::nullopt;
+  }
+  return static_cast<int64_t>(info.modified_time_ms / 1000) > absl::ToUnixSeconds(time);
+}
+
+bool IsPreconditionMet(const S3Call& call, const S3ObjectInfo& info) {
+  const std::optional<std::string_view> etags = call.FindHeader("If-Match");
+  return etags ? MatchesEtagList(*etags, info.etag)
+               : IsModifiedSince(call, "If-Unmodified-Since", info) != true;
+}
+
+bool IsCachedCopyCurrent(const S3Call& call, const S3ObjectInfo& info) {
+  const std::optional<std::string_view> etags = call.FindHeader("If-None-Match");
+  return etags ? MatchesEtagList(*etags, info.etag)
+               : IsModifiedSince(call, "If-Modified-Since", info) == false;
+}
+
+HttpHeaders BuildObjectHeaders(const S3ObjectInfo& info) {
+  const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(info.modified_time_ms));
+  HttpHeaders headers = info.metadata;
+  if (!FindHeader(headers, "Content-Type")) {
+    headers.emplace_back("Content-Type", "binary/octet-stream");
+  }
+  headers.emplace_back("ETag", QuoteEtag(info.etag));
+  headers.emplace_back("Last-Modified",
+                       absl::FormatTime(kHttpDateFormat, time, absl::UTCTimeZone()));
+  headers.emplace_back("Accept-Ranges", "bytes");
+  return headers;
+}
+
+HttpResponse MakeInvalidRangeResponse(uint64_t object_size) {
+  HttpResponse response = MakeErrorResponse(
+      DescribeS3Error(MakeS3Error(S3Error::kInvalidRange, "the range is not satisfiable")),
+      {{"ActualObjectSize", std::to_string(object_size)}});
+  response.headers.emplace_back("Content-Range", fmt::format("bytes */{}", object_size));
+  return response;
+}
+
+// Sends the headers together with `response.body`, and then the rest of the object.
+Task<Status> WriteResponse(HttpExchange& exchange, HttpResponse response, const S3Object& object) {
+  const bool is_head = exchange.GetRequest().method == "HEAD";
+  uint64_t remaining_bytes = is_head ? 0 : object.length - response.body.size();
+  DEED_CO_RETURN_IF_ERROR(co_await exchange.StartResponse(std::move(response), object.length));
+  while (remaining_bytes > 0) {
+    DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await object.body->ReadPiece());
+    DEED_CHECK(!piece.empty() && piece.size() <= remaining_bytes);
+    remaining_bytes -= piece.size();
+    DEED_CO_RETURN_IF_ERROR(co_await exchange.WriteBody(std::move(piece)));
+  }
+  co_return Status();
+}
+
+Task<Status> SendObject(HttpExchange& exchange, HttpResponse response, const S3Object& object) {
+  if (exchange.GetRequest().method != "HEAD") {
+    DEED_CO_ASSIGN_OR_RETURN(response.body, co_await object.body->ReadPiece());
+  }
+  const Status status = co_await WriteResponse(exchange, std::move(response), object);
+  co_return status.ok() ? status : MakeS3Error(S3Error::kResetConnection, status.message());
+}
+
+Task<Status> HandleCopyObject(const S3Call& call, S3WriteCondition condition) {
+  DEED_CO_ASSIGN_OR_RETURN(S3CopySource source, call.ParseCopySource());
+  std::optional<HttpHeaders> metadata;
+  if (call.FindHeader("x-amz-metadata-directive") == "REPLACE") {
+    DEED_CO_ASSIGN_OR_RETURN(metadata, call.ParseMetadata());
+  } else if (source.bucket == call.request.bucket && source.key == call.request.key) {
+    co_return MakeS3Error(S3Error::kInvalidRequest,
+                          "a copy of an object to itself needs x-amz-metadata-directive: REPLACE");
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info,
+                           co_await call.backend.CopyObject(call.request, std::move(source),
+                                                            std::move(metadata), condition));
+  const XmlResponse xml("CopyObjectResult");
+  AppendObjectInfo(xml.root(), info);
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+}  // namespace
+
+Task<Status> HandlePutObject(const S3Call& call) {
+  DEED_CO_ASSIGN_OR_RETURN(const S3WriteCondition condition, call.ParseWriteCondition());
+  if (call.FindHeader("x-amz-copy-source")) {
+    co_return co_await HandleCopyObject(call, condition);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(HttpHeaders metadata, call.ParseMetadata());
+  DEED_CO_ASSIGN_OR_RETURN(const auto body,
+                           RequestBody::Open(call.request.exchange, call.signature));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const S3ObjectInfo info,
+      co_await call.backend.PutObject(call.request, *body, std::move(metadata), condition));
+  co_return co_await call.Respond({.headers = {{"ETag", QuoteEtag(info.etag)}}});
+}
+
+Task<Status> HandleGetObject(const S3Call& call) {
+  const std::optional<ByteRange> range = call.FindHeader("Range").and_then(ParseByteRange);
+  DEED_CO_ASSIGN_OR_RETURN(const S3Object object,
+                           co_await call.backend.GetObject(call.request, range));
+  if (!IsPreconditionMet(call, object.info)) {
+    co_return MakeS3Error(S3Error::kPreconditionFailed,
+                          "If-Match or If-Unmodified-Since does not hold");
+  }
+  HttpResponse response{.headers = BuildObjectHeaders(object.info)};
+  if (IsCachedCopyCurrent(call, object.info)) {
+    response.status = 304;
+    co_return co_await call.Respond(std::move(response));
+  }
+  if (range && object.length == 0) {
+    co_return co_await call.Respond(MakeInvalidRangeResponse(object.info.size));
+  }
+  if (range) {
+    response.status = 206;
+    response.headers.emplace_back("Content-Range",
+                                  fmt::format("bytes {}-{}/{}", object.offset,
+                                              object.offset + object.length - 1, object.info.size));
+  }
+  co_return co_await SendObject(call.request.exchange, std::move(response), object);
+}
+
+Task<Status> HandleDeleteObject(const S3Call& call) {
+  if (call.FindHeader("If-Match")) {
+    co_return MakeS3Error(S3Error::kNotImplemented, "DELETE does not support If-Match");
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
+                           co_await call.backend.DeleteObjects(call.request, {call.request.key}));
+  if (!failures.empty()) {
+    co_return failures.front().error;
+  }
+  co_return co_await call.Respond({.status = 204});
+}
+
+}  // namespace deed

@@ -1,0 +1,139 @@
+#include "s3_server/request_body.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "s3_server/s3_error.h"
+
+namespace deed {
+
+Result<std::unique_ptr<RequestBody>> RequestBody::Open(HttpExchange& exchange,
+                                                       const RequestSignature& signature,
+                                                       const RequestBodyOptions& options) {
+  std::unique_ptr<RequestBody> body(new RequestBody(exchange, signature, options.max_bytes));
+  DEED_RETURN_IF_ERROR(body->SelectEncoding());
+  DEED_RETURN_IF_ERROR(body->SelectChecksums(options));
+  DEED_RETURN_IF_ERROR(body->CheckSize(body->declared_size_.value_or(0)));
+  return body;
+}
+
+Task<Result<Cord>> RequestBody::ReadPiece() {
+  if (has_ended_) {
+    co_return Cord();
+  }
+  Task<Result<Cord>> read =
+      decoder_ ? decoder_->ReadPiece() : exchange_.ReadBodyPiece(kBodyPieceBytes);
+  DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await read);
+  size_ += piece.size();
+  DEED_CO_RETURN_IF_ERROR(CheckSize(size_));
+  if (payload_hasher_) {
+    payload_hasher_->Update(piece);
+  }
+  for (const ExpectedChecksum& expected : checksums_) {
+    for (const absl::string_view chunk : piece.Chunks()) {
+      expected.checksum->Update(ToStdView(chunk));
+    }
+  }
+  if (piece.empty()) {
+    DEED_CO_RETURN_IF_ERROR(VerifyEnd());
+    has_ended_ = true;
+  }
+  co_return piece;
+}
+
+Status RequestBody::SelectEncoding() {
+  const std::string& payload_hash = signature_.payload_hash;
+  const bool has_signed_chunks = payload_hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" ||
+                                 payload_hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER";
+  if (has_signed_chunks || payload_hash == "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {
+    decoder_.emplace(exchange_, signature_, has_signed_chunks);
+    const auto length = FindHeader(exchange_.GetRequest().headers, "x-amz-decoded-content-length");
+    if (length && !absl::SimpleAtoi(ToAbslView(*length), &declared_size_.emplace())) {
+      return MakeS3Error(S3Error::kInvalidArgument,
+                         "x-amz-decoded-content-length {} is not a number", QuoteText(*length));
+    }
+    return {};
+  }
+  declared_size_ = exchange_.GetContentLength();
+  if (payload_hash.size() == 64 && std::ranges::all_of(payload_hash, absl::ascii_isxdigit)) {
+    payload_hasher_.emplace();
+  } else if (payload_hash != kUnsignedPayload) {
+    return MakeS3Error(S3Error::kInvalidArgument, "x-amz-content-sha256 {} is not supported",
+                       QuoteText(payload_hash));
+  }
+  return {};
+}
+
+Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
+  for (const auto& [name, value] : exchange_.GetRequest().headers) {
+    const bool is_trailer = absl::EqualsIgnoreCase(name, "x-amz-trailer");
+    std::string header_name = absl::AsciiStrToLower(is_trailer ? value : name);
+    std::unique_ptr<Checksum> checksum = Checksum::CreateForHeader(header_name);
+    if (is_trailer && !checksum) {
+      return MakeS3Error(S3Error::kInvalidRequest, "x-amz-trailer {} is not supported",
+                         QuoteText(value));
+    }
+    if (std::ranges::count(checksums_, header_name, &ExpectedChecksum::header_name) > 0) {
+      return MakeS3Error(S3Error::kInvalidRequest, "header {} is repeated", header_name);
+    }
+    if (checksum && !(options.ignores_amz_checksums && header_name.starts_with("x-amz-"))) {
+      checksums_.push_back({std::move(header_name), std::move(checksum)});
+    }
+  }
+  if (options.requires_checksum && checksums_.empty()) {
+    return MakeS3Error(S3Error::kInvalidRequest,
+                       "the request needs a Content-MD5 or x-amz-checksum-* header");
+  }
+  return {};
+}
+
+Status RequestBody::CheckSize(uint64_t byte_count) const {
+  if (byte_count > max_bytes_) {
+    return MakeS3Error(S3Error::kEntityTooLarge, "the body exceeds {} bytes", max_bytes_);
+  }
+  return {};
+}
+
+Status RequestBody::VerifyEnd() {
+  if (declared_size_.value_or(size_) != size_) {
+    return MakeS3Error(S3Error::kIncompleteBody, "the body has {} bytes instead of {}", size_,
+                       *declared_size_);
+  }
+  if (payload_hasher_ && !absl::EqualsIgnoreCase(EncodeHex(ViewBytes(payload_hasher_->Finish())),
+                                                 signature_.payload_hash)) {
+    return MakeS3Error(S3Error::kXAmzContentSha256Mismatch,
+                       "x-amz-content-sha256 does not match the body");
+  }
+  for (const ExpectedChecksum& expected : checksums_) {
+    DEED_RETURN_IF_ERROR(VerifyChecksum(expected));
+  }
+  return {};
+}
+
+Status RequestBody::VerifyChecksum(const ExpectedChecksum& expected) const {
+  const std::string& name = expected.header_name;
+  std::optional<std::string_view> value = FindHeader(exchange_.GetRequest().headers, name);
+  if (!value && decoder_) {
+    value = FindHeader(decoder_->trailer(), name);
+  }
+  const std::string actual = expected.checksum->Finish();
+  std::string declared;
+  if (!absl::Base64Unescape(ToAbslView(value.value_or("")), &declared) ||
+      declared.size() != actual.size()) {
+    return MakeS3Error(S3Error::kInvalidDigest, "{} must be the base64 encoding of {} bytes", name,
+                       actual.size());
+  }
+  if (declared != actual) {
+    return MakeS3Error(S3Error::kBadDigest, "{} does not match the body", name);
+  }
+  return {};
+}
+
+}  // namespace deed

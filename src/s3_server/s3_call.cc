@@ -1,0 +1,157 @@
+#include "s3_server/s3_call.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "s3_server/s3_error.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxMetadataBytes = 8192;
+// Holds 1,000 keys of the greatest length with every character escaped.
+constexpr size_t kMaxXmlBytes = size_t{8} << 20;
+
+constexpr auto kStoredHeaders =
+    std::to_array<std::string_view>({"cache-control", "content-disposition", "content-encoding",
+                                     "content-language", "content-type", "expires"});
+
+std::string RemoveAwsChunkedEncoding(const std::string& encodings) {
+  std::vector<std::string> names =
+      absl::StrSplit(encodings, absl::ByAnyChar(", "), absl::SkipEmpty());
+  std::erase(names, "aws-chunked");
+  return absl::StrJoin(names, ", ");
+}
+
+}  // namespace
+
+Result<uint64_t> S3Call::ParseNumberParameter(std::string_view name, uint64_t default_value) const {
+  const std::optional<std::string_view> text = target.FindParameter(name);
+  uint64_t value = default_value;
+  if (text && !absl::SimpleAtoi(ToAbslView(*text), &value)) {
+    return MakeS3Error(S3Error::kInvalidArgument, "{} {} is not a non-negative integer", name,
+                       QuoteText(*text));
+  }
+  return value;
+}
+
+Result<S3WriteCondition> S3Call::ParseWriteCondition() const {
+  const std::optional<std::string_view> if_none_match = FindHeader("If-None-Match");
+  const std::optional<std::string_view> if_match = FindHeader("If-Match");
+  if (if_none_match.value_or("*") != "*" || if_match == "*") {
+    return MakeS3Error(S3Error::kNotImplemented,
+                       "a write supports only If-None-Match: * and If-Match with one ETag");
+  }
+  return S3WriteCondition{if_none_match.has_value(), if_match.transform(UnquoteEtag)};
+}
+
+Result<HttpHeaders> S3Call::ParseMetadata() const {
+  HttpHeaders metadata;
+  size_t byte_count = 0;
+  for (const auto& [original_name, original_value] : request.exchange.GetRequest().headers) {
+    std::string name = absl::AsciiStrToLower(original_name);
+    const bool is_user_defined = name.starts_with("x-amz-meta-");
+    if (!is_user_defined && std::ranges::count(kStoredHeaders, name) == 0) {
+      continue;
+    }
+    std::string value =
+        name == "content-encoding" ? RemoveAwsChunkedEncoding(original_value) : original_value;
+    if (is_user_defined || !value.empty()) {
+      byte_count += name.size() + value.size();
+      metadata.emplace_back(std::move(name), std::move(value));
+    }
+  }
+  if (byte_count > kMaxMetadataBytes) {
+    return MakeS3Error(S3Error::kMetadataTooLarge, "the metadata headers exceed {} bytes",
+                       kMaxMetadataBytes);
+  }
+  return metadata;
+}
+
+Result<S3CopySource> S3Call::ParseCopySource() const {
+  const std::string_view header = FindHeader("x-amz-copy-source").value_or("");
+  if (header.contains("?versionId=") || FindHeader("x-amz-copy-source-if-none-match") ||
+      FindHeader("x-amz-copy-source-if-modified-since") ||
+      FindHeader("x-amz-copy-source-if-unmodified-since")) {
+    return MakeS3Error(S3Error::kNotImplemented,
+                       "a copy source supports no version and no condition but if-match");
+  }
+  DEED_ASSIGN_OR_RETURN(const std::string path, PercentDecode(header));
+  const std::pair<std::string, std::string> fields =
+      absl::StrSplit(absl::StripPrefix(path, "/"), absl::MaxSplits('/', 1));
+  DEED_RETURN_IF_ERROR(ValidateName("the key of x-amz-copy-source", fields.second, kMaxS3KeyBytes));
+  return S3CopySource{fields.first, fields.second,
+                      FindHeader("x-amz-copy-source-if-match").transform(UnquoteEtag)};
+}
+
+Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyOptions options,
+                                             pugi::xml_document& document) const {
+  options.max_bytes = kMaxXmlBytes;
+  DEED_CO_ASSIGN_OR_RETURN(const auto body,
+                           RequestBody::Open(request.exchange, signature, options));
+  std::string text;
+  for (bool has_ended = false; !has_ended;) {
+    DEED_CO_ASSIGN_OR_RETURN(const Cord piece, co_await body->ReadPiece());
+    text += std::string(piece);
+    has_ended = piece.empty();
+  }
+  // A key may consist of whitespace.
+  if (!document.load_buffer(text.data(), text.size(),
+                            pugi::parse_default | pugi::parse_ws_pcdata_single) ||
+      !document.child(root_name)) {
+    co_return MakeS3Error(S3Error::kMalformedXml,
+                          "the body is not an XML document with the root {}", root_name);
+  }
+  co_return document.child(root_name);
+}
+
+Task<Status> S3Call::Respond(HttpResponse response) const {
+  const Status status = co_await request.exchange.Respond(std::move(response));
+  co_return status.ok() ? status : MakeS3Error(S3Error::kResetConnection, status.message());
+}
+
+Status ValidateObjectKey(std::string_view key) {
+  if (key.size() > kMaxS3KeyBytes) {
+    return MakeS3Error(S3Error::kKeyTooLongError, "the key exceeds {} bytes", kMaxS3KeyBytes);
+  }
+  return ValidateName("key", key, kMaxS3KeyBytes);
+}
+
+std::optional<ByteRange> ParseByteRange(std::string_view header) {
+  constexpr uint64_t kMaxPosition = std::numeric_limits<int64_t>::max();
+  absl::string_view text = ToAbslView(header);
+  if (!absl::ConsumePrefix(&text, "bytes=") || std::ranges::count(text, '-') != 1) {
+    return std::nullopt;
+  }
+  const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(text, '-');
+  uint64_t first = 0;
+  uint64_t last = kMaxPosition;
+  const bool has_last = absl::SimpleAtoi(fields.second, &last);
+  if (fields.first.empty() && has_last) {
+    return ByteRange{.length = last};
+  }
+  last = fields.second.empty() ? kMaxPosition : std::min(last, kMaxPosition);
+  if (!absl::SimpleAtoi(fields.first, &first) || (!has_last && !fields.second.empty()) ||
+      last < first) {
+    return std::nullopt;
+  }
+  return ByteRange{first, last - first + 1};
+}
+
+std::string QuoteEtag(std::string_view etag) { return fmt::format("\"{}\"", etag); }
+
+std::string UnquoteEtag(std::string_view etag) {
+  return std::string(absl::StripSuffix(absl::StripPrefix(ToAbslView(etag), "\""), "\""));
+}
+
+}  // namespace deed

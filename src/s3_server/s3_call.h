@@ -1,0 +1,55 @@
+// The state of one request, and the parsing of the headers and parameters that handlers share.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <pugixml.hpp>
+#include <string>
+#include <string_view>
+
+#include "net/url.h"
+#include "s3_server/authentication.h"
+#include "s3_server/request_body.h"
+#include "s3_server/s3_backend.h"
+
+namespace deed {
+
+inline constexpr size_t kMaxS3KeyBytes = 1024;
+
+struct S3Call {
+  std::optional<std::string_view> FindHeader(std::string_view name) const {
+    return deed::FindHeader(request.exchange.GetRequest().headers, name);
+  }
+
+  // Returns an empty string for a missing parameter.
+  std::string GetParameter(std::string_view name) const {
+    return std::string(target.FindParameter(name).value_or(""));
+  }
+
+  Result<uint64_t> ParseNumberParameter(std::string_view name, uint64_t default_value) const;
+  Result<S3WriteCondition> ParseWriteCondition() const;
+  Result<HttpHeaders> ParseMetadata() const;
+  Result<S3CopySource> ParseCopySource() const;
+
+  // Reads the verified body into `document`, and returns its root, which must be `root_name`.
+  Task<Result<pugi::xml_node>> ReadXml(const char* root_name, RequestBodyOptions options,
+                                       pugi::xml_document& document) const;
+
+  // Fails only with kResetConnection.
+  Task<Status> Respond(HttpResponse response) const;
+
+  S3Backend& backend;
+  S3Request request;
+  RequestTarget target;
+  RequestSignature signature;
+};
+
+Status ValidateObjectKey(std::string_view key);
+
+// Returns nullopt for anything but a single byte range, in which case S3 ignores the header.
+std::optional<ByteRange> ParseByteRange(std::string_view header);
+
+std::string QuoteEtag(std::string_view etag);
+std::string UnquoteEtag(std::string_view etag);
+
+}  // namespace deed

@@ -1,0 +1,23 @@
+// The server side of the S3 protocol, over an S3Backend.
+#pragma once
+
+#include <string>
+
+#include "net/http_server.h"
+#include "runtime/task.h"
+#include "s3_server/s3_backend.h"
+
+namespace deed {
+
+struct S3ServerOptions {
+  // A Host of BUCKET.DOMAIN selects the virtual-host style; any other, the path style.
+  std::string domain = "localhost";
+};
+
+// Authenticates, executes and answers one request. Thread-safe.
+Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpExchange& exchange);
+
+// Requires 3 to 63 lowercase letters, digits, dots and hyphens, with a letter or digit at each end.
+Status ValidateBucketName(const std::string& name);
+
+}  // namespace deed

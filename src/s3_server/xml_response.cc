@@ -1,0 +1,47 @@
+#include "s3_server/xml_response.h"
+
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+
+#include <sstream>
+
+#include "s3_server/s3_call.h"
+
+namespace deed {
+
+void AppendObjectInfo(pugi::xml_node parent, const S3ObjectInfo& info) {
+  const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(info.modified_time_ms));
+  AppendElement(parent, "LastModified",
+                absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone()));
+  AppendElement(parent, "ETag", QuoteEtag(info.etag));
+  AppendElement(parent, "Size", info.size);
+}
+
+XmlResponse::XmlResponse(const char* root_name) : root_(document_.append_child(root_name)) {
+  root_.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
+}
+
+HttpResponse XmlResponse::Serialize() const {
+  std::ostringstream text;
+  text << R"(<?xml version="1.0" encoding="UTF-8"?>)" << '\n';
+  root_.print(text, "", pugi::format_raw);
+  // pugixml leaves carriage returns in text unescaped, and parsers turn those into line feeds.
+  return {.headers = {{"Content-Type", "application/xml"}},
+          .body = Cord(absl::StrReplaceAll(text.str(), {{"\r", "&#13;"}}))};
+}
+
+HttpResponse MakeErrorResponse(const S3ErrorDescription& error,
+                               std::initializer_list<std::pair<const char*, std::string>> details) {
+  XmlResponse xml("Error");
+  xml.root().remove_attribute("xmlns");
+  xml.Append("Code", error.code);
+  xml.Append("Message", error.message);
+  for (const auto& [name, value] : details) {
+    xml.Append(name, value);
+  }
+  HttpResponse response = xml.Serialize();
+  response.status = error.http_status;
+  return response;
+}
+
+}  // namespace deed

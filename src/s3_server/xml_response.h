@@ -1,0 +1,50 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <initializer_list>
+#include <pugixml.hpp>
+#include <string>
+#include <utility>
+
+#include "net/http_message.h"
+#include "s3_server/s3_backend.h"
+#include "s3_server/s3_error.h"
+
+namespace deed {
+
+// Appends an element whose text is `value`.
+template <typename Value>
+void AppendElement(pugi::xml_node parent, const char* name, const Value& value) {
+  parent.append_child(name).text().set(fmt::format("{}", value).c_str());
+}
+
+// Appends the elements LastModified, ETag and Size.
+void AppendObjectInfo(pugi::xml_node parent, const S3ObjectInfo& info);
+
+class XmlResponse {
+ public:
+  // The root is in the S3 namespace.
+  explicit XmlResponse(const char* root_name);
+
+  pugi::xml_node root() const { return root_; }
+
+  // Appends an element to the root.
+  template <typename Value>
+  void Append(const char* name, const Value& value) {
+    AppendElement(root_, name, value);
+  }
+
+  HttpResponse Serialize() const;
+
+ private:
+  pugi::xml_document document_;
+  pugi::xml_node root_;
+};
+
+// `details` are further elements of the error document.
+HttpResponse MakeErrorResponse(
+    const S3ErrorDescription& error,
+    std::initializer_list<std::pair<const char*, std::string>> details = {});
+
+}  // namespace deed
