@@ -56,6 +56,9 @@ class ServerExchange final : public HttpExchange {
   std::optional<uint64_t> GetContentLength() const override { return reader_.GetContentLength(); }
 
   Task<Result<Cord>> ReadBodyPiece(size_t max_bytes) override {
+    if (is_input_discarded_) {
+      co_return MakeError(StatusCode::kUnavailable, "WaitForDisconnect discarded the body");
+    }
     if (std::exchange(is_continue_pending_, false) && !is_response_started_) {
       DEED_CO_RETURN_IF_ERROR(co_await Write(Cord("HTTP/1.1 100 Continue\r\n\r\n")));
     }
@@ -97,15 +100,13 @@ class ServerExchange final : public HttpExchange {
   }
 
   Task<> WaitForDisconnect(TimePoint deadline) override {
-    // Input is kept, because the handler may still respond. The idle timeout does not apply.
-    while (stream_.GetInput().size() <= kMaxDrainBytes) {
-      const auto status = co_await RunWithDeadline(loop_, stream_.ReadMoreInput(), deadline);
-      if (!status || (!status->ok() && !stream_.IsOpenAndIdle())) {
-        co_return;
+    // A bounded amount of input is kept, because the handler may still read it.
+    while (loop_.GetTime() < deadline && (co_await stream_.ReadMoreInput(deadline)).ok()) {
+      if (stream_.GetInput().size() > kMaxDrainBytes) {
+        is_input_discarded_ = true;
+        stream_.ConsumeInput(stream_.GetInput().size());
       }
     }
-    is_input_discarded_ = true;
-    co_await RunWithDeadline(loop_, DiscardInput(stream_), deadline);
   }
 
  private:

@@ -62,7 +62,7 @@ void Stream::ConsumeInput(size_t size) {
   }
 }
 
-Task<Status> Stream::ReadMoreInput() {
+Task<Status> Stream::ReadMoreInput(std::optional<TimePoint> deadline) {
   co_await YieldIfBusy(0);
   while (true) {
     thread_local std::array<char, kInputReadBytes> scratch;
@@ -72,7 +72,7 @@ Task<Status> Stream::ReadMoreInput() {
       input_.append(scratch.data(), size);
       co_return Status();
     }
-    DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(Tcp::socket::wait_read));
+    DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(Tcp::socket::wait_read, deadline));
   }
 }
 
@@ -130,7 +130,8 @@ Task<Status> Stream::Send(Cord bytes) {
   co_return Status();
 }
 
-Task<Status> Stream::WaitUntilReady(Tcp::socket::wait_type direction) {
+Task<Status> Stream::WaitUntilReady(Tcp::socket::wait_type direction,
+                                    std::optional<TimePoint> deadline) {
   const bool is_read = direction == Tcp::socket::wait_read;
   const std::shared_ptr<Readiness>& readiness = is_read ? readable_ : writable_;
   if (!std::exchange(readiness->is_requested, true)) {
@@ -139,10 +140,11 @@ Task<Status> Stream::WaitUntilReady(Tcp::socket::wait_type direction) {
       readiness->condition.NotifyAll();
     });
   }
-  const TimePoint deadline = idle_timeout_ ? loop_.GetTime() + *idle_timeout_ : kNoDeadline;
-  if (!co_await readiness->condition.Wait(deadline)) {
-    co_return MakeError(StatusCode::kUnavailable, "connection idle for {} ms",
-                        idle_timeout_.value_or(0s) / 1ms);
+  if (!deadline && idle_timeout_) {
+    deadline = loop_.GetTime() + *idle_timeout_;
+  }
+  if (!co_await readiness->condition.Wait(deadline.value_or(kNoDeadline))) {
+    co_return MakeError(StatusCode::kUnavailable, "timeout on an idle connection");
   }
   cost_since_yield_bytes_ = 0;
   is_drained_ = is_drained_ && !is_read;

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -49,13 +50,14 @@ class Stream {
 
   std::string_view GetInput() const { return std::string_view(input_).substr(input_offset_); }
   void ConsumeInput(size_t size);
-  // Appends at least one byte to the input.
-  Task<Status> ReadMoreInput();
+  // Appends at least one byte to the input. A `deadline` replaces the idle timeout.
+  Task<Status> ReadMoreInput(std::optional<TimePoint> deadline = std::nullopt);
   // Consumes `size` bytes. Those that are not yet in the input are read into their final memory.
   Task<Result<Cord>> ReadExactly(size_t size);
   // Returns true if a read failed because the peer closed the connection without a reset.
   bool IsAtEnd() const { return is_at_end_; }
   // Returns true if the connection is open and the peer has sent nothing that is unread.
+  // Otherwise the stream can only be closed.
   bool IsOpenAndIdle();
 
   Task<Status> Write(Cord bytes);
@@ -70,7 +72,8 @@ class Stream {
 
   static const BIO_METHOD* GetBioMethod();
 
-  Task<Status> WaitUntilReady(Tcp::socket::wait_type direction);
+  Task<Status> WaitUntilReady(Tcp::socket::wait_type direction,
+                              std::optional<TimePoint> deadline = std::nullopt);
   Task<> YieldIfBusy(size_t transferred_bytes);
   // These return 0 if the call would block.
   Result<size_t> TryRead(std::span<char> output);

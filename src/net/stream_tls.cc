@@ -69,7 +69,8 @@ Task<Status> Stream::RunHandshake() {
     const int return_value = SSL_do_handshake(tls_.get());
     const Status error = GetTlsError(return_value);
     const Status send_error = co_await SendTlsOutput();  // After an error, this is the alert.
-    if (const auto code = SSL_get_verify_result(tls_.get()); code != X509_V_OK) {
+    const auto code = SSL_get_verify_result(tls_.get());
+    if (SSL_get_verify_mode(tls_.get()) != SSL_VERIFY_NONE && code != X509_V_OK) {
       co_return MakeError(StatusCode::kMisconfigured, "TLS certificate rejected: {}",
                           X509_verify_cert_error_string(code));
     }

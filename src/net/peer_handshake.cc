@@ -1,0 +1,97 @@
+#include "net/peer_handshake.h"
+
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/errors.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// The PSK identity. It also names the version of the framing.
+constexpr std::array<unsigned char, 11> kIdentity = {'d', 'e', 'e', 'd', '-', 'p',
+                                                     'e', 'e', 'r', '-', '1'};
+constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr int kUnacknowledgedTimeoutMs = 5000;
+constexpr int kKeepaliveIdleSeconds = 4;
+// Bounds the bytes in the kernel that a small message cannot overtake.
+constexpr int kMaxUnsentBytes = 128 << 10;
+
+SSL_SESSION* CreatePskSession(SSL* tls) {
+  const auto& secret = *static_cast<std::string*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(tls)));
+  const auto* key = reinterpret_cast<const unsigned char*>(secret.data());
+  SSL_SESSION* session = SSL_SESSION_new();
+  DEED_CHECK(session != nullptr && SSL_SESSION_set1_master_key(session, key, secret.size()) == 1);
+  DEED_CHECK(SSL_SESSION_set_cipher(session, SSL_CIPHER_find(tls, kAes128GcmSha256.data())) == 1);
+  DEED_CHECK(SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  return session;
+}
+
+int OfferPsk(SSL* tls, const EVP_MD* /*digest*/, const unsigned char** identity,
+             size_t* identity_size, SSL_SESSION** session) {
+  *identity = kIdentity.data();
+  *identity_size = kIdentity.size();
+  *session = CreatePskSession(tls);
+  return 1;
+}
+
+int FindPsk(SSL* tls, const unsigned char* identity, size_t identity_size, SSL_SESSION** session) {
+  const bool is_known = std::ranges::equal(std::span(identity, identity_size), kIdentity);
+  *session = is_known ? CreatePskSession(tls) : nullptr;
+  return 1;
+}
+
+// A connection whose packets are dropped fails within seconds, whether it is busy or idle.
+void SetSocketOptions(int descriptor) {
+  const auto set_option = [descriptor](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
+}
+
+}  // namespace
+
+PeerHandshake::PeerHandshake(EventLoop& loop, std::string secret)
+    : loop_(loop), secret_(std::move(secret)), context_(CreateTlsContext()) {
+  SSL_CTX* context = context_.get();
+  SSL_CTX_set_app_data(context, &secret_);
+  DEED_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  DEED_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  DEED_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
+  SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_psk_use_session_callback(context, OfferPsk);
+  SSL_CTX_set_psk_find_session_callback(context, FindPsk);
+}
+
+Task<Status> PeerHandshake::Run(Stream& stream, TlsRole role) {
+  SetSocketOptions(stream.GetSocket().native_handle());
+  SSL* tls = stream.EnableTls(context_.get());
+  if (role == TlsRole::kClient) {
+    SSL_set_connect_state(tls);
+  } else {
+    SSL_set_accept_state(tls);
+  }
+  const std::optional<Status> status =
+      co_await RunWithDeadline(loop_, stream.RunHandshake(), loop_.GetTime() + kHandshakeTimeout);
+  // A server may ignore the PSK and present a certificate, which proves nothing here.
+  if (status && status->ok() && SSL_session_reused(tls) == 1) {
+    co_return Status();
+  }
+  loop_.Count<"net.peer_handshake_failed">();
+  co_return MakeError(StatusCode::kUnavailable, "handshake with the pool's secret failed: {}",
+                      status ? status->message() : "timeout");
+}
+
+}  // namespace deed

@@ -1,0 +1,32 @@
+// Internal to the net layer: mutual authentication of peers with the pool's pre-shared key.
+#pragma once
+
+#include <string>
+
+#include "net/stream.h"
+
+namespace deed {
+
+inline constexpr size_t kPeerSecretBytes = 32;
+
+enum class TlsRole : uint8_t { kClient, kServer };
+
+// TLS 1.3 with an external PSK, X25519 and AES-128-GCM.
+class PeerHandshake {
+ public:
+  // `secret` has kPeerSecretBytes bytes.
+  PeerHandshake(EventLoop& loop, std::string secret);
+  PeerHandshake(const PeerHandshake&) = delete;
+  PeerHandshake& operator=(const PeerHandshake&) = delete;
+  ~PeerHandshake() = default;
+
+  // Sets the socket options of a peer connection and authenticates it, within a timeout.
+  Task<Status> Run(Stream& stream, TlsRole role);
+
+ private:
+  EventLoop& loop_;
+  std::string secret_;
+  TlsContext context_;
+};
+
+}  // namespace deed

@@ -1,0 +1,162 @@
+#include "net/tls_peer_transport.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <boost/asio/ip/host_name.hpp>
+#include <map>
+
+#include "base/errors.h"
+#include "net/dialer.h"
+#include "net/peer_server.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// The calls of one outgoing connection. They share it, because they may outlive the transport.
+struct OutgoingCalls {
+  void FailAll(const Status& error) const {
+    for (const auto& [call_id, reply] : replies) {
+      reply.Set(error);
+    }
+  }
+
+  PeerWriter writer;
+  std::map<CallId, Future<Result<Cord>>> replies;
+};
+
+Result<Cord> ConvertReply(PeerMessage message) {
+  switch (message.type) {
+    case PeerMessageType::kReply:
+      return std::move(message.payload);
+    case PeerMessageType::kOverloaded:
+      return MakeError(StatusCode::kOverloaded, "too many requests or replies are pending");
+    case PeerMessageType::kReplyTooLarge:
+      return MakeError(StatusCode::kTooLarge, "reply exceeds {} bytes", kMaxPeerMessageBytes);
+    default:
+      return MakeError(StatusCode::kUnavailable, "the node does not serve requests");
+  }
+}
+
+Task<Status> ReadReplies(Stream& stream, OutgoingCalls& calls) {
+  PeerReader reader(stream);
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(PeerMessage message, co_await reader.ReadMessage());
+    if (const auto call = calls.replies.find(message.call_id); call != calls.replies.end()) {
+      call->second.Set(ConvertReply(std::move(message)));
+    }
+  }
+}
+
+class TlsPeerTransport final : public PeerTransport {
+ public:
+  TlsPeerTransport(EventLoop& loop, std::string secret, std::string address, Listener listener)
+      : loop_(loop),
+        address_(std::move(address)),
+        handshake_(loop, std::move(secret)),
+        server_(loop, handshake_, std::move(listener)),
+        connections_(loop) {}
+
+  ~TlsPeerTransport() override {
+    server_.SetHandler(nullptr);  // Handlers may have calls in flight.
+    for (const auto& [address, calls] : calls_by_address_) {
+      calls->FailAll({StatusCode::kUnavailable, "the transport was destroyed"});
+    }
+  }
+
+  const std::string& GetAddress() const override { return address_; }
+
+  void SetHandler(Handler handler) override { server_.SetHandler(std::move(handler)); }
+
+  Task<Result<Cord>> Call(std::string address, Cord request, TimePoint deadline) override {
+    Result<Cord> reply = co_await SendRequest(address, std::move(request), deadline);
+    if (!reply.ok()) {
+      co_return AddContext(reply.status(), "peer " + address);
+    }
+    co_return reply;
+  }
+
+ private:
+  Task<Result<Cord>> SendRequest(const std::string& address, Cord request, TimePoint deadline) {
+    if (request.size() > kMaxPeerMessageBytes) {
+      co_return MakeError(StatusCode::kTooLarge, "request exceeds {} bytes", kMaxPeerMessageBytes);
+    }
+    const std::shared_ptr<OutgoingCalls> calls = GetCalls(address);
+    const CallId call_id{next_call_id_++};
+    if (!calls->writer.Enqueue({PeerMessageType::kRequest, call_id, std::move(request)})) {
+      co_return MakeError(StatusCode::kOverloaded, "the send queue is full");
+    }
+    const Future<Result<Cord>> reply = calls->replies[call_id];
+    const absl::Cleanup unregister_call = [&] {
+      calls->replies.erase(call_id);
+      if (!reply.IsReady()) {
+        calls->writer.Cancel(call_id);
+      }
+    };
+    if (!co_await reply.Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout before the reply");
+    }
+    co_return std::move(reply.Get());
+  }
+
+  std::shared_ptr<OutgoingCalls> GetCalls(const std::string& address) {
+    std::shared_ptr<OutgoingCalls>& calls = calls_by_address_[address];
+    if (calls == nullptr) {
+      calls = std::make_shared<OutgoingCalls>();
+      connections_.Spawn(RunConnection(address, calls));
+    }
+    return calls;
+  }
+
+  Task<> RunConnection(std::string address, std::shared_ptr<OutgoingCalls> calls) {
+    const Status error = co_await ExchangeMessages(address, *calls);
+    calls_by_address_.erase(address);
+    calls->FailAll(error);
+  }
+
+  // Returns the error that ends the connection.
+  Task<Status> ExchangeMessages(const std::string& address, OutgoingCalls& calls) {
+    DEED_CO_ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(address));
+    Dialer dialer(loop_, std::move(host_port));
+    DEED_CO_ASSIGN_OR_RETURN(const auto stream, co_await dialer.Connect());
+    DEED_CO_RETURN_IF_ERROR(co_await handshake_.Run(*stream, TlsRole::kClient));
+    loop_.Count<"net.peer_connection_opened">();
+    co_return co_await Race(loop_, calls.writer.Run(*stream), ReadReplies(*stream, calls));
+  }
+
+  EventLoop& loop_;
+  std::string address_;
+  PeerHandshake handshake_;
+  PeerServer server_;
+  uint64_t next_call_id_ = 0;
+  std::map<std::string, std::shared_ptr<OutgoingCalls>> calls_by_address_;
+  TaskScope connections_;
+};
+
+Result<std::string> GetAdvertiseAddress(const std::string& option, const Listener& listener) {
+  HostPort address = listener.GetAddress();
+  if (!option.empty()) {
+    DEED_ASSIGN_OR_RETURN(const HostPort advertised, ParseHostPort(option, 0));
+    address = {advertised.host, advertised.port != 0 ? advertised.port : address.port};
+  } else if (listener.IsWildcard()) {
+    address.host = boost::asio::ip::host_name();
+  }
+  return FormatHostPort(address);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PeerTransport>> CreateTlsPeerTransport(EventLoop& loop,
+                                                              TlsPeerOptions options) {
+  if (options.secret.size() != kPeerSecretBytes) {
+    return MakeError(StatusCode::kInvalidArgument, "peer secret has {} bytes, expected {}",
+                     options.secret.size(), kPeerSecretBytes);
+  }
+  DEED_ASSIGN_OR_RETURN(Listener listener, Listener::Bind(loop, options.listen_address));
+  DEED_ASSIGN_OR_RETURN(std::string address,
+                        GetAdvertiseAddress(options.advertise_address, listener));
+  return std::unique_ptr<PeerTransport>(std::make_unique<TlsPeerTransport>(
+      loop, std::move(options.secret), std::move(address), std::move(listener)));
+}
+
+}  // namespace deed
