@@ -1,0 +1,1 @@
+deed_add_layer(sim_world deed_runtime deed_store_model)

@@ -1,0 +1,88 @@
+#include "sim/world/scheduler.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "runtime/condition.h"
+
+namespace deed::sim {
+namespace {
+
+// More steps than this at one instant are a loop that never waits for time.
+constexpr uint64_t kMaxStepsPerInstant = 200'000;
+
+}  // namespace
+
+void Scheduler::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
+bool Scheduler::RunUntil(const std::function<bool()>& predicate, Duration timeout) {
+  const TimePoint deadline = time_ + timeout;
+  uint64_t steps_at_instant = 0;
+  while (!predicate()) {
+    if (wakeups_.empty() || wakeups_.begin()->time > deadline) {
+      time_ = deadline;
+      return predicate();
+    }
+    Wakeup& wakeup = *wakeups_.begin();
+    wakeups_.erase(wakeups_.begin());
+    steps_at_instant = wakeup.time == time_ ? steps_at_instant + 1 : 0;
+    DEED_CHECK(steps_at_instant < kMaxStepsPerInstant);
+    time_ = std::exchange(wakeup.time, kNoDeadline);
+    ++step_count_;
+    wakeup.runtime->RunDueWaiters();
+  }
+  return true;
+}
+
+SimRuntime::SimRuntime(Scheduler& scheduler, SimRuntimeOptions options)
+    : scheduler_(scheduler), options_(options), random_(scheduler.CreateRandom()) {
+  wakeup_.runtime = this;
+}
+
+uint64_t SimRuntime::GetWallTimeMs() {
+  return kStartWallTimeMs + (scheduler_.GetElapsedTime() + wall_clock_offset_) / 1ms;
+}
+
+void SimRuntime::FillRandom(std::span<uint8_t> output) {
+  for (size_t offset = 0; offset < output.size(); offset += sizeof(uint64_t)) {
+    const uint64_t value = random_();
+    std::memcpy(&output[offset], &value, std::min(sizeof(value), output.size() - offset));
+  }
+}
+
+void SimRuntime::Offload(std::move_only_function<void()> work,
+                         std::move_only_function<void()> on_done) {
+  offloaded_work_.Spawn(RunOffloadedWork(std::move(work), std::move(on_done)));
+}
+
+Task<> SimRuntime::RunOffloadedWork(std::move_only_function<void()> work,
+                                    std::move_only_function<void()> on_done) {
+  co_await Sleep(*this, GenerateDuration(random_, options_.max_offload_delay));
+  work();
+  on_done();
+}
+
+void SimRuntime::Pause() {
+  is_paused_ = true;
+  wakeup_.unlink();
+}
+
+void SimRuntime::Resume() {
+  is_paused_ = false;
+  if (wakeup_.time != kNoDeadline) {
+    RequestWakeup(wakeup_.time);
+  }
+}
+
+void SimRuntime::RequestWakeup(TimePoint time) {
+  wakeup_.unlink();
+  wakeup_.time =
+      std::max(time, GetTime()) + GenerateDuration(random_, options_.max_scheduling_delay);
+  if (!is_paused_) {
+    scheduler_.wakeups_.insert(wakeup_);
+  }
+}
+
+}  // namespace deed::sim

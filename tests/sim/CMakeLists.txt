@@ -1,0 +1,1 @@
+deed_add_test(sim deed_sim_world)
