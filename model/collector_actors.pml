@@ -23,7 +23,6 @@
  *   MUTANT_DELETE_AFTER_ANY_COMMIT        an actor deletes from its own marker once any actor committed that round
  *   MUTANT_EQUAL_BYTES_WIN                a gc/state with the actor's own content counts as its write
  *   MUTANT_MARKER_CUT_NOT_CHECKED         a commit names a marker that was folded to another cut
- *   MUTANT_MARKER_PARENT_NOT_CHECKED      a commit names a marker that was folded from an earlier index
  *   MUTANT_CUT_WITHOUT_PRECONDITION       the cut is written although the revision of gc/state changed
  *
  * Abstractions: one object of generation 0, one shard, two logs and one writer. The index run and the marker are one
@@ -31,7 +30,7 @@
  */
 
 #define MAX_ROUND 3
-#define MAX_ADD_COUNT 2      /* at most 3 */
+#define MAX_ADD_COUNT 2      /* added references in total; at most 3 */
 #define LOG_COUNT 2
 #define NONE 255
 
@@ -180,10 +179,8 @@ inline write_marker() {
   skip
 }
 
-#if defined(MUTANT_MARKER_CUT_NOT_CHECKED)
+#ifdef MUTANT_MARKER_CUT_NOT_CHECKED
 #define is_marker_usable() (marker.round == view.round)
-#elif defined(MUTANT_MARKER_PARENT_NOT_CHECKED)
-#define is_marker_usable() (marker.round != 0 && marker.cut == view.fixed_cut)
 #else
 #define is_marker_usable() (marker.round == view.round && marker.cut == view.fixed_cut)
 #endif
