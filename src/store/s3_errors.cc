@@ -16,7 +16,7 @@ constexpr std::string_view kCredentialsHint = "check the access key id and the s
 constexpr std::string_view kTokenHint = "renew the credentials and their session token";
 constexpr std::string_view kPermissionsHint =
     "check the credentials, and that they allow s3:GetObject, s3:ListBucket and, for writers, "
-    "s3:PutObject and s3:DeleteObject";
+    "s3:PutObject, s3:DeleteObject and s3:GetBucketVersioning";
 constexpr std::string_view kRegionHint = "check the region (AWS_REGION) and the endpoint";
 constexpr std::string_view kBucketHint = "create the bucket or correct the pool URL";
 

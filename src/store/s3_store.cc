@@ -38,6 +38,11 @@ class S3Store final : public ObjectStore {
         bulk_client_(std::move(bulk_client)) {}
 
   Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) override {
+    // A store may ignore an empty If-Match, which would make the write unconditional.
+    if (request.if_match && request.if_match->value.empty()) {
+      co_return RecordError(S3Operation::kPutObject, request.key,
+                            {StatusCode::kInvalidArgument, "the if_match token is empty"});
+    }
     runtime_.Count<"store.put_requests">();
     // CRC32C protects the body. A signed payload would need a second SHA-256 pass over each byte.
     S3Request put{.operation = S3Operation::kPutObject,

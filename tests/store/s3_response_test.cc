@@ -1,0 +1,194 @@
+// How the S3 client interprets unusual responses.
+#include <gtest/gtest.h>
+
+#include "tests/store/blocking_store.h"
+#include "tests/store/matchers.h"
+#include "tests/store/scripted_server.h"
+
+namespace deed {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::Not;
+using enum StatusCode;
+
+class S3ResponseTest : public testing::Test {
+ protected:
+  // Returns "BODY/OBJECT_SIZE", or the name of the error's code.
+  std::string GetRange(ByteRange range, int status, std::string_view content_range,
+                       std::string_view body) {
+    server_.SetResponse(status, body,
+                        {{"ETag", "tag"}, {"Content-Range", std::string(content_range)}});
+    const Result<GetReply> reply = store_.Get({.key = "a", .range = range});
+    return reply.ok() ? fmt::format("{}/{}", std::string(reply->body), reply->object_size)
+                      : std::string(GetCodeName(reply.code()));
+  }
+
+  Result<ListReply> ListPage(std::string_view elements) {
+    server_.SetResponse(200, fmt::format("<ListBucketResult>{}</ListBucketResult>", elements));
+    return store_.List({.prefix = "p"});
+  }
+
+  ScriptedServer server_;
+  BlockingStore store_{server_.GetOptions()};
+};
+
+TEST_F(S3ResponseTest, ClassifiesErrors) {
+  struct ErrorCase {
+    int http_status;
+    std::string_view s3_code;
+    StatusCode get_code;
+    StatusCode put_code;
+    std::string_view hint = "HTTP";
+  };
+  for (const ErrorCase& error : std::vector<ErrorCase>{
+           {404, "NoSuchKey", kNotFound, kPreconditionFailed},
+           {500, "NoSuchKey", kUnavailable, kUnavailable},
+           {404, "", kUnavailable, kUnavailable, "S3 API"},
+           {404, "NoSuchBucket", kMisconfigured, kMisconfigured, "create the bucket"},
+           {412, "PreconditionFailed", kUnavailable, kPreconditionFailed},
+           {409, "ConditionalRequestConflict", kUnavailable, kPreconditionFailed},
+           {503, "SlowDown", kOverloaded, kOverloaded},
+           {429, "", kOverloaded, kOverloaded},
+           {503, "", kUnavailable, kUnavailable},
+           {400, "BadDigest", kUnavailable, kUnavailable},
+           {304, "", kUnavailable, kUnavailable},
+           {403, "AccessDenied", kPermissionDenied, kPermissionDenied, "s3:ListBucket"},
+           {403, "SignatureDoesNotMatch", kPermissionDenied, kPermissionDenied,
+            "secret access key"},
+           {400, "ExpiredToken", kPermissionDenied, kPermissionDenied, "renew"},
+           {301, "PermanentRedirect", kMisconfigured, kMisconfigured, "in region \"eu-west-1\""},
+           {400, "AuthorizationHeaderMalformed", kMisconfigured, kMisconfigured, "AWS_REGION"},
+           {501, "NotImplemented", kMisconfigured, kMisconfigured}}) {
+    SCOPED_TRACE(fmt::format("{} {}", error.http_status, error.s3_code));
+    server_.SetError(error.http_status, error.s3_code, {{"x-amz-bucket-region", "eu-west-1"}});
+    EXPECT_THAT(store_.Get({.key = "a"}), FailsWith(error.get_code, error.hint));
+    EXPECT_THAT(store_.Put({.key = "a"}), FailsWith(error.put_code, error.hint));
+  }
+}
+
+TEST_F(S3ResponseTest, OnlyCompleteNoSuchKeyErrorProvesAbsence) {
+  for (const char* body : {"", "<html>NoSuchKey</html>", "<Error><Code>NoSuchKey</Code>"}) {
+    server_.SetResponse(404, body);
+    EXPECT_EQ(store_.Get({.key = "a"}).code(), kUnavailable) << body;
+  }
+  server_.SetError(404, "NoSuchKey");
+  EXPECT_EQ(store_.List({}).code(), kUnavailable);
+}
+
+TEST_F(S3ResponseTest, ErrorMessageIdentifiesRequestWithoutSecret) {
+  server_.SetResponse(403, "<Error><Code>AccessDenied</Code><Message>one\ntwo</Message></Error>");
+  EXPECT_THAT(store_.Put({.key = "logs/1"}).status().message(),
+              AllOf(HasSubstr("PutObject \"logs/1\" in s3://bucket/pool at " +
+                              server_.GetOptions().endpoint),
+                    HasSubstr("HTTP 403"), HasSubstr("AccessDenied"), HasSubstr("one\\ntwo"),
+                    Not(HasSubstr("top-secret"))));
+  EXPECT_THAT(store_.Get({.key = "reset"}), FailsWith(kUnavailable, "reachable"));
+}
+
+TEST_F(S3ResponseTest, RequiresEtag) {
+  server_.SetResponse(200, "<html>Welcome</html>");
+  EXPECT_THAT(store_.Put({.key = "a"}), FailsWith(kUnavailable, "no ETag"));
+  EXPECT_THAT(store_.Get({.key = "a"}), FailsWith(kUnavailable, "no ETag"));
+}
+
+TEST_F(S3ResponseTest, ChecksContentRangeAgainstRequest) {
+  EXPECT_EQ(GetRange({2, 3}, 206, "bytes 2-4/10", "234"), "234/10");
+  EXPECT_EQ(GetRange({8, 5}, 206, "bytes 8-9/10", "89"), "89/10");
+  EXPECT_EQ(GetRange({{}, 2}, 206, "bytes 8-9/10", "89"), "89/10");
+  EXPECT_EQ(GetRange({{}, 9}, 206, "bytes 0-1/2", "01"), "01/2");
+  for (const char* content_range :
+       {"bytes 1-3/10", "bytes 2-4/*", "bytes 2-4/4", "bytes 2-5/10", "10", ""}) {
+    EXPECT_EQ(GetRange({2, 3}, 206, content_range, "234"), "unavailable") << content_range;
+  }
+  EXPECT_EQ(GetRange({2, 3}, 206, "bytes 2-4/10", "23"), "unavailable");
+  EXPECT_EQ(GetRange({2, 3}, 206, "bytes 2-3/10", "23"), "unavailable");
+  EXPECT_EQ(GetRange({{}, 2}, 206, "bytes 0-1/10", "01"), "unavailable");
+  EXPECT_EQ(store_.Get({.key = "a"}).code(), kUnavailable);
+}
+
+TEST_F(S3ResponseTest, AcceptsStatus200ForRange) {
+  EXPECT_EQ(GetRange({2, 3}, 200, "", "0123456789"), "234/10");
+  EXPECT_EQ(GetRange({{}, 3}, 200, "", "0123456789"), "789/10");
+  EXPECT_EQ(GetRange({20, 3}, 200, "", "0123456789"), "/10");
+  EXPECT_EQ(GetRange({2, 3}, 200, "bytes 2-4/10", "234"), "234/10");
+}
+
+TEST_F(S3ResponseTest, UnsatisfiableRangeIsEmptyIfObjectSizeAgrees) {
+  EXPECT_EQ(GetRange({10, 1}, 416, "bytes */10", ""), "/10");
+  EXPECT_EQ(GetRange({10, 1}, 416, "", "<Error><ActualObjectSize>7</ActualObjectSize></Error>"),
+            "/7");
+  EXPECT_EQ(GetRange({0, 1}, 416, "", ""), "/0");
+  EXPECT_EQ(GetRange({{}, 1}, 416, "", ""), "/0");
+  EXPECT_EQ(GetRange({9, 1}, 416, "bytes */10", ""), "unavailable");
+  EXPECT_EQ(GetRange({9, 1}, 416, "", ""), "unavailable");
+}
+
+TEST_F(S3ResponseTest, DecodesListedKeysOnlyIfEncoded) {
+  const std::string page =
+      "<IsTruncated>false</IsTruncated><Contents><Key>pool/p+%2B&amp;</Key><Size>5000000000</"
+      "Size></Contents>";
+  EXPECT_THAT(GetValue(ListPage(page)).objects, ElementsAre(FieldsAre("p+%2B&", 5'000'000'000)));
+  EXPECT_THAT(GetValue(ListPage(page + "<EncodingType>url</EncodingType>")).objects,
+              ElementsAre(FieldsAre("p +&", 5'000'000'000)));
+}
+
+TEST_F(S3ResponseTest, EmptyListPageCanContinue) {
+  const ListReply reply =
+      GetValue(ListPage("<EncodingType>url</EncodingType><IsTruncated>true</IsTruncated>"
+                        "<NextContinuationToken>a+%2B</NextContinuationToken>"));
+  EXPECT_TRUE(reply.objects.empty());
+  EXPECT_EQ(reply.continuation_token, "a+%2B");
+}
+
+TEST_F(S3ResponseTest, MalformedListingIsNeverComplete) {
+  EXPECT_THAT(ListPage("<IsTruncated>true</IsTruncated>"), FailsWith(kUnavailable, "token"));
+  EXPECT_THAT(ListPage(""), FailsWith(kUnavailable, "token"));
+  EXPECT_THAT(ListPage("<IsTruncated>false</IsTruncated><Contents>"),
+              FailsWith(kUnavailable, "not a complete"));
+  for (const char* entry : {"<Key>other/p</Key><Size>1</Size>", "<Key>pool/p</Key>",
+                            "<Key>pool/p%</Key><Size>1</Size>"}) {
+    EXPECT_THAT(
+        ListPage(fmt::format("<IsTruncated>false</IsTruncated><EncodingType>url</EncodingType>"
+                             "<Contents>{}</Contents>",
+                             entry)),
+        FailsWith(kUnavailable, "invalid entry"));
+  }
+}
+
+TEST_F(S3ResponseTest, ReportsDeleteFailuresInsideStatus200) {
+  server_.SetResponse(200,
+                      "<DeleteResult><Error><Key>pool/a</Key><Code>AccessDenied</Code></Error>"
+                      "<Error><Key>pool/b</Key><Code>NoSuchKey</Code></Error>"
+                      "<Error><Key>pool/c</Key><Code>InternalError</Code></Error></DeleteResult>");
+  const std::vector<DeleteFailure> failures = GetValue(store_.Delete({"a", "b", "c", "d"}));
+  ASSERT_EQ(failures.size(), 2);
+  EXPECT_EQ(failures[0].key, "a");
+  EXPECT_EQ(failures[0].error.code(), kPermissionDenied);
+  EXPECT_EQ(failures[1].error.code(), kUnavailable);
+  EXPECT_THAT(failures[1].error.message(), HasSubstr("DeleteObjects \"c\""));
+  EXPECT_THAT(store_.Delete({"a"}), FailsWith(kUnavailable, "unrequested key"));
+  server_.SetError(200, "SlowDown");
+  EXPECT_EQ(store_.Delete({"a"}).code(), kOverloaded);
+  server_.SetResponse(200);
+  EXPECT_EQ(store_.Delete({"a"}).code(), kUnavailable);
+}
+
+TEST_F(S3ResponseTest, ReadsVersioningStatus) {
+  server_.SetResponse(
+      200, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>");
+  EXPECT_TRUE(GetValue(store_.IsVersioningEnabled()));
+  server_.SetResponse(
+      200, "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>");
+  EXPECT_FALSE(GetValue(store_.IsVersioningEnabled()));
+  server_.SetError(501, "NotImplemented");
+  EXPECT_FALSE(GetValue(store_.IsVersioningEnabled()));
+  server_.SetError(403, "AccessDenied");
+  EXPECT_THAT(store_.IsVersioningEnabled(), FailsWith(kPermissionDenied, "s3:GetBucketVersioning"));
+}
+
+}  // namespace
+}  // namespace deed
