@@ -36,6 +36,8 @@ Task<> HttpClientConnection::RunExchange(Cord request, bool is_head_request,
   result.Set(co_await Exchange(std::move(request), is_head_request));
   if (!is_reusable_) {
     stream_.reset();
+  } else if (is_abandoned_) {
+    origin_.loop.Count<"net.abandoned_connection_kept">();
   }
   is_busy_ = false;
 }

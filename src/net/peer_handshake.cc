@@ -83,15 +83,16 @@ Task<Status> PeerHandshake::Run(Stream& stream, TlsRole role) {
   } else {
     SSL_set_accept_state(tls);
   }
-  const std::optional<Status> status =
-      co_await RunWithDeadline(loop_, stream.RunHandshake(), loop_.GetTime() + kHandshakeTimeout);
+  const TimePoint deadline = loop_.GetTime() + kHandshakeTimeout;
+  const Status status = (co_await RunWithDeadline(loop_, stream.RunHandshake(), deadline))
+                            .value_or(Status(StatusCode::kUnavailable, "timeout"));
   // A server may ignore the PSK and present a certificate, which proves nothing here.
-  if (status && status->ok() && SSL_session_reused(tls) == 1) {
+  if (status.ok() && SSL_session_reused(tls) == 1) {
     co_return Status();
   }
   loop_.Count<"net.peer_handshake_failed">();
   co_return MakeError(StatusCode::kUnavailable, "handshake with the pool's secret failed: {}",
-                      status ? status->message() : "timeout");
+                      status.ok() ? "the peer did not use it" : status.message());
 }
 
 }  // namespace deed

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
+
 namespace deed {
 
 Task<Status> RunInParallel(Runtime& runtime, size_t count, size_t concurrency,
                            std::function<Task<Status>(size_t)> function) {
+  DEED_CHECK(concurrency > 0 || count == 0);
   if (count == 0) {
     co_return Status();
   }

@@ -28,7 +28,12 @@ class Counters {
  public:
   Counters();
 
-  void Add(size_t index, uint64_t amount) { values_[index] += amount; }
+  void Add(size_t index, uint64_t amount) {
+    if (index >= values_.size()) {
+      values_.resize(index + 1);  // A Runtime that is a global variable predates some counters.
+    }
+    values_[index] += amount;
+  }
 
   // Includes the counters that are still zero.
   std::map<std::string, uint64_t> GetAll() const;

@@ -3,7 +3,7 @@
 #include <isa-l/crc.h>
 #include <openssl/evp.h>
 
-#include <limits>
+#include <algorithm>
 
 #include "base/errors.h"
 
@@ -46,10 +46,15 @@ Sha256Digest ComputeSha256(std::string_view bytes) {
 }
 
 uint32_t ComputeCrc32c(std::string_view bytes, uint32_t previous_crc) {
-  DEED_CHECK(bytes.size() <= std::numeric_limits<int>::max());
+  constexpr size_t kMaxPieceBytes = size_t{16} << 20;  // ISA-L takes the size as an int.
   // ISA-L does not write to the buffer, and applies neither the initial nor the final inversion.
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous_crc);
+  uint32_t state = ~previous_crc;
+  for (size_t offset = 0; offset < bytes.size(); offset += kMaxPieceBytes) {
+    const size_t size = std::min(bytes.size() - offset, kMaxPieceBytes);
+    state = crc32_iscsi(data + offset, static_cast<int>(size), state);
+  }
+  return ~state;
 }
 
 uint32_t ComputeCrc32c(const Cord& bytes, uint32_t previous_crc) {

@@ -1,23 +1,221 @@
-#include <atomic>
-
+#include "net/listener.h"
 #include "tests/net/test_support.h"
 
 namespace deed {
 namespace {
 
-TEST(HttpClientSmoke, Echo) {
-  EventLoop loop;
-  auto server = GetValue(HttpServer::Start({.thread_count = 3}, EchoBody));
-  loop.RunBlocking([&]() -> Task<> {
-    auto client =
-        GetValue(HttpClient::Create(loop, {.base_url = "http://" + server->GetAddress()}));
-    for (const size_t size : {0, 1, 5000, 20 << 20}) {
-      const Cord body = CreatePattern(size);
-      EXPECT_TRUE(GetValue(co_await client->Send({"PUT", "/", {}}, body, kNoDeadline)).body ==
-                  body);
-      EXPECT_EQ(GetValue(co_await client->Send({"HEAD", "/", {}}, body, kNoDeadline)).status, 200);
+using testing::HasSubstr;
+
+constexpr const char* kOkResponse = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+
+// The test plays the server on raw sockets.
+class HttpClientTest : public testing::Test {
+ protected:
+  void RunTest(const std::function<Task<>()>& test, HttpClientOptions options = {}) {
+    loop_.RunBlocking([&]() -> Task<> {
+      listener_.emplace(GetValue(Listener::Bind(loop_, "127.0.0.1:0")));
+      options.base_url = "http://" + FormatHostPort(listener_->GetAddress());
+      client_ = GetValue(HttpClient::Create(loop_, options));
+      co_await test();
+      client_.reset();
+      scope_.CancelAll();
+      listener_.reset();
+    });
+  }
+
+  Future<Result<HttpResponse>> StartSend(Cord body = {}, Duration timeout = kTestTimeout) {
+    return SpawnFuture(scope_,
+                       client_->Send({"PUT", "/", {}}, std::move(body), loop_.GetTime() + timeout));
+  }
+
+  // Accepts a connection and reads a request head from it.
+  Task<std::unique_ptr<Stream>> AcceptRequest() {
+    auto stream = std::make_unique<Stream>(loop_, co_await listener_->Accept(loop_));
+    stream->SetIdleTimeout(kTestTimeout);
+    co_await ReadText(*stream, "\r\n\r\n");
+    co_return stream;
+  }
+
+  // Answers a request on a new connection with `text`, then closes the connection.
+  Task<Result<HttpResponse>> ReceiveResponse(std::string text) {
+    const auto response = StartSend();
+    co_await WriteText(*co_await AcceptRequest(), std::move(text));
+    co_return co_await response.Take();
+  }
+
+  EventLoop loop_;
+  std::optional<Listener> listener_;
+  std::unique_ptr<HttpClient> client_;
+  TaskScope scope_{loop_};
+};
+
+TEST_F(HttpClientTest, ReadsEveryKindOfFraming) {
+  RunTest([&]() -> Task<> {
+    for (const char* text :
+         {"HTTP/1.0 200 OK\r\n\r\nok",
+          "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.0 200 OK\r\nContent-Length: 2\r\n\r\nok",
+          "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\no\r\n1\r\nk\r\n0\r\n\r\n"}) {
+      EXPECT_EQ(GetValue(co_await ReceiveResponse(text)).body, "ok");
     }
-    EXPECT_EQ(GetCounter(loop, "net.http_connection_opened"), 1);
+  });
+}
+
+TEST_F(HttpClientTest, BrokenResponseFailsWithoutARetry) {
+  RunTest([&]() -> Task<> {
+    for (const char* text :
+         {"", "garbage\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nok",
+          "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n"}) {
+      EXPECT_EQ((co_await ReceiveResponse(text)).code(), StatusCode::kUnavailable) << text;
+    }
+    EXPECT_EQ(GetCounter(loop_, "net.http_connection_opened"), 4);
+    listener_.reset();
+    EXPECT_THAT((co_await StartSend().Take()).status().message(), HasSubstr("refused"));
+  });
+}
+
+TEST_F(HttpClientTest, OversizedResponseFails) {
+  const auto test = [&]() -> Task<> {
+    for (const char* text : {kOkResponse, "HTTP/1.0 200 OK\r\n\r\nok"}) {
+      EXPECT_EQ((co_await ReceiveResponse(text)).code(), StatusCode::kTooLarge);
+    }
+  };
+  RunTest(test, {.max_response_bytes = 1});
+}
+
+TEST_F(HttpClientTest, ConnectionClosedWhileIdleIsNotReused) {
+  RunTest([&]() -> Task<> {
+    EXPECT_TRUE((co_await ReceiveResponse(kOkResponse)).ok());
+    EXPECT_TRUE((co_await ReceiveResponse(kOkResponse)).ok());
+    EXPECT_EQ(GetCounter(loop_, "net.stale_connection_closed"), 1);
+  });
+}
+
+TEST_F(HttpClientTest, ClosesTheConnectionAfterConnectionCloseOr412) {
+  RunTest([&]() -> Task<> {
+    for (const char* head : {"HTTP/1.1 200 OK\r\nConnection: close", "HTTP/1.1 412 Failed"}) {
+      const auto response = StartSend();
+      const auto stream = co_await AcceptRequest();
+      co_await WriteText(*stream, std::string(head) + "\r\nContent-Length: 0\r\n\r\n");
+      EXPECT_TRUE((co_await response.Take()).ok());
+      EXPECT_FALSE(stream->IsOpenAndIdle());
+    }
+  });
+}
+
+TEST_F(HttpClientTest, EarlyResponseEndsALargeUpload) {
+  RunTest([&]() -> Task<> {
+    for (const bool is_reset : {false, true}) {
+      const auto response = StartSend(CreatePattern(32 << 20));
+      const auto stream = co_await AcceptRequest();
+      co_await WriteText(*stream, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n");
+      if (is_reset) {
+        ResetConnection(stream->GetSocket());
+      }
+      EXPECT_EQ(GetValue(co_await response.Take()).status, 403);
+    }
+  });
+}
+
+TEST_F(HttpClientTest, CancelledRequestKeepsItsConnectionIfTheResponseArrives) {
+  RunTest([&]() -> Task<> {
+    StartSend();
+    const auto stream = co_await AcceptRequest();
+    scope_.CancelAll();
+    co_await WriteText(*stream, "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nold");
+    co_await WaitUntil(loop_,
+                       [&] { return GetCounter(loop_, "net.abandoned_connection_kept") > 0; });
+    const auto response = StartSend();
+    co_await ReadText(*stream, "\r\n\r\n");
+    co_await WriteText(*stream, kOkResponse);
+    EXPECT_EQ(GetValue(co_await response.Take()).body, "ok");
+  });
+}
+
+TEST_F(HttpClientTest, CancelledRequestLosesItsConnectionWithoutAResponse) {
+  RunTest([&]() -> Task<> {
+    StartSend();
+    const auto stream = co_await AcceptRequest();
+    scope_.CancelAll();
+    co_await ReadText(*stream);
+    EXPECT_TRUE(stream->IsAtEnd());
+  });
+}
+
+TEST_F(HttpClientTest, CallsWaitForLiveRequestsButEvictAbandonedOnes) {
+  const auto test = [&]() -> Task<> {
+    StartSend();
+    const auto stream = co_await AcceptRequest();
+    EXPECT_THAT((co_await StartSend({}, 10ms).Take()).status().message(),
+                HasSubstr("timeout before the request was sent"));
+    scope_.CancelAll();
+    EXPECT_TRUE((co_await ReceiveResponse(kOkResponse)).ok());
+    EXPECT_EQ(GetCounter(loop_, "net.abandoned_connection_evicted"), 1);
+  };
+  RunTest(test, {.max_connection_count = 1});
+}
+
+TEST_F(HttpClientTest, DeadlineAndDestructionFailRunningAndWaitingCalls) {
+  const auto test = [&]() -> Task<> {
+    const auto running = StartSend();
+    const auto waiting = StartSend();
+    const auto stream = co_await AcceptRequest();
+    EXPECT_EQ((co_await StartSend({}, 0ms).Take()).code(), StatusCode::kUnavailable);
+    const auto unstarted = StartSend();
+    client_.reset();
+    for (const auto& response : {running, waiting, unstarted}) {
+      EXPECT_THAT((co_await response.Take()).status().message(), HasSubstr("destroyed"));
+    }
+  };
+  RunTest(test, {.max_connection_count = 1});
+}
+
+TEST_F(HttpClientTest, RejectsInvalidRequestsAndUrls) {
+  RunTest([&]() -> Task<> {
+    const std::vector<HttpRequestHead> heads = {
+        {"GET", "/a b", {}}, {"G\nET", "/", {}}, {"GET", "/", {{"A", "1\nB: 2"}}}};
+    for (const HttpRequestHead& head : heads) {
+      EXPECT_EQ((co_await client_->Send(head, {}, kNoDeadline)).code(),
+                StatusCode::kInvalidArgument);
+    }
+    for (const char* url : {"", "localhost:1", "ftp://localhost", "http://localhost/path"}) {
+      EXPECT_EQ(HttpClient::Create(loop_, {.base_url = url}).code(), StatusCode::kInvalidArgument)
+          << url;
+    }
+    EXPECT_EQ(GetValue(HttpClient::Create(loop_, {.base_url = "http://[::1]:80/"}))->GetHost(),
+              "[::1]");
+  });
+}
+
+// Echoes bodies of several sizes until a call fails. Every other call is cancelled after 1 ms.
+Task<Status> EchoUntilFailure(EventLoop& loop, HttpClient& client, const Cord& pattern,
+                              size_t& success_count) {
+  while (true) {
+    const Cord body = pattern.Subcord(0, size_t{1} << loop.GenerateBelow(24));
+    co_await RunWithDeadline(loop, client.Send({"PUT", "/", {}}, body, kNoDeadline),
+                             loop.GetTime() + 1ms);
+    DEED_CO_ASSIGN_OR_RETURN(const HttpResponse response,
+                             co_await client.Send({"PUT", "/", {}}, body, kNoDeadline));
+    EXPECT_TRUE(response.body == body);
+    ++success_count;
+  }
+}
+
+TEST(HttpLoadTest, ServerIsDestroyedUnderLoad) {
+  EventLoop loop;
+  auto server = GetValue(HttpServer::Start({"localhost:0", 3}, EchoBody));
+  const Cord pattern = CreatePattern(5 << 20);
+  loop.RunBlocking([&]() -> Task<> {
+    const auto client =
+        GetValue(HttpClient::Create(loop, {"http://" + server->GetAddress(), "", 8}));
+    size_t success_count = 0;
+    TaskScope scope(loop);
+    for (int count = 0; count < 16; ++count) {
+      SpawnFuture(scope, EchoUntilFailure(loop, *client, pattern, success_count));
+    }
+    co_await WaitUntil(loop, [&] { return success_count >= 300; });
+    EXPECT_EQ(scope.size(), 16);
+    server.reset();
+    EXPECT_TRUE(co_await scope.Join(0, loop.GetTime() + kTestTimeout));
   });
 }
 

@@ -1,5 +1,8 @@
+#include <sys/resource.h>
+
 #include <atomic>
 
+#include "net/listener.h"
 #include "tests/net/test_support.h"
 
 namespace deed {
@@ -167,6 +170,23 @@ TEST_F(HttpServerTest, RebindsItsPortAtOnceAndReportsAPortInUse) {
   server_.reset();
   StartServer(EchoBody, options);
   EXPECT_THAT(SendRaw(kLastRequest), StartsWith("HTTP/1.1 200"));
+}
+
+TEST(ListenerTest, AcceptsAgainAfterDescriptorExhaustion) {
+  EventLoop loop;
+  loop.RunBlocking([&]() -> Task<> {
+    Listener listener = GetValue(Listener::Bind(loop, "127.0.0.1:0"));
+    const auto client = co_await ConnectRaw(loop, FormatHostPort(listener.GetAddress()));
+    rlimit original_limit{};
+    getrlimit(RLIMIT_NOFILE, &original_limit);
+    const rlimit zero_limit{0, original_limit.rlim_max};
+    TaskScope scope(loop);
+    const auto socket = SpawnFuture(scope, listener.Accept(loop));
+    setrlimit(RLIMIT_NOFILE, &zero_limit);
+    co_await WaitUntil(loop, [&] { return GetCounter(loop, "net.accept_failed") > 1; });
+    setrlimit(RLIMIT_NOFILE, &original_limit);
+    EXPECT_TRUE((co_await socket.Take()).is_open());
+  });
 }
 
 TEST(ListenAddressTest, DetectsLoopback) {

@@ -79,5 +79,68 @@ TEST(TaskTest, CancelledWaiterIsNotResumedAfterNotification) {
   });
 }
 
+TEST(TaskTest, SynchronousAwaitsDoNotGrowTheStack) {
+  EventLoop loop;
+  const int sum = loop.RunBlocking([]() -> Task<int> {
+    int total = 0;
+    for (int count = 0; count < 1'000'000; ++count) {
+      total += co_await ReturnValue(1);
+    }
+    co_return total;
+  });
+  EXPECT_EQ(sum, 1'000'000);
+}
+
+TEST(TaskTest, CancellationDestroysTheArgumentsOfAnUnstartedTask) {
+  EventLoop loop;
+  loop.RunBlocking([&]() -> Task<> {
+    const auto argument = std::make_shared<int>(0);
+    TaskScope scope(loop);
+    scope.Spawn([](std::shared_ptr<int> value) -> Task<> {
+      ++*value;
+      co_return;
+    }(argument));
+    scope.CancelAll();
+    EXPECT_TRUE(co_await scope.Join());
+    EXPECT_EQ(argument.use_count(), 1);
+    EXPECT_EQ(*argument, 0);
+  });
+}
+
+TEST(TaskTest, LoopDestructionWaitsForTheWorkOfACancelledTask) {
+  std::promise<void> was_cancelled;
+  bool is_finished = false;
+  {
+    EventLoop loop;
+    const auto work = [&] {
+      was_cancelled.get_future().wait();
+      return is_finished = true;
+    };
+    EXPECT_EQ(loop.RunBlocking([&] {
+      return Race(loop, RunOnWorker(loop, work), []() -> Task<bool> { co_return false; }());
+    }),
+              false);
+    was_cancelled.set_value();
+  }
+  EXPECT_TRUE(is_finished);
+}
+
+TEST(TaskTest, BusyTaskDoesNotStarveTimers) {
+  EventLoop loop;
+  const auto spin = []() -> Task<int> {
+    while (true) {
+      co_await SleepUntil(TimePoint::min());
+    }
+  };
+  EXPECT_EQ(loop.RunBlocking([&] { return RunWithDeadline(loop, spin(), loop.GetTime() + 5ms); }),
+            std::nullopt);
+}
+
+TEST(CountersTest, CountsANameThatWasRegisteredLater) {
+  Counters counters;
+  counters.Add(RegisterCounter("test.registered_later"), 2);
+  EXPECT_EQ(counters.GetAll().at("test.registered_later"), 2);
+}
+
 }  // namespace
 }  // namespace deed

@@ -1,0 +1,120 @@
+#include <openssl/pem.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "net/http_server_connection.h"
+#include "net/listener.h"
+#include "net/tls_peer_transport.h"
+#include "tests/net/test_support.h"
+
+namespace deed {
+namespace {
+
+using testing::HasSubstr;
+
+// Runs an HTTPS echo server with a self-signed certificate.
+class TlsTest : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove(ca_file_); }
+
+  void CreateCertificate(const char* alternative_name, int validity_seconds = 3600) {
+    const std::shared_ptr<EVP_PKEY> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
+    const std::shared_ptr<X509> certificate(X509_new(), X509_free);
+    X509* x509 = certificate.get();
+    X509_set_version(x509, X509_VERSION_3);
+    X509_gmtime_adj(X509_getm_notBefore(x509), -7200);
+    X509_gmtime_adj(X509_getm_notAfter(x509), validity_seconds);
+    X509_set_pubkey(x509, key.get());
+    X509_NAME_add_entry_by_txt(X509_get_subject_name(x509), "O", MBSTRING_ASC,
+                               reinterpret_cast<const unsigned char*>("test"), -1, -1, 0);
+    X509_set_issuer_name(x509, X509_get_subject_name(x509));
+    const std::shared_ptr<X509_EXTENSION> extension(
+        X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, alternative_name),
+        X509_EXTENSION_free);
+    X509_add_ext(x509, extension.get(), -1);
+    ASSERT_GT(X509_sign(x509, key.get(), EVP_sha256()), 0);
+    const std::shared_ptr<BIO> file(BIO_new_file(ca_file_.c_str(), "w"), BIO_free);
+    ASSERT_EQ(PEM_write_bio_X509(file.get(), x509), 1);
+    context_ = CreateTlsContext();
+    ASSERT_EQ(SSL_CTX_use_cert_and_key(context_.get(), x509, key.get(), nullptr, 1), 1);
+  }
+
+  // Serves one connection, so a second call succeeds only if the client reuses it.
+  Task<> ServeConnection(Listener listener) {
+    Stream stream(loop_, co_await listener.Accept(loop_));
+    SSL* tls = stream.EnableTls(context_.get());
+    SSL_set_accept_state(tls);
+    if ((co_await stream.RunHandshake()).ok()) {
+      const char* name = SSL_get_servername(tls, TLSEXT_NAMETYPE_host_name);
+      server_name_ = name != nullptr ? name : "";
+      co_await ServeHttpConnection(loop_, stream, EchoBody);
+    }
+  }
+
+  uint16_t StartServer(TaskScope& scope) {
+    Listener listener = GetValue(Listener::Bind(loop_, "127.0.0.1:0"));
+    const uint16_t port = listener.GetAddress().port;
+    scope.Spawn(ServeConnection(std::move(listener)));
+    return port;
+  }
+
+  Status EchoOverHttps(const std::string& host, const std::string& ca_file) {
+    return loop_.RunBlocking([&]() -> Task<Status> {
+      TaskScope scope(loop_);
+      const std::string url = fmt::format("https://{}:{}", host, StartServer(scope));
+      DEED_CO_ASSIGN_OR_RETURN(const auto client, HttpClient::Create(loop_, {url, ca_file}));
+      for (const size_t size : {0, 10, 9 << 20}) {
+        const Cord body = CreatePattern(size);
+        DEED_CO_ASSIGN_OR_RETURN(const HttpResponse response,
+                                 co_await client->Send({"PUT", "/", {}}, body, kNoDeadline));
+        EXPECT_TRUE(response.body == body);
+      }
+      co_return Status();
+    });
+  }
+
+  EventLoop loop_;
+  TlsContext context_;
+  std::string server_name_;
+  std::string ca_file_ = fmt::format("{}deed_tls_test_{}.pem", testing::TempDir(), getpid());
+};
+
+TEST_F(TlsTest, HostNameIsVerifiedAndSentAsSni) {
+  CreateCertificate("DNS:localhost");
+  EXPECT_EQ(EchoOverHttps("localhost", ca_file_).message(), "");
+  EXPECT_EQ(server_name_, "localhost");
+  EXPECT_THAT(EchoOverHttps("127.0.0.1", ca_file_).message(), HasSubstr("IP address mismatch"));
+}
+
+TEST_F(TlsTest, IpAddressIsVerifiedAndNotSentAsSni) {
+  CreateCertificate("IP:127.0.0.1");
+  EXPECT_EQ(EchoOverHttps("127.0.0.1", ca_file_).message(), "");
+  EXPECT_EQ(server_name_, "");
+  EXPECT_THAT(EchoOverHttps("localhost", ca_file_).message(), HasSubstr("hostname mismatch"));
+}
+
+TEST_F(TlsTest, UntrustedOrExpiredCertificateIsAConfigurationError) {
+  CreateCertificate("IP:127.0.0.1");
+  EXPECT_EQ(EchoOverHttps("127.0.0.1", "").code(), StatusCode::kMisconfigured);
+  EXPECT_EQ(EchoOverHttps("127.0.0.1", ca_file_ + ".absent").code(), StatusCode::kMisconfigured);
+  CreateCertificate("IP:127.0.0.1", -3600);
+  EXPECT_THAT(EchoOverHttps("127.0.0.1", ca_file_).message(), HasSubstr("expired"));
+}
+
+TEST_F(TlsTest, PeerWithACertificateInsteadOfTheSecretIsRejected) {
+  CreateCertificate("IP:127.0.0.1");
+  loop_.RunBlocking([&]() -> Task<> {
+    TaskScope scope(loop_);
+    const auto transport =
+        GetValue(CreateTlsPeerTransport(loop_, {"127.0.0.1:0", "", std::string(32, 's')}));
+    const std::string address = FormatHostPort({"127.0.0.1", StartServer(scope)});
+    const Result<Cord> reply = co_await transport->Call(address, Cord("a"), kNoDeadline);
+    EXPECT_THAT(reply.status().message(), HasSubstr("did not use it"));
+  });
+}
+
+}  // namespace
+}  // namespace deed

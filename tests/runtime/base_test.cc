@@ -1,0 +1,63 @@
+#include <gtest/gtest.h>
+
+#include "base/bytes.h"
+#include "base/names.h"
+#include "deed/operation_id.h"
+
+namespace deed {
+namespace {
+
+TEST(OperationIdTest, ParsesTheExampleOfRfc9562InAnyCase) {
+  const Result<OperationId> id = OperationId::Parse("017F22E2-79B0-7CC3-98C4-DC0C0C07398F");
+  ASSERT_TRUE(id.ok());
+  EXPECT_EQ(id->GetTimestampMs(), 1'645'557'742'000);
+  EXPECT_EQ(id->ToString(), "017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
+}
+
+TEST(OperationIdTest, RejectsOtherVersionsVariantsAndLayouts) {
+  for (const char* text :
+       {"", "017f22e2-79b0-4cc3-98c4-dc0c0c07398f", "017f22e2-79b0-7cc3-c8c4-dc0c0c07398f",
+        "017f22e279b07cc398c4dc0c0c07398f", "017f22e-279b0-7cc3-98c4-dc0c0c07398f",
+        "017f22e2-79b0-7cc3-98c4-dc0c0c07398g"}) {
+    EXPECT_EQ(OperationId::Parse(text).code(), StatusCode::kInvalidArgument) << text;
+  }
+}
+
+TEST(OperationIdTest, SortsByTimestamp) {
+  const auto earlier = OperationId::Create(255, CopyBytes<16>(std::string(16, '\xff')));
+  EXPECT_LT(earlier, OperationId::Create(256, {}));
+  EXPECT_EQ(*OperationId::Parse(earlier.ToString()), earlier);
+}
+
+TEST(NamesTest, NameIsBoundedUtf8WithoutNul) {
+  EXPECT_TRUE(ValidateName("name", "é/..", 5).ok());
+  EXPECT_EQ(ValidateName("name", "é/..", 4).code(), StatusCode::kTooLarge);
+  // The last three are a truncated sequence, an overlong one and a surrogate.
+  for (const std::string& name :
+       std::vector<std::string>{"", std::string("a\0b", 3), "\xc3", "\xc0\xaf", "\xed\xa0\x80"}) {
+    EXPECT_EQ(ValidateName("name", name, 9).code(), StatusCode::kInvalidArgument) << name;
+  }
+}
+
+TEST(NamesTest, FilePathCannotLeaveItsDirectory) {
+  EXPECT_TRUE(ValidateFilePath("a/..b/.c").ok());
+  for (const char* path : {"/a", "a/", "a//b", ".", "./a", "..", "a/../b"}) {
+    EXPECT_EQ(ValidateFilePath(path).code(), StatusCode::kInvalidArgument) << path;
+  }
+}
+
+TEST(NamesTest, QuotedTextIsEscapedAndShort) {
+  EXPECT_EQ(QuoteText("é\"\n"), R"("é\"\n")");
+  EXPECT_EQ(QuoteText("\xff"), R"("\xff")");
+  EXPECT_EQ(QuoteText(std::string(1000, 'a')), '"' + std::string(200, 'a') + "...\"");
+}
+
+TEST(BytesTest, BigEndianRoundTrips) {
+  std::string bytes;
+  AppendBigEndian(0x01'80'ff'02, 3, bytes);
+  EXPECT_EQ(EncodeHex(bytes), "80ff02");
+  EXPECT_EQ(ParseBigEndian(bytes), 0x80'ff'02);
+}
+
+}  // namespace
+}  // namespace deed
