@@ -154,7 +154,7 @@ class ServerExchange final : public HttpExchange {
           (co_await reader_.ReadBodyPiece(kMaxDrainBytes)).ok();
     }
     // Closing with unread input would send RST, which can destroy the response in transit.
-    stream_.GetSocket().shutdown(Tcp::socket::shutdown_send, ignored);
+    std::ignore = stream_.GetSocket().shutdown(Tcp::socket::shutdown_send, ignored);
     stream_.SetIdleTimeout(kLingerIdleTimeout);
     co_await RunWithDeadline(loop_, DiscardInput(stream_), loop_.GetTime() + kMaxLingerTime);
     co_return false;

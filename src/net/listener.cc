@@ -60,7 +60,7 @@ Task<Tcp::socket> Listener::Accept(EventLoop& target_loop) {
   while (true) {
     Tcp::socket socket(target_loop.GetIoContext());
     error_code error;
-    acceptor_.accept(socket, error);
+    std::ignore = acceptor_.accept(socket, error);
     if (!error) {
       co_return socket;
     }

@@ -39,15 +39,15 @@ Result<size_t> ConvertTransferResult(size_t size, const error_code& error) {
 
 void ResetConnection(Tcp::socket& socket) {
   error_code ignored;
-  socket.set_option(Tcp::socket::linger(true, 0), ignored);
-  socket.close(ignored);  // The destructor would clear the option first.
+  std::ignore = socket.set_option(Tcp::socket::linger(true, 0), ignored);
+  std::ignore = socket.close(ignored);  // The destructor would clear the option first.
 }
 
 Stream::Stream(EventLoop& loop, Tcp::socket socket)
     : loop_(loop), socket_(std::move(socket)), tls_(nullptr, SSL_free) {
   error_code ignored;  // A broken socket fails its first transfer.
-  socket_.non_blocking(true, ignored);
-  socket_.set_option(Tcp::no_delay(true), ignored);
+  std::ignore = socket_.non_blocking(true, ignored);
+  std::ignore = socket_.set_option(Tcp::no_delay(true), ignored);
   fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
 }
 

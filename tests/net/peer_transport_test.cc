@@ -1,5 +1,6 @@
 #include <boost/asio/ip/host_name.hpp>
 
+#include "net/listener.h"
 #include "net/peer_handshake.h"
 #include "net/tls_peer_transport.h"
 #include "tests/net/test_support.h"
@@ -139,6 +140,18 @@ TEST_F(PeerTransportTest, PendingCallsFailAndTheNextCallReconnects) {
     EXPECT_THAT((co_await Call(Cord("a"))).status().message(), HasSubstr("refused"));
     server_ = CreateTransport(address_);
     EXPECT_TRUE((co_await Call(Cord("a"))).ok());
+  });
+}
+
+TEST_F(PeerTransportTest, ConnectionThatAcceptsNoBytesFailsWithoutADeadline) {
+  RunTest([&](TaskScope& scope) -> Task<> {
+    Listener listener = GetValue(Listener::Bind(loop_, "127.0.0.1:0"));
+    const auto reply = SpawnFuture(scope, client_->Call(FormatHostPort(listener.GetAddress()),
+                                                        CreateSharedPayload(64), kNoDeadline));
+    PeerHandshake handshake(loop_, GetSecret());
+    Stream stream(loop_, co_await listener.Accept(loop_));
+    EXPECT_TRUE((co_await handshake.Run(stream, TlsRole::kServer)).ok());
+    EXPECT_EQ((co_await reply.Take()).code(), StatusCode::kUnavailable);
   });
 }
 
