@@ -32,9 +32,9 @@ Status MultipartUpload::PutPart(uint64_t number, StoredObject part) const {
 
 Result<std::vector<S3Part>> MultipartUpload::ListParts() const {
   DEED_RETURN_IF_ERROR(GetRecord().status());
-  const ListPage page = table_->List({.prefix = record_key_,
-                                      .start_after = record_key_,
-                                      .max_entry_count = std::numeric_limits<size_t>::max()});
+  const ObjectPage page = table_->List({.prefix = record_key_,
+                                        .start_after = record_key_,
+                                        .max_entry_count = std::numeric_limits<size_t>::max()});
   std::vector<S3Part> parts;
   parts.reserve(page.entries.size());
   for (const auto& [key, part] : page.entries) {

@@ -10,7 +10,7 @@ namespace deed {
 namespace {
 
 // The page may become empty. The following pages still return every key.
-void ShortenPage(const ListQuery& query, SeededRandom& random, ListPage& page) {
+void ShortenPage(const ListQuery& query, SeededRandom& random, ObjectPage& page) {
   if (!page.entries.empty()) {
     page.entries.resize(random.GenerateBelow(std::max<size_t>(page.entries.size(), 2)));
     page.next_start_after = page.entries.empty() ? query.start_after : page.entries.back().key;
@@ -18,7 +18,7 @@ void ShortenPage(const ListQuery& query, SeededRandom& random, ListPage& page) {
 }
 
 // Omits at least one entry. No following page returns the omitted entries.
-void OmitEntries(SeededRandom& random, ListPage& page) {
+void OmitEntries(SeededRandom& random, ObjectPage& page) {
   if (!page.entries.empty()) {
     const auto index = static_cast<ptrdiff_t>(random.GenerateBelow(page.entries.size()));
     page.entries.erase(page.entries.begin() + index);

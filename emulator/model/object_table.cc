@@ -88,7 +88,7 @@ Result<StoredObject> ObjectTable::Delete(const std::string& key) {
   return *std::move(object);
 }
 
-ListPage ObjectTable::List(const ListQuery& query) const {
+ObjectPage ObjectTable::List(const ListQuery& query) const {
   std::string min_key = query.prefix;
   // The next entry of each shard, for a k-way merge that holds one lock at a time.
   std::map<std::string, std::pair<ListEntry, Shard*>> cursors;
@@ -100,7 +100,7 @@ ListPage ObjectTable::List(const ListQuery& query) const {
   min_key = std::max(min_key, query.start_after);
   std::ranges::for_each(shards_, advance_cursor);
 
-  ListPage page;
+  ObjectPage page;
   while (!cursors.empty()) {
     auto [entry, shard] = std::move(cursors.extract(cursors.begin()).mapped());
     if (entry.key >= min_key) {
@@ -122,7 +122,7 @@ ListPage ObjectTable::List(const ListQuery& query) const {
 }
 
 std::vector<std::string> ObjectTable::ListKeys(const std::string& prefix) const {
-  ListPage page = List({.prefix = prefix, .max_entry_count = std::numeric_limits<size_t>::max()});
+  ObjectPage page = List({.prefix = prefix, .max_entry_count = std::numeric_limits<size_t>::max()});
   std::vector<std::string> keys;
   keys.reserve(page.entries.size());
   for (ListEntry& entry : page.entries) {

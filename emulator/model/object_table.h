@@ -34,7 +34,7 @@ struct ListEntry {
   std::optional<StoredObject> object;  // Without its body. Unset for a common prefix.
 };
 
-struct ListPage {
+struct ObjectPage {
   std::vector<ListEntry> entries;
   std::optional<std::string> next_start_after;  // Unset on the last page.
 };
@@ -75,7 +75,7 @@ class ObjectTable {
   Result<StoredObject> Delete(const std::string& key);
 
   // Returns entries in key order, among them every key that exists throughout the call.
-  ListPage List(const ListQuery& query) const;
+  ObjectPage List(const ListQuery& query) const;
 
   // Returns all keys that start with `prefix`, in order.
   std::vector<std::string> ListKeys(const std::string& prefix = "") const;

@@ -65,7 +65,7 @@ struct StoreReply {
   StoreOutcome outcome = StoreOutcome::kOk;
   StoredObject object;  // GET and HEAD: `body` is the requested range, `size` the object's.
   uint64_t body_offset = 0;
-  ListPage page;
+  ObjectPage page;
   std::vector<std::string> undeleted_keys;
   // When set, the caller must run StoreModel::ApplyLate, whatever happens to the sender.
   std::optional<TimePoint> late_apply_time;
