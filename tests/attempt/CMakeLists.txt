@@ -1,0 +1,1 @@
+deed_add_test(attempt deed_sim_world)

@@ -1,0 +1,295 @@
+#include <gtest/gtest.h>
+
+#include "format/keys.h"
+#include "log/checkpoint.h"
+#include "log/head_monitor.h"
+#include "log/log_tail.h"
+#include "log/log_writer.h"
+#include "log/members.h"
+#include "runtime/combinators.h"
+#include "tests/attempt/store_fixture.h"
+
+namespace deed {
+namespace {
+
+constexpr LogId kLog{7};
+
+std::string GetSlotKey(uint64_t sequence) { return ObjectId::ForSegment(kLog, sequence).ToKey(); }
+
+// `first_` writes the log, and `second_` reads and seals it.
+class LogTest : public StoreFixture {
+ protected:
+  void OpenLog(const LogOptions& options = {}) {
+    writer_.emplace(first_.pool, kLog, options);
+    monitor_.emplace(first_.pool, *writer_, options,
+                     *first_.runtime.Run(CreateHead(first_.pool, kLog, GetDeadline())),
+                     [this](const pb::NamespaceTerm& term) { released_term_ = term.term(); });
+  }
+
+  uint64_t Append(size_t change_count = 1) {
+    pb::Change change;
+    change.set_namespace_name("table");
+    change.set_term(1);
+    return writer_->Append({std::vector(change_count, change)}, [](const auto&, const auto&) {});
+  }
+
+  Status WaitUntilProven(uint64_t position, Duration timeout = 30s) {
+    return first_.runtime.Run(writer_->WaitUntilProven(position, GetDeadline(timeout)));
+  }
+
+  void CommitSegments(int count) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_TRUE(WaitUntilProven(Append()).ok());
+    }
+  }
+
+  // Stores and names a checkpoint of all segments, and deletes the slots below it.
+  void CheckpointAndTrim() {
+    CheckpointInput input{kLog, checkpoint_, writer_->TakeSegments(), {}, {}};
+    input.snapshots[{"table", 1}] = [] { return std::vector<std::string>{"state"}; };
+    BuiltCheckpoint built = BuildCheckpoint(std::move(input));
+    checkpoint_ = built.metadata;
+    const Cord object =
+        EncodeObject({ObjectKind::kCheckpoint, checkpoint_.SerializeAsString(), built.payload}, {});
+    ASSERT_TRUE(server_.objects().Overwrite(GetCheckpointKey(), object).ok());
+    ASSERT_TRUE(first_.runtime
+                    .Run(monitor_->NameCheckpoint(checkpoint_.number(), checkpoint_.position(), 0))
+                    .ok());
+    TrimBelow(checkpoint_.position());
+  }
+
+  std::string GetCheckpointKey() const {
+    return ObjectId::ForCheckpoint(kLog, checkpoint_.number()).ToKey();
+  }
+
+  void TrimBelow(uint64_t floor) {
+    for (uint64_t sequence = 0; sequence < floor; ++sequence) {
+      std::ignore = server_.objects().Delete(GetSlotKey(sequence));
+    }
+  }
+
+  Result<std::shared_ptr<const LogView>> TryRefresh() {
+    return second_.runtime.Run(tail_.Refresh(GetDeadline()));
+  }
+  LogView Refresh() { return **TryRefresh(); }
+  LogView Seal() { return **second_.runtime.Run(tail_.Seal(GetDeadline())); }
+
+  void BlockSlot(uint64_t sequence) {
+    server_.SetFaults(
+        {{.key_prefix = GetSlotKey(sequence), .client = "first", .error_before_apply = 1}});
+  }
+
+  std::optional<LogWriter> writer_;
+  std::optional<HeadMonitor> monitor_;
+  LogTail tail_{second_.pool, kLog};
+  pb::Checkpoint checkpoint_;
+  uint64_t released_term_ = 0;
+};
+
+TEST_F(LogTest, ConcurrentRecordsShareASegment) {
+  OpenLog();
+  EXPECT_EQ(Append(), 1);
+  EXPECT_EQ(Append(), 1);
+  ASSERT_TRUE(WaitUntilProven(1).ok());
+  const LogView view = Refresh();
+  ASSERT_EQ(view.segments.size(), 1);
+  EXPECT_EQ(view.segments[0]->changes_size(), 2);
+  EXPECT_FALSE(view.is_sealed);
+}
+
+TEST_F(LogTest, OwnAppendWithLostReplyIsNotTakenForASeal) {
+  OpenLog();
+  server_.SetFaults({{.drop_reply = 0.5, .duplicate_apply = 0.5}});
+  CommitSegments(20);
+  EXPECT_FALSE(writer_->is_ended());
+  EXPECT_EQ(Refresh().segments.size(), 20);
+}
+
+TEST_F(LogTest, SegmentIsAcknowledgedOnlyAfterAllEarlierOnes) {
+  OpenLog({.flush_bytes = 1});
+  BlockSlot(0);
+  Append();
+  const uint64_t position = Append();
+  EXPECT_FALSE(WaitUntilProven(position, 5s).ok());
+  EXPECT_TRUE(server_.objects().Contains(GetSlotKey(1)));
+  EXPECT_TRUE(Refresh().segments.empty());
+  server_.SetFaults({});
+  EXPECT_TRUE(WaitUntilProven(position).ok());
+  EXPECT_EQ(Refresh().segments.size(), 2);
+}
+
+TEST_F(LogTest, SegmentAfterTheSealNeverTakesEffect) {
+  OpenLog({.flush_bytes = 1});
+  BlockSlot(0);
+  Append();
+  const uint64_t position = Append();
+  scheduler_.RunFor(1s);
+  EXPECT_EQ(Seal().end_position, 0);
+  server_.SetFaults({});
+  EXPECT_FALSE(WaitUntilProven(position).ok());
+  EXPECT_TRUE(writer_->is_ended());
+  EXPECT_TRUE(Refresh().segments.empty());
+}
+
+TEST_F(LogTest, PipelineDepthBoundsTheUnprovenSegments) {
+  OpenLog({.flush_bytes = 1, .pipeline_depth = 3, .max_unproven_bytes = 50});
+  BlockSlot(0);
+  for (int index = 0; index < 10; ++index) {
+    Append();
+  }
+  scheduler_.RunFor(5s);
+  EXPECT_TRUE(server_.objects().Contains(GetSlotKey(2)));
+  EXPECT_FALSE(server_.objects().Contains(GetSlotKey(3)));
+  EXPECT_TRUE(writer_->IsOverloaded());
+  server_.SetFaults({});
+  EXPECT_TRUE(WaitUntilProven(10).ok());
+  EXPECT_FALSE(writer_->IsOverloaded());
+}
+
+TEST_F(LogTest, BusyWriterIsSealedAndLosesNoAcknowledgedSegment) {
+  OpenLog({.flush_bytes = 1});
+  const auto append_until_ended = [&]() -> Task<> {
+    while (!writer_->is_ended()) {
+      Append();
+      co_await Sleep(first_.runtime, 2ms);
+    }
+  };
+  TaskScope scope(first_.runtime);
+  scope.Spawn(append_until_ended());
+  scheduler_.RunFor(300ms);
+  const TimePoint start_time = scheduler_.GetTime();
+  const LogView view = Seal();
+  EXPECT_LT(scheduler_.GetTime() - start_time, 2s);
+  scheduler_.RunFor(5s);
+  EXPECT_TRUE(view.is_sealed && writer_->is_ended());
+  EXPECT_EQ(writer_->proven_position(), view.end_position);
+}
+
+TEST_F(LogTest, PausedWriterCannotCommitAfterItsLogWasSealedAndTrimmed) {
+  OpenLog();
+  CommitSegments(3);
+  first_.runtime.Pause();
+  TrimBelow(Seal().end_position);
+  // The writer must not depend on its head for this.
+  server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1}});
+  first_.runtime.Resume();
+  EXPECT_FALSE(WaitUntilProven(Append()).ok());
+  EXPECT_TRUE(writer_->is_ended());
+  EXPECT_EQ(writer_->proven_position(), 3);
+}
+
+TEST_F(LogTest, FencedHeadGivesNoReadProofAndNamesNoCheckpoint) {
+  OpenLog({.busy_head_poll_interval = 1min, .idle_head_poll_interval = 1min});
+  CommitSegments(1);
+  EXPECT_TRUE(first_.runtime.Run(monitor_->ProveOpen(GetDeadline())).ok());
+  Seal();
+  EXPECT_FALSE(first_.runtime.Run(monitor_->NameCheckpoint(1, 1, 0)).ok());
+  EXPECT_FALSE(first_.runtime.Run(monitor_->ProveOpen(GetDeadline())).ok());
+  EXPECT_EQ(Refresh().head.floor(), 0);
+}
+
+TEST_F(LogTest, LogThatWasSealedFirstCannotOpen) {
+  EXPECT_TRUE(Seal().is_sealed);
+  EXPECT_FALSE(first_.runtime.Run(CreateHead(first_.pool, kLog, GetDeadline())).ok());
+}
+
+TEST_F(LogTest, WalkThatEndsBelowTheFloorStartsOver) {
+  OpenLog();
+  CommitSegments(2);
+  EXPECT_EQ(Refresh().end_position, 2);
+  CommitSegments(3);
+  CheckpointAndTrim();
+  CommitSegments(1);
+  const LogView view = Refresh();
+  EXPECT_EQ(view.checkpoint->position(), 5);
+  EXPECT_EQ(view.segments.size(), 1);
+  EXPECT_EQ(second_.GetCounter("log.walks_below_floor"), 1);
+}
+
+TEST_F(LogTest, SealBelowTheFloorDoesNotEndTheLog) {
+  OpenLog();
+  CommitSegments(2);
+  Refresh();
+  CommitSegments(3);
+  CheckpointAndTrim();
+  ASSERT_TRUE(
+      server_.objects().Overwrite(GetSlotKey(2), EncodeObject({ObjectKind::kSeal}, {})).ok());
+  EXPECT_FALSE(Refresh().is_sealed);
+  EXPECT_EQ(Seal().end_position, 5);
+}
+
+TEST_F(LogTest, LostSegmentIsReportedAndNotSealedOver) {
+  OpenLog();
+  CommitSegments(4);
+  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(1)).ok());
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+  EXPECT_EQ(second_.runtime.Run(tail_.Seal(GetDeadline())).code(), StatusCode::kCorrupt);
+  EXPECT_FALSE(server_.objects().Contains(GetSlotKey(1)));
+}
+
+TEST_F(LogTest, LostCheckpointIsReported) {
+  OpenLog();
+  CommitSegments(1);
+  CheckpointAndTrim();
+  ASSERT_TRUE(server_.objects().Delete(GetCheckpointKey()).ok());
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+}
+
+TEST_F(LogTest, ContinuedRecordTakesEffectOnlyWithItsLastSegment) {
+  OpenLog({.max_segment_metadata_bytes = 1});
+  BlockSlot(2);
+  EXPECT_EQ(Append(3), 3);
+  scheduler_.RunFor(1s);
+  const LogView view = Refresh();
+  EXPECT_EQ(view.end_position, 2);
+  EXPECT_TRUE(view.segments.empty());
+  server_.SetFaults({});
+  ASSERT_TRUE(WaitUntilProven(3).ok());
+  EXPECT_EQ(Refresh().segments.size(), 3);
+}
+
+TEST_F(LogTest, SealDiscardsAnUnfinishedRecord) {
+  OpenLog({.max_segment_metadata_bytes = 1});
+  CommitSegments(1);
+  BlockSlot(2);
+  Append(2);
+  scheduler_.RunFor(1s);
+  const LogView view = Seal();
+  EXPECT_EQ(view.end_position, 2);
+  EXPECT_EQ(view.segments.size(), 1);
+}
+
+TEST_F(LogTest, ReleaseRequestReachesTheWriterAndCreatesNoHead) {
+  pb::NamespaceTerm request;
+  request.set_term(4);
+  const auto send_request = [&] {
+    return *second_.runtime.Run(RequestRelease(second_.pool, kLog, request, GetDeadline()));
+  };
+  EXPECT_FALSE(send_request().exists());
+  OpenLog();
+  EXPECT_TRUE(send_request().is_own_write);
+  EXPECT_TRUE(scheduler_.RunUntil([&] { return released_term_ == 4; }, 2s));
+}
+
+TEST_F(LogTest, RegistrationReturnsTheEarlierLogsOfTheSameServer) {
+  server_.SetFaults({{.drop_reply = 0.5}});
+  const auto make_member = [](uint64_t log_id, const std::string& server_id) {
+    pb::Member member;
+    member.set_log_id(log_id);
+    member.set_server_id(server_id);
+    return member;
+  };
+  const auto register_log = [&](const pb::Member& member) {
+    return *first_.runtime.Run(RegisterLog(first_.pool, 1, member, GetDeadline()));
+  };
+  EXPECT_TRUE(register_log(make_member(1, "a")).empty());
+  EXPECT_TRUE(register_log(make_member(2, "b")).empty());
+  EXPECT_EQ(register_log(make_member(3, "a")), std::vector{LogId{1}});
+  EXPECT_TRUE(register_log(make_member(1, "a")).empty());
+  ASSERT_TRUE(
+      first_.runtime.Run(UnregisterLog(first_.pool, 1, make_member(1, "a"), GetDeadline())).ok());
+  EXPECT_EQ(first_.runtime.Run(ReadMembers(first_.pool, 1, GetDeadline()))->size(), 2);
+}
+
+}  // namespace
+}  // namespace deed
