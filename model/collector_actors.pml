@@ -7,7 +7,8 @@
  *
  * An actor may also fold to the cut that it proposed before it learns which cut gc/state names. This is more than the
  * protocol requires, and it makes the markers of one round differ: an actor that reads members/ after its round has
- * committed misses the logs that were unregistered since.
+ * committed misses the logs that were unregistered since. Without this freedom all markers of a round have equal
+ * content, and a deletion from an unnamed one violates no property of this model.
  *
  * Properties:
  *   referenced_object_exists  an object that a committed part references is in the store

@@ -12,6 +12,7 @@
 namespace deed {
 
 // Returns the S3 client for the pool that `options` and the environment name. Sends no request.
+// Use and destroy the client on the thread of `loop`. It must outlive the Tasks that it returns.
 Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, const StoreOptions& options);
 
 // Like the above, but signs with the credentials of `provider` instead of `config.credentials`.

@@ -17,7 +17,9 @@ MAX_START_COUNT = 5
 
 
 @dataclasses.dataclass(frozen=True)
-class Minio:
+class LocalStore:
+    """An S3 server that a test started."""
+
     endpoint: str
     bucket: str
     ca_file: Path | None
@@ -43,10 +45,16 @@ class Minio:
             timeout=TIMEOUT_S,
         )
 
+    def create_bucket(self):
+        return self.run_aws("s3api", "create-bucket", "--bucket", self.bucket)
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+
+def find_free_ports(count):
+    with contextlib.ExitStack() as cleanup:
+        listeners = [
+            cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
+        ]
+        return [listener.getsockname()[1] for listener in listeners]
 
 
 def create_certificate(directory):
@@ -85,18 +93,18 @@ def run_minio_process(directory, address):
 
 @contextlib.contextmanager
 def start_minio(directory, bucket="deed", use_tls=False):
-    """Yields a Minio that keeps its data and minio.log under `directory`."""
+    """Yields a LocalStore that keeps its data and minio.log under `directory`."""
     assert MINIO.exists(), f"{MINIO} is missing; run ./run install"
     directory = Path(directory).resolve() / "minio"
     (directory / "certs").mkdir(parents=True)
     ca_file = create_certificate(directory / "certs") if use_tls else None
     # MinIO cannot bind port 0, and another process can take a free port first.
     for _ in range(MAX_START_COUNT):
-        address = f"127.0.0.1:{find_free_port()}"
+        address = f"127.0.0.1:{find_free_ports(1)[0]}"
         with run_minio_process(directory, address) as is_ready:
             if is_ready:
-                minio = Minio(f"{'https' if use_tls else 'http'}://{address}", bucket, ca_file)
-                result = minio.run_aws("s3api", "create-bucket", "--bucket", bucket)
+                minio = LocalStore(f"{'https' if use_tls else 'http'}://{address}", bucket, ca_file)
+                result = minio.create_bucket()
                 assert result.returncode == 0, result.stderr
                 yield minio
                 return

@@ -1,9 +1,11 @@
 """Runs the store_conformance program against real servers."""
 
+import json
 import subprocess
 
 from harness import BINARY_DIRECTORY, create_environment
 from minio import start_minio
+from seaweedfs import start_seaweedfs
 
 
 def run_conformance_tests(variables, test_filter):
@@ -34,3 +36,25 @@ def test_minio_over_http(tmp_path):
 def test_minio_over_https(tmp_path):
     with start_minio(tmp_path, use_tls=True) as minio:
         run_conformance_tests(minio.env, "*")
+
+
+def test_seaweedfs(tmp_path):
+    # SeaweedFS accepts every region, and needs tens of seconds for a race on one key.
+    with start_seaweedfs(tmp_path) as seaweedfs:
+        run_conformance_tests(seaweedfs.env, "ConformanceTest.*:-*.Racing*")
+
+
+def test_emulator():
+    command = [BINARY_DIRECTORY / "deed-emulator", "--listen", "127.0.0.1:0", "--bucket", "deed"]
+    command += ["--latency", "none", "--access-key-id", "key", "--secret-access-key", "secret"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as emulator:
+        try:
+            variables = {
+                "AWS_ENDPOINT_URL": json.loads(emulator.stdout.readline())["endpoint"],
+                "AWS_ACCESS_KEY_ID": "key",
+                "AWS_SECRET_ACCESS_KEY": "secret",
+            }
+            # The emulator accepts every region.
+            run_conformance_tests(variables, "ConformanceTest.*")
+        finally:
+            emulator.kill()
