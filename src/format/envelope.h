@@ -33,6 +33,8 @@ enum class ObjectKind : uint16_t {
   kPack = 7,
   kBlob = 8,
   kProbe = 9,
+  kIndexRoot = 10,
+  kRun = 11,  // A part of an index, a candidate list or a condemn marker.
 };
 
 struct Trailer {

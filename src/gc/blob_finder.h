@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "gc/collector_tuning.h"
+#include "gc/index_root.h"
+#include "gc/run_cache.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// Finds blobs for deduplication in the committed indexes (S17c). Calls may be concurrent.
+class BlobFinder {
+ public:
+  explicit BlobFinder(PoolAccess& pool, size_t cache_bytes = IndexTuning().cache_bytes / 2);
+
+  // Returns a blob with `hash` that a part references in the index of exactly `round`, which is
+  // the caller's pin minus one. Returns nullopt if there is none, if `gc/state` no longer names
+  // that index, or if a run that may hold the hash cannot be read.
+  Task<std::optional<ObjectId>> FindBlob(Sha256Digest hash, Epoch round, TimePoint deadline);
+
+ private:
+  Task<Status> LoadRoot();
+
+  PoolAccess& pool_;
+  RunCache cache_;
+  Epoch loaded_round_ = 0;
+  IndexRootPointer root_;  // Of `loaded_round_`; null if that index must not be used.
+  Epoch requested_round_ = 0;
+  Coalescer loader_;
+};
+
+}  // namespace deed

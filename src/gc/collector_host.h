@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "deed/status.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// What a collector actor needs from the node that runs it.
+class CollectorHost {
+ public:
+  virtual ~CollectorHost() = default;
+
+  // Returns true if the node at `peer_address` answers a ping by `deadline`.
+  virtual Task<bool> IsReachable(std::string peer_address, TimePoint deadline) = 0;
+
+  // Gives the namespace a leader with an open log, unless it has one. That leader later drops the
+  // earlier terms from the binding (S11).
+  virtual Task<Status> AdoptNamespace(std::string namespace_name, TimePoint deadline) = 0;
+};
+
+}  // namespace deed

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace deed {
+
+// What the index knows about one object, or a change to that. All fields add, so runs merge in any
+// order, and an object without references needs no tombstone.
+struct IndexValue {
+  bool operator==(const IndexValue&) const = default;
+
+  IndexValue& operator+=(const IndexValue& other) {
+    count += other.count;
+    referenced_bytes += other.referenced_bytes;
+    object_size += other.object_size;
+    return *this;
+  }
+  IndexValue operator-(const IndexValue& other) const {
+    return {count - other.count, referenced_bytes - other.referenced_bytes,
+            object_size - other.object_size};
+  }
+
+  bool HasReferences() const { return count != 0 || referenced_bytes != 0; }
+
+  int64_t count = 0;             // Signed and never clamped (S24).
+  int64_t referenced_bytes = 0;  // The sum of the sizes of its spans. A hold adds none.
+  int64_t object_size = 0;       // Of its payload; 0 if unknown.
+};
+
+struct IndexEntry {
+  bool operator==(const IndexEntry&) const = default;
+
+  std::string object_id;  // An encoded ObjectId.
+  IndexValue value;
+};
+
+}  // namespace deed

@@ -1,0 +1,64 @@
+// The keys and the roots of the collector's write-once objects.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "attempt/pool_access.h"
+#include "format/collector.pb.h"
+#include "format/envelope.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+using IndexRootPointer = std::shared_ptr<const pb::IndexRoot>;
+
+// One revision of `gc/state` and the index that it names. `root->cut()` is the committed cut.
+struct CommittedIndex {
+  pb::CollectorState state;
+  IndexRootPointer root;
+};
+
+struct GarbageTotals {
+  uint64_t object_count = 0;
+  uint64_t byte_count = 0;
+};
+
+pb::CollectorObject CreateObjectName(PoolAccess& pool, Epoch round);
+std::string GetCollectorKey(const pb::CollectorObject& object);
+
+// Returns nullopt for a key that GetCollectorKey does not produce.
+std::optional<pb::CollectorObject> ParseCollectorKey(std::string_view key);
+
+inline bool IsSameObject(const pb::CollectorObject& a, const pb::CollectorObject& b) {
+  return a.attempt_id() == b.attempt_id();
+}
+
+// Succeeds only if the write is proven to be this attempt's.
+Task<Status> WriteCollectorObject(PoolAccess& pool, pb::CollectorObject object, ObjectBody body,
+                                  TimePoint deadline);
+
+// Returns `status`, with kNotFound turned into kCorrupt: `key` is named, so it must exist.
+Status RequireExistence(const Status& status, std::string_view key);
+
+// Returns an empty root for an unset `object`. Fails with kCorrupt if it is damaged or missing.
+Task<Result<IndexRootPointer>> ReadIndexRoot(PoolAccess& pool, pb::CollectorObject object,
+                                             TimePoint deadline);
+
+// The runs of the result are deleted two rounds later; SuspendCollector prevents that.
+Task<Result<CommittedIndex>> ReadCommittedIndex(PoolAccess& pool, TimePoint deadline);
+
+// Returns the runs of the tiers, candidates and markers of `root`.
+std::vector<pb::CollectorObject> GetNamedObjects(const pb::IndexRoot& root);
+
+// Returns the entry of `log` in the cut of `root`, or null.
+const pb::LogCut* FindLogCut(const pb::IndexRoot& root, LogId log);
+
+// Sums the candidates of `root`, and its markers after `deleted_round`.
+GarbageTotals SumGarbage(const pb::IndexRoot& root, Epoch deleted_round);
+
+}  // namespace deed

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "attempt/pool_access.h"
+#include "format/collector.pb.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Keeps the most recently used metadata and blocks of runs. Runs are immutable and verified, so
+// an entry is never stale. Reads fail with kCorrupt if the run is damaged or missing.
+class RunCache {
+ public:
+  using MetadataPointer = std::shared_ptr<const pb::RunMetadata>;
+  using BlockPointer = std::shared_ptr<const std::string>;
+
+  RunCache(PoolAccess& pool, size_t capacity_bytes)
+      : pool_(pool), capacity_bytes_(capacity_bytes) {}
+
+  Task<Result<MetadataPointer>> ReadBlockIndex(const pb::Run& run, TimePoint deadline);
+  Task<Result<BlockPointer>> ReadBlock(const pb::Run& run, const pb::RunMetadata::Block& block,
+                                       TimePoint deadline);
+
+  // Adds a run that this node wrote.
+  void InsertRun(const pb::Run& run, const pb::RunMetadata& metadata, std::string_view payload);
+
+  // Frees the entries of a run that is no longer in use.
+  void EraseRun(const pb::CollectorObject& object);
+
+  Runtime& runtime() { return pool_.runtime; }
+
+ private:
+  // The attempt id of a run, and the offset of a block or kMetadataOffset.
+  using Key = std::pair<std::string, int64_t>;
+  struct Item {
+    Key key;
+    size_t size = 0;
+    MetadataPointer metadata = nullptr;
+    BlockPointer block = nullptr;
+  };
+  using ItemMap = std::map<Key, std::list<Item>::iterator>;
+
+  const Item* Find(const Key& key);
+  void Insert(Item item);
+  void InsertMetadata(const pb::Run& run, MetadataPointer metadata);
+  ItemMap::iterator Erase(ItemMap::iterator position);
+
+  PoolAccess& pool_;
+  const size_t capacity_bytes_;
+  size_t used_bytes_ = 0;
+  std::list<Item> items_;  // Most recently used first.
+  ItemMap items_by_key_;
+};
+
+}  // namespace deed
