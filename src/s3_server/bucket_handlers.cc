@@ -13,8 +13,10 @@ namespace deed {
 namespace {
 
 constexpr uint64_t kMaxListEntryCount = 1000;
-// Makes a continuation token non-empty even if the listing continues at its start.
-constexpr char kTokenVersion = '1';
+// A continuation token starts with a nonce, because SDKs reject a token that equals the previous
+// one, which it would after an empty page.
+constexpr size_t kTokenNonceBytes = 8;
+constexpr int kMaxEmptyPageCount = 64;
 
 Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
   DEED_ASSIGN_OR_RETURN(const uint64_t max_keys,
@@ -23,15 +25,33 @@ Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
                     .delimiter = call.GetParameter("delimiter"),
                     .start_after = call.GetParameter(is_version_2 ? "start-after" : "marker"),
                     .max_entry_count = std::min(max_keys, kMaxListEntryCount)};
-  const std::string token = call.GetParameter("continuation-token");
-  if (is_version_2 && !token.empty() &&
-      (token[0] != kTokenVersion || !absl::Base64Unescape(token.substr(1), &query.start_after))) {
-    return MakeS3Error(S3Error::kInvalidArgument, "continuation-token is not from this server");
+  if (const std::string token = call.GetParameter("continuation-token");
+      is_version_2 && !token.empty()) {
+    if (!absl::Base64Unescape(token, &query.start_after) ||
+        query.start_after.size() < kTokenNonceBytes) {
+      return MakeS3Error(S3Error::kInvalidArgument, "continuation-token is not from this server");
+    }
+    query.start_after.erase(0, kTokenNonceBytes);
   }
   if (call.target.FindParameter("encoding-type").value_or("url") != "url") {
     return MakeS3Error(S3Error::kInvalidArgument, "encoding-type must be url");
   }
   return query;
+}
+
+Task<Result<S3ListPage>> FetchPage(const S3Call& call, S3ListQuery query, bool is_version_2) {
+  for (int count = 0; count < kMaxEmptyPageCount; ++count) {
+    DEED_CO_ASSIGN_OR_RETURN(S3ListPage page,
+                             co_await call.backend.ListObjects(call.request, query));
+    if (query.max_entry_count == 0) {
+      page.next_start_after.reset();  // As in S3, so that a paginator ends.
+    }
+    // A version 1 client cannot continue from a marker that has not advanced.
+    if (is_version_2 || page.next_start_after != query.start_after) {
+      co_return page;
+    }
+  }
+  co_return MakeS3Error(S3Error::kServiceUnavailable, "the listing makes no progress");
 }
 
 // Applies the request's encoding-type.
@@ -57,7 +77,9 @@ void AppendPosition(const S3Call& call, const S3ListPage& page, bool is_version_
     xml.Append("ContinuationToken", call.GetParameter("continuation-token"));
   }
   if (page.next_start_after) {
-    xml.Append("NextContinuationToken", kTokenVersion + absl::Base64Escape(*page.next_start_after));
+    const auto nonce = call.request.exchange.GetLoop().GenerateBytes<kTokenNonceBytes>();
+    xml.Append("NextContinuationToken",
+               absl::Base64Escape(std::string(ViewBytes(nonce)) + *page.next_start_after));
   }
 }
 
@@ -137,10 +159,7 @@ Task<Status> HandleGetBucketLocation(const S3Call& call) {
 Task<Status> HandleListObjects(const S3Call& call) {
   const bool is_version_2 = call.GetParameter("list-type") == "2";
   DEED_CO_ASSIGN_OR_RETURN(const S3ListQuery query, ParseListQuery(call, is_version_2));
-  DEED_CO_ASSIGN_OR_RETURN(S3ListPage page, co_await call.backend.ListObjects(call.request, query));
-  if (query.max_entry_count == 0) {
-    page.next_start_after.reset();  // As in S3, so that a paginator ends.
-  }
+  DEED_CO_ASSIGN_OR_RETURN(const S3ListPage page, co_await FetchPage(call, query, is_version_2));
   XmlResponse xml("ListBucketResult");
   xml.Append("Name", call.request.bucket);
   xml.Append("Prefix", EncodeKey(call, query.prefix));

@@ -1,0 +1,1 @@
+deed_add_test(s3_server deed_emulator)
