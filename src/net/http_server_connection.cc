@@ -37,8 +37,9 @@ class ServerExchange final : public HttpExchange {
     }
     if (status.ok()) {
       const std::string_view expectation = FindHeader(GetRequest().headers, "Expect").value_or("");
-      is_continue_pending_ = !reader_.IsHttp10() && reader_.GetUnreadBytes() != 0 &&
-                             absl::EqualsIgnoreCase(ToAbslView(expectation), "100-continue");
+      // Also for an empty body: otherwise botocore misparses the connection's next response.
+      is_continue_pending_ =
+          !reader_.IsHttp10() && absl::EqualsIgnoreCase(ToAbslView(expectation), "100-continue");
       co_await handler(*this);
     } else {
       malformed_error_ = status;

@@ -74,6 +74,13 @@ TEST_F(HttpServerTest, SendsContinueOnlyWhenTheHandlerReads) {
             "HTTP/1.1 403 Forbidden\r\nContent-Length: 6\r\nConnection: close\r\n\r\ndenied");
 }
 
+TEST_F(HttpServerTest, SendsContinueForAnEmptyBody) {
+  StartServer(EchoBody);
+  const std::string head = "PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 0\r\n\r\n";
+  EXPECT_THAT(SendRaw(head + kLastRequest),
+              StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200"));
+}
+
 TEST_F(HttpServerTest, HeadResponseHasTheLengthButNoBody) {
   StartServer(RejectRequest);
   EXPECT_THAT(SendRaw(std::string("HEAD / HTTP/1.1\r\n\r\n") + kLastRequest),
