@@ -35,7 +35,7 @@ Result<std::shared_ptr<ObjectTable>> BucketRegistry::FindBucket(const std::strin
   const std::shared_lock lock(mutex_);
   const auto position = buckets_.find(name);
   if (position == buckets_.end()) {
-    return MakeS3Error(S3Error::kNoSuchBucket, "bucket {} does not exist", QuoteText(name));
+    return MakeS3Error(S3ErrorCode::kNoSuchBucket, "bucket {} does not exist", QuoteText(name));
   }
   return position->second;
 }
@@ -54,10 +54,10 @@ Status BucketRegistry::CreateBucket(const std::string& name) {
   DEED_RETURN_IF_ERROR(ValidateBucketName(name));
   const std::scoped_lock lock(mutex_);
   if (buckets_.contains(name)) {
-    return MakeS3Error(S3Error::kBucketAlreadyOwnedByYou, "bucket {} exists", QuoteText(name));
+    return MakeS3Error(S3ErrorCode::kBucketAlreadyOwnedByYou, "bucket {} exists", QuoteText(name));
   }
   if (buckets_.size() == kMaxBucketCount) {
-    return MakeS3Error(S3Error::kTooManyBuckets, "the limit is {} buckets", kMaxBucketCount);
+    return MakeS3Error(S3ErrorCode::kTooManyBuckets, "the limit is {} buckets", kMaxBucketCount);
   }
   DEED_ASSIGN_OR_RETURN(auto table, OpenTable(GetBucketPath(name), &model_.statistics()));
   buckets_.emplace(name, std::move(table));
@@ -74,8 +74,8 @@ Status BucketRegistry::DeleteBucket(const std::string& name) {
   // Each request in progress holds a reference to the table, and may still write to it.
   if (position->second.use_count() > 1 ||
       !position->second->List({.max_entry_count = 1}).entries.empty()) {
-    return MakeS3Error(S3Error::kBucketNotEmpty, "bucket {} has objects or requests in progress",
-                       QuoteText(name));
+    return MakeS3Error(S3ErrorCode::kBucketNotEmpty,
+                       "bucket {} has objects or requests in progress", QuoteText(name));
   }
   if (!data_directory_.empty()) {
     DEED_RETURN_IF_ERROR(RemoveDirectoryDurably(data_directory_ / GetBucketPath(name)));

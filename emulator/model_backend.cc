@@ -25,7 +25,7 @@ class CordStream final : public S3BodyStream {
 
   Task<Result<Cord>> ReadPiece() override {
     if (bytes_.empty() && is_truncated_) {
-      co_return MakeS3Error(S3Error::kResetConnection, "injected truncation");
+      co_return MakeS3Error(S3ErrorCode::kResetConnection, "injected truncation");
     }
     co_return std::exchange(bytes_, Cord());
   }
@@ -69,20 +69,22 @@ Status ConvertOutcome(StoreOutcome outcome) {
     case StoreOutcome::kTruncatedBody:
       return {};
     case StoreOutcome::kNoSuchKey:
-      return MakeS3Error(S3Error::kNoSuchKey, "the key does not exist");
+      return MakeS3Error(S3ErrorCode::kNoSuchKey, "the key does not exist");
     case StoreOutcome::kConflict:
-      return MakeS3Error(S3Error::kConditionalRequestConflict, "a concurrent write conflicts");
+      return MakeS3Error(S3ErrorCode::kConditionalRequestConflict, "a concurrent write conflicts");
     case StoreOutcome::kPreconditionFailed:
-      return MakeS3Error(S3Error::kPreconditionFailed, "If-None-Match or If-Match does not hold");
+      return MakeS3Error(S3ErrorCode::kPreconditionFailed,
+                         "If-None-Match or If-Match does not hold");
     case StoreOutcome::kInternalError:
-      return MakeS3Error(S3Error::kInternalError, "the request failed and may have been applied");
+      return MakeS3Error(S3ErrorCode::kInternalError,
+                         "the request failed and may have been applied");
     case StoreOutcome::kServiceUnavailable:
-      return MakeS3Error(S3Error::kServiceUnavailable, "the service is unavailable");
+      return MakeS3Error(S3ErrorCode::kServiceUnavailable, "the service is unavailable");
     case StoreOutcome::kSlowDown:
-      return MakeS3Error(S3Error::kSlowDown, "the request rate is too high");
+      return MakeS3Error(S3ErrorCode::kSlowDown, "the request rate is too high");
     case StoreOutcome::kConnectionReset:
     case StoreOutcome::kNoReply:
-      return MakeS3Error(S3Error::kResetConnection, "injected fault");
+      return MakeS3Error(S3ErrorCode::kResetConnection, "injected fault");
   }
   std::unreachable();
 }
@@ -166,7 +168,8 @@ Task<Result<S3ObjectInfo>> ModelBackend::CopyObject(const S3Request& request, S3
       StoredObject object,
       co_await RunBlockingWork(request, [table, key = source.key] { return table->Get(key); }));
   if (source.if_match.value_or(object.etag) != object.etag) {
-    co_return MakeS3Error(S3Error::kPreconditionFailed, "x-amz-copy-source-if-match does not hold");
+    co_return MakeS3Error(S3ErrorCode::kPreconditionFailed,
+                          "x-amz-copy-source-if-match does not hold");
   }
   if (metadata) {
     object.metadata = EncodeMetadata(*metadata);
@@ -179,7 +182,7 @@ Task<Result<std::vector<DeleteFailure>>> ModelBackend::DeleteObjects(
   StoreRequest deletion{.method = StoreMethod::kDelete, .keys = std::move(keys)};
   DEED_CO_ASSIGN_OR_RETURN(const StoreReply reply, co_await Execute(request, std::move(deletion)));
   co_return ListDeleteFailures(reply,
-                               MakeS3Error(S3Error::kInternalError, "the key was not deleted"));
+                               MakeS3Error(S3ErrorCode::kInternalError, "the key was not deleted"));
 }
 
 Task<Result<S3ListPage>> ModelBackend::ListObjects(const S3Request& request, S3ListQuery query) {

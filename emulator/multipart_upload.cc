@@ -51,7 +51,7 @@ Result<StoredObject> MultipartUpload::Assemble(const std::vector<S3Part>& parts)
   for (const S3Part& part : parts) {
     const Result<StoredObject> stored_part = table_->Get(GetPartKey(part.number));
     if (!stored_part.ok() || stored_part->etag != part.info.etag) {
-      return MakeS3Error(S3Error::kInvalidPart, "part {} has changed", part.number);
+      return MakeS3Error(S3ErrorCode::kInvalidPart, "part {} has changed", part.number);
     }
     object.body.Append(stored_part->body);
     hasher.Update(Cord(absl::HexStringToBytes(part.info.etag)));
@@ -75,7 +75,7 @@ Status MultipartUpload::Remove() const {
 Result<StoredObject> MultipartUpload::GetRecord() const {
   Result<StoredObject> record = table_->Get(record_key_);
   if (record.code() == StatusCode::kNotFound) {
-    return MakeS3Error(S3Error::kNoSuchUpload, "the key has no upload with this uploadId");
+    return MakeS3Error(S3ErrorCode::kNoSuchUpload, "the key has no upload with this uploadId");
   }
   return record;
 }

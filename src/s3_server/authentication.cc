@@ -42,7 +42,7 @@ Result<Authorization> ParseAuthorization(std::string_view header) {
   if (!header.starts_with(kSigningAlgorithm) || authorization.signature.empty() ||
       authorization.signed_header_names.empty() || credential.size() != 5 ||
       credential[3] != "s3" || credential[4] != "aws4_request") {
-    return MakeS3Error(S3Error::kAuthorizationHeaderMalformed,
+    return MakeS3Error(S3ErrorCode::kAuthorizationHeaderMalformed,
                        "Authorization must have the form \"{} Credential=ID/DATE/REGION/s3/"
                        "aws4_request, SignedHeaders=NAMES, Signature=HEX\"",
                        kSigningAlgorithm);
@@ -56,16 +56,16 @@ Status CheckTimestamp(std::string_view timestamp, const SigningScope& scope,
                       uint64_t wall_time_ms) {
   absl::Time time;
   if (!absl::ParseTime("%E4Y%m%dT%H%M%SZ", ToAbslView(timestamp), &time, nullptr)) {
-    return MakeS3Error(S3Error::kAccessDenied, "x-amz-date {} must have the form YYYYMMDDTHHMMSSZ",
-                       QuoteText(timestamp));
+    return MakeS3Error(S3ErrorCode::kAccessDenied,
+                       "x-amz-date {} must have the form YYYYMMDDTHHMMSSZ", QuoteText(timestamp));
   }
   if (timestamp.substr(0, 8) != scope.date) {
-    return MakeS3Error(S3Error::kAuthorizationHeaderMalformed,
+    return MakeS3Error(S3ErrorCode::kAuthorizationHeaderMalformed,
                        "the date of Credential differs from x-amz-date");
   }
   const absl::Time now = absl::FromUnixMillis(static_cast<int64_t>(wall_time_ms));
   if (absl::AbsDuration(time - now) > absl::Minutes(kMaxClockSkewMinutes)) {
-    return MakeS3Error(S3Error::kRequestTimeTooSkewed,
+    return MakeS3Error(S3ErrorCode::kRequestTimeTooSkewed,
                        "x-amz-date differs from the server's time {} by more than {} minutes",
                        FormatSigningTimestamp(wall_time_ms), kMaxClockSkewMinutes);
   }
@@ -80,7 +80,7 @@ Result<HttpHeaders> SelectSignedHeaders(const HttpHeaders& headers,
     if (std::ranges::count(signed_names, absl::string_view(lowercase_name)) > 0) {
       signed_headers.emplace_back(std::move(lowercase_name), value);
     } else if (lowercase_name == "host" || lowercase_name.starts_with("x-amz-")) {
-      return MakeS3Error(S3Error::kAccessDenied, "header {} must be signed", QuoteText(name));
+      return MakeS3Error(S3ErrorCode::kAccessDenied, "header {} must be signed", QuoteText(name));
     }
   }
   return signed_headers;
@@ -92,19 +92,20 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
                                              uint64_t wall_time_ms) {
   const std::optional<std::string_view> header = FindHeader(head.headers, "Authorization");
   if (!header) {
-    return MakeS3Error(S3Error::kAccessDenied, "the request has no Authorization header");
+    return MakeS3Error(S3ErrorCode::kAccessDenied, "the request has no Authorization header");
   }
   DEED_ASSIGN_OR_RETURN(Authorization authorization, ParseAuthorization(*header));
   const std::optional<std::string> secret = backend.FindSecretKey(authorization.access_key_id);
   if (!secret) {
-    return MakeS3Error(S3Error::kInvalidAccessKeyId, "access key id {} does not exist",
+    return MakeS3Error(S3ErrorCode::kInvalidAccessKeyId, "access key id {} does not exist",
                        QuoteText(authorization.access_key_id));
   }
   const std::string_view timestamp = FindHeader(head.headers, "x-amz-date").value_or("");
   DEED_RETURN_IF_ERROR(CheckTimestamp(timestamp, authorization.scope, wall_time_ms));
   const auto payload_hash = FindHeader(head.headers, "x-amz-content-sha256");
   if (!payload_hash) {
-    return MakeS3Error(S3Error::kInvalidRequest, "the request has no x-amz-content-sha256 header");
+    return MakeS3Error(S3ErrorCode::kInvalidRequest,
+                       "the request has no x-amz-content-sha256 header");
   }
   DEED_ASSIGN_OR_RETURN(const HttpHeaders signed_headers,
                         SelectSignedHeaders(head.headers, authorization.signed_header_names));
@@ -114,7 +115,7 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
   thread_local SigningKeyCache key_cache;
   const SigningKey& key = key_cache.GetKey(*secret, authorization.scope);
   if (!AreSecretsEqual(key.SignRequest(timestamp, canonical_request), authorization.signature)) {
-    return MakeS3Error(S3Error::kSignatureDoesNotMatch,
+    return MakeS3Error(S3ErrorCode::kSignatureDoesNotMatch,
                        "the signature does not match the request and the secret access key");
   }
   return RequestSignature{std::move(authorization.access_key_id), key, std::string(timestamp),

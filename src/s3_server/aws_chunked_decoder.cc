@@ -48,7 +48,8 @@ Task<Result<Cord>> AwsChunkedDecoder::ReadPiece() {
   if (remaining_chunk_bytes_ == 0) {
     DEED_CO_ASSIGN_OR_RETURN(const std::string line, co_await ReadLine());
     if (!line.empty()) {
-      co_return MakeS3Error(S3Error::kIncompleteBody, "a chunk is longer than its declared size");
+      co_return MakeS3Error(S3ErrorCode::kIncompleteBody,
+                            "a chunk is longer than its declared size");
     }
     DEED_CO_RETURN_IF_ERROR(VerifyChunkSignature());
   }
@@ -58,7 +59,7 @@ Task<Result<Cord>> AwsChunkedDecoder::ReadPiece() {
 Task<Status> AwsChunkedDecoder::FillBuffer() {
   DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await exchange_.ReadBodyPiece(kBodyPieceBytes));
   if (piece.empty()) {
-    co_return MakeS3Error(S3Error::kIncompleteBody, "the body ends before its final chunk");
+    co_return MakeS3Error(S3ErrorCode::kIncompleteBody, "the body ends before its final chunk");
   }
   buffer_.Append(std::move(piece));
   co_return Status();
@@ -72,7 +73,7 @@ Task<Result<std::string>> AwsChunkedDecoder::ReadLine() {
       co_return text.substr(0, length);
     }
     if (text.size() == kMaxLineBytes) {
-      co_return MakeS3Error(S3Error::kInvalidRequest, "an aws-chunked line exceeds {} bytes",
+      co_return MakeS3Error(S3ErrorCode::kInvalidRequest, "an aws-chunked line exceeds {} bytes",
                             kMaxLineBytes);
     }
     DEED_CO_RETURN_IF_ERROR(co_await FillBuffer());
@@ -83,7 +84,7 @@ Task<Status> AwsChunkedDecoder::ReadChunkHeader() {
   DEED_CO_ASSIGN_OR_RETURN(const std::string line, co_await ReadLine());
   std::pair<std::string, std::string> fields = absl::StrSplit(line, ";chunk-signature=");
   if (!absl::SimpleHexAtoi(fields.first, &remaining_chunk_bytes_)) {
-    co_return MakeS3Error(S3Error::kInvalidRequest, "chunk size {} is not hexadecimal",
+    co_return MakeS3Error(S3ErrorCode::kInvalidRequest, "chunk size {} is not hexadecimal",
                           QuoteText(fields.first));
   }
   chunk_signature_ = std::move(fields.second);
@@ -94,7 +95,7 @@ Task<Status> AwsChunkedDecoder::ReadTrailer() {
   DEED_CO_ASSIGN_OR_RETURN(Cord rest, co_await exchange_.ReadBodyPiece(kMaxTrailerBytes + 1));
   buffer_.Append(std::move(rest));
   if (buffer_.size() > kMaxTrailerBytes) {
-    co_return MakeS3Error(S3Error::kInvalidRequest, "the trailer exceeds {} bytes",
+    co_return MakeS3Error(S3ErrorCode::kInvalidRequest, "the trailer exceeds {} bytes",
                           kMaxTrailerBytes);
   }
   std::string signed_text;
@@ -116,7 +117,8 @@ Task<Status> AwsChunkedDecoder::ReadTrailer() {
       !AreSecretsEqual(signature,
                        request_signature_.key.SignTrailer(request_signature_.timestamp,
                                                           previous_signature_, signed_text))) {
-    co_return MakeS3Error(S3Error::kSignatureDoesNotMatch, "the trailer signature does not match");
+    co_return MakeS3Error(S3ErrorCode::kSignatureDoesNotMatch,
+                          "the trailer signature does not match");
   }
   co_return Status();
 }
@@ -128,7 +130,7 @@ Status AwsChunkedDecoder::VerifyChunkSignature() {
   previous_signature_ = request_signature_.key.SignChunk(
       request_signature_.timestamp, previous_signature_, chunk_hasher_->Finish());
   if (!AreSecretsEqual(previous_signature_, chunk_signature_)) {
-    return MakeS3Error(S3Error::kSignatureDoesNotMatch, "a chunk signature does not match");
+    return MakeS3Error(S3ErrorCode::kSignatureDoesNotMatch, "a chunk signature does not match");
   }
   return {};
 }

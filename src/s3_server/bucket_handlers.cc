@@ -29,12 +29,13 @@ Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
       is_version_2 && !token.empty()) {
     if (!absl::Base64Unescape(token, &query.start_after) ||
         query.start_after.size() < kTokenNonceBytes) {
-      return MakeS3Error(S3Error::kInvalidArgument, "continuation-token is not from this server");
+      return MakeS3Error(S3ErrorCode::kInvalidArgument,
+                         "continuation-token is not from this server");
     }
     query.start_after.erase(0, kTokenNonceBytes);
   }
   if (call.target.FindParameter("encoding-type").value_or("url") != "url") {
-    return MakeS3Error(S3Error::kInvalidArgument, "encoding-type must be url");
+    return MakeS3Error(S3ErrorCode::kInvalidArgument, "encoding-type must be url");
   }
   return query;
 }
@@ -51,7 +52,7 @@ Task<Result<S3ListPage>> FetchPage(const S3Call& call, S3ListQuery query, bool i
       co_return page;
     }
   }
-  co_return MakeS3Error(S3Error::kServiceUnavailable, "the listing makes no progress");
+  co_return MakeS3Error(S3ErrorCode::kServiceUnavailable, "the listing makes no progress");
 }
 
 // Applies the request's encoding-type.
@@ -99,13 +100,14 @@ Result<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
   std::vector<std::string> keys;
   for (const pugi::xml_node object : root.children("Object")) {
     if (object.child("ETag") || object.child("VersionId")) {
-      return MakeS3Error(S3Error::kNotImplemented, "Object supports neither ETag nor VersionId");
+      return MakeS3Error(S3ErrorCode::kNotImplemented,
+                         "Object supports neither ETag nor VersionId");
     }
     keys.emplace_back(object.child_value("Key"));
     DEED_RETURN_IF_ERROR(ValidateObjectKey(keys.back()));
   }
   if (keys.empty() || keys.size() > kMaxKeysPerDelete) {
-    return MakeS3Error(S3Error::kMalformedXml, "Delete must have 1 to {} Object elements",
+    return MakeS3Error(S3ErrorCode::kMalformedXml, "Delete must have 1 to {} Object elements",
                        kMaxKeysPerDelete);
   }
   return keys;

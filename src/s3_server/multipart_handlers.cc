@@ -25,21 +25,22 @@ Result<std::vector<S3Part>> SelectParts(pugi::xml_node root,
   for (const pugi::xml_node element : root.children("Part")) {
     const uint64_t number = element.child("PartNumber").text().as_ullong();
     if (!parts.empty() && number <= parts.back().number) {
-      return MakeS3Error(S3Error::kInvalidPartOrder, "part numbers must ascend");
+      return MakeS3Error(S3ErrorCode::kInvalidPartOrder, "part numbers must ascend");
     }
     const auto part = std::ranges::lower_bound(uploaded_parts, number, {}, &S3Part::number);
     if (part == uploaded_parts.end() || part->number != number ||
         part->info.etag != UnquoteEtag(element.child_value("ETag"))) {
-      return MakeS3Error(S3Error::kInvalidPart, "part {} is missing or has another ETag", number);
+      return MakeS3Error(S3ErrorCode::kInvalidPart, "part {} is missing or has another ETag",
+                         number);
     }
     if (!parts.empty() && parts.back().info.size < kMinPartBytes) {
-      return MakeS3Error(S3Error::kEntityTooSmall, "part {} is smaller than {} bytes",
+      return MakeS3Error(S3ErrorCode::kEntityTooSmall, "part {} is smaller than {} bytes",
                          parts.back().number, kMinPartBytes);
     }
     parts.push_back(*part);
   }
   if (parts.empty()) {
-    return MakeS3Error(S3Error::kMalformedXml, "CompleteMultipartUpload has no Part element");
+    return MakeS3Error(S3ErrorCode::kMalformedXml, "CompleteMultipartUpload has no Part element");
   }
   return parts;
 }
@@ -54,12 +55,13 @@ Task<Status> HandleUploadPartCopy(const S3Call& call, uint64_t part_number) {
   DEED_CO_ASSIGN_OR_RETURN(const S3Object object,
                            co_await call.backend.GetObject(source_request, range));
   if (range_header && (!range || range->length != object.length)) {
-    co_return MakeS3Error(S3Error::kInvalidArgument,
+    co_return MakeS3Error(S3ErrorCode::kInvalidArgument,
                           "x-amz-copy-source-range must be bytes=FIRST-LAST within {} bytes",
                           object.info.size);
   }
   if (source.if_match.value_or(object.info.etag) != object.info.etag) {
-    co_return MakeS3Error(S3Error::kPreconditionFailed, "x-amz-copy-source-if-match does not hold");
+    co_return MakeS3Error(S3ErrorCode::kPreconditionFailed,
+                          "x-amz-copy-source-if-match does not hold");
   }
   DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info, co_await call.backend.UploadPart(
                                                         call.request, call.GetParameter("uploadId"),
@@ -84,7 +86,8 @@ Task<Status> HandleCreateUpload(const S3Call& call) {
 Task<Status> HandleUploadPart(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const uint64_t number, call.ParseNumberParameter("partNumber", 0));
   if (number < 1 || number > kMaxPartNumber) {
-    co_return MakeS3Error(S3Error::kInvalidArgument, "partNumber must be 1 to {}", kMaxPartNumber);
+    co_return MakeS3Error(S3ErrorCode::kInvalidArgument, "partNumber must be 1 to {}",
+                          kMaxPartNumber);
   }
   if (call.FindHeader("x-amz-copy-source")) {
     co_return co_await HandleUploadPartCopy(call, number);

@@ -58,7 +58,7 @@ HttpHeaders BuildObjectHeaders(const S3ObjectInfo& info) {
 
 HttpResponse MakeInvalidRangeResponse(uint64_t object_size) {
   HttpResponse response = MakeErrorResponse(
-      DescribeS3Error(MakeS3Error(S3Error::kInvalidRange, "the range is not satisfiable")),
+      DescribeS3Error(MakeS3Error(S3ErrorCode::kInvalidRange, "the range is not satisfiable")),
       {{"ActualObjectSize", std::to_string(object_size)}});
   response.headers.emplace_back("Content-Range", fmt::format("bytes */{}", object_size));
   return response;
@@ -83,7 +83,7 @@ Task<Status> SendObject(HttpExchange& exchange, HttpResponse response, const S3O
     DEED_CO_ASSIGN_OR_RETURN(response.body, co_await object.body->ReadPiece());
   }
   const Status status = co_await WriteResponse(exchange, std::move(response), object);
-  co_return status.ok() ? status : MakeS3Error(S3Error::kResetConnection, status.message());
+  co_return status.ok() ? status : MakeS3Error(S3ErrorCode::kResetConnection, status.message());
 }
 
 Task<Status> HandleCopyObject(const S3Call& call, S3WriteCondition condition) {
@@ -92,7 +92,7 @@ Task<Status> HandleCopyObject(const S3Call& call, S3WriteCondition condition) {
   if (call.FindHeader("x-amz-metadata-directive") == "REPLACE") {
     DEED_CO_ASSIGN_OR_RETURN(metadata, call.ParseMetadata());
   } else if (source.bucket == call.request.bucket && source.key == call.request.key) {
-    co_return MakeS3Error(S3Error::kInvalidRequest,
+    co_return MakeS3Error(S3ErrorCode::kInvalidRequest,
                           "a copy of an object to itself needs x-amz-metadata-directive: REPLACE");
   }
   DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info,
@@ -124,7 +124,7 @@ Task<Status> HandleGetObject(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const S3Object object,
                            co_await call.backend.GetObject(call.request, range));
   if (!IsPreconditionMet(call, object.info)) {
-    co_return MakeS3Error(S3Error::kPreconditionFailed,
+    co_return MakeS3Error(S3ErrorCode::kPreconditionFailed,
                           "If-Match or If-Unmodified-Since does not hold");
   }
   HttpResponse response{.headers = BuildObjectHeaders(object.info)};
@@ -146,7 +146,7 @@ Task<Status> HandleGetObject(const S3Call& call) {
 
 Task<Status> HandleDeleteObject(const S3Call& call) {
   if (call.FindHeader("If-Match")) {
-    co_return MakeS3Error(S3Error::kNotImplemented, "DELETE does not support If-Match");
+    co_return MakeS3Error(S3ErrorCode::kNotImplemented, "DELETE does not support If-Match");
   }
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
                            co_await call.backend.DeleteObjects(call.request, {call.request.key}));

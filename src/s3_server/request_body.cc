@@ -56,7 +56,7 @@ Status RequestBody::SelectEncoding() {
     decoder_.emplace(exchange_, signature_, has_signed_chunks);
     const auto length = FindHeader(exchange_.GetRequest().headers, "x-amz-decoded-content-length");
     if (length && !absl::SimpleAtoi(ToAbslView(*length), &declared_size_.emplace())) {
-      return MakeS3Error(S3Error::kInvalidArgument,
+      return MakeS3Error(S3ErrorCode::kInvalidArgument,
                          "x-amz-decoded-content-length {} is not a number", QuoteText(*length));
     }
     return {};
@@ -65,7 +65,7 @@ Status RequestBody::SelectEncoding() {
   if (payload_hash.size() == 64 && std::ranges::all_of(payload_hash, absl::ascii_isxdigit)) {
     payload_hasher_.emplace();
   } else if (payload_hash != kUnsignedPayload) {
-    return MakeS3Error(S3Error::kInvalidArgument, "x-amz-content-sha256 {} is not supported",
+    return MakeS3Error(S3ErrorCode::kInvalidArgument, "x-amz-content-sha256 {} is not supported",
                        QuoteText(payload_hash));
   }
   return {};
@@ -77,18 +77,18 @@ Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
     std::string header_name = absl::AsciiStrToLower(is_trailer ? value : name);
     std::unique_ptr<Checksum> checksum = Checksum::CreateForHeader(header_name);
     if (is_trailer && !checksum) {
-      return MakeS3Error(S3Error::kInvalidRequest, "x-amz-trailer {} is not supported",
+      return MakeS3Error(S3ErrorCode::kInvalidRequest, "x-amz-trailer {} is not supported",
                          QuoteText(value));
     }
     if (std::ranges::count(checksums_, header_name, &ExpectedChecksum::header_name) > 0) {
-      return MakeS3Error(S3Error::kInvalidRequest, "header {} is repeated", header_name);
+      return MakeS3Error(S3ErrorCode::kInvalidRequest, "header {} is repeated", header_name);
     }
     if (checksum && !(options.ignores_amz_checksums && header_name.starts_with("x-amz-"))) {
       checksums_.push_back({std::move(header_name), std::move(checksum)});
     }
   }
   if (options.requires_checksum && checksums_.empty()) {
-    return MakeS3Error(S3Error::kInvalidRequest,
+    return MakeS3Error(S3ErrorCode::kInvalidRequest,
                        "the request needs a Content-MD5 or x-amz-checksum-* header");
   }
   return {};
@@ -96,19 +96,19 @@ Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
 
 Status RequestBody::CheckSize(uint64_t byte_count) const {
   if (byte_count > max_bytes_) {
-    return MakeS3Error(S3Error::kEntityTooLarge, "the body exceeds {} bytes", max_bytes_);
+    return MakeS3Error(S3ErrorCode::kEntityTooLarge, "the body exceeds {} bytes", max_bytes_);
   }
   return {};
 }
 
 Status RequestBody::VerifyEnd() {
   if (declared_size_.value_or(size_) != size_) {
-    return MakeS3Error(S3Error::kIncompleteBody, "the body has {} bytes instead of {}", size_,
+    return MakeS3Error(S3ErrorCode::kIncompleteBody, "the body has {} bytes instead of {}", size_,
                        *declared_size_);
   }
   if (payload_hasher_ && !absl::EqualsIgnoreCase(EncodeHex(ViewBytes(payload_hasher_->Finish())),
                                                  signature_.payload_hash)) {
-    return MakeS3Error(S3Error::kXAmzContentSha256Mismatch,
+    return MakeS3Error(S3ErrorCode::kXAmzContentSha256Mismatch,
                        "x-amz-content-sha256 does not match the body");
   }
   for (const ExpectedChecksum& expected : checksums_) {
@@ -127,11 +127,11 @@ Status RequestBody::VerifyChecksum(const ExpectedChecksum& expected) const {
   std::string declared;
   if (!absl::Base64Unescape(ToAbslView(value.value_or("")), &declared) ||
       declared.size() != actual.size()) {
-    return MakeS3Error(S3Error::kInvalidDigest, "{} must be the base64 encoding of {} bytes", name,
-                       actual.size());
+    return MakeS3Error(S3ErrorCode::kInvalidDigest, "{} must be the base64 encoding of {} bytes",
+                       name, actual.size());
   }
   if (declared != actual) {
-    return MakeS3Error(S3Error::kBadDigest, "{} does not match the body", name);
+    return MakeS3Error(S3ErrorCode::kBadDigest, "{} does not match the body", name);
   }
   return {};
 }

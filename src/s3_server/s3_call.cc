@@ -39,7 +39,7 @@ Result<uint64_t> S3Call::ParseNumberParameter(std::string_view name, uint64_t de
   const std::optional<std::string_view> text = target.FindParameter(name);
   uint64_t value = default_value;
   if (text && !absl::SimpleAtoi(ToAbslView(*text), &value)) {
-    return MakeS3Error(S3Error::kInvalidArgument, "{} {} is not a non-negative integer", name,
+    return MakeS3Error(S3ErrorCode::kInvalidArgument, "{} {} is not a non-negative integer", name,
                        QuoteText(*text));
   }
   return value;
@@ -49,7 +49,7 @@ Result<S3WriteCondition> S3Call::ParseWriteCondition() const {
   const std::optional<std::string_view> if_none_match = FindHeader("If-None-Match");
   const std::optional<std::string_view> if_match = FindHeader("If-Match");
   if (if_none_match.value_or("*") != "*" || if_match == "*") {
-    return MakeS3Error(S3Error::kNotImplemented,
+    return MakeS3Error(S3ErrorCode::kNotImplemented,
                        "a write supports only If-None-Match: * and If-Match with one ETag");
   }
   return S3WriteCondition{if_none_match.has_value(), if_match.transform(UnquoteEtag)};
@@ -72,7 +72,7 @@ Result<HttpHeaders> S3Call::ParseMetadata() const {
     }
   }
   if (byte_count > kMaxMetadataBytes) {
-    return MakeS3Error(S3Error::kMetadataTooLarge, "the metadata headers exceed {} bytes",
+    return MakeS3Error(S3ErrorCode::kMetadataTooLarge, "the metadata headers exceed {} bytes",
                        kMaxMetadataBytes);
   }
   return metadata;
@@ -83,7 +83,7 @@ Result<S3CopySource> S3Call::ParseCopySource() const {
   if (header.contains("?versionId=") || FindHeader("x-amz-copy-source-if-none-match") ||
       FindHeader("x-amz-copy-source-if-modified-since") ||
       FindHeader("x-amz-copy-source-if-unmodified-since")) {
-    return MakeS3Error(S3Error::kNotImplemented,
+    return MakeS3Error(S3ErrorCode::kNotImplemented,
                        "a copy source supports no version and no condition but if-match");
   }
   DEED_ASSIGN_OR_RETURN(const std::string path, PercentDecode(header));
@@ -109,7 +109,7 @@ Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyO
   if (!document.load_buffer(text.data(), text.size(),
                             pugi::parse_default | pugi::parse_ws_pcdata_single) ||
       !document.child(root_name)) {
-    co_return MakeS3Error(S3Error::kMalformedXml,
+    co_return MakeS3Error(S3ErrorCode::kMalformedXml,
                           "the body is not an XML document with the root {}", root_name);
   }
   co_return document.child(root_name);
@@ -117,12 +117,12 @@ Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyO
 
 Task<Status> S3Call::Respond(HttpResponse response) const {
   const Status status = co_await request.exchange.Respond(std::move(response));
-  co_return status.ok() ? status : MakeS3Error(S3Error::kResetConnection, status.message());
+  co_return status.ok() ? status : MakeS3Error(S3ErrorCode::kResetConnection, status.message());
 }
 
 Status ValidateObjectKey(std::string_view key) {
   if (key.size() > kMaxS3KeyBytes) {
-    return MakeS3Error(S3Error::kKeyTooLongError, "the key exceeds {} bytes", kMaxS3KeyBytes);
+    return MakeS3Error(S3ErrorCode::kKeyTooLongError, "the key exceeds {} bytes", kMaxS3KeyBytes);
   }
   return ValidateName("key", key, kMaxS3KeyBytes);
 }

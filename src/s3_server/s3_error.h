@@ -11,7 +11,7 @@
 
 namespace deed {
 
-enum class S3Error {
+enum class S3ErrorCode {
   kAccessDenied,
   kAuthorizationHeaderMalformed,
   kBadDigest,
@@ -49,17 +49,17 @@ enum class S3Error {
 };
 
 // Returns an error that DescribeS3Error maps back to `error`, unless context is added to it.
-Status MakeS3Error(S3Error error, std::string_view message);
+Status MakeS3Error(S3ErrorCode error, std::string_view message);
 
 template <typename First, typename... Others>
-Status MakeS3Error(S3Error error, fmt::format_string<First, Others...> format, First&& first,
+Status MakeS3Error(S3ErrorCode error, fmt::format_string<First, Others...> format, First&& first,
                    Others&&... others) {
   return MakeS3Error(
       error, fmt::format(format, std::forward<First>(first), std::forward<Others>(others)...));
 }
 
 struct S3ErrorDescription {
-  S3Error error;
+  S3ErrorCode error;
   int http_status;
   std::string_view code;
   std::string message;

@@ -104,9 +104,9 @@ Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
     }
   }
   if (subresource.empty()) {
-    co_return MakeS3Error(S3Error::kMethodNotAllowed, "the resource does not allow {}", method);
+    co_return MakeS3Error(S3ErrorCode::kMethodNotAllowed, "the resource does not allow {}", method);
   }
-  co_return MakeS3Error(S3Error::kNotImplemented, "{} with the parameter {} is not supported",
+  co_return MakeS3Error(S3ErrorCode::kNotImplemented, "{} with the parameter {} is not supported",
                         method, QuoteText(subresource));
 }
 
@@ -118,7 +118,7 @@ Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpEx
     co_return;
   }
   if (const S3ErrorDescription error = DescribeS3Error(status);
-      error.error != S3Error::kResetConnection) {
+      error.error != S3ErrorCode::kResetConnection) {
     // A failure here means that the client has disconnected.
     std::ignore = co_await exchange.Respond(MakeErrorResponse(error));
   }
@@ -131,7 +131,7 @@ Status ValidateBucketName(const std::string& name) {
   const auto is_allowed = [&](char c) { return is_alphanumeric(c) || c == '.' || c == '-'; };
   if (name.size() < 3 || name.size() > 63 || !std::ranges::all_of(name, is_allowed) ||
       !is_alphanumeric(name.front()) || !is_alphanumeric(name.back())) {
-    return MakeS3Error(S3Error::kInvalidBucketName,
+    return MakeS3Error(S3ErrorCode::kInvalidBucketName,
                        "bucket name {} must be 3 to 63 lowercase letters, digits, dots and hyphens",
                        QuoteText(name));
   }
