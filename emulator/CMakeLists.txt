@@ -8,3 +8,6 @@ if(NOT DEED_SANITIZERS)
   find_package(mimalloc REQUIRED)
   target_link_libraries(deed-emulator PRIVATE mimalloc)
 endif()
+
+add_executable(deed-emulator-load load/main.cc)
+target_link_libraries(deed-emulator-load PRIVATE deed_emulator CLI11::CLI11)

@@ -113,7 +113,9 @@ def emulator(start_emulator):
 
 
 def run_failing_emulator(*arguments):
-    result = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, timeout=TIMEOUT_S)
+    result = subprocess.run(
+        [*COMMAND, *map(str, arguments)], capture_output=True, timeout=TIMEOUT_S
+    )
     assert result.returncode != 0
     return result.stderr.decode()
 
@@ -237,7 +239,11 @@ def test_statistics_attribute_requests_to_prefixes(emulator):
 
     total = emulator.get_statistics()
     assert total["requests"] == {"PUT": 5, "GET": 1, "HEAD": 1, "LIST": 1, "DELETE": 1}
-    assert (total["object_count"], total["stored_bytes"], total["deleted_object_count"]) == (3, 15, 1)
+    assert (total["object_count"], total["stored_bytes"], total["deleted_object_count"]) == (
+        3,
+        15,
+        1,
+    )
     pool = emulator.get_statistics(prefix="pool")
     assert (pool["requests"]["PUT"], pool["object_count"]) == (4, 2)
     logs = pool["prefixes"]["pool/logs/"]
@@ -321,7 +327,9 @@ def test_aws_cli(start_emulator, tmp_path, is_durable):
     listing = emulator.run_aws("s3", "ls", "s3://deed/prefix/")
     assert "PRE a b/" in listing
     assert f"{20 << 20} multipart.bin" in listing
-    emulator.run_aws("s3", "cp", "--recursive", "--copy-props=none", "s3://deed/prefix", "s3://copy")
+    emulator.run_aws(
+        "s3", "cp", "--recursive", "--copy-props=none", "s3://deed/prefix", "s3://copy"
+    )
     emulator.set_faults(short_list=1)
     emulator.run_aws("s3", "cp", "--recursive", "s3://copy", tmp_path / "output")
     assert read_directory(tmp_path / "output") == files

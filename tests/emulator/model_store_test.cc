@@ -1,0 +1,129 @@
+// The store model without faults: the ObjectStore contract, timing and defects.
+#include <algorithm>
+
+#include "tests/emulator/model_fixture.h"
+
+namespace deed {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(ModelStoreTest, FollowsTheErrorContract) {
+  ModelFixture fixture;
+  const auto overwrite = [&](const VersionToken& token) {
+    return fixture.runtime.Run(
+        fixture.store.Put({"key", Cord("new"), token}, fixture.GetDeadline()));
+  };
+  EXPECT_EQ(fixture.Get("key").code(), StatusCode::kNotFound);
+  EXPECT_EQ(overwrite({"token"}).code(), StatusCode::kPreconditionFailed);
+  EXPECT_EQ(fixture.Create("key"), StatusCode::kOk);
+  EXPECT_EQ(fixture.Create("key"), StatusCode::kPreconditionFailed);
+  const VersionToken token = fixture.Get("key")->token;
+  const VersionToken new_token = *overwrite(token);
+  EXPECT_EQ(overwrite(token).code(), StatusCode::kPreconditionFailed);
+  EXPECT_EQ(*overwrite(new_token), new_token);  // Identical bytes have identical tokens.
+  EXPECT_TRUE(fixture.Delete({"key", "missing"})->empty());
+  EXPECT_EQ(fixture.server.GetCounters().deleted_object_count, 1);
+  EXPECT_EQ(fixture.server.GetCounters().stored_bytes, 0);
+}
+
+TEST(ModelStoreTest, ShortensRanges) {
+  ModelFixture fixture;
+  fixture.Create("key", "0123456789");
+  EXPECT_EQ(fixture.Get("key", ByteRange{8, 5})->body, "89");
+  EXPECT_EQ(fixture.Get("key", ByteRange{.length = 3})->body, "789");
+  EXPECT_EQ(fixture.Get("key", ByteRange{10, 1})->body, "");
+  EXPECT_EQ(fixture.Get("key", ByteRange{10, 1})->object_size, 10);
+}
+
+TEST(ModelStoreTest, ObserverSeesOnlyAppliedChanges) {
+  ModelFixture fixture;
+  std::vector<std::string> changes;
+  fixture.server.SetObserver([&](const AppliedChange& change) {
+    changes.push_back(fmt::format("{} {} {} {}", change.client, change.is_delete, change.key,
+                                  std::string(change.body)));
+  });
+  fixture.Create("key", "first");
+  fixture.Create("key", "second");
+  ASSERT_TRUE(fixture.Delete({"key", "missing"}).ok());
+  EXPECT_THAT(changes, ElementsAre("client false key first", "client true key first"));
+}
+
+TEST(ModelStoreTest, WriteTakesEffectStrictlyInsideItsLatency) {
+  ModelFixture fixture({.latency = kS3Latency});
+  TimePoint apply_time;
+  fixture.server.SetObserver(
+      [&](const AppliedChange&) { apply_time = fixture.scheduler.GetTime(); });
+  for (const std::string& key : GenerateKeys("", 1000)) {
+    const TimePoint start_time = fixture.scheduler.GetTime();
+    fixture.Create(key);
+    ASSERT_GT(apply_time, start_time + 2 * ModelServer::kNetworkDelay);
+    ASSERT_LT(apply_time, fixture.scheduler.GetTime() - 2 * ModelServer::kNetworkDelay);
+  }
+}
+
+TEST(ModelStoreTest, WriteOutlivesItsSender) {
+  ModelFixture fixture({.latency = kS3Latency});
+  {
+    ModelStore store(fixture.server);
+    EXPECT_EQ(
+        fixture.runtime.Run(store.Put({.key = "key"}, fixture.scheduler.GetTime() + 1us)).code(),
+        StatusCode::kUnavailable);
+  }
+  EXPECT_FALSE(fixture.server.objects().Contains("key"));
+  fixture.runtime.Run(fixture.server.WaitUntilIdle());
+  EXPECT_TRUE(fixture.server.objects().Contains("key"));
+}
+
+// Checks the percentiles, in milliseconds, of the virtual time that `send_request` takes.
+void ExpectPercentiles(ModelFixture& fixture, double p50_ms, double p99_ms,
+                       const std::function<void()>& send_request) {
+  std::vector<double> latencies_ms(50'000);
+  for (double& latency_ms : latencies_ms) {
+    const TimePoint start_time = fixture.scheduler.GetTime();
+    send_request();
+    latency_ms = (fixture.scheduler.GetTime() - start_time) / (1.0 * 1ms);
+  }
+  std::ranges::sort(latencies_ms);
+  EXPECT_NEAR(latencies_ms[25'000], p50_ms, 0.02 * p50_ms);
+  EXPECT_NEAR(latencies_ms[49'500], p99_ms, 0.04 * p99_ms);
+}
+
+TEST(LatencyTest, ModelsHaveTheDocumentedPercentiles) {
+  ModelFixture s3({.latency = kS3Latency});
+  ExpectPercentiles(s3, 60, 200, [&] { s3.Create("key"); });
+  ExpectPercentiles(s3, 25, 100, [&] { std::ignore = s3.Get("key"); });
+  s3.server.SetFaults({{.latency_multiplier = 2}});
+  ExpectPercentiles(s3, 120, 400, [&] { s3.Create("key"); });
+  ModelFixture express({.latency = kExpressLatency});
+  ExpectPercentiles(express, 7, 20, [&] { express.Create("key"); });
+  ExpectPercentiles(express, 3, 10, [&] { std::ignore = express.Get("key"); });
+}
+
+TEST(LatencyTest, BandwidthAppliesToTheTransferredBytes) {
+  ModelFixture fixture({.latency = {.bytes_per_second = kS3Latency.bytes_per_second}});
+  fixture.Create("key", std::string(9 << 20, 'x'));
+  EXPECT_EQ(fixture.scheduler.GetElapsedTime() / 1ms, 100);
+  ASSERT_TRUE(fixture.Get("key", ByteRange{0, 9 << 19}).ok());
+  EXPECT_EQ(fixture.scheduler.GetElapsedTime() / 1ms, 150);
+}
+
+TEST(ModelStoreTest, EnforcesTheWriteRateOfEachPrefix) {
+  ModelFixture fixture({.enforces_prefix_rates = true});
+  EXPECT_NEAR(fixture.CreateConcurrently(GenerateKeys("logs/a/", 4000)), 3500, 1);
+  EXPECT_EQ(fixture.CreateConcurrently(GenerateKeys("logs/b/", 3500)), 3500);
+  EXPECT_TRUE(fixture.Get("logs/a/000000").ok());
+}
+
+TEST(DefectTest, OnlyADefectiveStoreLetsTwoCreatesWin) {
+  EXPECT_EQ(ModelFixture().CreateConcurrently({"key", "key"}), 1);
+  ModelFixture racing({.defects = {.lets_racing_creates_win = true}});
+  EXPECT_EQ(racing.CreateConcurrently({"key", "key"}), 2);
+  EXPECT_EQ(racing.Create("key"), StatusCode::kPreconditionFailed);
+  ModelFixture ignoring({.defects = {.ignores_conditions = true}});
+  ignoring.Create("key");
+  EXPECT_EQ(ignoring.Create("key"), StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace deed
