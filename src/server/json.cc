@@ -98,8 +98,8 @@ Result<Json> ParseJsonObject(std::string_view text) {
   return value;
 }
 
-std::string FormatJson(const Json& value) {
-  return value.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n';
+std::string FormatCompactJson(const Json& value) {
+  return value.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
 std::string GetString(const Json& object, std::string_view key) {

@@ -17,8 +17,11 @@ inline constexpr size_t kMaxJsonBytes = size_t{16} << 20;
 // the number of values.
 Result<Json> ParseJsonObject(std::string_view text);
 
+// Replaces invalid UTF-8.
+std::string FormatCompactJson(const Json& value);
+
 // Returns one line of JSON, with its line feed.
-std::string FormatJson(const Json& value);
+inline std::string FormatJson(const Json& value) { return FormatCompactJson(value) + '\n'; }
 
 // Returns the string at `key`, or an empty one if `object` has none.
 std::string GetString(const Json& object, std::string_view key);

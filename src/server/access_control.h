@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "deed/status.h"
+#include "net/http_message.h"
+
+namespace deed {
+
+// Requires "Authorization: Bearer `token`". The time taken does not depend on where they differ.
+Status CheckBearerToken(const HttpHeaders& headers, std::string_view token);
+
+// Guards an API that has no token against web pages, which can reach loopback through the user's
+// browser: a cross-site request has an Origin header, and a rebound DNS name shows in Host.
+Status CheckLocalClient(const HttpHeaders& headers);
+
+}  // namespace deed

@@ -1,0 +1,63 @@
+#include "server/api_request.h"
+
+#include <absl/strings/numbers.h>
+
+#include <utility>
+
+#include "base/names.h"
+#include "server/error_encoding.h"
+
+namespace deed {
+
+std::optional<std::string_view> ApiRequest::FindHeader(std::string_view header_name) const {
+  return deed::FindHeader(exchange.GetRequest().headers, header_name);
+}
+
+std::optional<std::string> ApiRequest::FindParameter(std::string_view parameter_name) const {
+  return std::optional<std::string>(target.FindParameter(parameter_name));
+}
+
+Result<uint64_t> ApiRequest::GetIntegerParameter(std::string_view parameter_name,
+                                                 uint64_t default_value, uint64_t min_value,
+                                                 uint64_t max_value) const {
+  const std::optional<std::string_view> text = target.FindParameter(parameter_name);
+  uint64_t value = default_value;
+  if (text &&
+      (!absl::SimpleAtoi(ToAbslView(*text), &value) || value < min_value || value > max_value)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "query parameter {} must be an integer from {} to {}, not {}", parameter_name,
+                     min_value, max_value, QuoteText(*text));
+  }
+  return value;
+}
+
+Task<Status> ApiRequest::Respond(HttpResponse response) {
+  is_response_started = true;
+  if (response.status == 503) {
+    response.headers.emplace_back("Retry-After", "1");
+  }
+  return exchange.Respond(std::move(response));
+}
+
+Task<Status> ApiRequest::RespondWithJson(const Json& body, int status, HttpHeaders headers) {
+  headers.emplace_back("Content-Type", "application/json");
+  if (operation_id) {
+    headers.emplace_back("Idempotency-Key", operation_id->ToString());
+  }
+  return Respond({status, std::move(headers), Cord(FormatJson(body))});
+}
+
+Task<Status> ApiRequest::RespondWithError(const Status& error, int status, HttpHeaders headers) {
+  Json body = EncodeError(error);
+  // This try changed nothing, but an earlier one with the same id may have committed.
+  if (status == 503 && (operation_id || error.code() == StatusCode::kOverloaded)) {
+    body["outcome"] = GetOutcomeName(OutcomeKind::kUnresolved);
+    body["reason"] = GetCodeName(error.code());
+    if (operation_id) {
+      body["operation_id"] = operation_id->ToString();
+    }
+  }
+  return RespondWithJson(body, status, std::move(headers));
+}
+
+}  // namespace deed

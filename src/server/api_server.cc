@@ -1,0 +1,84 @@
+#include "server/api_server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <tuple>
+
+#include "base/names.h"
+#include "server/access_control.h"
+#include "server/api_request.h"
+#include "server/error_encoding.h"
+#include "server/router.h"
+
+namespace deed {
+
+Status ValidateApiServerOptions(const ApiServerOptions& options) {
+  DEED_ASSIGN_OR_RETURN(const bool is_loopback, IsLoopbackAddress(options.http.listen_address));
+  if (!is_loopback && options.token.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "listen address {} is not loopback, so the API needs a bearer token: use "
+                     "--token-file or DEED_TOKEN",
+                     QuoteText(options.http.listen_address));
+  }
+  return {};
+}
+
+Result<std::unique_ptr<ApiServer>> ApiServer::Start(Node& node, const ApiServerOptions& options) {
+  DEED_RETURN_IF_ERROR(ValidateApiServerOptions(options));
+  std::unique_ptr<ApiServer> server(new ApiServer(node, options));
+  DEED_ASSIGN_OR_RETURN(
+      server->http_server_,
+      HttpServer::Start(options.http, std::bind_front(&ApiServer::HandleExchange, server.get())));
+  return server;
+}
+
+ApiServer::ApiServer(Node& node, const ApiServerOptions& options)
+    : token_(options.token),
+      context_(std::make_unique<ApiContext>(node, options.body_limit_bytes, options.uploads)) {}
+
+ApiServer::~ApiServer() = default;
+
+bool ApiServer::Drain(std::chrono::milliseconds timeout) {
+  is_draining_ = true;
+  std::unique_lock lock(drain_mutex_);
+  return request_ended_.wait_for(lock, timeout,
+                                 [this] { return context_->active_request_count == 0; });
+}
+
+Task<> ApiServer::HandleExchange(HttpExchange& exchange) {
+  ++context_->active_request_count;
+  const absl::Cleanup end_request = [this] { EndRequest(); };
+  ApiRequest request{
+      .context = *context_, .exchange = exchange, .start_time = exchange.GetLoop().GetTime()};
+  const Status status = co_await AdmitRequest(request);
+  if (!status.ok() && !request.is_response_started) {
+    // A failure to send means that the client has disconnected.
+    std::ignore = co_await request.RespondWithError(status, GetHttpStatus(status.code()));
+  }
+}
+
+Task<Status> ApiServer::AdmitRequest(ApiRequest& request) {
+  const HttpRequestHead& head = request.exchange.GetRequest();
+  if (token_.empty()) {
+    if (const Status access = CheckLocalClient(head.headers); !access.ok()) {
+      co_return co_await request.RespondWithError(access, 403);
+    }
+  } else if (head.target != "/healthz") {  // Load balancers probe it without credentials.
+    if (const Status access = CheckBearerToken(head.headers, token_); !access.ok()) {
+      co_return co_await request.RespondWithError(access, 401, {{"WWW-Authenticate", "Bearer"}});
+    }
+  }
+  if (is_draining_) {
+    co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
+  }
+  co_return co_await RouteRequest(request);
+}
+
+void ApiServer::EndRequest() {
+  if (--context_->active_request_count == 0 && is_draining_) {
+    const std::lock_guard lock(drain_mutex_);
+    request_ended_.notify_all();
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "deed/node.h"
+#include "net/http_server.h"
+#include "server/upload_registry.h"
+
+namespace deed {
+
+struct ApiContext;
+struct ApiRequest;
+
+struct ApiServerOptions {
+  HttpServerOptions http;
+  // The bearer token that requests must carry. Required unless the listener is on loopback.
+  std::string token;
+  // Bound on buffered request bodies, and separately on buffered file content of responses.
+  uint64_t body_limit_bytes = uint64_t{256} << 20;
+  UploadLimits uploads;
+};
+
+// Fails if the options would expose an API without a token.
+Status ValidateApiServerOptions(const ApiServerOptions& options);
+
+// The HTTP API of one node; see docs/http-api.md. The destructor cancels the running requests.
+class ApiServer {
+ public:
+  // `node` must outlive the server.
+  static Result<std::unique_ptr<ApiServer>> Start(Node& node, const ApiServerOptions& options);
+  ~ApiServer();
+
+  // Returns HOST:PORT with the bound port.
+  const std::string& GetAddress() const { return http_server_->GetAddress(); }
+
+  // Answers new requests with 503 from now on, and waits for the running ones to end. Returns false
+  // if `timeout` passes first.
+  bool Drain(std::chrono::milliseconds timeout);
+
+ private:
+  ApiServer(Node& node, const ApiServerOptions& options);
+
+  Task<> HandleExchange(HttpExchange& exchange);
+  Task<Status> AdmitRequest(ApiRequest& request);
+  void EndRequest();
+
+  std::string token_;
+  std::unique_ptr<ApiContext> context_;
+  std::atomic<bool> is_draining_ = false;
+  std::mutex drain_mutex_;
+  std::condition_variable request_ended_;
+  std::unique_ptr<HttpServer> http_server_;  // Last, because its handlers use the other members.
+};
+
+}  // namespace deed

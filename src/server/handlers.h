@@ -1,0 +1,28 @@
+// The handlers of the HTTP API. Each sends a response, or returns the error to send.
+#pragma once
+
+#include "server/api_request.h"
+
+namespace deed {
+
+Task<Status> HandlePublish(ApiRequest& request);
+Task<Status> HandleRemove(ApiRequest& request);
+Task<Status> HandleDrop(ApiRequest& request);
+Task<Status> HandleSnapshot(ApiRequest& request);
+Task<Status> HandleTransaction(ApiRequest& request);
+Task<Status> HandleCreateUpload(ApiRequest& request);
+Task<Status> HandleDeleteUpload(ApiRequest& request);
+Task<Status> HandleWaitForOperation(ApiRequest& request);
+Task<Status> HandleAbortOperation(ApiRequest& request);
+
+Task<Status> HandleResolve(ApiRequest& request);
+Task<Status> HandleReadFile(ApiRequest& request);
+Task<Status> HandleReadArchive(ApiRequest& request);
+
+Task<Status> HandleListParts(ApiRequest& request);
+Task<Status> HandleListNamespaces(ApiRequest& request);
+Task<Status> HandleStatus(ApiRequest& request);
+Task<Status> HandleHealth(ApiRequest& request);
+Task<Status> HandleMetrics(ApiRequest& request);
+
+}  // namespace deed

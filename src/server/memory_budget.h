@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/errors.h"
+
+namespace deed {
+
+// A bound on the bytes that the handlers of all threads buffer.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  uint64_t GetUsedBytes() const { return used_bytes_; }
+  bool IsMostlyFree() const { return used_bytes_ < limit_bytes_ / 2; }
+
+ private:
+  friend class MemoryReservation;
+
+  const uint64_t limit_bytes_;
+  std::atomic<uint64_t> used_bytes_ = 0;
+};
+
+// A share of a budget, which returns to it on destruction.
+class MemoryReservation {
+ public:
+  explicit MemoryReservation(MemoryBudget& budget) : budget_(budget) {}
+  MemoryReservation(const MemoryReservation&) = delete;
+  MemoryReservation& operator=(const MemoryReservation&) = delete;
+  ~MemoryReservation() { budget_.used_bytes_ -= bytes_; }
+
+  // Fails with kOverloaded, and changes nothing, if the budget lacks `bytes`.
+  Status Grow(uint64_t bytes) {
+    if (budget_.used_bytes_.fetch_add(bytes) + bytes > budget_.limit_bytes_) {
+      budget_.used_bytes_ -= bytes;
+      return MakeError(StatusCode::kOverloaded, "HTTP bodies fill the limit of {} bytes",
+                       budget_.limit_bytes_);
+    }
+    bytes_ += bytes;
+    return {};
+  }
+
+ private:
+  MemoryBudget& budget_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace deed

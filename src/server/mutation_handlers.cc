@@ -1,0 +1,166 @@
+#include <utility>
+#include <vector>
+
+#include "base/names.h"
+#include "deed/limits.h"
+#include "s3_server/s3_call.h"
+#include "server/handlers.h"
+#include "server/request_body.h"
+#include "server/transaction_json.h"
+
+namespace deed {
+namespace {
+
+int GetHttpStatus(const Outcome& outcome) {
+  switch (outcome.kind) {
+    case OutcomeKind::kCommitted:
+      return 200;
+    case OutcomeKind::kRefused:
+      return 412;
+    case OutcomeKind::kUnresolved:
+      break;
+  }
+  return outcome.reason == Reason::kOverloaded ? 503 : 504;
+}
+
+Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
+  return request.RespondWithJson(EncodeResult(outcome), GetHttpStatus(outcome));
+}
+
+Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations) {
+  PendingResult<Outcome> pending(request.GetLoop());
+  request.context.node.CommitAsync({std::move(mutations), request.operation_id, request.timeout},
+                                   pending.GetCallback());
+  co_return co_await pending.Take();
+}
+
+Task<Status> CommitAndRespond(ApiRequest& request, Mutation mutation) {
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, {std::move(mutation)}));
+  co_return co_await RespondWithOutcome(request, outcome);
+}
+
+// Returns the version in If-Match. A mutation cannot be conditional on several, or on any.
+Result<std::optional<std::string>> GetExpectedVersion(const ApiRequest& request) {
+  const std::optional<std::string_view> header = request.FindHeader("If-Match");
+  if (!header) {
+    return std::optional<std::string>();
+  }
+  const std::string version = UnquoteEtag(*header);
+  if (version.empty() || version.find_first_of("\",*") != std::string_view::npos) {
+    return MakeError(StatusCode::kInvalidArgument, "If-Match must be one version in quotes, not {}",
+                     QuoteText(*header));
+  }
+  return std::optional<std::string>(version);
+}
+
+// Returns the Put of a publish, without its upload.
+Result<Put> ParsePut(const ApiRequest& request) {
+  DEED_RETURN_IF_ERROR(ValidateName("part name", request.name, kMaxPartNameBytes));
+  Put put{.namespace_name = request.namespace_name, .name = request.name};
+  DEED_ASSIGN_OR_RETURN(put.if_version, GetExpectedVersion(request));
+  const std::string overwrite = request.FindParameter("overwrite").value_or("false");
+  if (overwrite != "true" && overwrite != "false") {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "query parameter overwrite must be true or false, not {}",
+                     QuoteText(overwrite));
+  }
+  put.overwrite = overwrite == "true";
+  const std::optional<std::string_view> if_none_match = request.FindHeader("If-None-Match");
+  if (if_none_match.value_or("*") != "*") {
+    return MakeError(StatusCode::kInvalidArgument, "If-None-Match of a publish must be *");
+  }
+  if (int{put.overwrite} + int{put.if_version.has_value()} + int{if_none_match.has_value()} > 1) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "If-Match, If-None-Match and overwrite=true exclude each other");
+  }
+  return put;
+}
+
+using OperationMethod = void (Node::*)(OperationRequest, Callback<Outcome>);
+
+Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
+  DEED_CO_ASSIGN_OR_RETURN(request.operation_id, OperationId::Parse(request.name));
+  PendingResult<Outcome> pending(request.GetLoop());
+  (request.context.node.*method)({request.namespace_name, *request.operation_id, request.timeout},
+                                 pending.GetCallback());
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await pending.Take());
+  co_return co_await RespondWithOutcome(request, outcome);
+}
+
+}  // namespace
+
+Task<Status> HandlePublish(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(Put put, ParsePut(request));
+  DEED_CO_ASSIGN_OR_RETURN(
+      StagedPart part, co_await request.context.stager.Stage(request.exchange, request.timeout));
+  put.upload = std::move(part.upload);
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, {std::move(put)}));
+  request.context.metrics.RecordPublish(request.GetElapsedTime());
+  co_return co_await RespondWithOutcome(request, outcome);
+}
+
+Task<Status> HandleRemove(ApiRequest& request) {
+  Remove remove{.namespace_name = request.namespace_name, .name = request.name};
+  DEED_CO_ASSIGN_OR_RETURN(remove.if_version, GetExpectedVersion(request));
+  co_return co_await CommitAndRespond(request, std::move(remove));
+}
+
+Task<Status> HandleDrop(ApiRequest& request) {
+  return CommitAndRespond(request, Drop{request.namespace_name});
+}
+
+Task<Status> HandleSnapshot(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Json body, co_await ReadJsonRequest(request.exchange, request.context.request_budget));
+  DEED_CO_ASSIGN_OR_RETURN(Snapshot snapshot, DecodeSnapshot(request.namespace_name, body));
+  co_return co_await CommitAndRespond(request, std::move(snapshot));
+}
+
+Task<Status> HandleTransaction(ApiRequest& request) {
+  UploadRegistry& uploads = request.context.uploads;
+  std::vector<std::string> upload_ids;
+  // An unknown upload becomes a null one: only the home namespace knows whether an earlier try of
+  // this operation committed it.
+  const auto find_upload = [&](const std::string& upload_id) {
+    upload_ids.push_back(upload_id);
+    return uploads.Find(upload_id);
+  };
+  DEED_CO_ASSIGN_OR_RETURN(
+      Json body, co_await ReadJsonRequest(request.exchange, request.context.request_budget));
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<Mutation> mutations,
+                           DecodeMutations(std::exchange(body, {}), find_upload));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
+  if (outcome.kind != OutcomeKind::kUnresolved) {
+    for (const std::string& upload_id : upload_ids) {
+      uploads.Remove(upload_id);
+    }
+  }
+  co_return co_await RespondWithOutcome(request, outcome);
+}
+
+Task<Status> HandleCreateUpload(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      StagedPart part, co_await request.context.stager.Stage(request.exchange, request.timeout));
+  const std::string upload_id = EncodeHex(ViewBytes(request.GetLoop().GenerateBytes<16>()));
+  DEED_CO_RETURN_IF_ERROR(
+      request.context.uploads.Add(upload_id, std::move(part.upload), part.size));
+  co_return co_await request.RespondWithJson({{"upload_id", upload_id}});
+}
+
+Task<Status> HandleDeleteUpload(ApiRequest& request) {
+  if (!request.context.uploads.Remove(request.name)) {
+    co_return MakeError(StatusCode::kNotFound, "upload {} is not staged on this node",
+                        QuoteText(request.name));
+  }
+  co_return co_await request.RespondWithJson({{"upload_id", request.name}});
+}
+
+Task<Status> HandleWaitForOperation(ApiRequest& request) {
+  return CallOperationMethod(request, &Node::WaitForOperationAsync);
+}
+
+Task<Status> HandleAbortOperation(ApiRequest& request) {
+  return CallOperationMethod(request, &Node::AbortOperationAsync);
+}
+
+}  // namespace deed

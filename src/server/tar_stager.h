@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+
+#include "deed/node.h"
+#include "net/http_server.h"
+#include "server/memory_budget.h"
+
+namespace boost::asio {
+class thread_pool;
+}
+
+namespace deed {
+
+struct StagedPart {
+  Upload upload;
+  uint64_t size = 0;
+};
+
+// Turns the tar body of a request into an Upload. A small part is parsed on the handler's thread,
+// where a PartWriter does not block. A large one is streamed to one of a few blocking threads.
+class TarStager {
+ public:
+  TarStager(Node& node, MemoryBudget& budget);
+  // Joins the threads. Cancel the calls of Stage first.
+  ~TarStager();
+
+  // `timeout` bounds the wait for a thread, and each wait for the node's buffer space.
+  Task<Result<StagedPart>> Stage(HttpExchange& exchange, std::chrono::milliseconds timeout);
+
+ private:
+  Task<Result<StagedPart>> StageOnThread(HttpExchange& exchange, Cord prefix,
+                                         std::chrono::milliseconds timeout);
+  boost::asio::thread_pool& GetThreads();
+
+  Node& node_;
+  MemoryBudget& budget_;
+  std::atomic<size_t> job_count_ = 0;
+  std::once_flag threads_flag_;
+  std::unique_ptr<boost::asio::thread_pool> threads_;
+};
+
+}  // namespace deed
