@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "cli/file_io.h"
+#include "server/json.h"
 
 namespace deed {
 namespace {
@@ -32,12 +33,6 @@ ClusterFile DecodeClusterFile(const Json& json) {
   return cluster;
 }
 
-}  // namespace
-
-std::filesystem::path GetClusterFilePath(const std::filesystem::path& directory) {
-  return directory / "cluster.json";
-}
-
 Json EncodeClusterFile(const ClusterFile& cluster) {
   Json json = {{"pool", cluster.pool}, {"endpoint", cluster.endpoint}, {"env", cluster.env}};
   if (cluster.emulator) {
@@ -53,6 +48,12 @@ Json EncodeClusterFile(const ClusterFile& cluster) {
                              {"env", node.env}});
   }
   return json;
+}
+
+}  // namespace
+
+std::filesystem::path GetClusterFilePath(const std::filesystem::path& directory) {
+  return directory / "cluster.json";
 }
 
 Result<ClusterFile> ReadClusterFile(const std::filesystem::path& directory) {

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "deed/status.h"
-#include "server/json.h"
 
 namespace deed {
 
@@ -32,8 +31,6 @@ struct ClusterFile {
 };
 
 std::filesystem::path GetClusterFilePath(const std::filesystem::path& directory);
-
-Json EncodeClusterFile(const ClusterFile& cluster);
 
 Result<ClusterFile> ReadClusterFile(const std::filesystem::path& directory);
 

@@ -55,9 +55,7 @@ std::string FormatValue(const Json& value) {
       std::ranges::none_of(value.get_ref<const std::string&>(), absl::ascii_iscntrl)) {
     return value.get<std::string>();
   }
-  std::string text = FormatJson(value);
-  text.pop_back();
-  return text;
+  return FormatCompactJson(value);
 }
 
 ExitCode PrintOutcome(const CommonOptions& options, const Json& outcome) {

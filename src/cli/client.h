@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cli/common_options.h"
+#include "cli/local_part.h"
+#include "deed/node.h"
+#include "server/json.h"
+#include "server/tar/file_sink.h"
+
+namespace deed {
+
+// What the commands need of a node, embedded or remote. JSON is as in docs/http-api.md.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  // Returns the upload id. The upload is released with the client, unless a commit consumes it.
+  virtual Result<std::string> Stage(const std::string& namespace_name, const LocalPart& part) = 0;
+
+  // These return an outcome. After an error, this call has changed nothing.
+  virtual Result<Json> Commit(const Json& transaction, std::optional<OperationId> operation_id) = 0;
+  virtual Result<Json> WaitForOperation(const OperationRequest& request) = 0;
+  virtual Result<Json> AbortOperation(const OperationRequest& request) = 0;
+
+  virtual Result<Json> Resolve(const PartRequest& request) = 0;
+  virtual Result<Json> ListParts(const std::string& namespace_name, const ListOptions& options) = 0;
+  virtual Result<Json> ListNamespaces(const ListOptions& options) = 0;
+  virtual Result<Json> GetStatus() = 0;
+
+  virtual Status ReadFile(const PartRequest& request, const FileRange& range,
+                          const ByteSink& sink) = 0;
+  // Passes every file of one version to `sink`, and returns that version.
+  virtual Result<std::string> ReadPart(const PartRequest& request, FileSink& sink) = 0;
+};
+
+Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options, NodeMode mode);
+Result<std::unique_ptr<Client>> CreateRemoteClient(const CommonOptions& options);
+
+// Returns a client of the node that --node names, or else of an embedded node in `mode`.
+inline Result<std::unique_ptr<Client>> CreateClient(const CommonOptions& options, NodeMode mode) {
+  return options.node_url.empty() ? CreateEmbeddedClient(options, mode)
+                                  : CreateRemoteClient(options);
+}
+
+}  // namespace deed

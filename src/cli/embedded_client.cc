@@ -1,0 +1,115 @@
+#include <deque>
+#include <future>
+#include <map>
+#include <utility>
+
+#include "base/errors.h"
+#include "cli/client.h"
+#include "server/json_encoding.h"
+#include "server/part_writer_sink.h"
+#include "server/read_plan.h"
+#include "server/transaction_json.h"
+
+namespace deed {
+namespace {
+
+template <typename T>
+Result<Json> Encode(const Result<T>& result) {
+  DEED_RETURN_IF_ERROR(result.status());
+  return EncodeResult(*result);
+}
+
+class EmbeddedClient final : public Client {
+ public:
+  EmbeddedClient(std::unique_ptr<Node> node, std::chrono::milliseconds timeout)
+      : node_(std::move(node)), timeout_(timeout) {}
+
+  Result<std::string> Stage(const std::string& /*namespace_name*/, const LocalPart& part) override {
+    const std::unique_ptr<PartWriter> writer = node_->CreatePartWriter(timeout_);
+    PartWriterSink sink(*writer);
+    DEED_RETURN_IF_ERROR(ReadLocalPart(part, sink));
+    std::string upload_id = fmt::format("embedded-{}", uploads_.size());
+    DEED_ASSIGN_OR_RETURN(uploads_[upload_id], writer->Finish());
+    return upload_id;
+  }
+
+  Result<Json> Commit(const Json& transaction, std::optional<OperationId> operation_id) override {
+    const auto find_upload = [this](const std::string& upload_id) { return uploads_[upload_id]; };
+    DEED_ASSIGN_OR_RETURN(auto mutations, DecodeMutations(transaction, find_upload));
+    return Encode(node_->Commit({std::move(mutations), operation_id, timeout_}));
+  }
+
+  Result<Json> WaitForOperation(const OperationRequest& request) override {
+    return Encode(node_->WaitForOperation(request));
+  }
+
+  Result<Json> AbortOperation(const OperationRequest& request) override {
+    return Encode(node_->AbortOperation(request));
+  }
+
+  Result<Json> Resolve(const PartRequest& request) override {
+    return Encode(node_->Resolve(request));
+  }
+
+  Result<Json> ListParts(const std::string& namespace_name, const ListOptions& options) override {
+    return Encode(node_->ListParts(namespace_name, options, timeout_));
+  }
+
+  Result<Json> ListNamespaces(const ListOptions& options) override {
+    return Encode(node_->ListNamespaces(options, timeout_));
+  }
+
+  Result<Json> GetStatus() override { return Encode(node_->GetStatus()); }
+
+  Status ReadFile(const PartRequest& request, const FileRange& range,
+                  const ByteSink& sink) override {
+    DEED_ASSIGN_OR_RETURN(const Part part, node_->Resolve(request));
+    return node_->ReadStream(part, range, sink, timeout_);
+  }
+
+  Result<std::string> ReadPart(const PartRequest& request, FileSink& sink) override {
+    DEED_ASSIGN_OR_RETURN(const Part part, node_->Resolve(request));
+    ReadPlan plan(part.files);
+    std::deque<PendingRead> reads;
+    while (!plan.IsDone() || !reads.empty()) {
+      while (!plan.IsDone() && reads.size() < kMaxReadAheadBatches) {
+        reads.push_back(StartRead(part, plan.TakeBatch()));
+      }
+      DEED_ASSIGN_OR_RETURN(const auto contents, reads.front().contents.get());
+      DEED_RETURN_IF_ERROR(ForwardBatch(reads.front().batch, contents, sink));
+      reads.pop_front();
+    }
+    return part.info.version;
+  }
+
+ private:
+  using ReadResult = Result<std::vector<std::string>>;
+
+  struct PendingRead {
+    ReadBatch batch;
+    std::future<ReadResult> contents;
+  };
+
+  PendingRead StartRead(const Part& part, ReadBatch batch) {
+    const auto promise = std::make_shared<std::promise<ReadResult>>();
+    PendingRead read{std::move(batch), promise->get_future()};
+    node_->ReadAsync(part, read.batch.ranges, timeout_,
+                     [promise](ReadResult result) { promise->set_value(std::move(result)); });
+    return read;
+  }
+
+  std::unique_ptr<Node> node_;
+  std::chrono::milliseconds timeout_;
+  std::map<std::string, Upload> uploads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options, NodeMode mode) {
+  DEED_ASSIGN_OR_RETURN(const NodeOptions node_options, GetNodeOptions(options, mode));
+  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(node_options));
+  return std::unique_ptr<Client>(
+      std::make_unique<EmbeddedClient>(std::move(node), options.timeout));
+}
+
+}  // namespace deed

@@ -1,0 +1,53 @@
+// Parts as directories of the local file system.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "cli/file_io.h"
+#include "deed/part.h"
+#include "deed/status.h"
+#include "server/tar/file_sink.h"
+
+namespace deed {
+
+struct LocalPart {
+  std::filesystem::path directory;
+  std::vector<FileInfo> files;  // Sorted by path.
+};
+
+// Lists the regular files under `directory`. A symbolic link or a special file is an error.
+Result<LocalPart> ScanDirectory(const std::filesystem::path& directory);
+
+// Passes the files to `sink`. Fails if the size of one has changed since the scan.
+Status ReadLocalPart(const LocalPart& part, FileSink& sink);
+
+// Writes files into a hidden temporary directory, which becomes the output directory only in
+// Finish, and is removed otherwise.
+class DirectoryWriter final : public FileSink {
+ public:
+  DirectoryWriter() = default;
+  DirectoryWriter(const DirectoryWriter&) = delete;
+  DirectoryWriter& operator=(const DirectoryWriter&) = delete;
+  ~DirectoryWriter() override;
+
+  // `output_directory` must be absent or empty.
+  Status Open(const std::filesystem::path& output_directory);
+
+  Status BeginFile(std::string_view path, uint64_t size) override;
+  Status Append(std::string_view bytes) override;
+
+  // Makes the files durable, then renames the directory.
+  Status Finish();
+
+ private:
+  Status CloseFile();
+
+  std::filesystem::path output_directory_;
+  std::filesystem::path temporary_directory_;
+  std::filesystem::path content_directory_;
+  std::filesystem::path file_path_;
+  FileHandle file_{nullptr, std::fclose};
+};
+
+}  // namespace deed

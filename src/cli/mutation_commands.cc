@@ -1,0 +1,193 @@
+// publish, rename, clone, rm, drop, snapshot, transaction and operation.
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "cli/client.h"
+#include "cli/commands.h"
+#include "server/transaction_json.h"
+
+namespace deed {
+namespace {
+
+// Takes the local "directory" that a mutation may have in place of "upload_id", and leaves a
+// placeholder for that id. Returns the directories by the index of their mutation.
+Result<std::map<size_t, LocalPart>> TakeDirectories(Json& transaction) {
+  std::map<size_t, LocalPart> parts;
+  Json& mutations = transaction["mutations"];
+  for (size_t index = 0; mutations.is_array() && index < mutations.size(); ++index) {
+    Json& mutation = mutations[index];
+    if (!mutation.contains("directory") || mutation["directory"].is_null()) {
+      continue;
+    }
+    if (!mutation["directory"].is_string() || !mutation["upload_id"].is_null()) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "mutations[{}]: field \"directory\" must be a string, and excludes "
+                       "\"upload_id\"",
+                       index);
+    }
+    DEED_ASSIGN_OR_RETURN(parts[index], ScanDirectory(GetString(mutation, "directory")));
+    mutation.erase("directory");
+    mutation["upload_id"] = "placeholder";
+  }
+  return parts;
+}
+
+// Checks all local input before it opens a node or uploads anything.
+Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
+                                const std::optional<std::string>& operation_id_text) {
+  std::optional<OperationId> operation_id;
+  if (operation_id_text) {
+    DEED_ASSIGN_OR_RETURN(operation_id, OperationId::Parse(*operation_id_text));
+  }
+  DEED_ASSIGN_OR_RETURN(const auto parts, TakeDirectories(transaction));
+  DEED_ASSIGN_OR_RETURN(const auto mutations,
+                        DecodeMutations(transaction, [](const std::string&) { return nullptr; }));
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kTransient));
+  for (const auto& [index, part] : parts) {
+    DEED_ASSIGN_OR_RETURN(transaction["mutations"][index]["upload_id"],
+                          client->Stage(GetHomeNamespace(mutations), part));
+  }
+  DEED_ASSIGN_OR_RETURN(const Json outcome, client->Commit(transaction, operation_id));
+  return PrintOutcome(options, outcome);
+}
+
+void AddOperationIdOption(CLI::App& command, std::optional<std::string>& operation_id) {
+  command.add_option("--operation-id", operation_id, "UUIDv7; repeat it to retry an operation")
+      ->type_name("ID");
+}
+
+// A command whose arguments are the fields of one mutation.
+class MutationCommand {
+ public:
+  MutationCommand(Program& program, const std::string& name, const std::string& type,
+                  const std::string& description)
+      : command_(program.AddCommand(name, description, [state = state_](const auto& options) {
+          return RunTransaction(options, {{"mutations", Json::array({state->mutation})}},
+                                state->operation_id);
+        })) {
+    state_->mutation["type"] = type;
+    AddOperationIdOption(command_, state_->operation_id);
+    AddField("NAMESPACE", "namespace", "Namespace");
+  }
+
+  // An argument is required if it is positional.
+  template <typename T = std::string>
+  CLI::Option* AddField(const std::string& argument, const std::string& field,
+                        const std::string& description) {
+    const auto set_field = [state = state_, field, argument](const T& value) {
+      // JSON would replace invalid UTF-8, and so turn a name into another.
+      if (field != "directory" && !IsValidText(value)) {
+        throw CLI::ValidationError(argument, "must be UTF-8");
+      }
+      state->mutation[field] = value;
+    };
+    return command_.add_option_function<T>(argument, set_field, description)
+        ->required(!argument.starts_with('-'));
+  }
+
+  void AddFlag(const std::string& argument, const std::string& field,
+               const std::string& description) {
+    command_.add_flag_callback(
+        argument, [state = state_, field] { state->mutation[field] = true; }, description);
+  }
+
+  void AddPartName() {
+    AddField("NAME", "name", "Part name");
+    AddField("--if-version", "if_version", "Require this current version of NAME");
+  }
+
+  void AddDestination() {
+    AddPartName();
+    AddField("TO_NAME", "to_name", "New name, which must be absent");
+    AddField("--to-namespace", "to_namespace", "Namespace of the new name (default: NAMESPACE)");
+  }
+
+ private:
+  struct State {
+    Json mutation;
+    std::optional<std::string> operation_id;
+  };
+
+  static bool IsValidText(const std::string& text) {
+    return text.empty() || ValidateName("", text, text.size()).ok();
+  }
+  static bool IsValidText(const std::vector<std::string>& texts) {
+    return std::ranges::all_of(texts, [](const std::string& text) { return IsValidText(text); });
+  }
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+  CLI::App& command_;
+};
+
+void AddTransactionCommand(Program& program) {
+  struct Arguments {
+    std::string path;
+    std::optional<std::string> operation_id;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
+    const std::string path = arguments->path == "-" ? "/dev/stdin" : arguments->path;
+    DEED_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path, kMaxJsonBytes));
+    DEED_ASSIGN_OR_RETURN(Json transaction, ParseJsonObject(text));
+    return RunTransaction(options, std::move(transaction), arguments->operation_id);
+  };
+  CLI::App& command = program.AddCommand("transaction", "Apply mutations atomically", run);
+  command.add_option("FILE", arguments->path, "{\"mutations\": [...]}; - is standard input")
+      ->required();
+  AddOperationIdOption(command, arguments->operation_id);
+}
+
+void AddOperationCommand(Program& program) {
+  struct Arguments {
+    std::string home_namespace;
+    std::string operation_id;
+    bool is_abort = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
+    DEED_ASSIGN_OR_RETURN(const OperationId id, OperationId::Parse(arguments->operation_id));
+    const OperationRequest request{arguments->home_namespace, id, options.timeout};
+    const NodeMode mode = arguments->is_abort ? NodeMode::kTransient : NodeMode::kReadOnly;
+    DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, mode));
+    DEED_ASSIGN_OR_RETURN(const Json outcome, arguments->is_abort
+                                                  ? client->AbortOperation(request)
+                                                  : client->WaitForOperation(request));
+    return PrintOutcome(options, outcome);
+  };
+  CLI::App& command =
+      program.AddCommand("operation", "Wait for an operation's outcome and show its evidence", run);
+  command.add_option("NAMESPACE", arguments->home_namespace, "Its home namespace")->required();
+  command.add_option("ID", arguments->operation_id, "Its operation id")->required();
+  command.add_flag("--abort", arguments->is_abort, "Refuse it unless it has an outcome");
+}
+
+}  // namespace
+
+void AddMutationCommands(Program& program) {
+  MutationCommand publish(program, "publish", "put", "Publish a directory as a part");
+  publish.AddPartName();
+  publish.AddField("DIRECTORY", "directory", "The part's files");
+  publish.AddFlag("--overwrite", "overwrite", "Replace any current version");
+
+  MutationCommand(program, "rename", "rename", "Move a part to a new name").AddDestination();
+
+  MutationCommand clone(program, "clone", "clone", "Give a part a second name, copying no bytes");
+  clone.AddDestination();
+  clone.AddField("--add", "directory", "Directory of files to add or replace")->type_name("DIR");
+  clone.AddField<std::vector<std::string>>("--remove", "remove_paths", "File to leave out")
+      ->type_name("PATH")
+      ->allow_extra_args(false);
+
+  MutationCommand(program, "rm", "remove", "Remove a part").AddPartName();
+  const MutationCommand drop(program, "drop", "drop", "Remove every part of a namespace");
+  MutationCommand(program, "snapshot", "snapshot", "Clone every part of a namespace atomically")
+      .AddField("TO_NAMESPACE", "to_namespace", "An empty namespace");
+  AddTransactionCommand(program);
+  AddOperationCommand(program);
+}
+
+}  // namespace deed

@@ -1,0 +1,101 @@
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <future>
+#include <memory>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/node_settings.h"
+#include "cli/termination_signals.h"
+#include "server/api_server.h"
+
+namespace deed {
+namespace {
+
+constexpr std::chrono::seconds kDrainTimeout{10};
+// The process may end at any moment without harm, so a stuck shutdown is simply cut off.
+constexpr unsigned kShutdownTimeoutSeconds = 30;
+
+struct NodeArguments {
+  std::string listen_address = "127.0.0.1:9100";
+  std::string peer_listen = NodeOptions().peer_listen;
+  std::string peer_advertise;
+  NodeSettings settings;
+};
+
+Result<ApiServerOptions> GetServerOptions(const CommonOptions& options,
+                                          const NodeArguments& arguments) {
+  ApiServerOptions server{.http = {.listen_address = arguments.listen_address,
+                                   .thread_count = arguments.settings.http_thread_count}};
+  // Leaves half of the node's buffer to publishes, whatever clients have staged.
+  server.uploads.max_bytes = arguments.settings.buffer_limit_bytes / 2;
+  DEED_ASSIGN_OR_RETURN(server.token, GetToken(options));
+  DEED_RETURN_IF_ERROR(ValidateApiServerOptions(server));
+  return server;
+}
+
+Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeArguments& arguments,
+                                       const TerminationSignals& signals) {
+  DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kServer));
+  node.peer_listen = arguments.peer_listen;
+  node.peer_advertise = arguments.peer_advertise;
+  node.buffer_limit_bytes = arguments.settings.buffer_limit_bytes;
+  node.pool_settings = arguments.settings.pool;
+  node.collector = arguments.settings.collector;
+  // The node's threads inherit the blocked signals, while this one lets them interrupt a slow open.
+  auto opening = std::async(std::launch::async, Node::Open, node);
+  signals.Unblock();
+  opening.wait();
+  signals.Block();
+  return opening.get();
+}
+
+Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& arguments) {
+  if (options.server_id.empty() || !options.node_url.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "node requires --server-id, and takes no --node");
+  }
+  const TerminationSignals signals;
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  DEED_ASSIGN_OR_RETURN(const ApiServerOptions server_options,
+                        GetServerOptions(options, arguments));
+  DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
+  DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
+  DEED_ASSIGN_OR_RETURN(const auto server, ApiServer::Start(*node, server_options));
+  const Json ready = {{"url", "http://" + server->GetAddress()},
+                      {"server_id", status.server_id},
+                      {"peer_address", status.peer_address},
+                      {"pid", getpid()}};
+  PrintResult(options, ready, FormatJson(ready));
+
+  signals.Wait();
+  signals.Unblock();
+  alarm(kShutdownTimeoutSeconds);
+  if (!server->Drain(kDrainTimeout)) {
+    spdlog::warn("cancelling the requests that are still running after {} s",
+                 kDrainTimeout.count());
+  }
+  return ExitCode::kSuccess;
+}
+
+}  // namespace
+
+void AddNodeCommand(Program& program) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& command = program.AddCommand(
+      "node", "Run a node with the HTTP API",
+      [arguments](const CommonOptions& options) { return RunNode(options, *arguments); });
+  command.add_option("--listen", arguments->listen_address, "API address; port 0 is any free port")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command.add_option("--peer-listen", arguments->peer_listen, "Address for other nodes")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command
+      .add_option("--peer-advertise", arguments->peer_advertise, "Address that other nodes dial")
+      ->type_name("HOST[:PORT]");
+  arguments->settings.AddOptions(command);
+}
+
+}  // namespace deed

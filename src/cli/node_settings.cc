@@ -1,0 +1,41 @@
+#include "cli/node_settings.h"
+
+#include "cli/program.h"
+
+namespace deed {
+
+void NodeSettings::AddOptions(CLI::App& command) {
+  constexpr size_t kMaxHttpThreadCount = 256;
+  options = {
+      AddSecondsOption(command, "--gc-interval", collector.interval,
+                       "Time between collector rounds"),
+      AddSecondsOption(command, "--gc-retention", collector.retention,
+                       "Time for which a replaced version stays readable"),
+      command.add_flag_callback(
+          "--no-gc", [this] { collector.is_enabled = false; }, "Do not run the collector"),
+      AddBytesOption(command, "--pack-threshold", pool.pack_threshold_bytes,
+                     "Smaller files share objects; fixed when the pool is created"),
+      AddBytesOption(command, "--chunk-size", pool.chunk_bytes,
+                     "Chunk size of larger files; fixed when the pool is created"),
+      AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
+                     "Bound on the file bytes that the node buffers"),
+      command.add_option("--http-threads", http_thread_count, "Threads that serve the API")
+          ->check(CLI::Range(size_t{1}, kMaxHttpThreadCount))
+          ->capture_default_str(),
+  };
+}
+
+std::vector<std::string> NodeSettings::GetGivenArguments() const {
+  std::vector<std::string> arguments;
+  for (const CLI::Option* option : options) {
+    if (option->count() > 0) {
+      arguments.push_back(option->get_name());
+      if (option->get_expected_max() > 0) {
+        arguments.push_back(option->results().back());
+      }
+    }
+  }
+  return arguments;
+}
+
+}  // namespace deed

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "deed/options.h"
+
+namespace deed {
+
+// The options of `deed node` that `deed cluster up` passes on.
+struct NodeSettings {
+  void AddOptions(CLI::App& command);
+
+  // Returns the arguments that repeat the options given on the command line.
+  std::vector<std::string> GetGivenArguments() const;
+
+  PoolSettings pool;
+  CollectorOptions collector;
+  uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
+  size_t http_thread_count = 1;
+  std::vector<const CLI::Option*> options;
+};
+
+}  // namespace deed

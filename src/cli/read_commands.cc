@@ -1,0 +1,135 @@
+// fetch, cat, resolve and ls.
+#include <fmt/core.h>
+
+#include <memory>
+#include <utility>
+
+#include "base/errors.h"
+#include "cli/client.h"
+#include "cli/commands.h"
+#include "deed/limits.h"
+
+namespace deed {
+namespace {
+
+struct ReadArguments {
+  PartRequest part;
+  std::string output_directory;
+  FileRange range;
+};
+
+using ReadAction = Status (*)(const CommonOptions&, const ReadArguments&, Client&);
+
+CLI::App& AddReadCommand(Program& program, const std::string& name, const std::string& description,
+                         const std::shared_ptr<ReadArguments>& arguments, ReadAction action) {
+  const auto run = [arguments, action](const CommonOptions& options) -> Result<ExitCode> {
+    arguments->part.timeout = options.timeout;
+    DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kReadOnly));
+    DEED_RETURN_IF_ERROR(action(options, *arguments, *client));
+    return ExitCode::kSuccess;
+  };
+  CLI::App& command = program.AddCommand(name, description, run);
+  command.add_option("NAMESPACE", arguments->part.namespace_name, "Namespace")->required();
+  command.add_option("NAME", arguments->part.name, "Part name")->required();
+  command.add_option("--version", arguments->part.version, "Read this version, even if replaced");
+  return command;
+}
+
+Status FetchPart(const CommonOptions& options, const ReadArguments& arguments, Client& client) {
+  DirectoryWriter writer;
+  DEED_RETURN_IF_ERROR(writer.Open(arguments.output_directory));
+  DEED_ASSIGN_OR_RETURN(const std::string version, client.ReadPart(arguments.part, writer));
+  DEED_RETURN_IF_ERROR(writer.Finish());
+  const Json result = {{"namespace", arguments.part.namespace_name},
+                       {"name", arguments.part.name},
+                       {"version", version},
+                       {"directory", arguments.output_directory}};
+  PrintResult(options, result, FormatFields(result));
+  return {};
+}
+
+Status PrintFile(const CommonOptions& /*options*/, const ReadArguments& arguments, Client& client) {
+  return client.ReadFile(arguments.part, arguments.range, [](std::string_view bytes) {
+    return WriteBytes(stdout, "standard output", bytes);
+  });
+}
+
+Status PrintPart(const CommonOptions& options, const ReadArguments& arguments, Client& client) {
+  DEED_ASSIGN_OR_RETURN(const Json part, client.Resolve(arguments.part));
+  PrintResult(options, part, FormatFields(part));
+  return {};
+}
+
+struct ListArguments {
+  std::optional<std::string> namespace_name;
+  ListOptions page{.limit = kMaxListLimit};
+};
+
+std::string FormatListEntry(const Json& entry) {
+  if (!entry.is_object()) {
+    return FormatValue(entry) + '\n';
+  }
+  const auto format_field = [&](const char* key) { return FormatValue(entry.value(key, Json())); };
+  return fmt::format("{}\t{}\t{}\t{}\n", format_field("name"), format_field("version"),
+                     format_field("owner"), format_field("size"));
+}
+
+// Prints page by page, so that memory does not grow with the listing.
+Result<ExitCode> PrintListing(const CommonOptions& options, ListArguments arguments) {
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kReadOnly));
+  const std::string key = arguments.namespace_name ? "parts" : "namespaces";
+  std::string text = options.is_json ? fmt::format("{{\"{}\":[", key) : "";
+  std::string_view separator;
+  for (bool is_truncated = true; is_truncated; text.clear()) {
+    DEED_ASSIGN_OR_RETURN(Json page,
+                          arguments.namespace_name
+                              ? client->ListParts(*arguments.namespace_name, arguments.page)
+                              : client->ListNamespaces(arguments.page));
+    for (const Json& entry : page[key]) {
+      text += std::exchange(separator, options.is_json ? "," : "");
+      text += options.is_json ? FormatCompactJson(entry) : FormatListEntry(entry);
+      arguments.page.start_after =
+          entry.is_string() ? entry.get<std::string>() : GetString(entry, "name");
+    }
+    is_truncated = page["truncated"] == true;
+    text += options.is_json && !is_truncated ? "],\"truncated\":false}\n" : "";
+    DEED_RETURN_IF_ERROR(WriteBytes(stdout, "standard output", text));
+  }
+  return ExitCode::kSuccess;
+}
+
+void AddListCommand(Program& program) {
+  const auto arguments = std::make_shared<ListArguments>();
+  CLI::App& command = program.AddCommand(
+      "ls", "List the namespaces, or the parts of one",
+      [arguments](const CommonOptions& options) { return PrintListing(options, *arguments); });
+  command.add_option("NAMESPACE", arguments->namespace_name, "Namespace");
+  command.add_option("--prefix", arguments->page.prefix, "Only names with this prefix");
+  command.add_option("--start-after", arguments->page.start_after, "Only names after this one");
+  command.add_option("--page-size", arguments->page.limit, "Names per request")
+      ->check(CLI::Range(size_t{1}, kMaxListLimit))
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void AddReadCommands(Program& program) {
+  const auto arguments = std::make_shared<ReadArguments>();
+  AddReadCommand(program, "fetch", "Copy a part into a new directory", arguments, FetchPart)
+      .add_option("DIRECTORY", arguments->output_directory, "Absent or empty directory")
+      ->required();
+
+  CLI::App& cat =
+      AddReadCommand(program, "cat", "Write one file to standard output", arguments, PrintFile);
+  cat.add_option("PATH", arguments->range.path, "File within the part")->required();
+  AddBytesOption(cat, "--offset", arguments->range.offset, "First byte");
+  AddBytesOption(cat, "--length", arguments->range.length, "Most bytes to write")
+      ->check(CLI::PositiveNumber.description(""))
+      ->default_str("");
+
+  AddReadCommand(program, "resolve", "Show a part's version, owner and files", arguments,
+                 PrintPart);
+  AddListCommand(program);
+}
+
+}  // namespace deed

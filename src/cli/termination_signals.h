@@ -1,0 +1,40 @@
+#pragma once
+
+#include <chrono>
+#include <csignal>
+#include <ctime>
+
+namespace deed {
+
+// Blocks SIGINT and SIGTERM, so that they arrive only through the methods here. Create it before
+// any other thread starts.
+class TerminationSignals {
+ public:
+  TerminationSignals() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGINT);
+    sigaddset(&signals_, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  void Wait() const {
+    int signal_number = 0;
+    sigwait(&signals_, &signal_number);
+  }
+
+  // Returns true if a signal arrives within `timeout`, which is below one second.
+  bool WaitFor(std::chrono::nanoseconds timeout) const {
+    const timespec interval{.tv_sec = 0, .tv_nsec = timeout.count()};
+    return sigtimedwait(&signals_, nullptr, &interval) > 0;
+  }
+
+  // Lets the signals end the process at once, by delivery to the calling thread.
+  void Unblock() const { pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr); }
+
+  void Block() const { pthread_sigmask(SIG_BLOCK, &signals_, nullptr); }
+
+ private:
+  sigset_t signals_{};
+};
+
+}  // namespace deed

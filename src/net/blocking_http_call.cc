@@ -1,0 +1,69 @@
+#include "net/blocking_http_call.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "net/dialer.h"
+#include "net/http_wire.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+
+struct BlockingHttpCall::Connection {
+  explicit Connection(std::unique_ptr<Stream> connected) : stream(std::move(connected)) {}
+
+  std::unique_ptr<Stream> stream;
+  HttpReader<false> reader{*stream};
+};
+
+BlockingHttpCall::BlockingHttpCall(EventLoop& loop, HostPort address, Duration idle_timeout)
+    : loop_(loop), address_(std::move(address)), idle_timeout_(idle_timeout) {}
+
+BlockingHttpCall::~BlockingHttpCall() {
+  loop_.RunBlocking([&]() -> Task<> {
+    connection_.reset();
+    co_return;
+  });
+}
+
+Status BlockingHttpCall::Start(const HttpRequestHead& head, uint64_t content_length) {
+  std::string text =
+      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n", head.method, head.target,
+                  FormatHostPort(address_), content_length);
+  DEED_RETURN_IF_ERROR(AppendHeaders(head.headers, text));
+  return loop_.RunBlocking([&]() -> Task<Status> {
+    Dialer dialer(loop_, address_);
+    auto connected =
+        co_await RunWithDeadline(loop_, dialer.Connect(), loop_.GetTime() + idle_timeout_);
+    if (!connected) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout while connecting");
+    }
+    DEED_CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, *std::move(connected));
+    stream->SetIdleTimeout(idle_timeout_);
+    connection_ = std::make_unique<Connection>(std::move(stream));
+    co_return co_await connection_->stream->Write(Cord(text + "\r\n"));
+  });
+}
+
+Status BlockingHttpCall::WriteBody(Cord bytes) {
+  return loop_.RunBlocking([&]() -> Task<Status> {
+    if (!connection_->stream->IsOpenAndIdle()) {
+      co_return MakeError(StatusCode::kUnavailable, "the server stopped reading the request");
+    }
+    co_return co_await connection_->stream->Write(std::move(bytes));
+  });
+}
+
+Result<HttpResponse> BlockingHttpCall::ReadResponseHead() {
+  HttpReader<false>& reader = connection_->reader;
+  if (const Status status = loop_.RunBlocking([&] { return reader.ReadHead(); }); !status.ok()) {
+    return Status(StatusCode::kUnavailable, status.message());
+  }
+  return HttpResponse{.status = reader.GetStatusCode(), .headers = reader.GetHead().headers};
+}
+
+Result<Cord> BlockingHttpCall::ReadBodyPiece(size_t max_bytes) {
+  return loop_.RunBlocking([&] { return connection_->reader.ReadBodyPiece(max_bytes); });
+}
+
+}  // namespace deed
