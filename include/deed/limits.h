@@ -12,6 +12,8 @@ inline constexpr size_t kMaxPartNameBytes = 1024;
 inline constexpr size_t kMaxFilePathBytes = 1024;
 inline constexpr size_t kMaxFilesPerPart = 100'000;
 inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;
+// Small files plus chunks of large files. The default chunk size cannot reach it.
+inline constexpr size_t kMaxExtentsPerPart = 500'000;
 inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
 inline constexpr size_t kMaxNamespacesPerTransaction = 16;
 inline constexpr size_t kMaxListLimit = 10'000;

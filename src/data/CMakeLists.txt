@@ -1,0 +1,1 @@
+deed_add_layer(data deed_attempt deed_catalog)

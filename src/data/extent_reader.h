@@ -1,0 +1,69 @@
+// Verified reads of extents at known locations.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "attempt/pool_access.h"
+#include "data/blocks.h"
+#include "data/semaphore.h"
+#include "format/records.pb.h"
+
+namespace deed {
+
+struct LocatedExtent {
+  ObjectId object;
+  uint64_t object_offset = 0;  // Of the first block.
+  Sha256Digest hash{};
+  uint64_t size = 0;  // Of the content.
+};
+
+// Fails with kCorrupt unless `extent` lies within one of `spans` that names an object.
+Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
+                                   const google::protobuf::RepeatedPtrField<pb::Span>& spans);
+
+// Asks for the content of `extent` from `offset`, as much as fills `output`.
+struct ExtentRead {
+  LocatedExtent extent;
+  uint64_t offset = 0;
+  std::span<char> output;
+};
+
+// The outputs of one read call. They count against the reader's memory bound until this is
+// destroyed.
+struct ReadBuffers {
+  std::vector<std::string> outputs;
+  Semaphore::Permit permit;
+};
+
+// Bounds the memory of all the reads that share it. It must outlive its Tasks and ReadBuffers.
+class ExtentReader {
+ public:
+  explicit ExtentReader(PoolAccess& pool);
+
+  // Waits for memory, and returns one string of each size. Fails with kOverloaded at `deadline`.
+  Task<Result<ReadBuffers>> AllocateBuffers(std::vector<uint64_t> sizes, TimePoint deadline);
+
+  // Fills the outputs with checksummed bytes. Nearby reads of one object share a request, and a
+  // long read takes several in parallel. Fails with kNotFound if an object is missing, and with
+  // kCorrupt if a block fails repeatedly; the outputs are then unspecified.
+  Task<Status> ReadRanges(std::vector<ExtentRead> reads, TimePoint deadline);
+
+  // Returns the content of each extent, and also verifies its SHA-256. The caller bounds the total
+  // size. ExtentBuilder restores the stored form. Errors are those of ReadRanges.
+  Task<Result<std::vector<std::string>>> ReadExtents(std::vector<LocatedExtent> extents,
+                                                     TimePoint deadline);
+
+  Runtime& runtime() const { return pool_.runtime; }
+
+ private:
+  PoolAccess& pool_;
+  // Small calls have their own bound, so that they never queue behind large ones.
+  Semaphore small_output_bytes_;
+  Semaphore large_output_bytes_;
+  Semaphore reply_bytes_;
+};
+
+}  // namespace deed

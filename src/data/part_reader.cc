@@ -1,0 +1,160 @@
+#include "data/part_reader.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "deed/limits.h"
+
+namespace deed {
+namespace {
+
+std::string DescribePart(const PartVersion& part) {
+  return fmt::format("version {} of part {} in namespace {}", QuoteText(part.version),
+                     QuoteText(part.name), QuoteText(part.namespace_name));
+}
+
+Result<const pb::File*> FindFile(const PartVersion& part, const std::string& path) {
+  if (part.locations == nullptr) {
+    return MakeError(StatusCode::kInvalidArgument, "the part has no locations; use Resolve");
+  }
+  const auto& files = part.locations->files.files();
+  const auto file = std::partition_point(
+      files.begin(), files.end(), [&](const pb::File& other) { return other.path() < path; });
+  if (file == files.end() || file->path() != path) {
+    return MakeError(StatusCode::kNotFound, "{} has no file {}", DescribePart(part),
+                     QuoteText(path));
+  }
+  return &*file;
+}
+
+// Every extent of a file but the last has the same size, so no lookup scans the extents.
+uint64_t GetExtentOffset(const pb::File& file, int index) { return index * file.extents(0).size(); }
+
+Status AppendExtentReads(const PartVersion& part, const FileRange& range, std::span<char> output,
+                         std::vector<ExtentRead>& reads) {
+  DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, range.path));
+  for (uint64_t offset = range.offset; !output.empty();) {
+    const uint64_t chunk_size = file->extents().empty() ? 0 : file->extents(0).size();
+    if (chunk_size == 0 || std::cmp_greater_equal(offset / chunk_size, file->extents_size()) ||
+        offset % chunk_size >= file->extents(static_cast<int>(offset / chunk_size)).size()) {
+      return MakeError(StatusCode::kCorrupt, "corrupt manifest: file {} has no extent at offset {}",
+                       QuoteText(range.path), offset);
+    }
+    DEED_ASSIGN_OR_RETURN(
+        LocatedExtent extent,
+        LocateExtent(file->extents(static_cast<int>(offset / chunk_size)), part.locations->spans));
+    const uint64_t length = std::min<uint64_t>(output.size(), extent.size - offset % chunk_size);
+    reads.push_back({std::move(extent), offset % chunk_size, output.first(length)});
+    offset += length;
+    output = output.subspan(length);
+  }
+  return {};
+}
+
+Result<std::vector<ExtentRead>> PlanReads(const PartVersion& part,
+                                          const std::vector<FileRange>& ranges,
+                                          std::vector<std::string>& outputs) {
+  std::vector<ExtentRead> reads;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    DEED_RETURN_IF_ERROR(AppendExtentReads(part, ranges[index], outputs[index], reads));
+  }
+  return reads;
+}
+
+// Clamps `ranges`, and returns their lengths.
+Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
+                                            std::vector<FileRange>& ranges) {
+  std::vector<uint64_t> sizes;
+  uint64_t total_size = 0;
+  for (FileRange& range : ranges) {
+    DEED_ASSIGN_OR_RETURN(range, ClampRange(part, std::move(range)));
+    sizes.push_back(range.length);
+    total_size += range.length;
+    if (total_size > kMaxReadBytes) {
+      return MakeError(StatusCode::kTooLarge,
+                       "the ranges exceed the limit of {} bytes per read; use ReadStream",
+                       kMaxReadBytes);
+    }
+  }
+  return sizes;
+}
+
+Task<Result<Part>> ResolveAgain(Runtime& runtime, const PartResolver& resolve,
+                                const PartVersion& part, std::optional<std::string> version,
+                                TimePoint deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - runtime.GetTime());
+  if (timeout <= 0ms) {
+    co_return MakeError(StatusCode::kUnavailable, "timeout while locating {}", DescribePart(part));
+  }
+  co_return co_await resolve(
+      {part.namespace_name, part.name, std::move(version), std::min(timeout, kDefaultTimeout)});
+}
+
+// Replaces the locations of `part`, one of whose objects is missing with the error `absence`.
+Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, PartVersion& part,
+                              const Status& absence, TimePoint deadline) {
+  Result<Part> resolved = co_await ResolveAgain(runtime, resolve, part, part.version, deadline);
+  if (resolved.ok()) {
+    const auto is_same_span = [](const pb::Span& a, const pb::Span& b) {
+      return a.object_id() == b.object_id() && a.offset() == b.offset();
+    };
+    if (!std::ranges::equal(resolved->locations->spans, part.locations->spans, is_same_span)) {
+      runtime.Count<"data.relocated_reads">();
+      part.locations = std::move(resolved->locations);
+      co_return Status();
+    }
+    // A version that is current now was also current when its object was missing.
+    resolved = co_await ResolveAgain(runtime, resolve, part, std::nullopt, deadline);
+  }
+  if (resolved.ok() && resolved->info.version == part.version) {
+    runtime.Count<"data.missing_objects">();
+    co_return MakeError(StatusCode::kCorrupt, "an object of the current {} is missing: {}",
+                        DescribePart(part), absence.message());
+  }
+  if (resolved.ok() || resolved.code() == StatusCode::kNotFound) {
+    co_return MakeError(StatusCode::kExpired, "{} was replaced and its retention period has ended",
+                        DescribePart(part));
+  }
+  co_return resolved.status();
+}
+
+}  // namespace
+
+Result<FileRange> ClampRange(const PartVersion& part, FileRange range) {
+  DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, range.path));
+  const int last_index = file->extents_size() - 1;
+  const uint64_t file_size =
+      last_index < 0 ? 0 : GetExtentOffset(*file, last_index) + file->extents(last_index).size();
+  range.offset = std::min(range.offset, file_size);
+  range.length = std::min(range.length, file_size - range.offset);
+  return range;
+}
+
+Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, PartResolver resolve,
+                                                      PartVersion part,
+                                                      std::vector<FileRange> ranges,
+                                                      TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<uint64_t> sizes, MeasureRanges(part, ranges));
+  DEED_CO_ASSIGN_OR_RETURN(ReadBuffers buffers,
+                           co_await reader.AllocateBuffers(std::move(sizes), deadline));
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<ExtentRead> reads,
+                             PlanReads(part, ranges, buffers.outputs));
+    const Status status = co_await reader.ReadRanges(std::move(reads), deadline);
+    if (status.ok()) {
+      co_return std::move(buffers.outputs);
+    }
+    if (status.code() != StatusCode::kNotFound) {
+      co_return status;
+    }
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RefreshLocations(reader.runtime(), resolve, part, status, deadline));
+  }
+}
+
+}  // namespace deed

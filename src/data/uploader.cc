@@ -1,0 +1,178 @@
+#include "data/uploader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <utility>
+#include <variant>
+
+#include "attempt/reader.h"
+#include "attempt/resolver.h"
+#include "base/errors.h"
+#include "runtime/backoff.h"
+#include "runtime/task_scope.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kMaxConcurrentObjects = 256;
+constexpr Duration kPinTimeout = 30s;
+// Deduplication only saves a write, so an upload stops waiting for it. It also stops repeating it,
+// because a lookup that is slower than the collector's rounds always ends with a stale pin.
+constexpr Duration kLookupTimeout = 10s;
+constexpr int kMaxLookupCount = 3;
+
+// Returns `id` if its trailer shows a blob with `payload_size` bytes.
+Task<std::optional<ObjectId>> ReadBlobTrailer(PoolAccess& pool, ObjectId id, uint64_t payload_size,
+                                              TimePoint deadline) {
+  GetRequest request{.key = id.ToKey(),
+                     .range = ByteRange{.length = kTrailerBytes},
+                     .traffic_class = TrafficClass::kBulk};
+  const Result<GetReply> reply = co_await ReadVerified(
+      pool, std::move(request),
+      [](const GetReply& suffix) { return DecodeTrailer(suffix.body).status(); }, deadline);
+  if (!reply.ok() || reply->object_size != payload_size + kTrailerBytes) {
+    co_return std::nullopt;
+  }
+  co_return id;
+}
+
+}  // namespace
+
+Uploader::Uploader(PoolAccess& pool, ReferenceSource& references)
+    : pool_(pool), references_(references), object_slots_(kMaxConcurrentObjects) {}
+
+Task<Result<HeldObject>> Uploader::StoreObject(EncodedObject object) {
+  const auto slot = co_await object_slots_.Acquire(1);
+  if (!object.blob_hash) {
+    co_return co_await StorePack(object.payload);
+  }
+  const auto entry = blobs_.try_emplace(*object.blob_hash).first;
+  ++entry->second.call_count;
+  const absl::Cleanup release_state = [this, entry] {
+    if (--entry->second.call_count == 0) {
+      blobs_.erase(entry);
+    }
+  };
+  co_return co_await StoreBlob(entry->first, object.payload, entry->second);
+}
+
+Task<Result<HeldObject>> Uploader::StorePack(const Cord& payload) {
+  Backoff backoff(runtime(), 1ms);
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(const Epoch pin, co_await PinEpoch());
+    const AttemptId attempt_id = pool_.CreateAttemptId();
+    const ObjectId id = ObjectId::ForPack(pin, attempt_id);
+    if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
+      DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, attempt_id, payload));
+      runtime().Count<"data.packs_written">();
+      co_return HeldObject{id, std::move(hold)};
+    }
+    runtime().Count<"data.stale_pins">();
+    co_await backoff.Wait();
+  }
+}
+
+// Evidence is obtained after the pin and held under the same pin. If TryHold finds the pin stale,
+// the blob may be condemned, so the evidence is discarded (S16, S17). A new blob is held before it
+// is written, so its write may take any number of epochs (S19).
+Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const Cord& payload,
+                                             BlobState& state) {
+  Backoff backoff(runtime(), 1ms);
+  int lookup_count = 0;
+  while (true) {
+    co_await state.write_ended.WaitUntil([&state] { return !state.is_writing; });
+    DEED_CO_ASSIGN_OR_RETURN(const Epoch pin, co_await PinEpoch());
+    std::optional<ObjectId> existing = state.FindWrittenBlob(pin);
+    if (!existing && lookup_count++ < kMaxLookupCount) {
+      existing = co_await FindBlob(hash, payload.size(), pin);
+    }
+    if (!existing && (state.is_writing || state.FindWrittenBlob(pin))) {
+      runtime().Count<"data.shared_blob_writes">();
+      continue;
+    }
+    const ObjectId id = existing.value_or(ObjectId::ForBlob(hash, pin));
+    if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
+      if (existing) {
+        runtime().Count<"data.blobs_deduplicated">();
+      } else {
+        DEED_CO_RETURN_IF_ERROR(co_await WriteBlob(id, payload, state));
+      }
+      co_return HeldObject{id, std::move(hold)};
+    }
+    runtime().Count<"data.stale_pins">();
+    co_await backoff.Wait();
+  }
+}
+
+Task<Status> Uploader::WriteBlob(ObjectId id, const Cord& payload, BlobState& state) {
+  state.is_writing = true;
+  const absl::Cleanup end_write = [&state] {
+    state.is_writing = false;
+    state.write_ended.NotifyAll();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, pool_.CreateAttemptId(), payload));
+  runtime().Count<"data.blobs_written">();
+  state.written_blob = std::move(id);
+  co_return Status();
+}
+
+Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const Cord& payload) {
+  const bool is_blob = id.kind() == ObjectId::Kind::kBlob;
+  ObjectBody body{.kind = is_blob ? ObjectKind::kBlob : ObjectKind::kPack, .payload = payload};
+  const AttemptOutcome outcome = co_await ResolveAttempt(
+      pool_, Attempt::Create(id.ToKey(), std::move(body), attempt_id, TrafficClass::kBulk),
+      kNoDeadline);
+  if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+    co_return AddContext(unresolved->cause, "upload failed");
+  }
+  if (std::holds_alternative<Conflict>(outcome)) {
+    // Every author of a blob's key writes the same payload, but a pack's key has one author.
+    if (!is_blob) {
+      co_return MakeError(StatusCode::kCorrupt, "{} holds a foreign object", id.ToKey());
+    }
+    runtime().Count<"data.blob_conflicts">();
+  }
+  runtime().Count<"data.uploaded_bytes">(payload.size());
+  co_return Status();
+}
+
+Task<Result<Epoch>> Uploader::PinEpoch() {
+  Backoff backoff(runtime());
+  while (true) {
+    Result<Epoch> pin = co_await references_.Pin(runtime().GetTime() + kPinTimeout);
+    if (!IsTransient(pin.code())) {
+      co_return pin;
+    }
+    co_await backoff.Wait();
+  }
+}
+
+// Returns the first blob that S17 (b) or (c) admits under `pin`.
+Task<std::optional<ObjectId>> Uploader::FindBlob(Sha256Digest hash, uint64_t payload_size,
+                                                 Epoch pin) {
+  const TimePoint deadline = runtime().GetTime() + kLookupTimeout;
+  const Future<std::optional<ObjectId>> result;
+  size_t pending_count = 0;
+  const auto run_lookup = [&](Task<std::optional<ObjectId>> lookup) -> Task<> {
+    std::optional<ObjectId> blob = co_await lookup;
+    if (blob || --pending_count == 0) {
+      result.Set(std::move(blob));
+    }
+  };
+  TaskScope lookups(runtime());
+  lookups.Spawn(run_lookup(references_.FindIndexedBlob(hash, pin, deadline)));
+  for (Epoch generation = pin == 0 ? 0 : pin - 1; generation <= pin; ++generation) {
+    lookups.Spawn(run_lookup(
+        ReadBlobTrailer(pool_, ObjectId::ForBlob(hash, generation), payload_size, deadline)));
+  }
+  pending_count = lookups.size();
+  co_return co_await result.Take();
+}
+
+std::optional<ObjectId> Uploader::BlobState::FindWrittenBlob(Epoch pin) const {
+  const bool is_admitted = written_blob && (written_blob->GetGeneration() == pin ||
+                                            written_blob->GetGeneration() + 1 == pin);
+  return is_admitted ? written_blob : std::nullopt;
+}
+
+}  // namespace deed

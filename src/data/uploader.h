@@ -1,0 +1,57 @@
+// Obtains a held reference to each pack and blob of a node's uploads (S17-S19).
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "attempt/pool_access.h"
+#include "data/part_encoder.h"
+#include "data/reference_source.h"
+#include "data/semaphore.h"
+#include "runtime/condition.h"
+
+namespace deed {
+
+// A durable pack or blob.
+struct HeldObject {
+  ObjectId id;
+  std::unique_ptr<Hold> hold;
+};
+
+// One per node. It must outlive its Tasks.
+class Uploader {
+ public:
+  Uploader(PoolAccess& pool, ReferenceSource& references);
+
+  // Writes `object`, unless it is a blob that the pool has. Retries transient errors until it is
+  // cancelled, and deletes nothing.
+  Task<Result<HeldObject>> StoreObject(EncodedObject object);
+
+  Runtime& runtime() const { return pool_.runtime; }
+
+ private:
+  // Shared by the calls that store one hash at the same time, so that one of them writes it.
+  struct BlobState {
+    std::optional<ObjectId> FindWrittenBlob(Epoch pin) const;
+
+    size_t call_count = 0;
+    bool is_writing = false;
+    std::optional<ObjectId> written_blob;
+    Condition write_ended;
+  };
+
+  Task<Result<HeldObject>> StorePack(const Cord& payload);
+  Task<Result<HeldObject>> StoreBlob(Sha256Digest hash, const Cord& payload, BlobState& state);
+  Task<Status> WriteBlob(ObjectId id, const Cord& payload, BlobState& state);
+  Task<Status> WriteObject(ObjectId id, AttemptId attempt_id, const Cord& payload);
+  Task<Result<Epoch>> PinEpoch();
+  Task<std::optional<ObjectId>> FindBlob(Sha256Digest hash, uint64_t payload_size, Epoch pin);
+
+  PoolAccess& pool_;
+  ReferenceSource& references_;
+  Semaphore object_slots_;
+  std::map<Sha256Digest, BlobState> blobs_;
+};
+
+}  // namespace deed
