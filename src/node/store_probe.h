@@ -1,0 +1,26 @@
+// Checks of the store properties on which the safety of a pool depends.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "attempt/pool_access.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+struct ProbeReport {
+  std::vector<std::string> passed_checks;
+  std::vector<std::string> warnings;
+};
+
+// Runs the checks under a random `probe/` prefix, and tries to delete its objects afterwards.
+// Fails with kMisconfigured only on proof of a defect. A check that faults leave undecided is
+// repeated, and fails with kUnavailable at `deadline`.
+Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, TimePoint deadline);
+
+// Reads the `pool` key, and succeeds whether or not it exists. Fails after a few seconds, instead
+// of at `deadline`, if the store does not answer.
+Task<Status> CheckStoreIsReachable(PoolAccess& pool, TimePoint deadline);
+
+}  // namespace deed
