@@ -1,0 +1,158 @@
+#include "library/embedded_node.h"
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "data/part_reader.h"
+#include "deed/limits.h"
+#include "library/buffered_part_writer.h"
+#include "net/tls_peer_transport.h"
+#include "node/pool_setup.h"
+#include "store/s3_store.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kCloseTimeout = 5s;
+
+Status ValidateOptions(const NodeOptions& options) {
+  if (options.mode != NodeMode::kReadOnly) {
+    DEED_RETURN_IF_ERROR(ValidateName("server_id", options.server_id, kMaxServerIdBytes));
+  }
+  if (options.buffer_limit_bytes == 0) {
+    return MakeError(StatusCode::kInvalidArgument, "buffer_limit_bytes must be positive");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Node>> Node::Open(const NodeOptions& options) {
+  DEED_RETURN_IF_ERROR(ValidateOptions(options));
+  auto node = std::make_unique<EmbeddedNode>(options.mode);
+  DEED_RETURN_IF_ERROR(node->Start(options));
+  return std::unique_ptr<Node>(std::move(node));
+}
+
+EmbeddedNode::~EmbeddedNode() {
+  DEED_CHECK(!is_node_thread);
+  loop_.RunBlocking([this] { return CloseComponents(); });
+}
+
+Status EmbeddedNode::Start(const NodeOptions& options) {
+  const TimePoint deadline = GetDeadlineAfter(options.open_timeout);
+  return loop_.RunBlocking([&] { return OpenComponents(options, deadline); });
+}
+
+Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadline) {
+  is_node_thread = true;
+  DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(loop_, options.store));
+  components_ = std::make_unique<NodeComponents>(loop_, std::move(store));
+  NodeComponents& node = *components_;
+  DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
+  if (mode_ != NodeMode::kReadOnly) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        node.transport, CreateTlsPeerTransport(loop_, {.listen_address = options.peer_listen,
+                                                       .advertise_address = options.peer_advertise,
+                                                       .secret = std::move(opened.peer_secret)}));
+  }
+  node.core = std::make_unique<NodeCore>(node.pool, node.transport.get(), opened.settings, options);
+  node.uploader = std::make_unique<Uploader>(node.pool, node.core->GetReferenceSource());
+  staging_area_ = std::make_shared<StagingArea>(
+      loop_, *node.uploader, EncoderOptions::ForPool(opened.settings), options.buffer_limit_bytes);
+  co_return co_await node.core->Start(deadline);
+}
+
+Task<> EmbeddedNode::CloseComponents() {
+  is_closing_ = true;
+  // Lets the calls that were posted before the shutdown start, so that each has an operation id.
+  co_await Sleep(loop_, Duration::zero());
+  cancellable_calls_.CancelAll();
+  if (staging_area_) {
+    staging_area_->Close();
+    co_await components_->core->Close(loop_.GetTime() + kCloseTimeout);
+    co_await operations_.Join(0, loop_.GetTime() + kCloseTimeout);
+    operations_.CancelAll();
+    staging_area_->Detach();
+  }
+  components_.reset();
+}
+
+OperationId EmbeddedNode::CreateOperationId() { return components_->core->CreateOperationId(); }
+
+std::unique_ptr<PartWriter> EmbeddedNode::CreatePartWriter(std::chrono::milliseconds timeout) {
+  return CreateBufferedPartWriter(
+      staging_area_, timeout,
+      mode_ == NodeMode::kReadOnly
+          ? MakeError(StatusCode::kInvalidArgument, "a node in kReadOnly mode cannot upload")
+          : Status());
+}
+
+void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callback) {
+  transaction.timeout = ClampTimeout(transaction.timeout);
+  StartCall(std::move(callback),
+            [this, transaction = std::move(transaction)](
+                NodeComponents& node) mutable -> Task<Result<Outcome>> {
+              DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
+              co_return co_await node.core->Commit(std::move(transaction));
+            });
+}
+
+void EmbeddedNode::WaitForOperationAsync(OperationRequest request, Callback<Outcome> callback) {
+  request.timeout = ClampTimeout(request.timeout);
+  StartCall(std::move(callback), [request = std::move(request)](NodeComponents& node) {
+    return node.core->WaitForOperation(request);
+  });
+}
+
+void EmbeddedNode::AbortOperationAsync(OperationRequest request, Callback<Outcome> callback) {
+  request.timeout = ClampTimeout(request.timeout);
+  StartCall(std::move(callback), [request = std::move(request)](NodeComponents& node) {
+    return node.core->AbortOperation(request);
+  });
+}
+
+void EmbeddedNode::ResolveAsync(PartRequest request, Callback<Part> callback) {
+  request.timeout = ClampTimeout(request.timeout);
+  StartCall(std::move(callback), [request = std::move(request)](NodeComponents& node) mutable {
+    return node.core->Resolve(std::move(request));
+  });
+}
+
+void EmbeddedNode::ListPartsAsync(std::string namespace_name, ListOptions options,
+                                  std::chrono::milliseconds timeout, Callback<PartPage> callback) {
+  StartCall(std::move(callback),
+            [namespace_name = std::move(namespace_name), options = std::move(options),
+             deadline = GetDeadlineAfter(timeout)](NodeComponents& node) {
+              return node.core->ListParts(namespace_name, options, deadline);
+            });
+}
+
+void EmbeddedNode::ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,
+                                       Callback<NamespacePage> callback) {
+  StartCall(std::move(callback),
+            [options = std::move(options), deadline = GetDeadlineAfter(timeout)](
+                NodeComponents& node) { return node.core->ListNamespaces(options, deadline); });
+}
+
+void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
+                             std::chrono::milliseconds timeout,
+                             Callback<std::vector<std::string>> callback) {
+  StartCall(std::move(callback),
+            [version = PartVersion::Of(part), ranges = std::move(ranges),
+             deadline = GetDeadlineAfter(timeout)](NodeComponents& node) mutable {
+              return ReadFileRanges(
+                  node.reader,
+                  [&node](PartRequest request) { return node.core->Resolve(std::move(request)); },
+                  std::move(version), std::move(ranges), deadline);
+            });
+}
+
+void EmbeddedNode::GetStatusAsync(Callback<NodeStatus> callback) {
+  StartCall(std::move(callback), [this](NodeComponents& node) -> Task<Result<NodeStatus>> {
+    NodeStatus status = node.core->GetStatus();
+    status.buffered_bytes = staging_area_->budget()->GetReservedBytes();
+    co_return status;
+  });
+}
+
+}  // namespace deed

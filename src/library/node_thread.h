@@ -1,0 +1,26 @@
+// Conventions of the threads on which nodes run.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+#include "deed/status.h"
+
+namespace deed {
+
+// True on the thread of any node, where a blocking call would stop that node.
+inline thread_local bool is_node_thread = false;
+
+// The error of every call that a closed node cannot serve.
+inline Status MakeClosedError() { return {StatusCode::kUnavailable, "the node is closed"}; }
+
+// Keeps deadline arithmetic from overflowing, for example with milliseconds::max().
+inline std::chrono::milliseconds ClampTimeout(std::chrono::milliseconds timeout) {
+  return std::clamp<std::chrono::milliseconds>(timeout, {}, std::chrono::days(365));
+}
+
+inline std::chrono::steady_clock::time_point GetDeadlineAfter(std::chrono::milliseconds timeout) {
+  return std::chrono::steady_clock::now() + ClampTimeout(timeout);
+}
+
+}  // namespace deed
