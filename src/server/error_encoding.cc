@@ -1,7 +1,5 @@
 #include "server/error_encoding.h"
 
-#include <utility>
-
 namespace deed {
 
 bool IsRequestError(StatusCode code) {
@@ -34,8 +32,8 @@ Json EncodeError(const Status& error) {
 
 Status DecodeError(const Json& json) {
   const std::string name = GetString(json, "error");
-  for (int index = std::to_underlying(StatusCode::kInvalidArgument);
-       index <= std::to_underlying(StatusCode::kUnsupportedFormat); ++index) {
+  constexpr int kMaxCodeCount = 64;
+  for (int index = 1; index < kMaxCodeCount; ++index) {
     if (const auto code = static_cast<StatusCode>(index); GetCodeName(code) == name) {
       return {code, GetString(json, "message")};
     }
