@@ -1,4 +1,4 @@
-deed_add_layer(cli deed_server deed_store CLI11::CLI11)
+deed_add_layer(cli deed_bench deed_server deed_store CLI11::CLI11)
 target_compile_definitions(deed_cli PRIVATE DEED_VERSION="${PROJECT_VERSION}")
 
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/node/node_core.cc)

@@ -10,5 +10,6 @@ void AddClusterCommands(Program& program);
 void AddMutationCommands(Program& program);
 void AddReadCommands(Program& program);
 void AddStatusCommands(Program& program);
+void AddBenchCommands(Program& program);
 
 }  // namespace deed

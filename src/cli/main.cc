@@ -28,5 +28,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddMutationCommands(program);
   deed::AddReadCommands(program);
   deed::AddStatusCommands(program);
+  deed::AddBenchCommands(program);
   return program.Run(argc, argv);
 }

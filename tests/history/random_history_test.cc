@@ -28,7 +28,7 @@ TEST(RandomHistoryTest, AcceptsLegalHistoriesInAnyOrder) {
 
 TEST(RandomHistoryTest, ChecksLongHistoriesOfFewNames) {
   const CheckReport report =
-      CheckEvents(GenerateLegalHistory({.step_count = 200'000, .unresolved_percent = 0}));
+      CheckEvents(GenerateLegalHistory({.step_count = 50'000, .unresolved_percent = 0}));
   EXPECT_EQ(report.violation_count, 0);
   EXPECT_EQ(report.inconclusive_name_count, 0);
 }

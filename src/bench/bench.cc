@@ -1,0 +1,191 @@
+#include "bench/bench.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <ctime>
+#include <deque>
+#include <future>
+#include <random>
+#include <thread>
+#include <utility>
+
+#include "base/errors.h"
+#include "bench/worker.h"
+
+namespace deed::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr double kPartsPerSecondPerThread = 5000;
+constexpr Duration kMaxLoadTime = std::chrono::hours(24);
+constexpr Duration kPollInterval = 100ms;
+// Lets all threads start before the first arrival.
+constexpr Duration kStartDelay = 200ms;
+
+double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+Schedule CreateSchedule(const BenchOptions& options) {
+  const TimePoint load_start = Clock::now() + kStartDelay;
+  const TimePoint load_end = load_start + options.warmup + options.duration;
+  return {load_start, load_start + options.warmup, load_end, load_end + options.settle_timeout / 2,
+          load_end + options.settle_timeout};
+}
+
+GeneratorOptions CreateGeneratorOptions(const BenchOptions& options) {
+  const double rate = options.parts_per_second > 0
+                          ? options.parts_per_second
+                          : options.workload.parts_per_second_per_node *
+                                static_cast<double>(options.node_urls.size());
+  const size_t default_thread_count =
+      std::min<size_t>(std::llround(std::ceil(rate / kPartsPerSecondPerThread)),
+                       std::max(std::thread::hardware_concurrency(), 1U));
+  std::random_device device;
+  return {.workload = options.workload,
+          .parts_per_second = rate,
+          .max_pending_count = options.max_pending_count,
+          .max_pending_bytes = options.max_pending_bytes,
+          .thread_count = options.thread_count > 0 ? options.thread_count : default_thread_count,
+          .seed = options.seed,
+          .data_seed = std::bit_cast<uint64_t>(std::array{device(), device()})};
+}
+
+Result<std::vector<std::string>> GetServerIds(const BenchOptions& options, Monitor& monitor) {
+  std::vector<std::string> server_ids;
+  for (const Result<NodeSample>& sample : monitor.SampleNodes()) {
+    if (!sample.ok()) {
+      return AddContext(sample.status(),
+                        "cannot get the status of " + options.node_urls[server_ids.size()]);
+    }
+    server_ids.push_back(sample->server_id);
+  }
+  return server_ids;
+}
+
+// Runs the phases of one benchmark on the calling thread.
+class Run {
+ public:
+  Run(const RunPlan& plan, Monitor& monitor, const std::function<bool()>& is_interrupted)
+      : plan_(plan), monitor_(monitor), is_interrupted_(is_interrupted) {
+    for (size_t index = 0; index < plan.generator.thread_count; ++index) {
+      workers_.emplace_back(plan, index);
+    }
+  }
+
+  Status Execute(BenchResult& result) {
+    std::vector<std::future<void>> loads = StartWorkers(&Worker::StartLoad);
+    DEED_RETURN_IF_ERROR(ObserveLoad(result));
+    DEED_RETURN_IF_ERROR(WaitForWorkers(loads));
+    DEED_RETURN_IF_ERROR(WaitForWorkers(StartWorkers(&Worker::StartVerification)));
+    for (Worker& worker : workers_) {
+      result.statistics.Merge(worker.GetStatistics());
+    }
+    return {};
+  }
+
+ private:
+  std::vector<std::future<void>> StartWorkers(std::future<void> (Worker::*start)()) {
+    std::vector<std::future<void>> futures;
+    for (Worker& worker : workers_) {
+      futures.push_back((worker.*start)());
+    }
+    return futures;
+  }
+
+  Status CheckInterruption() const {
+    return is_interrupted_() ? Status(StatusCode::kUnavailable, "interrupted by a signal")
+                             : Status();
+  }
+
+  Status WaitForWorkers(const std::vector<std::future<void>>& futures) const {
+    for (const std::future<void>& future : futures) {
+      while (future.wait_for(kPollInterval) != std::future_status::ready) {
+        DEED_RETURN_IF_ERROR(CheckInterruption());
+      }
+    }
+    return {};
+  }
+
+  Status ObserveLoad(BenchResult& result) {
+    const Schedule& schedule = plan_.client.schedule;
+    const size_t warmup_count = result.statistics.GetWarmupSecondCount();
+    const TimePoint origin = schedule.measure_start - std::chrono::seconds(warmup_count);
+    std::future<std::vector<Result<NodeSample>>> first_samples;
+    for (size_t second = 0; second <= result.statistics.GetSeconds().size(); ++second) {
+      std::this_thread::sleep_until(
+          std::min(origin + std::chrono::seconds(second), schedule.load_end));
+      DEED_RETURN_IF_ERROR(CheckInterruption());
+      result.store_samples.push_back(monitor_.SampleStore());
+      if (second == warmup_count) {
+        result.generator_cpu_s = -GetCpuSeconds();
+        // A paused node must not delay the next sample of the store.
+        first_samples = std::async(std::launch::async, [this] { return monitor_.SampleNodes(); });
+      }
+    }
+    result.generator_cpu_s += GetCpuSeconds();
+    DEED_RETURN_IF_ERROR(monitor_.ClearFaults());
+    const std::vector<Result<NodeSample>> after = monitor_.SampleNodes();
+    const std::vector<Result<NodeSample>> before = first_samples.get();
+    for (size_t node = 0; node < after.size(); ++node) {
+      if (after[node].ok()) {
+        AddIncrease(before[node].ok() ? before[node]->counters : Counts(), after[node]->counters,
+                    result.node_counters);
+      }
+    }
+    return {};
+  }
+
+  const RunPlan& plan_;
+  Monitor& monitor_;
+  const std::function<bool()>& is_interrupted_;
+  std::deque<Worker> workers_;
+};
+
+}  // namespace
+
+Result<BenchResult> RunBench(const BenchOptions& options,
+                             const std::function<bool()>& is_interrupted) {
+  if (options.node_urls.empty() || options.duration <= 0ms || options.request_timeout <= 0ms) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the node count, the duration and the request timeout must be positive");
+  }
+  if (options.warmup + options.duration > kMaxLoadTime) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the warm-up and the duration exceed {} s together", ToSeconds(kMaxLoadTime));
+  }
+  DEED_ASSIGN_OR_RETURN(const auto monitor,
+                        Monitor::Create(options.node_urls, options.token, options.endpoint));
+  DEED_ASSIGN_OR_RETURN(std::vector<std::string> server_ids, GetServerIds(options, *monitor));
+  DEED_RETURN_IF_ERROR(options.faults.empty() ? Status() : monitor->SetFaults(options.faults));
+  const GeneratorOptions generator = CreateGeneratorOptions(options);
+  // The checker requires namespaces that start empty.
+  const std::string namespace_prefix = fmt::format("bench_{:010x}.", generator.data_seed >> 24);
+  Topology topology(options.workload, server_ids.size(), namespace_prefix, options.seed);
+  Recorder recorder(options.history_file);
+  const RunPlan plan{
+      .node_urls = options.node_urls,
+      .token = options.token,
+      .client = {std::move(server_ids), CreateSchedule(options), options.request_timeout, recorder},
+      .topology = std::move(topology),
+      .generator = generator,
+      .max_verified_part_count = options.max_verified_part_count};
+  BenchResult result{.namespace_prefix = namespace_prefix,
+                     .node_count = options.node_urls.size(),
+                     .thread_count = generator.thread_count,
+                     .duration_s = ToSeconds(options.duration),
+                     .statistics = Statistics(plan.client.schedule)};
+  DEED_RETURN_IF_ERROR(Run(plan, *monitor, is_interrupted).Execute(result));
+  const TimePoint check_start = Clock::now();
+  result.check = recorder.Finish();
+  result.check_s = ToSeconds(Clock::now() - check_start);
+  return result;
+}
+
+bool IsSuccessful(const BenchResult& result) {
+  return result.check.violation_count == 0 &&
+         result.statistics.GetTotalCount(Counter::kUnresolved) == 0 &&
+         result.statistics.GetTotalCount(Counter::kError) == 0;
+}
+
+}  // namespace deed::bench

@@ -1,0 +1,244 @@
+#include "bench/client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <utility>
+
+#include "base/names.h"
+#include "history/spelling.h"
+#include "net/url.h"
+#include "runtime/backoff.h"
+
+namespace deed::bench {
+namespace {
+
+using history::Mutation;
+using history::MutationType;
+using history::Outcome;
+using history::TryKind;
+
+constexpr size_t kEventsPerBatch = 256;
+constexpr size_t kMaxLoggedErrors = 5;
+// A node that answers but resolves nothing may be cut off from the store.
+constexpr int kTriesPerNode = 3;
+// Lets the node's own timeout answer first.
+constexpr Duration kResponseSlack = 1s;
+
+bool IsPublish(const Operation& operation) {
+  return operation.mutations.size() == 1 && operation.mutations[0].type == MutationType::kPut;
+}
+
+// A drop or a snapshot refers to no part, so the other fields are empty.
+Json EncodeMutation(const Mutation& mutation) {
+  Json json = {{"type", history::kMutationTypeNames[std::to_underlying(mutation.type)]},
+               {"namespace", mutation.namespace_name}};
+  for (const auto& [key, value] :
+       {std::pair("name", &mutation.name), std::pair("to_namespace", &mutation.to_namespace),
+        std::pair("to_name", &mutation.to_name)}) {
+    if (!value->empty()) {
+      json[key] = *value;
+    }
+  }
+  if (mutation.if_version) {
+    json["if_version"] = *mutation.if_version;
+  }
+  return json;
+}
+
+Cord EncodeTransaction(const Operation& operation, const std::string& upload_id) {
+  Json mutations = Json::array();
+  for (const Mutation& mutation : operation.mutations) {
+    mutations.push_back(EncodeMutation(mutation));
+  }
+  if (!upload_id.empty()) {
+    mutations[0]["upload_id"] = upload_id;
+  }
+  if (!operation.removed_paths.empty()) {
+    mutations[0]["remove_paths"] = operation.removed_paths;
+  }
+  return Cord(R"({"mutations":)" + mutations.dump() + "}");
+}
+
+HttpRequestHead CreatePublishHead(const Mutation& put) {
+  HttpRequestHead head{.method = "PUT",
+                       .target = GetNamespacePath(put.namespace_name) + "/parts/" +
+                                 PercentEncode(put.name) +
+                                 (put.is_overwrite ? "?overwrite=true" : "")};
+  if (put.if_version) {
+    head.headers.emplace_back("If-Match", '"' + *put.if_version + '"');
+  }
+  return head;
+}
+
+// Returns the least namespace that the operation mutates.
+std::string GetHome(const Operation& operation) {
+  std::vector<std::string> namespaces;
+  for (const Mutation& mutation : operation.mutations) {
+    if (mutation.type != MutationType::kClone && mutation.type != MutationType::kSnapshot) {
+      namespaces.push_back(mutation.namespace_name);
+    }
+    if (!mutation.to_namespace.empty()) {
+      namespaces.push_back(mutation.to_namespace);
+    }
+  }
+  return std::ranges::min(namespaces);
+}
+
+// Returns false unless `response` is one of the three outcomes of this operation.
+bool DecodeOutcome(const HttpResponse& response, history::OperationTry& call) {
+  if (response.status == 503 || response.status == 504) {
+    return true;
+  }
+  const Json body = ParseBody(response);
+  if (GetString(body, "operation_id") != call.operation_id.ToString()) {
+    return false;
+  }
+  const std::string outcome = GetString(body, "outcome");
+  if (response.status == 412 && outcome == "refused") {
+    call.outcome = Outcome::kRefused;
+    call.reason = GetString(body, "reason");
+  } else if (response.status == 200 && outcome == "committed" && body.contains("parts")) {
+    call.outcome = Outcome::kCommitted;
+    for (const Json& part : body["parts"]) {
+      call.versions.push_back(GetString(part, "version"));
+    }
+  }
+  return call.outcome != Outcome::kUnresolved;
+}
+
+}  // namespace
+
+struct Client::PendingOperation {
+  Operation operation;
+  OperationId id;
+  std::string upload_id;  // On `operation.node`.
+  OperationResult result;
+  bool is_rejected = false;  // A node's answer was no outcome, so a retry is pointless.
+};
+
+std::string GetNamespacePath(std::string_view namespace_name) {
+  return "/v1/namespaces/" + PercentEncode(namespace_name);
+}
+
+Client::Client(EventLoop& loop, std::unique_ptr<NodePool> nodes, const ClientContext& context)
+    : loop_(loop),
+      nodes_(std::move(nodes)),
+      context_(context),
+      statistics_(context.schedule),
+      id_random_(std::bit_cast<uint64_t>(loop.GenerateBytes<8>())) {}
+
+Task<OperationResult> Client::Execute(Operation operation) {
+  const auto id_bytes =
+      std::bit_cast<std::array<uint8_t, 16>>(std::array{id_random_(), id_random_()});
+  PendingOperation pending{.operation = std::move(operation),
+                           .id = OperationId::Create(loop_.GetWallTimeMs(), id_bytes)};
+  Backoff backoff(loop_, 20ms, 1s);
+  TryKind kind = TryKind::kSubmit;
+  for (int try_count = 1;; ++try_count) {
+    NodeIndex& node = pending.operation.node;
+    const NodeIndex selected =
+        nodes_->SelectNode(try_count % (kTriesPerNode + 1) == 0 ? nodes_->GetNextNode(node) : node);
+    if (std::exchange(node, selected) != selected) {
+      pending.upload_id.clear();
+    }
+    if (kind != TryKind::kSubmit || co_await StageUpload(pending)) {
+      co_await RunTry(pending, kind);
+    }
+    if (pending.result.outcome != Outcome::kUnresolved) {
+      co_return std::move(pending.result);
+    }
+    if (pending.is_rejected || !co_await backoff.Wait(context_.schedule.settle_end)) {
+      statistics_.Count(Counter::kUnresolved);
+      co_return {};
+    }
+    statistics_.Count(Counter::kRetry);
+    if (loop_.GetTime() >= context_.schedule.abort_start) {
+      kind = kind == TryKind::kSubmit ? TryKind::kWait : TryKind::kAbort;
+    }
+  }
+}
+
+// Returns true if the operation needs no upload, or has one on its current node.
+Task<bool> Client::StageUpload(PendingOperation& pending) {
+  const Operation& operation = pending.operation;
+  if (operation.archive.empty() || IsPublish(operation) || !pending.upload_id.empty()) {
+    co_return true;
+  }
+  const Result<HttpResponse> response =
+      co_await Send(operation.node,
+                    {.method = "POST", .target = GetNamespacePath(GetHome(operation)) + "/uploads"},
+                    operation.archive);
+  if (response.ok() && response->status != 503) {
+    pending.upload_id = GetString(ParseBody(*response), "upload_id");
+    if (pending.upload_id.empty()) {
+      pending.is_rejected = true;
+      ReportError(fmt::format("an upload got status {} and body {}", response->status,
+                              QuoteText(std::string(response->body))));
+    }
+  }
+  co_return !pending.upload_id.empty();
+}
+
+Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
+  const Operation& operation = pending.operation;
+  history::OperationTry call{.operation_id = pending.id,
+                             .kind = kind,
+                             .server_id = context_.server_ids[std::to_underlying(operation.node)]};
+  HttpRequestHead head{.method = "POST", .target = "/v1/transactions"};
+  Cord body;
+  if (kind == TryKind::kSubmit) {
+    call.mutations = operation.mutations;
+    if (IsPublish(operation)) {
+      head = CreatePublishHead(operation.mutations[0]);
+    }
+    body =
+        IsPublish(operation) ? operation.archive : EncodeTransaction(operation, pending.upload_id);
+    head.headers.emplace_back("Idempotency-Key", pending.id.ToString());
+  } else {
+    head.method = kind == TryKind::kWait ? "GET" : "DELETE";
+    head.target = GetNamespacePath(GetHome(operation)) + "/operations/" + pending.id.ToString();
+  }
+  call.interval.start_ns = GetHistoryTimeNs();
+  const Result<HttpResponse> response =
+      co_await Send(operation.node, std::move(head), std::move(body));
+  call.interval.end_ns = GetHistoryTimeNs();
+  if (response.ok() && !DecodeOutcome(*response, call)) {
+    pending.is_rejected = true;
+    ReportError(fmt::format("operation {} got status {} and body {}", pending.id.ToString(),
+                            response->status, QuoteText(std::string(response->body))));
+  }
+  if (call.outcome == Outcome::kRefused) {
+    statistics_.Count(call.reason == "aborted" ? Counter::kAborted : Counter::kRefused);
+  }
+  pending.result = {call.outcome, call.versions.empty() ? "" : call.versions.front()};
+  Record(std::move(call));
+}
+
+Task<Result<HttpResponse>> Client::Send(NodeIndex node, HttpRequestHead head, Cord body) {
+  head.target += fmt::format("{}timeout_ms={}", head.target.contains('?') ? '&' : '?',
+                             context_.request_timeout / 1ms);
+  return nodes_->Send(node, std::move(head), std::move(body),
+                      context_.request_timeout + kResponseSlack);
+}
+
+void Client::ReportError(std::string_view message) {
+  statistics_.Count(Counter::kError);
+  if (++error_count_ <= kMaxLoggedErrors) {
+    spdlog::error("{}", message);
+  }
+}
+
+void Client::Record(history::Event event) {
+  events_.push_back(std::move(event));
+  if (events_.size() == kEventsPerBatch) {
+    FlushEvents();
+  }
+}
+
+void Client::FlushEvents() {
+  context_.recorder.AddBatch(std::exchange(events_, {}));
+  events_.reserve(kEventsPerBatch);
+}
+
+}  // namespace deed::bench

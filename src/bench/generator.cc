@@ -1,0 +1,306 @@
+#include "bench/generator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+#include <utility>
+
+#include "runtime/combinators.h"
+
+namespace deed::bench {
+namespace {
+
+using history::MutationType;
+
+constexpr double kNormalQuantile99 = 2.3263;
+// The lognormal tail is cut at this multiple of the p99, which 1 in 100,000 reference parts
+// reaches.
+constexpr double kMaxSizeOverP99 = 16;
+constexpr size_t kRecentLargeSpecCount = 16;
+
+}  // namespace
+
+Generator::Generator(Client& client, const Topology& topology, const GeneratorOptions& options,
+                     size_t thread_index)
+    : client_(client),
+      loop_(client.GetLoop()),
+      statistics_(client.GetStatistics()),
+      topology_(topology),
+      options_(options),
+      workload_(options.workload),
+      thread_index_(thread_index),
+      random_(CombineSeeds(options.seed, thread_index)),
+      data_random_(CombineSeeds(options.data_seed, thread_index)),
+      operations_(loop_) {}
+
+Task<> Generator::Run() {
+  TaskScope sources(loop_);
+  sources.Spawn(RunArrivals(options_.parts_per_second, &Generator::PublishNewPart));
+  sources.Spawn(RunArrivals(workload_.listings_per_second, &Generator::ListTable));
+  sources.Spawn(RunArrivals(workload_.snapshots_per_second, &Generator::SnapshotTable));
+  sources.Spawn(RunArrivals(workload_.drops_per_second, &Generator::DropTable));
+  sources.Spawn(RemoveExpiredParts());
+  co_await sources.Join();
+  co_await SleepUntil(client_.GetSchedule().load_end);
+  co_await operations_.Join();
+}
+
+Task<> Generator::RunArrivals(double total_per_second,
+                              Task<> (Generator::*run_arrival)(TimePoint)) {
+  const Schedule& schedule = client_.GetSchedule();
+  const double mean_gap_s = static_cast<double>(options_.thread_count) / total_per_second;
+  Random random(random_());
+  for (double elapsed_s = 0;;) {
+    elapsed_s += mean_gap_s * std::exponential_distribution()(random);
+    if (!(elapsed_s < ToSeconds(schedule.load_end - schedule.load_start))) {
+      co_return;
+    }
+    const TimePoint scheduled_start = schedule.load_start + FromSeconds(elapsed_s);
+    if (scheduled_start > loop_.GetTime()) {
+      co_await SleepUntil(scheduled_start);
+    }
+    if (run_arrival == &Generator::PublishNewPart) {
+      statistics_.Count(Counter::kOfferedPart);
+    }
+    if (operations_.size() * options_.thread_count < options_.max_pending_count &&
+        pending_bytes_ * options_.thread_count < options_.max_pending_bytes) {
+      operations_.Spawn((this->*run_arrival)(scheduled_start));
+    } else {
+      statistics_.Count(Counter::kShed);
+    }
+  }
+}
+
+Task<> Generator::PublishNewPart(TimePoint scheduled_start) {
+  const double position = (static_cast<double>(thread_index_) + random_.DrawFraction()) /
+                          static_cast<double>(options_.thread_count);
+  const bool is_large = random_.DrawBool(workload_.large_part_fraction);
+  std::optional<Part> part =
+      co_await PublishAndMeasure({.target = topology_.GetTarget(position),
+                                  .name = CreateName("all"),
+                                  .spec = is_large ? DrawLargeSpec() : DrawSmallSpec()},
+                                 scheduled_start);
+  if (!part) {
+    co_return;
+  }
+  statistics_.Count(Counter::kCommittedPart);
+  statistics_.Count(Counter::kCommittedByte, part->spec.size);
+  SampleReadBack(*part);
+  co_await ApplyOptionalOperations(*part);
+  if (is_large || workload_.merge_source_count == 0) {
+    QueueForExpiry(*std::move(part));
+  } else {
+    QueueForMerge(*std::move(part));
+  }
+}
+
+// Returns the part as its winner committed it. Racers send identical bytes, the harder case.
+Task<std::optional<Generator::Part>> Generator::PublishAndMeasure(Part part,
+                                                                  TimePoint scheduled_start) {
+  Operation operation = co_await CreatePut(part);
+  if (part.spec.size <= kMaxSmallPartBytes) {
+    statistics_.RecordLatency(Latency::kGeneratorLag, scheduled_start);
+  }
+  if (!random_.DrawBool(workload_.race_fraction)) {
+    co_return co_await PublishOnNode(std::move(part), std::move(operation), scheduled_start);
+  }
+  Part rival_part = part;
+  rival_part.target.node = topology_.DrawOtherWriter(part.target, random_);
+  TaskScope scope(loop_);
+  const auto rival =
+      SpawnFuture(scope, PublishOnNode(std::move(rival_part), operation, scheduled_start));
+  std::optional<Part> result =
+      co_await PublishOnNode(std::move(part), std::move(operation), scheduled_start);
+  std::optional<Part> rival_result = co_await rival.Take();
+  co_return result ? result : rival_result;
+}
+
+Task<std::optional<Generator::Part>> Generator::PublishOnNode(Part part, Operation operation,
+                                                              TimePoint scheduled_start) {
+  operation.node = part.target.node;
+  const bool is_committed = co_await Commit(std::move(operation), part, std::nullopt);
+  statistics_.RecordLatency(Latency::kPublish, scheduled_start);
+  statistics_.RecordLatency(
+      part.spec.size <= kMaxSmallPartBytes ? Latency::kSmallPublish : Latency::kLargePublish,
+      scheduled_start);
+  if (part.target.table == kSharedTable) {
+    statistics_.RecordLatency(Latency::kSharedPublish, scheduled_start);
+  }
+  co_return is_committed ? std::optional(std::move(part)) : std::nullopt;
+}
+
+// The put is conditional on `part.version` if that is set.
+Task<Operation> Generator::CreatePut(const Part& part) {
+  const auto create = [spec = part.spec] { return CreateArchive(spec); };
+  pending_bytes_ += part.spec.size;
+  PartArchive archive =
+      part.spec.size <= kMaxSmallPartBytes ? create() : co_await RunOnWorker(loop_, create);
+  pending_bytes_ -= part.spec.size;
+  Operation operation{.node = part.target.node, .archive = std::move(archive.tar)};
+  operation.mutations.push_back(CreateMutation(MutationType::kPut, part));
+  operation.mutations[0].content = archive.digest;
+  co_return operation;
+}
+
+// If the operation commits, sets the version of `bound_part` to the first one that it bound.
+Task<bool> Generator::Commit(Operation operation, Part& bound_part,
+                             std::optional<Latency> latency) {
+  const TimePoint start = loop_.GetTime();
+  const uint64_t byte_count = operation.archive.size();
+  pending_bytes_ += byte_count;
+  OperationResult result = co_await client_.Execute(std::move(operation));
+  pending_bytes_ -= byte_count;
+  if (latency) {
+    statistics_.RecordLatency(*latency, start);
+  }
+  if (result.IsCommitted()) {
+    bound_part.version = std::move(result.first_version);
+  }
+  co_return result.IsCommitted();
+}
+
+void Generator::SampleReadBack(const Part& part) {
+  if (random_.DrawBool(workload_.read_back_fraction)) {
+    operations_.Spawn(ReadBack(part));
+  }
+}
+
+// Runs concurrently with the part's later operations, so any legal answer may come back.
+Task<> Generator::ReadBack(Part part) {
+  const NodeIndex node = topology_.DrawOtherNode(part.target.node, random_);
+  TimePoint start = loop_.GetTime();
+  const std::optional<history::Resolve> resolve = co_await client_.Resolve(
+      node, topology_.GetNamespace(part.target.table), part.name, kLoadReadTryCount);
+  statistics_.RecordLatency(Latency::kResolve, start);
+  if (resolve && resolve->part) {
+    start = loop_.GetTime();
+    co_await client_.Read(node,
+                          {.namespace_name = resolve->namespace_name,
+                           .name = part.name,
+                           .version = resolve->part->version},
+                          kLoadReadTryCount);
+    statistics_.RecordLatency(Latency::kRead, start);
+  }
+}
+
+void Generator::QueueForMerge(Part part) {
+  if (part.version.empty()) {
+    return;
+  }
+  std::vector<Part>& queue = merge_queues_[part.target.table];
+  queue.push_back(std::move(part));
+  if (queue.size() >= workload_.merge_source_count &&
+      loop_.GetTime() < client_.GetSchedule().load_end) {
+    operations_.Spawn(Merge(std::exchange(queue, {})));
+  }
+}
+
+Task<> Generator::Merge(std::vector<Part> sources) {
+  const TimePoint start = loop_.GetTime();
+  Part output{.target = sources.back().target,
+              .name = CreateName("merged"),
+              .spec = {data_random_(), 0, workload_.files_per_part}};
+  for (const Part& source : sources) {
+    output.spec.size = std::min(output.spec.size + source.spec.size, kMaxGeneratedPartBytes);
+  }
+  const bool is_renamed = random_.DrawBool(workload_.merge_rename_fraction);
+  Part written = output;
+  written.name.insert(0, is_renamed ? "tmp_" : "");
+  Operation operation = co_await CreatePut(written);
+  if (is_renamed) {
+    if (!co_await Commit(std::move(operation), written, std::nullopt)) {
+      co_return;
+    }
+    operation = {.node = output.target.node,
+                 .mutations = {CreateTransfer(MutationType::kRename, written, output)}};
+  }
+  for (const Part& source : sources) {
+    operation.mutations.push_back(CreateMutation(MutationType::kRemove, source));
+  }
+  const auto latency = is_renamed ? std::optional(Latency::kRename) : std::nullopt;
+  const bool is_committed = co_await Commit(std::move(operation), output, latency);
+  statistics_.RecordLatency(Latency::kMerge, start);
+  if (is_committed) {
+    SampleReadBack(output);
+    QueueForExpiry(std::move(output));
+    co_return;
+  }
+  sources.push_back(std::move(written));
+  for (Part& part : sources) {
+    QueueForExpiry(std::move(part));
+  }
+}
+
+void Generator::QueueForExpiry(Part part) {
+  if (workload_.lifetime_s > 0 && !part.version.empty()) {
+    expiry_queue_.emplace_back(loop_.GetTime() + FromSeconds(workload_.lifetime_s),
+                               std::move(part));
+  }
+}
+
+Task<> Generator::RemoveExpiredParts() {
+  while (workload_.lifetime_s > 0) {
+    const TimePoint time = expiry_queue_.empty()
+                               ? loop_.GetTime() + FromSeconds(workload_.lifetime_s)
+                               : expiry_queue_.front().first;
+    if (time >= client_.GetSchedule().load_end) {
+      co_return;
+    }
+    co_await SleepUntil(time);
+    for (; !expiry_queue_.empty() && expiry_queue_.front().first <= loop_.GetTime();
+         expiry_queue_.pop_front()) {
+      operations_.Spawn(Remove(std::move(expiry_queue_.front().second)));
+    }
+  }
+}
+
+Task<> Generator::Remove(Part part) {
+  co_await Commit(
+      {.node = part.target.node, .mutations = {CreateMutation(MutationType::kRemove, part)}}, part,
+      Latency::kOtherMutation);
+}
+
+PartSpec Generator::DrawSmallSpec() {
+  const auto median = static_cast<double>(workload_.part_median_bytes);
+  const auto p99 = static_cast<double>(workload_.part_p99_bytes);
+  const double size =
+      median * std::pow(p99 / median, std::normal_distribution()(random_) / kNormalQuantile99);
+  const double max_size = std::min<double>(p99 * kMaxSizeOverP99, kMaxGeneratedPartBytes);
+  return {data_random_(), static_cast<uint64_t>(std::min(size, max_size)),
+          workload_.files_per_part};
+}
+
+PartSpec Generator::DrawLargeSpec() {
+  if (!recent_large_specs_.empty() && random_.DrawBool(workload_.large_duplicate_fraction)) {
+    return recent_large_specs_[random_.DrawBelow(recent_large_specs_.size())];
+  }
+  if (recent_large_specs_.size() == kRecentLargeSpecCount) {
+    recent_large_specs_.pop_front();
+  }
+  const uint64_t size = std::uniform_int_distribution(workload_.large_part_min_bytes,
+                                                      workload_.large_part_max_bytes)(random_);
+  return recent_large_specs_.emplace_back(data_random_(), size, workload_.files_per_large_part);
+}
+
+std::string Generator::CreateName(std::string_view prefix) {
+  return fmt::format("{}_{}_{}", prefix, thread_index_, ++name_count_);
+}
+
+history::Mutation Generator::CreateMutation(MutationType type, const Part& part) const {
+  return {.type = type,
+          .namespace_name = topology_.GetNamespace(part.target.table),
+          .name = part.name,
+          .if_version = part.version.empty() ? std::nullopt : std::optional(part.version)};
+}
+
+history::Mutation Generator::CreateTransfer(MutationType type, const Part& source,
+                                            const Part& destination) const {
+  history::Mutation mutation = CreateMutation(type, source);
+  mutation.to_namespace = topology_.GetNamespace(destination.target.table);
+  mutation.to_name = destination.name;
+  return mutation;
+}
+
+}  // namespace deed::bench

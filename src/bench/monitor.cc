@@ -1,0 +1,137 @@
+#include "bench/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "runtime/combinators.h"
+
+namespace deed::bench {
+namespace {
+
+constexpr Duration kTimeout = 5s;
+
+// Returns the non-negative integers among the fields of `object`.
+Counts DecodeCounts(const Json& object) {
+  Counts counts;
+  for (const auto& [name, value] : object.items()) {
+    if (value.is_number_unsigned()) {
+      counts[name] = value;
+    }
+  }
+  return counts;
+}
+
+Result<Json> DecodeObject(const Result<HttpResponse>& response) {
+  DEED_RETURN_IF_ERROR(response.status());
+  Json body = ParseBody(*response);
+  if (response->status != 200 || !body.is_object()) {
+    return MakeError(StatusCode::kUnavailable, "status {} with body {}", response->status,
+                     QuoteText(std::string(response->body)));
+  }
+  return body;
+}
+
+Task<Result<NodeSample>> SampleNode(NodePool& nodes, NodeIndex node) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      Json status, DecodeObject(co_await nodes.Send(node, {.method = "GET", .target = "/v1/status"},
+                                                    {}, kTimeout)));
+  co_return NodeSample{GetString(status, "server_id"), DecodeCounts(status["counters"])};
+}
+
+}  // namespace
+
+void AddIncrease(const Counts& before, const Counts& after, Counts& sum) {
+  for (const auto& [name, count] : after) {
+    const auto previous = before.find(name);
+    sum[name] +=
+        previous != before.end() && previous->second <= count ? count - previous->second : count;
+  }
+}
+
+Result<std::unique_ptr<Monitor>> Monitor::Create(const std::vector<std::string>& node_urls,
+                                                 const std::string& token,
+                                                 const std::string& endpoint) {
+  auto monitor = std::make_unique<Monitor>();
+  monitor->node_count_ = node_urls.size();
+  DEED_RETURN_IF_ERROR(monitor->loop_.RunBlocking([&]() -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(monitor->nodes_, NodePool::Create(monitor->loop_, node_urls, token));
+    if (!endpoint.empty()) {
+      DEED_CO_ASSIGN_OR_RETURN(monitor->emulator_,
+                               HttpClient::Create(monitor->loop_, {.base_url = endpoint}));
+      if (!DecodeObject(co_await monitor->CallEmulator("GET", "/_emulator/stats", "")).ok()) {
+        monitor->emulator_.reset();
+      }
+    }
+    co_return Status();
+  }));
+  return monitor;
+}
+
+Monitor::~Monitor() {
+  if (const Status status = ClearFaults(); !status.ok()) {
+    spdlog::error("{}", status.message());
+  }
+  loop_.RunBlocking([this]() -> Task<> {
+    nodes_.reset();
+    emulator_.reset();
+    co_return;
+  });
+}
+
+std::vector<Result<NodeSample>> Monitor::SampleNodes() {
+  std::vector<Result<NodeSample>> samples(node_count_, NodeSample());
+  const auto sample_node = [&](size_t index) -> Task<Status> {
+    samples[index] = co_await SampleNode(*nodes_, NodeIndex{index});
+    co_return Status();
+  };
+  DEED_CHECK(
+      loop_.RunBlocking([&] { return RunInParallel(loop_, node_count_, node_count_, sample_node); })
+          .ok());
+  return samples;
+}
+
+std::optional<StoreSample> Monitor::SampleStore() {
+  Result<Json> statistics = DecodeObject(
+      loop_.RunBlocking([this] { return CallEmulator("GET", "/_emulator/stats", ""); }));
+  if (!statistics.ok()) {
+    return std::nullopt;
+  }
+  Counts totals = DecodeCounts(*statistics);
+  return StoreSample{DecodeCounts((*statistics)["requests"]), DecodeCounts((*statistics)["faults"]),
+                     totals["object_count"], totals["stored_bytes"]};
+}
+
+Status Monitor::SetFaults(const std::string& settings) {
+  const Result<HttpResponse> response =
+      loop_.RunBlocking([&] { return CallEmulator("PUT", "/_emulator/faults", settings); });
+  if (!response.ok()) {
+    return AddContext(response.status(), "cannot set the emulator's faults");
+  }
+  if (response->status >= 300) {
+    return MakeError(StatusCode::kInvalidArgument, "the emulator rejected the faults: {}",
+                     QuoteText(std::string(response->body)));
+  }
+  has_faults_ = true;
+  return {};
+}
+
+Status Monitor::ClearFaults() {
+  const Status status = has_faults_ ? SetFaults("{}") : Status();
+  has_faults_ = false;
+  return status;
+}
+
+Task<Result<HttpResponse>> Monitor::CallEmulator(std::string method, std::string target,
+                                                 std::string body) {
+  if (emulator_ == nullptr) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "the endpoint is unset or is not deed-emulator");
+  }
+  co_return co_await emulator_->Send({.method = std::move(method), .target = std::move(target)},
+                                     Cord(std::move(body)), loop_.GetTime() + kTimeout);
+}
+
+}  // namespace deed::bench

@@ -1,0 +1,61 @@
+// Observes the nodes and the emulator, and controls the emulator's faults.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/node_pool.h"
+
+namespace deed::bench {
+
+using Counts = std::map<std::string, uint64_t>;
+
+// Adds the increase from `before` to `after` to `sum`. A count that fell was reset by a restart.
+void AddIncrease(const Counts& before, const Counts& after, Counts& sum);
+
+struct StoreSample {
+  Counts requests;
+  Counts faults;
+  uint64_t object_count = 0;
+  uint64_t stored_bytes = 0;
+};
+
+struct NodeSample {
+  std::string server_id;
+  Counts counters;
+};
+
+// All methods block.
+class Monitor {
+ public:
+  // `endpoint` may be empty, or a store that is not the emulator.
+  static Result<std::unique_ptr<Monitor>> Create(const std::vector<std::string>& node_urls,
+                                                 const std::string& token,
+                                                 const std::string& endpoint);
+  // Clears the faults that SetFaults set.
+  ~Monitor();
+
+  // Returns the result of each node.
+  std::vector<Result<NodeSample>> SampleNodes();
+
+  // Returns nullopt unless the store is the emulator and answers.
+  std::optional<StoreSample> SampleStore();
+
+  Status SetFaults(const std::string& settings);
+  Status ClearFaults();
+
+ private:
+  Task<Result<HttpResponse>> CallEmulator(std::string method, std::string target, std::string body);
+
+  EventLoop loop_;
+  size_t node_count_ = 0;
+  std::unique_ptr<NodePool> nodes_;
+  std::unique_ptr<HttpClient> emulator_;
+  bool has_faults_ = false;
+};
+
+}  // namespace deed::bench

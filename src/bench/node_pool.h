@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bench/topology.h"
+#include "net/http_client.h"
+#include "runtime/task_scope.h"
+#include "server/json.h"
+
+namespace deed::bench {
+
+// Returns the JSON value of a response, which is discarded() if the body is malformed.
+Json ParseBody(const HttpResponse& response);
+
+// The connections of one thread to all nodes, and which of them answer.
+class NodePool {
+ public:
+  // `token` may be empty.
+  static Result<std::unique_ptr<NodePool>> Create(EventLoop& loop,
+                                                  const std::vector<std::string>& urls,
+                                                  const std::string& token);
+
+  explicit NodePool(EventLoop& loop) : loop_(loop), probes_(loop) {}
+
+  // A node that does not answer counts as down, until it passes a health check.
+  Task<Result<HttpResponse>> Send(NodeIndex node, HttpRequestHead head, Cord body,
+                                  Duration timeout);
+
+  // Returns the first node from `preferred` on that is not down, or `preferred` if all are.
+  NodeIndex SelectNode(NodeIndex preferred) const;
+
+  NodeIndex GetNextNode(NodeIndex node) const {
+    return NodeIndex{(std::to_underlying(node) + 1) % nodes_.size()};
+  }
+
+ private:
+  struct Node {
+    std::unique_ptr<HttpClient> client;
+    bool is_down = false;
+  };
+
+  Task<> ProbeUntilHealthy(Node& node);
+
+  EventLoop& loop_;
+  std::string token_;
+  std::vector<Node> nodes_;
+  TaskScope probes_;
+};
+
+}  // namespace deed::bench

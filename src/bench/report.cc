@@ -1,0 +1,208 @@
+#include "bench/report.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <initializer_list>
+#include <utility>
+
+namespace deed::bench {
+namespace {
+
+constexpr double kDollarsPerMillionPuts = 5;
+constexpr double kDollarsPerMillionGets = 0.4;
+// Above this p99, the generator is a visible part of the publish latency.
+constexpr double kMaxHealthyLagMs = 10;
+
+constexpr auto kQuantiles = std::to_array<std::pair<std::string_view, double>>(
+    {{"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}, {"max", 1}});
+
+// A ratio with a zero denominator becomes null.
+Json EncodeNumber(std::optional<double> value) {
+  return value && std::isfinite(*value) ? Json(std::round(*value * 1e4) / 1e4) : Json();
+}
+
+void AddLatency(Samples& samples, Latency latency, Json& json) {
+  const std::string_view name = kLatencyNames[std::to_underlying(latency)];
+  json[fmt::format("{}_count", name)] = samples.latencies_ms[std::to_underlying(latency)].size();
+  for (const auto& [quantile_name, quantile] : kQuantiles) {
+    json[fmt::format("{}_{}_ms", name, quantile_name)] =
+        EncodeNumber(samples.GetQuantileMs(latency, quantile));
+  }
+}
+
+// Returns the store's activity between two samples, and its size at the second.
+std::optional<StoreSample> GetStoreIncrease(const BenchResult& result, size_t first, size_t last) {
+  const std::optional<StoreSample>& before = result.store_samples[first];
+  const std::optional<StoreSample>& after = result.store_samples[last];
+  if (!before || !after) {
+    return std::nullopt;
+  }
+  StoreSample increase{.object_count = after->object_count, .stored_bytes = after->stored_bytes};
+  AddIncrease(before->requests, after->requests, increase.requests);
+  AddIncrease(before->faults, after->faults, increase.faults);
+  return increase;
+}
+
+double SumCounts(const Counts& counts, std::initializer_list<const char*> names) {
+  uint64_t sum = 0;
+  for (const char* name : names) {
+    sum += counts.contains(name) ? counts.at(name) : 0;
+  }
+  return static_cast<double>(sum);
+}
+
+void AddStoreFields(const std::optional<StoreSample>& store, Json& json) {
+  json["store_requests"] = store ? Json(store->requests) : Json();
+  json["store_faults"] = store ? Json(store->faults) : Json();
+  json["store_object_count"] = store ? Json(store->object_count) : Json();
+  json["stored_bytes"] = store ? Json(store->stored_bytes) : Json();
+}
+
+void AddCostFields(const BenchResult& result, const Samples& samples, Json& json) {
+  const std::optional<StoreSample> store = GetStoreIncrease(
+      result, result.statistics.GetWarmupSecondCount(), result.store_samples.size() - 1);
+  const Counts requests = store ? store->requests : Counts();
+  const double part_count =
+      store ? static_cast<double>(samples.GetCount(Counter::kCommittedPart)) : 0;
+  const double dollars = (SumCounts(requests, {"PUT", "LIST"}) * kDollarsPerMillionPuts) +
+                         (SumCounts(requests, {"GET", "HEAD"}) * kDollarsPerMillionGets);
+  const double read_dollars =
+      SumCounts(result.node_counters, {"data.client_read_request"}) * kDollarsPerMillionGets;
+  json["store_requests_per_part"] =
+      EncodeNumber(SumCounts(requests, {"PUT", "LIST", "GET", "HEAD", "DELETE"}) / part_count);
+  json["store_puts_per_part"] = EncodeNumber(SumCounts(requests, {"PUT"}) / part_count);
+  json["dollars_per_million_parts"] = EncodeNumber(dollars / part_count);
+  json["dollars_per_million_parts_without_reads"] =
+      EncodeNumber((dollars - read_dollars) / part_count);
+  AddStoreFields(store, json);
+}
+
+std::string FormatNumber(const Json& value, int precision) {
+  return value.is_null() ? "-" : fmt::format("{:.{}f}", value.get<double>(), precision);
+}
+
+std::string FormatLatencyTable(const Json& report) {
+  std::string text = fmt::format("{:<16}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "latency (ms)", "count",
+                                 "p50", "p99", "p99.9", "max");
+  for (const std::string_view name : kLatencyNames) {
+    const uint64_t count = report[fmt::format("{}_count", name)];
+    if (count > 0) {
+      text += fmt::format("{:<16}{:>10}", name, count);
+      for (const auto& [quantile_name, quantile] : kQuantiles) {
+        text += fmt::format("{:>10}",
+                            FormatNumber(report[fmt::format("{}_{}_ms", name, quantile_name)], 1));
+      }
+      text += '\n';
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+Json EncodeReport(BenchResult& result) {
+  Samples samples = result.statistics.GetMeasuredSamples();
+  const auto get_rate = [&](Counter counter) {
+    return EncodeNumber(static_cast<double>(samples.GetCount(counter)) / result.duration_s);
+  };
+  Json json = {{"namespace_prefix", result.namespace_prefix},
+               {"node_count", result.node_count},
+               {"duration_s", result.duration_s},
+               {"offered_parts_per_second", get_rate(Counter::kOfferedPart)},
+               {"parts_per_second", get_rate(Counter::kCommittedPart)},
+               {"bytes_per_second", get_rate(Counter::kCommittedByte)}};
+  for (size_t index = 0; index < kLatencyNames.size(); ++index) {
+    AddLatency(samples, static_cast<Latency>(index), json);
+  }
+  AddCostFields(result, samples, json);
+  json["generator_thread_count"] = result.thread_count;
+  json["generator_cpu_cores"] = EncodeNumber(result.generator_cpu_s / result.duration_s);
+  json["check_s"] = EncodeNumber(result.check_s);
+  json.update(EncodeCheckReport(result.check));
+  // The generator's count of unresolved operations also has those that it could never submit.
+  for (size_t index = 0; index < kCounterNames.size(); ++index) {
+    json[kCounterNames[index]] = result.statistics.GetTotalCount(static_cast<Counter>(index));
+  }
+  json["counters"] = result.node_counters;
+  return json;
+}
+
+std::string EncodeTimeline(BenchResult& result) {
+  std::string lines;
+  size_t index = 0;
+  for (Samples& samples : result.statistics.GetSeconds()) {
+    Json json = {
+        {"second", static_cast<int64_t>(index - result.statistics.GetWarmupSecondCount())}};
+    for (const Counter counter : {Counter::kOfferedPart, Counter::kCommittedPart, Counter::kShed,
+                                  Counter::kRetry, Counter::kRefused, Counter::kFailedRead}) {
+      json[kCounterNames[std::to_underlying(counter)]] = samples.GetCount(counter);
+    }
+    for (const Latency latency : {Latency::kPublish, Latency::kSharedPublish, Latency::kMerge,
+                                  Latency::kResolve, Latency::kGeneratorLag}) {
+      AddLatency(samples, latency, json);
+    }
+    AddStoreFields(GetStoreIncrease(result, index, index + 1), json);
+    lines += FormatJson(json);
+    ++index;
+  }
+  return lines;
+}
+
+std::string FormatReport(const Json& report) {
+  const auto format = [&](const char* key, int precision = 0) {
+    return FormatNumber(report[key], precision);
+  };
+  std::string text = fmt::format("{} nodes, {} s: {} parts/s committed of {} offered\n\n{}\n",
+                                 format("node_count"), report["duration_s"].get<double>(),
+                                 format("parts_per_second"), format("offered_parts_per_second"),
+                                 FormatLatencyTable(report));
+  if (!report["store_requests"].is_null()) {
+    text += fmt::format(
+        "store: {} requests and {} PUTs per part; ${} per million parts, ${} without reads\n",
+        format("store_requests_per_part", 3), format("store_puts_per_part", 3),
+        format("dollars_per_million_parts", 2),
+        format("dollars_per_million_parts_without_reads", 2));
+  }
+  text += fmt::format(
+      "calls: {} retried, {} refused, {} aborted, {} shed, {} failed reads, {} errors\n",
+      format("retry_count"), format("refused_count"), format("aborted_count"), format("shed_count"),
+      format("failed_read_count"), format("error_count"));
+  text += fmt::format("generator: {} threads, {} cores{}\n", format("generator_thread_count"),
+                      format("generator_cpu_cores", 2),
+                      report["generator_lag_p99_ms"] > kMaxHealthyLagMs
+                          ? "; its lag adds to the latencies, so give it more threads or cores"
+                          : "");
+  text += fmt::format("verified: {} of {} surviving parts\n", format("verified_part_count"),
+                      format("surviving_part_count"));
+  return text + FormatCheckReport(report);
+}
+
+Json EncodeCheckReport(const history::CheckReport& check) {
+  Json violations = Json::array();
+  for (const history::Violation& violation : check.violations) {
+    violations.push_back({{"promise", history::GetPromiseNumber(violation.kind)},
+                          {"kind", history::GetViolationName(violation.kind)},
+                          {"message", violation.message}});
+  }
+  return {{"event_count", check.event_count},
+          {"operation_count", check.operation_count},
+          {"unresolved_count", check.unresolved_count},
+          {"inconclusive_name_count", check.inconclusive_name_count},
+          {"violation_count", check.violation_count},
+          {"violations", std::move(violations)}};
+}
+
+std::string FormatCheckReport(const Json& report) {
+  std::string text;
+  for (const Json& violation : report["violations"]) {
+    text += fmt::format("promise {}, {}: {}\n", violation["promise"].dump(),
+                        GetString(violation, "kind"), GetString(violation, "message"));
+  }
+  return text + fmt::format(
+                    "history: {} operations, {} unresolved, {} inconclusive names, {} violations\n",
+                    report["operation_count"].dump(), report["unresolved_count"].dump(),
+                    report["inconclusive_name_count"].dump(), report["violation_count"].dump());
+}
+
+}  // namespace deed::bench

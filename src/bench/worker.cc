@@ -1,0 +1,60 @@
+#include "bench/worker.h"
+
+#include <utility>
+
+#include "bench/verifier.h"
+
+namespace deed::bench {
+
+Worker::Worker(const RunPlan& plan, size_t thread_index)
+    : plan_(plan), thread_index_(thread_index) {
+  loop_.RunBlocking([this]() -> Task<> {
+    client_ = std::make_unique<Client>(
+        loop_, *NodePool::Create(loop_, plan_.node_urls, plan_.token), plan_.client);
+    generator_ =
+        std::make_unique<Generator>(*client_, plan_.topology, plan_.generator, thread_index_);
+    co_return;
+  });
+}
+
+Worker::~Worker() {
+  loop_.RunBlocking([this]() -> Task<> {
+    phases_.CancelAll();
+    generator_.reset();
+    client_.reset();
+    co_return;
+  });
+}
+
+std::future<void> Worker::StartLoad() { return StartPhase(generator_->Run()); }
+
+std::future<void> Worker::StartVerification() {
+  const size_t thread_count = plan_.generator.thread_count;
+  std::vector<std::string> namespaces = generator_->GetSnapshotNamespaces();
+  for (size_t table = thread_index_; table < plan_.topology.GetTableCount();
+       table += thread_count) {
+    namespaces.push_back(plan_.topology.GetNamespace(TableIndex{table}));
+  }
+  const size_t max_read_count =
+      (plan_.max_verified_part_count / thread_count) +
+      (thread_index_ < plan_.max_verified_part_count % thread_count ? 1 : 0);
+  return StartPhase(
+      VerifyNamespaces(*client_, plan_.node_urls.size(), std::move(namespaces), max_read_count));
+}
+
+std::future<void> Worker::StartPhase(Task<> phase) {
+  std::promise<void> promise;
+  std::future<void> future = promise.get_future();
+  loop_.Post([this, task = RunPhase(std::move(phase), std::move(promise))]() mutable {
+    phases_.Spawn(std::move(task));
+  });
+  return future;
+}
+
+Task<> Worker::RunPhase(Task<> phase, std::promise<void> promise) {
+  co_await phase;
+  client_->FlushEvents();
+  promise.set_value();
+}
+
+}  // namespace deed::bench
