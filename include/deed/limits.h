@@ -10,6 +10,7 @@ inline constexpr size_t kMaxServerIdBytes = 255;
 inline constexpr size_t kMaxNamespaceBytes = 255;
 inline constexpr size_t kMaxPartNameBytes = 1024;
 inline constexpr size_t kMaxFilePathBytes = 1024;
+inline constexpr size_t kMaxVersionBytes = 64;
 inline constexpr size_t kMaxFilesPerPart = 100'000;
 inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;
 // Small files plus chunks of large files. The default chunk size cannot reach it.

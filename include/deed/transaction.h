@@ -99,6 +99,7 @@ enum class Reason {
   kTimeout,
   kOverloaded,
   kBelowHorizon,  // The operation id is older than the receipts that the namespace keeps.
+  kStoreError,    // The store denies access or holds an unreadable object; see the message.
 };
 
 // Return snake_case names, such as "committed" and "already_exists".

@@ -13,8 +13,8 @@
 namespace deed {
 namespace {
 
-// Bounds the copies and read-backs in flight for one attempt.
-constexpr size_t kMaxRequestsInFlight = 8;
+// Bounds the extra copies and read-backs in flight for one attempt.
+constexpr size_t kMaxHedgesInFlight = 8;
 // A damaged reply is transient; an object that fails this many reads is damaged itself.
 constexpr int kMaxCorruptReadCount = 5;
 // Without retry budget, transmissions are this many hedge delays apart.
@@ -29,7 +29,8 @@ class Resolution {
         policy_(pool.GetWritePolicy(attempt.request.traffic_class)),
         attempt_(std::move(attempt)),
         deadline_(deadline),
-        requests_(runtime_) {}
+        primary_(runtime_),
+        hedges_(runtime_) {}
 
   Task<AttemptOutcome> Run() {
     const TimePoint start_time = runtime_.GetTime();
@@ -63,12 +64,14 @@ class Resolution {
   TimePoint GetTimeAfter(Duration delay) { return std::min(deadline_, runtime_.GetTime() + delay); }
 
   void Hedge(Duration initial_delay) {
-    if (requests_.size() >= kMaxRequestsInFlight) {
-      return;
+    if (hedges_.size() >= kMaxHedgesInFlight) {
+      hedges_.CancelAll();  // After an outage, a new request succeeds before these time out.
     }
-    requests_.Spawn(ReadBack());
+    hedges_.Spawn(ReadBack());
+    // A bulk transfer in flight may be slow for lack of bandwidth, which more copies would worsen.
     const bool is_overdue =
-        runtime_.GetTime() - last_transmission_time_ >= kUnbudgetedDelayFactor * initial_delay;
+        runtime_.GetTime() - last_transmission_time_ >= kUnbudgetedDelayFactor * initial_delay &&
+        (primary_.size() == 0 || attempt_.request.traffic_class == TrafficClass::kControl);
     if (is_overdue || policy_.retry_budget.TryWithdraw()) {
       runtime_.Count<"attempt.retransmissions">();
       StartTransmission();
@@ -77,7 +80,7 @@ class Resolution {
 
   void StartTransmission() {
     last_transmission_time_ = runtime_.GetTime();
-    requests_.Spawn(Transmit());
+    (primary_.size() == 0 ? primary_ : hedges_).Spawn(Transmit());
   }
 
   Task<> Transmit() {
@@ -163,7 +166,8 @@ class Resolution {
   bool has_new_failure_ = false;
   std::optional<AttemptOutcome> outcome_;
   Condition changed_;
-  TaskScope requests_;
+  TaskScope primary_;  // One transmission, which gets its full timeout.
+  TaskScope hedges_;
 };
 
 }  // namespace

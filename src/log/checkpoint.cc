@@ -145,9 +145,10 @@ const TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key) 
   return term != checkpoint.terms().end() && get_key(*term) == key ? &*term : nullptr;
 }
 
-bool IsSnapshotDue(const TermState& term) {
-  return SumSizes(term.deltas()) + kRequestCostBytes * term.deltas_size() >
-         SumSizes(term.snapshot());
+bool IsSnapshotDue(const TermState& term, uint64_t snapshot_bytes) {
+  return SumSizes(term.snapshot()) + SumSizes(term.deltas()) +
+             kRequestCostBytes * term.deltas_size() >
+         2 * snapshot_bytes;
 }
 
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint) {
@@ -186,11 +187,14 @@ Task<Result<Cord>> ReadSection(PoolAccess& pool, LogId log, Section section, Tim
                            "corrupt object: the section at offset {} fails its checksum",
                            section.offset());
   };
-  GetRequest request{.key = ObjectId::ForCheckpoint(log, section.checkpoint_number()).ToKey(),
-                     .range = ByteRange{section.offset(), section.size()}};
-  DEED_CO_ASSIGN_OR_RETURN(GetReply reply,
-                           co_await ReadVerified(pool, std::move(request), verify, deadline));
-  co_return std::move(reply.body);
+  const GetRequest request{.key = ObjectId::ForCheckpoint(log, section.checkpoint_number()).ToKey(),
+                           .range = ByteRange{section.offset(), section.size()}};
+  Result<GetReply> reply = co_await ReadVerified(pool, request, verify, deadline);
+  if (reply.code() == StatusCode::kNotFound) {
+    co_return MakeError(StatusCode::kNotFound, "{} does not exist", request.key);
+  }
+  DEED_CO_RETURN_IF_ERROR(reply.status());
+  co_return std::move(reply->body);
 }
 
 }  // namespace deed

@@ -44,8 +44,9 @@ BuiltCheckpoint BuildCheckpoint(CheckpointInput input);
 // Returns the entry of a term, or null.
 const pb::Checkpoint::TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key);
 
-// Returns true if reading the deltas of `term` costs more than reading its snapshot.
-bool IsSnapshotDue(const pb::Checkpoint::TermState& term);
+// Returns true if reading the sections of `term` costs twice as much as reading a new snapshot of
+// `snapshot_bytes` would.
+bool IsSnapshotDue(const pb::Checkpoint::TermState& term, uint64_t snapshot_bytes);
 
 // Returns true if most bytes of the retained checkpoints are no longer in use.
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint);

@@ -111,9 +111,9 @@ Status HeadMonitor::Observe(Revision<pb::Head> head) {
   }
   if (head.stored.contents.revision() > head_.stored.contents.revision()) {
     head_ = std::move(head);
-    for (const pb::NamespaceTerm& request : head_.value.release_requests()) {
-      on_release_request_(request);
-    }
+  }
+  for (const pb::NamespaceTerm& request : head_.value.release_requests()) {
+    on_release_request_(request);
   }
   return {};
 }

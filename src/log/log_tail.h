@@ -37,6 +37,9 @@ class LogTail {
   // Fences the head, creates the seal unless one exists, and returns the final view.
   Task<Result<std::shared_ptr<const LogView>>> Seal(TimePoint deadline);
 
+  // Returns the view of the latest refresh, or null.
+  const std::shared_ptr<const LogView>& view() const { return view_; }
+
  private:
   Task<Status> ReadView();
   Task<Status> CreateSeal();

@@ -8,10 +8,14 @@
 #include "deed/node.h"
 #include "format/control.pb.h"
 #include "node/node_tuning.h"
+#include "runtime/condition.h"
 #include "runtime/peer_transport.h"
 #include "runtime/task.h"
 
 namespace deed {
+
+struct EncodedTransaction;
+struct NodeComponents;
 
 // A node on injected interfaces and one thread. The methods are those of deed::Node. Destroying it
 // without Close is a crash. Its Tasks and Holds must be destroyed before it.
@@ -44,10 +48,22 @@ class NodeCore {
 
   ReferenceSource& GetReferenceSource();
 
- private:
-  struct Components;
+  // For the other parts of this layer; see node/node_components.h.
+  NodeComponents& components() { return *components_; }
 
-  std::unique_ptr<Components> components_;
+ private:
+  // Returns the result of `task`, or cancels it and returns kUnavailable when the node closes.
+  template <typename T>
+  Task<Result<T>> RunUntilClosed(Task<Result<T>> task);
+
+  Task<Result<Outcome>> Submit(EncodedTransaction transaction, std::optional<OperationId> given_id,
+                               TimePoint deadline);
+  Task<Result<Outcome>> PollForOutcome(const OperationRequest& request);
+  TimePoint GetDeadline(std::chrono::milliseconds timeout) const;
+
+  std::unique_ptr<NodeComponents> components_;
+  uint64_t pending_operation_count_ = 0;
+  Future<bool> is_closed_;
 };
 
 }  // namespace deed

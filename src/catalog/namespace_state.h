@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/receipt_table.h"
+#include "deed/status.h"
+#include "format/records.pb.h"
+
+namespace deed {
+
+using PartPointer = std::shared_ptr<const pb::Part>;
+
+// A copy of a NamespaceState that shares its immutable parts, for encoding on any thread.
+struct NamespaceSnapshot {
+  // Returns serialized pb::SnapshotPiece messages of a few MiB each; at least one.
+  std::vector<std::string> Encode() const;
+
+  uint64_t last_index = 0;
+  pb::Horizon horizon;
+  std::vector<PartPointer> parts;
+  ReceiptTable receipts;
+  std::vector<pb::ReplacedVersions> replaced_versions;
+};
+
+// The fold of a namespace's changes.
+class NamespaceState {
+ public:
+  // Each key is a view of its part's name.
+  using PartMap = absl::btree_map<std::string_view, PartPointer>;
+
+  // `slot` is the segment that holds `change`.
+  void Apply(const pb::Change& change, const pb::Slot& slot);
+
+  // Adds a piece of an encoded snapshot. Pieces are loaded in order.
+  Status LoadPiece(pb::SnapshotPiece piece);
+
+  NamespaceSnapshot TakeSnapshot() const;
+
+  // Returns about the size of the encoded snapshot.
+  size_t EstimateEncodedBytes() const;
+
+  // Returns null for an absent name.
+  PartPointer FindPart(std::string_view name) const;
+
+  // Returns the segment that records the removal of the version with `index`, if that happened at
+  // or after `min_time_ms`.
+  std::optional<pb::Slot> FindRemoval(uint64_t index, uint64_t min_time_ms) const;
+
+  // Forgets the removals before `min_time_ms`. This is not logged, since it only ends retention.
+  void DropRemovalsBefore(uint64_t min_time_ms);
+
+  const PartMap& parts() const { return parts_; }
+  const ReceiptTable& receipts() const { return receipts_; }
+  const pb::Horizon& horizon() const { return horizon_; }
+  uint64_t last_index() const { return last_index_; }
+
+ private:
+  void InsertPart(PartPointer part);
+  void RecordRemoval(const pb::Part& part, uint64_t time_ms, const pb::Slot& slot);
+
+  PartMap parts_;
+  size_t part_bytes_ = 0;
+  ReceiptTable receipts_;
+  std::deque<pb::ReplacedVersions> replaced_versions_;
+  pb::Horizon horizon_;
+  uint64_t last_index_ = 0;
+};
+
+}  // namespace deed

@@ -1,0 +1,306 @@
+#include "catalog/planner.h"
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "catalog/manifest.h"
+#include "catalog/version.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxManifestBytesPerChange = size_t{2} << 20;
+
+struct Refusal {
+  pb::Receipt::Refusal reason;
+  std::string message;
+};
+
+using MaybeRefusal = std::optional<Refusal>;
+
+// A namespace with the mutations so far laid over it.
+struct Draft {
+  PartPointer FindPart(const std::string& name) const {
+    const auto edit = edits.find(name);
+    return edit == edits.end() ? state->FindPart(name) : edit->second;
+  }
+
+  std::vector<PartPointer> GetParts() const {
+    std::vector<PartPointer> parts;
+    for (const auto& [name, part] : state->parts()) {
+      if (!edits.contains(name)) {
+        parts.push_back(part);
+      }
+    }
+    for (const auto& [name, part] : edits) {
+      if (part != nullptr) {
+        parts.push_back(part);
+      }
+    }
+    return parts;
+  }
+
+  uint64_t term = 0;
+  const NamespaceState* state = nullptr;
+  uint64_t last_index = 0;
+  std::map<std::string, std::shared_ptr<pb::Part>, std::less<>> edits;  // Null for a removal.
+};
+
+std::string DescribePart(const std::string& namespace_name, const std::string& name) {
+  return fmt::format("part {} in namespace {}", QuoteText(name), QuoteText(namespace_name));
+}
+
+// Requires that `part` exists and has the version that `mutation` names, if any.
+MaybeRefusal CheckPresent(const PartPointer& part, const pb::Mutation& mutation,
+                          const std::string& namespace_name, const std::string& name) {
+  if (part == nullptr) {
+    return Refusal{pb::Receipt::NOT_FOUND, DescribePart(namespace_name, name) + " does not exist"};
+  }
+  if (mutation.has_if_version() && mutation.if_version() != FormatVersion(part->version())) {
+    return Refusal{pb::Receipt::VERSION_MISMATCH,
+                   fmt::format("{} does not have version {}", DescribePart(namespace_name, name),
+                               QuoteText(mutation.if_version()))};
+  }
+  return std::nullopt;
+}
+
+class Planner {
+ public:
+  Planner(const pb::Operation& operation, const PlannerInput& input)
+      : operation_(operation), input_(input) {
+    for (const auto& [name, entry] : input.namespaces) {
+      drafts_[name] = {entry.term, entry.state, entry.state->last_index(), {}};
+    }
+  }
+
+  std::vector<pb::Change> Plan() {
+    receipt_.set_operation_id(operation_.operation_id());
+    receipt_.set_mutation_digest(operation_.mutation_digest());
+    receipt_.set_content_digest(operation_.content_digest());
+    if (MaybeRefusal refusal = ApplyMutations()) {
+      receipt_.clear_bound_names();
+      receipt_.set_refusal(refusal->reason);
+      receipt_.set_message(std::move(refusal->message));
+    } else {
+      // The home is the least mutated namespace, so in reverse order its changes come last.
+      for (auto draft = drafts_.rbegin(); draft != drafts_.rend(); ++draft) {
+        AddChanges(draft->first, draft->second);
+      }
+    }
+    if (changes_.empty() || changes_.back().namespace_name() != input_.home) {
+      StartChange(input_.home);
+    }
+    *changes_.back().mutable_receipt() = std::move(receipt_);
+    return std::move(changes_);
+  }
+
+ private:
+  MaybeRefusal ApplyMutations() {
+    if (operation_.mutations().empty()) {
+      return Refusal{pb::Receipt::ABORTED, "the operation was aborted"};
+    }
+    const auto is_lost = [](const pb::Mutation& mutation) {
+      return mutation.has_upload() && !mutation.has_content();
+    };
+    if (std::ranges::any_of(operation_.mutations(), is_lost)) {
+      return Refusal{pb::Receipt::UPLOAD_LOST,
+                     "an upload is unknown or was lost; stage it again and use a new operation id"};
+    }
+    for (int index = 0; index < operation_.mutations_size(); ++index) {
+      if (MaybeRefusal refusal = ApplyMutation(index)) {
+        return refusal;
+      }
+    }
+    return std::nullopt;
+  }
+
+  MaybeRefusal ApplyMutation(int index) {
+    const pb::Mutation& mutation = operation_.mutations(index);
+    switch (mutation.type()) {
+      case pb::Mutation::PUT:
+        return ApplyPut(mutation);
+      case pb::Mutation::DROP:
+        return ApplyDrop(mutation);
+      case pb::Mutation::SNAPSHOT:
+        return ApplySnapshot(mutation, index);
+      default:
+        return ApplyToSourcePart(mutation, index);
+    }
+  }
+
+  MaybeRefusal ApplyPut(const pb::Mutation& mutation) {
+    MaybeRefusal refusal;
+    if (mutation.has_if_version()) {
+      refusal =
+          CheckPresent(drafts_.at(mutation.target_namespace()).FindPart(mutation.target_name()),
+                       mutation, mutation.target_namespace(), mutation.target_name());
+    } else if (!mutation.overwrite()) {
+      refusal = CheckTargetAbsent(mutation);
+    }
+    if (!refusal) {
+      BindTarget(mutation, mutation.content());
+    }
+    return refusal;
+  }
+
+  // Applies a REMOVE, a RENAME or a CLONE.
+  MaybeRefusal ApplyToSourcePart(const pb::Mutation& mutation, int index) {
+    PartPointer source;
+    if (const auto copied = input_.copied_parts.find(index); copied == input_.copied_parts.end()) {
+      source = drafts_.at(mutation.source_namespace()).FindPart(mutation.source_name());
+    } else if (!copied->second.empty()) {
+      source = copied->second.front();
+    }
+    MaybeRefusal refusal =
+        CheckPresent(source, mutation, mutation.source_namespace(), mutation.source_name());
+    if (!refusal && mutation.type() != pb::Mutation::REMOVE) {
+      refusal = CopyToTarget(mutation, source->content());
+    }
+    if (!refusal && mutation.type() != pb::Mutation::CLONE) {
+      drafts_.at(mutation.source_namespace()).edits[mutation.source_name()] = nullptr;
+    }
+    return refusal;
+  }
+
+  MaybeRefusal CopyToTarget(const pb::Mutation& mutation, const pb::Content& source) {
+    if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
+      return refusal;
+    }
+    if (!mutation.has_upload() && mutation.remove_paths().empty()) {
+      BindTarget(mutation, source);
+      return std::nullopt;
+    }
+    const Result<pb::Content> derived =
+        DeriveContent(source, mutation.content(),
+                      {mutation.remove_paths().begin(), mutation.remove_paths().end()});
+    if (!derived.ok()) {
+      return Refusal{derived.code() == StatusCode::kNotFound ? pb::Receipt::NOT_FOUND
+                                                             : pb::Receipt::INVALID_MANIFEST,
+                     derived.status().message()};
+    }
+    BindTarget(mutation, *derived);
+    return std::nullopt;
+  }
+
+  MaybeRefusal ApplyDrop(const pb::Mutation& mutation) {
+    Draft& draft = drafts_.at(mutation.source_namespace());
+    for (const PartPointer& part : draft.GetParts()) {
+      draft.edits[part->name()] = nullptr;
+    }
+    return std::nullopt;
+  }
+
+  MaybeRefusal ApplySnapshot(const pb::Mutation& mutation, int index) {
+    Draft& target = drafts_.at(mutation.target_namespace());
+    if (!target.GetParts().empty()) {
+      return Refusal{
+          pb::Receipt::ALREADY_EXISTS,
+          fmt::format("namespace {} is not empty", QuoteText(mutation.target_namespace()))};
+    }
+    const auto copied = input_.copied_parts.find(index);
+    for (const PartPointer& part : copied == input_.copied_parts.end()
+                                       ? drafts_.at(mutation.source_namespace()).GetParts()
+                                       : copied->second) {
+      Bind(target, part->name(), part->content());
+    }
+    return std::nullopt;
+  }
+
+  MaybeRefusal CheckTargetAbsent(const pb::Mutation& mutation) const {
+    if (drafts_.at(mutation.target_namespace()).FindPart(mutation.target_name()) == nullptr) {
+      return std::nullopt;
+    }
+    return Refusal{
+        pb::Receipt::ALREADY_EXISTS,
+        DescribePart(mutation.target_namespace(), mutation.target_name()) + " already exists"};
+  }
+
+  void BindTarget(const pb::Mutation& mutation, const pb::Content& content) {
+    pb::Receipt::BoundName& bound = *receipt_.add_bound_names();
+    if (mutation.target_namespace() != input_.home) {
+      bound.set_namespace_name(mutation.target_namespace());
+    }
+    bound.set_name(mutation.target_name());
+    *bound.mutable_version() =
+        Bind(drafts_.at(mutation.target_namespace()), mutation.target_name(), content);
+  }
+
+  const pb::Version& Bind(Draft& draft, const std::string& name, const pb::Content& content) {
+    auto part = std::make_shared<pb::Part>();
+    part->set_name(name);
+    part->mutable_version()->set_term(draft.term);
+    part->mutable_version()->set_index(++draft.last_index);
+    part->set_owner(operation_.owner());
+    part->set_operation_id(operation_.operation_id());
+    part->set_commit_time_ms(input_.time_ms);
+    *part->mutable_content() = content;
+    draft.edits[name] = part;
+    return part->version();
+  }
+
+  void StartChange(const std::string& namespace_name) {
+    pb::Change& change = changes_.emplace_back();
+    change.set_namespace_name(namespace_name);
+    change.set_term(drafts_.at(namespace_name).term);
+    change.set_time_ms(input_.time_ms);
+  }
+
+  void AddChanges(const std::string& namespace_name, Draft& draft) {
+    int part_count = input_.max_parts_per_change;
+    size_t manifest_bytes = 0;
+    for (auto& [name, added] : draft.edits) {
+      if (part_count >= input_.max_parts_per_change ||
+          manifest_bytes >= kMaxManifestBytesPerChange) {
+        StartChange(namespace_name);
+        changes_.back().set_last_index(draft.last_index);
+        part_count = 0;
+        manifest_bytes = 0;
+      }
+      ++part_count;
+      // S23: the removed references come from the leader's own state.
+      if (const PartPointer removed = draft.state->FindPart(name)) {
+        manifest_bytes += removed->content().files().size();
+        *changes_.back().add_removed() = *removed;
+      }
+      if (added != nullptr) {
+        manifest_bytes += added->content().files().size();
+        *changes_.back().add_added() = std::move(*added);
+      }
+    }
+  }
+
+  const pb::Operation& operation_;
+  const PlannerInput& input_;
+  std::map<std::string, Draft> drafts_;
+  pb::Receipt receipt_;
+  std::vector<pb::Change> changes_;
+};
+
+}  // namespace
+
+bool IsCopy(const pb::Mutation& mutation) {
+  return mutation.type() == pb::Mutation::CLONE || mutation.type() == pb::Mutation::SNAPSHOT;
+}
+
+std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation) {
+  std::set<std::string> names;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (!mutation.source_namespace().empty() && !IsCopy(mutation)) {
+      names.insert(mutation.source_namespace());
+    }
+    if (!mutation.target_namespace().empty()) {
+      names.insert(mutation.target_namespace());
+    }
+  }
+  return names;
+}
+
+std::vector<pb::Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input) {
+  return Planner(operation, input).Plan();
+}
+
+}  // namespace deed

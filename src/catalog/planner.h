@@ -1,0 +1,40 @@
+// Evaluation of a transaction against the states of its namespaces (S12).
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/namespace_state.h"
+#include "format/peer.pb.h"
+
+namespace deed {
+
+// Returns true if `mutation` reads its source namespace without changing it.
+bool IsCopy(const pb::Mutation& mutation);
+
+// Returns the namespaces that `operation` changes. The first is its home.
+std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation);
+
+struct PlannerInput {
+  struct Namespace {
+    uint64_t term = 0;
+    const NamespaceState* state = nullptr;
+  };
+
+  std::string home;
+  // The home, every mutated namespace, and the source of each copy that `copied_parts` lacks.
+  std::map<std::string, Namespace> namespaces;
+  // By mutation index: the source parts of a copy whose source has another leader.
+  std::map<int, std::vector<PartPointer>> copied_parts;
+  uint64_t time_ms = 0;
+  int max_parts_per_change = 0;
+};
+
+// Returns the changes of the record that executes `operation`. The last one holds the receipt, and
+// is the only one if the operation is refused.
+std::vector<pb::Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input);
+
+}  // namespace deed

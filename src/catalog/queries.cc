@@ -1,0 +1,121 @@
+#include "catalog/queries.h"
+
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "catalog/version.h"
+
+namespace deed {
+namespace {
+
+pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
+                        uint64_t min_removal_time_ms) {
+  const pb::Request::Resolve& resolve = request.resolve();
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  const PartPointer part = state.FindPart(resolve.name());
+  if (part != nullptr &&
+      (!resolve.has_version() || resolve.version() == FormatVersion(part->version()))) {
+    *reply.add_parts() = *part;
+    return reply;
+  }
+  const std::optional<uint64_t> index = ParseVersionIndex(resolve.version());
+  if (!index || *index > state.last_index()) {
+    return reply;
+  }
+  if (std::optional<pb::Slot> slot = state.FindRemoval(*index, min_removal_time_ms)) {
+    *reply.mutable_removal_slot() = std::move(*slot);
+    return reply;
+  }
+  return MakeErrorReply(MakeError(StatusCode::kExpired,
+                                  "version {} of part {} is not current and is no longer retained",
+                                  QuoteText(resolve.version()), QuoteText(resolve.name())));
+}
+
+void CopyWithoutLocations(const pb::Part& part, pb::Part& copy) {
+  copy.set_name(part.name());
+  *copy.mutable_version() = part.version();
+  copy.set_owner(part.owner());
+  copy.set_operation_id(part.operation_id());
+  copy.set_commit_time_ms(part.commit_time_ms());
+  copy.mutable_content()->set_manifest_id(part.content().manifest_id());
+  copy.mutable_content()->set_size(part.content().size());
+}
+
+pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list) {
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  const NamespaceState::PartMap& parts = state.parts();
+  auto entry = list.start_after() < list.prefix() ? parts.lower_bound(list.prefix())
+                                                  : parts.upper_bound(list.start_after());
+  for (; entry != parts.end() && entry->first.starts_with(list.prefix()); ++entry) {
+    if (static_cast<uint64_t>(reply.parts_size()) == list.limit()) {
+      reply.set_is_truncated(true);
+      break;
+    }
+    CopyWithoutLocations(*entry->second, *reply.add_parts());
+  }
+  return reply;
+}
+
+}  // namespace
+
+pb::Reply MakeReply(pb::Reply::Code code) {
+  pb::Reply reply;
+  reply.set_code(code);
+  return reply;
+}
+
+pb::Reply MakeErrorReply(const Status& error) {
+  pb::Reply reply = MakeReply(pb::Reply::FAILED);
+  reply.set_error_code(std::to_underlying(error.code()));
+  reply.set_error_message(error.message());
+  return reply;
+}
+
+Status GetReplyError(const pb::Reply& reply) {
+  if (reply.code() != pb::Reply::FAILED) {
+    return {};
+  }
+  const auto code = static_cast<StatusCode>(reply.error_code());
+  return {code == StatusCode::kOk ? StatusCode::kUnavailable : code, reply.error_message()};
+}
+
+pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id) {
+  const OperationId id{CopyBytes<16>(operation_id)};
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  if (std::optional<pb::Receipt> receipt = state.receipts().Find(id)) {
+    *reply.mutable_receipt() = std::move(*receipt);
+    return reply;
+  }
+  if (id.GetTimestampMs() >= state.horizon().horizon_ms()) {
+    return MakeReply(pb::Reply::NO_RECEIPT);
+  }
+  // The receipt may have been dropped. A part that the operation bound still proves its commit.
+  for (const auto& [name, part] : state.parts()) {
+    if (part->operation_id() == operation_id) {
+      pb::Receipt::BoundName& bound = *reply.mutable_receipt()->add_bound_names();
+      bound.set_name(part->name());
+      *bound.mutable_version() = part->version();
+    }
+  }
+  if (!reply.has_receipt()) {
+    reply.set_code(pb::Reply::BELOW_HORIZON);
+    reply.set_horizon_ms(state.horizon().horizon_ms());
+  }
+  return reply;
+}
+
+pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
+                      uint64_t min_removal_time_ms) {
+  switch (request.body_case()) {
+    case pb::Request::kResolve:
+      return AnswerResolve(state, request, min_removal_time_ms);
+    case pb::Request::kList:
+      return AnswerList(state, request.list());
+    default:
+      return FindOutcome(state, request.find_operation_id());
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,27 @@
+// Answers to requests that change nothing. The caller proves that the state is in effect.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "catalog/namespace_state.h"
+#include "deed/status.h"
+#include "format/peer.pb.h"
+
+namespace deed {
+
+pb::Reply MakeReply(pb::Reply::Code code);
+pb::Reply MakeErrorReply(const Status& error);
+
+// Returns the error of a FAILED reply, and an OK status for any other.
+Status GetReplyError(const pb::Reply& reply);
+
+// Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT (S13, S14).
+pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id);
+
+// Answers a resolve, list or find_operation_id request. Versions that were replaced before
+// `min_removal_time_ms` are expired.
+pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
+                      uint64_t min_removal_time_ms);
+
+}  // namespace deed

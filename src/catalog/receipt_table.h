@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "deed/operation_id.h"
+#include "deed/status.h"
+#include "format/records.pb.h"
+
+namespace deed {
+
+// The receipts of one namespace. A busy namespace has millions and looks almost none of them up
+// again, so all but the newest are kept in immutable, compressed runs. Copies share the runs.
+class ReceiptTable {
+ public:
+  using RunPointer = std::shared_ptr<const pb::ReceiptRun>;
+
+  void Insert(const pb::Receipt& receipt);
+  Status InsertRun(pb::ReceiptRun run);
+
+  std::optional<pb::Receipt> Find(const OperationId& id) const;
+
+  // Drops receipts whose ids are older than `horizon_ms`. Some of them may remain.
+  void DropBefore(uint64_t horizon_ms);
+
+  bool empty() const { return recent_.empty() && runs_.empty(); }
+  uint64_t GetNewestTimestampMs() const;
+  size_t GetEncodedBytes() const;
+
+  // Serialized pb::Receipt messages.
+  const absl::btree_map<OperationId, std::string>& recent() const { return recent_; }
+  const std::vector<RunPointer>& runs() const { return runs_; }
+
+ private:
+  void CompressOldest();
+  void AddRun(pb::ReceiptRun run);
+
+  absl::btree_map<OperationId, std::string> recent_;
+  std::vector<RunPointer> runs_;
+  OperationId greatest_run_id_;
+};
+
+}  // namespace deed

@@ -1,0 +1,152 @@
+#include "node/checkpointer.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "node/binding.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// A smaller checkpoint is encoded on the node's thread in about a millisecond.
+constexpr size_t kMinOffloadedPartCount = 2000;
+constexpr Duration kBindingTimeout = 5s;
+
+SnapshotEncoder CaptureSnapshot(const NamespaceState& state) {
+  return [snapshot = state.TakeSnapshot()] { return snapshot.Encode(); };
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(NodeContext& context, Leader& leader, EpochTracker& epochs,
+                           HoldTable& holds)
+    : context_(context),
+      leader_(leader),
+      epochs_(epochs),
+      holds_(holds),
+      runs_(context.runtime, [this] { return RunCheckpoint(); }) {}
+
+bool Checkpointer::IsCheckpointDue() const {
+  return leader_.writer().IsCheckpointDue() ||
+         std::max(leader_.min_epoch(), leader_.LimitEpoch(epochs_.GetSettledEpoch())) >
+             named_epoch_ ||
+         leader_.first_adoption_time() <=
+             context_.runtime.GetTime() - context_.tuning.adoption_checkpoint_delay;
+}
+
+Task<Status> Checkpointer::RunCheckpoint() {
+  if (leader_.writer().is_ended()) {
+    co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", leader_.log().ToString());
+  }
+  // Nothing suspends between the raise and the capture, so every later record obeys the new epoch.
+  const Epoch epoch = std::max(leader_.min_epoch(), leader_.LimitEpoch(epochs_.GetSettledEpoch()));
+  holds_.LogHoldsBelow(epoch);
+  leader_.SetMinEpoch(epoch);
+  CheckpointInput input = CaptureInput();
+  if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
+  }
+  // The capture included unproven records. It is the fold of proven slots only from here on (S8).
+  DEED_CO_RETURN_IF_ERROR(
+      co_await leader_.writer().WaitUntilProven(latest_.position(), kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await leader_.head().NameCheckpoint(latest_.number(), latest_.position(), epoch));
+  named_epoch_ = epoch;
+  co_return co_await UpdateBindings();
+}
+
+CheckpointInput Checkpointer::CaptureInput() {
+  CheckpointInput input{.log = leader_.log(),
+                        .previous = latest_,
+                        .segments = leader_.writer().TakeSegments(),
+                        .dropped_terms = std::exchange(unlisted_terms_, {})};
+  for (const LedNamespacePointer& led : leader_.TakeAdoptedTerms()) {
+    input.snapshots.emplace(TermKey(led->name, led->term), CaptureSnapshot(led->state));
+    if (led->term > 1) {
+      unpruned_terms_.emplace(led->name, led->term);
+    }
+  }
+  const bool is_full = IsFullCheckpointDue(latest_);
+  for (const auto& [name, led] : leader_.namespaces()) {
+    if (NeedsSnapshot(*led, is_full)) {
+      input.snapshots.emplace(TermKey(name, led->term), CaptureSnapshot(led->state));
+    }
+  }
+  return input;
+}
+
+bool Checkpointer::NeedsSnapshot(const LedNamespace& led, bool is_full) const {
+  const pb::Checkpoint::TermState* term = FindTerm(latest_, {led.name, led.term});
+  if (term == nullptr) {
+    return false;  // It was adopted since, and has its first snapshot.
+  }
+  return is_full || (led.appended_position > latest_.position() &&
+                     IsSnapshotDue(*term, led.state.EstimateEncodedBytes()));
+}
+
+Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
+  size_t part_count = 0;
+  for (const auto& [name, led] : leader_.namespaces()) {
+    part_count += input.snapshots.contains({name, led->term}) ? led->state.parts().size() : 0;
+  }
+  for (const SegmentPointer& segment : input.segments) {
+    part_count += segment->changes_size();
+  }
+  BuiltCheckpoint checkpoint;
+  if (part_count < kMinOffloadedPartCount) {
+    checkpoint = BuildCheckpoint(std::move(input));
+  } else {
+    checkpoint = co_await RunOnWorker(context_.runtime, [input = std::move(input)]() mutable {
+      return BuildCheckpoint(std::move(input));
+    });
+  }
+  latest_ = std::move(checkpoint.metadata);
+  const std::string key = ObjectId::ForCheckpoint(leader_.log(), latest_.number()).ToKey();
+  Attempt attempt = Attempt::Create(
+      key, {ObjectKind::kCheckpoint, latest_.SerializeAsString(), std::move(checkpoint.payload)},
+      context_.pool.CreateAttemptId(), TrafficClass::kBulk);
+  if (!co_await ResolveAttemptToEnd(context_.pool, std::move(attempt))) {
+    leader_.writer().End();
+    co_return MakeError(StatusCode::kCorrupt, "{} holds a foreign object", key);
+  }
+  context_.runtime.Count<"node.checkpoints">();
+  co_return Status();
+}
+
+Task<Status> Checkpointer::UpdateBindings() {
+  std::set<TermKey> key_set = unpruned_terms_;
+  for (const pb::Checkpoint::TermState& term : latest_.terms()) {
+    if (term.is_released()) {
+      key_set.emplace(term.namespace_name(), term.term());
+    }
+  }
+  const std::vector<TermKey> keys(key_set.begin(), key_set.end());
+  co_return co_await RunInParallel(context_.runtime, keys.size(), 32,
+                                   [&](size_t index) { return UpdateBinding(keys[index]); });
+}
+
+// Drops the predecessors of a term that the named checkpoint contains (S11).
+Task<Status> Checkpointer::UpdateBinding(TermKey key) {
+  const auto prune = [&](pb::Binding& binding) {
+    const uint64_t oldest_term = GetOldestTermNumber(binding);
+    if (oldest_term == 0 || oldest_term >= key.second) {
+      return false;
+    }
+    binding.mutable_terms()->DeleteSubrange(0, static_cast<int>(key.second - oldest_term));
+    return true;
+  };
+  DEED_CO_ASSIGN_OR_RETURN(
+      const BindingRevision binding,
+      co_await UpdateRegister<pb::Binding>(context_.pool, GetBindingKey(key.first), prune,
+                                           context_.runtime.GetTime() + kBindingTimeout));
+  unpruned_terms_.erase(key);
+  // The checkpoint must hold the release, or a later segment would name a term that it lacks.
+  if (GetOldestTermNumber(binding.value) > key.second && FindTerm(latest_, key)->is_released()) {
+    unlisted_terms_.insert(std::move(key));
+  }
+  co_return Status();
+}
+
+}  // namespace deed

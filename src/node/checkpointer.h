@@ -1,0 +1,45 @@
+#pragma once
+
+#include <set>
+
+#include "log/checkpoint.h"
+#include "node/epoch_tracker.h"
+#include "node/hold_table.h"
+#include "node/leader.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// Writes the checkpoints of one log, raises its min_epoch with them, and drops the terms that they
+// supersede from bindings and from later checkpoints (S8, S11, S16).
+class Checkpointer {
+ public:
+  Checkpointer(NodeContext& context, Leader& leader, EpochTracker& epochs, HoldTable& holds);
+
+  bool IsCheckpointDue() const;
+
+  // Returns once the head names a checkpoint of everything appended before the call.
+  Task<Status> Checkpoint(TimePoint deadline) { return runs_.Run(deadline); }
+
+ private:
+  Task<Status> RunCheckpoint();
+  CheckpointInput CaptureInput();
+  bool NeedsSnapshot(const LedNamespace& led, bool is_full) const;
+  Task<Status> WriteCheckpoint(CheckpointInput input);
+  Task<Status> UpdateBindings();
+  Task<Status> UpdateBinding(TermKey key);
+
+  NodeContext& context_;
+  Leader& leader_;
+  EpochTracker& epochs_;
+  HoldTable& holds_;
+  pb::Checkpoint latest_;
+  Epoch named_epoch_ = 0;  // The min_epoch in the head.
+  // Terms in `latest_` whose bindings may still list predecessors.
+  std::set<TermKey> unpruned_terms_;
+  // Released terms in `latest_` that their bindings no longer list.
+  std::set<TermKey> unlisted_terms_;
+  Coalescer runs_;
+};
+
+}  // namespace deed

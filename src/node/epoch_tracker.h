@@ -1,0 +1,37 @@
+#pragma once
+
+#include "node/node_context.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Follows the collector's announcements (S16).
+class EpochTracker {
+ public:
+  explicit EpochTracker(NodeContext& context) : context_(context) {}
+
+  // Returns the newest round that the node has seen announced.
+  Epoch epoch() const { return epoch_; }
+
+  // Returns an epoch that the other nodes have had time to see, so that few of their pins are
+  // older.
+  Epoch GetSettledEpoch() const;
+
+  // Records that round `epoch` is announced.
+  void Observe(Epoch epoch);
+
+  Task<Status> Refresh(TimePoint deadline);
+
+  // Refreshes periodically, for ever.
+  Task<> Poll();
+
+ private:
+  Duration GetPollInterval() const;
+
+  NodeContext& context_;
+  Epoch epoch_ = 0;
+  Epoch previous_epoch_ = 0;
+  TimePoint observed_time_;
+};
+
+}  // namespace deed

@@ -1,0 +1,171 @@
+#include "node/leader.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <utility>
+
+#include "catalog/queries.h"
+
+namespace deed {
+namespace {
+
+size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
+
+// Returns the position of the last appended record that changed what `request` reads.
+uint64_t GetLastEditPosition(const LedNamespace& led, const pb::Request& request) {
+  if (!request.has_resolve()) {
+    return led.appended_position;
+  }
+  const auto edits = std::views::reverse(led.unproven_edits);
+  const auto edit = std::ranges::find(edits, HashName(request.resolve().name()),
+                                      &LedNamespace::UnprovenEdit::name_hash);
+  return edit == edits.end() ? 0 : edit->position;
+}
+
+}  // namespace
+
+pb::Change CreateChange(const LedNamespace& led) {
+  pb::Change change;
+  change.set_namespace_name(led.name);
+  change.set_term(led.term);
+  return change;
+}
+
+Leader::Leader(NodeContext& context, LogId log, Revision<pb::Head> head, Epoch min_epoch)
+    : context_(context),
+      min_epoch_(min_epoch),
+      writer_(context.pool, log, context.tuning.log),
+      head_(context.pool, writer_, context.tuning.log, std::move(head),
+            [this](const pb::NamespaceTerm& request) {
+              RequestRelease(request.namespace_name(), request.term());
+            }) {}
+
+LedNamespacePointer Leader::Find(std::string_view name) const {
+  const auto entry = namespaces_.find(name);
+  return IsServing() && entry != namespaces_.end() ? entry->second : nullptr;
+}
+
+void Leader::Adopt(std::string name, uint64_t term, NamespaceState state) {
+  auto led = std::make_shared<LedNamespace>();
+  led->name = name;
+  led->term = term;
+  led->state = std::move(state);
+  adopted_terms_.push_back(led);
+  first_adoption_time_ = std::min(first_adoption_time_, context_.runtime.GetTime());
+  DEED_CHECK(namespaces_.emplace(std::move(name), std::move(led)).second);
+}
+
+uint64_t Leader::Append(Record record) {
+  std::vector<std::pair<LedNamespace*, size_t>> edit_starts;
+  const auto apply = [&](const pb::Change& change, const pb::Slot& slot) {
+    LedNamespace& led = *namespaces_.at(change.namespace_name());
+    DEED_CHECK(led.term == change.term());
+    led.state.Apply(change, slot);
+    while (!led.unproven_edits.empty() &&
+           led.unproven_edits.front().position <= writer_.proven_position()) {
+      led.unproven_edits.pop_front();
+    }
+    edit_starts.emplace_back(&led, led.unproven_edits.size());
+    for (const auto* parts : {&change.removed(), &change.added()}) {
+      for (const pb::Part& part : *parts) {
+        led.unproven_edits.push_back({HashName(part.name()), slot.sequence() + 1});
+      }
+    }
+  };
+  const uint64_t position = writer_.Append(std::move(record), apply);
+  // A record that spans segments takes effect with the last one.
+  for (const auto& [led, start_index] : edit_starts) {
+    led->appended_position = position;
+    for (size_t index = start_index;
+         index < led->unproven_edits.size() && led->unproven_edits[index].position != position;
+         ++index) {
+      led->unproven_edits[index].position = position;
+    }
+  }
+  return position;
+}
+
+Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& request,
+                              TimePoint deadline) {
+  pb::Reply reply = AnswerQuery(led->state, request, context_.GetMinRemovalTimeMs());
+  if (request.has_find_operation_id()) {
+    co_return co_await ProveOutcome(led, std::move(reply), deadline);
+  }
+  const uint64_t position = GetLastEditPosition(*led, request);
+  Status status = co_await head_.ProveOpen(deadline);
+  if (status.ok()) {
+    status = co_await writer_.WaitUntilProven(position, deadline);
+  }
+  co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+}
+
+Task<pb::Reply> Leader::ProveOutcome(LedNamespacePointer led, pb::Reply reply, TimePoint deadline) {
+  uint64_t position = 0;
+  if (reply.code() == pb::Reply::OK && !reply.receipt().has_slot()) {
+    position = led->appended_position;
+  } else if (reply.receipt().slot().log_id() == log().value) {
+    position = reply.receipt().slot().sequence() + 1;
+  }
+  const Status status = co_await writer_.WaitUntilProven(position, deadline);
+  co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+}
+
+void Leader::RequestRelease(std::string_view name, uint64_t term) {
+  if (const LedNamespacePointer led = Find(name); led != nullptr && led->term == term) {
+    led->is_release_requested = true;
+    ReleaseIfUnlocked(*led);
+  }
+}
+
+void Leader::Unlock(LedNamespace& led) {
+  --led.lock_count;
+  ReleaseIfUnlocked(led);
+}
+
+Task<Status> Leader::Release(LedNamespacePointer led, TimePoint deadline) {
+  RequestRelease(led->name, led->term);
+  if (!co_await released_.WaitUntil([&] { return led->is_released || !IsServing(); }, deadline) ||
+      !led->is_released) {
+    co_return MakeError(StatusCode::kUnavailable, "log {} has not released the namespace",
+                        log().ToString());
+  }
+  co_return co_await writer_.WaitUntilProven(led->appended_position, deadline);
+}
+
+bool Leader::HasReleased(const std::string& name, uint64_t term) const {
+  const auto entry = released_terms_.find(name);
+  return entry != released_terms_.end() && entry->second >= term;
+}
+
+Duration Leader::GetStallDuration() const {
+  return std::max(writer_.GetStallDuration(), head_.GetStallDuration());
+}
+
+Epoch Leader::LimitEpoch(Epoch epoch) const {
+  return active_pins_.empty() ? epoch : std::min(epoch, *active_pins_.begin());
+}
+
+std::vector<LedNamespacePointer> Leader::TakeAdoptedTerms() {
+  first_adoption_time_ = kNoDeadline;
+  return std::exchange(adopted_terms_, {});
+}
+
+void Leader::ReleaseIfUnlocked(LedNamespace& led) {
+  if (!led.is_release_requested || led.lock_count > 0) {
+    return;
+  }
+  if (IsServing()) {
+    context_.runtime.Count<"node.releases">();
+    pb::Change release = CreateChange(led);
+    release.set_is_release(true);
+    Append({.changes = {std::move(release)}});
+    // S10: the leader stops serving when it appends the release.
+    led.is_released = true;
+    released_terms_[led.name] = led.term;
+    namespaces_.erase(led.name);
+  }
+  released_.NotifyAll();
+}
+
+}  // namespace deed

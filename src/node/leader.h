@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "catalog/namespace_state.h"
+#include "format/peer.pb.h"
+#include "log/checkpoint.h"
+#include "log/head_monitor.h"
+#include "log/log_writer.h"
+#include "node/node_context.h"
+
+namespace deed {
+
+// One term of a namespace, at its leader.
+struct LedNamespace {
+  struct UnprovenEdit {
+    size_t name_hash = 0;
+    uint64_t position = 0;
+  };
+
+  std::string name;
+  uint64_t term = 0;
+  // Includes the records that are appended but not yet proven.
+  NamespaceState state;
+  std::deque<UnprovenEdit> unproven_edits;
+  uint64_t appended_position = 0;
+
+  // Transactions that wait for other namespaces defer a release (S12).
+  int lock_count = 0;
+  bool is_release_requested = false;
+  bool is_released = false;
+};
+
+using LedNamespacePointer = std::shared_ptr<LedNamespace>;
+
+// Returns a change of `led`'s term that has no effect yet.
+pb::Change CreateChange(const LedNamespace& led);
+
+// One open log and the namespaces that it leads. Once the log has ended it leads none.
+class Leader {
+ public:
+  Leader(NodeContext& context, LogId log, Revision<pb::Head> head, Epoch min_epoch);
+
+  // Returns null unless the namespace is being served.
+  LedNamespacePointer Find(std::string_view name) const;
+
+  // Starts serving a term whose binding is proven to name this log (S10).
+  void Adopt(std::string name, uint64_t term, NamespaceState state);
+
+  // Applies `record` to its namespaces and appends it. Returns its position.
+  uint64_t Append(Record record);
+
+  // Answers a query after the proofs that S15 requires.
+  Task<pb::Reply> Query(LedNamespacePointer led, const pb::Request& request, TimePoint deadline);
+
+  // Returns `reply`, a result of FindOutcome on `led`, once the record behind it is proven.
+  Task<pb::Reply> ProveOutcome(LedNamespacePointer led, pb::Reply reply, TimePoint deadline);
+
+  // Releases `term` as soon as it is not locked. Does nothing unless it is being served.
+  void RequestRelease(std::string_view name, uint64_t term);
+  void Unlock(LedNamespace& led);
+  // Requests the release and waits until it is in effect.
+  Task<Status> Release(LedNamespacePointer led, TimePoint deadline);
+  bool HasReleased(const std::string& name, uint64_t term) const;
+
+  // Serves no further request. Appended records are still proven and answered.
+  void StopServing() { is_stopped_ = true; }
+  bool IsServing() const { return !is_stopped_ && !writer_.is_ended(); }
+
+  // Returns the time for which a write or a head read has been waiting for the store.
+  Duration GetStallDuration() const;
+
+  // Returns the least of `epoch` and the members of `active_pins`.
+  Epoch LimitEpoch(Epoch epoch) const;
+  void SetMinEpoch(Epoch epoch) { min_epoch_ = epoch; }
+  Epoch min_epoch() const { return min_epoch_; }
+  // The pins of this leader's own reads for copies, which would otherwise become stale.
+  std::multiset<Epoch>& active_pins() { return active_pins_; }
+
+  // Returns the terms adopted since the previous call, including those already released.
+  std::vector<LedNamespacePointer> TakeAdoptedTerms();
+  // Returns the time of the oldest adoption that TakeAdoptedTerms has not returned.
+  TimePoint first_adoption_time() const { return first_adoption_time_; }
+
+  const std::map<std::string, LedNamespacePointer, std::less<>>& namespaces() const {
+    return namespaces_;
+  }
+  LogId log() const { return writer_.log(); }
+  LogWriter& writer() { return writer_; }
+  HeadMonitor& head() { return head_; }
+
+ private:
+  void ReleaseIfUnlocked(LedNamespace& led);
+
+  NodeContext& context_;
+  Epoch min_epoch_;
+  std::multiset<Epoch> active_pins_;
+  bool is_stopped_ = false;
+  std::map<std::string, LedNamespacePointer, std::less<>> namespaces_;
+  std::vector<LedNamespacePointer> adopted_terms_;
+  TimePoint first_adoption_time_ = kNoDeadline;
+  // The newest released term of each namespace.
+  std::map<std::string, uint64_t> released_terms_;
+  Condition released_;
+  LogWriter writer_;
+  HeadMonitor head_;
+};
+
+using LeaderPointer = std::shared_ptr<Leader>;
+
+}  // namespace deed

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "log/log_tail.h"
+
+namespace deed {
+
+// Lets everything that follows the same log on this node share its reads.
+class LogTailCache {
+ public:
+  explicit LogTailCache(PoolAccess& pool) : pool_(pool) {}
+
+  std::shared_ptr<LogTail> Get(LogId log) {
+    std::erase_if(tails_, [](const auto& entry) { return entry.second.expired(); });
+    std::shared_ptr<LogTail> tail = tails_[log].lock();
+    if (tail == nullptr) {
+      tail = std::make_shared<LogTail>(pool_, log);
+      tails_[log] = tail;
+    }
+    return tail;
+  }
+
+ private:
+  PoolAccess& pool_;
+  std::map<LogId, std::weak_ptr<LogTail>> tails_;
+};
+
+}  // namespace deed

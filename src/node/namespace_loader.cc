@@ -1,0 +1,196 @@
+#include "node/namespace_loader.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "base/names.h"
+#include "log/checkpoint.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+using Section = pb::Checkpoint::Section;
+
+constexpr Duration kLoadTimeout = 120s;
+constexpr size_t kSectionReadAhead = 32;
+
+// Reads `sections` in parallel, and passes each to `apply` in order.
+template <typename Message>
+Task<Status> ReadSections(PoolAccess& pool, LogId log, std::vector<Section> sections,
+                          std::function<Status(Message)> apply, TimePoint deadline) {
+  std::deque<Future<Result<Cord>>> reads;
+  TaskScope scope(pool.runtime);
+  for (size_t index = 0; index < sections.size(); ++index) {
+    while (reads.size() < kSectionReadAhead && index + reads.size() < sections.size()) {
+      reads.push_back(
+          SpawnFuture(scope, ReadSection(pool, log, sections[index + reads.size()], deadline)));
+    }
+    DEED_CO_ASSIGN_OR_RETURN(Cord bytes, co_await reads.front().Take());
+    reads.pop_front();
+    Message message;
+    DEED_CO_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes.Flatten()), message));
+    DEED_CO_RETURN_IF_ERROR(apply(std::move(message)));
+    co_await Sleep(pool.runtime, Duration::zero());  // Lets the node answer pings.
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+NamespaceLoader::NamespaceLoader(PoolAccess& pool, LogTailCache& tails, std::string name)
+    : pool_(pool),
+      tail_cache_(tails),
+      name_(std::move(name)),
+      refresher_(pool.runtime, [this] { return LoadUntilStable(); }) {}
+
+bool NamespaceLoader::IsTermEnded() const {
+  return !binding_.exists() || progress_.is_released || current_view_->is_sealed;
+}
+
+std::shared_ptr<LogTail> NamespaceLoader::GetCurrentTail() const {
+  return tails_.at({GetCurrentTerm(binding_.value).log_id()});
+}
+
+Task<Status> NamespaceLoader::LoadUntilStable() {
+  const TimePoint deadline = pool_.runtime.GetTime() + kLoadTimeout;
+  std::string missed_section_error;
+  while (true) {
+    Progress progress = std::exchange(progress_, {});
+    const Status status = binding_.exists() ? co_await Load(progress, deadline) : Status();
+    // S11: the load counts only if the binding still lists the same terms.
+    DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding, co_await ReadBinding(pool_, name_, deadline));
+    const bool is_pruned =
+        GetOldestTermNumber(binding.value) != GetOldestTermNumber(binding_.value);
+    const bool is_stable =
+        !is_pruned && GetCurrentTerm(binding.value).term() == GetCurrentTerm(binding_.value).term();
+    binding_ = std::move(binding);
+    if (status.ok() && !is_pruned) {
+      progress_ = std::move(progress);
+    }
+    if (!is_stable) {
+      continue;
+    }
+    if (status.code() != StatusCode::kNotFound) {
+      co_return status.ok() ? status : AddContext(status, "namespace " + QuoteText(name_));
+    }
+    // A newer checkpoint may have superseded the section. If the next load needs the same object,
+    // whose key the error names, it is lost.
+    pool_.runtime.Count<"node.sections_missed">();
+    if (std::exchange(missed_section_error, status.message()) == status.message()) {
+      co_return MakeError(StatusCode::kCorrupt, "namespace {}: a checkpoint is missing: {}",
+                          QuoteText(name_), status.message());
+    }
+  }
+}
+
+Task<Status> NamespaceLoader::Load(Progress& progress, TimePoint deadline) {
+  if (progress.term < GetOldestTermNumber(binding_.value)) {
+    progress = {};
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const ViewMap views, co_await RefreshViews(progress.term, deadline));
+  current_view_ = views.rbegin()->second;
+  // A log forgets a term once the binding drops it. The changes of later terms must not be applied
+  // to a state that lacks it.
+  if (views.size() > 1) {
+    DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                             co_await ReadBinding(pool_, name_, deadline));
+    if (GetOldestTermNumber(binding.value) != GetOldestTermNumber(binding_.value)) {
+      co_return MakeError(StatusCode::kUnavailable, "the binding changed during the load");
+    }
+  }
+  // The newest snapshot makes all earlier terms unnecessary.
+  auto view = std::prev(views.end());
+  while (view != views.begin() &&
+         FindTerm(*view->second->checkpoint, {name_, view->first}) == nullptr) {
+    --view;
+  }
+  for (; view != views.end(); ++view) {
+    DEED_CO_RETURN_IF_ERROR(co_await LoadTerm(progress, view->first, *view->second, deadline));
+  }
+  co_return Status();
+}
+
+Task<Result<NamespaceLoader::ViewMap>> NamespaceLoader::RefreshViews(uint64_t first_term,
+                                                                     TimePoint deadline) {
+  std::vector<pb::Binding::Term> terms;
+  std::map<LogId, std::shared_ptr<LogTail>> tails;
+  for (const pb::Binding::Term& term : binding_.value.terms()) {
+    if (term.term() >= first_term) {
+      terms.push_back(term);
+      tails.emplace(LogId{term.log_id()}, tail_cache_.Get({term.log_id()}));
+    }
+  }
+  tails_ = std::move(tails);
+  ViewMap views;
+  const auto refresh = [&](size_t index) -> Task<Status> {
+    const LogId log{terms[index].log_id()};
+    LogTail& tail = *tails_.at(log);
+    std::shared_ptr<const LogView> view = tail.view();
+    if (view == nullptr || !view->is_sealed) {
+      DEED_CO_ASSIGN_OR_RETURN(view, co_await tail.Refresh(deadline));
+    }
+    if (!view->head.has_writer()) {
+      co_return MakeError(StatusCode::kCorrupt, "{} is missing from the store", GetHeadKey(log));
+    }
+    views.emplace(terms[index].term(), std::move(view));
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(pool_.runtime, terms.size(), 16, refresh));
+  co_return views;
+}
+
+Task<Status> NamespaceLoader::LoadTerm(Progress& progress, uint64_t term, const LogView& view,
+                                       TimePoint deadline) {
+  const pb::Checkpoint::TermState* entry = FindTerm(*view.checkpoint, {name_, term});
+  const LogId log{view.checkpoint->log_id()};
+  if (entry != nullptr &&
+      (progress.term != term || progress.position < entry->snapshot(0).position())) {
+    progress = {.term = term, .position = entry->snapshot(0).position()};
+    DEED_CO_RETURN_IF_ERROR(co_await ReadSections<pb::SnapshotPiece>(
+        pool_, log, {entry->snapshot().begin(), entry->snapshot().end()},
+        [&](pb::SnapshotPiece piece) { return progress.state.LoadPiece(std::move(piece)); },
+        deadline));
+  } else if (progress.term + 1 == term) {
+    progress = {.state = std::move(progress.state), .term = term};
+  } else if (progress.term != term) {
+    co_return MakeError(StatusCode::kCorrupt, "no checkpoint holds the state before term {}", term);
+  }
+  if (entry != nullptr) {
+    std::vector<Section> deltas;
+    std::ranges::copy_if(entry->deltas(), std::back_inserter(deltas), [&](const Section& delta) {
+      return delta.position() > progress.position;
+    });
+    const auto apply = [&](const pb::SegmentList& list) {
+      for (const pb::Segment& segment : list.segments()) {
+        ApplySegment(progress, segment);
+      }
+      return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await ReadSections<pb::SegmentList>(pool_, log, std::move(deltas), apply, deadline));
+    progress.is_released = progress.is_released || entry->is_released();
+  }
+  progress.position = std::max(progress.position, view.checkpoint->position());
+  for (const SegmentPointer& segment : view.segments) {
+    ApplySegment(progress, *segment);
+  }
+  co_return Status();
+}
+
+void NamespaceLoader::ApplySegment(Progress& progress, const pb::Segment& segment) const {
+  if (segment.slot().sequence() < progress.position) {
+    return;
+  }
+  for (const pb::Change& change : segment.changes()) {
+    if (change.term() == progress.term && change.namespace_name() == name_) {
+      progress.state.Apply(change, segment.slot());
+      progress.is_released = progress.is_released || change.is_release();
+    }
+  }
+  progress.position = segment.slot().sequence() + 1;
+}
+
+}  // namespace deed

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "catalog/namespace_state.h"
+#include "node/binding.h"
+#include "node/log_tail_cache.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// Loads a namespace from the store alone, and follows its changes (S8, S11).
+//
+// The accessors describe the latest successful Refresh, and are valid until the caller suspends.
+class NamespaceLoader {
+ public:
+  NamespaceLoader(PoolAccess& pool, LogTailCache& tails, std::string name);
+
+  // Brings the state to an instant during this call. Reads only what is new, where it can.
+  Task<Status> Refresh(TimePoint deadline) { return refresher_.Run(deadline); }
+
+  const NamespaceState& state() const { return progress_.state; }
+  const BindingRevision& binding() const { return binding_; }
+
+  // Returns true if the current term is released or its log is sealed, so the state is final (S10).
+  bool IsTermEnded() const;
+
+  // Returns the current term's log. Requires that the binding exists.
+  std::shared_ptr<LogTail> GetCurrentTail() const;
+  const LogView& GetCurrentView() const { return *current_view_; }
+
+  // Moves the state out. The next Refresh starts over.
+  NamespaceState TakeState() { return std::exchange(progress_, {}).state; }
+
+ private:
+  // `state` is the fold of all terms before `term`, and of `term`'s changes below `position`.
+  struct Progress {
+    NamespaceState state;
+    uint64_t term = 0;
+    uint64_t position = 0;
+    bool is_released = false;
+  };
+  using ViewMap = std::map<uint64_t, std::shared_ptr<const LogView>>;  // By term.
+
+  Task<Status> LoadUntilStable();
+  Task<Status> Load(Progress& progress, TimePoint deadline);
+  Task<Result<ViewMap>> RefreshViews(uint64_t first_term, TimePoint deadline);
+  Task<Status> LoadTerm(Progress& progress, uint64_t term, const LogView& view, TimePoint deadline);
+  void ApplySegment(Progress& progress, const pb::Segment& segment) const;
+
+  PoolAccess& pool_;
+  LogTailCache& tail_cache_;
+  const std::string name_;
+  BindingRevision binding_;
+  std::map<LogId, std::shared_ptr<LogTail>> tails_;
+  std::shared_ptr<const LogView> current_view_;
+  Progress progress_;
+  Coalescer refresher_;
+};
+
+}  // namespace deed

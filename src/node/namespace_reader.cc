@@ -1,0 +1,177 @@
+#include "node/namespace_reader.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/queries.h"
+#include "catalog/version.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxLoaderCount = 256;
+constexpr Duration kLoaderIdleTimeout = 30s;
+// After this, the read goes to the store, which this node may reach although the leader does not.
+constexpr Duration kLeaderTimeout = 5s;
+
+PartPointer FindRemovedPart(const pb::Segment& segment, const pb::Request& request) {
+  for (const pb::Change& change : segment.changes()) {
+    if (change.namespace_name() != request.namespace_name() || change.is_relocation()) {
+      continue;
+    }
+    for (const pb::Part& part : change.removed()) {
+      if (part.name() == request.resolve().name() &&
+          FormatVersion(part.version()) == request.resolve().version()) {
+        return std::make_shared<pb::Part>(part);
+      }
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+NamespaceReader::NamespaceReader(NodeContext& context, OwnLog& own_log, PeerClient& peers,
+                                 LogTailCache& tails, LeaderDirectory& directory)
+    : context_(context),
+      own_log_(own_log),
+      peers_(peers),
+      tails_(tails),
+      directory_(directory),
+      evictor_(context.runtime) {}
+
+Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint deadline) {
+  PeerRequest peer_request{std::move(request)};
+  Backoff backoff(context_.runtime, 2ms);
+  while (true) {
+    Result<pb::Reply> reply = co_await QueryOnce(peer_request, deadline);
+    const Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
+    if (error.ok()) {
+      co_return reply;
+    }
+    if (!IsTransient(error.code()) || !co_await backoff.Wait(deadline)) {
+      co_return error;
+    }
+  }
+}
+
+Task<Result<PartPointer>> NamespaceReader::Resolve(std::string namespace_name, std::string name,
+                                                   std::optional<std::string> version,
+                                                   TimePoint deadline) {
+  pb::Request request;
+  request.set_namespace_name(std::move(namespace_name));
+  request.mutable_resolve()->set_name(std::move(name));
+  if (version) {
+    request.mutable_resolve()->set_version(std::move(*version));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await Query(request, deadline));
+  if (!reply.parts().empty()) {
+    co_return PartPointer(std::make_shared<pb::Part>(std::move(*reply.mutable_parts(0))));
+  }
+  if (!reply.has_removal_slot()) {
+    co_return PartPointer();
+  }
+  const pb::Slot& slot = reply.removal_slot();
+  const Result<SegmentPointer> segment =
+      co_await ReadSlot(context_.pool, {slot.log_id()}, slot.sequence(), deadline);
+  if (segment.code() == StatusCode::kNotFound || (segment.ok() && *segment == nullptr)) {
+    co_return MakeError(StatusCode::kExpired, "version {} of part {} was replaced and collected",
+                        QuoteText(request.resolve().version()),
+                        QuoteText(request.resolve().name()));
+  }
+  DEED_CO_RETURN_IF_ERROR(segment.status());
+  context_.runtime.Count<"node.replaced_versions_read">();
+  co_return FindRemovedPart(**segment, request);
+}
+
+Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadAllParts(std::string namespace_name,
+                                                                     TimePoint deadline) {
+  const std::shared_ptr<NamespaceLoader> loader = GetLoader(namespace_name);
+  DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+  const auto parts = std::views::values(loader->state().parts());
+  co_return std::vector<PartPointer>(parts.begin(), parts.end());
+}
+
+Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoint deadline) {
+  const std::string& name = request.message.namespace_name();
+  if (context_.options.mode == NodeMode::kReadOnly) {
+    co_return co_await QueryStore(request.message, deadline);
+  }
+  if (const LedNamespacePointer led = own_log_.Find(name)) {
+    const LeaderPointer leader = own_log_.GetLeader();
+    co_return co_await leader->Query(led, request.message, deadline);
+  }
+  const std::optional<std::string> route = directory_.FindRoute(name);
+  if (route) {
+    if (std::optional<pb::Reply> reply = co_await AskLeader(*route, request, deadline)) {
+      co_return std::move(*reply);
+    }
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await ReadBinding(context_.pool, name, deadline));
+  if (!binding.exists()) {
+    co_return AnswerQuery({}, request.message, 0);
+  }
+  const std::string& address = binding.value.peer_address();
+  if (address != route && address != context_.peer_address) {
+    if (std::optional<pb::Reply> reply = co_await AskLeader(address, request, deadline)) {
+      directory_.SetRoute(name, address);
+      co_return std::move(*reply);
+    }
+  }
+  co_return co_await QueryStore(request.message, deadline);
+}
+
+Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, PeerRequest& request,
+                                                          TimePoint deadline) {
+  Result<pb::Reply> reply = co_await peers_.Call(
+      address, request, std::min(deadline, context_.runtime.GetTime() + kLeaderTimeout));
+  if (reply.ok() && reply->code() != pb::Reply::NOT_LEADER &&
+      !IsTransient(GetReplyError(*reply).code())) {
+    co_return std::move(*reply);
+  }
+  directory_.ForgetRoute(request.message.namespace_name(), address);
+  co_return std::nullopt;
+}
+
+Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
+                                                    TimePoint deadline) {
+  context_.runtime.Count<"node.reads_from_store">();
+  const std::shared_ptr<NamespaceLoader> loader = GetLoader(request.namespace_name());
+  DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+  // A server adopts a namespace that has no leader, so that later reads are fast again.
+  if (context_.options.mode == NodeMode::kServer && loader->binding().exists() &&
+      loader->IsTermEnded()) {
+    directory_.EstablishInBackground(request.namespace_name());
+  }
+  co_return AnswerQuery(loader->state(), request, context_.GetMinRemovalTimeMs());
+}
+
+std::shared_ptr<NamespaceLoader> NamespaceReader::GetLoader(const std::string& name) {
+  if (loaders_.size() >= kMaxLoaderCount && !loaders_.contains(name)) {
+    loaders_.erase(std::ranges::min_element(
+        loaders_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+  }
+  CachedLoader& cached = loaders_[name];
+  if (cached.loader == nullptr) {
+    cached.loader = std::make_shared<NamespaceLoader>(context_.pool, tails_, name);
+  }
+  cached.last_use_time = context_.runtime.GetTime();
+  if (evictor_.size() == 0) {
+    evictor_.Spawn(EvictIdleLoaders());
+  }
+  return cached.loader;
+}
+
+Task<> NamespaceReader::EvictIdleLoaders() {
+  while (!loaders_.empty()) {
+    const TimePoint start_time = context_.runtime.GetTime();
+    co_await Sleep(context_.runtime, kLoaderIdleTimeout);
+    std::erase_if(loaders_,
+                  [&](const auto& entry) { return entry.second.last_use_time <= start_time; });
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/leader_directory.h"
+
+namespace deed {
+
+// Linearizable reads of any namespace: from this node's memory, through the leader, or from the
+// store when no leader answers. A read never disturbs a leader.
+class NamespaceReader {
+ public:
+  NamespaceReader(NodeContext& context, OwnLog& own_log, PeerClient& peers, LogTailCache& tails,
+                  LeaderDirectory& directory);
+
+  // Answers a request that AnswerQuery accepts. A FAILED reply becomes the error.
+  Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
+
+  // Returns the current version of a part, or `version` even if it was replaced. Returns null if
+  // there is no such part.
+  Task<Result<PartPointer>> Resolve(std::string namespace_name, std::string name,
+                                    std::optional<std::string> version, TimePoint deadline);
+
+  // Returns all parts of a namespace at one instant, from the store.
+  Task<Result<std::vector<PartPointer>>> ReadAllParts(std::string namespace_name,
+                                                      TimePoint deadline);
+
+ private:
+  struct CachedLoader {
+    std::shared_ptr<NamespaceLoader> loader;
+    TimePoint last_use_time;
+  };
+
+  Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
+  Task<std::optional<pb::Reply>> AskLeader(std::string address, PeerRequest& request,
+                                           TimePoint deadline);
+  Task<Result<pb::Reply>> QueryStore(const pb::Request& request, TimePoint deadline);
+  std::shared_ptr<NamespaceLoader> GetLoader(const std::string& name);
+  Task<> EvictIdleLoaders();
+
+  NodeContext& context_;
+  OwnLog& own_log_;
+  PeerClient& peers_;
+  LogTailCache& tails_;
+  LeaderDirectory& directory_;
+  std::map<std::string, CachedLoader> loaders_;
+  TaskScope evictor_;
+};
+
+}  // namespace deed

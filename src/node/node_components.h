@@ -1,0 +1,25 @@
+#pragma once
+
+#include "node/executor.h"
+#include "node/node_references.h"
+#include "node/submitter.h"
+
+namespace deed {
+
+// The parts of a node, in dependency order.
+struct NodeComponents {
+  NodeContext context;
+  PeerTransport* transport = nullptr;
+  EpochTracker epochs{context};
+  HoldTable holds{context.runtime};
+  LogTailCache tails{context.pool};
+  OwnLog own_log{context, epochs, holds, tails};
+  PeerClient peers{context, transport};
+  LeaderDirectory directory{context, own_log, peers, tails};
+  NamespaceReader reader{context, own_log, peers, tails, directory};
+  Executor executor{context, own_log, epochs, directory, reader};
+  Submitter submitter{context, own_log, epochs, holds, peers, directory, executor};
+  NodeReferences references{own_log, epochs, holds};
+};
+
+}  // namespace deed

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+
+#include "attempt/pool_access.h"
+#include "deed/options.h"
+#include "format/control.pb.h"
+#include "node/node_tuning.h"
+
+namespace deed {
+
+// What all components of a node share.
+struct NodeContext {
+  // Returns the wall-clock time before which replaced versions are expired.
+  uint64_t GetMinRemovalTimeMs() const {
+    const uint64_t now_ms = runtime.GetWallTimeMs();
+    return now_ms - std::min<uint64_t>(now_ms, options.collector.retention.count());
+  }
+
+  Runtime& runtime;
+  PoolAccess& pool;
+  pb::Pool settings;
+  NodeOptions options;
+  NodeTuning tuning;
+  std::string peer_address;
+};
+
+}  // namespace deed

@@ -1,0 +1,236 @@
+#include "node/node_core.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/manifest.h"
+#include "catalog/queries.h"
+#include "catalog/version.h"
+#include "data/part_locations.h"
+#include "deed/limits.h"
+#include "node/namespace_listing.h"
+#include "node/node_components.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kMaxPendingOperationCount = 65'536;
+constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::days(365);
+
+PartInfo GetPartInfo(const pb::Part& part) {
+  return {.name = part.name(),
+          .version = FormatVersion(part.version()),
+          .owner = part.owner(),
+          .operation_id = {CopyBytes<16>(part.operation_id())},
+          .manifest_id = EncodeHex(part.content().manifest_id()),
+          .size = part.content().size(),
+          .commit_time_ms = part.commit_time_ms()};
+}
+
+Result<Part> DecodePart(const std::string& namespace_name, const pb::Part& stored) {
+  auto locations = std::make_shared<PartLocations>();
+  DEED_ASSIGN_OR_RETURN(locations->files, DecodeFiles(stored.content()));
+  locations->spans = stored.content().spans();
+  Part part{.namespace_name = namespace_name, .info = GetPartInfo(stored), .locations = locations};
+  for (const pb::File& file : locations->files.files()) {
+    part.files.push_back({file.path(), GetFileSize(file)});
+  }
+  return part;
+}
+
+Status ValidateNamespace(const std::string& name) {
+  return ValidateName("namespace", name, kMaxNamespaceBytes);
+}
+
+Status ValidateListOptions(const ListOptions& options) {
+  if (options.limit == 0 || options.limit > kMaxListLimit) {
+    return MakeError(StatusCode::kInvalidArgument, "limit is {}; it must be 1 to {}", options.limit,
+                     kMaxListLimit);
+  }
+  return {};
+}
+
+}  // namespace
+
+NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings,
+                   NodeOptions options, NodeTuning tuning)
+    : components_(new NodeComponents{
+          .context = {pool.runtime, pool, std::move(settings), std::move(options), tuning,
+                      transport == nullptr ? "" : transport->GetAddress()},
+          .transport = transport}) {
+  if (transport != nullptr) {
+    transport->SetHandler(
+        [this](Cord request) { return components_->executor.ServePeer(std::move(request)); });
+  }
+}
+
+NodeCore::~NodeCore() {
+  if (components_->transport != nullptr) {
+    components_->transport->SetHandler(nullptr);
+  }
+}
+
+Task<Status> NodeCore::Start(TimePoint deadline) {
+  const NodeOptions& options = components_->context.options;
+  if (options.mode != NodeMode::kReadOnly) {
+    DEED_CO_RETURN_IF_ERROR(ValidateName("server id", options.server_id, kMaxServerIdBytes));
+  }
+  if (options.mode == NodeMode::kServer) {
+    DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForLeader(deadline)).status());
+  }
+  co_return Status();
+}
+
+Task<> NodeCore::Close(TimePoint deadline) {
+  co_await components_->own_log.Close(deadline);
+  is_closed_.Set(true);
+}
+
+OperationId NodeCore::CreateOperationId() { return components_->submitter.CreateOperationId(); }
+
+Task<Result<Outcome>> NodeCore::Commit(Transaction transaction) {
+  DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
+  co_return co_await Submit(std::move(encoded), transaction.operation_id,
+                            GetDeadline(transaction.timeout));
+}
+
+Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
+  Result<Outcome> outcome = co_await RunUntilClosed(PollForOutcome(request));
+  co_return outcome.ok()
+      ? *std::move(outcome)
+      : MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
+}
+
+Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
+  co_return co_await Submit({.home = request.home_namespace}, request.operation_id,
+                            GetDeadline(request.timeout));
+}
+
+Task<Result<Part>> NodeCore::Resolve(PartRequest request) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
+  DEED_CO_RETURN_IF_ERROR(ValidateName("name", request.name, kMaxPartNameBytes));
+  if (request.version) {
+    DEED_CO_RETURN_IF_ERROR(ValidateName("version", *request.version, kMaxVersionBytes));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(
+      const PartPointer part,
+      co_await RunUntilClosed(components_->reader.Resolve(
+          request.namespace_name, request.name, request.version, GetDeadline(request.timeout))));
+  if (part == nullptr) {
+    co_return MakeError(StatusCode::kNotFound, "part {}{} does not exist in namespace {}",
+                        QuoteText(request.name),
+                        request.version ? " with version " + QuoteText(*request.version) : "",
+                        QuoteText(request.namespace_name));
+  }
+  co_return DecodePart(request.namespace_name, *part);
+}
+
+Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptions options,
+                                           TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
+  DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
+  pb::Request request;
+  request.set_namespace_name(std::move(namespace_name));
+  request.mutable_list()->set_prefix(std::move(options.prefix));
+  request.mutable_list()->set_start_after(std::move(options.start_after));
+  request.mutable_list()->set_limit(options.limit);
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await RunUntilClosed(components_->reader.Query(
+                                                      std::move(request), deadline)));
+  PartPage page{.is_truncated = reply.is_truncated()};
+  std::ranges::transform(reply.parts(), std::back_inserter(page.parts), GetPartInfo);
+  co_return page;
+}
+
+Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
+  co_return co_await RunUntilClosed(
+      ListBoundNamespaces(components_->context.pool, std::move(options), deadline));
+}
+
+NodeStatus NodeCore::GetStatus() const {
+  const NodeContext& context = components_->context;
+  NodeStatus status{.server_id = context.options.server_id,
+                    .pool_id = EncodeHex(context.settings.pool_id()),
+                    .peer_address = context.peer_address,
+                    .epoch = components_->epochs.epoch(),
+                    .pending_operation_count = pending_operation_count_,
+                    .counters = context.runtime.counters().GetAll()};
+  if (const LeaderPointer leader = components_->own_log.GetLeader()) {
+    status.log_id = leader->log().ToString();
+    for (const auto& [name, led] : leader->namespaces()) {
+      status.led_namespaces.push_back(name);
+    }
+  }
+  return status;
+}
+
+ReferenceSource& NodeCore::GetReferenceSource() { return components_->references; }
+
+template <typename T>
+Task<Result<T>> NodeCore::RunUntilClosed(Task<Result<T>> task) {
+  const auto wait_for_close = [this]() -> Task<Result<T>> {
+    co_await is_closed_.Wait();
+    co_return MakeError(StatusCode::kUnavailable, "the node is closed");
+  };
+  co_return co_await Race(components_->context.runtime, wait_for_close(), std::move(task));
+}
+
+Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
+                                       std::optional<OperationId> given_id, TimePoint deadline) {
+  Runtime& runtime = components_->context.runtime;
+  if (components_->context.options.mode == NodeMode::kReadOnly) {
+    co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
+  }
+  OperationId id = given_id ? *given_id : CreateOperationId();
+  const std::string home = transaction.home;
+  Result<Outcome> outcome = MakeError(StatusCode::kOverloaded, "the node has {} pending operations",
+                                      kMaxPendingOperationCount);
+  if (pending_operation_count_ < kMaxPendingOperationCount) {
+    ++pending_operation_count_;
+    const absl::Cleanup on_end = [this] { --pending_operation_count_; };
+    outcome = co_await RunUntilClosed(
+        components_->submitter.Submit(std::move(transaction), id, !given_id, deadline));
+  }
+  if (IsTransient(outcome.code())) {
+    outcome = MakeUnresolvedOutcome(id, home, outcome.status());
+  }
+  if (!outcome.ok()) {
+    runtime.Count<"node.operations_rejected">();
+  } else if (outcome->kind == OutcomeKind::kCommitted) {
+    runtime.Count<"node.operations_committed">();
+  } else if (outcome->kind == OutcomeKind::kRefused) {
+    runtime.Count<"node.operations_refused">();
+  } else {
+    runtime.Count<"node.operations_unresolved">();
+  }
+  co_return outcome;
+}
+
+Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) {
+  // Even a timeout of zero gets one lookup.
+  const TimePoint deadline = GetDeadline(request.timeout);
+  const TimePoint query_deadline = std::max(deadline, GetDeadline(2s));
+  pb::Request query;
+  query.set_namespace_name(request.home_namespace);
+  query.set_find_operation_id(std::string(ViewBytes(request.operation_id.bytes)));
+  Backoff backoff(components_->context.runtime, 20ms);
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                             co_await components_->reader.Query(query, query_deadline));
+    if (reply.code() != pb::Reply::NO_RECEIPT || !co_await backoff.Wait(deadline)) {
+      co_return DecodeOutcome(request.operation_id, request.home_namespace, reply);
+    }
+  }
+}
+
+TimePoint NodeCore::GetDeadline(std::chrono::milliseconds timeout) const {
+  return components_->context.runtime.GetTime() + std::clamp(timeout, 0ms, kMaxTimeout);
+}
+
+}  // namespace deed

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "data/reference_source.h"
+#include "node/own_log.h"
+
+namespace deed {
+
+// Gives uploads access to the node's epoch and holds.
+class NodeReferences final : public ReferenceSource {
+ public:
+  NodeReferences(OwnLog& own_log, EpochTracker& epochs, HoldTable& holds)
+      : own_log_(own_log), epochs_(epochs), holds_(holds) {}
+
+  Task<Result<Epoch>> Pin(TimePoint deadline) override {
+    DEED_CO_RETURN_IF_ERROR((co_await own_log_.WaitForLeader(deadline)).status());
+    co_return epochs_.epoch();
+  }
+
+  std::unique_ptr<Hold> TryHold(const ObjectId& object, Epoch pin) override {
+    return holds_.TryHold(object, pin);
+  }
+
+  Task<std::optional<ObjectId>> FindIndexedBlob(Sha256Digest /*hash*/, Epoch /*pin*/,
+                                                TimePoint /*deadline*/) override {
+    co_return std::nullopt;  // No collector writes an index yet.
+  }
+
+ private:
+  OwnLog& own_log_;
+  EpochTracker& epochs_;
+  HoldTable& holds_;
+};
+
+}  // namespace deed

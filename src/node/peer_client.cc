@@ -1,0 +1,123 @@
+#include "node/peer_client.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "format/envelope.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// A request is the size of its message, the message, and the payload.
+constexpr size_t kSizeBytes = 4;
+constexpr size_t kMaxIdlePeerCount = 4096;
+
+Cord EncodePeerRequest(const PeerRequest& request) {
+  std::string head;
+  AppendBigEndian(request.message.ByteSizeLong(), kSizeBytes, head);
+  request.message.AppendToString(&head);
+  Cord bytes(std::move(head));
+  bytes.Append(request.payload);
+  return bytes;
+}
+
+Status GetUnreachableError(const std::string& address) {
+  return MakeError(StatusCode::kUnavailable, "the node at {} is unreachable", address);
+}
+
+}  // namespace
+
+Result<PeerRequest> DecodePeerRequest(const Cord& bytes) {
+  const size_t size = ParseBigEndian(std::string(bytes.Subcord(0, kSizeBytes)));
+  if (bytes.size() < kSizeBytes + size) {
+    return MakeError(StatusCode::kCorrupt, "truncated peer request of {} bytes", bytes.size());
+  }
+  PeerRequest request{.payload = bytes.Subcord(kSizeBytes + size, bytes.size())};
+  Cord message = bytes.Subcord(kSizeBytes, size);
+  DEED_RETURN_IF_ERROR(ParseMessage(ToStdView(message.Flatten()), request.message));
+  return request;
+}
+
+Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& request,
+                                         TimePoint deadline) {
+  const PeerPointer peer = GetPeer(address);
+  const TimePoint now = context_.runtime.GetTime();
+  if (now < peer->failed_until) {
+    StartPing(peer);
+    co_return GetUnreachableError(address);
+  }
+  request.message.set_timeout_ms(deadline > now ? (deadline - now) / 1ms : 0);
+  co_return co_await Race(context_.runtime, Send(peer, EncodePeerRequest(request), deadline),
+                          WaitForFailure(peer));
+}
+
+Task<bool> PeerClient::IsReachable(std::string address) {
+  const Future<bool> ping = StartPing(GetPeer(address));
+  co_await ping.Wait();
+  co_return ping.Get();
+}
+
+bool PeerClient::IsStalled(const std::string& address) { return GetPeer(address)->is_stalled; }
+
+PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
+  if (const auto entry = peers_.find(address); entry != peers_.end()) {
+    return entry->second;
+  }
+  if (peers_.size() >= kMaxIdlePeerCount) {
+    std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  }
+  return peers_[address] = std::make_shared<Peer>(address);
+}
+
+Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {
+  Result<Cord> bytes = co_await transport_->Call(peer->address, std::move(request), deadline);
+  if (!bytes.ok()) {
+    // Whatever the cause, another leader or a later try may serve the request.
+    co_return Status(StatusCode::kUnavailable, bytes.status().message());
+  }
+  pb::Reply reply;
+  DEED_CO_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes->Flatten()), reply));
+  peer->last_reply_time = context_.runtime.GetTime();
+  peer->failed_until = TimePoint::min();
+  peer->is_stalled = reply.is_stalled();
+  co_return reply;
+}
+
+Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
+  const Duration delay = context_.tuning.ping_delay;
+  do {
+    co_await Sleep(context_.runtime, delay);
+    if (peer->last_reply_time <= context_.runtime.GetTime() - delay &&
+        !co_await IsReachable(peer->address)) {
+      co_return GetUnreachableError(peer->address);
+    }
+  } while (!peer->is_stalled);
+  co_return MakeError(StatusCode::kUnavailable, "the node at {} cannot reach the store",
+                      peer->address);
+}
+
+Future<bool> PeerClient::StartPing(const PeerPointer& peer) {
+  if (!peer->ping) {
+    pings_.Spawn(RunPing(peer, peer->ping.emplace()));
+  }
+  return *peer->ping;
+}
+
+Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
+  const TimePoint start_time = context_.runtime.GetTime();
+  const Duration timeout = context_.tuning.ping_timeout;
+  // A reply to any other call is as good as the reply to the ping.
+  const bool is_reachable =
+      (co_await Send(peer, EncodePeerRequest({}), start_time + timeout)).ok() ||
+      peer->last_reply_time > start_time;
+  if (!is_reachable) {
+    context_.runtime.Count<"node.ping_failures">();
+    peer->failed_until = context_.runtime.GetTime() + 2 * timeout;
+    peer->is_stalled = false;
+  }
+  peer->ping.reset();
+  result.Set(is_reachable);
+}
+
+}  // namespace deed

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "format/peer.pb.h"
+#include "node/node_context.h"
+#include "runtime/peer_transport.h"
+#include "runtime/task_scope.h"
+
+namespace deed {
+
+// A request and the file bytes that its contents refer to.
+struct PeerRequest {
+  pb::Request message;
+  Cord payload = {};
+};
+
+Result<PeerRequest> DecodePeerRequest(const Cord& bytes);
+
+// Calls other nodes. A call may wait for the store for a long time, so pings and not timeouts tell
+// a slow leader from one that is paused or cut off.
+class PeerClient {
+ public:
+  PeerClient(NodeContext& context, PeerTransport* transport)
+      : context_(context), transport_(transport), pings_(context.runtime) {}
+
+  // Fails as soon as the peer is unreachable or reports that it is stalled.
+  Task<Result<pb::Reply>> Call(std::string address, PeerRequest& request, TimePoint deadline);
+
+  // Returns true if the peer answers a ping.
+  Task<bool> IsReachable(std::string address);
+
+  // Returns true if the peer is reachable and reported that it cannot reach the store.
+  bool IsStalled(const std::string& address);
+
+ private:
+  struct Peer {
+    std::string address;
+    TimePoint last_reply_time = TimePoint::min();
+    // Until this time, calls fail without waiting for another ping timeout.
+    TimePoint failed_until = TimePoint::min();
+    bool is_stalled = false;
+    std::optional<Future<bool>> ping;
+  };
+  using PeerPointer = std::shared_ptr<Peer>;
+
+  PeerPointer GetPeer(const std::string& address);
+  Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline);
+  Task<Result<pb::Reply>> WaitForFailure(PeerPointer peer);
+  Future<bool> StartPing(const PeerPointer& peer);
+  Task<> RunPing(PeerPointer peer, Future<bool> result);
+
+  NodeContext& context_;
+  PeerTransport* transport_;
+  std::map<std::string, PeerPointer> peers_;
+  TaskScope pings_;
+};
+
+}  // namespace deed

@@ -1,0 +1,177 @@
+#include "node/submitter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/queries.h"
+#include "data/staged_upload.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxRequestBytes = kMaxPeerMessageBytes / 2;
+
+bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
+
+void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& payload) {
+  *mutation.mutable_content() = staged.content;
+  for (pb::Span& span : *mutation.mutable_content()->mutable_spans()) {
+    if (span.object_id().empty()) {
+      span.set_offset(span.offset() + payload.size());
+    }
+  }
+  payload.Append(staged.inline_bytes);
+}
+
+}  // namespace
+
+Submitter::Submitter(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
+                     PeerClient& peers, LeaderDirectory& directory, Executor& executor)
+    : context_(context),
+      own_log_(own_log),
+      epochs_(epochs),
+      holds_(holds),
+      peers_(peers),
+      directory_(directory),
+      executor_(executor) {}
+
+OperationId Submitter::CreateOperationId() {
+  return OperationId::Create(std::max(context_.runtime.GetWallTimeMs(), min_timestamp_ms_.load()),
+                             context_.runtime.GenerateBytes<16>());
+}
+
+Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, OperationId& id,
+                                        bool may_replace_id, TimePoint deadline) {
+  const std::string& home = transaction.home;
+  Submission submission;
+  submission.request.message.set_namespace_name(home);
+  pb::Operation& operation = *submission.request.message.mutable_execute();
+  operation = std::move(transaction.operation);
+  operation.set_owner(context_.options.server_id);
+  if (const Status status = co_await AttachUploads(submission, transaction.uploads, deadline);
+      !status.ok()) {
+    co_return MakeUnresolvedOutcome(id, home, status);
+  }
+  if (const size_t size = operation.ByteSizeLong() + submission.request.payload.size();
+      size > kMaxRequestBytes) {
+    co_return MakeError(StatusCode::kTooLarge,
+                        "the manifests and small files of the transaction have {} bytes; the limit "
+                        "is {}",
+                        size, kMaxRequestBytes);
+  }
+  while (true) {
+    operation.set_operation_id(std::string(ViewBytes(id.bytes)));
+    const Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
+    if (!reply.ok()) {
+      co_return MakeUnresolvedOutcome(id, home, reply.status());
+    }
+    if (reply->code() == pb::Reply::BELOW_HORIZON) {
+      context_.runtime.Count<"node.operations_below_horizon">();
+      min_timestamp_ms_ = std::max(min_timestamp_ms_.load(), reply->horizon_ms());
+      // The only copy of the operation was not executed, and nobody else knows its id.
+      if (may_replace_id && submission.try_count == 1) {
+        id = CreateOperationId();
+        continue;
+      }
+    }
+    if (!AreDigestsCompatible(reply->receipt().mutation_digest(), operation.mutation_digest()) ||
+        !AreDigestsCompatible(reply->receipt().content_digest(), operation.content_digest())) {
+      co_return MakeError(StatusCode::kOperationIdReused,
+                          "operation id {} was already used with other mutations or content",
+                          id.ToString());
+    }
+    co_return DecodeOutcome(id, home, *reply);
+  }
+}
+
+Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
+                                      TimePoint deadline) {
+  pb::Operation& operation = *submission.request.message.mutable_execute();
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    if (uploads[index] == nullptr) {
+      continue;
+    }
+    // A failed upload stays unresolved: a refusal would hide its cause and burn the operation id.
+    DEED_CO_ASSIGN_OR_RETURN(const StagedContent* staged,
+                             co_await uploads[index]->WaitForContent(deadline));
+    AttachContent(*staged, *operation.mutable_mutations(index), submission.request.payload);
+    for (const std::unique_ptr<Hold>& hold : staged->holds) {
+      submission.holds.push_back(hold.get());
+    }
+  }
+  if (!operation.mutations().empty()) {
+    operation.set_content_digest(ComputeContentDigest(operation));
+  }
+  co_return Status();
+}
+
+Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR((co_await own_log_.WaitForLeader(deadline)).status());
+  pb::Operation& operation = *submission.request.message.mutable_execute();
+  const Epoch pin = epochs_.epoch();
+  const Status status = co_await holds_.Renew(submission.holds, pin, deadline);
+  if (status.ok()) {
+    operation.set_pin(pin);
+  }
+  if (status.code() != StatusCode::kNotFound) {
+    co_return status;
+  }
+  // S13: an earlier copy may have committed, so only the home can refuse the operation.
+  for (pb::Mutation& mutation : *operation.mutable_mutations()) {
+    mutation.clear_content();
+  }
+  operation.clear_pin();
+  submission.request.payload.Clear();
+  submission.holds.clear();
+  co_return Status();
+}
+
+// Returns an OK or BELOW_HORIZON reply.
+Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, TimePoint deadline) {
+  Backoff backoff(context_.runtime, 1ms, 250ms);
+  while (true) {
+    Result<pb::Reply> reply = co_await SendOnce(submission, deadline);
+    Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
+    if (error.ok()) {
+      if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
+        co_return reply;
+      }
+      if (reply->code() == pb::Reply::STALE_PIN) {
+        context_.runtime.Count<"node.stale_pins">();
+        epochs_.Observe(reply->min_epoch());
+      }
+      error = MakeError(StatusCode::kUnavailable, "the leader answered {}",
+                        pb::Reply::Code_Name(reply->code()));
+    }
+    if (!IsTransient(error.code()) || !co_await backoff.Wait(deadline)) {
+      co_return error;
+    }
+    context_.runtime.Count<"node.resubmissions">();
+  }
+}
+
+Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint deadline) {
+  if (!submission.holds.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
+  }
+  const std::string& home = submission.request.message.namespace_name();
+  while (own_log_.Find(home) == nullptr) {
+    const std::optional<std::string> address = directory_.FindRoute(home);
+    if (!address) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
+      continue;
+    }
+    ++submission.try_count;
+    context_.runtime.Count<"node.operations_forwarded">();
+    Result<pb::Reply> reply = co_await peers_.Call(*address, submission.request, deadline);
+    if (!reply.ok() || reply->code() == pb::Reply::NOT_LEADER || reply->is_stalled()) {
+      directory_.ForgetRoute(home, *address);
+    }
+    co_return reply;
+  }
+  ++submission.try_count;
+  co_return co_await executor_.Serve(submission.request, deadline);
+}
+
+}  // namespace deed

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "deed/node.h"
+#include "node/executor.h"
+#include "node/operation_encoding.h"
+
+namespace deed {
+
+// The caller's side of operations: sends each to the leader of its home until a receipt answers it.
+class Submitter {
+ public:
+  Submitter(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
+            PeerClient& peers, LeaderDirectory& directory, Executor& executor);
+
+  // Thread-safe if the Runtime's wall clock and random generator are.
+  OperationId CreateOperationId();
+
+  // Executes `transaction`, or aborts the operation if it has no mutations. Fails only with
+  // kOperationIdReused or kTooLarge. If `may_replace_id` is set, an `id` that is below the horizon
+  // on its first try is replaced.
+  Task<Result<Outcome>> Submit(EncodedTransaction transaction, OperationId& id, bool may_replace_id,
+                               TimePoint deadline);
+
+ private:
+  struct Submission {
+    PeerRequest request;
+    std::vector<Hold*> holds;
+    int try_count = 0;
+  };
+
+  Task<Status> AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
+                             TimePoint deadline);
+  Task<Status> PinReferences(Submission& submission, TimePoint deadline);
+  Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
+  Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);
+
+  NodeContext& context_;
+  OwnLog& own_log_;
+  EpochTracker& epochs_;
+  HoldTable& holds_;
+  PeerClient& peers_;
+  LeaderDirectory& directory_;
+  Executor& executor_;
+  // The greatest horizon that a leader has reported, so that new ids are above it (S14).
+  std::atomic<uint64_t> min_timestamp_ms_ = 0;
+};
+
+}  // namespace deed
