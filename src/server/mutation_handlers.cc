@@ -24,12 +24,16 @@ int GetHttpStatus(const Outcome& outcome) {
 }
 
 Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
+  request.operation_id = outcome.operation_id;
   return request.RespondWithJson(EncodeResult(outcome), GetHttpStatus(outcome));
 }
 
 Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations) {
+  // Without an id, the library can replace one that turns out to be below the horizon.
+  const auto operation_id =
+      request.FindHeader("Idempotency-Key") ? request.operation_id : std::nullopt;
   PendingResult<Outcome> pending(request.GetLoop());
-  request.context.node.CommitAsync({std::move(mutations), request.operation_id, request.timeout},
+  request.context.node.CommitAsync({std::move(mutations), operation_id, request.timeout},
                                    pending.GetCallback());
   co_return co_await pending.Take();
 }
