@@ -46,8 +46,8 @@ Status EmbeddedNode::Start(const NodeOptions& options) {
 Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadline) {
   is_node_thread = true;
   DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(loop_, options.store));
-  components_ = std::make_unique<NodeComponents>(loop_, std::move(store));
-  NodeComponents& node = *components_;
+  components_ = std::make_unique<LibraryComponents>(loop_, std::move(store));
+  LibraryComponents& node = *components_;
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
   if (mode_ != NodeMode::kReadOnly) {
     DEED_CO_ASSIGN_OR_RETURN(
@@ -91,7 +91,7 @@ void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callba
   transaction.timeout = ClampTimeout(transaction.timeout);
   StartCall(std::move(callback),
             [this, transaction = std::move(transaction)](
-                NodeComponents& node) mutable -> Task<Result<Outcome>> {
+                LibraryComponents& node) mutable -> Task<Result<Outcome>> {
               DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
               co_return co_await node.core->Commit(std::move(transaction));
             });
@@ -99,21 +99,21 @@ void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callba
 
 void EmbeddedNode::WaitForOperationAsync(OperationRequest request, Callback<Outcome> callback) {
   request.timeout = ClampTimeout(request.timeout);
-  StartCall(std::move(callback), [request = std::move(request)](NodeComponents& node) {
+  StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) {
     return node.core->WaitForOperation(request);
   });
 }
 
 void EmbeddedNode::AbortOperationAsync(OperationRequest request, Callback<Outcome> callback) {
   request.timeout = ClampTimeout(request.timeout);
-  StartCall(std::move(callback), [request = std::move(request)](NodeComponents& node) {
+  StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) {
     return node.core->AbortOperation(request);
   });
 }
 
 void EmbeddedNode::ResolveAsync(PartRequest request, Callback<Part> callback) {
   request.timeout = ClampTimeout(request.timeout);
-  StartCall(std::move(callback), [request = std::move(request)](NodeComponents& node) mutable {
+  StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) mutable {
     return node.core->Resolve(std::move(request));
   });
 }
@@ -122,7 +122,7 @@ void EmbeddedNode::ListPartsAsync(std::string namespace_name, ListOptions option
                                   std::chrono::milliseconds timeout, Callback<PartPage> callback) {
   StartCall(std::move(callback),
             [namespace_name = std::move(namespace_name), options = std::move(options),
-             deadline = GetDeadlineAfter(timeout)](NodeComponents& node) {
+             deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) {
               return node.core->ListParts(namespace_name, options, deadline);
             });
 }
@@ -131,7 +131,7 @@ void EmbeddedNode::ListNamespacesAsync(ListOptions options, std::chrono::millise
                                        Callback<NamespacePage> callback) {
   StartCall(std::move(callback),
             [options = std::move(options), deadline = GetDeadlineAfter(timeout)](
-                NodeComponents& node) { return node.core->ListNamespaces(options, deadline); });
+                LibraryComponents& node) { return node.core->ListNamespaces(options, deadline); });
 }
 
 void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
@@ -139,7 +139,7 @@ void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
                              Callback<std::vector<std::string>> callback) {
   StartCall(std::move(callback),
             [version = PartVersion::Of(part), ranges = std::move(ranges),
-             deadline = GetDeadlineAfter(timeout)](NodeComponents& node) mutable {
+             deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) mutable {
               return ReadFileRanges(
                   node.reader,
                   [&node](PartRequest request) { return node.core->Resolve(std::move(request)); },
@@ -148,7 +148,7 @@ void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
 }
 
 void EmbeddedNode::GetStatusAsync(Callback<NodeStatus> callback) {
-  StartCall(std::move(callback), [this](NodeComponents& node) -> Task<Result<NodeStatus>> {
+  StartCall(std::move(callback), [this](LibraryComponents& node) -> Task<Result<NodeStatus>> {
     NodeStatus status = node.core->GetStatus();
     status.buffered_bytes = staging_area_->budget()->GetReservedBytes();
     co_return status;

@@ -17,8 +17,8 @@
 namespace deed {
 
 // The objects that belong to the node's thread.
-struct NodeComponents {
-  NodeComponents(EventLoop& loop, std::unique_ptr<ObjectStore> object_store)
+struct LibraryComponents {
+  LibraryComponents(EventLoop& loop, std::unique_ptr<ObjectStore> object_store)
       : store(std::move(object_store)), pool{loop, *store}, reader(pool) {}
 
   std::unique_ptr<ObjectStore> store;
@@ -75,7 +75,7 @@ class EmbeddedNode final : public Node {
   void GetStatusAsync(Callback<NodeStatus> callback) override;
 
  private:
-  // Calls `create_task(NodeComponents&)` on the node's thread, and passes the result of its
+  // Calls `create_task(LibraryComponents&)` on the node's thread, and passes the result of its
   // Task<Result<T>> to `callback`. `create_task` lives as long as that Task. Shutdown cancels the
   // Task, unless T is Outcome: NodeCore::Close ends those calls with their operation ids.
   template <typename T, typename CreateTask>
@@ -105,7 +105,7 @@ class EmbeddedNode final : public Node {
   const NodeMode mode_;
   std::atomic<bool> is_closing_ = false;  // Set on the node's thread.
   std::shared_ptr<StagingArea> staging_area_;
-  std::unique_ptr<NodeComponents> components_;
+  std::unique_ptr<LibraryComponents> components_;
   EventLoop loop_;
   // Empty by the time they are destroyed.
   TaskScope operations_{loop_};
