@@ -47,7 +47,8 @@ Status BlockingHttpCall::Start(const HttpRequestHead& head, uint64_t content_len
 
 Status BlockingHttpCall::WriteBody(Cord bytes) {
   return loop_.RunBlocking([&]() -> Task<Status> {
-    if (!connection_->stream->IsOpenAndIdle()) {
+    boost::system::error_code ignored;
+    if (connection_->stream->GetSocket().available(ignored) > 0) {
       co_return MakeError(StatusCode::kUnavailable, "the server stopped reading the request");
     }
     co_return co_await connection_->stream->Write(std::move(bytes));

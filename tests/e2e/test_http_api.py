@@ -91,15 +91,6 @@ def test_wait_for_and_abort_an_operation(node, other_node, namespace):
     assert late.expect(412).json["reason"] == "aborted"
 
 
-def test_operation_id_below_the_horizon_reports_it(node, namespace):
-    node.publish(namespace, "part", {"f": b"1"}).expect(200)
-    response = node.publish(
-        namespace, "old", {"f": b"1"}, {"Idempotency-Key": create_operation_id(1)}
-    )
-    assert response.expect(504).json["reason"] == "below_horizon"
-    assert response.json["horizon_ms"] > 1
-
-
 @pytest.mark.parametrize(
     ("header", "expected_slice"),
     [

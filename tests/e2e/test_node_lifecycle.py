@@ -84,6 +84,10 @@ def test_token_is_required_once_configured(start_cluster, tmp_path):
     node.request("GET", "/healthz").expect(200)
     run_deed("status", "--node", node.url, env={"DEED_TOKEN": "secret"})
     assert b"token" in run_deed("drop", NAMESPACE, "--node", node.url, exit_code=1).stderr
+    # The node answers while the command is still sending.
+    directory = write_directory(tmp_path / "part", {"f": bytes(64 * 2**20)})
+    result = run_deed("publish", NAMESPACE, "part", directory, "--node", node.url, exit_code=1)
+    assert b"token" in result.stderr
 
 
 def test_staged_uploads_are_bounded_and_leave_room_for_publishes(start_cluster):

@@ -107,6 +107,19 @@ TEST_F(ApiServerTest, OverloadedNodeIsUnresolved) {
   }
 }
 
+TEST_F(ApiServerTest, OutcomeBelowTheHorizonCarriesIt) {
+  StartServer();
+  EXPECT_CALL(node_, CommitAsync)
+      .WillOnce([](const Transaction&, const Callback<Outcome>& callback) {
+        callback(Outcome{.reason = Reason::kBelowHorizon, .horizon_ms = 123});
+      });
+  const auto call = StartPublish(CreateTar(1));
+  EXPECT_EQ(call->ReadResponseHead()->status, 504);
+  const Json body = *ParseJsonObject(std::string(*call->ReadBodyPiece(kMaxJsonBytes)));
+  EXPECT_EQ(body["reason"], "below_horizon");
+  EXPECT_EQ(body["horizon_ms"], 123);
+}
+
 TEST_F(ApiServerTest, WriterErrorOnABlockingThreadReachesTheClient) {
   StartServer();
   auto writer = std::make_unique<testing::NiceMock<MockWriter>>();
