@@ -218,6 +218,9 @@ Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
 Task<Result<HttpResponse>> Client::Send(NodeIndex node, HttpRequestHead head, Cord body) {
   head.target += fmt::format("{}timeout_ms={}", head.target.contains('?') ? '&' : '?',
                              context_.request_timeout / 1ms);
+  if (nodes_->IsSaturated(node)) {
+    statistics_.Count(Counter::kConnectionWait);
+  }
   return nodes_->Send(node, std::move(head), std::move(body),
                       context_.request_timeout + kResponseSlack);
 }

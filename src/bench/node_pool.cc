@@ -1,5 +1,8 @@
 #include "bench/node_pool.h"
 
+#include <sys/resource.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -7,9 +10,19 @@
 namespace deed::bench {
 namespace {
 
+constexpr size_t kMinConnectionsPerNode = 2;
 constexpr size_t kMaxConnectionsPerNode = 4096;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kProbeTimeout = 2s;
+
+// Running out of descriptors would look like a failure of every node. A node gets most of its load
+// from one thread; a quarter of the descriptors remains for the other threads' reads and retries.
+size_t GetConnectionLimit(size_t node_count, size_t thread_count) {
+  rlimit file_limit{};
+  DEED_CHECK(getrlimit(RLIMIT_NOFILE, &file_limit) == 0);
+  return std::clamp<size_t>(file_limit.rlim_cur / 4 * 3 / std::max(node_count, thread_count),
+                            kMinConnectionsPerNode, kMaxConnectionsPerNode);
+}
 
 }  // namespace
 
@@ -19,14 +32,15 @@ Json ParseBody(const HttpResponse& response) {
 
 Result<std::unique_ptr<NodePool>> NodePool::Create(EventLoop& loop,
                                                    const std::vector<std::string>& urls,
-                                                   const std::string& token) {
+                                                   const std::string& token, size_t thread_count) {
   auto pool = std::make_unique<NodePool>(loop);
   pool->token_ = token;
+  pool->max_connection_count_ = GetConnectionLimit(urls.size(), thread_count);
   for (const std::string& url : urls) {
     DEED_ASSIGN_OR_RETURN(
         pool->nodes_.emplace_back().client,
         HttpClient::Create(loop,
-                           {.base_url = url, .max_connection_count = kMaxConnectionsPerNode}));
+                           {.base_url = url, .max_connection_count = pool->max_connection_count_}));
   }
   return pool;
 }
@@ -37,8 +51,10 @@ Task<Result<HttpResponse>> NodePool::Send(NodeIndex node, HttpRequestHead head, 
     head.headers.emplace_back("Authorization", "Bearer " + token_);
   }
   Node& target = nodes_[std::to_underlying(node)];
+  ++target.request_count;
   Result<HttpResponse> response =
       co_await target.client->Send(std::move(head), std::move(body), loop_.GetTime() + timeout);
+  --target.request_count;
   if (!response.ok() && !std::exchange(target.is_down, true)) {
     probes_.Spawn(ProbeUntilHealthy(target));
   }

@@ -17,10 +17,10 @@ Json ParseBody(const HttpResponse& response);
 // The connections of one thread to all nodes, and which of them answer.
 class NodePool {
  public:
-  // `token` may be empty.
+  // `token` may be empty. The pools of `thread_count` threads share the limit on open files.
   static Result<std::unique_ptr<NodePool>> Create(EventLoop& loop,
                                                   const std::vector<std::string>& urls,
-                                                  const std::string& token);
+                                                  const std::string& token, size_t thread_count);
 
   explicit NodePool(EventLoop& loop) : loop_(loop), probes_(loop) {}
 
@@ -31,6 +31,11 @@ class NodePool {
   // Returns the first node from `preferred` on that is not down, or `preferred` if all are.
   NodeIndex SelectNode(NodeIndex preferred) const;
 
+  // Returns true if a request to `node` would have to wait for a connection.
+  bool IsSaturated(NodeIndex node) const {
+    return nodes_[std::to_underlying(node)].request_count >= max_connection_count_;
+  }
+
   NodeIndex GetNextNode(NodeIndex node) const {
     return NodeIndex{(std::to_underlying(node) + 1) % nodes_.size()};
   }
@@ -38,6 +43,7 @@ class NodePool {
  private:
   struct Node {
     std::unique_ptr<HttpClient> client;
+    size_t request_count = 0;
     bool is_down = false;
   };
 
@@ -45,6 +51,7 @@ class NodePool {
 
   EventLoop& loop_;
   std::string token_;
+  size_t max_connection_count_ = 0;  // Per node.
   std::vector<Node> nodes_;
   TaskScope probes_;
 };

@@ -168,8 +168,9 @@ std::string FormatReport(const Json& report) {
       "calls: {} retried, {} refused, {} aborted, {} shed, {} failed reads, {} errors\n",
       format("retry_count"), format("refused_count"), format("aborted_count"), format("shed_count"),
       format("failed_read_count"), format("error_count"));
-  text += fmt::format("generator: {} threads, {} cores{}\n", format("generator_thread_count"),
-                      format("generator_cpu_cores", 2),
+  text += fmt::format("generator: {} threads, {} cores, {} calls waited for a connection{}\n",
+                      format("generator_thread_count"), format("generator_cpu_cores", 2),
+                      format("connection_wait_count"),
                       report["generator_lag_p99_ms"] > kMaxHealthyLagMs
                           ? "; its lag adds to the latencies, so give it more threads or cores"
                           : "");

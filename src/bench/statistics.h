@@ -36,6 +36,7 @@ enum class Counter : uint8_t {
   kCommittedPart,
   kCommittedByte,
   kShed,
+  kConnectionWait,
   kRetry,
   kRefused,
   kAborted,
@@ -47,9 +48,9 @@ enum class Counter : uint8_t {
 };
 
 inline constexpr auto kCounterNames = std::to_array<std::string_view>(
-    {"offered_part_count", "committed_part_count", "committed_bytes", "shed_count", "retry_count",
-     "refused_count", "aborted_count", "unresolved_count", "failed_read_count",
-     "verified_part_count", "surviving_part_count", "error_count"});
+    {"offered_part_count", "committed_part_count", "committed_bytes", "shed_count",
+     "connection_wait_count", "retry_count", "refused_count", "aborted_count", "unresolved_count",
+     "failed_read_count", "verified_part_count", "surviving_part_count", "error_count"});
 
 struct Samples {
   void Append(const Samples& other);
