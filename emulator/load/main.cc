@@ -99,7 +99,7 @@ int main(int argc, char** argv) {
   app.add_option("--method", options.method)->check(CLI::IsMember({"PUT", "GET"}));
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 1024));
   app.add_option("--connections", options.connections_per_thread, "Per thread")
-      ->check(CLI::Range(1, 64));
+      ->check(CLI::Range(1, 128));
   app.add_option("--bytes", options.object_bytes)->check(CLI::Range(1, 64 << 20));
   app.add_option("--duration", options.duration_s, "Seconds")->check(CLI::Range(1, 3600));
   CLI11_PARSE(app, argc, argv);

@@ -19,6 +19,7 @@ Task<Status> HandleDeleteObjects(const S3Call& call);
 // object_handlers.cc
 Task<Status> HandlePutObject(const S3Call& call);
 Task<Status> HandleGetObject(const S3Call& call);
+Task<Status> HandleGetObjectTagging(const S3Call& call);
 Task<Status> HandleDeleteObject(const S3Call& call);
 
 // multipart_handlers.cc

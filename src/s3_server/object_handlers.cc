@@ -144,6 +144,14 @@ Task<Status> HandleGetObject(const S3Call& call) {
   co_return co_await SendObject(call.request.exchange, std::move(response), object);
 }
 
+// No object has tags, but the AWS CLI reads them before a multipart copy.
+Task<Status> HandleGetObjectTagging(const S3Call& call) {
+  DEED_CO_RETURN_IF_ERROR((co_await call.backend.GetObject(call.request, ByteRange())).status());
+  const XmlResponse xml("Tagging");
+  xml.root().append_child("TagSet");
+  co_return co_await call.Respond(xml.Serialize());
+}
+
 Task<Status> HandleDeleteObject(const S3Call& call) {
   if (call.FindHeader("If-Match")) {
     co_return MakeS3Error(S3ErrorCode::kNotImplemented, "DELETE does not support If-Match");

@@ -29,6 +29,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {Resource::kObject, "GET", "", HandleGetObject},
     {Resource::kObject, "HEAD", "", HandleGetObject},
     {Resource::kObject, "DELETE", "", HandleDeleteObject},
+    {Resource::kObject, "GET", "tagging", HandleGetObjectTagging},
     {Resource::kObject, "POST", "uploads", HandleCreateUpload},
     {Resource::kObject, "PUT", "uploadId", HandleUploadPart},
     {Resource::kObject, "GET", "uploadId", HandleListParts},

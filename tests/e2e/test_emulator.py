@@ -22,10 +22,14 @@ from harness import (
     write_directory,
 )
 
-COMMAND = [str(BINARY_DIRECTORY.resolve() / "deed-emulator"), "--listen", "127.0.0.1:0"]
+EMULATOR = str(BINARY_DIRECTORY.resolve() / "deed-emulator")
 ACCESS_KEY_ID = "deed-access-key"
 SECRET_ACCESS_KEY = "deed-secret-key"
 CREATE = {"if-none-match": "*"}
+
+
+def create_command(*arguments, listen_address="127.0.0.1:0"):
+    return [EMULATOR, "--listen", listen_address, *map(str, arguments)]
 
 
 def sign_request(host, method, path, query, body, access_key_id):
@@ -99,7 +103,7 @@ def start_emulator():
     with contextlib.ExitStack() as cleanup:
 
         def start(*arguments, latency="none"):
-            command = [*COMMAND, "--threads", "2", "--latency", latency, *map(str, arguments)]
+            command = create_command("--threads", 2, "--latency", latency, *arguments)
             process = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
             cleanup.callback(process.kill)
             return Emulator(process)
@@ -112,9 +116,9 @@ def emulator(start_emulator):
     return start_emulator()
 
 
-def run_failing_emulator(*arguments):
+def run_failing_emulator(*arguments, **options):
     result = subprocess.run(
-        [*COMMAND, *map(str, arguments)], capture_output=True, timeout=TIMEOUT_S
+        create_command(*arguments, **options), capture_output=True, timeout=TIMEOUT_S
     )
     assert result.returncode != 0
     return result.stderr.decode()
@@ -127,6 +131,7 @@ def test_sigterm_ends_the_process(emulator):
 
 def test_invalid_options_name_their_cause():
     assert "--latency" in run_failing_emulator("--latency", "fast")
+    assert "--secret-access-key" in run_failing_emulator(listen_address="0.0.0.0:0")
     assert "bucket name" in run_failing_emulator("--bucket", "../x")
 
 
@@ -327,9 +332,7 @@ def test_aws_cli(start_emulator, tmp_path, is_durable):
     listing = emulator.run_aws("s3", "ls", "s3://deed/prefix/")
     assert "PRE a b/" in listing
     assert f"{20 << 20} multipart.bin" in listing
-    emulator.run_aws(
-        "s3", "cp", "--recursive", "--copy-props=none", "s3://deed/prefix", "s3://copy"
-    )
+    emulator.run_aws("s3", "cp", "--recursive", "s3://deed/prefix", "s3://copy")
     emulator.set_faults(short_list=1)
     emulator.run_aws("s3", "cp", "--recursive", "s3://copy", tmp_path / "output")
     assert read_directory(tmp_path / "output") == files

@@ -1,1 +1,1 @@
-deed_add_test(emulator deed_sim_world deed_store_model)
+deed_add_test(emulator deed_emulator deed_sim_world)

@@ -6,7 +6,7 @@ namespace deed {
 namespace {
 
 class FaultTest : public testing::Test, public ModelFixture {
- protected:
+ public:
   // Returns the keys of all pages, and counts the empty pages that have a successor.
   std::vector<std::string> ListAllKeys() {
     std::vector<std::string> keys;

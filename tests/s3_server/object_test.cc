@@ -114,7 +114,7 @@ TEST_F(ObjectTest, RoutesByVirtualHost) {
 }
 
 class MultipartTest : public S3Fixture {
- protected:
+ public:
   // Returns the Part element for the completion.
   std::string UploadPart(int number, const std::string& body, HttpHeaders headers = {}) {
     const auto response =

@@ -44,7 +44,7 @@ struct TestResponse {
 };
 
 class S3Fixture : public testing::Test {
- protected:
+ public:
   ~S3Fixture() override {
     loop.RunBlocking([this]() -> Task<> {
       client_.reset();
