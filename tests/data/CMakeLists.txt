@@ -1,0 +1,1 @@
+deed_add_test(data deed_data deed_sim_world)

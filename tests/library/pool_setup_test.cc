@@ -1,0 +1,225 @@
+#include "node/pool_setup.h"
+
+#include <deque>
+
+#include "emulator/model/model_store.h"
+#include "format/keys.h"
+#include "node/store_probe.h"
+#include "runtime/combinators.h"
+#include "sim/world/scheduler.h"
+#include "tests/data/random_faults.h"
+#include "tests/store/matchers.h"
+
+namespace deed {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t kSeedCount = 50;
+
+// Adds the defects that the store model lacks.
+class DefectiveStore final : public ObjectStore {
+ public:
+  explicit DefectiveStore(ModelServer& server) : server_(server), store_(server) {}
+
+  Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) override {
+    if (!write_error.ok()) {
+      co_return write_error;
+    }
+    const Result<StoredObject> current = server_.objects().Get(request.key);
+    if (request.if_match && current.ok() &&
+        (ignores_version || (checks_version_early && current->etag == request.if_match->value))) {
+      co_await Sleep(*runtime, 50ms);
+      EXPECT_TRUE(server_.objects().Overwrite(request.key, request.body).ok());
+      co_return VersionToken{server_.objects().Get(request.key)->etag};
+    }
+    co_return co_await store_.Put(std::move(request), deadline);
+  }
+  Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override {
+    request.key += hides_writes ? "-absent" : "";
+    request.range = ignores_range ? std::nullopt : request.range;
+    return store_.Get(std::move(request), deadline);
+  }
+  Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override {
+    return store_.List(std::move(request), deadline);
+  }
+  Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
+                                                  TimePoint deadline) override {
+    return store_.Delete(std::move(keys), deadline);
+  }
+  Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) override {
+    if (denies_versioning_query) {
+      co_return Status(StatusCode::kPermissionDenied, "denied");
+    }
+    co_return co_await store_.IsVersioningEnabled(deadline);
+  }
+
+  Runtime* runtime = nullptr;
+  Status write_error;
+  bool ignores_version = false;
+  bool checks_version_early = false;
+  bool ignores_range = false;
+  bool hides_writes = false;
+  bool denies_versioning_query = false;
+
+ private:
+  ModelServer& server_;
+  ModelStore store_;
+};
+
+struct World {
+  explicit World(uint64_t seed = 0, StoreDefects defects = {})
+      : scheduler(seed),
+        server(runtime, {.latency = kS3Latency, .seed = seed, .defects = defects}) {
+    store.runtime = &runtime;
+  }
+
+  TimePoint GetDeadline() const { return scheduler.GetTime() + kDefaultTimeout; }
+  Result<ProbeReport> Probe() { return runtime.Run(RunStoreProbe(pool, GetDeadline())); }
+  Result<OpenedPool> Open(NodeOptions options = {}) {
+    return runtime.Run(OpenPool(pool, std::move(options), GetDeadline()));
+  }
+
+  sim::Scheduler scheduler;
+  sim::SimRuntime runtime{scheduler};
+  ModelServer server;
+  DefectiveStore store{server};
+  PoolAccess pool{runtime, store};
+};
+
+TEST(ProbeTest, PassesACorrectStoreWithinASecondAndLeavesNoObject) {
+  std::vector<Duration> durations;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    World world(seed);
+    const Result<ProbeReport> report = world.Probe();
+    ASSERT_EQ(report.status().message(), "");
+    EXPECT_EQ(report->passed_checks.size(), 7);
+    EXPECT_THAT(report->warnings, IsEmpty());
+    EXPECT_THAT(world.server.objects().ListKeys(), IsEmpty());
+    durations.push_back(world.scheduler.GetElapsedTime());
+  }
+  std::ranges::sort(durations);
+  EXPECT_LT(durations[durations.size() * 9 / 10], 1s);
+  RecordProperty("median_ms", static_cast<int>(durations[durations.size() / 2] / 1ms));
+  RecordProperty("max_ms", static_cast<int>(durations.back() / 1ms));
+}
+
+TEST(ProbeTest, NamesTheCheckThatADefectFails) {
+  const std::vector<std::pair<bool DefectiveStore::*, std::string>> defects = {
+      {&DefectiveStore::ignores_version, "overwrite-if-version-matches"},
+      {&DefectiveStore::checks_version_early, "overwrite-if-version-matches admits one"},
+      {&DefectiveStore::ignores_range, "suffix range"},
+      {&DefectiveStore::hides_writes, "latest acknowledged write"}};
+  for (const auto& [defect, check] : defects) {
+    World world;
+    world.store.*defect = true;
+    EXPECT_THAT(world.Probe(), FailsWith(StatusCode::kMisconfigured, check));
+  }
+}
+
+TEST(ProbeTest, VersioningIsAWarningAndMayBeUnknown) {
+  World world(0, {.is_versioned = true});
+  EXPECT_THAT(world.Probe()->warnings, ElementsAre(HasSubstr("DELETE frees no space")));
+  world.store.denies_versioning_query = true;
+  EXPECT_EQ(world.Probe()->passed_checks.size(), 6);
+}
+
+class ProbeFaultTest : public testing::TestWithParam<FaultDescription> {
+ protected:
+  static Result<ProbeReport> Probe(uint64_t seed, double probability, StoreDefects defects) {
+    World world(seed, defects);
+    FaultSettings faults{.late_apply_ms = seed * 10};
+    faults.*GetParam().probability = probability;
+    world.server.SetFaults({faults});
+    return world.Probe();
+  }
+};
+
+TEST_P(ProbeFaultTest, NeverRejectsACorrectStore) {
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    EXPECT_EQ(Probe(seed, 0.3, {}).status().message(), "");
+    EXPECT_THAT(Probe(seed, 1, {}).code(),
+                testing::AnyOf(StatusCode::kOk, StatusCode::kUnavailable));
+  }
+}
+
+TEST_P(ProbeFaultTest, NeverPassesADefectiveStore) {
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    for (const StoreDefects defects : {StoreDefects{.ignores_conditions = true},
+                                       StoreDefects{.lets_racing_creates_win = true}}) {
+      EXPECT_EQ(Probe(seed, 0.3, defects).code(), StatusCode::kMisconfigured) << seed;
+      EXPECT_FALSE(Probe(seed, 1, defects).ok()) << seed;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryFault, ProbeFaultTest, testing::ValuesIn(GetRandomFaults()),
+                         GetFaultName);
+
+TEST(OpenPoolTest, ConcurrentCreatorsAdoptOnePool) {
+  constexpr uint32_t kNodeCount = 300;
+  World world;
+  world.server.SetFaults({{.drop_reply = 0.02, .late_apply = 0.02, .duplicate_apply = 0.02}});
+  std::deque<PoolAccess> pools;
+  std::vector<Future<Result<OpenedPool>>> results;
+  TaskScope scope(world.runtime);
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    pools.push_back({world.runtime, world.store});
+    const NodeOptions options{.pool_settings = {.member_shard_count = index + 1}};
+    results.push_back(SpawnFuture(scope, OpenPool(pools.back(), options, world.GetDeadline())));
+  }
+  world.runtime.Run(scope.Join());
+  const OpenedPool expected = *world.Open();
+  EXPECT_EQ(expected.peer_secret.size(), 32);
+  for (const auto& result : results) {
+    ASSERT_EQ(result.Get().status().message(), "");
+    EXPECT_EQ(result.Get()->settings.SerializeAsString(), expected.settings.SerializeAsString());
+    EXPECT_EQ(result.Get()->peer_secret, expected.peer_secret);
+  }
+}
+
+TEST(OpenPoolTest, ReadOnlyModeCreatesNothingAndReadsNoSecret) {
+  World world;
+  EXPECT_THAT(world.Open({.mode = NodeMode::kReadOnly}),
+              FailsWith(StatusCode::kMisconfigured, "does not exist"));
+  EXPECT_EQ(world.server.GetCounters().GetRequestCount(StoreMethod::kPut), 0);
+  ASSERT_TRUE(world.Open().ok());
+  ASSERT_TRUE(world.server.objects().Delete(kPeerSecretKey).ok());
+  EXPECT_EQ(world.Open({.mode = NodeMode::kReadOnly})->peer_secret, "");
+  EXPECT_THAT(world.Open(), FailsWith(StatusCode::kCorrupt, "secret"));
+}
+
+TEST(OpenPoolTest, CreatesNothingOnAnUnsafeStore) {
+  World world(0, {.ignores_conditions = true});
+  EXPECT_THAT(world.Open(), FailsWith(StatusCode::kMisconfigured, "unsafe"));
+  EXPECT_FALSE(world.server.objects().Contains(kPoolKey));
+  EXPECT_FALSE(world.server.objects().Contains(kPeerSecretKey));
+}
+
+TEST(OpenPoolTest, NamesAnInvalidSetting) {
+  const std::vector<std::pair<PoolSettings, std::string>> cases = {
+      {{.pack_threshold_bytes = uint64_t{1} << 30}, "pack_threshold_bytes"},
+      {{.chunk_bytes = 0}, "chunk_bytes"},
+      {{.member_shard_count = 0}, "member_shard_count"},
+      {{.receipt_retention = -1ms}, "receipt_retention"}};
+  for (const auto& [settings, field] : cases) {
+    EXPECT_THAT(World().Open({.pool_settings = settings}),
+                FailsWith(StatusCode::kInvalidArgument, field));
+  }
+}
+
+TEST(OpenPoolTest, FailsLongBeforeTheDeadline) {
+  World world;
+  world.store.write_error = {StatusCode::kPermissionDenied, "denied"};
+  EXPECT_THAT(world.Open(), FailsWith(StatusCode::kPermissionDenied, "denied"));
+  ASSERT_TRUE(world.server.objects().Overwrite(kPoolKey, Cord(std::string(99, 'x'))).ok());
+  EXPECT_THAT(world.Open(), FailsWith(StatusCode::kCorrupt, "pool"));
+  world.server.SetFaults({{.read_error = 1}});
+  EXPECT_THAT(world.Open(), FailsWith(StatusCode::kUnavailable, "cannot read from the store"));
+  EXPECT_LT(world.scheduler.GetElapsedTime(), 5s);
+}
+
+}  // namespace
+}  // namespace deed
