@@ -6,6 +6,7 @@ import http.client
 import io
 import json
 import os
+import re
 import signal
 import subprocess
 import tarfile
@@ -239,3 +240,6 @@ class Cluster:
         run_deed("cluster", "down", "--dir", self.directory)
         for process in self.restarted_processes:
             process.wait(TIMEOUT_S)
+        for path in (self.directory / "logs").iterdir():
+            log = path.read_text(errors="replace")
+            assert not re.search("Sanitizer|runtime error|invariant violated", log), log

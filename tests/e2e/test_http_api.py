@@ -2,11 +2,12 @@
 
 import os
 import re
+import subprocess
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import create_files, create_operation_id, create_tar, format_path
+from harness import create_files, create_operation_id, create_tar, format_path, wait_until
 
 MIB = 2**20
 
@@ -146,6 +147,26 @@ def test_body_of_any_size_and_framing(node, other_node, namespace, size, is_chun
     assert read_file(other_node, namespace, "f").body == content
     middle = read_file(node, namespace, "f", {"Range": f"bytes={size // 5}-{size - 2}"})
     assert middle.body == content[size // 5 : -1]
+
+
+@pytest.mark.parametrize("tar_format", ["gnu", "pax"])
+def test_small_archive_of_a_large_sparse_file(node, namespace, tmp_path, tar_format):
+    with open(tmp_path / "f", "wb") as file:
+        file.seek(6 * MIB)
+        file.write(b"x")
+        file.truncate(9 * MIB)
+    command = ["tar", "--sparse", "--hole-detection=raw", f"--format={tar_format}", "-c", "."]
+    body = subprocess.run(command, cwd=tmp_path, capture_output=True, check=True).stdout
+    node.request("PUT", format_path(namespace, "parts", "part"), body).expect(200)
+    assert node.read_part(namespace, "part") == {"f": (tmp_path / "f").read_bytes()}
+
+
+def test_version_expires_after_the_retention_period(start_cluster, namespace):
+    node = start_cluster(1, "--gc-retention", "0.1", "--gc-interval", "0.2").nodes[0]
+    old = node.publish(namespace, "part", {"f": b"old"}).get_version()
+    node.publish(namespace, "part", {"f": b"new"}, overwrite="true").expect(200)
+    wait_until(lambda: read_file(node, namespace, "f", version=old).body != b"old", 20)
+    assert read_file(node, namespace, "f", version=old).expect(410).json["error"] == "expired"
 
 
 def test_archive_of_many_files_shares_store_requests(node, namespace):

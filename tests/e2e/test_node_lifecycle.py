@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from harness import (
     TIMEOUT_S,
+    create_environment,
     create_files,
     create_operation_id,
     create_tar,
@@ -50,6 +51,22 @@ def test_pool_survives_down_and_up(start_cluster):
     assert len(cluster.read_log(cluster.nodes[0]).splitlines()) == 1
     restarted = start_cluster(1, directory=cluster.directory)
     assert restarted.nodes[0].read_part(NAMESPACE, "part") == files
+
+
+def test_emulator_command_restarts_it_on_the_same_port(start_cluster):
+    cluster = start_cluster(1)
+    description, files = cluster.description, create_files()
+    cluster.nodes[0].publish(NAMESPACE, "before", files).expect(200)
+    os.kill(description["emulator_pid"], signal.SIGKILL)
+    wait_until(lambda: not is_running(description["emulator_pid"]))
+    emulator = subprocess.Popen(
+        description["emulator_command"], env=create_environment(cluster.env)
+    )
+    cluster.restarted_processes.append(emulator)
+    description["emulator_pid"] = emulator.pid
+    (cluster.directory / "cluster.json").write_text(json.dumps(description))
+    cluster.nodes[0].publish(NAMESPACE, "after", files).expect(200)
+    assert cluster.nodes[0].read_part(NAMESPACE, "before") == files
 
 
 def test_down_spares_a_process_that_reuses_a_pid(start_cluster):
@@ -142,6 +159,8 @@ def test_retry_on_another_node_after_a_kill(start_cluster, tmp_path, has_landed)
 def test_sigterm_lets_a_running_request_finish(start_cluster):
     cluster = start_cluster(2)
     node = cluster.nodes[0]
+    node.kill()
+    cluster.restart_node(node)  # As a child of this process, whose exit code it can read.
     files = {"f": os.urandom(5 * 2**20)}
     body = create_tar(files)
     connection = http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=TIMEOUT_S)
@@ -156,5 +175,5 @@ def test_sigterm_lets_a_running_request_finish(start_cluster):
         )
         connection.send(body[1000:])
         assert connection.getresponse().status == 200
-    wait_until(lambda: not is_running(node.description["pid"]))
+    assert cluster.restarted_processes[0].wait(TIMEOUT_S) == 0
     assert cluster.nodes[1].read_part(NAMESPACE, "part") == files
