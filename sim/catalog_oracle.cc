@@ -1,0 +1,128 @@
+#include "sim/catalog_oracle.h"
+
+#include <algorithm>
+
+#include "catalog/version.h"
+#include "log/segment.h"
+
+namespace deed::sim {
+
+void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
+  NamespaceModel& model = namespaces_[change.namespace_name()];
+  if (change.is_relocation()) {
+    const auto get_identity = [](const pb::Part& part) {
+      return std::tuple(part.name(), FormatVersion(part.version()), part.owner(),
+                        part.operation_id(), part.content().manifest_id());
+    };
+    reporter_.Check(std::ranges::is_permutation(change.removed(), change.added(), {}, get_identity,
+                                                get_identity),
+                    "promise 2: a relocation in {} changes more than locations",
+                    change.namespace_name());
+  }
+  for (const pb::Part& part : change.removed()) {
+    RemovePart(part, change, model);
+  }
+  for (const pb::Part& part : change.added()) {
+    AddPart(part, change, model);
+  }
+  if (change.has_receipt()) {
+    AddReceipt(change, slot, model);
+  }
+  if (change.removed_size() + change.added_size() > 0 && !change.is_relocation()) {
+    NamespaceModel::State& state = model.states.emplace_back(reporter_.TakeTimestamp());
+    for (const auto& [name, part] : model.parts) {
+      state.versions.emplace_hint(state.versions.end(), name, FormatVersion(part.version()));
+    }
+  }
+}
+
+void CatalogOracle::RemovePart(const pb::Part& part, const pb::Change& change,
+                               NamespaceModel& model) {
+  const std::string version = FormatVersion(part.version());
+  reporter_.Trace("    removed {}/{} {}", change.namespace_name(), part.name(), version);
+  const auto node = model.parts.extract(part.name());
+  if (reporter_.Check(node && node.mapped().SerializeAsString() == part.SerializeAsString(),
+                      "S23: a record removes {}/{} {}, which differs from the bound part",
+                      change.namespace_name(), part.name(), version)) {
+    AddReferences(part, -1);
+  }
+  if (!change.is_relocation()) {
+    model.replacement_times_ns[version] = reporter_.TakeTimestamp();
+  }
+}
+
+void CatalogOracle::AddPart(const pb::Part& part, const pb::Change& change, NamespaceModel& model) {
+  const std::string version = FormatVersion(part.version());
+  reporter_.Trace("    added {}/{} {}", change.namespace_name(), part.name(), version);
+  reporter_.Check(model.parts.emplace(part.name(), part).second,
+                  "promise 2: a record binds {}/{}, which is bound", change.namespace_name(),
+                  part.name());
+  reporter_.Check(
+      change.is_relocation() || model.version_indexes.insert(part.version().index()).second,
+      "promise 2: {} reuses the index of version {}", change.namespace_name(), version);
+  AddReferences(part, 1);
+}
+
+void CatalogOracle::AddReceipt(const pb::Change& change, const pb::Slot& slot,
+                               NamespaceModel& model) {
+  const std::string& id = change.receipt().operation_id();
+  const std::string id_text = OperationId{CopyBytes<16>(id)}.ToString();
+  reporter_.Trace("    receipt {} {} refusal={}", change.namespace_name(), id_text,
+                  pb::Receipt::Refusal_Name(change.receipt().refusal()));
+  const auto [entry, is_new] = model.receipts.emplace(id, change.receipt());
+  if (reporter_.Check(is_new, "promise 3: operation {} has a second receipt", id_text)) {
+    *entry->second.mutable_slot() = slot;
+  }
+}
+
+void CatalogOracle::AddReferences(const pb::Part& part, int64_t count) {
+  for (const pb::Span& span : part.content().spans()) {
+    reference_counts_[span.object_id()] += count;
+  }
+}
+
+bool CatalogOracle::IsReferenced(const ObjectId& object) const {
+  const auto entry = reference_counts_.find(object.encoded());
+  return entry != reference_counts_.end() && entry->second > 0;
+}
+
+const pb::Receipt* CatalogOracle::FindReceipt(const std::string& home_namespace,
+                                              const OperationId& id) {
+  const NamespaceModel& model = namespaces_[home_namespace];
+  const auto entry = model.receipts.find(std::string(ViewBytes(id.bytes)));
+  return entry == model.receipts.end() ? nullptr : &entry->second;
+}
+
+void CatalogOracle::CheckOutcome(const Outcome& outcome) {
+  const pb::Receipt* receipt = FindReceipt(outcome.home_namespace, outcome.operation_id);
+  const std::string id = outcome.operation_id.ToString();
+  const bool is_committed = outcome.kind == OutcomeKind::kCommitted;
+  if (!reporter_.Check(
+          receipt != nullptr && is_committed == (receipt->refusal() == pb::Receipt::NONE),
+          "promise {}: operation {} was reported {}, and no such receipt has taken effect",
+          is_committed ? 1 : 3, id, GetOutcomeName(outcome.kind))) {
+    return;
+  }
+  if (outcome.evidence) {
+    reporter_.Check(outcome.evidence->segment_key == GetSegmentId(receipt->slot()).ToKey() &&
+                        outcome.evidence->attempt_id == EncodeHex(receipt->slot().attempt_id()),
+                    "promise 1: the evidence of operation {} names {}, which lacks its receipt", id,
+                    outcome.evidence->segment_key);
+  }
+}
+
+bool CatalogOracle::HasMatchingState(const std::string& namespace_name, history::Interval interval,
+                                     const std::function<bool(const VersionMap&)>& is_match) {
+  const std::vector<NamespaceModel::State>& states = namespaces_[namespace_name].states;
+  for (auto state = states.rbegin(); state != states.rend(); ++state) {
+    if (state->start_ns < interval.end_ns && is_match(state->versions)) {
+      return true;
+    }
+    if (state->start_ns < interval.start_ns) {
+      break;
+    }
+  }
+  return false;
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,186 @@
+#include "sim/checked_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sim/operation_planner.h"
+
+namespace deed::sim {
+namespace {
+
+history::ObservedPart ConvertPart(const PartInfo& info) {
+  return {info.name, info.version, info.owner, info.operation_id, info.manifest_id};
+}
+
+bool IsPageOfState(const PartPage& page, const ListOptions& options, const VersionMap& versions) {
+  size_t index = 0;
+  for (const auto& [name, version] : versions) {
+    if (!name.starts_with(options.prefix) || name <= options.start_after) {
+      continue;
+    }
+    if (index == page.parts.size()) {
+      return page.is_truncated;
+    }
+    if (page.parts[index].name != name || page.parts[index].version != version) {
+      return false;
+    }
+    ++index;
+  }
+  return index == page.parts.size();
+}
+
+}  // namespace
+
+Task<Result<Part>> CheckedReader::Resolve(PartRequest request) {
+  history::Resolve event{.interval = {.start_ns = context_.reporter.TakeTimestamp()},
+                         .namespace_name = request.namespace_name,
+                         .name = request.name};
+  Result<Part> part = co_await node_.core().Resolve(request);
+  if (!part.ok() && part.code() != StatusCode::kNotFound) {
+    CheckFailure("resolve", part.status());
+    co_return part;
+  }
+  event.interval.end_ns = context_.reporter.TakeTimestamp();
+  if (part.ok()) {
+    event.part = ConvertPart(part->info);
+    context_.resolved_parts.push_back(*part);
+  }
+  context_.Record(node_, event);
+  const std::string version = part.ok() ? part->info.version : "absent";
+  const auto is_match = [&](const VersionMap& versions) {
+    const auto entry = versions.find(request.name);
+    return entry == versions.end() ? !part.ok() : entry->second == version;
+  };
+  context_.reporter.Check(
+      context_.catalog.HasMatchingState(request.namespace_name, event.interval, is_match),
+      "promise 5: {} resolved {}/{} as {}, which it was at no time during the call",
+      node_.address(), request.namespace_name, request.name, version);
+  co_return part;
+}
+
+Task<Result<Part>> CheckedReader::ResolveVersion(Part part, std::chrono::milliseconds timeout) {
+  Result<Part> resolved = co_await node_.core().Resolve(
+      {part.namespace_name, part.info.name, part.info.version, timeout});
+  if (resolved.ok()) {
+    context_.reporter.Check(ConvertPart(resolved->info) == ConvertPart(part.info),
+                            "promise 2: version {} of {}/{} resolved to another part",
+                            part.info.version, part.namespace_name, part.info.name);
+  } else {
+    CheckVersionFailure(part, resolved.status());
+  }
+  co_return resolved;
+}
+
+Task<Status> CheckedReader::ReadPart(Part part, std::chrono::milliseconds timeout) {
+  history::Read event{.interval = {.start_ns = context_.reporter.TakeTimestamp()},
+                      .namespace_name = part.namespace_name,
+                      .name = part.info.name,
+                      .version = part.info.version};
+  const Result<FileMap> files = co_await node_.ReadFiles(part, timeout);
+  if (!files.ok()) {
+    CheckVersionFailure(part, files.status());
+    co_return files.status();
+  }
+  event.interval.end_ns = context_.reporter.TakeTimestamp();
+  event.content = ComputeDigest(*files);
+  context_.Record(node_, event);
+  context_.files_by_manifest_id.emplace(part.info.manifest_id, *files);
+  if (!files->empty() && context_.random.DrawBool(0.2)) {
+    co_await ReadRandomRange(part, *files, timeout);
+  }
+  co_return Status();
+}
+
+Task<> CheckedReader::ReadRandomRange(const Part& part, const FileMap& files,
+                                      std::chrono::milliseconds timeout) {
+  const auto& [path, content] = context_.random.DrawElement(files);
+  const FileRange range{.path = path,
+                        .offset = context_.random.DrawInteger(0, content.size()),
+                        .length = context_.random.DrawInteger(0, content.size())};
+  const Result<std::vector<std::string>> bytes = co_await node_.ReadRanges(part, {range}, timeout);
+  if (bytes.ok()) {
+    context_.reporter.Check(bytes->at(0) == content.substr(range.offset, range.length),
+                            "promise 1: a range of {}/{} differs from the whole file",
+                            part.namespace_name, part.info.name);
+  } else {
+    CheckVersionFailure(part, bytes.status());
+  }
+}
+
+Task<Result<PartPage>> CheckedReader::ListParts(std::string namespace_name, ListOptions options,
+                                                std::chrono::milliseconds timeout) {
+  history::Listing event{.interval = {.start_ns = context_.reporter.TakeTimestamp()},
+                         .namespace_name = namespace_name,
+                         .prefix = options.prefix,
+                         .start_after = options.start_after};
+  Result<PartPage> page =
+      co_await node_.core().ListParts(namespace_name, options, context_.GetTime() + timeout);
+  if (!page.ok()) {
+    CheckFailure("list", page.status());
+    co_return page;
+  }
+  event.interval.end_ns = context_.reporter.TakeTimestamp();
+  event.is_truncated = page->is_truncated;
+  std::ranges::transform(page->parts, std::back_inserter(event.parts), ConvertPart);
+  context_.Record(node_, event);
+  const auto is_match = [&](const VersionMap& state) {
+    return IsPageOfState(*page, options, state);
+  };
+  context_.reporter.Check(
+      page->parts.size() <= options.limit &&
+          context_.catalog.HasMatchingState(namespace_name, event.interval, is_match),
+      "promise 5: {} listed a state that {} had at no time during the call", node_.address(),
+      namespace_name);
+  co_return page;
+}
+
+Task<> CheckedReader::ListNamespaces(std::chrono::milliseconds timeout) {
+  std::vector<std::string> expected_names;
+  // This call is a LIST of the store, so it is only as complete as that.
+  if (context_.settings.faults.store.incomplete_list == 0) {
+    std::ranges::copy_if(context_.settings.workload.namespace_names,
+                         std::back_inserter(expected_names), [&](const std::string& name) {
+                           return !context_.catalog.GetNamespace(name).parts.empty();
+                         });
+  }
+  const Result<NamespacePage> page =
+      co_await node_.core().ListNamespaces({}, context_.GetTime() + timeout);
+  if (page.ok()) {
+    context_.reporter.Check(std::ranges::includes(page->namespace_names, expected_names),
+                            "promise 5: the list of namespaces lacks one that has parts");
+  } else {
+    CheckFailure("namespace list", page.status());
+  }
+}
+
+void CheckedReader::CheckFailure(std::string_view call_name, const Status& error) {
+  context_.reporter.Trace("{} {} failed: {}", node_.address(), call_name, error.message());
+  // Many damaged replies in a row look like a damaged object.
+  const bool is_damage_injected = context_.settings.faults.store.corrupt_read > 0 &&
+                                  error.code() == StatusCode::kCorrupt &&
+                                  error.message().contains("checksum");
+  context_.reporter.Check(IsTransient(error.code()) || is_damage_injected,
+                          "promise 1: a {} on {} failed with {}: {}", call_name, node_.address(),
+                          GetCodeName(error.code()), error.message());
+}
+
+void CheckedReader::CheckVersionFailure(const Part& part, const Status& error) {
+  if (error.code() != StatusCode::kExpired) {
+    CheckFailure("read of a known version", error);
+    return;
+  }
+  node_.runtime().Count<"sim.expired_reads">();
+  const auto& times_ns = context_.catalog.GetNamespace(part.namespace_name).replacement_times_ns;
+  const auto entry = times_ns.find(part.info.version);
+  // Wall clocks measure the retention period of a version's metadata.
+  const Duration retention = context_.settings.faults.HasFault(FaultKind::kClockJump)
+                                 ? Duration::zero()
+                                 : context_.settings.GetCommonOptions().collector.retention;
+  context_.reporter.Check(
+      entry != times_ns.end() &&
+          Duration(context_.reporter.TakeTimestamp() - entry->second) >= retention,
+      "promise 4: version {} of {}/{} expired before the end of its retention period: {}",
+      part.info.version, part.namespace_name, part.info.name, error.message());
+}
+
+}  // namespace deed::sim

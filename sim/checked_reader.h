@@ -1,0 +1,39 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <string_view>
+
+#include "sim/context.h"
+
+namespace deed::sim {
+
+// The read calls of one node. Each is recorded in the history, and its result is checked against
+// the oracle.
+class CheckedReader {
+ public:
+  CheckedReader(Context& context, SimNode& node) : context_(context), node_(node) {}
+
+  Task<Result<Part>> Resolve(PartRequest request);
+
+  // Resolves the version of `part`, which may have been replaced.
+  Task<Result<Part>> ResolveVersion(Part part, std::chrono::milliseconds timeout);
+
+  // Reads all files of `part`, and sometimes a random range of one.
+  Task<Status> ReadPart(Part part, std::chrono::milliseconds timeout);
+
+  Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
+                                   std::chrono::milliseconds timeout);
+  Task<> ListNamespaces(std::chrono::milliseconds timeout);
+
+ private:
+  Task<> ReadRandomRange(const Part& part, const FileMap& files, std::chrono::milliseconds timeout);
+  // Checks a read error that claims nothing about the pool's contents.
+  void CheckFailure(std::string_view call_name, const Status& error);
+  void CheckVersionFailure(const Part& part, const Status& error);
+
+  Context& context_;
+  SimNode& node_;
+};
+
+}  // namespace deed::sim

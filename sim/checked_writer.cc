@@ -1,0 +1,162 @@
+#include "sim/checked_writer.h"
+
+#include <utility>
+
+namespace deed::sim {
+namespace {
+
+using history::MutationType;
+using history::TryKind;
+
+Mutation ConvertMutation(const PlannedMutation& planned, Upload upload) {
+  const history::Mutation& from = planned.description;
+  switch (from.type) {
+    case MutationType::kPut:
+      return Put{from.namespace_name, from.name, std::move(upload), from.if_version,
+                 from.is_overwrite};
+    case MutationType::kRemove:
+      return Remove{from.namespace_name, from.name, from.if_version};
+    case MutationType::kRename:
+      return Rename{from.namespace_name, from.name, from.to_name, from.to_namespace,
+                    from.if_version};
+    case MutationType::kClone:
+      return Clone{
+          from.namespace_name, from.name,
+          from.to_name,        from.to_namespace,
+          from.if_version,     planned.files ? std::optional(std::move(upload)) : std::nullopt,
+          planned.remove_paths};
+    case MutationType::kDrop:
+      return Drop{from.namespace_name};
+    case MutationType::kSnapshot:
+      return Snapshot{from.namespace_name, from.to_namespace};
+  }
+  std::unreachable();
+}
+
+std::vector<Mutation> ConvertMutations(const std::vector<PlannedMutation>& planned,
+                                       std::vector<Upload> uploads) {
+  uploads.resize(planned.size());
+  std::vector<Mutation> mutations;
+  mutations.reserve(planned.size());
+  for (size_t index = 0; index < planned.size(); ++index) {
+    mutations.push_back(ConvertMutation(planned[index], std::move(uploads[index])));
+  }
+  return mutations;
+}
+
+history::Outcome ConvertOutcome(OutcomeKind kind) {
+  if (kind == OutcomeKind::kUnresolved) {
+    return history::Outcome::kUnresolved;
+  }
+  return kind == OutcomeKind::kCommitted ? history::Outcome::kCommitted
+                                         : history::Outcome::kRefused;
+}
+
+}  // namespace
+
+PlannedOperation& CheckedWriter::CreateOperation(std::vector<PlannedMutation> mutations) {
+  std::string home_namespace = GetHomeNamespace(ConvertMutations(mutations, {}));
+  return context_.operations.emplace_back(node_.core().CreateOperationId(),
+                                          std::move(home_namespace), std::move(mutations));
+}
+
+Task<std::vector<Upload>> CheckedWriter::StageUploads(const PlannedOperation& operation,
+                                                      Duration file_delay) {
+  std::vector<Upload> uploads;
+  for (const PlannedMutation& mutation : operation.mutations) {
+    uploads.push_back(mutation.files ? *co_await node_.StageFiles(*mutation.files, file_delay)
+                                     : nullptr);
+  }
+  co_return uploads;
+}
+
+Task<Outcome> CheckedWriter::Submit(PlannedOperation& operation, std::vector<Upload> uploads,
+                                    std::chrono::milliseconds timeout) {
+  return RunTry(operation, TryKind::kSubmit,
+                node_.core().Commit({ConvertMutations(operation.mutations, std::move(uploads)),
+                                     operation.id, timeout}));
+}
+
+Task<Outcome> CheckedWriter::Wait(PlannedOperation& operation, std::chrono::milliseconds timeout) {
+  return RunTry(operation, TryKind::kWait,
+                node_.core().WaitForOperation({operation.home_namespace, operation.id, timeout}));
+}
+
+Task<Outcome> CheckedWriter::Abort(PlannedOperation& operation, std::chrono::milliseconds timeout) {
+  return RunTry(operation, TryKind::kAbort,
+                node_.core().AbortOperation({operation.home_namespace, operation.id, timeout}));
+}
+
+Task<> CheckedWriter::ReuseOperationId(const PlannedOperation& operation,
+                                       std::chrono::milliseconds timeout) {
+  const Result<Outcome> outcome = co_await node_.core().Commit(
+      {{Remove{operation.home_namespace, "other name"}}, operation.id, timeout});
+  if (outcome.code() == StatusCode::kOperationIdReused) {
+    node_.runtime().Count<"sim.reused_operation_ids">();
+    co_return;
+  }
+  // An abort's receipt matches any mutations. Without a receipt, the reuse cannot be detected.
+  context_.reporter.Check(
+      outcome.ok() && (outcome->reason == Reason::kAborted || !outcome->evidence),
+      "S13: the reuse of operation id {} was not reported", operation.id.ToString());
+}
+
+Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
+                                    Task<Result<Outcome>> call) {
+  Reporter& reporter = context_.reporter;
+  const int64_t start_ns = reporter.TakeTimestamp();
+  history::OperationTry event{.interval = {start_ns, start_ns},
+                              .operation_id = operation.id,
+                              .kind = kind,
+                              .server_id = node_.config().options.server_id};
+  if (kind == TryKind::kSubmit) {
+    for (const PlannedMutation& mutation : operation.mutations) {
+      event.mutations.push_back(mutation.description);
+    }
+  }
+  context_.Record(node_, event);  // A crash may cancel the call.
+
+  const Result<Outcome> outcome = co_await call;
+  if (!reporter.Check(outcome.ok(), "promise 3: the valid operation {} failed with {}: {}",
+                      operation.id.ToString(), GetCodeName(outcome.code()),
+                      outcome.status().message())) {
+    co_return Outcome();
+  }
+  if (outcome->kind == OutcomeKind::kUnresolved) {
+    reporter.Trace("{} unresolved {} {}: {}", node_.address(), operation.id.ToString(),
+                   GetReasonName(outcome->reason), outcome->message);
+    CheckHorizon(*outcome);
+    co_return *outcome;
+  }
+  event.interval.end_ns = reporter.TakeTimestamp();
+  event.outcome = ConvertOutcome(outcome->kind);
+  if (outcome->kind == OutcomeKind::kRefused) {
+    event.reason = GetReasonName(outcome->reason);
+  }
+  for (const BoundName& part : outcome->parts) {
+    event.versions.push_back(part.version);
+  }
+  context_.Record(node_, event);
+  context_.catalog.CheckOutcome(*outcome);
+  operation.is_final = true;
+  co_return *outcome;
+}
+
+void CheckedWriter::CheckHorizon(const Outcome& outcome) {
+  if (outcome.reason != Reason::kBelowHorizon) {
+    node_.runtime().Count<"sim.unresolved_outcomes">();
+    return;
+  }
+  node_.runtime().Count<"sim.below_horizon_outcomes">();
+  const auto retention = context_.settings.GetCommonOptions().pool_settings.receipt_retention;
+  const uint64_t max_horizon_ms =
+      context_.cluster.runtime().GetWallTimeMs() + 1 + (context_.max_clock_lead - retention) / 1ms;
+  context_.reporter.Check(outcome.operation_id.GetTimestampMs() < outcome.horizon_ms &&
+                              outcome.horizon_ms <= max_horizon_ms,
+                          "S14: operation {} has timestamp {} and was reported below horizon {}; "
+                          "no horizon may exceed {}",
+                          outcome.operation_id.ToString(), outcome.operation_id.GetTimestampMs(),
+                          outcome.horizon_ms, max_horizon_ms);
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,151 @@
+#include "sim/client.h"
+
+#include <algorithm>
+
+namespace deed::sim {
+namespace {
+
+constexpr int kMaxImmediateRetryCount = 2;
+
+// Prefers the recent elements, and reaches the oldest too.
+template <typename Range>
+auto& DrawRecent(RandomSource& random, Range& range) {
+  return range[range.size() - std::min<size_t>(random.DrawSize(1, range.size()), range.size())];
+}
+
+}  // namespace
+
+Client::Client(Context& context, SimNode& node, size_t node_index)
+    : context_(context),
+      random_(context.random),
+      settings_(context.settings.workload),
+      node_(node),
+      planner_(context, node_index),
+      writer_(context, node),
+      reader_(context, node) {}
+
+Task<> Client::Run(TimePoint end_time) {
+  const auto max_think_ns = static_cast<uint64_t>(2 * settings_.mean_think_time.count() /
+                                                  (1 - settings_.burst_probability));
+  while (true) {
+    const Duration think_time(
+        random_.DrawBool(settings_.burst_probability) ? 0 : random_.DrawInteger(0, max_think_ns));
+    co_await SleepUntil(std::min(context_.GetTime() + think_time, end_time));
+    if (context_.GetTime() >= end_time) {
+      co_return;
+    }
+    auto action = static_cast<Action>(random_.DrawIndex(settings_.action_weights));
+    if (node_.config().options.mode == NodeMode::kReadOnly && action < Action::kResolve &&
+        action != Action::kWait) {
+      action = random_.DrawOneOf({Action::kResolve, Action::kList});
+    }
+    co_await RunAction(action);
+  }
+}
+
+Task<> Client::RunAction(Action action) {
+  switch (action) {
+    case Action::kRetry:
+    case Action::kWait:
+    case Action::kAbort:
+    case Action::kReuseOperationId:
+      return RunOnEarlierOperation(action);
+    case Action::kResolve:
+      return RunResolve();
+    case Action::kResolveOldVersion:
+    case Action::kReadOldPart:
+      return RunOnEarlierPart(action);
+    case Action::kList:
+      return RunList();
+    case Action::kListNamespaces:
+      return reader_.ListNamespaces(DrawTimeout());
+    default:
+      return RunNewOperation(action);
+  }
+}
+
+Task<> Client::RunNewOperation(Action action) {
+  PlannedOperation& operation = writer_.CreateOperation(planner_.PlanMutations(action));
+  const Duration file_delay = random_.DrawBool(settings_.slow_upload_probability)
+                                  ? random_.DrawDuration(100ms, context_.settings.duration / 4)
+                                  : Duration::zero();
+  const std::vector<Upload> uploads = co_await writer_.StageUploads(operation, file_delay);
+  if (file_delay > Duration::zero() && random_.DrawBool(0.2)) {
+    node_.runtime().Count<"sim.abandoned_uploads">();
+    co_return;
+  }
+  for (int retry_count = 0; retry_count <= kMaxImmediateRetryCount; ++retry_count) {
+    std::ignore = co_await writer_.Submit(operation, uploads, DrawTimeout());
+    if (operation.is_final || random_.DrawBool(0.5)) {
+      break;
+    }
+  }
+}
+
+Task<> Client::RunOnEarlierOperation(Action action) {
+  if (context_.operations.empty()) {
+    co_return;
+  }
+  PlannedOperation& operation = DrawRecent(random_, context_.operations);
+  if (action == Action::kWait) {
+    std::ignore = co_await writer_.Wait(operation, DrawTimeout());
+  } else if (action == Action::kAbort) {
+    std::ignore = co_await writer_.Abort(operation, DrawTimeout());
+  } else if (action == Action::kReuseOperationId && operation.is_final) {
+    co_await writer_.ReuseOperationId(operation, DrawTimeout());
+  } else {
+    std::vector<Upload> uploads;
+    if (random_.DrawBool(0.8)) {
+      uploads = co_await writer_.StageUploads(operation);
+    }
+    std::ignore = co_await writer_.Submit(operation, std::move(uploads), DrawTimeout());
+  }
+}
+
+Task<> Client::RunResolve() {
+  PartRequest request{.namespace_name = planner_.DrawNamespace(), .timeout = DrawTimeout()};
+  request.name = planner_.DrawName(request.namespace_name, random_.DrawBool(0.8));
+  // A stale answer is likeliest for a name that has just changed.
+  if (!context_.operations.empty() && random_.DrawBool(0.5)) {
+    const history::Mutation& recent =
+        DrawRecent(random_, context_.operations).mutations[0].description;
+    request.namespace_name = recent.namespace_name;
+    request.name = recent.name.empty() ? request.name : recent.name;
+  }
+  const Result<Part> part = co_await reader_.Resolve(request);
+  if (part.ok() && random_.DrawBool(0.6)) {
+    std::ignore = co_await reader_.ReadPart(*part, DrawTimeout());
+  }
+}
+
+Task<> Client::RunOnEarlierPart(Action action) {
+  if (context_.resolved_parts.empty()) {
+    co_return;
+  }
+  Result<Part> part = random_.DrawElement(context_.resolved_parts);
+  if (action == Action::kResolveOldVersion) {
+    part = co_await reader_.ResolveVersion(*part, DrawTimeout());
+  }
+  if (part.ok()) {
+    std::ignore = co_await reader_.ReadPart(*part, DrawTimeout());
+  }
+}
+
+Task<> Client::RunList() {
+  const std::string namespace_name = planner_.DrawNamespace();
+  ListOptions options;
+  if (random_.DrawBool(0.4)) {
+    options = {.prefix = random_.DrawOneOf({"", "p", "p1"}),
+               .start_after = random_.DrawOneOf({"", "p1", "p3"}),
+               .limit = random_.DrawInteger(1, 4)};
+  }
+  std::ignore = co_await reader_.ListParts(namespace_name, options, DrawTimeout());
+}
+
+std::chrono::milliseconds Client::DrawTimeout() {
+  return random_.DrawBool(settings_.short_timeout_probability)
+             ? random_.DrawMilliseconds(1ms, 500ms)
+             : random_.DrawMilliseconds(1s, 10s);
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "sim/checked_reader.h"
+#include "sim/checked_writer.h"
+#include "sim/context.h"
+#include "sim/operation_planner.h"
+
+namespace deed::sim {
+
+// A caller inside a node's process, which runs random actions one after another.
+class Client {
+ public:
+  Client(Context& context, SimNode& node, size_t node_index);
+
+  // Starts no action after `end_time`.
+  Task<> Run(TimePoint end_time);
+
+ private:
+  Task<> RunAction(Action action);
+  Task<> RunNewOperation(Action action);
+  Task<> RunOnEarlierOperation(Action action);
+  Task<> RunResolve();
+  Task<> RunOnEarlierPart(Action action);
+  Task<> RunList();
+  std::chrono::milliseconds DrawTimeout();
+
+  Context& context_;
+  RandomSource& random_;
+  const WorkloadSettings& settings_;
+  SimNode& node_;
+  OperationPlanner planner_;
+  CheckedWriter writer_;
+  CheckedReader reader_;
+};
+
+}  // namespace deed::sim

@@ -1,0 +1,1 @@
+deed_add_layer(sim_cluster deed_node deed_data deed_sim_world)

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "data/extent_reader.h"
+#include "data/part_encoder.h"
+#include "data/uploader.h"
+#include "emulator/model/model_store.h"
+#include "node/node_core.h"
+#include "sim/cluster/intercepted_store.h"
+#include "sim/world/network.h"
+#include "sim/world/scheduler.h"
+
+namespace deed::sim {
+
+// File paths and contents.
+using FileMap = std::map<std::string, std::string>;
+
+struct NodeConfig {
+  NodeOptions options;
+  NodeTuning tuning;
+  // The pool's settings replace `pack_threshold_bytes` and `chunk_bytes`.
+  EncoderOptions encoder;
+  SimRuntimeOptions runtime;
+  // The peer address, and the client name in the store's fault rules. Default: the server id.
+  std::string address;
+};
+
+// One simulated process with a node. Its Tasks run on runtime(). Uploads must be destroyed first.
+class SimNode {
+ public:
+  SimNode(Scheduler& scheduler, ModelServer& server, Network& network, NodeConfig config);
+  // A crash.
+  ~SimNode();
+
+  // Opens the pool and starts the node. Call it once.
+  Task<Status> Start();
+
+  const NodeConfig& config() const { return config_; }
+  const std::string& address() const { return config_.address; }
+  SimRuntime& runtime() { return runtime_; }
+  InterceptedStore& store() { return store_; }
+  PoolAccess& pool() { return pool_; }
+  // For Tasks that end with the process.
+  TaskScope& tasks() { return tasks_; }
+
+  // The remaining methods require a successful Start.
+  NodeCore& core() { return *core_; }
+
+  // Encodes `files` and starts their transfers. Waits `file_delay` after each file.
+  Task<Result<Upload>> StageFiles(FileMap files, Duration file_delay = {});
+
+  // Commits `put` with an upload of `files`.
+  Task<Result<Outcome>> Publish(Put put, FileMap files,
+                                std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  Task<Result<std::vector<std::string>>> ReadRanges(Part part, std::vector<FileRange> ranges,
+                                                    Duration timeout = kDefaultTimeout);
+  Task<Result<FileMap>> ReadFiles(Part part, Duration timeout = kDefaultTimeout);
+  // Resolves, then reads.
+  Task<Result<FileMap>> Fetch(PartRequest request);
+
+  // See SimRuntime::Run.
+  template <typename T>
+  T Run(Task<T> task) {
+    return runtime_.Run(std::move(task));
+  }
+
+ private:
+  NodeConfig config_;
+  Network& network_;
+  SimRuntime runtime_;
+  ModelStore model_store_;
+  InterceptedStore store_{runtime_, model_store_};
+  PoolAccess pool_{runtime_, store_};
+  std::optional<SimTransport> transport_;
+  std::optional<NodeCore> core_;
+  std::optional<Uploader> uploader_;
+  ExtentReader reader_{pool_};
+  TaskScope tasks_{runtime_};
+};
+
+}  // namespace deed::sim

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "history/checker.h"
+#include "history/json_lines.h"
+#include "sim/catalog_oracle.h"
+#include "sim/cluster/cluster.h"
+#include "sim/random_source.h"
+#include "sim/reporter.h"
+#include "sim/settings.h"
+#include "sim/store_oracle.h"
+
+namespace deed::sim {
+
+struct PlannedMutation {
+  history::Mutation description;
+  std::optional<FileMap> files;  // The upload of a put or of a derived clone.
+  std::vector<std::string> remove_paths;
+};
+
+// What the clients remember of an operation, across crashes of its node.
+struct PlannedOperation {
+  OperationId id;
+  std::string home_namespace;
+  std::vector<PlannedMutation> mutations;
+  bool is_final = false;  // A try has returned a committed or refused outcome.
+};
+
+// The state that the parts of one simulation share.
+struct Context {
+  Context(uint64_t seed, bool is_tracing)
+      : random(SeededRandom(~seed, 0)),
+        settings(DrawSettings(random)),
+        cluster({.latency = settings.store_latency, .seed = seed}),
+        reporter(cluster.scheduler(), is_tracing) {}
+
+  TimePoint GetTime() { return cluster.scheduler().GetTime(); }
+
+  // Adds `event` to the history and to the trace.
+  void Record(const SimNode& node, const history::Event& event) {
+    history.Add(event);
+    if (reporter.is_tracing()) {
+      std::string line;
+      history::AppendJsonLine(event, line);
+      line.pop_back();
+      reporter.Trace("{} {}", node.address(), line);
+    }
+  }
+
+  RandomSource random;
+  const Settings settings;
+  Cluster cluster;
+  Reporter reporter;
+  CatalogOracle catalog{reporter};
+  StoreOracle store_oracle{reporter, catalog};
+  history::Checker history;
+
+  std::deque<PlannedOperation> operations;
+  std::vector<Part> resolved_parts;
+  std::map<std::string, FileMap> files_by_manifest_id;  // From reads.
+  // The most by which any process's wall clock has been ahead of true time.
+  Duration max_clock_lead{};
+};
+
+}  // namespace deed::sim

@@ -1,0 +1,161 @@
+#include "sim/host.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sim/client.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr Duration kFailedStartDowntime = 200ms;
+// Writes are rarer than reads, and more depends on the moments around them.
+constexpr double kWriteFaultFactor = 4;
+
+}  // namespace
+
+Host::Host(Context& context, size_t node_index, std::string name, TimePoint end_time)
+    : context_(context),
+      node_index_(node_index),
+      name_(std::move(name)),
+      end_time_(end_time),
+      tasks_(context.cluster.runtime()) {
+  tasks_.Spawn(Supervise());
+}
+
+Host::~Host() {
+  if (node_ != nullptr) {
+    context_.cluster.CrashNode(*node_);
+  }
+}
+
+void Host::Crash(Duration downtime) {
+  if (node_ != nullptr && !is_ending_) {
+    context_.reporter.Trace("{} ends for {} ms", address_, downtime / 1ms);
+    node_->runtime().Pause();
+    downtime_ = downtime;
+    is_ending_ = true;
+    changed_.NotifyAll();
+  }
+}
+
+void Host::CutPower(Duration downtime) {
+  if (node_ != nullptr) {
+    context_.cluster.network().SetAllLinks(address_, LinkState::kDropping);
+    Crash(downtime);
+  }
+}
+
+void Host::Close(Duration downtime) {
+  if (node_ != nullptr) {
+    downtime_ = downtime;
+    is_close_requested_ = true;
+    changed_.NotifyAll();
+  }
+}
+
+void Host::Pause(Duration duration) {
+  if (node_ != nullptr && !node_->runtime().is_paused()) {
+    context_.reporter.Trace("{} pauses for {} ms", address_, duration / 1ms);
+    node_->runtime().Pause();
+    tasks_.Spawn(ResumeLater(process_number_, std::min(context_.GetTime() + duration, end_time_)));
+  }
+}
+
+void Host::ShiftWallClock(Duration shift) {
+  if (node_ != nullptr) {
+    context_.reporter.Trace("{} wall clock jumps by {} ms", address_, shift / 1ms);
+    node_->runtime().ShiftWallClock(shift);
+    clock_offset_ += shift;
+    context_.max_clock_lead = std::max(context_.max_clock_lead, clock_offset_);
+  }
+}
+
+Task<> Host::ResumeLater(uint64_t process_number, TimePoint time) {
+  co_await SleepUntil(time);
+  if (process_number == process_number_ && !is_ending_) {
+    context_.reporter.Trace("{} resumes", address_);
+    node_->runtime().Resume();
+  }
+}
+
+Task<> Host::Supervise() {
+  while (true) {
+    StartProcess();
+    co_await changed_.WaitUntil([this] { return is_ending_; });
+    context_.cluster.CrashNode(*std::exchange(node_, nullptr));
+    co_await SleepUntil(std::min(context_.GetTime() + downtime_, end_time_));
+  }
+}
+
+void Host::StartProcess() {
+  // A later process may get the address of any earlier one.
+  address_ = fmt::format("{}:{}", name_, context_.random.DrawOneOf({1, 1, 1, 2, 3}));
+  context_.cluster.network().SetAllLinks(address_, LinkState::kConnected);
+  NodeConfig config = context_.settings.nodes[node_index_];
+  config.address = address_;
+  node_ = &context_.cluster.AddNode(std::move(config));
+  ++process_number_;
+  is_idle_ = is_close_requested_ = is_ending_ = false;
+  node_->runtime().ShiftWallClock(clock_offset_);
+  node_->store().SetInterceptor(
+      [this](const StoreEvent& event) { return InterceptStoreEvent(event); });
+  node_->tasks().Spawn(RunProcess());
+}
+
+Task<> Host::RunProcess() {
+  const Status status = co_await node_->Start();
+  context_.reporter.Trace("{} start: {} {}", address_, GetCodeName(status.code()),
+                          status.message());
+  if (!status.ok()) {
+    node_->runtime().Count<"sim.failed_starts">();
+    Crash(kFailedStartDowntime);
+    co_return;
+  }
+  node_->tasks().Spawn(RunClients());
+  co_await changed_.WaitUntil([this] { return is_close_requested_; });
+  context_.reporter.Trace("{} closes", address_);
+  co_await node_->core().Close(context_.GetTime() + context_.random.DrawDuration(50ms, 10s));
+  node_->runtime().Count<"sim.closes">();
+  Crash(downtime_);
+}
+
+Task<> Host::RunClients() {
+  TaskScope clients(node_->runtime());
+  for (uint64_t count = context_.settings.workload.clients_per_node; count > 0; --count) {
+    clients.Spawn(RunClient());
+  }
+  co_await clients.Join();
+  is_idle_ = true;
+}
+
+Task<> Host::RunClient() {
+  Client client(context_, *node_, node_index_);
+  co_await client.Run(end_time_);
+}
+
+Duration Host::InterceptStoreEvent(const StoreEvent& event) {
+  const FaultMix& faults = context_.settings.faults;
+  RandomSource& random = context_.random;
+  if (context_.GetTime() >= end_time_) {
+    return {};
+  }
+  const double factor = IsWrite(event.method) ? kWriteFaultFactor : 1;
+  const auto draw_duration = [&] { return random.DrawDuration(10ms, faults.max_duration); };
+  if (random.DrawBool(factor * faults.request_delay_probability)) {
+    const Duration delay = draw_duration();
+    context_.reporter.Trace(
+        "{} {} of {} {} is delayed by {} ms", address_, event.is_reply ? "reply" : "request",
+        kStoreMethodNames[std::to_underlying(event.method)], event.key, delay / 1ms);
+    return std::min(delay, end_time_ - context_.GetTime());
+  }
+  if (random.DrawBool(factor * faults.request_pause_probability)) {
+    Pause(draw_duration());
+  } else if (random.DrawBool(factor * faults.request_crash_probability)) {
+    Crash(draw_duration());
+  }
+  // Any delay suspends the Task, so that it continues only when its process does.
+  return Duration(node_->runtime().is_paused() ? 1 : 0);
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,101 @@
+// deed-sim: runs the production node code under a seeded simulation.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <optional>
+
+#include "sim/seed_runner.h"
+#include "sim/simulation.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr uint64_t kMaxSeedsPerRange = 100'000'000;
+
+// Appends the seeds of "N" or "FIRST..LAST".
+void AppendSeeds(const std::string& range, std::vector<uint64_t>& seeds) {
+  const std::vector<std::string> bounds = absl::StrSplit(range, absl::MaxSplits("..", 1));
+  uint64_t first = 0;
+  uint64_t last = 0;
+  if (!absl::SimpleAtoi(bounds.front(), &first) || !absl::SimpleAtoi(bounds.back(), &last) ||
+      last < first || last - first >= kMaxSeedsPerRange) {
+    throw CLI::ValidationError(
+        "--seeds", fmt::format("{} is neither N nor FIRST..LAST with 1 to {} seeds", range,
+                               kMaxSeedsPerRange));
+  }
+  for (uint64_t offset = 0; offset <= last - first; ++offset) {
+    seeds.push_back(first + offset);
+  }
+}
+
+int ReplaySeed(uint64_t seed, bool is_tracing, bool prints_counters) {
+  std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);  // Keeps the trace if the process aborts.
+  const SeedResult result = RunSimulation(seed, is_tracing);
+  for (const auto& [name, value] : result.counters) {
+    if (prints_counters) {
+      fmt::print("{:10} {}\n", value, name);
+    }
+  }
+  for (const std::string& violation : result.violations) {
+    fmt::print("violation: {}\n", violation);
+  }
+  fmt::print("seed {} {} after {:.1f} virtual seconds, digest {:08x}\n", seed,
+             result.violations.empty() ? "passed" : "failed", result.virtual_seconds,
+             result.digest);
+  return result.violations.empty() ? 0 : 1;
+}
+
+int RunManySeeds(const std::vector<uint64_t>& seeds, const RunnerOptions& options,
+                 bool prints_counters) {
+  const RunSummary summary =
+      RunSeeds(seeds, options, [](uint64_t seed) { return RunSimulation(seed, false); });
+  for (const auto& [name, seed_count] : summary.reaching_seed_counts) {
+    if (seed_count == 0) {
+      fmt::print("never reached: {}\n", name);
+    } else if (prints_counters) {
+      fmt::print("{:10} seeds reached {}\n", seed_count, name);
+    }
+  }
+  fmt::print("{} seeds passed, {} failed, {:.1f} virtual hours\n", summary.passed_count,
+             summary.failed_count, summary.virtual_seconds / 3600);
+  return summary.failed_count == 0 ? 0 : 1;
+}
+
+int RunProgram(int argc, char** argv) {
+  CLI::App app(
+      "Runs deedstore nodes on virtual time, with a workload and faults drawn from a seed.");
+  std::optional<uint64_t> seed;
+  std::vector<uint64_t> seeds;
+  RunnerOptions options;
+  bool is_tracing = false;
+  bool prints_counters = false;
+  CLI::App* selection = app.add_option_group("Seeds")->require_option(1);
+  CLI::Option* seed_option = selection->add_option("--seed", seed, "Replay one seed");
+  selection->add_option("--seeds", "Run many seeds, each given as N or FIRST..LAST")
+      ->expected(1, -1)
+      ->each([&](const std::string& range) { AppendSeeds(range, seeds); });
+  app.add_flag("--trace", is_tracing, "Print every call, fault and stored change")
+      ->needs(seed_option);
+  app.add_flag("--counters", prints_counters, "Print every counter");
+  app.add_option("--jobs", options.job_count, "Number of worker processes")
+      ->check(CLI::Range(size_t{1}, kMaxJobCount))
+      ->capture_default_str();
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+
+  spdlog::set_level(is_tracing ? spdlog::level::trace : spdlog::level::off);
+  spdlog::set_pattern("            %l: %v");
+  return seed ? ReplaySeed(*seed, is_tracing, prints_counters)
+              : RunManySeeds(seeds, options, prints_counters);
+}
+
+}  // namespace
+}  // namespace deed::sim
+
+int main(int argc, char** argv) { return deed::sim::RunProgram(argc, argv); }

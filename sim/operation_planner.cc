@@ -1,0 +1,216 @@
+#include "sim/operation_planner.h"
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+
+#include "runtime/hash.h"
+
+namespace deed::sim {
+namespace {
+
+using history::MutationType;
+
+// "b" collides with the directory of "b/c" in a derived part.
+constexpr std::array kFilePaths{"a", "b/c", "b/d", "e", "b"};
+
+std::string GenerateContent(uint64_t content_id, size_t size) {
+  SeededRandom random(content_id, 0);
+  std::string content(size + sizeof(uint64_t), 0);
+  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+    const uint64_t value = random();
+    std::memcpy(&content[offset], &value, sizeof(value));
+  }
+  content.resize(size);
+  return content;
+}
+
+}  // namespace
+
+history::ContentDigest ComputeDigest(const FileMap& files) {
+  uint32_t path_crc = 0;
+  uint32_t content_crc = 0;
+  for (const auto& [path, content] : files) {
+    path_crc = ComputeCrc32c(path, path_crc + content.size() + 1);
+    content_crc = ComputeCrc32c(content, content_crc);
+  }
+  return history::ContentDigest{(uint64_t{path_crc} << 32) | content_crc};
+}
+
+OperationPlanner::OperationPlanner(Context& context, size_t node_index)
+    : context_(context),
+      random_(context.random),
+      settings_(context.settings.workload),
+      node_index_(node_index) {}
+
+std::vector<PlannedMutation> OperationPlanner::PlanMutations(Action action) {
+  const std::string namespace_name = DrawNamespace();
+  std::vector<PlannedMutation> mutations;
+  if (action == Action::kMerge) {
+    mutations.push_back(PlanPut(namespace_name, false));
+    for (const auto& [name, version] :
+         context_.catalog.GetNamespace(namespace_name).states.back().versions) {
+      if (random_.DrawBool(0.5)) {
+        mutations.push_back({.description = {.type = MutationType::kRemove,
+                                             .namespace_name = namespace_name,
+                                             .name = name,
+                                             .if_version = version}});
+      }
+    }
+  } else if (action == Action::kMixedTransaction) {
+    for (uint64_t count = random_.DrawInteger(2, 4); count > 0; --count) {
+      const auto step =
+          static_cast<Action>(random_.DrawInteger(0, std::to_underlying(Action::kDerive)));
+      mutations.push_back(PlanMutation(step, DrawRelatedNamespace(namespace_name)));
+    }
+  } else {
+    mutations.push_back(PlanMutation(action, namespace_name));
+  }
+  return mutations;
+}
+
+PlannedMutation OperationPlanner::PlanMutation(Action action, const std::string& namespace_name) {
+  switch (action) {
+    case Action::kRemove:
+      return {.description = PlanOnSource(MutationType::kRemove, namespace_name)};
+    case Action::kRename:
+      return {.description = PlanOnSource(MutationType::kRename, namespace_name)};
+    case Action::kClone:
+      return {.description = PlanOnSource(MutationType::kClone, namespace_name)};
+    case Action::kDerive:
+      return PlanDerive(namespace_name);
+    case Action::kDrop:
+      return {.description = {.type = MutationType::kDrop, .namespace_name = namespace_name}};
+    case Action::kSnapshot:
+      return PlanSnapshot(namespace_name);
+    default:
+      return PlanPut(namespace_name, action == Action::kOverwrite);
+  }
+}
+
+PlannedMutation OperationPlanner::PlanPut(const std::string& namespace_name, bool is_replacement) {
+  PlannedMutation put{.description = {.namespace_name = namespace_name,
+                                      .name = DrawName(namespace_name, is_replacement)},
+                      .files = DrawFiles()};
+  put.description.content = ComputeDigest(*put.files);
+  if (is_replacement) {
+    put.description.if_version = DrawVersion(namespace_name, put.description.name);
+    put.description.is_overwrite = !put.description.if_version;
+  }
+  return put;
+}
+
+history::Mutation OperationPlanner::PlanOnSource(MutationType type,
+                                                 const std::string& namespace_name) {
+  history::Mutation mutation{
+      .type = type, .namespace_name = namespace_name, .name = DrawName(namespace_name, true)};
+  mutation.if_version = DrawVersion(namespace_name, mutation.name);
+  if (type != MutationType::kRemove) {
+    mutation.to_namespace = DrawRelatedNamespace(namespace_name);
+    mutation.to_name = DrawName(mutation.to_namespace, false);
+  }
+  return mutation;
+}
+
+PlannedMutation OperationPlanner::PlanDerive(const std::string& namespace_name) {
+  PlannedMutation derive{.description = PlanOnSource(MutationType::kClone, namespace_name)};
+  history::Mutation& description = derive.description;
+  description.is_derived = true;
+  if (random_.DrawBool(0.4)) {
+    derive.remove_paths.emplace_back(kFilePaths[random_.DrawInteger(0, 1)]);
+  }
+  if (derive.remove_paths.empty() || random_.DrawBool(0.5)) {
+    derive.files = DrawFiles();
+  }
+
+  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
+  const auto source = model.parts.find(description.name);
+  if (source == model.parts.end() ||
+      description.if_version != model.states.back().versions.at(description.name)) {
+    return derive;
+  }
+  const auto known =
+      context_.files_by_manifest_id.find(EncodeHex(source->second.content().manifest_id()));
+  if (known != context_.files_by_manifest_id.end()) {
+    FileMap result = derive.files.value_or(FileMap());
+    std::ranges::copy_if(known->second, std::inserter(result, result.end()), [&](const auto& file) {
+      return std::ranges::count(derive.remove_paths, file.first) == 0;
+    });
+    description.content = ComputeDigest(result);
+  }
+  return derive;
+}
+
+PlannedMutation OperationPlanner::PlanSnapshot(const std::string& namespace_name) {
+  const auto is_target = [&](const std::string& name) {
+    return name != namespace_name &&
+           (context_.catalog.GetNamespace(name).parts.empty() || random_.DrawBool(0.2));
+  };
+  const auto target = std::ranges::find_if(settings_.namespace_names, is_target);
+  if (target == settings_.namespace_names.end()) {
+    return PlanMutation(Action::kDrop, namespace_name);
+  }
+  return {.description = {.type = MutationType::kSnapshot,
+                          .namespace_name = namespace_name,
+                          .to_namespace = *target}};
+}
+
+std::string OperationPlanner::DrawNamespace() {
+  const std::vector<std::string>& names = settings_.namespace_names;
+  return random_.DrawBool(settings_.own_namespace_probability) ? names[node_index_ % names.size()]
+                                                               : random_.DrawElement(names);
+}
+
+std::string OperationPlanner::DrawRelatedNamespace(const std::string& namespace_name) {
+  return random_.DrawBool(settings_.cross_namespace_probability)
+             ? random_.DrawElement(settings_.namespace_names)
+             : namespace_name;
+}
+
+std::string OperationPlanner::DrawName(const std::string& namespace_name, bool is_bound) {
+  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
+  std::string name;
+  for (int draw_count = 0; draw_count < 4; ++draw_count) {
+    name = fmt::format("p{}", random_.DrawInteger(1, settings_.name_count));
+    if (model.parts.contains(name) == is_bound) {
+      break;
+    }
+  }
+  return name;
+}
+
+std::optional<std::string> OperationPlanner::DrawVersion(const std::string& namespace_name,
+                                                         const std::string& name) {
+  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
+  const VersionMap& versions =
+      (random_.DrawBool(0.1) ? random_.DrawElement(model.states) : model.states.back()).versions;
+  const auto entry = versions.find(name);
+  return entry != versions.end() && random_.DrawBool(0.6) ? std::optional(entry->second)
+                                                          : std::nullopt;
+}
+
+FileMap OperationPlanner::DrawFiles() {
+  FileMap files;
+  if (random_.DrawBool(0.05)) {
+    files[kFilePaths.back()] = DrawContent();
+    return files;
+  }
+  for (uint64_t count = random_.DrawSize(1, 4); count > 0; --count) {
+    files[kFilePaths[random_.DrawInteger(0, kFilePaths.size() - 2)]] = DrawContent();
+  }
+  return files;
+}
+
+std::string OperationPlanner::DrawContent() {
+  const uint64_t content_id = random_.DrawBool(settings_.shared_content_probability)
+                                  ? random_.DrawInteger(1, settings_.shared_content_count)
+                                  : random_.DrawInteger(1, uint64_t{1} << 60);
+  // Equal ids give equal sizes. Contents of one id share their first chunks.
+  const uint64_t chunk_bytes = context_.settings.GetCommonOptions().pool_settings.chunk_bytes;
+  const uint64_t size = random_.DrawBool(settings_.large_file_probability)
+                            ? chunk_bytes * random_.DrawInteger(2, 4) / 2
+                            : content_id * 37 % 200;
+  return GenerateContent(content_id, size);
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,191 @@
+#include "sim/settings.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace deed::sim {
+namespace {
+
+// Replaces a default value in half of the draws.
+template <typename T>
+void VarySize(RandomSource& random, T& value, uint64_t min, uint64_t max) {
+  if (random.DrawBool(0.5)) {
+    value = static_cast<T>(random.DrawSize(min, max));
+  }
+}
+
+void VaryDuration(RandomSource& random, Duration& value, Duration min, Duration max) {
+  if (random.DrawBool(0.5)) {
+    value = random.DrawDuration(min, max);
+  }
+}
+
+// Returns zero, or with `enable_probability` a probability in [`min`, `max`].
+double DrawProbability(RandomSource& random, double enable_probability, double min, double max) {
+  return random.DrawBool(enable_probability) ? random.DrawLogUniform(min, max) : 0;
+}
+
+template <size_t Size>
+void DrawWeights(RandomSource& random, double enable_probability,
+                 std::array<uint64_t, Size>& weights) {
+  for (uint64_t& weight : weights) {
+    weight = random.DrawBool(enable_probability) ? random.DrawSize(1, 10) : 0;
+  }
+}
+
+LogOptions DrawLogOptions(RandomSource& random) {
+  LogOptions log;
+  VarySize(random, log.flush_bytes, 1, 8192);
+  VarySize(random, log.max_segment_metadata_bytes, 1, 4096);
+  log.flush_interval_fraction = random.DrawLogUniform(0.05, 2);
+  VarySize(random, log.pipeline_depth, 1, kMaxPipelineDepth);
+  if (random.DrawBool(0.15)) {
+    log.max_unproven_bytes = random.DrawSize(256, 65'536);
+  }
+  log.checkpoint_segment_count = random.DrawSize(1, 96);
+  VarySize(random, log.checkpoint_metadata_bytes, 256, 65'536);
+  VaryDuration(random, log.busy_head_poll_interval, 100ms, 3s);
+  VaryDuration(random, log.idle_head_poll_interval, 500ms, 5s);
+  return log;
+}
+
+NodeTuning DrawTuning(RandomSource& random) {
+  NodeTuning tuning{.log = DrawLogOptions(random)};
+  VaryDuration(random, tuning.ping_delay, 20ms, 500ms);
+  VaryDuration(random, tuning.ping_timeout, 20ms, 500ms);
+  VaryDuration(random, tuning.seal_grace, 1ms, 1s);
+  VaryDuration(random, tuning.stall_threshold, 500ms, 4s);
+  VaryDuration(random, tuning.stall_grace, 100ms, 4s);
+  VaryDuration(random, tuning.max_release_wait, 500ms, 10s);
+  VaryDuration(random, tuning.claim_timeout, 1ms, 2s);
+  VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
+  VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);
+  VarySize(random, tuning.max_parts_per_change, 1, 4);
+  return tuning;
+}
+
+NodeConfig DrawCommonConfig(RandomSource& random, Duration duration) {
+  NodeConfig config;
+  PoolSettings& pool = config.options.pool_settings;
+  pool.chunk_bytes = random.DrawSize(1024, 2048);
+  pool.pack_threshold_bytes = random.DrawBool(0.15) ? 0 : random.DrawSize(64, 2048);
+  pool.member_shard_count = random.DrawInteger(1, 3);
+  if (random.DrawBool(0.4)) {
+    pool.receipt_retention = random.DrawMilliseconds(duration / 20, duration);
+  }
+  config.options.collector.interval = random.DrawMilliseconds(duration / 40, duration / 3);
+  config.options.collector.retention = random.DrawMilliseconds(1ms, duration / 2);
+  config.options.open_timeout = random.DrawMilliseconds(5s, 30s);
+  VarySize(random, config.encoder.max_inline_bytes, 1, 1024);
+  VarySize(random, config.encoder.pack_bytes, 64, 4096);
+  config.tuning = DrawTuning(random);
+  return config;
+}
+
+std::vector<NodeConfig> DrawNodes(RandomSource& random, Duration duration) {
+  const size_t node_count = random.DrawBool(0.03) ? random.DrawInteger(6, 12)
+                                                  : random.DrawOneOf({1, 2, 2, 2, 3, 3, 3, 4, 5});
+  std::vector<NodeConfig> nodes(node_count, DrawCommonConfig(random, duration));
+  const bool has_uniform_tuning = random.DrawBool(0.7);
+  for (size_t index = 0; index < node_count; ++index) {
+    NodeConfig& node = nodes[index];
+    node.options.server_id = fmt::format("n{}", index);
+    if (index > 0 && random.DrawBool(0.3)) {
+      node.options.mode = random.DrawOneOf({NodeMode::kTransient, NodeMode::kReadOnly});
+    }
+    node.options.collector.is_enabled = index == 0 || random.DrawBool(0.7);
+    if (!has_uniform_tuning) {
+      node.tuning = DrawTuning(random);
+    }
+    VaryDuration(random, node.runtime.max_scheduling_delay, 1us, 3ms);
+    VaryDuration(random, node.runtime.max_offload_delay, 10us, 300ms);
+  }
+  return nodes;
+}
+
+WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
+  WorkloadSettings workload;
+  DrawWeights(random, random.DrawOneOf({0.3, 0.6, 0.9}), workload.action_weights);
+  workload.action_weights[std::to_underlying(Action::kCreate)] += random.DrawSize(4, 16);
+  workload.action_weights[std::to_underlying(Action::kResolve)] += 2;
+  // The names need every kind of escaping, and one is a prefix of another.
+  workload.namespace_names = {"a", "a/b", "b", "c.ns", "d é", "e"};
+  workload.namespace_names.resize(random.DrawOneOf({1, 2, 2, 3, 3, 4, 6}));
+  workload.name_count = random.DrawSize(2, 16);
+  workload.clients_per_node = random.DrawInteger(1, 4);
+  const uint64_t client_count = workload.clients_per_node * settings.nodes.size();
+  const uint64_t action_count = random.DrawSize(40, 200) * std::max(1L, settings.duration / 20s);
+  workload.mean_think_time = settings.duration * client_count / action_count;
+  workload.burst_probability = DrawProbability(random, 0.6, 0.2, 0.8);
+  workload.own_namespace_probability = DrawProbability(random, 0.6, 0.5, 0.95);
+  workload.cross_namespace_probability = DrawProbability(random, 0.7, 0.1, 0.8);
+  workload.shared_content_probability = DrawProbability(random, 0.8, 0.3, 1);
+  workload.shared_content_count = random.DrawSize(1, 8);
+  workload.large_file_probability = DrawProbability(random, 0.7, 0.1, 0.8);
+  workload.slow_upload_probability = DrawProbability(random, 0.5, 0.03, 0.3);
+  workload.short_timeout_probability = DrawProbability(random, 0.6, 0.05, 0.5);
+  return workload;
+}
+
+FaultMix DrawFaults(RandomSource& random, Duration duration) {
+  FaultMix faults;
+  const double share = random.DrawOneOf({0.1, 0.25, 0.25, 0.5, 0.5, 0.8});
+  DrawWeights(random, share, faults.weights);
+  faults.mean_interval = random.DrawDuration(duration / 20, duration / 2);
+  faults.max_duration = random.DrawDuration(duration / 8, duration);
+  for (const FaultDescription& fault : kFaultDescriptions) {
+    if (fault.probability != nullptr) {
+      faults.store.*fault.probability = DrawProbability(random, share, 0.003, 0.12);
+    }
+  }
+  faults.network = {.max_latency = random.DrawDuration(200us, 10ms),
+                    .drop_probability = DrawProbability(random, share, 0.003, 0.1),
+                    .reset_probability = DrawProbability(random, share, 0.003, 0.2),
+                    .delay_probability = DrawProbability(random, share, 0.01, 0.3),
+                    .max_delay = duration};
+  faults.request_delay_probability = DrawProbability(random, share, 0.003, 0.1);
+  faults.request_pause_probability = DrawProbability(random, share, 0.001, 0.02);
+  faults.request_crash_probability = DrawProbability(random, share, 0.001, 0.01);
+  return faults;
+}
+
+}  // namespace
+
+Settings DrawSettings(RandomSource& random) {
+  Settings settings;
+  settings.duration =
+      random.DrawBool(0.02) ? random.DrawDuration(30s, 5min) : random.DrawDuration(4s, 25s);
+  constexpr LatencyModel kHeavyTailLatency{{20ms, 400ms}, {10ms, 300ms}};
+  settings.store_latency =
+      random.DrawOneOf({kS3Latency, kExpressLatency, kExpressLatency, kHeavyTailLatency});
+  settings.nodes = DrawNodes(random, settings.duration);
+  settings.workload = DrawWorkload(random, settings);
+  settings.faults = DrawFaults(random, settings.duration);
+  return settings;
+}
+
+std::string DescribeSettings(const Settings& settings) {
+  const NodeOptions& options = settings.GetCommonOptions();
+  std::vector<int> modes;
+  modes.reserve(settings.nodes.size());
+  for (const NodeConfig& node : settings.nodes) {
+    modes.push_back(std::to_underlying(node.options.mode));
+  }
+  std::vector<std::string_view> store_faults;
+  for (const FaultDescription& fault : kFaultDescriptions) {
+    if (fault.probability != nullptr && settings.faults.store.*fault.probability > 0) {
+      store_faults.push_back(fault.name);
+    }
+  }
+  return fmt::format(
+      "duration_ms={} node_modes={} write_p50_ms={} receipt_retention_ms={} "
+      "collector_interval_ms={} "
+      "collector_retention_ms={} action_weights={} fault_weights={} store_faults={}",
+      settings.duration / 1ms, modes, settings.store_latency.write.p50 / 1ms,
+      options.pool_settings.receipt_retention.count(), options.collector.interval.count(),
+      options.collector.retention.count(), settings.workload.action_weights,
+      settings.faults.weights, store_faults);
+}
+
+}  // namespace deed::sim

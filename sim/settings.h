@@ -1,0 +1,105 @@
+// Everything that a seed decides before its run starts. Each seed enables a random subset of the
+// actions and the faults, because a mix of all of them reaches few deep states.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "emulator/model/fault_settings.h"
+#include "emulator/model/latency_model.h"
+#include "sim/cluster/sim_node.h"
+#include "sim/random_source.h"
+
+namespace deed::sim {
+
+// What a client does next. The actions before kRetry start a new operation.
+enum class Action {
+  kCreate,
+  kOverwrite,
+  kRemove,
+  kRename,
+  kClone,
+  kDerive,
+  kMerge,
+  kMixedTransaction,
+  kDrop,
+  kSnapshot,
+  kRetry,
+  kWait,
+  kAbort,
+  kReuseOperationId,
+  kResolve,
+  kResolveOldVersion,
+  kReadOldPart,
+  kList,
+  kListNamespaces,
+  kCount,
+};
+
+enum class FaultKind {
+  kCrash,
+  kPowerLoss,
+  kClose,
+  kPause,
+  kDuplicateServer,
+  kPeerPartition,
+  kIsolation,
+  kStorePartition,
+  kStoreOutage,
+  kBrownout,
+  kStoreFaultBurst,
+  kClockJump,
+  kCount,
+};
+
+struct WorkloadSettings {
+  std::array<uint64_t, std::to_underlying(Action::kCount)> action_weights{};
+  std::vector<std::string> namespace_names;
+  uint64_t name_count = 0;
+  uint64_t clients_per_node = 0;
+  Duration mean_think_time{};
+  double burst_probability = 0;          // That an action follows without think time.
+  double own_namespace_probability = 0;  // That a node uses the namespace of its index.
+  double cross_namespace_probability = 0;
+  double shared_content_probability = 0;  // That a file is one of `shared_content_count`.
+  uint64_t shared_content_count = 0;
+  double large_file_probability = 0;
+  double slow_upload_probability = 0;
+  double short_timeout_probability = 0;
+};
+
+struct FaultMix {
+  bool HasFault(FaultKind kind) const { return weights[std::to_underlying(kind)] > 0; }
+
+  std::array<uint64_t, std::to_underlying(FaultKind::kCount)> weights{};
+  Duration mean_interval{};
+  Duration max_duration{};
+  // The enabled store faults, and their probabilities outside a burst.
+  FaultSettings store;
+  NetworkOptions network;
+  // Probabilities for each store request and reply of a node.
+  double request_delay_probability = 0;
+  double request_pause_probability = 0;
+  double request_crash_probability = 0;
+};
+
+struct Settings {
+  // Returns the settings that all nodes share.
+  const NodeOptions& GetCommonOptions() const { return nodes.front().options; }
+
+  Duration duration{};  // Of the workload and the faults.
+  LatencyModel store_latency;
+  std::vector<NodeConfig> nodes;  // The first is a server that runs the collector.
+  WorkloadSettings workload;
+  FaultMix faults;
+};
+
+Settings DrawSettings(RandomSource& random);
+
+// Returns the main settings, for the trace.
+std::string DescribeSettings(const Settings& settings);
+
+}  // namespace deed::sim

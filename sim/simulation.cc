@@ -1,0 +1,52 @@
+#include "sim/simulation.h"
+
+#include <list>
+
+#include "sim/context.h"
+#include "sim/fault_driver.h"
+#include "sim/host.h"
+#include "sim/recovery_check.h"
+
+namespace deed::sim {
+namespace {
+
+void RunWithFaults(Context& context, std::list<Host>& hosts) {
+  const Settings& settings = context.settings;
+  const TimePoint end_time = context.GetTime() + settings.duration;
+  for (size_t index = 0; index < settings.nodes.size(); ++index) {
+    hosts.emplace_back(context, index, settings.nodes[index].options.server_id, end_time);
+  }
+  const FaultDriver driver(context, hosts, end_time);
+  context.cluster.scheduler().RunUntil([&] { return !context.reporter.violations().empty(); },
+                                       settings.duration);
+  context.reporter.Trace("the faults end");
+}
+
+void CheckHistory(Context& context) {
+  const history::CheckReport report = context.history.Finish();
+  for (const history::Violation& violation : report.violations) {
+    context.reporter.Check(false, "history: {}", history::FormatViolation(violation));
+  }
+}
+
+}  // namespace
+
+SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
+  Context context(seed, is_tracing);
+  if (is_tracing) {
+    context.reporter.Trace("{}", DescribeSettings(context.settings));
+  }
+  context.cluster.server().SetObserver(
+      [&](const AppliedChange& change) { context.store_oracle.Observe(change); });
+  std::list<Host> hosts;
+  RunWithFaults(context, hosts);
+  CheckRecovery(context, hosts);
+  CheckHistory(context);
+  return {.violations = context.reporter.violations(),
+          .digest = context.reporter.digest(),
+          .virtual_seconds =
+              std::chrono::duration<double>(context.cluster.scheduler().GetElapsedTime()).count(),
+          .counters = context.cluster.GetCounters()};
+}
+
+}  // namespace deed::sim

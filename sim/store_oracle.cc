@@ -1,0 +1,199 @@
+#include "sim/store_oracle.h"
+
+#include "format/collector.pb.h"
+#include "format/keys.h"
+
+namespace deed::sim {
+namespace {
+
+template <typename Message>
+Message ParseOrAbort(std::string_view bytes) {
+  Message message;
+  DEED_CHECK(ParseMessage(bytes, message).ok());
+  return message;
+}
+
+template <typename Message>
+Message DecodeOrAbort(const Cord& object) {
+  return ParseOrAbort<Message>(*DecodeMetadata(object, *DecodeTrailer(object)));
+}
+
+std::optional<LogId> ParseHeadKey(std::string_view key) {
+  const size_t digits_offset = key.find('/') + 1;
+  const LogId log{ParseBigEndian(DecodeHex(key.substr(digits_offset, 16)).value_or(""))};
+  return GetHeadKey(log) == key ? std::optional(log) : std::nullopt;
+}
+
+}  // namespace
+
+void StoreOracle::Observe(const AppliedChange& change) {
+  reporter_.Trace("{} store {} {} ({} bytes)", change.client,
+                  change.is_delete ? "deleted" : "wrote", change.key, change.body.size());
+  reporter_.AddToDigest(change.body);
+  const ObjectKind kind = DecodeTrailer(change.body)->kind;
+  if (change.is_delete) {
+    CheckDelete(change.key, kind);
+    return;
+  }
+  const std::optional<ObjectId> id = ObjectId::ParseKey(change.key);
+  if (id) {
+    written_objects_.insert(*id);
+  }
+  if (kind == ObjectKind::kSegment) {
+    ObserveSlot(id.value(), DecodeOrAbort<pb::Segment>(change.body));
+  } else if (kind == ObjectKind::kSeal) {
+    ObserveSlot(id.value(), std::nullopt);
+  } else if (kind == ObjectKind::kCheckpoint) {
+    ObserveCheckpoint(DecodeOrAbort<pb::Checkpoint>(change.body));
+  } else if (kind == ObjectKind::kRegister) {
+    ObserveRegister(change.key, DecodeOrAbort<pb::Register>(change.body));
+  }
+}
+
+void StoreOracle::ObserveSlot(const ObjectId& id, std::optional<pb::Segment> segment) {
+  LogModel& log = logs_[id.GetLog()];
+  if (log.is_sealed || id.GetNumber() < log.position) {
+    return;
+  }
+  log.pending_slots.try_emplace(id.GetNumber(), std::move(segment));
+  while (auto slot = log.pending_slots.extract(log.position)) {
+    if (!slot.mapped()) {
+      reporter_.Trace("    sealed {} at {}", id.GetLog().ToString(), log.position);
+      reporter_.Check(log.head.state() != pb::Head::OPEN, "S7: log {} has a seal and an open head",
+                      id.GetLog().ToString());
+      log.is_sealed = true;
+      return;
+    }
+    ++log.position;
+    if (!log.unfinished_record.emplace_back(*std::move(slot.mapped())).is_continued()) {
+      for (const pb::Segment& finished : std::exchange(log.unfinished_record, {})) {
+        ApplySegment(finished);
+      }
+    }
+  }
+}
+
+void StoreOracle::ApplySegment(const pb::Segment& segment) {
+  const LogId log{segment.slot().log_id()};
+  for (const pb::Change& change : segment.changes()) {
+    const std::pair term_key(change.namespace_name(), change.term());
+    const pb::Binding::Term& term = current_terms_[change.namespace_name()];
+    reporter_.Check(
+        term.term() == change.term() && term.log_id() == log.value &&
+            !released_terms_.contains(term_key),
+        "S10: log {} changes term {} of {}, which it does not lead; the bound term is {}",
+        log.ToString(), change.term(), change.namespace_name(), term.term());
+    if (change.is_release()) {
+      reporter_.Trace("    released {} term {}", change.namespace_name(), change.term());
+      released_terms_.insert(term_key);
+    }
+    for (const pb::Part& part : change.added()) {
+      for (const pb::Span& span : part.content().spans()) {
+        const ObjectId object = ObjectId::Decode(span.object_id()).value();
+        reporter_.Check(IsIntact(object),
+                        "promise 4: {}/{} refers to {}, which is missing or was deleted",
+                        change.namespace_name(), part.name(), object.ToKey());
+      }
+    }
+    catalog_.ApplyChange(change, segment.slot());
+  }
+}
+
+void StoreOracle::ObserveCheckpoint(const pb::Checkpoint& checkpoint) {
+  std::set<uint64_t>& required =
+      logs_[{checkpoint.log_id()}].required_checkpoints[checkpoint.number()];
+  required = {checkpoint.number()};
+  for (const pb::Checkpoint::TermState& term : checkpoint.terms()) {
+    for (const auto* sections : {&term.snapshot(), &term.deltas()}) {
+      for (const pb::Checkpoint::Section& section : *sections) {
+        required.insert(section.checkpoint_number());
+      }
+    }
+  }
+}
+
+void StoreOracle::ObserveRegister(const std::string& key, const pb::Register& contents) {
+  if (const std::optional<LogId> log = ParseHeadKey(key)) {
+    ObserveHead(*log, ParseOrAbort<pb::Head>(contents.value()));
+  } else if (const std::optional<std::string> namespace_name = ParseBindingKey(key)) {
+    ObserveBinding(*namespace_name, ParseOrAbort<pb::Binding>(contents.value()));
+  } else if (key == kCollectorStateKey && reporter_.is_tracing()) {
+    reporter_.Trace("    {}",
+                    ParseOrAbort<pb::CollectorState>(contents.value()).ShortDebugString());
+  }
+}
+
+void StoreOracle::ObserveHead(LogId log_id, const pb::Head& head) {
+  if (reporter_.is_tracing()) {
+    reporter_.Trace("    {}", head.ShortDebugString());
+  }
+  LogModel& log = logs_[log_id];
+  const std::string name = log_id.ToString();
+  reporter_.Check(head.state() >= log.head.state(), "S7: the head of log {} reopened", name);
+  reporter_.Check(head.floor() >= log.head.floor() && head.floor() <= log.position,
+                  "S8: the floor of log {} moved from {} to {}, with {} slots in effect", name,
+                  log.head.floor(), head.floor(), log.position);
+  log.head = head;
+  if (head.state() == pb::Head::RETIRED) {
+    reporter_.Check(log.is_sealed, "S8: log {} was retired without a seal", name);
+  } else if (head.checkpoint_number() > 0) {
+    std::set<uint64_t>& required = log.required_checkpoints[head.checkpoint_number()];
+    required.insert(head.checkpoint_number());
+    for (const uint64_t number : required) {
+      reporter_.Check(IsIntact(ObjectId::ForCheckpoint(log_id, number)),
+                      "S8: the head of log {} needs checkpoint {}, which is missing", name, number);
+    }
+  }
+}
+
+void StoreOracle::ObserveBinding(const std::string& namespace_name, const pb::Binding& binding) {
+  if (reporter_.is_tracing()) {
+    reporter_.Trace("    {} claimant={:x}", namespace_name, binding.claimant_log_id());
+    for (const pb::Binding::Term& term : binding.terms()) {
+      reporter_.Trace("      term {} log {:016x}", term.term(), term.log_id());
+    }
+  }
+  const pb::Binding::Term next =
+      binding.terms().empty() ? pb::Binding::Term() : *binding.terms().rbegin();
+  const pb::Binding::Term previous = std::exchange(current_terms_[namespace_name], next);
+  if (next.term() == previous.term() && next.log_id() == previous.log_id()) {
+    return;
+  }
+  const bool has_previous_ended = previous.term() == 0 || logs_[{previous.log_id()}].is_sealed ||
+                                  released_terms_.contains({namespace_name, previous.term()});
+  reporter_.Check(next.term() == previous.term() + 1 && has_previous_ended,
+                  "S10: term {} of {} was bound before term {} ended", next.term(), namespace_name,
+                  previous.term());
+}
+
+void StoreOracle::CheckDelete(const std::string& key, ObjectKind kind) {
+  const std::optional<ObjectId> id = ObjectId::ParseKey(key);
+  if (!id) {
+    const bool is_permanent = ParseHeadKey(key) || ParseBindingKey(key) ||
+                              key == kCollectorStateKey || key.starts_with("members/") ||
+                              kind == ObjectKind::kPool || kind == ObjectKind::kPeerSecret;
+    reporter_.Check(!is_permanent, "promise 4: the permanent object {} was deleted", key);
+    return;
+  }
+  deleted_objects_.insert(*id);
+  reporter_.Check(!catalog_.IsReferenced(*id),
+                  "promise 4: {} was deleted while a committed manifest reaches it", key);
+  if (id->kind() == ObjectId::Kind::kSegment) {
+    const LogModel& log = logs_[id->GetLog()];
+    reporter_.Check(
+        id->GetNumber() < log.head.floor() || (log.is_sealed && id->GetNumber() > log.position),
+        "S8: {} was deleted, and is neither below the floor nor after the seal", key);
+  } else if (id->kind() == ObjectId::Kind::kCheckpoint) {
+    LogModel& log = logs_[id->GetLog()];
+    reporter_.Check(
+        log.head.state() == pb::Head::RETIRED ||
+            !log.required_checkpoints[log.head.checkpoint_number()].contains(id->GetNumber()),
+        "S8: {} was deleted while the head needs it", key);
+  }
+}
+
+bool StoreOracle::IsIntact(const ObjectId& object) const {
+  return written_objects_.contains(object) && !deleted_objects_.contains(object);
+}
+
+}  // namespace deed::sim

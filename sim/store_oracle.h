@@ -1,0 +1,63 @@
+// Checks every write and delete at the instant at which the store applies it. It shares no code
+// with src/log's reader or with the collector.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "emulator/model/store_model.h"
+#include "format/control.pb.h"
+#include "format/envelope.h"
+#include "format/records.pb.h"
+#include "sim/catalog_oracle.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+
+struct LogModel {
+  // The first object of each slot from `position` on; nullopt for a seal. A later object of a slot
+  // is a late write after a delete.
+  std::map<uint64_t, std::optional<pb::Segment>> pending_slots;
+  uint64_t position = 0;   // All earlier slots have held a segment.
+  bool is_sealed = false;  // By a seal at `position`.
+  std::vector<pb::Segment> unfinished_record;
+  pb::Head head;
+  // For each checkpoint, the numbers of the checkpoints that a reader of it needs.
+  std::map<uint64_t, std::set<uint64_t>> required_checkpoints;
+};
+
+class StoreOracle {
+ public:
+  StoreOracle(Reporter& reporter, CatalogOracle& catalog)
+      : reporter_(reporter), catalog_(catalog) {}
+
+  void Observe(const AppliedChange& change);
+
+  const std::map<LogId, LogModel>& logs() const { return logs_; }
+
+ private:
+  void ObserveSlot(const ObjectId& id, std::optional<pb::Segment> segment);
+  void ApplySegment(const pb::Segment& segment);
+  void ObserveCheckpoint(const pb::Checkpoint& checkpoint);
+  void ObserveRegister(const std::string& key, const pb::Register& contents);
+  void ObserveHead(LogId log, const pb::Head& head);
+  void ObserveBinding(const std::string& namespace_name, const pb::Binding& binding);
+  void CheckDelete(const std::string& key, ObjectKind kind);
+  // Returns true if `object` was written and never deleted.
+  bool IsIntact(const ObjectId& object) const;
+
+  Reporter& reporter_;
+  CatalogOracle& catalog_;
+  std::map<LogId, LogModel> logs_;
+  std::map<std::string, pb::Binding::Term> current_terms_;
+  std::set<std::pair<std::string, uint64_t>> released_terms_;
+  std::set<ObjectId> written_objects_;
+  std::set<ObjectId> deleted_objects_;
+};
+
+}  // namespace deed::sim
