@@ -68,7 +68,7 @@ void AddCostFields(const BenchResult& result, const Samples& samples, Json& json
   const double dollars = (SumCounts(requests, {"PUT", "LIST"}) * kDollarsPerMillionPuts) +
                          (SumCounts(requests, {"GET", "HEAD"}) * kDollarsPerMillionGets);
   const double read_dollars =
-      SumCounts(result.node_counters, {"data.client_read_request"}) * kDollarsPerMillionGets;
+      SumCounts(result.node_counters, {"data.client_read_requests"}) * kDollarsPerMillionGets;
   json["store_requests_per_part"] =
       EncodeNumber(SumCounts(requests, {"PUT", "LIST", "GET", "HEAD", "DELETE"}) / part_count);
   json["store_puts_per_part"] = EncodeNumber(SumCounts(requests, {"PUT"}) / part_count);

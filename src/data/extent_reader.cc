@@ -111,6 +111,13 @@ Task<Status> SendRequest(PoolAccess& pool, Semaphore& reply_bytes, const RangeRe
   co_return reply.status();
 }
 
+Task<Status> SendRequests(PoolAccess& pool, Semaphore& reply_bytes,
+                          const std::vector<RangeRequest>& requests, TimePoint deadline) {
+  co_return co_await RunInParallel(
+      pool.runtime, requests.size(), kMaxRequestsPerCall,
+      [&](size_t index) { return SendRequest(pool, reply_bytes, requests[index], deadline); });
+}
+
 Result<std::vector<std::string>> VerifyHashes(const std::vector<LocatedExtent>& extents,
                                               std::vector<std::string> contents) {
   for (size_t index = 0; index < extents.size(); ++index) {
@@ -175,9 +182,9 @@ Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> si
 
 Task<Status> ExtentReader::ReadRanges(std::vector<ExtentRead> reads, TimePoint deadline) {
   const std::vector<RangeRequest> requests = CoalesceSlices(SplitReads(reads));
-  co_return co_await RunInParallel(
-      runtime(), requests.size(), kMaxRequestsPerCall,
-      [&](size_t index) { return SendRequest(pool_, reply_bytes_, requests[index], deadline); });
+  // Only clients' reads come here, so a benchmark can take their cost out of that of writes.
+  runtime().Count<"data.client_read_requests">(requests.size());
+  co_return co_await SendRequests(pool_, reply_bytes_, requests, deadline);
 }
 
 Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<LocatedExtent> extents,
@@ -191,7 +198,8 @@ Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<Loc
   for (size_t index = 0; index < extents.size(); ++index) {
     reads.push_back({.extent = extents[index], .output = buffers.outputs[index]});
   }
-  DEED_CO_RETURN_IF_ERROR(co_await ReadRanges(std::move(reads), deadline));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await SendRequests(pool_, reply_bytes_, CoalesceSlices(SplitReads(reads)), deadline));
   co_return co_await RunOnWorker(
       runtime(), [extents = std::move(extents), contents = std::move(buffers.outputs)]() mutable {
         return VerifyHashes(extents, std::move(contents));
