@@ -26,7 +26,7 @@ bool HasStatelessCause(const MutationRow& mutation, std::string_view reason) {
   if (reason == "upload_lost") {
     return mutation.type == MutationType::kPut || mutation.is_derived;
   }
-  if (reason == "invalid_manifest") {
+  if (reason == "invalid_manifest" || reason == "not_found") {  // A path to drop may be missing.
     return mutation.is_derived;
   }
   return reason == "already_exists" && mutation.name == mutation.to_name;
