@@ -9,11 +9,13 @@ import argparse
 import collections
 import contextlib
 import functools
+import http.client
 import json
 import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -73,6 +75,12 @@ def get_status(node: NodeProcess) -> JsonObject:
         raise RuntimeError(f"{node.server_id} does not serve: {error}") from error
 
 
+def list_namespaces(node: NodeProcess) -> None:
+    """The node may be down, and the store's listing incomplete, so any result is legal."""
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        request_json(node.url + "/v1/namespaces")
+
+
 def apply_step(cluster: LocalCluster, step: Step) -> None:
     node = cluster.nodes[step.node_index]
     match step.action:
@@ -86,6 +94,8 @@ def apply_step(cluster: LocalCluster, step: Step) -> None:
             node.send_signal(signal.SIGSTOP)
         case Action.RESUME:
             node.send_signal(signal.SIGCONT)
+        case Action.LIST_NAMESPACES:
+            threading.Thread(target=list_namespaces, args=[node], daemon=True).start()
 
 
 def run_steps(cluster: LocalCluster, scenario: Scenario) -> None:

@@ -14,6 +14,8 @@ class Action(enum.Enum):
     RESTART = enum.auto()
     PAUSE = enum.auto()
     RESUME = enum.auto()
+    # Makes a node send LIST requests, which the load alone hardly does.
+    LIST_NAMESPACES = enum.auto()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -98,6 +100,9 @@ def create_every_fault_scenario(node_count: int, duration_s: float, seed: int) -
     ]
     steps = create_store_steps(duration_s, phases)
     steps += create_process_steps(node_count, duration_s, seed)
+    steps += [
+        Step(i / 2, Action.LIST_NAMESPACES, i % node_count) for i in range(int(2 * duration_s))
+    ]
     return Scenario(
         sorted(steps, key=lambda step: step.time_s),
         expected_faults=[*EVERY_FAULT, "max_requests_per_second"],
