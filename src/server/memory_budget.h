@@ -13,7 +13,6 @@ class MemoryBudget {
   explicit MemoryBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
   uint64_t GetUsedBytes() const { return used_bytes_; }
-  bool IsMostlyFree() const { return used_bytes_ < limit_bytes_ / 2; }
 
  private:
   friend class MemoryReservation;
@@ -30,15 +29,21 @@ class MemoryReservation {
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { budget_.used_bytes_ -= bytes_; }
 
-  // Fails with kOverloaded, and changes nothing, if the budget lacks `bytes`.
-  Status Grow(uint64_t bytes) {
-    if (budget_.used_bytes_.fetch_add(bytes) + bytes > budget_.limit_bytes_) {
+  // Fails with kOverloaded, and changes nothing, if more than `max_percent` of the budget would be
+  // in use.
+  Status Grow(uint64_t bytes, uint64_t max_percent = 100) {
+    if (budget_.used_bytes_.fetch_add(bytes) + bytes > budget_.limit_bytes_ * max_percent / 100) {
       budget_.used_bytes_ -= bytes;
       return MakeError(StatusCode::kOverloaded, "HTTP bodies fill the limit of {} bytes",
                        budget_.limit_bytes_);
     }
     bytes_ += bytes;
     return {};
+  }
+
+  void Shrink(uint64_t bytes) {
+    bytes_ -= bytes;
+    budget_.used_bytes_ -= bytes;
   }
 
  private:

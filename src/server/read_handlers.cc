@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "runtime/backoff.h"
 #include "s3_server/s3_call.h"
 #include "server/handlers.h"
 #include "server/read_plan.h"
@@ -15,6 +16,10 @@
 
 namespace deed {
 namespace {
+
+// Read-ahead leaves memory for further reads, and large reads leave some for small ones.
+constexpr uint64_t kReadAheadBudgetPercent = 50;
+constexpr uint64_t kLargeReadBudgetPercent = 85;
 
 using BatchContents = std::vector<std::string>;
 // Returns the response bytes for one batch.
@@ -29,9 +34,18 @@ class BatchReader {
         plan_(plan),
         reservation_(request.context.response_budget) {}
 
-  // Reserves the memory of the one batch that is always in progress.
-  Status Reserve(uint64_t content_length) {
-    return reservation_.Grow(std::min(content_length, kReadBatchBytes));
+  // Waits for the memory of the one batch that is always in progress.
+  Task<Status> Reserve(uint64_t content_length) {
+    const uint64_t bytes = std::min(content_length, kReadBatchBytes);
+    const uint64_t max_percent = bytes == kReadBatchBytes ? kLargeReadBudgetPercent : 100;
+    const TimePoint deadline = request_.start_time + request_.timeout;
+    Backoff backoff(request_.GetLoop(), 2ms, 50ms);
+    while (true) {
+      Status status = reservation_.Grow(bytes, max_percent);
+      if (status.ok() || !co_await backoff.Wait(deadline)) {
+        co_return status;
+      }
+    }
   }
 
   bool IsDone() const { return plan_.IsDone() && reads_.empty(); }
@@ -40,7 +54,7 @@ class BatchReader {
     if (IsDone()) {
       co_return encode({}, {}, /*is_last=*/true);
     }
-    while (!plan_.IsDone() && (reads_.size() < window_batch_count_ || GrowWindow())) {
+    while (!plan_.IsDone() && (reads_.empty() || ReserveReadAhead())) {
       Read& read = reads_.emplace_back(request_.GetLoop(), plan_.TakeBatch());
       request_.context.node.ReadAsync(part_, read.batch.ranges, request_.timeout,
                                       read.contents.GetCallback());
@@ -48,6 +62,7 @@ class BatchReader {
     DEED_CO_ASSIGN_OR_RETURN(BatchContents contents, co_await reads_.front().contents.Take());
     const ReadBatch batch = std::move(reads_.front().batch);
     reads_.pop_front();
+    reservation_.Shrink(reads_.empty() ? 0 : kReadBatchBytes);
     co_return encode(batch, std::move(contents), IsDone());
   }
 
@@ -59,21 +74,15 @@ class BatchReader {
     ReadBatch batch;
   };
 
-  bool GrowWindow() {
-    if (window_batch_count_ == kMaxReadAheadBatches ||
-        !request_.context.response_budget.IsMostlyFree() ||
-        !reservation_.Grow(kReadBatchBytes).ok()) {
-      return false;
-    }
-    ++window_batch_count_;
-    return true;
+  bool ReserveReadAhead() {
+    return reads_.size() < kMaxReadAheadBatches &&
+           reservation_.Grow(kReadBatchBytes, kReadAheadBudgetPercent).ok();
   }
 
   ApiRequest& request_;
   const Part& part_;
   ReadPlan plan_;
   MemoryReservation reservation_;
-  size_t window_batch_count_ = 1;
   std::deque<Read> reads_;
 };
 
@@ -83,7 +92,7 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
   const bool has_body = request.exchange.GetRequest().method != "HEAD";
   BatchReader reader(request, part, plan);
   if (has_body) {
-    DEED_CO_RETURN_IF_ERROR(reader.Reserve(content_length));
+    DEED_CO_RETURN_IF_ERROR(co_await reader.Reserve(content_length));
     DEED_CO_ASSIGN_OR_RETURN(response.body, co_await reader.ReadNext(encode));
   }
   request.is_response_started = true;

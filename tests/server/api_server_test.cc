@@ -10,6 +10,7 @@
 #include "deed/limits.h"
 #include "net/blocking_http_call.h"
 #include "server/json.h"
+#include "server/read_plan.h"
 #include "server/tar/tar_writer.h"
 
 namespace deed {
@@ -61,12 +62,17 @@ class ApiServerTest : public testing::Test {
     server_ = *ApiServer::Start(node_, options);
   }
 
+  std::unique_ptr<BlockingHttpCall> StartCall(const HttpRequestHead& head, size_t body_bytes) {
+    auto call =
+        std::make_unique<BlockingHttpCall>(loop_, *ParseHostPort(server_->GetAddress()), 120s);
+    EXPECT_TRUE(call->Start(head, body_bytes).ok());
+    return call;
+  }
+
   // Sends all of `body` except its last `withheld_bytes`.
   std::unique_ptr<BlockingHttpCall> StartPublish(const std::string& body,
                                                  size_t withheld_bytes = 0) {
-    auto call =
-        std::make_unique<BlockingHttpCall>(loop_, *ParseHostPort(server_->GetAddress()), 120s);
-    EXPECT_TRUE(call->Start({"PUT", "/v1/namespaces/t/parts/p", {}}, body.size()).ok());
+    auto call = StartCall({"PUT", "/v1/namespaces/t/parts/p", {}}, body.size());
     std::ignore = call->WriteBody(Cord(body.substr(0, body.size() - withheld_bytes)));
     return call;
   }
@@ -127,6 +133,37 @@ TEST_F(ApiServerTest, WriterErrorOnABlockingThreadReachesTheClient) {
   EXPECT_CALL(node_, CreatePartWriter).WillOnce(Return(testing::ByMove(std::move(writer))));
   EXPECT_CALL(node_, CommitAsync).Times(0);
   ExpectOverloaded(*StartPublish(CreateTar(2 * kNonBlockingPartBytes)));
+}
+
+TEST_F(ApiServerTest, LargeReadsWaitForMemoryAndSmallOnesPass) {
+  StartServer({.body_limit_bytes = 2 * kReadBatchBytes});
+  ON_CALL(node_, ResolveAsync)
+      .WillByDefault([](const PartRequest&, const Callback<Part>& callback) {
+        callback(Part{.files = {{"large", kReadBatchBytes}, {"small", 1}}});
+      });
+  using ReadCallback = Callback<std::vector<std::string>>;
+  const auto send_content = [](const Part&, const std::vector<FileRange>& ranges, milliseconds,
+                               const ReadCallback& callback) {
+    callback(std::vector{std::string(ranges[0].length, 'x')});
+  };
+  std::promise<ReadCallback> first_callback;
+  EXPECT_CALL(node_, ReadAsync)
+      .WillOnce([&](const Part&, const auto&, milliseconds, ReadCallback callback) {
+        first_callback.set_value(std::move(callback));
+      })
+      .WillRepeatedly(send_content);
+  const auto start_read = [&](const std::string& path) {
+    return StartCall({"GET", "/v1/namespaces/t/parts/p/files/" + path, {}}, 0);
+  };
+
+  const auto first = start_read("large");
+  const ReadCallback finish_first = first_callback.get_future().get();
+  const auto waiting = start_read("large");
+  EXPECT_EQ(start_read("large?timeout_ms=20")->ReadResponseHead()->status, 503);
+  EXPECT_EQ(start_read("small")->ReadResponseHead()->status, 200);
+  finish_first(Status(StatusCode::kExpired, "expired"));
+  EXPECT_EQ(first->ReadResponseHead()->status, 410);
+  EXPECT_EQ(waiting->ReadResponseHead()->status, 200);
 }
 
 TEST_F(ApiServerTest, CallbackMayRunAfterTheServerIsDestroyed) {
