@@ -47,9 +47,9 @@ Status CreateParentDirectories(const fs::path& path) {
   return error ? MakeFileError("create", path.parent_path(), error.value()) : Status();
 }
 
-Status SyncFile(const fs::path& path) {
+Status SyncPath(const fs::path& path, int (*sync_descriptor)(int)) {
   DEED_ASSIGN_OR_RETURN(const FileHandle file, OpenFile(path, "re"));
-  return fsync(fileno(file.get())) == 0 ? Status() : MakeFileError("sync", path, errno);
+  return sync_descriptor(fileno(file.get())) == 0 ? Status() : MakeFileError("sync", path, errno);
 }
 
 }  // namespace
@@ -125,6 +125,7 @@ Status DirectoryWriter::BeginFile(std::string_view path, uint64_t /*size*/) {
   DEED_RETURN_IF_ERROR(CloseFile());
   // The directory is private and holds no link, so a valid path stays inside it.
   DEED_RETURN_IF_ERROR(ValidateFilePath(path));
+  ++file_count_;
   file_path_ = content_directory_ / path;
   DEED_RETURN_IF_ERROR(CreateParentDirectories(file_path_));
   DEED_ASSIGN_OR_RETURN(file_, OpenFile(file_path_, "wbxe"));
@@ -137,16 +138,25 @@ Status DirectoryWriter::Append(std::string_view bytes) {
 
 Status DirectoryWriter::Finish() {
   DEED_RETURN_IF_ERROR(CloseFile());
-  DEED_RETURN_IF_ERROR(SyncFile(content_directory_));
+  DEED_RETURN_IF_ERROR(SyncContent());
+  std::error_code error;
+  fs::rename(content_directory_, output_directory_, error);
+  return error ? MakeFileError("create", output_directory_, error.value()) : Status();
+}
+
+Status DirectoryWriter::SyncContent() const {
+  // Each fsync flushes the device; syncfs does so once, but also waits for other programs' writes.
+  constexpr size_t kMaxSeparateSyncCount = 1000;
+  if (file_count_ > kMaxSeparateSyncCount) {
+    return SyncPath(content_directory_, syncfs);
+  }
   std::error_code error;
   for (fs::recursive_directory_iterator entry(content_directory_, error);
        !error && entry != fs::end(entry); entry.increment(error)) {
-    DEED_RETURN_IF_ERROR(SyncFile(entry->path()));
+    DEED_RETURN_IF_ERROR(SyncPath(entry->path(), fsync));
   }
-  if (!error) {
-    fs::rename(content_directory_, output_directory_, error);
-  }
-  return error ? MakeFileError("create", output_directory_, error.value()) : Status();
+  return error ? MakeFileError("read", content_directory_, error.value())
+               : SyncPath(content_directory_, fsync);
 }
 
 Status DirectoryWriter::CloseFile() {

@@ -42,11 +42,13 @@ class DirectoryWriter final : public FileSink {
 
  private:
   Status CloseFile();
+  Status SyncContent() const;
 
   std::filesystem::path output_directory_;
   std::filesystem::path temporary_directory_;
   std::filesystem::path content_directory_;
   std::filesystem::path file_path_;
+  size_t file_count_ = 0;
   FileHandle file_{nullptr, std::fclose};
 };
 
