@@ -248,6 +248,10 @@ def main() -> int:
     default_executable = Path(__file__).resolve().parents[1] / "build/release/bin/deed"
     parser.add_argument("--deed", type=Path, default=default_executable, help="the executable")
     executable = parser.parse_args().deed
+    # The demo uses only its own emulator, whatever the caller's AWS configuration says.
+    for name in [name for name in os.environ if name.startswith(("AWS_", "DEED_"))]:
+        del os.environ[name]
+    os.environ.update(AWS_CONFIG_FILE=os.devnull, AWS_SHARED_CREDENTIALS_FILE=os.devnull)
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)  # So that the clean-up runs.
     try:

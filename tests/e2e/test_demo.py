@@ -7,7 +7,7 @@ from harness import DEED, REPOSITORY_ROOT, create_environment
 def run_demo(executable, temporary_directory):
     return subprocess.run(
         [sys.executable, REPOSITORY_ROOT / "scripts/demo.py", "--deed", executable],
-        env=create_environment({"TMPDIR": str(temporary_directory)}),
+        env=create_environment({"TMPDIR": str(temporary_directory), "AWS_PROFILE": "absent"}),
         capture_output=True,
         text=True,
         timeout=600,
