@@ -66,7 +66,7 @@ Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
   if (position > open_batch_.segment->slot().sequence() && !std::exchange(is_flush_needed_, true)) {
     flusher_wakeup_.NotifyAll();
   }
-  while (proven_position_ < position) {
+  while (effective_position_ < position) {
     if (is_ended_) {
       co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", log_.ToString());
     }
@@ -186,9 +186,12 @@ Task<> LogWriter::WriteBatch(Batch& batch) {
   batch.is_proven = true;
   while (!closed_batches_.empty() && closed_batches_.front().is_proven) {
     unproven_bytes_ -= closed_batches_.front().total_bytes;
-    closed_batches_.pop_front();
     ++proven_position_;
-    progress_.NotifyAll();
+    if (!closed_batches_.front().segment->is_continued()) {
+      effective_position_ = proven_position_;
+      progress_.NotifyAll();
+    }
+    closed_batches_.pop_front();
   }
   flusher_wakeup_.NotifyAll();
 }

@@ -41,8 +41,8 @@ class LogWriter {
   // Returns the position that covers everything appended so far.
   uint64_t GetAppendedPosition() const;
 
-  // Returns once every slot below `position` is proven (S5). An error decides nothing about the
-  // records in those slots (S9).
+  // Returns once every slot below `position` is proven and in effect (S5). An error decides nothing
+  // about the records in those slots (S9).
   Task<Status> WaitUntilProven(uint64_t position, TimePoint deadline);
 
   // Closes the open batch, and returns the segments closed since the previous call.
@@ -54,7 +54,8 @@ class LogWriter {
 
   LogId log() const { return log_; }
   bool is_ended() const { return is_ended_; }
-  uint64_t proven_position() const { return proven_position_; }
+  // Returns the greatest position for which WaitUntilProven returns at once.
+  uint64_t proven_position() const { return effective_position_; }
   bool IsOverloaded() const { return unproven_bytes_ > options_.max_unproven_bytes; }
   bool IsCheckpointDue() const;
   TimePoint last_send_time() const { return last_send_time_; }
@@ -88,6 +89,8 @@ class LogWriter {
   // The batch of slot `proven_position_` and all later closed batches.
   std::deque<Batch> closed_batches_;
   uint64_t proven_position_ = 0;
+  // Excludes trailing continued segments, none of whose records has taken effect.
+  uint64_t effective_position_ = 0;
   uint64_t sent_position_ = 0;
   size_t unproven_bytes_ = 0;
   TimePoint last_send_time_;

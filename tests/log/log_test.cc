@@ -248,6 +248,17 @@ TEST_F(LogTest, ContinuedRecordTakesEffectOnlyWithItsLastSegment) {
   EXPECT_EQ(Refresh().segments.size(), 3);
 }
 
+TEST_F(LogTest, RecordInAContinuedSegmentIsAcknowledgedOnlyWithTheLastSegment) {
+  OpenLog({.max_segment_metadata_bytes = 1});
+  BlockSlot(1);
+  const uint64_t position = Append();
+  Append(2);
+  EXPECT_FALSE(WaitUntilProven(position).ok());
+  EXPECT_TRUE(Refresh().segments.empty());
+  server_.SetFaults({});
+  EXPECT_TRUE(WaitUntilProven(position).ok());
+}
+
 TEST_F(LogTest, SealDiscardsAnUnfinishedRecord) {
   OpenLog({.max_segment_metadata_bytes = 1});
   CommitSegments(1);
