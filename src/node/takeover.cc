@@ -64,10 +64,11 @@ Task<StepResult> Takeover::Step(TimePoint deadline) {
   }
   const pb::Binding binding = binding_->value;
   const uint64_t claimant = binding.claimant_log_id();
-  if (watch_.term != GetCurrentTerm(binding).term() || watch_.claimant_log_id != claimant) {
-    watch_ = {.term = GetCurrentTerm(binding).term(),
-              .claimant_log_id = claimant,
-              .claim_seen_time = context_.runtime.GetTime()};
+  if (watch_.term != GetCurrentTerm(binding).term()) {
+    watch_ = {.term = GetCurrentTerm(binding).term()};
+  }
+  if (std::exchange(watch_.claimant_log_id, claimant) != claimant) {
+    watch_.claim_seen_time = context_.runtime.GetTime();
   }
 
   const LeaderHealth health = co_await ProbeLeader(deadline);
@@ -83,7 +84,10 @@ Task<StepResult> Takeover::Step(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const LeaderPointer leader, co_await own_log_.WaitForLeader(deadline));
   const bool is_bound_here = GetCurrentTerm(binding).log_id() == leader->log().value &&
                              !leader->HasReleased(name_, watch_.term);
-  if (!binding_->exists() || is_bound_here || claimant == leader->log().value) {
+  // A node that loses its claim continues. Otherwise, if a takeover is slower than `claim_timeout`,
+  // nodes would displace one another for ever.
+  watch_.has_claimed = watch_.has_claimed || claimant == leader->log().value;
+  if (!binding_->exists() || is_bound_here || watch_.has_claimed) {
     co_return co_await Contest(leader, health, deadline);
   }
   if (claimant != 0 &&

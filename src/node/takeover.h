@@ -39,6 +39,7 @@ class Takeover {
     uint64_t term = 0;
     uint64_t claimant_log_id = 0;
     TimePoint claim_seen_time;
+    bool has_claimed = false;
     std::optional<TimePoint> request_time;
     std::optional<uint64_t> end_position;
     TimePoint progress_time;
