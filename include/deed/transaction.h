@@ -122,7 +122,9 @@ struct [[nodiscard]] Outcome {
   OutcomeKind kind = OutcomeKind::kUnresolved;
   OperationId operation_id;
   std::string home_namespace;
-  // For kCommitted: the names bound by each Put, Rename and Clone, in order.
+  // For kCommitted: the names bound by each Put, Rename and Clone, in order. If `evidence` is
+  // unset, the receipt has expired, and these are the operation's remaining parts in its home, by
+  // name.
   std::vector<BoundName> parts;
   Reason reason = Reason::kNone;
   std::string message;

@@ -67,7 +67,9 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
     }
     if (reply->code() == pb::Reply::BELOW_HORIZON) {
       context_.runtime.Count<"node.operations_below_horizon">();
-      min_timestamp_ms_ = std::max(min_timestamp_ms_.load(), reply->horizon_ms());
+      // An id at the horizon itself would fall below it with the horizon's next step.
+      min_timestamp_ms_ = std::max(min_timestamp_ms_.load(),
+                                   reply->horizon_ms() + context_.settings.receipt_retention_ms());
       // The only copy of the operation was not executed, and nobody else knows its id.
       if (may_replace_id && submission.try_count == 1) {
         id = CreateOperationId();

@@ -45,7 +45,7 @@ class Submitter {
   PeerClient& peers_;
   LeaderDirectory& directory_;
   Executor& executor_;
-  // The greatest horizon that a leader has reported, so that new ids are above it (S14).
+  // One retention period after the greatest horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;
 };
 
