@@ -25,6 +25,11 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
   for (const pb::Part& part : change.added()) {
     AddPart(part, change, model);
   }
+  if (change.has_horizon()) {
+    reporter_.Check(change.horizon().horizon_ms() >= model.horizon_ms,
+                    "S14: the horizon of {} fell", change.namespace_name());
+    model.horizon_ms = change.horizon().horizon_ms();
+  }
   if (change.has_receipt()) {
     AddReceipt(change, slot, model);
   }
@@ -47,7 +52,10 @@ void CatalogOracle::RemovePart(const pb::Part& part, const pb::Change& change,
     AddReferences(part, -1);
   }
   if (!change.is_relocation()) {
-    model.replacement_times_ns[version] = reporter_.TakeTimestamp();
+    model.removal_times_ms[version] = change.time_ms();
+    for (const pb::Span& span : part.content().spans()) {
+      last_removals_ns_[span.object_id()] = reporter_.TakeTimestamp();
+    }
   }
 }
 
@@ -86,6 +94,11 @@ bool CatalogOracle::IsReferenced(const ObjectId& object) const {
   return entry != reference_counts_.end() && entry->second > 0;
 }
 
+std::optional<int64_t> CatalogOracle::FindLastRemovalNs(const ObjectId& object) const {
+  const auto entry = last_removals_ns_.find(object.encoded());
+  return entry == last_removals_ns_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 const pb::Receipt* CatalogOracle::FindReceipt(const std::string& home_namespace,
                                               const OperationId& id) {
   const NamespaceModel& model = namespaces_[home_namespace];
@@ -108,6 +121,11 @@ void CatalogOracle::CheckOutcome(const Outcome& outcome) {
                         outcome.evidence->attempt_id == EncodeHex(receipt->slot().attempt_id()),
                     "promise 1: the evidence of operation {} names {}, which lacks its receipt", id,
                     outcome.evidence->segment_key);
+  } else {
+    reporter_.Check(
+        is_committed &&
+            outcome.operation_id.GetTimestampMs() < namespaces_[outcome.home_namespace].horizon_ms,
+        "S14: the outcome of operation {} has no evidence, although its receipt is kept", id);
   }
 }
 

@@ -30,8 +30,10 @@ struct NamespaceModel {
   std::map<std::string, pb::Part> parts;
   std::vector<State> states = {State()};  // The last is current.
   std::set<uint64_t> version_indexes;
-  std::map<std::string, int64_t> replacement_times_ns;  // By version.
-  std::map<std::string, pb::Receipt> receipts;          // By operation id; never dropped.
+  uint64_t horizon_ms = 0;
+  // By version: the wall clock of the leader that appended its removal.
+  std::map<std::string, uint64_t> removal_times_ms;
+  std::map<std::string, pb::Receipt> receipts;  // By operation id; never dropped.
 };
 
 class CatalogOracle {
@@ -42,6 +44,9 @@ class CatalogOracle {
 
   // Returns true if the manifest of a bound name has a span in `object`.
   bool IsReferenced(const ObjectId& object) const;
+
+  // Returns the timestamp of the last removal of a version that had a span in `object`.
+  std::optional<int64_t> FindLastRemovalNs(const ObjectId& object) const;
 
   const NamespaceModel& GetNamespace(const std::string& name) { return namespaces_[name]; }
 
@@ -63,7 +68,9 @@ class CatalogOracle {
 
   Reporter& reporter_;
   std::map<std::string, NamespaceModel> namespaces_;
-  std::map<std::string, int64_t> reference_counts_;  // By encoded ObjectId.
+  // By encoded ObjectId.
+  std::map<std::string, int64_t> reference_counts_;
+  std::map<std::string, int64_t> last_removals_ns_;
 };
 
 }  // namespace deed::sim

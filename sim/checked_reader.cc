@@ -1,6 +1,7 @@
 #include "sim/checked_reader.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "sim/operation_planner.h"
@@ -170,15 +171,15 @@ void CheckedReader::CheckVersionFailure(const Part& part, const Status& error) {
     return;
   }
   node_.runtime().Count<"sim.expired_reads">();
-  const auto& times_ns = context_.catalog.GetNamespace(part.namespace_name).replacement_times_ns;
-  const auto entry = times_ns.find(part.info.version);
-  // Wall clocks measure the retention period of a version's metadata.
-  const Duration retention = context_.settings.faults.HasFault(FaultKind::kClockJump)
-                                 ? Duration::zero()
-                                 : context_.settings.GetCommonOptions().collector.retention;
+  const auto& times_ms = context_.catalog.GetNamespace(part.namespace_name).removal_times_ms;
+  const auto entry = times_ms.find(part.info.version);
+  // Wall clocks measure the retention of a version's metadata. StoreOracle checks that of its data.
+  const uint64_t max_removal_time_ms =
+      context_.settings.faults.HasFault(FaultKind::kClockJump)
+          ? std::numeric_limits<uint64_t>::max()
+          : node_.runtime().GetWallTimeMs() - node_.config().options.collector.retention.count();
   context_.reporter.Check(
-      entry != times_ns.end() &&
-          Duration(context_.reporter.TakeTimestamp() - entry->second) >= retention,
+      entry != times_ms.end() && entry->second <= max_removal_time_ms,
       "promise 4: version {} of {}/{} expired before the end of its retention period: {}",
       part.info.version, part.namespace_name, part.info.name, error.message());
 }

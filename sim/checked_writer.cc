@@ -136,7 +136,10 @@ Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
   for (const BoundName& part : outcome->parts) {
     event.versions.push_back(part.version);
   }
-  context_.Record(node_, event);
+  // An outcome without evidence lacks some of the versions, so only the oracle can check it.
+  if (outcome->evidence) {
+    context_.Record(node_, event);
+  }
   context_.catalog.CheckOutcome(*outcome);
   operation.is_final = true;
   co_return *outcome;

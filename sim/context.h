@@ -58,7 +58,7 @@ struct Context {
   Cluster cluster;
   Reporter reporter;
   CatalogOracle catalog{reporter};
-  StoreOracle store_oracle{reporter, catalog};
+  StoreOracle store_oracle{reporter, catalog, settings.GetCommonOptions().collector.retention};
   history::Checker history;
 
   std::deque<PlannedOperation> operations;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "catalog/version.h"
 #include "runtime/hash.h"
 
 namespace deed::sim {
@@ -48,13 +49,12 @@ std::vector<PlannedMutation> OperationPlanner::PlanMutations(Action action) {
   std::vector<PlannedMutation> mutations;
   if (action == Action::kMerge) {
     mutations.push_back(PlanPut(namespace_name, false));
-    for (const auto& [name, version] :
-         context_.catalog.GetNamespace(namespace_name).states.back().versions) {
+    for (const auto& [name, part] : context_.catalog.GetNamespace(namespace_name).parts) {
       if (random_.DrawBool(0.5)) {
         mutations.push_back({.description = {.type = MutationType::kRemove,
                                              .namespace_name = namespace_name,
                                              .name = name,
-                                             .if_version = version}});
+                                             .if_version = ObserveVersion(namespace_name, part)}});
       }
     }
   } else if (action == Action::kMixedTransaction) {
@@ -181,12 +181,30 @@ std::string OperationPlanner::DrawName(const std::string& namespace_name, bool i
 
 std::optional<std::string> OperationPlanner::DrawVersion(const std::string& namespace_name,
                                                          const std::string& name) {
+  if (!context_.resolved_parts.empty() && random_.DrawBool(0.1)) {
+    const auto is_same_name = [&](const Part& part) {
+      return part.namespace_name == namespace_name && part.info.name == name;
+    };
+    const auto oldest = std::ranges::find_if(context_.resolved_parts, is_same_name);
+    return oldest == context_.resolved_parts.end() ? "0-0" : oldest->info.version;
+  }
   const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
-  const VersionMap& versions =
-      (random_.DrawBool(0.1) ? random_.DrawElement(model.states) : model.states.back()).versions;
-  const auto entry = versions.find(name);
-  return entry != versions.end() && random_.DrawBool(0.6) ? std::optional(entry->second)
-                                                          : std::nullopt;
+  const auto entry = model.parts.find(name);
+  if (entry == model.parts.end() || random_.DrawBool(0.4)) {
+    return std::nullopt;
+  }
+  return ObserveVersion(namespace_name, entry->second);
+}
+
+// The history must show how a client can know each version that it names.
+std::string OperationPlanner::ObserveVersion(const std::string& namespace_name,
+                                             const pb::Part& part) {
+  const int64_t time_ns = context_.reporter.TakeTimestamp();
+  const history::ObservedPart observed{part.name(), FormatVersion(part.version()), part.owner(),
+                                       OperationId{CopyBytes<16>(part.operation_id())},
+                                       EncodeHex(part.content().manifest_id())};
+  context_.history.Add(history::Resolve{{time_ns, time_ns}, namespace_name, part.name(), observed});
+  return observed.version;
 }
 
 FileMap OperationPlanner::DrawFiles() {

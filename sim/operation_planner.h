@@ -34,6 +34,7 @@ class OperationPlanner {
   std::string DrawRelatedNamespace(const std::string& namespace_name);
   std::optional<std::string> DrawVersion(const std::string& namespace_name,
                                          const std::string& name);
+  std::string ObserveVersion(const std::string& namespace_name, const pb::Part& part);
   std::string DrawContent();
 
   Context& context_;

@@ -178,6 +178,10 @@ void StoreOracle::CheckDelete(const std::string& key, ObjectKind kind) {
   deleted_objects_.insert(*id);
   reporter_.Check(!catalog_.IsReferenced(*id),
                   "promise 4: {} was deleted while a committed manifest reaches it", key);
+  if (const std::optional<int64_t> removal_ns = catalog_.FindLastRemovalNs(*id)) {
+    reporter_.Check(Duration(reporter_.TakeTimestamp() - *removal_ns) >= retention_,
+                    "promise 4: {} was deleted within the retention period of a version", key);
+  }
   if (id->kind() == ObjectId::Kind::kSegment) {
     const LogModel& log = logs_[id->GetLog()];
     reporter_.Check(

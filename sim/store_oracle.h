@@ -33,8 +33,8 @@ struct LogModel {
 
 class StoreOracle {
  public:
-  StoreOracle(Reporter& reporter, CatalogOracle& catalog)
-      : reporter_(reporter), catalog_(catalog) {}
+  StoreOracle(Reporter& reporter, CatalogOracle& catalog, Duration retention)
+      : reporter_(reporter), catalog_(catalog), retention_(retention) {}
 
   void Observe(const AppliedChange& change);
 
@@ -53,6 +53,7 @@ class StoreOracle {
 
   Reporter& reporter_;
   CatalogOracle& catalog_;
+  const Duration retention_;
   std::map<LogId, LogModel> logs_;
   std::map<std::string, pb::Binding::Term> current_terms_;
   std::set<std::pair<std::string, uint64_t>> released_terms_;
