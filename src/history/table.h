@@ -52,7 +52,7 @@ class Table {
   std::vector<Row> rows_;
 };
 
-// Assigns consecutive ids to distinct strings, at about 16 bytes of overhead each.
+// Assigns consecutive ids to distinct strings, at about 20 bytes of overhead each.
 template <typename Id>
 class StringTable {
  public:
@@ -61,10 +61,14 @@ class StringTable {
   StringTable& operator=(const StringTable&) = delete;
 
   Id Intern(std::string_view text) {
-    return *ids_.lazy_emplace(text, [&](const auto& construct) {
-      characters_.append(text);
-      construct(end_offsets_.Add(characters_.size()));
-    });
+    const Key key{static_cast<uint32_t>(std::hash<std::string_view>()(text)), text};
+    return ids_
+        .lazy_emplace(key,
+                      [&](const auto& construct) {
+                        characters_.append(text);
+                        construct(Entry{key.hash, end_offsets_.Add(characters_.size())});
+                      })
+        ->id;
   }
 
   // The view is valid until the next Intern.
@@ -77,21 +81,32 @@ class StringTable {
   size_t size() const { return end_offsets_.size(); }
 
  private:
-  // Hashes and compares ids by their strings.
+  // The set keeps each hash, so that it grows without reading the strings.
+  struct Entry {
+    uint32_t hash;
+    Id id;
+  };
+
+  struct Key {
+    uint32_t hash;
+    std::string_view text;
+  };
+
+  // Hashes and compares entries and keys.
   struct Lookup {
     using is_transparent = void;
 
-    std::string_view GetText(Id id) const { return (*table)[id]; }
-    static std::string_view GetText(std::string_view text) { return text; }
-    size_t operator()(auto key) const { return std::hash<std::string_view>()(GetText(key)); }
-    bool operator()(auto a, auto b) const { return GetText(a) == GetText(b); }
+    std::string_view GetText(Entry entry) const { return (*table)[entry.id]; }
+    static std::string_view GetText(Key key) { return key.text; }
+    size_t operator()(auto key) const { return key.hash * 0x9e3779b97f4a7c15; }  // To 64 bits.
+    bool operator()(auto a, auto b) const { return a.hash == b.hash && GetText(a) == GetText(b); }
 
     const StringTable* table;
   };
 
   std::string characters_;
   Table<Id, size_t> end_offsets_;
-  absl::flat_hash_set<Id, Lookup, Lookup> ids_{0, Lookup{this}, Lookup{this}};
+  absl::flat_hash_set<Entry, Lookup, Lookup> ids_{0, Lookup{this}, Lookup{this}};
 };
 
 // An immutable multimap from dense ids to values, built in linear time.

@@ -65,36 +65,38 @@ std::optional<HttpResponse> MockCluster::Route(Request& request) {
   if (segments.size() <= 2) {
     return CreateResponse(200, {{"server_id", request.server_id}});
   }
-  const std::scoped_lock lock(mutex_);
+  Namespace& state = GetNamespace(segments[2]);
+  const std::scoped_lock lock(state.mutex);
   if (segments[3] == "uploads") {
     const std::string upload_id = std::to_string(++id_count_);
-    uploads_[upload_id] = std::move(request.body);
+    state.uploads[upload_id] = std::move(request.body);
     return CreateResponse(200, {{"upload_id", upload_id}});
   }
   if (segments[3] == "operations") {
-    return Abort(request);
+    return Abort(state, request);
   }
-  return segments.size() == 4 ? List(request) : Read(request);
+  return segments.size() == 4 ? List(state, request) : Read(state, request);
 }
 
 std::optional<HttpResponse> MockCluster::Submit(const Request& request, const Json& mutations) {
   if (options_.ignores_submits) {
     return CreateResponse(504);
   }
-  const std::scoped_lock lock(mutex_);
-  const auto [receipt, is_new] = receipts_.try_emplace(request.operation_id);
+  Namespace& state = GetNamespace(mutations[0]["namespace"]);
+  const std::scoped_lock lock(state.mutex);
+  const auto [receipt, is_new] = state.receipts.try_emplace(request.operation_id);
   if (!is_new && !options_.forgets_receipts) {
     return receipt->second;
   }
   for (const Json& mutation : mutations) {
-    if (const std::string reason = FindRefusalReason(mutation); !reason.empty()) {
+    if (const std::string reason = FindRefusalReason(state, mutation); !reason.empty()) {
       return receipt->second = CreateRefusal(request.operation_id, reason);
     }
   }
   Json outcome = {
       {"outcome", "committed"}, {"operation_id", request.operation_id}, {"parts", Json::array()}};
   for (const Json& mutation : mutations) {
-    Apply(request, mutation, outcome["parts"]);
+    Apply(state, request, mutation, outcome["parts"]);
   }
   receipt->second = CreateResponse(200, outcome);
   const bool is_lost =
@@ -102,16 +104,25 @@ std::optional<HttpResponse> MockCluster::Submit(const Request& request, const Js
   return is_lost ? std::nullopt : std::optional(receipt->second);
 }
 
-std::string MockCluster::FindRefusalReason(const Json& mutation) {
-  const bool exists = namespaces_[mutation["namespace"]].contains(GetString(mutation, "name"));
+MockCluster::Namespace& MockCluster::GetNamespace(const std::string& name) {
+  if (const std::shared_lock lock(namespaces_mutex_); namespaces_.contains(name)) {
+    return namespaces_.at(name);
+  }
+  const std::scoped_lock lock(namespaces_mutex_);
+  return namespaces_[name];
+}
+
+std::string MockCluster::FindRefusalReason(const Namespace& state, const Json& mutation) {
+  const bool exists = state.parts.contains(GetString(mutation, "name"));
   if (GetString(mutation, "type") == "put") {
     return exists ? "already_exists" : "";
   }
   return exists ? "" : "not_found";
 }
 
-void MockCluster::Apply(const Request& request, const Json& mutation, Json& bound_parts) {
-  Namespace& parts = namespaces_[mutation["namespace"]];
+void MockCluster::Apply(Namespace& state, const Request& request, const Json& mutation,
+                        Json& bound_parts) {
+  auto& parts = state.parts;
   const std::string type = GetString(mutation, "type");
   std::string name = GetString(mutation, "name");
   Part part{.manifest_id = request.operation_id, .tar = request.body};
@@ -119,7 +130,7 @@ void MockCluster::Apply(const Request& request, const Json& mutation, Json& boun
     part = std::move(parts.extract(name).mapped());
     name = GetString(mutation, "to_name");
   } else if (mutation.contains("upload_id")) {
-    part.tar = std::move(uploads_.extract(GetString(mutation, "upload_id")).mapped());
+    part.tar = std::move(state.uploads.extract(GetString(mutation, "upload_id")).mapped());
   }
   if (type != "remove") {
     part.version = std::to_string(++id_count_);
@@ -131,16 +142,16 @@ void MockCluster::Apply(const Request& request, const Json& mutation, Json& boun
 }
 
 // Also serves a wait, which changes nothing.
-HttpResponse MockCluster::Abort(const Request& request) {
+HttpResponse MockCluster::Abort(Namespace& state, const Request& request) const {
   const std::string& id = request.target.segments[4];
   if (request.method == "DELETE" && !options_.ignores_aborts) {
-    receipts_.try_emplace(id, CreateRefusal(id, "aborted"));
+    state.receipts.try_emplace(id, CreateRefusal(id, "aborted"));
   }
-  return receipts_.contains(id) ? receipts_[id] : CreateResponse(504);
+  return state.receipts.contains(id) ? state.receipts[id] : CreateResponse(504);
 }
 
-HttpResponse MockCluster::List(const Request& request) {
-  const Namespace& parts = namespaces_[request.target.segments[2]];
+HttpResponse MockCluster::List(const Namespace& state, const Request& request) {
+  const auto& parts = state.parts;
   const size_t limit = std::stoul(std::string(request.target.FindParameter("limit").value_or("1")));
   Json page = Json::array();
   auto part =
@@ -151,8 +162,8 @@ HttpResponse MockCluster::List(const Request& request) {
   return CreateResponse(200, {{"parts", std::move(page)}, {"truncated", part != parts.end()}});
 }
 
-HttpResponse MockCluster::Read(const Request& request) {
-  const Namespace& parts = namespaces_[request.target.segments[2]];
+HttpResponse MockCluster::Read(const Namespace& state, const Request& request) const {
+  const auto& parts = state.parts;
   const auto part = parts.find(request.target.segments[4]);
   if (part == parts.end()) {
     return CreateResponse(404);

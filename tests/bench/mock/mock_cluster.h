@@ -1,12 +1,14 @@
-// Loopback servers that answer the reference workload's calls from one in-memory map.
+// Loopback servers that answer the reference workload's calls from shared in-memory maps.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 #include <string>
 #include <vector>
 
@@ -51,25 +53,30 @@ class MockCluster {
     Cord body;
   };
 
-  using Namespace = absl::btree_map<std::string, Part>;
+  // The reference workload's transactions stay within one namespace.
+  struct Namespace {
+    std::mutex mutex;
+    absl::btree_map<std::string, Part> parts;
+    absl::flat_hash_map<std::string, Cord> uploads;
+    absl::flat_hash_map<std::string, HttpResponse> receipts;
+  };
 
   Task<> Handle(HttpExchange& exchange, std::string server_id);
   std::optional<HttpResponse> Route(Request& request);
   std::optional<HttpResponse> Submit(const Request& request, const Json& mutations);
-  std::string FindRefusalReason(const Json& mutation);
-  void Apply(const Request& request, const Json& mutation, Json& bound_parts);
-  HttpResponse Abort(const Request& request);
-  HttpResponse List(const Request& request);
-  HttpResponse Read(const Request& request);
+  Namespace& GetNamespace(const std::string& name);
+  static std::string FindRefusalReason(const Namespace& state, const Json& mutation);
+  void Apply(Namespace& state, const Request& request, const Json& mutation, Json& bound_parts);
+  HttpResponse Abort(Namespace& state, const Request& request) const;
+  static HttpResponse List(const Namespace& state, const Request& request);
+  HttpResponse Read(const Namespace& state, const Request& request) const;
   static Json EncodePart(const std::string& name, const Part& part);
 
   const MockOptions options_;
-  std::mutex mutex_;
+  std::shared_mutex namespaces_mutex_;
   std::map<std::string, Namespace> namespaces_;
-  absl::flat_hash_map<std::string, Cord> uploads_;
-  absl::flat_hash_map<std::string, HttpResponse> receipts_;
-  uint64_t id_count_ = 0;
-  uint64_t operation_count_ = 0;
+  std::atomic<uint64_t> id_count_ = 0;
+  std::atomic<uint64_t> operation_count_ = 0;
   std::vector<std::unique_ptr<HttpServer>> servers_;
 };
 
