@@ -26,7 +26,6 @@ class BlobFinder {
   RunCache cache_;
   Epoch loaded_round_ = 0;
   IndexRootPointer root_;  // Of `loaded_round_`; null if that index must not be used.
-  Epoch requested_round_ = 0;
   Coalescer loader_;
 };
 

@@ -12,8 +12,8 @@ class CollectorHost {
  public:
   virtual ~CollectorHost() = default;
 
-  // Returns true if the node at `peer_address` answers a ping by `deadline`.
-  virtual Task<bool> IsReachable(std::string peer_address, TimePoint deadline) = 0;
+  // Returns true if the node at `peer_address` answers a ping within a short timeout.
+  virtual Task<bool> IsReachable(std::string peer_address) = 0;
 
   // Gives the namespace a leader with an open log, unless it has one. That leader later drops the
   // earlier terms from the binding (S11).

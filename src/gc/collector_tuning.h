@@ -32,8 +32,8 @@ struct CollectorTuning {
   int max_idle_interval_factor = 8;
 
   // A log that stands still while the actor's own store requests succeed is sealed after one of
-  // these times. A healthy idle writer needs up to 5 s to see a round.
-  Duration unreachable_seal_delay = 8s;
+  // these times, plus the epoch delay that its writer registered.
+  Duration unreachable_seal_delay = 5s;
   Duration reachable_seal_delay = 60s;
 
   // The sweep deletes a `probe/` object that it has listed this long ago.

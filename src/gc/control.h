@@ -24,6 +24,7 @@ struct CollectorStatus {
   uint64_t index_run_count = 0;
   uint64_t unretired_log_count = 0;  // Sealed logs.
   std::string blocker;               // What delays reclamation; empty if nothing does.
+  std::string last_error;            // The last list that was skipped, or deletion that failed.
 };
 
 Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint deadline);
@@ -31,7 +32,7 @@ Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint de
 // After it returns, no round commits and actors start no deletion once they have seen the state.
 Task<Status> PauseCollector(PoolAccess& pool, TimePoint deadline);
 
-// Ends a pause and a suspension, but not a stop.
+// Ends a pause and a suspension, but not a stop, and clears `last_error`.
 Task<Status> ResumeCollector(PoolAccess& pool, TimePoint deadline);
 
 // A pause that ends by itself, at least `duration` after the call. It keeps the committed index

@@ -11,6 +11,7 @@
 #include "attempt/pool_access.h"
 #include "format/collector.pb.h"
 #include "format/envelope.h"
+#include "gc/index_entry.h"
 #include "runtime/task.h"
 
 namespace deed {
@@ -45,6 +46,14 @@ Task<Status> WriteCollectorObject(PoolAccess& pool, pb::CollectorObject object, 
 // Returns `status`, with kNotFound turned into kCorrupt: `key` is named, so it must exist.
 Status RequireExistence(const Status& status, std::string_view key);
 
+Status MakeMalformedRunError(const pb::Run& run);
+
+// Reads the metadata of a named object into `message`, with one request if it fits in
+// `expected_bytes`.
+Task<Status> ReadCollectorMetadata(PoolAccess& pool, pb::CollectorObject object, ObjectKind kind,
+                                   size_t expected_bytes, google::protobuf::MessageLite& message,
+                                   TimePoint deadline);
+
 // Returns an empty root for an unset `object`. Fails with kCorrupt if it is damaged or missing.
 Task<Result<IndexRootPointer>> ReadIndexRoot(PoolAccess& pool, pb::CollectorObject object,
                                              TimePoint deadline);
@@ -58,7 +67,16 @@ std::vector<pb::CollectorObject> GetNamedObjects(const pb::IndexRoot& root);
 // Returns the entry of `log` in the cut of `root`, or null.
 const pb::LogCut* FindLogCut(const pb::IndexRoot& root, LogId log);
 
+// `marker` belongs to the index that `state` names.
+inline uint64_t GetCommitClockMs(const pb::Marker& marker, const pb::CollectorState& state) {
+  return marker.round() == state.committed_round() ? state.commit_clock_ms()
+                                                   : marker.commit_clock_ms();
+}
+
 // Sums the candidates of `root`, and its markers after `deleted_round`.
 GarbageTotals SumGarbage(const pb::IndexRoot& root, Epoch deleted_round);
+
+// Adds one object to `totals` if `sign` is 1, and removes it if `sign` is -1.
+void AddToTotals(const IndexValue& value, int64_t sign, pb::IndexRoot::Totals& totals);
 
 }  // namespace deed

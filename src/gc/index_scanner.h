@@ -12,10 +12,7 @@
 
 namespace deed {
 
-// Reads the whole payload of `run`. Fails with kCorrupt if it is damaged or missing.
-Task<Result<std::string>> ReadRunPayload(PoolAccess& pool, pb::Run run, TimePoint deadline);
-
-// Reads and decodes the whole of `run`.
+// Reads and decodes the whole of `run`. Fails with kCorrupt if it is damaged or missing.
 Task<Result<std::vector<IndexEntry>>> ReadRunEntries(PoolAccess& pool, pb::Run run,
                                                      TimePoint deadline);
 
@@ -37,6 +34,7 @@ class IndexScanner {
   };
 
   void StartRead(Source& source, TimePoint deadline);
+  Task<Status> LoadRuns(TimePoint deadline);
 
   PoolAccess& pool_;
   std::vector<Source> sources_;

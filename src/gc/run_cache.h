@@ -13,8 +13,15 @@
 
 namespace deed {
 
+// Returns the whole payload of `run` as one block.
+pb::RunMetadata::Block GetWholeBlock(const pb::Run& run);
+
+// Reads and verifies one block of `run`. Fails with kCorrupt if it is damaged or missing.
+Task<Result<std::string>> ReadRunBlock(PoolAccess& pool, pb::CollectorObject run,
+                                       pb::RunMetadata::Block block, TimePoint deadline);
+
 // Keeps the most recently used metadata and blocks of runs. Runs are immutable and verified, so
-// an entry is never stale. Reads fail with kCorrupt if the run is damaged or missing.
+// an entry is never stale.
 class RunCache {
  public:
   using MetadataPointer = std::shared_ptr<const pb::RunMetadata>;
@@ -45,7 +52,14 @@ class RunCache {
     BlockPointer block = nullptr;
   };
   using ItemMap = std::map<Key, std::list<Item>::iterator>;
+  // Metadata and blocks have half of the capacity each, so that blocks that are read once do not
+  // evict the metadata.
+  struct Partition {
+    std::list<Item> items;  // Most recently used first.
+    size_t used_bytes = 0;
+  };
 
+  Partition& GetPartition(const Key& key);
   const Item* Find(const Key& key);
   void Insert(Item item);
   void InsertMetadata(const pb::Run& run, MetadataPointer metadata);
@@ -53,8 +67,8 @@ class RunCache {
 
   PoolAccess& pool_;
   const size_t capacity_bytes_;
-  size_t used_bytes_ = 0;
-  std::list<Item> items_;  // Most recently used first.
+  Partition metadata_;
+  Partition blocks_;
   ItemMap items_by_key_;
 };
 

@@ -7,12 +7,11 @@
 #include "format/collector.pb.h"
 #include "gc/collector_tuning.h"
 #include "gc/index_entry.h"
+#include "gc/run_cache.h"
+#include "gc/run_format.h"
 #include "runtime/task_scope.h"
 
 namespace deed {
-
-class RunCache;
-class RunBuilder;
 
 // Writes sorted entries as the runs of one tier, in bounded memory.
 class RunWriter {
@@ -28,9 +27,8 @@ class RunWriter {
   Task<Result<pb::Tier>> Finish(TimePoint deadline);
 
  private:
-  Task<Status> WriteCompletedRuns(TimePoint deadline);
-  Task<> WriteRun(pb::CollectorObject object, std::string metadata, Cord payload,
-                  TimePoint deadline);
+  Task<Status> StartWrites(std::vector<BuiltRun> runs, TimePoint deadline);
+  Task<> WriteRun(BuiltRun built, TimePoint deadline);
 
   PoolAccess& pool_;
   const Epoch round_;

@@ -1,0 +1,1 @@
+deed_add_layer(gc deed_log)

@@ -1,0 +1,216 @@
+#include "gc/collector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "gc/actor_context.h"
+#include "gc/deletion.h"
+#include "gc/round.h"
+#include "runtime/combinators.h"
+#include "store/counting_store.h"
+
+namespace deed {
+namespace {
+
+// Exceeds the time of the largest round, whose size is bounded.
+constexpr Duration kRoundTimeout = 30min;
+constexpr Duration kStateTimeout = 10s;
+constexpr Duration kMinRenewalInterval = 1s;
+// A claim expires after this many renewal intervals without a renewal.
+constexpr int kClaimTimeoutFactor = 4;
+constexpr int kMaxPreviewCount = 3;
+
+}  // namespace
+
+class Collector::Actor {
+ public:
+  Actor(PoolAccess& pool, CollectorHost& host, uint32_t member_shard_count,
+        const CollectorOptions& options, const CollectorTuning& tuning)
+      : runtime_(pool.runtime),
+        store_(runtime_, pool.store),
+        pool_{runtime_, store_},
+        context_{pool_, host, member_shard_count, options, tuning},
+        state_(context_.state),
+        renewal_interval_(std::max<Duration>(options.interval, kMinRenewalInterval)),
+        background_(runtime_) {}
+
+  void Start() { background_.Spawn(RunInBackground()); }
+
+  Task<Result<CollectorRunReport>> RunOnce(CollectorRunOptions options, TimePoint deadline) {
+    CollectorRunReport report;
+    for (int index = 0; index < options.max_round_count; ++index) {
+      DEED_CO_ASSIGN_OR_RETURN(const RoundOutcome outcome, co_await RunRound(context_, deadline));
+      report.authored_round_count += outcome.is_author ? 1 : 0;
+      co_await context_.adoptions.Join(0, deadline);
+      if (outcome.is_idle && context_.root->candidates().empty()) {
+        break;
+      }
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const GarbageTotals deleted, co_await DeleteOnce(options, deadline));
+    report.deleted_object_count = deleted.object_count;
+    report.deleted_bytes = deleted.byte_count;
+    DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index,
+                             co_await ReadCommittedIndex(pool_, deadline));
+    co_return CompleteReport(report, index.state,
+                             SumGarbage(*index.root, index.state.deleted_round()));
+  }
+
+  // Another actor may delete the inputs of a preview, so a failed one is repeated.
+  Task<Result<CollectorRunReport>> Preview(TimePoint deadline) {
+    Result<GarbageTotals> garbage = co_await PreviewRound(context_, deadline);
+    for (int count = 1; count < kMaxPreviewCount && garbage.code() == StatusCode::kCorrupt;
+         ++count) {
+      garbage = co_await PreviewRound(context_, deadline);
+    }
+    DEED_CO_RETURN_IF_ERROR(garbage.status());
+    co_return CompleteReport({}, state_.value(), *garbage);
+  }
+
+ private:
+  static CollectorRunReport CompleteReport(CollectorRunReport report,
+                                           const pb::CollectorState& state, GarbageTotals garbage) {
+    report.round = state.committed_round();
+    report.reclaimable_object_count = garbage.object_count;
+    report.reclaimable_bytes = garbage.byte_count;
+    return report;
+  }
+
+  Task<Result<GarbageTotals>> DeleteOnce(const CollectorRunOptions& options, TimePoint deadline) {
+    const TimePoint last_wait_time =
+        std::min(deadline, runtime_.GetTime() + options.max_retention_wait);
+    GarbageTotals deleted;
+    while (true) {
+      const pb::CollectorObject index = state_.value().index();
+      const Result<std::optional<Duration>> delay =
+          co_await DeleteDueObjects(context_, options.retention_override, deleted, deadline);
+      // The write records the finished markers and the time that has passed.
+      DEED_CO_RETURN_IF_ERROR(co_await WriteState(deadline));
+      if (delay.code() == StatusCode::kCorrupt && !IsSameObject(state_.value().index(), index)) {
+        continue;  // Later rounds deleted the root.
+      }
+      DEED_CO_RETURN_IF_ERROR(delay.status());
+      const std::optional<Duration>& remaining = *delay;
+      if (!remaining || runtime_.GetTime() + *remaining >= last_wait_time) {
+        co_return deleted;
+      }
+      co_await Sleep(runtime_, *remaining);
+    }
+  }
+
+  Task<Status> WriteState(TimePoint deadline) {
+    co_return (co_await state_.Update([](pb::CollectorState&) { return true; }, deadline)).status();
+  }
+
+  TimePoint GetStateDeadline() { return runtime_.GetTime() + kStateTimeout; }
+  bool HasClaim() const { return state_.value().claim_actor_id() == state_.actor_id(); }
+
+  Task<> RunInBackground() {
+    co_await Sleep(runtime_, runtime_.AddJitter(context_.options.interval));
+    while (true) {
+      co_await AcquireClaim();
+      runtime_.Count<"gc.claims">();
+      TaskScope work(runtime_);
+      work.Spawn(RunRounds());
+      work.Spawn(RunDeletions());
+      co_await RenewClaim();
+    }
+  }
+
+  // Returns once this actor has taken a claim that was free, or was not renewed in time.
+  Task<> AcquireClaim() {
+    uint64_t renewal_count = 0;
+    TimePoint renewal_time = runtime_.GetTime();
+    const auto claim = [&](pb::CollectorState& state) {
+      if (renewal_count != state.claim_renewal_count()) {
+        renewal_count = state.claim_renewal_count();
+        renewal_time = runtime_.GetTime();
+      }
+      if (ToMilliseconds(runtime_.GetTime() - renewal_time) < state.claim_timeout_ms()) {
+        return false;
+      }
+      state.set_claim_actor_id(state_.actor_id());
+      state.set_claim_renewal_count(renewal_count + 1);
+      state.set_claim_timeout_ms(ToMilliseconds(kClaimTimeoutFactor * renewal_interval_));
+      return true;
+    };
+    while (true) {
+      if (!(co_await state_.Update(claim, GetStateDeadline())).ok()) {
+        renewal_time = runtime_.GetTime();  // An outage of the store stops renewals too.
+      } else if (HasClaim()) {
+        co_return;
+      }
+      co_await Sleep(runtime_, runtime_.AddJitter(2 * renewal_interval_));
+    }
+  }
+
+  // Returns when another actor has the claim. Every write of the claimant renews it.
+  Task<> RenewClaim() {
+    const Duration period = renewal_interval_ * 3 / 2;
+    while (HasClaim()) {
+      const TimePoint due_time = state_.last_write_time() + period;
+      if (runtime_.GetTime() < due_time) {
+        co_await SleepUntil(due_time);
+      } else if (!(co_await WriteState(GetStateDeadline())).ok()) {
+        co_await Sleep(runtime_, period);
+      }
+    }
+  }
+
+  Task<> RunRounds() {
+    int interval_factor = 1;
+    while (HasClaim()) {
+      const TimePoint start_time = runtime_.GetTime();
+      const Result<RoundOutcome> outcome = co_await RunRound(context_, start_time + kRoundTimeout);
+      round_ended_.NotifyAll();
+      interval_factor =
+          outcome.ok() && outcome->is_idle
+              ? std::min(2 * interval_factor, context_.tuning.max_idle_interval_factor)
+              : 1;
+      if (!outcome.ok()) {
+        co_await Sleep(runtime_, renewal_interval_);
+      } else if (!outcome->is_behind) {
+        co_await SleepUntil(start_time + interval_factor * context_.options.interval);
+      }
+    }
+  }
+
+  Task<> RunDeletions() {
+    GarbageTotals deleted;
+    while (true) {
+      const Epoch round = state_.value().committed_round();
+      const Result<std::optional<Duration>> delay = co_await DeleteDueObjects(
+          context_, std::nullopt, deleted, runtime_.GetTime() + kRoundTimeout);
+      if (!delay.ok() && !IsTransient(delay.code()) && delay.code() != StatusCode::kCorrupt) {
+        std::ignore = co_await context_.RecordError(delay.status(), GetStateDeadline());
+      }
+      const Duration wait = delay.ok() ? delay->value_or(renewal_interval_) : renewal_interval_;
+      co_await round_ended_.WaitUntil([&] { return state_.value().committed_round() != round; },
+                                      runtime_.GetTime() + std::min(wait, renewal_interval_));
+    }
+  }
+
+  Runtime& runtime_;
+  CountingStore<"gc.store_requests"> store_;
+  // Separate from the node's, so that the collector spends none of the writers' retry budget.
+  PoolAccess pool_;
+  ActorContext context_;
+  StateRegister& state_;
+  const Duration renewal_interval_;
+  Condition round_ended_;
+  TaskScope background_;
+};
+
+Collector::Collector(PoolAccess& pool, CollectorHost& host, uint32_t member_shard_count,
+                     const CollectorOptions& options, const CollectorTuning& tuning)
+    : actor_(std::make_unique<Actor>(pool, host, member_shard_count, options, tuning)) {}
+
+Collector::~Collector() = default;
+
+void Collector::Start() { actor_->Start(); }
+
+Task<Result<CollectorRunReport>> Collector::RunOnce(CollectorRunOptions options,
+                                                    TimePoint deadline) {
+  return options.is_dry_run ? actor_->Preview(deadline) : actor_->RunOnce(options, deadline);
+}
+
+}  // namespace deed

@@ -1,0 +1,199 @@
+#include "gc/deletion.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "gc/index_scanner.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxBatchesInFlight = 8;
+constexpr Duration kBatchTimeout = 10s;
+constexpr int kMaxTriesPerKey = 5;
+// How late an actor may notice a pause, a stop or a rebuild.
+constexpr Duration kMaxStateAge = 1s;
+// With more refused keys than this, the cause is not in the keys, and the marker stays unfinished.
+constexpr size_t kMaxUndeletedObjectCount = 10'000;
+
+Task<Status> DeleteBatch(PoolAccess& pool, std::vector<std::string> keys,
+                         std::vector<DeleteFailure>& refused, TimePoint deadline) {
+  Backoff backoff(pool.runtime);
+  int try_count = 0;
+  while (true) {
+    // A lost reply usually shows within a few round trips, and a repeated DELETE is harmless.
+    const Duration timeout = try_count == 0 ? kBatchTimeout / 4 : kBatchTimeout;
+    Result<std::vector<DeleteFailure>> failures =
+        co_await pool.store.Delete(keys, std::min(deadline, pool.runtime.GetTime() + timeout));
+    ++try_count;
+    if (failures.ok()) {
+      pool.runtime.Count<"gc.refused_key_deletes">(failures->size());
+      if (failures->empty() || try_count >= kMaxTriesPerKey) {
+        refused.insert(refused.end(), failures->begin(), failures->end());
+        co_return Status();
+      }
+      keys.clear();
+      for (DeleteFailure& failure : *failures) {
+        keys.push_back(std::move(failure.key));
+      }
+    } else if (!IsTransient(failures.code())) {
+      co_return failures.status();
+    }
+    if (!co_await backoff.Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout while deleting {}", keys.front());
+    }
+  }
+}
+
+std::string GetKey(const IndexEntry& entry) {
+  const std::optional<ObjectId> object = ObjectId::Decode(entry.object_id);
+  DEED_CHECK(object.has_value());
+  return object->ToKey();
+}
+
+class MarkerDeleter {
+ public:
+  MarkerDeleter(ActorContext& actor, GarbageTotals& deleted, TimePoint deadline)
+      : actor_(actor),
+        rebuild_count_(actor.state.value().rebuild_count()),
+        deleted_(deleted),
+        deadline_(deadline) {}
+
+  Task<Status> DeleteMarker(const pb::Marker& marker) {
+    for (const pb::GarbageList& list : marker.lists()) {
+      const Result<std::vector<IndexEntry>> entries =
+          co_await ReadRunEntries(actor_.pool, list.run(), deadline_);
+      if (entries.code() == StatusCode::kCorrupt) {
+        DEED_CO_RETURN_IF_ERROR(co_await SkipList(marker, entries.status()));
+        continue;
+      }
+      DEED_CO_RETURN_IF_ERROR(entries.status());
+      constexpr size_t kStepSize = kMaxBatchesInFlight * kMaxKeysPerDelete;
+      for (std::span rest(*entries); !rest.empty();) {
+        const size_t count = std::min(rest.size(), kStepSize);
+        DEED_CO_RETURN_IF_ERROR(co_await DeleteEntries(rest.first(count)));
+        rest = rest.subspan(count);
+      }
+    }
+    actor_.state.SetDeletedRound(marker.round());
+    co_return Status();
+  }
+
+ private:
+  Task<Status> CheckState(Duration max_age) {
+    DEED_CO_RETURN_IF_ERROR(co_await actor_.state.ReadIfOlder(max_age, deadline_));
+    if (actor_.state.value().rebuild_count() != rebuild_count_) {
+      co_return MakeError(StatusCode::kUnavailable, "a rebuild voided the markers");
+    }
+    co_return CheckRunnable(actor_.state.value(), actor_.state.GetClockMs());
+  }
+
+  // The sweep finds the objects of an unreadable list again.
+  Task<Status> SkipList(const pb::Marker& marker, Status error) {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckState(Duration::zero()));
+    if (actor_.state.GetDeletedRound() >= marker.round()) {
+      co_return Status();  // Another actor finished the marker, and a round deleted it.
+    }
+    co_return co_await actor_.RecordError(AddContext(error, "skipped a condemn marker"), deadline_);
+  }
+
+  Task<Status> DeleteEntries(std::span<const IndexEntry> entries) {
+    auto format_keys = [entries = std::vector(entries.begin(), entries.end())] {
+      std::vector<std::string> keys(entries.size());
+      std::ranges::transform(entries, keys.begin(), GetKey);
+      return keys;
+    };
+    std::vector<std::string> keys =
+        co_await RunOnWorker(actor_.pool.runtime, std::move(format_keys));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckState(kMaxStateAge));
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
+                             co_await DeleteKeys(actor_.pool, keys, deadline_));
+    std::set<std::string> refused_keys;
+    for (const DeleteFailure& failure : failures) {
+      refused_keys.insert(failure.key);
+    }
+    if (!failures.empty()) {
+      const Status error = AddContext(failures.front().error,
+                                      fmt::format("failed to delete {}", failures.front().key));
+      if (actor_.undeleted_objects.size() + failures.size() > kMaxUndeletedObjectCount) {
+        co_return error;
+      }
+      DEED_CO_RETURN_IF_ERROR(co_await actor_.RecordError(error, deadline_));
+    }
+    for (size_t index = 0; index < entries.size(); ++index) {
+      refused_keys.contains(keys[index]) ? actor_.undeleted_objects.push_back(entries[index])
+                                         : CountDeletion(entries[index].value);
+    }
+    co_return Status();
+  }
+
+  void CountDeletion(const IndexValue& value) {
+    Runtime& runtime = actor_.pool.runtime;
+    if (value.count == 0) {
+      runtime.Count<"gc.deleted_unrecorded_keys">();
+      return;
+    }
+    runtime.Count<"gc.deleted_objects">();
+    runtime.Count<"gc.deleted_bytes">(value.object_size);
+    deleted_.object_count += 1;
+    deleted_.byte_count += value.object_size;
+  }
+
+  ActorContext& actor_;
+  const uint64_t rebuild_count_;
+  GarbageTotals& deleted_;
+  const TimePoint deadline_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<DeleteFailure>>> DeleteKeys(PoolAccess& pool, std::vector<std::string> keys,
+                                                    TimePoint deadline) {
+  std::vector<DeleteFailure> refused;
+  const auto delete_batch = [&](size_t index) {
+    const std::span rest = std::span(keys).subspan(index * kMaxKeysPerDelete);
+    const std::span batch = rest.first(std::min(rest.size(), kMaxKeysPerDelete));
+    return DeleteBatch(pool, {batch.begin(), batch.end()}, refused, deadline);
+  };
+  const size_t batch_count = (keys.size() + kMaxKeysPerDelete - 1) / kMaxKeysPerDelete;
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, batch_count, kMaxBatchesInFlight, delete_batch));
+  co_return refused;
+}
+
+Task<Result<std::optional<Duration>>> DeleteDueObjects(ActorContext& actor,
+                                                       std::optional<Duration> retention_override,
+                                                       GarbageTotals& deleted, TimePoint deadline) {
+  const pb::CollectorState state = actor.state.value();
+  MarkerDeleter deleter(actor, deleted, deadline);
+  DEED_CO_ASSIGN_OR_RETURN(const IndexRootPointer root,
+                           co_await actor.LoadRoot(state.index(), deadline));
+  const uint64_t pool_retention_ms =
+      state.has_retention_ms() ? state.retention_ms() : ToMilliseconds(actor.options.retention);
+  const uint64_t retention_ms =
+      retention_override ? ToMilliseconds(*retention_override) : pool_retention_ms;
+  actor.marker_times.erase(actor.marker_times.begin(),
+                           actor.marker_times.upper_bound(actor.state.GetDeletedRound()));
+  for (const pb::Marker& marker : root->markers()) {
+    actor.marker_times.try_emplace(marker.round(), actor.GetTime());
+  }
+  for (const pb::Marker& marker : root->markers()) {
+    if (marker.round() <= actor.state.GetDeletedRound()) {
+      continue;
+    }
+    // Both are lower bounds. The pool clock outlasts actors, but loses time when they alternate.
+    const uint64_t age_ms =
+        std::max(actor.state.GetClockMs() - GetCommitClockMs(marker, state),
+                 ToMilliseconds(actor.GetTime() - actor.marker_times.at(marker.round())));
+    if (age_ms < retention_ms) {
+      co_return std::optional<Duration>(std::chrono::milliseconds(retention_ms - age_ms));
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await deleter.DeleteMarker(marker));
+  }
+  co_return std::optional<Duration>();
+}
+
+}  // namespace deed

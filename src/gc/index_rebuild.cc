@@ -1,0 +1,66 @@
+#include "gc/index_rebuild.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "gc/compaction.h"
+#include "gc/state_register.h"
+
+namespace deed {
+
+// The objects carry the number of the next round, so that no sweep deletes them while they can
+// still be installed.
+IndexRebuild::IndexRebuild(PoolAccess& pool, pb::CollectorState base, const IndexTuning& tuning)
+    : pool_(pool),
+      base_(std::move(base)),
+      tuning_(tuning),
+      writer_(pool, base_.committed_round() + 1, tuning.max_filtered_level + 1, tuning) {}
+
+Task<Status> IndexRebuild::Add(std::vector<IndexEntry> entries, TimePoint deadline) {
+  std::erase_if(entries, [](const IndexEntry& entry) { return !entry.value.HasReferences(); });
+  for (const IndexEntry& entry : entries) {
+    AddToTotals(entry.value, 1, totals_);
+  }
+  return writer_.Add(std::move(entries), deadline);
+}
+
+Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadline) {
+  // The root has no candidates, so the next round condemns nothing.
+  pb::IndexRoot root;
+  root.set_round(base_.committed_round());
+  *root.mutable_parent() = base_.index();
+  *root.mutable_totals() = totals_;
+  std::ranges::sort(cut, {}, &pb::LogCut::log_id);
+  root.mutable_cut()->Add(cut.begin(), cut.end());
+  DEED_CO_ASSIGN_OR_RETURN(pb::Tier tier, co_await writer_.Finish(deadline));
+  if (!tier.runs().empty()) {
+    tier.set_level(GetLevelForSize(CountEntries(tier), tuning_));
+    root.mutable_tiers()->Add(std::move(tier));
+  }
+  const pb::CollectorObject name = CreateObjectName(pool_, base_.committed_round() + 1);
+  DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
+      pool_, name, {ObjectKind::kIndexRoot, root.SerializeAsString()}, deadline));
+
+  const auto install = [&](pb::CollectorState& state) {
+    if (!IsSameObject(state.index(), base_.index())) {
+      return false;
+    }
+    *state.mutable_index() = name;
+    state.clear_previous_index();
+    state.set_rebuild_count(state.rebuild_count() + 1);
+    state.clear_stop_reason();
+    state.clear_round_blocker();
+    state.clear_last_error();
+    return true;
+  };
+  StateRegister state(pool_);
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_written, co_await state.Update(install, deadline));
+  if (!is_written && !IsSameObject(state.value().index(), name)) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "the index of round {} was replaced during the rebuild",
+                        base_.committed_round());
+  }
+  co_return Status();
+}
+
+}  // namespace deed

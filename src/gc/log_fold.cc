@@ -1,0 +1,216 @@
+#include "gc/log_fold.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "gc/retirement.h"
+#include "log/checkpoint.h"
+#include "log/log_tail.h"
+#include "log/members.h"
+#include "log/reference_deltas.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxLogsInFlight = 32;
+// A tail holds up to a hundred segments in memory.
+constexpr size_t kMaxTailsInFlight = 4;
+constexpr uint64_t kMaxCheckpointsInFlight = 8;
+
+// Returns the changes of the tail of a log, and, for a sealed one, the release of its holds (S19)
+// and the collector's references to its slots.
+ReferenceDeltas SumTail(LogId log, const LogView& view) {
+  ReferenceDeltas references;
+  ReferenceDeltas holds;
+  holds.AddAll(view.checkpoint->open_holds());
+  for (const SegmentPointer& segment : view.segments) {
+    references.AddSegment(*segment);
+    holds.AddAll(segment->hold_deltas());
+  }
+  if (!view.is_sealed) {
+    return references;
+  }
+  for (const auto& [object_id, hold] : holds.entries()) {
+    pb::ReferenceDelta release;
+    release.set_object_id(object_id);
+    release.set_count(-hold.count());
+    release.set_referenced_bytes(-hold.referenced_bytes());
+    references.Add(release);
+  }
+  for (uint64_t slot = view.checkpoint->position(); slot < view.end_position; ++slot) {
+    references.Add(ObjectId::ForSegment(log, slot), 1);
+  }
+  return references;
+}
+
+class LogFolder {
+ public:
+  LogFolder(ActorContext& actor, bool is_preview, TimePoint deadline)
+      : actor_(actor), is_preview_(is_preview), deadline_(deadline) {
+    fold_.is_complete = !is_preview;
+  }
+
+  Task<Result<Fold>> Run(const std::vector<LogStatus>& logs) {
+    std::vector<const LogStatus*> open_logs;
+    std::vector<const LogStatus*> ended_logs;
+    std::vector<const LogStatus*> folded_logs;
+    for (const LogStatus& log : logs) {
+      if (log.parent_cut != nullptr && log.parent_cut->has_sealed()) {
+        folded_logs.push_back(&log);
+      } else {
+        (log.head.state() == pb::Head::OPEN && !is_preview_ ? open_logs : ended_logs)
+            .push_back(&log);
+      }
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs(open_logs, kMaxLogsInFlight, &LogFolder::FoldOpen));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await VisitLogs(ended_logs, kMaxTailsInFlight, &LogFolder::FoldWithTail));
+    if (!is_preview_) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await VisitLogs(folded_logs, kMaxLogsInFlight, &LogFolder::RetireIfUnused));
+      StartAdoptions(actor_, fold_.cut);
+    }
+    std::ranges::sort(fold_.cut, {}, &pb::LogCut::log_id);
+    co_return std::move(fold_);
+  }
+
+ private:
+  Task<Status> VisitLogs(const std::vector<const LogStatus*>& logs, size_t concurrency,
+                         Task<Status> (LogFolder::*visit)(const LogStatus&)) {
+    return RunInParallel(
+        actor_.pool.runtime, logs.size(), concurrency,
+        [this, &logs, visit](size_t index) { return (this->*visit)(*logs[index]); });
+  }
+
+  bool IsFull() const { return fold_.changes.size() >= actor_.tuning.max_round_entry_count; }
+
+  Status AddDelta(const pb::ReferenceDelta& delta, LogId log) {
+    if (!ObjectId::Decode(delta.object_id())) {
+      return MakeError(StatusCode::kCorrupt, "log {} refers to the invalid object id {}",
+                       log.ToString(), EncodeHex(delta.object_id().substr(0, 64)));
+    }
+    fold_.changes.push_back({.object_id = delta.object_id(),
+                             .delta = {delta.count(), delta.referenced_bytes(),
+                                       static_cast<int64_t>(delta.object_size())},
+                             .has_add = delta.has_add(),
+                             .is_recorded = true});
+    return {};
+  }
+
+  // Returns the cut after the checkpoints up to `last_number`, or an earlier one if the fold fills.
+  Task<Result<pb::LogCut>> FoldCheckpoints(const LogStatus& log, uint64_t last_number) {
+    pb::LogCut cut = log.parent_cut != nullptr ? *log.parent_cut : pb::LogCut();
+    cut.set_log_id(log.log().value);
+    if (last_number < cut.checkpoint_number()) {
+      co_return MakeError(StatusCode::kCorrupt,
+                          "the head of log {} names checkpoint {}, but checkpoint {} is folded",
+                          log.log().ToString(), last_number, cut.checkpoint_number());
+    }
+    while (cut.checkpoint_number() < last_number && !IsFull()) {
+      const uint64_t first_number = cut.checkpoint_number() + 1;
+      const uint64_t count = std::min(kMaxCheckpointsInFlight, last_number + 1 - first_number);
+      DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+          actor_.pool.runtime, count, count,
+          [&](size_t index) { return FoldCheckpoint(log.log(), first_number + index, cut); }));
+    }
+    fold_.is_complete = fold_.is_complete && cut.checkpoint_number() == last_number;
+    co_return cut;
+  }
+
+  Task<Status> FoldCheckpoint(LogId log, uint64_t number, pb::LogCut& cut) {
+    const Result<pb::Checkpoint> checkpoint =
+        co_await ReadCheckpoint(actor_.pool, log, number, deadline_);
+    DEED_CO_RETURN_IF_ERROR(
+        RequireExistence(checkpoint.status(), ObjectId::ForCheckpoint(log, number).ToKey()));
+    for (const pb::ReferenceDelta& delta : checkpoint->reference_deltas()) {
+      DEED_CO_RETURN_IF_ERROR(AddDelta(delta, log));
+    }
+    if (number > cut.checkpoint_number()) {
+      cut.set_checkpoint_number(number);
+      cut.set_position(checkpoint->position());
+    }
+    co_return Status();
+  }
+
+  Task<Status> FoldOpen(const LogStatus& log) {
+    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut,
+                             co_await FoldCheckpoints(log, log.head.checkpoint_number()));
+    fold_.cut.push_back(std::move(cut));
+    co_return Status();
+  }
+
+  Task<Status> FoldWithTail(const LogStatus& log) {
+    LogTail tail(actor_.pool, log.log());
+    DEED_CO_ASSIGN_OR_RETURN(
+        const auto view, co_await (is_preview_ ? tail.Refresh(deadline_) : tail.Seal(deadline_)));
+    if (view->head.state() == pb::Head::RETIRED) {
+      co_return co_await UnregisterRetired(log);
+    }
+    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut,
+                             co_await FoldCheckpoints(log, view->head.checkpoint_number()));
+    if (IsFull()) {
+      fold_.is_complete = false;
+    } else {
+      const auto sum_tail = [id = log.log(), view] { return SumTail(id, *view); };
+      const ReferenceDeltas references = co_await RunOnWorker(actor_.pool.runtime, sum_tail);
+      for (const auto& [object_id, delta] : references.entries()) {
+        DEED_CO_RETURN_IF_ERROR(AddDelta(delta, log.log()));
+      }
+      *cut.mutable_sealed() = DescribeSealedLog(*view);
+    }
+    fold_.cut.push_back(std::move(cut));
+    co_return Status();
+  }
+
+  // A log is retired only after its final fold is committed, and leaves the cut with the release
+  // of its references. So nothing remains to fold, however late it was registered (S20).
+  Task<Status> UnregisterRetired(const LogStatus& log) {
+    if (log.parent_cut != nullptr) {
+      co_return MakeError(StatusCode::kCorrupt, "log {} is retired, but its tail is not folded",
+                          log.log().ToString());
+    }
+    if (is_preview_) {
+      co_return Status();
+    }
+    co_return co_await UnregisterLog(actor_.pool, actor_.member_shard_count, log.member, deadline_);
+  }
+
+  Task<Status> RetireIfUnused(const LogStatus& log) {
+    pb::LogCut cut = *log.parent_cut;
+    DEED_CO_RETURN_IF_ERROR(co_await DropUnlistedTerms(actor_, *cut.mutable_sealed(), deadline_));
+    if (!cut.sealed().terms().empty()) {
+      fold_.cut.push_back(std::move(cut));
+      co_return Status();
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await RetireLog(actor_, cut, deadline_));
+    AppendRetirementChanges(cut, fold_.changes);
+    co_return Status();
+  }
+
+  ActorContext& actor_;
+  const bool is_preview_;
+  const TimePoint deadline_;
+  Fold fold_;
+};
+
+Task<Result<Fold>> RunFolder(ActorContext& actor, const std::vector<LogStatus>& logs,
+                             bool is_preview, TimePoint deadline) {
+  LogFolder folder(actor, is_preview, deadline);
+  co_return co_await folder.Run(logs);
+}
+
+}  // namespace
+
+Task<Result<Fold>> FoldLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
+                            TimePoint deadline) {
+  return RunFolder(actor, logs, false, deadline);
+}
+
+Task<Result<Fold>> PreviewLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
+                               TimePoint deadline) {
+  return RunFolder(actor, logs, true, deadline);
+}
+
+}  // namespace deed

@@ -1,0 +1,28 @@
+// Step 3 of a round: the reference changes between the parent's cut and the new one.
+#pragma once
+
+#include <vector>
+
+#include "gc/cut_waiter.h"
+#include "gc/object_change.h"
+
+namespace deed {
+
+struct Fold {
+  std::vector<ObjectChange> changes;  // Unordered, and an object may occur many times.
+  std::vector<pb::LogCut> cut;        // Sorted by log id.
+  // False if the cut lies before the announcement in some log. The round then condemns nothing.
+  bool is_complete = true;
+};
+
+// Folds the checkpoints up to each head, and the tails of sealed logs. Retires the logs that the
+// parent has as sealed and that no binding needs. Fails with kCorrupt if an input is damaged or
+// missing.
+Task<Result<Fold>> FoldLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
+                            TimePoint deadline);
+
+// Folds everything that the logs hold now, and writes nothing. The result is not complete.
+Task<Result<Fold>> PreviewLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
+                               TimePoint deadline);
+
+}  // namespace deed

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "gc/index_entry.h"
+
+namespace deed {
+
+// What one round learns about one object.
+struct ObjectChange {
+  std::string object_id;  // A valid encoded ObjectId.
+  IndexValue delta = {};  // Its `object_size` is the size, or 0, and not a difference.
+  bool has_add = false;
+  // A log recorded the object. Otherwise it was listed, or may not exist.
+  bool is_recorded = false;
+  // It is on a candidate list of the parent index.
+  bool is_candidate = false;
+  // Its value in the parent index, once that is looked up.
+  IndexValue parent_value = {};
+};
+
+// Returns one change for each object, in key order.
+std::vector<ObjectChange> CombineChanges(std::vector<ObjectChange> changes);
+
+}  // namespace deed

@@ -1,0 +1,155 @@
+#include "gc/retirement.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "format/keys.h"
+#include "log/checkpoint.h"
+#include "log/log_options.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// Per log and round.
+constexpr int kMaxCheckedTermCount = 256;
+constexpr size_t kMaxRequestsInFlight = 8;
+constexpr Duration kAdoptionTimeout = 30s;
+
+int GetCheckedTermCount(const pb::LogCut::Sealed& sealed) {
+  return std::min(sealed.terms_size(), kMaxCheckedTermCount);
+}
+
+Task<Result<bool>> IsTermListed(ActorContext& actor, const pb::NamespaceTerm& term,
+                                TimePoint deadline) {
+  const std::string key = GetBindingKey(term.namespace_name());
+  Result<Revision<pb::Binding>> binding =
+      co_await ReadRegister<pb::Binding>(actor.pool, key, deadline);
+  if (binding.ok() && binding->value.terms().empty()) {
+    binding = MakeError(StatusCode::kCorrupt, "{}: the binding is missing from the store", key);
+  }
+  if (binding.code() == StatusCode::kCorrupt) {
+    DEED_CO_RETURN_IF_ERROR(co_await actor.RecordError(binding.status(), deadline));
+    co_return true;
+  }
+  DEED_CO_RETURN_IF_ERROR(binding.status());
+  // Terms leave a binding oldest first, and never return.
+  co_return binding->value.terms(0).term() <= term.term();
+}
+
+Task<> AdoptNamespaces(ActorContext& actor, std::vector<std::string> names) {
+  const auto adopt = [&](size_t index) -> Task<Status> {
+    const Status status =
+        co_await actor.host.AdoptNamespace(names[index], actor.GetTime() + kAdoptionTimeout);
+    status.ok() ? actor.pool.runtime.Count<"gc.adoptions">()
+                : actor.pool.runtime.Count<"gc.failed_adoptions">();
+    co_return Status();  // The next round asks again.
+  };
+  std::ignore =
+      co_await RunInParallel(actor.pool.runtime, names.size(), kMaxRequestsInFlight, adopt);
+}
+
+}  // namespace
+
+pb::LogCut::Sealed DescribeSealedLog(const LogView& view) {
+  std::set<TermKey> terms;
+  for (const pb::Checkpoint::TermState& term : view.checkpoint->terms()) {
+    terms.emplace(term.namespace_name(), term.term());
+  }
+  for (const SegmentPointer& segment : view.segments) {
+    for (const pb::Change& change : segment->changes()) {
+      terms.emplace(change.namespace_name(), change.term());
+    }
+  }
+  pb::LogCut::Sealed sealed;
+  sealed.set_seal_position(view.end_position);
+  for (const auto& [namespace_name, term] : terms) {
+    pb::NamespaceTerm& entry = *sealed.add_terms();
+    entry.set_namespace_name(namespace_name);
+    entry.set_term(term);
+  }
+  for (const pb::Checkpoint::Retained& retained : view.checkpoint->retained()) {
+    sealed.add_retained_checkpoint_numbers(retained.number());
+  }
+  return sealed;
+}
+
+Task<Status> DropUnlistedTerms(ActorContext& actor, pb::LogCut::Sealed& sealed,
+                               TimePoint deadline) {
+  std::vector<bool> is_listed(sealed.terms_size(), true);
+  const auto check = [&](size_t index) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(
+        is_listed[index],
+        co_await IsTermListed(actor, sealed.terms(static_cast<int>(index)), deadline));
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(actor.pool.runtime, GetCheckedTermCount(sealed),
+                                                 kMaxRequestsInFlight, check));
+  google::protobuf::RepeatedPtrField<pb::NamespaceTerm> listed_terms;
+  for (int index = 0; index < sealed.terms_size(); ++index) {
+    if (is_listed[index]) {
+      *listed_terms.Add() = sealed.terms(index);
+    }
+  }
+  *sealed.mutable_terms() = std::move(listed_terms);
+  co_return Status();
+}
+
+void StartAdoptions(ActorContext& actor, const std::vector<pb::LogCut>& cut) {
+  std::set<std::string> names;
+  for (const pb::LogCut& log : cut) {
+    for (int index = 0; index < GetCheckedTermCount(log.sealed()); ++index) {
+      names.insert(log.sealed().terms(index).namespace_name());
+    }
+  }
+  if (!names.empty() && actor.adoptions.size() == 0) {
+    actor.adoptions.Spawn(AdoptNamespaces(actor, {names.begin(), names.end()}));
+  }
+}
+
+Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint deadline) {
+  const LogId log{cut.log_id()};
+  const auto retire = [&](pb::Head& head) {
+    const bool is_fenced = head.state() == pb::Head::FENCED;
+    head.set_state(pb::Head::RETIRED);
+    head.set_floor(cut.sealed().seal_position());
+    head.clear_release_requests();
+    return is_fenced;
+  };
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Revision<pb::Head> head,
+      co_await UpdateRegister<pb::Head>(actor.pool, GetHeadKey(log), retire, deadline));
+  if (head.value.state() != pb::Head::RETIRED ||
+      head.value.floor() != cut.sealed().seal_position()) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: the head does not match the seal in slot {}",
+                        GetHeadKey(log), cut.sealed().seal_position());
+  }
+  if (head.is_own_write) {
+    actor.pool.runtime.Count<"gc.retirements">();
+  }
+  actor.retired_logs[log] = head.value.floor();
+  co_return Status();
+}
+
+void AppendRetirementChanges(const pb::LogCut& cut, std::vector<ObjectChange>& changes) {
+  const LogId log{cut.log_id()};
+  const uint64_t seal_position = cut.sealed().seal_position();
+  const auto release = [&](const ObjectId& object) {
+    changes.push_back({.object_id = object.encoded(), .delta = {.count = -1}, .is_recorded = true});
+  };
+  for (uint64_t slot = cut.position(); slot < seal_position; ++slot) {
+    release(ObjectId::ForSegment(log, slot));
+  }
+  for (const uint64_t number : cut.sealed().retained_checkpoint_numbers()) {
+    release(ObjectId::ForCheckpoint(log, number));
+  }
+  for (uint64_t offset = 1; offset <= kMaxPipelineDepth; ++offset) {
+    changes.push_back({.object_id = ObjectId::ForSegment(log, seal_position + offset).encoded()});
+  }
+  changes.push_back(
+      {.object_id = ObjectId::ForCheckpoint(log, cut.checkpoint_number() + 1).encoded()});
+}
+
+}  // namespace deed

@@ -1,0 +1,29 @@
+// Retirement of sealed logs (S11, S20).
+#pragma once
+
+#include <vector>
+
+#include "gc/actor_context.h"
+#include "gc/object_change.h"
+#include "log/log_tail.h"
+
+namespace deed {
+
+pb::LogCut::Sealed DescribeSealedLog(const LogView& view);
+
+// Removes from `sealed` the terms that their bindings no longer list. It checks a bounded number.
+Task<Status> DropUnlistedTerms(ActorContext& actor, pb::LogCut::Sealed& sealed, TimePoint deadline);
+
+// Asks the host, in the background, to adopt the namespaces that keep the sealed logs of `cut`.
+void StartAdoptions(ActorContext& actor, const std::vector<pb::LogCut>& cut);
+
+// Overwrites the head as retired. Requires that a committed cut has the log as sealed, and that no
+// binding lists its terms. It may be repeated.
+Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint deadline);
+
+// Releases the references that kept the log readable, and enters the objects that its writer may
+// have created after the seal. They take effect with the commit that drops the log from the cut,
+// and so exactly once.
+void AppendRetirementChanges(const pb::LogCut& cut, std::vector<ObjectChange>& changes);
+
+}  // namespace deed

@@ -1,0 +1,329 @@
+#include "gc/round.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <utility>
+
+#include "gc/compaction.h"
+#include "gc/deletion.h"
+#include "gc/log_fold.h"
+#include "gc/round_evaluation.h"
+#include "gc/run_writer.h"
+#include "gc/sweep.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+using GarbageLists = google::protobuf::RepeatedPtrField<pb::GarbageList>;
+
+constexpr Duration kCleanupTimeout = 10s;
+
+Task<Result<pb::Tier>> WriteTier(ActorContext& actor, Epoch round, uint32_t level,
+                                 std::vector<IndexEntry> entries, TimePoint deadline) {
+  RunWriter writer(actor.pool, round, level, actor.tuning.index,
+                   level == 0 ? &actor.cache : nullptr);
+  DEED_CO_RETURN_IF_ERROR(co_await writer.Add(std::move(entries), deadline));
+  co_return co_await writer.Finish(deadline);
+}
+
+GarbageTotals SumRecorded(std::span<const IndexEntry> entries) {
+  GarbageTotals totals;
+  for (const IndexEntry& entry : entries) {
+    totals.object_count += entry.value.count;
+    totals.byte_count += entry.value.object_size;
+  }
+  return totals;
+}
+
+Task<Result<GarbageLists>> WriteGarbageLists(ActorContext& actor, Epoch round,
+                                             std::vector<IndexEntry> entries, TimePoint deadline) {
+  GarbageLists lists;
+  const IndexTuning& tuning = actor.tuning.index;
+  for (std::span rest(entries); !rest.empty();) {
+    const size_t count = std::min(rest.size(), tuning.max_run_entry_count);
+    const GarbageTotals totals = SumRecorded(rest.first(count));
+    pb::GarbageList& list = *lists.Add();
+    list.set_object_count(totals.object_count);
+    list.set_byte_count(totals.byte_count);
+    rest = rest.subspan(count);
+  }
+  const uint32_t unfiltered_level = tuning.max_filtered_level + 1;
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Tier tier, co_await WriteTier(actor, round, unfiltered_level,
+                                                                   std::move(entries), deadline));
+  DEED_CHECK(tier.runs_size() == lists.size());
+  for (int index = 0; index < lists.size(); ++index) {
+    *lists[index].mutable_run() = tier.runs(index);
+  }
+  co_return lists;
+}
+
+class Round {
+ public:
+  // `announced` is a state in which the round is announced and not committed.
+  Round(ActorContext& actor, pb::CollectorState announced, TimePoint deadline)
+      : actor_(actor),
+        runtime_(actor.pool.runtime),
+        announced_(std::move(announced)),
+        round_(announced_.announced_round()),
+        start_time_(runtime_.GetTime()),
+        deadline_(deadline),
+        tasks_(runtime_) {}
+
+  Task<Result<RoundOutcome>> Run() {
+    DEED_CO_ASSIGN_OR_RETURN(parent_, co_await actor_.LoadRoot(announced_.index(), deadline_));
+    // Neither depends on the cut, so they use the time that the writers need to reach it.
+    const auto compaction = SpawnFuture(
+        tasks_, CompactTiers(actor_.pool, actor_.cache, *parent_, actor_.tuning.index, deadline_));
+    const auto sweep =
+        SpawnFuture(tasks_, SweepPool(actor_, announced_.index(), *parent_, deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<LogStatus> logs,
+                             co_await ListLogs(actor_, *parent_, deadline_));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await WaitForCut(actor_, round_, announced_.index(), logs, deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await FoldLogs(actor_, logs, deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(RoundResult result,
+                             co_await Evaluate(std::move(fold), co_await sweep.Take()));
+    if (!result.inconsistency.empty()) {
+      co_return co_await Stop(result.inconsistency);
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await WriteResult(std::move(result)));
+    DEED_CO_ASSIGN_OR_RETURN(const CompactedTiers compacted, co_await compaction.Take());
+    root_->mutable_tiers()->MergeFrom(compacted.tiers);
+    AddSupersededObjects(compacted.written_objects);
+    outcome_.is_idle = outcome_.is_idle && compacted.written_objects.empty();
+    DEED_CO_RETURN_IF_ERROR(co_await Commit(logs));
+    co_await tasks_.Join();
+    co_return outcome_;
+  }
+
+ private:
+  Task<Result<RoundResult>> Evaluate(Fold fold, SweepResult sweep) {
+    tasks_.Spawn(DeleteUnusedObjects(std::move(sweep.unused_keys)));
+    root_->set_round(round_);
+    *root_->mutable_parent() = announced_.index();
+    *root_->mutable_sweep() = sweep.cursor;
+    root_->mutable_cut()->Add(fold.cut.begin(), fold.cut.end());
+    outcome_.is_idle =
+        fold.changes.empty() && std::ranges::none_of(fold.cut, &pb::LogCut::has_sealed);
+    for (const ObjectId& object : sweep.objects) {
+      fold.changes.push_back({.object_id = object.encoded()});
+    }
+    for (IndexEntry& entry : std::exchange(actor_.undeleted_objects, {})) {
+      fold.changes.push_back(MakeZeroChange(std::move(entry), false));
+    }
+    int used_list_count = 0;
+    if (fold.is_complete) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          used_list_count,
+          co_await LoadCandidates(actor_, announced_.index(), *parent_, fold.changes, deadline_));
+    } else {
+      runtime_.Count<"gc.partial_rounds">();
+    }
+    root_->mutable_candidates()->Add(parent_->candidates().begin() + used_list_count,
+                                     parent_->candidates().end());
+    outcome_.is_behind = !fold.is_complete || !root_->candidates().empty();
+    co_return co_await EvaluateChanges(actor_, parent_, std::move(fold.changes), deadline_);
+  }
+
+  // No operation with an earlier pin can commit any more, so the index before the parent is unused.
+  // The sweep finds what this fails to delete.
+  Task<> DeleteUnusedObjects(std::vector<std::string> swept_keys) {
+    std::set<std::string> keys(swept_keys.begin(), swept_keys.end());
+    for (const pb::CollectorObject& object : parent_->superseded_objects()) {
+      keys.insert(GetCollectorKey(object));
+      actor_.cache.EraseRun(object);
+    }
+    std::ignore = co_await DeleteKeys(actor_.pool, {keys.begin(), keys.end()},
+                                      std::min(deadline_, runtime_.GetTime() + kCleanupTimeout));
+  }
+
+  Task<Status> WriteResult(RoundResult result) {
+    *root_->mutable_totals() = result.totals;
+    root_->mutable_sparse_objects()->Add(result.sparse_objects.begin(),
+                                         result.sparse_objects.end());
+    outcome_.is_idle = outcome_.is_idle && SumRecorded(result.candidates).object_count == 0;
+    const auto candidate_write = SpawnFuture(
+        tasks_, WriteGarbageLists(actor_, round_, std::move(result.candidates), deadline_));
+    const auto marker_write = SpawnFuture(
+        tasks_, WriteGarbageLists(actor_, round_, std::move(result.condemned), deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(
+        pb::Tier tier,
+        co_await WriteTier(actor_, round_, 0, std::move(result.index_deltas), deadline_));
+    if (!tier.runs().empty()) {
+      root_->mutable_tiers()->Add(std::move(tier));
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const GarbageLists candidates, co_await candidate_write.Take());
+    root_->mutable_candidates()->MergeFrom(candidates);
+
+    for (const pb::Marker& marker : parent_->markers()) {
+      if (marker.round() > announced_.deleted_round()) {
+        pb::Marker& copy = *root_->add_markers() = marker;
+        copy.set_commit_clock_ms(GetCommitClockMs(marker, announced_));
+      }
+    }
+    DEED_CO_ASSIGN_OR_RETURN(GarbageLists condemned, co_await marker_write.Take());
+    has_marker_ = !condemned.empty();
+    if (has_marker_) {
+      pb::Marker& marker = *root_->add_markers();
+      marker.set_round(round_);
+      *marker.mutable_lists() = std::move(condemned);
+    }
+    co_return Status();
+  }
+
+  void AddSupersededObjects(const std::vector<pb::CollectorObject>& compaction_outputs) {
+    std::set<std::string> named_ids = {""};
+    for (const pb::CollectorObject& object : GetNamedObjects(*root_)) {
+      named_ids.insert(object.attempt_id());
+    }
+    std::vector<pb::CollectorObject> objects = GetNamedObjects(*parent_);
+    objects.push_back(announced_.index());
+    objects.insert(objects.end(), compaction_outputs.begin(), compaction_outputs.end());
+    for (const pb::CollectorObject& object : objects) {
+      if (!named_ids.contains(object.attempt_id())) {
+        *root_->add_superseded_objects() = object;
+      }
+    }
+  }
+
+  Task<Status> Commit(const std::vector<LogStatus>& logs) {
+    const pb::CollectorObject name = CreateObjectName(actor_.pool, round_);
+    DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
+        actor_.pool, name, {ObjectKind::kIndexRoot, root_->SerializeAsString()}, deadline_));
+    const std::optional<uint64_t> retention_ms = GetPromisedRetentionMs(logs);
+    const auto commit = [&](pb::CollectorState& state) {
+      if (!IsSameObject(state.index(), announced_.index()) ||
+          !CheckRunnable(state, state.clock_ms()).ok()) {
+        return false;
+      }
+      state.set_committed_round(round_);
+      *state.mutable_previous_index() = state.index();
+      *state.mutable_index() = name;
+      state.set_commit_clock_ms(state.clock_ms());
+      if (retention_ms) {
+        state.set_retention_ms(*retention_ms);
+      }
+      state.clear_round_blocker();
+      state.set_round_duration_ms(ToMilliseconds(runtime_.GetTime() - start_time_));
+      return true;
+    };
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_written,
+                             co_await actor_.state.Update(commit, deadline_));
+    // S21: only the attempt id shows the author. Another actor's root may have the same contents.
+    const pb::CollectorState& state = actor_.state.value();
+    outcome_.is_author = is_written || IsSameObject(state.index(), name) ||
+                         IsSameObject(state.previous_index(), name);
+    if (outcome_.is_author) {
+      runtime_.Count<"gc.rounds">();
+      actor_.root_name = name;
+      actor_.root = root_;
+    } else if (IsSameObject(state.index(), announced_.index())) {
+      co_return MakeError(StatusCode::kUnavailable, "the collector was paused during round {}",
+                          round_);
+    } else {
+      runtime_.Count<"gc.contested_rounds">();
+      runtime_.Count<"gc.contested_markers">(has_marker_ ? 1 : 0);
+    }
+    co_return Status();
+  }
+
+  static std::optional<uint64_t> GetPromisedRetentionMs(const std::vector<LogStatus>& logs) {
+    std::optional<uint64_t> retention_ms;
+    for (const LogStatus& log : logs) {
+      if (log.member.has_retention_ms()) {
+        retention_ms = std::max(retention_ms.value_or(0), log.member.retention_ms());
+      }
+    }
+    return retention_ms;
+  }
+
+  Task<Status> Stop(std::string reason) {
+    const auto stop = [&](pb::CollectorState& state) {
+      state.set_stop_reason(ShortenMessage(reason));
+      return IsSameObject(state.index(), announced_.index());
+    };
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_stopped, co_await actor_.state.Update(stop, deadline_));
+    if (is_stopped) {
+      runtime_.Count<"gc.stops">();
+      spdlog::error("collector: stopped until the index is rebuilt: {}", reason);
+    }
+    co_return Status(StatusCode::kCorrupt, std::move(reason));
+  }
+
+  ActorContext& actor_;
+  Runtime& runtime_;
+  const pb::CollectorState announced_;
+  const Epoch round_;
+  const TimePoint start_time_;
+  const TimePoint deadline_;
+  IndexRootPointer parent_;
+  const std::shared_ptr<pb::IndexRoot> root_ = std::make_shared<pb::IndexRoot>();
+  bool has_marker_ = false;
+  RoundOutcome outcome_;
+  TaskScope tasks_;
+};
+
+// Returns a state in which a round is announced and not committed.
+Task<Result<pb::CollectorState>> AnnounceRound(ActorContext& actor, TimePoint deadline) {
+  Status refusal;
+  pb::CollectorState announced;
+  const auto announce = [&](pb::CollectorState& state) {
+    refusal = CheckRunnable(state, state.clock_ms());
+    const bool is_new = state.announced_round() == state.committed_round();
+    state.set_announced_round(state.committed_round() + 1);
+    state.clear_previous_index();
+    announced = state;
+    return refusal.ok() && is_new;
+  };
+  DEED_CO_RETURN_IF_ERROR((co_await actor.state.Update(announce, deadline)).status());
+  DEED_CO_RETURN_IF_ERROR(refusal);
+  co_return announced;
+}
+
+}  // namespace
+
+Task<Result<RoundOutcome>> RunRound(ActorContext& actor, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorState announced,
+                           co_await AnnounceRound(actor, deadline));
+  const Result<RoundOutcome> outcome = co_await Round(actor, announced, deadline).Run();
+  if (outcome.ok() || !CheckRunnable(actor.state.value(), actor.state.GetClockMs()).ok()) {
+    co_return outcome;
+  }
+  const std::string reason = ShortenMessage(outcome.status().message());
+  const bool is_known = actor.state.value().round_blocker() == reason;
+  const Result<bool> is_parent_current =
+      co_await actor.RecordBlocker(announced.index(), reason, deadline);
+  if (is_parent_current.ok() && !*is_parent_current) {
+    // Later rounds delete the inputs of this one, so the error says nothing about the pool.
+    actor.pool.runtime.Count<"gc.contested_rounds">();
+    co_return RoundOutcome();
+  }
+  actor.pool.runtime.Count<"gc.failed_rounds">();
+  if (!is_known && !IsTransient(outcome.code())) {
+    spdlog::error("collector: round {} cannot commit: {}", announced.announced_round(), reason);
+  }
+  co_return outcome;
+}
+
+Task<Result<GarbageTotals>> PreviewRound(ActorContext& actor, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await actor.state.Read(deadline));
+  const pb::CollectorState state = actor.state.value();
+  DEED_CO_ASSIGN_OR_RETURN(const IndexRootPointer parent,
+                           co_await actor.LoadRoot(state.index(), deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<LogStatus> logs,
+                           co_await ListLogs(actor, *parent, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await PreviewLogs(actor, logs, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const RoundResult result,
+      co_await EvaluateChanges(actor, parent, std::move(fold.changes), deadline));
+  const GarbageTotals known = SumGarbage(*parent, state.deleted_round());
+  const GarbageTotals added = SumRecorded(result.candidates);
+  co_return GarbageTotals{known.object_count + added.object_count,
+                          known.byte_count + added.byte_count};
+}
+
+}  // namespace deed

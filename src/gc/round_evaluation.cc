@@ -1,0 +1,123 @@
+#include "gc/round_evaluation.h"
+
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "format/keys.h"
+#include "gc/index_lookup.h"
+#include "gc/index_scanner.h"
+#include "gc/run_format.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxListsInFlight = 4;
+constexpr size_t kMaxHeadsInFlight = 32;
+constexpr size_t kMaxCachedRetiredLogCount = size_t{64} << 10;
+
+struct PreparedChanges {
+  std::vector<ObjectChange> changes;
+  std::vector<std::string_view> object_ids;
+  std::set<LogId> logs;  // Those that own a segment or a checkpoint of `changes`.
+};
+
+PreparedChanges PrepareChanges(std::vector<ObjectChange> changes) {
+  PreparedChanges prepared{.changes = CombineChanges(std::move(changes))};
+  for (const ObjectChange& change : prepared.changes) {
+    prepared.object_ids.emplace_back(change.object_id);
+    if (HasKind(change.object_id, ObjectId::Kind::kSegment) ||
+        HasKind(change.object_id, ObjectId::Kind::kCheckpoint)) {
+      prepared.logs.insert(ObjectId::Decode(change.object_id).value().GetLog());
+    }
+  }
+  return prepared;
+}
+
+// A log outside the parent's cut is new, or retired. An unreadable head protects only its own log.
+Task<Status> ReadRetirement(ActorContext& actor, LogId log, TimePoint deadline) {
+  const Result<Revision<pb::Head>> head =
+      co_await ReadRegister<pb::Head>(actor.pool, GetHeadKey(log), deadline);
+  if (head.ok() && head->value.state() == pb::Head::RETIRED) {
+    actor.retired_logs[log] = head->value.floor();
+  }
+  co_return head.code() == StatusCode::kCorrupt ? Status() : head.status();
+}
+
+Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
+                                                        const pb::IndexRoot& parent,
+                                                        const std::set<LogId>& logs,
+                                                        TimePoint deadline) {
+  std::vector<LogId> unknown_logs;
+  for (const LogId log : logs) {
+    if (FindLogCut(parent, log) == nullptr && !actor.retired_logs.contains(log)) {
+      unknown_logs.push_back(log);
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+      actor.pool.runtime, unknown_logs.size(), kMaxHeadsInFlight,
+      [&](size_t index) { return ReadRetirement(actor, unknown_logs[index], deadline); }));
+  std::map<LogId, uint64_t> retired_logs;
+  for (const LogId log : logs) {
+    if (const auto retired = actor.retired_logs.find(log); retired != actor.retired_logs.end()) {
+      retired_logs.insert(*retired);
+    }
+  }
+  if (actor.retired_logs.size() > kMaxCachedRetiredLogCount) {
+    actor.retired_logs.clear();
+  }
+  co_return retired_logs;
+}
+
+}  // namespace
+
+Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject& parent_name,
+                                 const pb::IndexRoot& parent, std::vector<ObjectChange>& changes,
+                                 TimePoint deadline) {
+  int list_count = 0;
+  for (uint64_t entry_count = 0;
+       list_count < parent.candidates_size() && entry_count < actor.tuning.max_round_entry_count;) {
+    entry_count += parent.candidates(list_count++).run().entry_count();
+  }
+  const auto load = [&](size_t index) -> Task<Status> {
+    Result<std::vector<IndexEntry>> entries = co_await ReadRunEntries(
+        actor.pool, parent.candidates(static_cast<int>(index)).run(), deadline);
+    if (entries.code() == StatusCode::kCorrupt) {
+      DEED_CO_RETURN_IF_ERROR(co_await actor.state.Read(deadline));
+      if (IsSameObject(actor.state.value().index(), parent_name)) {
+        // The sweep finds the objects of an unreadable list again.
+        co_return co_await actor.RecordError(
+            AddContext(entries.status(), "skipped a candidate list"), deadline);
+      }
+    }
+    DEED_CO_RETURN_IF_ERROR(entries.status());
+    for (IndexEntry& entry : *entries) {
+      changes.push_back(MakeZeroChange(std::move(entry), true));
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(actor.pool.runtime, list_count, kMaxListsInFlight, load));
+  co_return list_count;
+}
+
+Task<Result<RoundResult>> EvaluateChanges(ActorContext& actor, IndexRootPointer parent,
+                                          std::vector<ObjectChange> changes, TimePoint deadline) {
+  auto prepare = [changes = std::move(changes)]() mutable {
+    return PrepareChanges(std::move(changes));
+  };
+  PreparedChanges prepared = co_await RunOnWorker(actor.pool.runtime, std::move(prepare));
+  const auto add_to_parent_value = [&](size_t index, const IndexEntry& entry) {
+    prepared.changes[index].parent_value += entry.value;
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await LookUpEntries(actor.cache, parent->tiers(), prepared.object_ids,
+                                                 add_to_parent_value, deadline));
+  RoundInput input{.parent = parent, .changes = std::move(prepared.changes)};
+  DEED_CO_ASSIGN_OR_RETURN(input.retired_logs,
+                           co_await FindRetiredLogs(actor, *parent, prepared.logs, deadline));
+  auto evaluate = [input = std::move(input)]() mutable { return EvaluateRound(std::move(input)); };
+  co_return co_await RunOnWorker(actor.pool.runtime, std::move(evaluate));
+}
+
+}  // namespace deed
