@@ -25,6 +25,9 @@ class EpochTracker {
   // Refreshes periodically, for ever.
   Task<> Poll();
 
+  // Returns a bound on the time from an announcement until it is the settled epoch.
+  Duration GetMaxDelay() const { return 2 * GetPollInterval(); }
+
  private:
   Duration GetPollInterval() const;
 

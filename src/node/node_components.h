@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+
+#include "node/collector_host.h"
 #include "node/executor.h"
 #include "node/node_references.h"
 #include "node/submitter.h"
@@ -19,7 +22,9 @@ struct NodeComponents {
   NamespaceReader reader{context, own_log, peers, tails, directory};
   Executor executor{context, own_log, epochs, directory, reader};
   Submitter submitter{context, own_log, epochs, holds, peers, directory, executor};
-  NodeReferences references{own_log, epochs, holds};
+  NodeReferences references{context.pool, own_log, epochs, holds};
+  NodeCollectorHost collector_host{context, peers, directory};
+  std::unique_ptr<Collector> collector = nullptr;  // The background actor.
 };
 
 }  // namespace deed

@@ -82,10 +82,15 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForLeader(deadline)).status());
   }
+  if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
+    components_->collector = components_->collector_host.CreateActor();
+    components_->collector->Start();
+  }
   co_return Status();
 }
 
 Task<> NodeCore::Close(TimePoint deadline) {
+  components_->collector = nullptr;
   co_await components_->own_log.Close(deadline);
   is_closed_.Set(true);
 }
@@ -151,6 +156,15 @@ Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePo
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
   co_return co_await RunUntilClosed(
       ListBoundNamespaces(components_->context.pool, std::move(options), deadline));
+}
+
+Task<Result<CollectorRunReport>> NodeCore::RunCollector(CollectorRunOptions options,
+                                                        TimePoint deadline) {
+  if (components_->context.options.mode == NodeMode::kReadOnly && !options.is_dry_run) {
+    co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
+  }
+  const std::unique_ptr<Collector> actor = components_->collector_host.CreateActor();
+  co_return co_await RunUntilClosed(actor->RunOnce(options, deadline));
 }
 
 NodeStatus NodeCore::GetStatus() const {

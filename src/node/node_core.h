@@ -7,6 +7,7 @@
 #include "data/reference_source.h"
 #include "deed/node.h"
 #include "format/control.pb.h"
+#include "gc/collector.h"
 #include "node/node_tuning.h"
 #include "runtime/condition.h"
 #include "runtime/peer_transport.h"
@@ -42,6 +43,9 @@ class NodeCore {
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    TimePoint deadline);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
+
+  // Runs one more collector actor, besides the background actor of kServer mode.
+  Task<Result<CollectorRunReport>> RunCollector(CollectorRunOptions options, TimePoint deadline);
 
   // Leaves `buffered_bytes` zero.
   NodeStatus GetStatus() const;

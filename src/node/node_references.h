@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
+
 #include "data/reference_source.h"
+#include "gc/blob_finder.h"
 #include "node/own_log.h"
 
 namespace deed {
@@ -8,8 +11,8 @@ namespace deed {
 // Gives uploads access to the node's epoch and holds.
 class NodeReferences final : public ReferenceSource {
  public:
-  NodeReferences(OwnLog& own_log, EpochTracker& epochs, HoldTable& holds)
-      : own_log_(own_log), epochs_(epochs), holds_(holds) {}
+  NodeReferences(PoolAccess& pool, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds)
+      : own_log_(own_log), epochs_(epochs), holds_(holds), blobs_(pool) {}
 
   Task<Result<Epoch>> Pin(TimePoint deadline) override {
     DEED_CO_RETURN_IF_ERROR((co_await own_log_.WaitForLeader(deadline)).status());
@@ -20,15 +23,16 @@ class NodeReferences final : public ReferenceSource {
     return holds_.TryHold(object, pin);
   }
 
-  Task<std::optional<ObjectId>> FindIndexedBlob(Sha256Digest /*hash*/, Epoch /*pin*/,
-                                                TimePoint /*deadline*/) override {
-    co_return std::nullopt;  // No collector writes an index yet.
+  Task<std::optional<ObjectId>> FindIndexedBlob(Sha256Digest hash, Epoch pin,
+                                                TimePoint deadline) override {
+    return blobs_.FindBlob(hash, std::max<Epoch>(pin, 1) - 1, deadline);  // Index 0 is empty.
   }
 
  private:
   OwnLog& own_log_;
   EpochTracker& epochs_;
   HoldTable& holds_;
+  BlobFinder blobs_;
 };
 
 }  // namespace deed

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gc/collector_tuning.h"
 #include "log/log_options.h"
 #include "runtime/runtime.h"
 
@@ -9,6 +10,7 @@ namespace deed {
 // every value is safe; the simulator draws its own.
 struct NodeTuning {
   LogOptions log;
+  CollectorTuning collector;
 
   // A peer that was silent for `ping_delay` during a call is pinged, and is unreachable if it does
   // not answer within `ping_timeout`.

@@ -98,6 +98,10 @@ Task<Status> OwnLog::OpenLog() {
   member.set_log_id(log.value);
   member.set_server_id(context_.options.server_id);
   member.set_peer_address(context_.peer_address);
+  member.set_epoch_delay_ms(epochs_.GetMaxDelay() / 1ms);
+  if (context_.options.mode == NodeMode::kServer) {
+    member.set_retention_ms(context_.options.collector.retention.count());
+  }
 
   TaskScope scope(context_.runtime);
   const auto head_future = SpawnFuture(scope, CreateHead(pool, log, kNoDeadline));
