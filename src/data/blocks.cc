@@ -32,7 +32,7 @@ class ChecksumCursor {
       const std::string_view bytes = remaining_.substr(0, size);
       crc_ = ComputeCrc32c(bytes, crc_);
       if (output != nullptr) {
-        output = std::ranges::copy(bytes, output).out;
+        output += bytes.copy(output, bytes.size());
       }
       remaining_.remove_prefix(bytes.size());
       size -= bytes.size();

@@ -14,7 +14,8 @@
 namespace deed {
 namespace {
 
-constexpr uint64_t kMaxConcurrentObjects = 256;
+// Half of the S3 client's bulk connections, so that reads do not queue behind writes.
+constexpr uint64_t kMaxConcurrentObjects = 128;
 constexpr Duration kPinTimeout = 30s;
 // Deduplication only saves a write, so an upload stops waiting for it. It also stops repeating it,
 // because a lookup that is slower than the collector's rounds always ends with a stale pin.

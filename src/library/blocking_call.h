@@ -16,9 +16,8 @@ template <typename T, typename Start>
 std::future<Result<T>> StartFuture(Start start) {
   auto promise = std::make_shared<std::promise<Result<T>>>();
   std::future<Result<T>> future = promise->get_future();
-  if (is_node_thread) {
-    promise->set_value(Status(StatusCode::kInvalidArgument,
-                              "a callback must not make a blocking call; use the Async method"));
+  if (Status status = CheckThreadMayBlock(); !status.ok()) {
+    promise->set_value(std::move(status));
   } else {
     start([promise](Result<T> result) { promise->set_value(std::move(result)); });
   }

@@ -1,5 +1,6 @@
 // The blocking methods of deed::Node, in terms of its asynchronous ones.
 #include <algorithm>
+#include <atomic>
 #include <deque>
 
 #include "base/errors.h"
@@ -14,7 +15,44 @@ using Pieces = std::vector<std::string>;
 
 // A piece is one store request. Pieces start at multiples of this size, so they share no block.
 constexpr uint64_t kPieceBytes = uint64_t{4} << 20;
-constexpr size_t kMaxPiecesInFlight = 16;
+constexpr size_t kMinPiecesPerStream = 2;
+constexpr size_t kMaxPiecesPerStream = 16;
+// Beyond this many in the process, a stream reads only its minimum ahead. Completed pieces are
+// outside the node's bound on read memory, and slow sinks would accumulate them.
+constexpr size_t kMaxPiecesPerProcess = 64;
+
+std::atomic<size_t> process_piece_count = 0;
+
+// The pieces of one stream that were requested and not yet consumed.
+class ReadAheadQueue {
+ public:
+  ReadAheadQueue() = default;
+  ReadAheadQueue(const ReadAheadQueue&) = delete;
+  ReadAheadQueue& operator=(const ReadAheadQueue&) = delete;
+  ~ReadAheadQueue() { process_piece_count -= pieces_.size(); }
+
+  bool empty() const { return pieces_.empty(); }
+
+  bool HasCapacity() const {
+    return pieces_.size() <
+           (process_piece_count < kMaxPiecesPerProcess ? kMaxPiecesPerStream : kMinPiecesPerStream);
+  }
+
+  void PushPiece(std::future<Result<Pieces>> piece) {
+    pieces_.push_back(std::move(piece));
+    ++process_piece_count;
+  }
+
+  Result<Pieces> WaitForPiece() {
+    Result<Pieces> piece = pieces_.front().get();
+    pieces_.pop_front();
+    --process_piece_count;
+    return piece;
+  }
+
+ private:
+  std::deque<std::future<Result<Pieces>>> pieces_;
+};
 
 }  // namespace
 
@@ -56,18 +94,17 @@ Result<NodeStatus> Node::GetStatus() {
 Status Node::ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
                         std::chrono::milliseconds timeout) {
   DEED_ASSIGN_OR_RETURN(FileRange unread, ClampRange(PartVersion::Of(part), range));
-  std::deque<std::future<Result<Pieces>>> pieces;
+  ReadAheadQueue pieces;
   while (unread.length > 0 || !pieces.empty()) {
-    while (unread.length > 0 && pieces.size() < kMaxPiecesInFlight) {
+    while (unread.length > 0 && pieces.HasCapacity()) {
       const uint64_t length = std::min(unread.length, kPieceBytes - unread.offset % kPieceBytes);
-      pieces.push_back(StartFuture<Pieces>([&](Callback<Pieces> callback) {
+      pieces.PushPiece(StartFuture<Pieces>([&](Callback<Pieces> callback) {
         ReadAsync(part, {{unread.path, unread.offset, length}}, timeout, std::move(callback));
       }));
       unread.offset += length;
       unread.length -= length;
     }
-    DEED_ASSIGN_OR_RETURN(const Pieces piece, pieces.front().get());
-    pieces.pop_front();
+    DEED_ASSIGN_OR_RETURN(const Pieces piece, pieces.WaitForPiece());
     DEED_RETURN_IF_ERROR(sink(piece.front()));
   }
   return {};

@@ -27,6 +27,7 @@ Status ValidateOptions(const NodeOptions& options) {
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::Open(const NodeOptions& options) {
+  DEED_RETURN_IF_ERROR(CheckThreadMayBlock());
   DEED_RETURN_IF_ERROR(ValidateOptions(options));
   auto node = std::make_unique<EmbeddedNode>(options.mode);
   DEED_RETURN_IF_ERROR(node->Start(options));
@@ -64,7 +65,7 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
 
 Task<> EmbeddedNode::CloseComponents() {
   is_closing_ = true;
-  // Lets the calls that were posted before the shutdown start, so that each has an operation id.
+  // Lets the loop run the calls that a callback has just posted, before it is told to stop.
   co_await Sleep(loop_, Duration::zero());
   cancellable_calls_.CancelAll();
   if (staging_area_) {
@@ -77,18 +78,21 @@ Task<> EmbeddedNode::CloseComponents() {
   components_.reset();
 }
 
-OperationId EmbeddedNode::CreateOperationId() { return components_->core->CreateOperationId(); }
+OperationId EmbeddedNode::CreateOperationId() {
+  // A callback that the shutdown invokes may run after the core is destroyed.
+  return is_closing_ ? OperationId::Create(loop_.GetWallTimeMs(), loop_.GenerateBytes<16>())
+                     : components_->core->CreateOperationId();
+}
 
 std::unique_ptr<PartWriter> EmbeddedNode::CreatePartWriter(std::chrono::milliseconds timeout) {
   return CreateBufferedPartWriter(
       staging_area_, timeout,
       mode_ == NodeMode::kReadOnly
-          ? MakeError(StatusCode::kInvalidArgument, "a node in kReadOnly mode cannot upload")
+          ? MakeError(StatusCode::kPermissionDenied, "a node in kReadOnly mode cannot upload")
           : Status());
 }
 
 void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callback) {
-  transaction.timeout = ClampTimeout(transaction.timeout);
   StartCall(std::move(callback),
             [this, transaction = std::move(transaction)](
                 LibraryComponents& node) mutable -> Task<Result<Outcome>> {
@@ -98,21 +102,18 @@ void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callba
 }
 
 void EmbeddedNode::WaitForOperationAsync(OperationRequest request, Callback<Outcome> callback) {
-  request.timeout = ClampTimeout(request.timeout);
   StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) {
     return node.core->WaitForOperation(request);
   });
 }
 
 void EmbeddedNode::AbortOperationAsync(OperationRequest request, Callback<Outcome> callback) {
-  request.timeout = ClampTimeout(request.timeout);
   StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) {
     return node.core->AbortOperation(request);
   });
 }
 
 void EmbeddedNode::ResolveAsync(PartRequest request, Callback<Part> callback) {
-  request.timeout = ClampTimeout(request.timeout);
   StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) mutable {
     return node.core->Resolve(std::move(request));
   });

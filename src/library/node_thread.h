@@ -14,13 +14,16 @@ inline thread_local bool is_node_thread = false;
 // The error of every call that a closed node cannot serve.
 inline Status MakeClosedError() { return {StatusCode::kUnavailable, "the node is closed"}; }
 
-// Keeps deadline arithmetic from overflowing, for example with milliseconds::max().
-inline std::chrono::milliseconds ClampTimeout(std::chrono::milliseconds timeout) {
-  return std::clamp<std::chrono::milliseconds>(timeout, {}, std::chrono::days(365));
+inline Status CheckThreadMayBlock() {
+  return is_node_thread ? Status(StatusCode::kInvalidArgument,
+                                 "a callback must not make a blocking call; use the Async method")
+                        : Status();
 }
 
+// Accepts any `timeout`, including milliseconds::max(), without overflow.
 inline std::chrono::steady_clock::time_point GetDeadlineAfter(std::chrono::milliseconds timeout) {
-  return std::chrono::steady_clock::now() + ClampTimeout(timeout);
+  return std::chrono::steady_clock::now() +
+         std::clamp<std::chrono::milliseconds>(timeout, {}, std::chrono::days(365));
 }
 
 }  // namespace deed

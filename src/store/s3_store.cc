@@ -14,7 +14,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kControlConnectionCount = 128;
-constexpr size_t kBulkConnectionCount = 64;
+constexpr size_t kBulkConnectionCount = 256;
 
 struct S3Request {
   S3Operation operation;

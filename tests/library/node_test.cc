@@ -30,7 +30,7 @@ TEST_F(NodeTest, EveryNodeReadsWhatAnotherPublished) {
   EXPECT_EQ(forwarder->GetStatus()->counters.at("data.blobs_written"), 0);
   EXPECT_EQ(reader->ListParts(kNamespace)->parts.size(), 2 * parts.size());
   EXPECT_THAT(reader->ListNamespaces()->namespace_names, testing::ElementsAre(kNamespace));
-  EXPECT_THAT(Stage(*reader, parts[1]), FailsWith(StatusCode::kInvalidArgument, "kReadOnly"));
+  EXPECT_THAT(Stage(*reader, parts[1]), FailsWith(StatusCode::kPermissionDenied, "kReadOnly"));
 }
 
 TEST_F(NodeTest, ReadStreamHonorsTheRangeAndTheSink) {
@@ -49,6 +49,28 @@ TEST_F(NodeTest, ReadStreamHonorsTheRangeAndTheSink) {
   });
   EXPECT_EQ(status.message(), "sink is full");
   EXPECT_EQ(piece_count, 1);
+}
+
+TEST_F(NodeTest, StreamsProgressWhileOthersHoldTheWholeReadAhead) {
+  const auto node = OpenNode();
+  const TestFiles files = GenerateFiles({65 * kMiB});
+  Publish(*node, "part", files);
+  const Part part = *node->Resolve({kNamespace, "part"});
+  // Each stream runs inside the first sink call of the previous one.
+  const std::function<Status(int)> read_nested = [&](int depth) {
+    size_t offset = 0;
+    DEED_RETURN_IF_ERROR(node->ReadStream(
+        part, {"file-0"},
+        [&](std::string_view piece) {
+          EXPECT_TRUE(piece == std::string_view(files[0].second).substr(offset, piece.size()));
+          const bool is_first_piece = std::exchange(offset, offset + piece.size()) == 0;
+          return is_first_piece && depth < 5 ? read_nested(depth + 1) : Status();
+        },
+        5min));
+    EXPECT_EQ(offset, files[0].second.size());
+    return Status();
+  };
+  EXPECT_EQ(read_nested(0).message(), "");
 }
 
 TEST_F(NodeTest, OpenAndProbeNameTheCauseOfAFailure) {

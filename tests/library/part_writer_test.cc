@@ -55,6 +55,16 @@ TEST_F(PartWriterTest, SmallPartsFailWithoutBlockingWhenTheBufferIsFull) {
   EXPECT_EQ(node->GetStatus()->buffered_bytes, 0);
 }
 
+TEST_F(PartWriterTest, MediumPartsLeaveSpaceForSmallParts) {
+  const auto node = OpenNode();
+  const TestFiles files = GenerateFiles({300 * kKiB});
+  std::vector<Upload> uploads;
+  for (Result<Upload> upload = Stage(*node, files); upload.ok(); upload = Stage(*node, files)) {
+    uploads.push_back(*std::move(upload));
+  }
+  Publish(*node, "small", GenerateFiles({256 * kKiB}));
+}
+
 TEST_F(PartWriterTest, StalledLargeUploadLeavesSpaceForSmallParts) {
   const auto node = OpenNode();
   FailWrites("pool/blobs/");

@@ -97,8 +97,9 @@ Status VerifyFile(Node& node, const std::string& name, uint64_t seed, uint64_t s
   return equal_mib == size_mib ? Status() : Status(StatusCode::kCorrupt, "the content differs");
 }
 
-Status MeasureLargePart(uint64_t size_mib) {
-  DEED_ASSIGN_OR_RETURN(const auto node, Node::Open({.server_id = "benchmark"}));
+Status MeasureLargePart(uint64_t size_mib, uint64_t buffer_mib) {
+  DEED_ASSIGN_OR_RETURN(const auto node, Node::Open({.server_id = "benchmark",
+                                                     .buffer_limit_bytes = buffer_mib * kMiB}));
   const std::string name = node->CreateOperationId().ToString();
   const uint64_t seed = std::hash<std::string>()(name);
   for (const auto& [step, run] : {std::pair("publish", &PublishFile), {"read", &VerifyFile}}) {
@@ -128,9 +129,11 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the encoder, or one large part on the pool that the environment names");
   uint64_t size_mib = 0;
   app.add_option("--part-mib", size_mib, "Publish and read a part of this size");
+  uint64_t buffer_mib = deed::NodeOptions().buffer_limit_bytes / deed::kMiB;
+  app.add_option("--buffer-mib", buffer_mib, "The node's buffer limit");
   CLI11_PARSE(app, argc, argv);
   const deed::Status status =
-      size_mib == 0 ? deed::MeasureEncoders() : deed::MeasureLargePart(size_mib);
+      size_mib == 0 ? deed::MeasureEncoders() : deed::MeasureLargePart(size_mib, buffer_mib);
   if (!status.ok()) {
     fmt::print(stderr, "{}\n", status.message());
   }
