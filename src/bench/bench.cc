@@ -18,7 +18,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr double kPartsPerSecondPerThread = 5000;
+constexpr double kPartsPerSecondPerThread = 2500;
 constexpr Duration kMaxLoadTime = std::chrono::hours(24);
 constexpr Duration kPollInterval = 100ms;
 // Lets all threads start before the first arrival.

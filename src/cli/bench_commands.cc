@@ -173,7 +173,7 @@ void AddLoadOptions(CLI::App& command, BenchArguments& arguments) {
                      "The emulator's faults during the load: a JSON file, or `brownout`");
   command.add_option("--seed", options.seed, "Seeds tables, arrival times and sizes")
       ->capture_default_str();
-  command.add_option("--threads", options.thread_count, "Default: one per 5,000 parts/s")
+  command.add_option("--threads", options.thread_count, "Default: one per 2,500 parts/s")
       ->check(CLI::Range(1, 256));
   command.add_option("--max-pending", options.max_pending_count, "Arrivals beyond it are shed")
       ->check(CLI::Range(1, 10'000'000))

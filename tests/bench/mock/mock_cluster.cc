@@ -45,6 +45,9 @@ Task<> MockCluster::Handle(HttpExchange& exchange, std::string server_id) {
   Request request{std::move(server_id), head.method, *ParseRequestTarget(head.target),
                   std::string(FindHeader(head.headers, "Idempotency-Key").value_or("")),
                   *std::move(body)};
+  if (options_.discards_bytes && request.target.segments.back() != "transactions") {
+    request.body.Clear();
+  }
   std::optional<HttpResponse> response = Route(request);
   co_await Sleep(exchange.GetLoop(), options_.latency);
   if (response) {

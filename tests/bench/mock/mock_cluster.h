@@ -28,6 +28,7 @@ struct MockOptions {
   // Defects.
   bool forgets_receipts = false;
   bool corrupts_reads = false;
+  bool discards_bytes = false;
 };
 
 class MockCluster {
