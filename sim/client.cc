@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/operator_actions.h"
+
 namespace deed::sim {
 namespace {
 
@@ -50,6 +52,10 @@ Task<> Client::RunAction(Action action) {
     case Action::kAbort:
     case Action::kReuseOperationId:
       return RunOnEarlierOperation(action);
+    case Action::kRunCollector:
+      return RunCompetingCollector(context_, node_);
+    case Action::kInterruptCollector:
+      return InterruptCollector(context_, node_);
     case Action::kResolve:
       return RunResolve();
     case Action::kResolveOldVersion:

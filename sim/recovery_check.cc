@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "gc/control.h"
 #include "sim/checked_reader.h"
 #include "sim/checked_writer.h"
 #include "sim/operation_planner.h"
@@ -32,7 +33,8 @@ class RecoveryCheck {
       }
     }
     for (const auto step : {&RecoveryCheck::SettleOperations, &RecoveryCheck::CommitOnEveryNode,
-                            &RecoveryCheck::ReadOnEveryNode, &RecoveryCheck::DropNamespaces}) {
+                            &RecoveryCheck::ReadOnEveryNode, &RecoveryCheck::DropNamespaces,
+                            &RecoveryCheck::ResumePausedCollector}) {
       (this->*step)();
       if (!RunUntil([&] { return task_count_ == 0; }, 10 * kCallTimeout, "a call never ends")) {
         return;
@@ -162,6 +164,17 @@ class RecoveryCheck {
       Spawn(node, Commit(node, {.description = {.type = history::MutationType::kDrop,
                                                 .namespace_name = namespace_name}}));
     }
+  }
+
+  void ResumePausedCollector() {
+    if (context_.may_collector_be_paused) {
+      Spawn(*writers_.front(), Resume(*writers_.front()));
+    }
+  }
+
+  Task<> Resume(SimNode& node) {
+    const Status status = co_await ResumeCollector(node.pool(), context_.GetTime() + kCallTimeout);
+    reporter_.Check(status.ok(), "liveness: the collector does not resume: {}", status.message());
   }
 
   Context& context_;

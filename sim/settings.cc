@@ -50,8 +50,28 @@ LogOptions DrawLogOptions(RandomSource& random) {
   return log;
 }
 
+CollectorTuning DrawCollectorTuning(RandomSource& random) {
+  CollectorTuning tuning;
+  VarySize(random, tuning.index.block_bytes, 1, 1024);
+  VarySize(random, tuning.index.max_run_entry_count, 2, 64);
+  VarySize(random, tuning.index.max_level0_tier_count, 1, 4);
+  VarySize(random, tuning.index.level1_entry_count, 1, 32);
+  VarySize(random, tuning.index.level_ratio, 2, 4);
+  VarySize(random, tuning.index.max_filtered_level, 1, 2);
+  VarySize(random, tuning.index.cache_bytes, 1, 65'536);
+  if (random.DrawBool(0.2)) {
+    tuning.max_round_entry_count = random.DrawSize(8, 256);
+  }
+  tuning.max_idle_interval_factor = random.DrawOneOf({1, 1, 2, 8});
+  tuning.unreachable_seal_delay = random.DrawDuration(10ms, 8s);
+  tuning.reachable_seal_delay = random.DrawDuration(2s, 20s);
+  tuning.probe_lifetime = random.DrawDuration(1s, 10s);
+  return tuning;
+}
+
 NodeTuning DrawTuning(RandomSource& random) {
   NodeTuning tuning{.log = DrawLogOptions(random)};
+  tuning.collector = DrawCollectorTuning(random);
   VaryDuration(random, tuning.ping_delay, 20ms, 500ms);
   VaryDuration(random, tuning.ping_timeout, 20ms, 500ms);
   VaryDuration(random, tuning.seal_grace, 1ms, 1s);
@@ -109,6 +129,9 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   DrawWeights(random, random.DrawOneOf({0.3, 0.6, 0.9}), workload.action_weights);
   workload.action_weights[std::to_underlying(Action::kCreate)] += random.DrawSize(4, 16);
   workload.action_weights[std::to_underlying(Action::kResolve)] += 2;
+  // Most seeds need a collector that makes progress.
+  workload.action_weights[std::to_underlying(Action::kInterruptCollector)] =
+      random.DrawBool(0.15) ? 1 : 0;
   // The names need every kind of escaping, and one is a prefix of another.
   workload.namespace_names = {"a", "a/b", "b", "c.ns", "d é", "e"};
   workload.namespace_names.resize(random.DrawOneOf({1, 2, 2, 3, 3, 4, 6}));

@@ -31,6 +31,8 @@ enum class Action {
   kWait,
   kAbort,
   kReuseOperationId,
+  kRunCollector,
+  kInterruptCollector,
   kResolve,
   kResolveOldVersion,
   kReadOldPart,

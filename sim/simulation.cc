@@ -4,6 +4,7 @@
 
 #include "sim/context.h"
 #include "sim/fault_driver.h"
+#include "sim/garbage_check.h"
 #include "sim/host.h"
 #include "sim/recovery_check.h"
 
@@ -41,6 +42,7 @@ SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
   std::list<Host> hosts;
   RunWithFaults(context, hosts);
   CheckRecovery(context, hosts);
+  CheckGarbageIsCollected(context);
   CheckHistory(context);
   return {.violations = context.reporter.violations(),
           .digest = context.reporter.digest(),

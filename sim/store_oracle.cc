@@ -1,22 +1,10 @@
 #include "sim/store_oracle.h"
 
-#include "format/collector.pb.h"
 #include "format/keys.h"
+#include "sim/stored_message.h"
 
 namespace deed::sim {
 namespace {
-
-template <typename Message>
-Message ParseOrAbort(std::string_view bytes) {
-  Message message;
-  DEED_CHECK(ParseMessage(bytes, message).ok());
-  return message;
-}
-
-template <typename Message>
-Message DecodeOrAbort(const Cord& object) {
-  return ParseOrAbort<Message>(*DecodeMetadata(object, *DecodeTrailer(object)));
-}
 
 std::optional<LogId> ParseHeadKey(std::string_view key) {
   const size_t digits_offset = key.find('/') + 1;
@@ -25,6 +13,12 @@ std::optional<LogId> ParseHeadKey(std::string_view key) {
 }
 
 }  // namespace
+
+bool LogModel::RequiresCheckpoint(uint64_t number) const {
+  const auto required = required_checkpoints.find(head.checkpoint_number());
+  return head.state() != pb::Head::RETIRED && required != required_checkpoints.end() &&
+         required->second.contains(number);
+}
 
 void StoreOracle::Observe(const AppliedChange& change) {
   reporter_.Trace("{} store {} {} ({} bytes)", change.client,
@@ -117,10 +111,21 @@ void StoreOracle::ObserveRegister(const std::string& key, const pb::Register& co
     ObserveHead(*log, ParseOrAbort<pb::Head>(contents.value()));
   } else if (const std::optional<std::string> namespace_name = ParseBindingKey(key)) {
     ObserveBinding(*namespace_name, ParseOrAbort<pb::Binding>(contents.value()));
-  } else if (key == kCollectorStateKey && reporter_.is_tracing()) {
-    reporter_.Trace("    {}",
-                    ParseOrAbort<pb::CollectorState>(contents.value()).ShortDebugString());
+  } else if (key == kCollectorStateKey) {
+    ObserveCollectorState(ParseOrAbort<pb::CollectorState>(contents.value()));
   }
+}
+
+void StoreOracle::ObserveCollectorState(pb::CollectorState state) {
+  reporter_.Trace("    announced={} committed={} deleted={} clock_ms={} paused={} {} {}",
+                  state.announced_round(), state.committed_round(), state.deleted_round(),
+                  state.clock_ms(), state.is_paused(), state.round_blocker(), state.last_error());
+  reporter_.Check(state.stop_reason().empty(), "S22: the collector stopped on an intact pool: {}",
+                  state.stop_reason());
+  reporter_.Check(state.announced_round() >= collector_state_.announced_round() &&
+                      state.committed_round() >= collector_state_.committed_round(),
+                  "S21: the collector's round fell to {}", state.committed_round());
+  collector_state_ = std::move(state);
 }
 
 void StoreOracle::ObserveHead(LogId log_id, const pb::Head& head) {
@@ -188,11 +193,8 @@ void StoreOracle::CheckDelete(const std::string& key, ObjectKind kind) {
         id->GetNumber() < log.head.floor() || (log.is_sealed && id->GetNumber() > log.position),
         "S8: {} was deleted, and is neither below the floor nor after the seal", key);
   } else if (id->kind() == ObjectId::Kind::kCheckpoint) {
-    LogModel& log = logs_[id->GetLog()];
-    reporter_.Check(
-        log.head.state() == pb::Head::RETIRED ||
-            !log.required_checkpoints[log.head.checkpoint_number()].contains(id->GetNumber()),
-        "S8: {} was deleted while the head needs it", key);
+    reporter_.Check(!logs_[id->GetLog()].RequiresCheckpoint(id->GetNumber()),
+                    "S8: {} was deleted while the head needs it", key);
   }
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "emulator/model/store_model.h"
+#include "format/collector.pb.h"
 #include "format/control.pb.h"
 #include "format/envelope.h"
 #include "format/records.pb.h"
@@ -20,6 +21,9 @@
 namespace deed::sim {
 
 struct LogModel {
+  // Returns true if a reader of the head needs checkpoint `number`.
+  bool RequiresCheckpoint(uint64_t number) const;
+
   // The first object of each slot from `position` on; nullopt for a seal. A later object of a slot
   // is a late write after a delete.
   std::map<uint64_t, std::optional<pb::Segment>> pending_slots;
@@ -39,12 +43,14 @@ class StoreOracle {
   void Observe(const AppliedChange& change);
 
   const std::map<LogId, LogModel>& logs() const { return logs_; }
+  const pb::CollectorState& collector_state() const { return collector_state_; }
 
  private:
   void ObserveSlot(const ObjectId& id, std::optional<pb::Segment> segment);
   void ApplySegment(const pb::Segment& segment);
   void ObserveCheckpoint(const pb::Checkpoint& checkpoint);
   void ObserveRegister(const std::string& key, const pb::Register& contents);
+  void ObserveCollectorState(pb::CollectorState state);
   void ObserveHead(LogId log, const pb::Head& head);
   void ObserveBinding(const std::string& namespace_name, const pb::Binding& binding);
   void CheckDelete(const std::string& key, ObjectKind kind);
@@ -55,6 +61,7 @@ class StoreOracle {
   CatalogOracle& catalog_;
   const Duration retention_;
   std::map<LogId, LogModel> logs_;
+  pb::CollectorState collector_state_;
   std::map<std::string, pb::Binding::Term> current_terms_;
   std::set<std::pair<std::string, uint64_t>> released_terms_;
   std::set<ObjectId> written_objects_;

@@ -1,0 +1,94 @@
+#include "sim/garbage_check.h"
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "format/keys.h"
+#include "gc/index_root.h"
+#include "sim/stored_message.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr Duration kCollectionTimeout = 30min;
+
+// Returns the keys of the committed index.
+std::set<std::string> GetIndexKeys(Context& context) {
+  const pb::CollectorObject& name = context.store_oracle.collector_state().index();
+  if (name.attempt_id().empty()) {
+    return {};
+  }
+  std::set<std::string> keys = {GetCollectorKey(name)};
+  const Cord root = context.cluster.server().objects().Get(*keys.begin())->body;
+  for (const pb::CollectorObject& object : GetNamedObjects(DecodeOrAbort<pb::IndexRoot>(root))) {
+    keys.insert(GetCollectorKey(object));
+  }
+  return keys;
+}
+
+// Open logs and the collector keep writing, so only their objects in `old_keys` count.
+bool IsGarbage(const std::string& key, Context& context, const std::set<std::string>& old_keys) {
+  const std::optional<ObjectId> id = ObjectId::ParseKey(key);
+  if (!id) {
+    return key.starts_with("probe/") || (ParseCollectorKey(key) && old_keys.contains(key) &&
+                                         !GetIndexKeys(context).contains(key));
+  }
+  if (id->kind() == ObjectId::Kind::kPack || id->kind() == ObjectId::Kind::kBlob) {
+    return true;
+  }
+  const LogModel& log = context.store_oracle.logs().at(id->GetLog());
+  const bool is_segment = id->kind() == ObjectId::Kind::kSegment;
+  if (log.is_sealed) {
+    return !is_segment || id->GetNumber() != log.position;
+  }
+  return old_keys.contains(key) && (is_segment || !log.RequiresCheckpoint(id->GetNumber()));
+}
+
+// Describes one thing that remains to be collected. Returns an empty string if there is none.
+std::string FindGarbage(Context& context, const std::set<std::string>& old_keys) {
+  ObjectTable& objects = context.cluster.server().objects();
+  for (const std::string& key : objects.ListKeys("members/")) {
+    const auto shard =
+        ParseOrAbort<pb::MemberShard>(DecodeOrAbort<pb::Register>(objects.Get(key)->body).value());
+    for (const pb::Member& member : shard.members()) {
+      const auto log = context.store_oracle.logs().find({member.log_id()});
+      if (log == context.store_oracle.logs().end() || log->second.is_sealed) {
+        return "the registration of log " + LogId{member.log_id()}.ToString();
+      }
+    }
+  }
+  for (const std::string& key : objects.ListKeys()) {
+    if (IsGarbage(key, context, old_keys)) {
+      return key;
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+void CheckGarbageIsCollected(Context& context) {
+  Scheduler& scheduler = context.cluster.scheduler();
+  const auto has_violation = [&] { return !context.reporter.violations().empty(); };
+  // Waiting for the last late write is slow, so only some seeds do it.
+  if (context.random.DrawBool(0.1)) {
+    scheduler.RunUntil(has_violation, context.settings.duration);
+  }
+  context.reporter.Trace("waiting for the collector");
+  const std::vector<std::string> keys = context.cluster.server().objects().ListKeys();
+  const std::set<std::string> old_keys(keys.begin(), keys.end());
+  const TimePoint deadline = context.GetTime() + kCollectionTimeout;
+  while (!scheduler.RunUntil(has_violation,
+                             1s + context.settings.GetCommonOptions().collector.interval)) {
+    const std::string garbage = FindGarbage(context, old_keys);
+    if (garbage.empty()) {
+      return;
+    }
+    context.reporter.Check(context.GetTime() < deadline,
+                           "liveness: the collector never removes {}; its blocker is '{}'", garbage,
+                           context.store_oracle.collector_state().round_blocker());
+  }
+}
+
+}  // namespace deed::sim

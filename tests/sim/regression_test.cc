@@ -1,0 +1,50 @@
+// Scenarios for bugs that seeds found. Unlike a seed, a scenario survives changes to the code.
+#include <gtest/gtest.h>
+
+#include "runtime/combinators.h"
+#include "sim/cluster/cluster.h"
+
+namespace deed::sim {
+namespace {
+
+Task<Result<Outcome>> PublishPart(SimNode& node, std::string name) {
+  return node.Publish({"table", std::move(name), nullptr}, {{"file", "bytes"}});
+}
+
+TEST(RegressionTest, TakeoverSlowerThanTheClaimTimeoutEnds) {
+  Cluster cluster;
+  cluster.default_config().tuning.claim_timeout = 50ms;
+  SimNode& leader = cluster.StartNode("leader");
+  ASSERT_EQ(leader.Run(PublishPart(leader, "first"))->kind, OutcomeKind::kCommitted);
+  cluster.CrashNode(leader);
+  const std::vector nodes = {&cluster.StartNode("a"), &cluster.StartNode("b"),
+                             &cluster.StartNode("c")};
+  std::vector<Future<Result<Outcome>>> outcomes;
+  outcomes.reserve(nodes.size());
+  for (SimNode* node : nodes) {
+    outcomes.push_back(SpawnFuture(node->tasks(), PublishPart(*node, node->address())));
+  }
+  for (const Future<Result<Outcome>>& outcome : outcomes) {
+    EXPECT_EQ(cluster.runtime().Run(outcome.Take())->kind, OutcomeKind::kCommitted);
+  }
+}
+
+TEST(RegressionTest, NodeWithASlowClockGetsIdsWellAboveTheHorizon) {
+  Cluster cluster;
+  cluster.default_config().options.pool_settings.receipt_retention = 10s;
+  SimNode& leader = cluster.StartNode("leader");
+  SimNode& follower = cluster.StartNode("follower");
+  follower.runtime().ShiftWallClock(-60min);
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_TRUE(leader.Run(PublishPart(leader, std::to_string(index))).ok());
+    cluster.scheduler().RunFor(1s);
+  }
+  const Outcome outcome = *follower.Run(PublishPart(follower, "late"));
+  ASSERT_EQ(outcome.kind, OutcomeKind::kCommitted);
+  cluster.scheduler().RunFor(5s);
+  EXPECT_TRUE(follower.Run(follower.core().WaitForOperation({"table", outcome.operation_id}))
+                  ->evidence.has_value());
+}
+
+}  // namespace
+}  // namespace deed::sim
