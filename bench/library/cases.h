@@ -1,0 +1,63 @@
+// Benchmarks of an embedded node. The pool and the credentials come from the environment.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <string>
+
+#include "deed/node.h"
+
+namespace deed::library_bench {
+
+using Report = nlohmann::ordered_json;
+using Clock = std::chrono::steady_clock;
+
+struct Settings {
+  std::string server_id = "bench";
+  std::string namespace_name = "bench";
+  size_t part_count = 200;
+  size_t file_count = 10;
+  // Zero draws the sizes of the reference workload: lognormal, median 10 KiB, p99 256 KiB.
+  size_t part_bytes = 0;
+  size_t concurrency = 1000;
+};
+
+// Produces parts whose files all differ.
+class PartSource {
+ public:
+  explicit PartSource(const Settings& settings);
+
+  Result<Upload> StagePart(Node& node);
+
+  uint64_t total_bytes() const { return total_bytes_; }
+
+ private:
+  const Settings settings_;
+  std::mt19937_64 random_{std::random_device()()};
+  std::string random_bytes_;
+  std::vector<std::string> paths_;
+  uint64_t total_bytes_ = 0;
+};
+
+Result<std::unique_ptr<Node>> OpenNode(std::string server_id);
+
+// Fails unless the outcome is kCommitted.
+Status CheckCommitted(const Result<Outcome>& outcome);
+
+inline double GetElapsedMs(Clock::time_point start_time) {
+  return std::chrono::duration<double, std::milli>(Clock::now() - start_time).count();
+}
+
+// Publishes parts as fast as the node takes them. Reports the rate, the CPU time and the memory.
+// The node is not closed, so that MeasureTakeover can follow.
+Result<Report> MeasurePublishRate(const Settings& settings);
+
+// Times the first commit in a namespace whose leader has exited, and a listing and a snapshot.
+Result<Report> MeasureTakeover(const Settings& settings);
+
+// Times single calls on idle nodes, interleaved with bare store requests.
+Result<Report> MeasureIdleLatency(const Settings& settings);
+
+}  // namespace deed::library_bench

@@ -1,0 +1,34 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+
+#include "bench/library/cases.h"
+
+int main(int argc, char** argv) {
+  namespace bench = deed::library_bench;
+  const std::map<std::string, deed::Result<bench::Report> (*)(const bench::Settings&)> cases = {
+      {"publish", bench::MeasurePublishRate},
+      {"takeover", bench::MeasureTakeover},
+      {"idle", bench::MeasureIdleLatency}};
+  std::string case_name;
+  bench::Settings settings;
+  CLI::App app("Benchmarks an embedded node on the pool that DEED_POOL names");
+  app.option_defaults()->always_capture_default();
+  app.add_option("case", case_name)->required()->check(CLI::IsMember(cases));
+  app.add_option("--server-id", settings.server_id);
+  app.add_option("--namespace", settings.namespace_name);
+  app.add_option("--parts", settings.part_count)->check(CLI::PositiveNumber);
+  app.add_option("--files", settings.file_count)->check(CLI::PositiveNumber);
+  app.add_option("--part-bytes", settings.part_bytes, "0 draws the reference workload's sizes");
+  app.add_option("--concurrency", settings.concurrency)->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+
+  const deed::Result<bench::Report> report = cases.at(case_name)(settings);
+  fmt::print(report.ok() ? stdout : stderr, "{}\n",
+             report.ok() ? report->dump() : report.status().message());
+  std::fflush(nullptr);
+  std::_Exit(report.ok() ? 0 : 1);  // A node may still be running.
+}
