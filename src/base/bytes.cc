@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <boost/endian/conversion.hpp>
+
 namespace deed {
 
 std::string EncodeHex(std::string_view bytes) { return absl::BytesToHexString(ToAbslView(bytes)); }
@@ -15,9 +17,9 @@ std::optional<std::string> DecodeHex(std::string_view text) {
 }
 
 void AppendBigEndian(uint64_t value, size_t width, std::string& output) {
-  for (size_t index = width; index > 0; --index) {
-    output.push_back(static_cast<char>(value >> (8 * (index - 1))));
-  }
+  std::array<uint8_t, sizeof(value)> bytes{};
+  boost::endian::store_big_u64(bytes.data(), value);
+  output += ViewBytes(bytes).substr(bytes.size() - width);
 }
 
 uint64_t ParseBigEndian(std::string_view bytes) {

@@ -1,5 +1,6 @@
 #include "base/names.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
@@ -14,7 +15,8 @@ namespace {
 
 bool IsValidUtf8(std::string_view text) {
   namespace utf = boost::locale::utf;
-  for (const auto* position = text.begin(); position != text.end();) {
+  for (const auto* position = std::ranges::find_if_not(text, absl::ascii_isascii);
+       position != text.end();) {
     const utf::code_point code_point = utf::utf_traits<char>::decode(position, text.end());
     if (code_point == utf::illegal || code_point == utf::incomplete) {
       return false;

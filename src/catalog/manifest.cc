@@ -14,6 +14,8 @@
 namespace deed {
 namespace {
 
+constexpr size_t kTypicalEntryBytes = 80;
+
 // `files` is sorted by path.
 Status CheckPathCollisions(const pb::FileList& files) {
   const auto& list = files.files();
@@ -73,6 +75,7 @@ Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>
 
   pb::Content content;
   std::string manifest;
+  manifest.reserve(files.files_size() * kTypicalEntryBytes);
   std::vector<std::optional<uint32_t>> new_span_indexes(spans.size());
   for (pb::File& file : *files.mutable_files()) {
     for (pb::Extent& extent : *file.mutable_extents()) {

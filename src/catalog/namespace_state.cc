@@ -5,67 +5,87 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "format/wire.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kPieceBytes = size_t{2} << 20;
+// Sharing a smaller manifest takes about as much memory as copying it.
+constexpr size_t kMinSharedManifestBytes = 1024;
 
-// ByteSizeLong writes to the message, which another thread may be reading.
 size_t EstimatePartBytes(const pb::Part& part) {
   return 100 + part.name().size() + part.owner().size() + part.content().files().size() +
          50 * part.content().spans().size();
 }
 
-// Collects messages into serialized pieces of about kPieceBytes.
+// Collects fields of pb::SnapshotPiece into pieces of about kPieceBytes. Concatenated protobuf
+// messages parse as their union.
 class PieceWriter {
  public:
-  // Returns the piece to which the caller adds `size` bytes.
-  pb::SnapshotPiece& Reserve(size_t size) {
-    if (piece_bytes_ >= kPieceBytes) {
-      Flush();
-    }
-    piece_bytes_ += size;
-    return piece_;
+  void AddMessage(const google::protobuf::MessageLite& piece) {
+    GetPiece().Append(piece.SerializeAsString());
   }
 
-  std::vector<std::string> Finish() {
-    Flush();
-    return std::move(pieces_);
+  void AddField(int field_number, std::string_view bytes) {
+    Cord& piece = GetPiece();
+    piece.Append(EncodeFieldHeader(field_number, bytes.size()));
+    piece.Append(ToAbslView(bytes));
   }
+
+  // Copying the manifests would double the memory of a leader during each checkpoint.
+  void AddPart(const PartPointer& part) {
+    const std::string& files = part->content().files();
+    if (files.size() < kMinSharedManifestBytes) {
+      AddField(pb::SnapshotPiece::kPartsFieldNumber, part->SerializeAsString());
+      return;
+    }
+    pb::Part other_fields = *part;
+    other_fields.mutable_content()->clear_files();
+    const std::string files_header =
+        EncodeFieldHeader(pb::Content::kFilesFieldNumber, files.size());
+    const std::string head =
+        other_fields.SerializeAsString() +
+        EncodeFieldHeader(pb::Part::kContentFieldNumber, files_header.size() + files.size()) +
+        files_header;
+    Cord& piece = GetPiece();
+    piece.Append(
+        EncodeFieldHeader(pb::SnapshotPiece::kPartsFieldNumber, head.size() + files.size()) + head);
+    piece.Append(absl::MakeCordFromExternal(files, [part] {}));
+  }
+
+  std::vector<Cord> TakePieces() { return std::move(pieces_); }
 
  private:
-  void Flush() {
-    pieces_.push_back(piece_.SerializeAsString());
-    piece_.Clear();
-    piece_bytes_ = 0;
+  Cord& GetPiece() {
+    return pieces_.empty() || pieces_.back().size() >= kPieceBytes ? pieces_.emplace_back()
+                                                                   : pieces_.back();
   }
 
-  pb::SnapshotPiece piece_;
-  size_t piece_bytes_ = 0;
-  std::vector<std::string> pieces_;
+  std::vector<Cord> pieces_;
 };
 
 }  // namespace
 
-std::vector<std::string> NamespaceSnapshot::Encode() const {
+std::vector<Cord> NamespaceSnapshot::Encode() const {
   PieceWriter writer;
-  writer.Reserve(0).set_last_index(last_index);
-  *writer.Reserve(0).mutable_horizon() = horizon;
+  pb::SnapshotPiece header;
+  header.set_last_index(last_index);
+  *header.mutable_horizon() = horizon;
+  writer.AddMessage(header);
   for (const PartPointer& part : parts) {
-    *writer.Reserve(EstimatePartBytes(*part)).add_parts() = *part;
+    writer.AddPart(part);
   }
   for (const ReceiptTable::RunPointer& run : receipts.runs()) {
-    const size_t size = run->operation_ids().size() + run->compressed_receipts().size();
-    *writer.Reserve(size).add_receipt_runs() = *run;
+    writer.AddField(pb::SnapshotPiece::kReceiptRunsFieldNumber, run->SerializeAsString());
   }
   for (const auto& [id, bytes] : receipts.recent()) {
-    DEED_CHECK(writer.Reserve(bytes.size()).add_receipts()->ParseFromString(bytes));
+    writer.AddField(pb::SnapshotPiece::kReceiptsFieldNumber, bytes);
   }
   for (const pb::ReplacedVersions& versions : replaced_versions) {
-    *writer.Reserve(versions.ByteSizeLong()).add_replaced_versions() = versions;
+    writer.AddField(pb::SnapshotPiece::kReplacedVersionsFieldNumber, versions.SerializeAsString());
   }
-  return writer.Finish();
+  return writer.TakePieces();
 }
 
 void NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
@@ -83,9 +103,7 @@ void NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
   }
   last_index_ = std::max(last_index_, change.last_index());
   if (change.has_receipt()) {
-    pb::Receipt receipt = change.receipt();
-    *receipt.mutable_slot() = slot;
-    receipts_.Insert(receipt);
+    receipts_.Insert(change.receipt(), slot);
   }
   if (change.has_horizon()) {
     horizon_ = change.horizon();
@@ -105,7 +123,7 @@ Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
     DEED_RETURN_IF_ERROR(receipts_.InsertRun(std::move(run)));
   }
   for (const pb::Receipt& receipt : piece.receipts()) {
-    receipts_.Insert(receipt);
+    receipts_.Insert(receipt, receipt.slot());
   }
   std::ranges::move(*piece.mutable_replaced_versions(), std::back_inserter(replaced_versions_));
   return {};

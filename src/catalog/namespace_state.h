@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "catalog/receipt_table.h"
 #include "deed/status.h"
 #include "format/records.pb.h"
@@ -21,7 +22,8 @@ using PartPointer = std::shared_ptr<const pb::Part>;
 // A copy of a NamespaceState that shares its immutable parts, for encoding on any thread.
 struct NamespaceSnapshot {
   // Returns serialized pb::SnapshotPiece messages of a few MiB each; at least one.
-  std::vector<std::string> Encode() const;
+  // They share the memory of large manifests with the parts.
+  std::vector<Cord> Encode() const;
 
   uint64_t last_index = 0;
   pb::Horizon horizon;

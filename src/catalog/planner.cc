@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "base/errors.h"
@@ -73,7 +74,7 @@ class Planner {
   Planner(const pb::Operation& operation, const PlannerInput& input)
       : operation_(operation), input_(input) {
     for (const auto& [name, entry] : input.namespaces) {
-      drafts_[name] = {entry.term, entry.state, entry.state->last_index(), {}};
+      drafts_[name] = {entry.term, entry.state.get(), entry.state->last_index(), {}};
     }
   }
 
@@ -87,8 +88,8 @@ class Planner {
       receipt_.set_message(std::move(refusal->message));
     } else {
       // The home is the least mutated namespace, so in reverse order its changes come last.
-      for (auto draft = drafts_.rbegin(); draft != drafts_.rend(); ++draft) {
-        AddChanges(draft->first, draft->second);
+      for (auto& [name, draft] : std::views::reverse(drafts_)) {
+        AddChanges(name, draft);
       }
     }
     if (changes_.empty() || changes_.back().namespace_name() != input_.home) {
@@ -297,6 +298,19 @@ std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation) {
     }
   }
   return names;
+}
+
+size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& input) {
+  size_t count = operation.mutations_size();
+  for (int index = 0; index < operation.mutations_size(); ++index) {
+    const pb::Mutation& mutation = operation.mutations(index);
+    if (const auto copied = input.copied_parts.find(index); copied != input.copied_parts.end()) {
+      count += copied->second.size();
+    } else if (mutation.type() == pb::Mutation::DROP || mutation.type() == pb::Mutation::SNAPSHOT) {
+      count += input.namespaces.at(mutation.source_namespace()).state->parts().size();
+    }
+  }
+  return count;
 }
 
 std::vector<pb::Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input) {

@@ -21,7 +21,7 @@ std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation);
 struct PlannerInput {
   struct Namespace {
     uint64_t term = 0;
-    const NamespaceState* state = nullptr;
+    std::shared_ptr<const NamespaceState> state;
   };
 
   std::string home;
@@ -32,6 +32,9 @@ struct PlannerInput {
   uint64_t time_ms = 0;
   int max_parts_per_change = 0;
 };
+
+// Returns about the number of parts that `operation` adds or removes.
+size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& input);
 
 // Returns the changes of the record that executes `operation`. The last one holds the receipt, and
 // is the only one if the operation is refused.

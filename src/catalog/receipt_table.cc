@@ -8,11 +8,13 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "format/wire.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kIdBytes = sizeof(OperationId::bytes);
+constexpr size_t kIdFieldBytes = 2 + kIdBytes;
 constexpr size_t kReceiptsPerRun = 512;
 
 size_t GetIdCount(const pb::ReceiptRun& run) { return run.operation_ids().size() / kIdBytes; }
@@ -51,9 +53,19 @@ pb::Receipt DecodeFromRun(const pb::ReceiptRun& run, size_t index) {
 
 }  // namespace
 
-void ReceiptTable::Insert(const pb::Receipt& receipt) {
-  recent_.insert_or_assign(OperationId{CopyBytes<kIdBytes>(receipt.operation_id())},
-                           receipt.SerializeAsString());
+void ReceiptTable::Insert(const pb::Receipt& receipt, const pb::Slot& slot) {
+  DEED_CHECK(receipt.operation_id().size() == kIdBytes);
+  const std::string slot_header =
+      EncodeFieldHeader(pb::Receipt::kSlotFieldNumber, slot.ByteSizeLong());
+  std::string bytes;
+  bytes.reserve(receipt.ByteSizeLong() + slot_header.size() + slot.GetCachedSize());
+  receipt.AppendToString(&bytes);
+  if (!receipt.has_slot()) {
+    bytes += slot_header;
+    slot.AppendToString(&bytes);
+  }
+  recent_.insert_or_assign(recent_.end(), OperationId{CopyBytes<kIdBytes>(receipt.operation_id())},
+                           std::move(bytes));
   // Keeping a run's worth of receipts lets ids that arrive slightly late skip the runs in Find.
   if (recent_.size() >= 2 * kReceiptsPerRun) {
     CompressOldest();
@@ -114,16 +126,17 @@ size_t ReceiptTable::GetEncodedBytes() const {
 
 void ReceiptTable::CompressOldest() {
   pb::ReceiptRun run;
-  pb::ReceiptList list;
+  std::string list;
   auto entry = recent_.begin();
   for (size_t count = 0; count < kReceiptsPerRun; ++count, ++entry) {
     run.mutable_operation_ids()->append(ViewBytes(entry->first.bytes));
-    pb::Receipt& receipt = *list.add_receipts();
-    receipt = DecodeReceipt(entry->second);
-    receipt.clear_operation_id();
+    // The id is field 1, which is serialized first.
+    const std::string_view receipt = std::string_view(entry->second).substr(kIdFieldBytes);
+    list += EncodeFieldHeader(pb::ReceiptList::kReceiptsFieldNumber, receipt.size());
+    list += receipt;
   }
   recent_.erase(recent_.begin(), entry);
-  run.set_compressed_receipts(Compress(list.SerializeAsString()));
+  run.set_compressed_receipts(Compress(list));
   AddRun(std::move(run));
 }
 

@@ -20,7 +20,8 @@ class ReceiptTable {
  public:
   using RunPointer = std::shared_ptr<const pb::ReceiptRun>;
 
-  void Insert(const pb::Receipt& receipt);
+  // `slot` is the segment that holds `receipt`.
+  void Insert(const pb::Receipt& receipt, const pb::Slot& slot);
   Status InsertRun(pb::ReceiptRun run);
 
   std::optional<pb::Receipt> Find(const OperationId& id) const;

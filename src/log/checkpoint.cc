@@ -23,7 +23,7 @@ uint64_t SumSizes(const SectionList& sections) {
   return size;
 }
 
-void AddSection(std::string bytes, SectionList& sections, BuiltCheckpoint& checkpoint) {
+void AddSection(Cord bytes, SectionList& sections, BuiltCheckpoint& checkpoint) {
   Section& section = *sections.Add();
   section.set_checkpoint_number(checkpoint.metadata.number());
   section.set_position(checkpoint.metadata.position());
@@ -58,11 +58,16 @@ void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
     term.set_term(key.second);
     term.clear_snapshot();
     term.clear_deltas();
-    for (std::string& piece : encode()) {
+    for (Cord& piece : encode()) {
       AddSection(std::move(piece), *term.mutable_snapshot(), checkpoint);
     }
   }
   std::map<TermKey, pb::SegmentList> deltas;
+  const auto add_delta_sections = [&] {
+    for (const auto& [key, delta] : std::exchange(deltas, {})) {
+      AddSection(Cord(delta.SerializeAsString()), *terms[key].mutable_deltas(), checkpoint);
+    }
+  };
   for (const SegmentPointer& segment : input.segments) {
     for (const pb::Change& change : segment->changes()) {
       const TermKey key(change.namespace_name(), change.term());
@@ -74,10 +79,11 @@ void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
         AppendToDelta(segment->slot(), change, deltas[key]);
       }
     }
+    if (segment->is_continued()) {
+      add_delta_sections();  // Bounds the size of a section.
+    }
   }
-  for (const auto& [key, delta] : deltas) {
-    AddSection(delta.SerializeAsString(), *terms[key].mutable_deltas(), checkpoint);
-  }
+  add_delta_sections();
   for (auto& [key, term] : terms) {
     *checkpoint.metadata.add_terms() = std::move(term);
   }

@@ -19,7 +19,7 @@ namespace deed {
 using TermKey = std::pair<std::string, uint64_t>;
 
 // Returns the serialized SnapshotPieces of a state that was captured earlier. Thread-safe.
-using SnapshotEncoder = std::move_only_function<std::vector<std::string>()>;
+using SnapshotEncoder = std::move_only_function<std::vector<Cord>()>;
 
 struct CheckpointInput {
   LogId log;

@@ -15,40 +15,52 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
 }
 
 uint64_t LogWriter::Append(Record record, ChangeVisitor visit) {
-  DEED_CHECK(!is_ended_ && !record.changes.empty());
-  const ObjectId payload_object = GetSegmentId(open_batch_.segment->slot());
-  const size_t payload_offset = open_batch_.payload.size();
-  open_batch_.total_bytes += record.payload.size();
-  unproven_bytes_ += record.payload.size();
-  open_batch_.payload.Append(std::move(record.payload));
-
+  BeginRecord(std::move(record.payload));
   for (pb::Change& change : record.changes) {
-    for (pb::Part& part : *change.mutable_added()) {
-      for (pb::Span& span : *part.mutable_content()->mutable_spans()) {
-        if (span.object_id().empty()) {
-          span.set_object_id(payload_object.encoded());
-          span.set_offset(span.offset() + payload_offset);
-        }
+    AppendChange(std::move(change), visit);
+  }
+  return EndRecord();
+}
+
+void LogWriter::BeginRecord(Cord payload) {
+  DEED_CHECK(!is_ended_ && !open_record_);
+  open_record_ = {.payload_object = GetSegmentId(open_batch_.segment->slot()),
+                  .payload_offset = open_batch_.payload.size()};
+  open_batch_.total_bytes += payload.size();
+  unproven_bytes_ += payload.size();
+  open_batch_.payload.Append(std::move(payload));
+}
+
+void LogWriter::AppendChange(pb::Change change, ChangeVisitor visit) {
+  for (pb::Part& part : *change.mutable_added()) {
+    for (pb::Span& span : *part.mutable_content()->mutable_spans()) {
+      if (span.object_id().empty()) {
+        span.set_object_id(open_record_->payload_object.encoded());
+        span.set_offset(span.offset() + open_record_->payload_offset);
       }
     }
-    if (&change != &record.changes.front() &&
-        open_batch_.metadata_bytes >= options_.max_segment_metadata_bytes) {
-      pool_.runtime.Count<"log.continued_segments">();
-      open_batch_.segment->set_is_continued(true);
-      CloseBatch();
-    }
-    visit(change, open_batch_.segment->slot());
-    const size_t change_bytes = change.ByteSizeLong();
-    open_batch_.metadata_bytes += change_bytes;
-    open_batch_.total_bytes += change_bytes;
-    unproven_bytes_ += change_bytes;
-    open_batch_.segment->mutable_changes()->Add(std::move(change));
   }
+  if (std::exchange(open_record_->has_change, true) &&
+      open_batch_.metadata_bytes >= options_.max_segment_metadata_bytes) {
+    pool_.runtime.Count<"log.continued_segments">();
+    open_batch_.segment->set_is_continued(true);
+    CloseBatch();
+  }
+  visit(change, open_batch_.segment->slot());
+  const size_t change_bytes = change.ByteSizeLong();
+  open_batch_.metadata_bytes += change_bytes;
+  open_batch_.total_bytes += change_bytes;
+  unproven_bytes_ += change_bytes;
+  open_batch_.segment->mutable_changes()->Add(std::move(change));
+}
 
+uint64_t LogWriter::EndRecord() {
+  DEED_CHECK(open_record_->has_change);
+  open_record_.reset();
   const uint64_t position = GetAppendedPosition();
   if (open_batch_.total_bytes >= options_.flush_bytes) {
     CloseBatch();
-  } else if (!std::exchange(is_flush_needed_, true)) {
+  } else if (!std::exchange(is_flush_needed_, true) || is_flusher_blocked_) {
     flusher_wakeup_.NotifyAll();
   }
   return position;
@@ -79,6 +91,7 @@ Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
 }
 
 std::vector<SegmentPointer> LogWriter::TakeSegments() {
+  DEED_CHECK(!open_record_);
   if (!IsOpenBatchEmpty()) {
     CloseBatch();
   }
@@ -140,7 +153,7 @@ TimePoint LogWriter::GetNextSendTime() const {
   if (in_flight_count < closed_batches_.size()) {
     return TimePoint::min();
   }
-  if (!is_flush_needed_) {
+  if (!is_flush_needed_ || open_record_) {
     return kNoDeadline;
   }
   if (in_flight_count == 0) {
@@ -157,6 +170,7 @@ Task<> LogWriter::RunFlusher() {
   while (!is_ended_) {
     const TimePoint now = pool_.runtime.GetTime();
     if (const TimePoint send_time = GetNextSendTime(); send_time > now) {
+      is_flusher_blocked_ = open_record_.has_value();
       co_await flusher_wakeup_.Wait(send_time);
       continue;
     }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "attempt/pool_access.h"
@@ -34,6 +35,12 @@ class LogWriter {
   // Adds `record` to the open batch, and calls `visit` for each of its changes with the locations
   // filled in. Returns the position at which the record takes effect.
   uint64_t Append(Record record, ChangeVisitor visit);
+
+  // The steps of Append, between which the caller may suspend. Until EndRecord, no other record is
+  // appended and no segments are taken.
+  void BeginRecord(Cord payload);
+  void AppendChange(pb::Change change, ChangeVisitor visit);
+  uint64_t EndRecord();
 
   // Adds a hold or its release to the open batch, but does not cause a flush.
   void AppendHoldDelta(pb::ReferenceDelta delta);
@@ -73,6 +80,12 @@ class LogWriter {
     bool is_proven = false;
   };
 
+  struct OpenRecord {
+    ObjectId payload_object;
+    size_t payload_offset = 0;
+    bool has_change = false;
+  };
+
   void OpenBatch(uint64_t sequence);
   void CloseBatch();
   bool IsOpenBatchEmpty() const;
@@ -85,7 +98,9 @@ class LogWriter {
   const LogOptions options_;
 
   Batch open_batch_;
+  std::optional<OpenRecord> open_record_;
   bool is_flush_needed_ = false;
+  bool is_flusher_blocked_ = false;  // It waits for the end of `open_record_`.
   // The batch of slot `proven_position_` and all later closed batches.
   std::deque<Batch> closed_batches_;
   uint64_t proven_position_ = 0;

@@ -37,6 +37,7 @@ bool Checkpointer::IsCheckpointDue() const {
 }
 
 Task<Status> Checkpointer::RunCheckpoint() {
+  DEED_CO_RETURN_IF_ERROR(co_await leader_.WaitUntilIdle(kNoDeadline));
   if (leader_.writer().is_ended()) {
     co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", leader_.log().ToString());
   }

@@ -15,6 +15,14 @@ namespace {
 // Bounds the time for which one try can defer a release or hold back the collector.
 constexpr Duration kMaxTryDuration = 20s;
 
+Record PlanRecord(const PeerRequest& request, const PlannerInput& input) {
+  Record record{PlanOperation(request.message.execute(), input)};
+  if (record.changes.back().receipt().refusal() == pb::Receipt::NONE) {
+    record.payload = request.payload;
+  }
+  return record;
+}
+
 }  // namespace
 
 // What an operation acquires before it can be planned: the parts that it copies from other leaders
@@ -57,7 +65,7 @@ class Executor::Preparation {
     const auto add = [&](const std::string& name) {
       const LedNamespacePointer led = leader.Find(name);
       if (led != nullptr) {
-        input.namespaces[name] = {led->term, &led->state};
+        input.namespaces[name] = {led->term, {led, &led->state}};
       }
       return led != nullptr;
     };
@@ -145,16 +153,26 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
   {
     Preparation preparation(*leader, operation);
     preparation.input.home = home_name;
+    bool is_appended = false;
     // Every check is repeated after each suspension, and none lies between them and the append.
     while (true) {
+      if (leader->is_busy()) {
+        if (const Status status = co_await leader->WaitUntilIdle(deadline); !status.ok()) {
+          co_return MakeErrorReply(status);
+        }
+      }
       home = leader->Find(home_name);
       if (home == nullptr) {
         co_return MakeReply(pb::Reply::NOT_LEADER);
       }
       // S13, S16: the receipt comes first.
       reply = FindOutcome(home->state, operation.operation_id());
+      if (is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
+        // On a first try, that reply would mean that the operation was not executed.
+        co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));
+      }
       if (reply.code() != pb::Reply::NO_RECEIPT) {
-        context_.runtime.Count<"node.operations_repeated">();
+        context_.runtime.Count<"node.operations_repeated">(is_appended ? 0 : 1);
         break;
       }
       if (operation.has_pin() && operation.pin() < leader->min_epoch()) {
@@ -167,8 +185,9 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
         co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));
       }
       if (preparation.CollectNamespaces(operation)) {
-        reply = AppendOperation(preparation, request);
-        break;
+        AppendOperation(preparation, request);
+        is_appended = true;
+        continue;  // To the receipt.
       }
       Status status = co_await ReadCopiedParts(preparation, operation, deadline);
       if (status.ok()) {
@@ -182,17 +201,16 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
   co_return co_await leader->ProveOutcome(home, std::move(reply), deadline);
 }
 
-pb::Reply Executor::AppendOperation(Preparation& preparation, const PeerRequest& request) {
-  const pb::Operation& operation = request.message.execute();
+void Executor::AppendOperation(Preparation& preparation, const PeerRequest& request) {
   PlannerInput& input = preparation.input;
   input.time_ms = context_.runtime.GetWallTimeMs();
   input.max_parts_per_change = context_.tuning.max_parts_per_change;
-  Record record{PlanOperation(operation, input)};
-  if (record.changes.back().receipt().refusal() == pb::Receipt::NONE) {
-    record.payload = request.payload;
+  if (CountAffectedParts(request.message.execute(), input) <=
+      static_cast<size_t>(input.max_parts_per_change)) {
+    preparation.leader.Append(PlanRecord(request, input));
+  } else {
+    preparation.leader.StartLargeAppend([request, input] { return PlanRecord(request, input); });
   }
-  preparation.leader.Append(std::move(record));
-  return FindOutcome(*input.namespaces.at(input.home).state, operation.operation_id());
 }
 
 Task<Status> Executor::ReadCopiedParts(Preparation& preparation, const pb::Operation& operation,

@@ -24,7 +24,7 @@ class Executor {
   Task<Status> ReadCopiedParts(Preparation& preparation, const pb::Operation& operation,
                                TimePoint deadline);
   Task<Status> GatherNamespaces(Preparation& preparation, TimePoint deadline);
-  pb::Reply AppendOperation(Preparation& preparation, const PeerRequest& request);
+  void AppendOperation(Preparation& preparation, const PeerRequest& request);
   Task<pb::Reply> ServeDecoded(Cord bytes);
 
   NodeContext& context_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "catalog/queries.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -39,7 +40,8 @@ Leader::Leader(NodeContext& context, LogId log, Revision<pb::Head> head, Epoch m
       head_(context.pool, writer_, context.tuning.log, std::move(head),
             [this](const pb::NamespaceTerm& request) {
               RequestRelease(request.namespace_name(), request.term());
-            }) {}
+            }),
+      large_append_(context.runtime) {}
 
 LedNamespacePointer Leader::Find(std::string_view name) const {
   const auto entry = namespaces_.find(name);
@@ -57,37 +59,67 @@ void Leader::Adopt(std::string name, uint64_t term, NamespaceState state) {
 }
 
 uint64_t Leader::Append(Record record) {
-  std::vector<std::pair<LedNamespace*, size_t>> edit_starts;
-  const auto apply = [&](const pb::Change& change, const pb::Slot& slot) {
-    LedNamespace& led = *namespaces_.at(change.namespace_name());
-    DEED_CHECK(led.term == change.term());
-    led.state.Apply(change, slot);
-    while (!led.unproven_edits.empty() &&
-           led.unproven_edits.front().position <= writer_.proven_position()) {
-      led.unproven_edits.pop_front();
+  DEED_CHECK(!is_busy_);
+  return writer_.Append(std::move(record), std::bind_front(&Leader::ApplyChange, this));
+}
+
+void Leader::StartLargeAppend(std::move_only_function<Record()> plan) {
+  DEED_CHECK(!std::exchange(is_busy_, true));
+  large_append_.Spawn(RunLargeAppend(std::move(plan)));
+}
+
+Task<Status> Leader::WaitUntilIdle(TimePoint deadline) {
+  if (!co_await idle_.WaitUntil([this] { return !is_busy_; }, deadline)) {
+    co_return MakeError(StatusCode::kUnavailable, "log {} is appending a large record",
+                        log().ToString());
+  }
+  co_return Status();
+}
+
+Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
+  context_.runtime.Count<"node.large_appends">();
+  Record record = co_await RunOnWorker(context_.runtime, std::move(plan));
+  if (!writer_.is_ended()) {
+    writer_.BeginRecord(std::move(record.payload));
+    for (pb::Change& change : record.changes) {
+      writer_.AppendChange(std::move(change), std::bind_front(&Leader::ApplyChange, this));
+      co_await Sleep(context_.runtime, Duration::zero());
     }
-    edit_starts.emplace_back(&led, led.unproven_edits.size());
-    for (const auto* parts : {&change.removed(), &change.added()}) {
-      for (const pb::Part& part : *parts) {
-        led.unproven_edits.push_back({HashName(part.name()), slot.sequence() + 1});
-      }
-    }
-  };
-  const uint64_t position = writer_.Append(std::move(record), apply);
-  // A record that spans segments takes effect with the last one.
-  for (const auto& [led, start_index] : edit_starts) {
-    led->appended_position = position;
-    for (size_t index = start_index;
-         index < led->unproven_edits.size() && led->unproven_edits[index].position != position;
-         ++index) {
-      led->unproven_edits[index].position = position;
+    writer_.EndRecord();
+  }
+  is_busy_ = false;
+  idle_.NotifyAll();
+  // A release erases its entry.
+  for (auto entry = namespaces_.begin(); entry != namespaces_.end();) {
+    const LedNamespacePointer led = (entry++)->second;
+    ReleaseIfUnlocked(*led);
+  }
+}
+
+void Leader::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
+  LedNamespace& led = *namespaces_.at(change.namespace_name());
+  DEED_CHECK(led.term == change.term());
+  led.state.Apply(change, slot);
+  led.appended_position = slot.sequence() + 1;
+  while (!led.unproven_edits.empty() &&
+         led.unproven_edits.front().position <= writer_.proven_position()) {
+    led.unproven_edits.pop_front();
+  }
+  for (const auto* parts : {&change.removed(), &change.added()}) {
+    for (const pb::Part& part : *parts) {
+      led.unproven_edits.push_back({HashName(part.name()), led.appended_position});
     }
   }
-  return position;
 }
 
 Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& request,
                               TimePoint deadline) {
+  if (is_busy_) {
+    const Status status = co_await WaitUntilIdle(deadline);
+    if (!status.ok() || Find(led->name) != led) {
+      co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the leader is busy"));
+    }
+  }
   pb::Reply reply = AnswerQuery(led->state, request, context_.GetMinRemovalTimeMs());
   if (request.has_find_operation_id()) {
     co_return co_await ProveOutcome(led, std::move(reply), deadline);
@@ -152,7 +184,7 @@ std::vector<LedNamespacePointer> Leader::TakeAdoptedTerms() {
 }
 
 void Leader::ReleaseIfUnlocked(LedNamespace& led) {
-  if (!led.is_release_requested || led.lock_count > 0) {
+  if (!led.is_release_requested || led.lock_count > 0 || is_busy_) {
     return;
   }
   if (IsServing()) {

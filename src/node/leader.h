@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -53,8 +54,15 @@ class Leader {
   // Starts serving a term whose binding is proven to name this log (S10).
   void Adopt(std::string name, uint64_t term, NamespaceState state);
 
-  // Applies `record` to its namespaces and appends it. Returns its position.
+  // Applies `record` to its namespaces and appends it. Returns its position. Requires that the
+  // leader is not busy.
   uint64_t Append(Record record);
+
+  // Runs `plan` on a worker thread and appends its record in steps, so that the node keeps
+  // answering pings. Meanwhile the leader is busy: nothing else changes or reads its namespaces.
+  void StartLargeAppend(std::move_only_function<Record()> plan);
+  bool is_busy() const { return is_busy_; }
+  Task<Status> WaitUntilIdle(TimePoint deadline);
 
   // Answers a query after the proofs that S15 requires.
   Task<pb::Reply> Query(LedNamespacePointer led, const pb::Request& request, TimePoint deadline);
@@ -96,12 +104,16 @@ class Leader {
   HeadMonitor& head() { return head_; }
 
  private:
+  Task<> RunLargeAppend(std::move_only_function<Record()> plan);
+  void ApplyChange(const pb::Change& change, const pb::Slot& slot);
   void ReleaseIfUnlocked(LedNamespace& led);
 
   NodeContext& context_;
   Epoch min_epoch_;
   std::multiset<Epoch> active_pins_;
   bool is_stopped_ = false;
+  bool is_busy_ = false;
+  Condition idle_;
   std::map<std::string, LedNamespacePointer, std::less<>> namespaces_;
   std::vector<LedNamespacePointer> adopted_terms_;
   TimePoint first_adoption_time_ = kNoDeadline;
@@ -110,6 +122,7 @@ class Leader {
   Condition released_;
   LogWriter writer_;
   HeadMonitor head_;
+  TaskScope large_append_;
 };
 
 using LeaderPointer = std::shared_ptr<Leader>;

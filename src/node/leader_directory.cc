@@ -35,10 +35,9 @@ void LeaderDirectory::ForgetRoute(const std::string& name, const std::string& ad
 Task<Status> LeaderDirectory::Establish(std::string name, Goal goal, TimePoint deadline) {
   const std::shared_ptr<Search> search = StartSearch(name, deadline);
   if (goal == Goal::kLocalLeader) {
-    search->takeover.RequireLocalLeader();
+    search->RequireLocalLeader();
   }
-  co_return co_await search->result.Wait(deadline) ? search->result.Get()
-                                                   : search->takeover.last_error();
+  co_return co_await search->result.Wait(deadline) ? search->result.Get() : search->last_error();
 }
 
 void LeaderDirectory::EstablishInBackground(const std::string& name) {
@@ -64,15 +63,15 @@ std::shared_ptr<LeaderDirectory::Search> LeaderDirectory::StartSearch(const std:
                                                                       TimePoint deadline) {
   std::shared_ptr<Search>& search = searches_[name];
   if (search == nullptr) {
-    search.reset(new Search{Takeover(context_, own_log_, peers_, tails_, name)});
+    search = std::make_shared<Search>(context_, own_log_, peers_, tails_, name);
     tasks_.Spawn(RunSearch(name, search));
   }
-  search->takeover.ExtendDeadline(deadline);
+  search->ExtendDeadline(deadline);
   return search;
 }
 
 Task<> LeaderDirectory::RunSearch(std::string name, std::shared_ptr<Search> search) {
-  const Result<Takeover::Leadership> leadership = co_await search->takeover.Run();
+  const Result<Takeover::Leadership> leadership = co_await search->Run();
   routes_.erase(name);
   if (leadership.ok() && *leadership) {
     SetRoute(name, **leadership);

@@ -34,9 +34,10 @@ class LeaderDirectory {
   Task<Status> AdoptIfBoundHere(std::string name, TimePoint deadline);
 
  private:
-  struct Search {
-    Takeover takeover;
-    Future<Status> result = {};
+  struct Search : Takeover {
+    using Takeover::Takeover;
+
+    Future<Status> result;
   };
 
   std::shared_ptr<Search> StartSearch(const std::string& name, TimePoint deadline);

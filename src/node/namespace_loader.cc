@@ -176,6 +176,9 @@ Task<Status> NamespaceLoader::LoadTerm(Progress& progress, uint64_t term, const 
   progress.position = std::max(progress.position, view.checkpoint->position());
   for (const SegmentPointer& segment : view.segments) {
     ApplySegment(progress, *segment);
+    if (segment->is_continued()) {
+      co_await Sleep(pool_.runtime, Duration::zero());  // Lets the node answer pings.
+    }
   }
   co_return Status();
 }

@@ -141,7 +141,7 @@ Task<> OwnLog::Maintain() {
   while (true) {
     co_await Sleep(context_.runtime, context_.tuning.maintenance_interval);
     const uint64_t interval = context_.runtime.GetWallTimeMs() / interval_ms;
-    if (interval != last_interval && leader_->IsServing() &&
+    if (interval != last_interval && leader_->IsServing() && !leader_->is_busy() &&
         leader_->GetStallDuration() < kMaxHealthyStall) {
       last_interval = interval;
       AdvanceHorizons();

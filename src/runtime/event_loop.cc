@@ -8,6 +8,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -24,6 +25,10 @@ struct EventLoop::State {
   TimePoint timer_expiry = kNoDeadline;
   // Created on first use, so that a node without large transfers has one thread.
   std::optional<asio::thread_pool> workers;
+  // A call of RAND_bytes costs as much as 2 KiB of its output.
+  std::mutex random_mutex;
+  std::array<uint8_t, 2048> random_bytes{};
+  std::span<uint8_t> unused_random_bytes;
   std::thread thread;
 };
 
@@ -49,7 +54,18 @@ uint64_t EventLoop::GetWallTimeMs() {
 }
 
 void EventLoop::FillRandom(std::span<uint8_t> output) {
-  DEED_CHECK(RAND_bytes(output.data(), static_cast<int>(output.size())) == 1);
+  const std::scoped_lock lock(state_->random_mutex);
+  std::span<uint8_t>& unused = state_->unused_random_bytes;
+  while (!output.empty()) {
+    if (unused.empty()) {
+      unused = state_->random_bytes;
+      DEED_CHECK(RAND_bytes(unused.data(), static_cast<int>(unused.size())) == 1);
+    }
+    const size_t count = std::min(output.size(), unused.size());
+    std::ranges::copy(unused.first(count), output.begin());
+    output = output.subspan(count);
+    unused = unused.subspan(count);
+  }
 }
 
 void EventLoop::Offload(std::move_only_function<void()> work,

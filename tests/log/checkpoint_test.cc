@@ -27,7 +27,7 @@ pb::Checkpoint BuildNext(const pb::Checkpoint& previous, std::vector<SegmentPoin
                          std::set<TermKey> dropped_terms = {}) {
   CheckpointInput input{kLog, previous, std::move(segments), {}, std::move(dropped_terms)};
   for (const std::string& name : snapshot_names) {
-    input.snapshots[{name, 1}] = [] { return std::vector<std::string>{"state"}; };
+    input.snapshots[{name, 1}] = [] { return std::vector<Cord>{Cord("state")}; };
   }
   return BuildCheckpoint(std::move(input)).metadata;
 }

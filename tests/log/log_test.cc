@@ -46,7 +46,7 @@ class LogTest : public StoreFixture {
   // Stores and names a checkpoint of all segments, and deletes the slots below it.
   void CheckpointAndTrim() {
     CheckpointInput input{kLog, checkpoint_, writer_->TakeSegments(), {}, {}};
-    input.snapshots[{"table", 1}] = [] { return std::vector<std::string>{"state"}; };
+    input.snapshots[{"table", 1}] = [] { return std::vector<Cord>{Cord("state")}; };
     BuiltCheckpoint built = BuildCheckpoint(std::move(input));
     checkpoint_ = built.metadata;
     const Cord object =

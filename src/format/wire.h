@@ -1,0 +1,22 @@
+#pragma once
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+namespace deed {
+
+// Returns the protobuf tag and size that precede a string or an embedded message. It lets bytes
+// that are already serialized become a field without being parsed.
+inline std::string EncodeFieldHeader(int field_number, size_t size) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr uint32_t kLengthDelimitedType = 2;
+  std::array<uint8_t, 16> header{};
+  uint8_t* end = CodedOutputStream::WriteTagToArray(
+      static_cast<uint32_t>(field_number) << 3 | kLengthDelimitedType, header.data());
+  return {header.data(), CodedOutputStream::WriteVarint64ToArray(size, end)};
+}
+
+}  // namespace deed
