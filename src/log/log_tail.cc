@@ -49,11 +49,10 @@ Task<Status> LogTail::CreateSeal() {
   };
   DEED_CO_RETURN_IF_ERROR(
       (co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(log_), fence, deadline)).status());
-  while (true) {
+  if (!view_) {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
-    if (view_->is_sealed) {
-      co_return Status();
-    }
+  }
+  while (!view_->is_sealed) {
     // Whoever wins the slot, the next refresh reads it and checks it against the floor (S8).
     const AttemptOutcome outcome =
         co_await CreateObject(pool_, ObjectId::ForSegment(log_, view_->end_position).ToKey(),
@@ -63,7 +62,9 @@ Task<Status> LogTail::CreateSeal() {
     }
     std::holds_alternative<Committed>(outcome) ? pool_.runtime.Count<"log.seals_created">()
                                                : pool_.runtime.Count<"log.seal_conflicts">();
+    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   }
+  co_return Status();
 }
 
 Task<Status> LogTail::ReadView() {

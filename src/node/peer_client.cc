@@ -11,6 +11,8 @@ namespace {
 
 // A request is the size of its message, the message, and the payload.
 constexpr size_t kSizeBytes = 4;
+// A failed ping counts for this many ping timeouts, which covers a takeover, unless a reply comes.
+constexpr int kFailureLifetimeFactor = 6;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
 Cord EncodePeerRequest(const PeerRequest& request) {
@@ -113,7 +115,7 @@ Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
       peer->last_reply_time > start_time;
   if (!is_reachable) {
     context_.runtime.Count<"node.ping_failures">();
-    peer->failed_until = context_.runtime.GetTime() + 2 * timeout;
+    peer->failed_until = context_.runtime.GetTime() + kFailureLifetimeFactor * timeout;
     peer->is_stalled = false;
   }
   peer->ping.reset();

@@ -1,0 +1,119 @@
+#include "catalog/namespace_state.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "catalog/horizon.h"
+#include "catalog/manifest.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kRetentionMs = 900'000;
+
+OperationId CreateId(uint64_t timestamp_ms, uint8_t suffix = 0) {
+  std::array<uint8_t, 16> bytes{};
+  bytes.back() = suffix;
+  return OperationId::Create(timestamp_ms, bytes);
+}
+
+void AddReceipt(NamespaceState& state, const OperationId& id, uint64_t sequence = 0) {
+  pb::Change change;
+  change.mutable_receipt()->set_operation_id(std::string(ViewBytes(id.bytes)));
+  change.mutable_receipt()->set_message(id.ToString());
+  pb::Slot slot;
+  slot.set_sequence(sequence);
+  state.Apply(change, slot);
+}
+
+NamespaceState Reload(const NamespaceState& state) {
+  NamespaceState loaded;
+  for (const Cord& bytes : state.TakeSnapshot().Encode()) {
+    pb::SnapshotPiece piece;
+    EXPECT_TRUE(piece.ParseFromString(std::string(bytes)));
+    EXPECT_TRUE(loaded.LoadPiece(std::move(piece)).ok());
+  }
+  return loaded;
+}
+
+void Serve(NamespaceState& state, uint64_t start_ms, uint64_t end_ms) {
+  for (uint64_t now_ms = start_ms; now_ms < end_ms; now_ms += 1000) {
+    if (const std::optional<pb::Horizon> horizon = AdvanceHorizon(state, now_ms, kRetentionMs)) {
+      pb::Change change;
+      *change.mutable_horizon() = *horizon;
+      state.Apply(change, {});
+    }
+  }
+}
+
+TEST(NamespaceStateTest, FindsEachReceiptInOverlappingRunsAndAfterASnapshot) {
+  std::mt19937 random(1);
+  NamespaceState state;
+  std::vector<OperationId> ids;
+  for (uint64_t index = 0; index < 5000; ++index) {
+    ids.push_back(CreateId(index + 5000 * (random() % 3)));
+    AddReceipt(state, ids.back(), index);
+  }
+  ASSERT_GT(state.receipts().runs().size(), 5);
+  const NamespaceState loaded = Reload(state);
+  for (uint64_t index = 0; index < ids.size(); index += 7) {
+    const std::optional<pb::Receipt> receipt = loaded.receipts().Find(ids[index]);
+    ASSERT_TRUE(receipt);
+    EXPECT_EQ(receipt->operation_id(), ViewBytes(ids[index].bytes));
+    EXPECT_EQ(receipt->message(), ids[index].ToString());
+    EXPECT_EQ(receipt->slot().sequence(), index);
+    EXPECT_FALSE(loaded.receipts().Find(CreateId(ids[index].GetTimestampMs(), 1)));
+  }
+}
+
+TEST(NamespaceStateTest, SnapshotKeepsSmallAndLargeManifestsAcrossPieces) {
+  NamespaceState state;
+  pb::Change change;
+  for (int index = 0; index < 200; ++index) {
+    pb::Part& part = *change.add_added();
+    part.set_name(std::to_string(index));
+    part.mutable_content()->set_files(std::string(index * index, 'x'));
+    part.mutable_content()->add_spans()->set_offset(index);
+  }
+  state.Apply(change, {});
+  EXPECT_GT(state.TakeSnapshot().Encode().size(), 1);
+  const NamespaceState loaded = Reload(state);
+  for (const pb::Part& part : change.added()) {
+    EXPECT_EQ(loaded.FindPart(part.name())->SerializeAsString(), part.SerializeAsString());
+  }
+}
+
+TEST(HorizonTest, ClockJumpDoesNotShortenRetentionOrPassTheNewestReceipt) {
+  constexpr uint64_t kStartMs = 1'000'000'000;
+  NamespaceState state;
+  AddReceipt(state, CreateId(kStartMs));
+  Serve(state, kStartMs, kStartMs + kRetentionMs / 2);
+  Serve(state, 2 * kStartMs, 2 * kStartMs + kRetentionMs / 2);
+  EXPECT_TRUE(state.receipts().Find(CreateId(kStartMs)));
+  Serve(state, 3 * kStartMs, 3 * kStartMs + 2 * kRetentionMs);
+  EXPECT_TRUE(state.receipts().empty());
+  EXPECT_EQ(state.horizon().horizon_ms(), kStartMs + 1);
+}
+
+TEST(ManifestTest, IdDependsOnPathsAndContentButNotOnOrderOrLocations) {
+  const auto build = [](const std::vector<std::string>& paths, char hash, uint64_t offset) {
+    pb::FileList files;
+    for (const std::string& path : paths) {
+      pb::File& file = *files.add_files();
+      file.set_path(path);
+      file.add_extents()->set_hash(std::string(32, hash));
+      file.mutable_extents(0)->set_offset(offset);
+    }
+    return BuildContent(files, {pb::Span()});
+  };
+  const std::string id = build({"a", "b"}, 'x', 0)->manifest_id();
+  EXPECT_EQ(build({"b", "a"}, 'x', 7)->manifest_id(), id);
+  EXPECT_NE(build({"a", "c"}, 'x', 0)->manifest_id(), id);
+  EXPECT_NE(build({"a", "b"}, 'y', 0)->manifest_id(), id);
+  EXPECT_EQ(build({"a", "a"}, 'x', 0).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(build({"a", "a.b", "a/b"}, 'x', 0).code(), StatusCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace deed

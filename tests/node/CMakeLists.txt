@@ -1,0 +1,1 @@
+deed_add_test(node deed_sim_cluster)

@@ -1,0 +1,105 @@
+// Times are virtual, on the s3 latency model, so these bounds do not depend on the machine.
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+class FailoverTest : public ::testing::TestWithParam<int> {
+ public:
+  FailoverTest() { EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted()); }
+
+  // Gives the leader a checkpoint and a tail, and the peers their routes.
+  void WarmUp() { cluster.scheduler().RunFor(5s + GetParam() * 170ms); }
+
+  uint64_t GetSealCount() { return cluster.GetCounters()["log.seals_created"]; }
+
+  sim::Cluster cluster{{.latency = kS3Latency, .seed = static_cast<uint64_t>(GetParam())}};
+  sim::SimNode& leader = cluster.StartNode("leader");
+  sim::SimNode& peer = cluster.StartNode("peer");
+  sim::SimNode& other_peer = cluster.StartNode("other-peer");
+};
+
+TEST_P(FailoverTest, PeersCommitWithinTwoSecondsOfAKill) {
+  const BackgroundLoad load(peer, "shared");
+  const BackgroundLoad other_load(other_peer, "shared");
+  WarmUp();
+  cluster.CrashNode(leader);
+  cluster.scheduler().RunFor(5s);
+  RecordProperty("max_latency_ms", std::max(load.max_latency(), other_load.max_latency()) / 1ms);
+  EXPECT_LT(std::max(load.max_latency(), other_load.max_latency()), 2s);
+  EXPECT_EQ(load.failed_count() + other_load.failed_count(), 0);
+}
+
+TEST_P(FailoverTest, PeersCommitWithinTwoSecondsOfAPause) {
+  const BackgroundLoad load(peer, "shared");
+  const BackgroundLoad other_load(other_peer, "shared");
+  WarmUp();
+  leader.runtime().Pause();
+  cluster.scheduler().RunFor(5s);
+  RecordProperty("max_latency_ms", std::max(load.max_latency(), other_load.max_latency()) / 1ms);
+  EXPECT_LT(std::max(load.max_latency(), other_load.max_latency()), 2s);
+  EXPECT_EQ(load.failed_count() + other_load.failed_count(), 0);
+  leader.runtime().Resume();
+  EXPECT_THAT(Publish(leader, "shared", "first"), IsRefused(Reason::kAlreadyExists));
+  EXPECT_THAT(Publish(leader, "shared", "resumed"), IsCommitted());
+}
+
+TEST_P(FailoverTest, RestartedNodeCommitsWithinTwoSeconds) {
+  {
+    const BackgroundLoad load(leader, "shared");
+    WarmUp();
+  }
+  cluster.CrashNode(leader);
+  const TimePoint crash_time = cluster.scheduler().GetTime();
+  EXPECT_THAT(Publish(cluster.StartNode("leader"), "shared", "restarted"), IsCommitted());
+  RecordProperty("max_latency_ms", (cluster.scheduler().GetTime() - crash_time) / 1ms);
+  EXPECT_LT(cluster.scheduler().GetTime() - crash_time, 2s);
+}
+
+TEST_P(FailoverTest, BrownoutAndOutagesSealNobody) {
+  const BackgroundLoad load(peer, "shared");
+  const std::vector<StoreMethod> all_methods = {StoreMethod::kPut, StoreMethod::kGet};
+  for (const FaultSettings& faults :
+       {FaultSettings{.drop_reply = 0.02, .late_apply = 0.02, .latency_multiplier = 5},
+        FaultSettings{.error_before_apply = 1, .read_error = 1},
+        FaultSettings{.methods = all_methods, .drop_reply = 1}}) {
+    WarmUp();
+    cluster.server().SetFaults({faults});
+    cluster.scheduler().RunFor(20s);
+    cluster.server().SetFaults({});
+  }
+  cluster.scheduler().RunFor(15s);
+  EXPECT_EQ(GetSealCount(), 0);
+  EXPECT_EQ(load.failed_count(), 0);
+  EXPECT_LT(peer.core().GetStatus().pending_operation_count, 100);
+}
+
+TEST_P(FailoverTest, BothHalvesOfAPartitionCommitWithoutASeal) {
+  const BackgroundLoad shared_load(leader, "shared");
+  const BackgroundLoad other_shared_load(peer, "shared");
+  const BackgroundLoad private_load(leader, "private");
+  const BackgroundLoad other_private_load(peer, "other-private");
+  WarmUp();
+  cluster.network().SetAllLinks("leader", sim::LinkState::kDropping);
+  const size_t count = shared_load.committed_count();
+  const size_t other_count = other_shared_load.committed_count();
+  cluster.scheduler().RunFor(20s);
+  EXPECT_GT(shared_load.committed_count(), count + 1500);
+  EXPECT_GT(other_shared_load.committed_count(), other_count + 1500);
+  EXPECT_LT(std::max(private_load.max_latency(), other_private_load.max_latency()), 1s);
+  EXPECT_EQ(GetSealCount(), 0);
+}
+
+TEST_P(FailoverTest, PeerTakesOverFromALeaderThatCannotReachTheStore) {
+  const BackgroundLoad load(peer, "shared");
+  WarmUp();
+  cluster.server().SetFaults({{.client = "leader", .error_before_apply = 1, .read_error = 1}});
+  cluster.scheduler().RunFor(15s);
+  EXPECT_LT(peer.core().GetStatus().pending_operation_count, 100);
+  EXPECT_EQ(load.failed_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, ::testing::Range(1, 21));
+
+}  // namespace
+}  // namespace deed

@@ -1,0 +1,145 @@
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class OperationTest : public ::testing::Test {
+ public:
+  void SetLogFaults(FaultSettings faults) {
+    faults.key_prefix = "logs/";
+    faults.methods = {StoreMethod::kPut};
+    cluster.server().SetFaults({faults});
+  }
+
+  sim::Cluster cluster;
+  sim::SimNode& leader = cluster.StartNode("leader");
+  sim::SimNode& peer = cluster.StartNode("peer");
+  Outcome first_outcome = Publish(leader, "table", "first");
+};
+
+TEST_F(OperationTest, OwnAppendThatLostItsReplyCommitsAndTheLogStaysOpen) {
+  const std::string log_id = leader.core().GetStatus().log_id;
+  SetLogFaults({.drop_reply = 1});
+  EXPECT_THAT(Publish(leader, "table", "second"), IsCommitted());
+  EXPECT_THAT(Publish(leader, "table", "third"), IsCommitted());
+  EXPECT_EQ(leader.core().GetStatus().log_id, log_id);
+  EXPECT_GE(cluster.GetCounters()["attempt.committed_by_read_back"], 2);
+}
+
+TEST_F(OperationTest, OneOfTwoWritersOfIdenticalBytesOwnsANewNamespaceAndName) {
+  cluster.server().SetFaults({{.methods = {StoreMethod::kPut}, .drop_reply = 1}});
+  const auto race = [](sim::SimNode& node) {
+    return SpawnFuture(node.tasks(), node.Publish({"new", "part", {}}, {{"data.bin", "same"}}));
+  };
+  const auto first = race(leader);
+  const auto second = race(peer);
+  ASSERT_TRUE(
+      cluster.scheduler().RunUntil([&] { return first.IsReady() && second.IsReady(); }, 1min));
+  const bool has_first_won = first.Get()->kind == OutcomeKind::kCommitted;
+  EXPECT_THAT(*(has_first_won ? first : second).Get(), IsCommitted());
+  EXPECT_THAT(*(has_first_won ? second : first).Get(), IsRefused(Reason::kAlreadyExists));
+  EXPECT_EQ(peer.Run(peer.core().Resolve({"new", "part"}))->info.owner,
+            has_first_won ? "leader" : "peer");
+}
+
+TEST_F(OperationTest, WriteThatLandsLongAfterItsReadBackIsUnresolvedThenCommitted) {
+  SetLogFaults({.late_apply = 1, .late_apply_ms = 20'000});
+  const Outcome outcome = Commit(leader, {{CreatePut(leader, "table", "late")}, {}, 2s});
+  EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
+  EXPECT_GT(cluster.GetCounters()["attempt.read_back_absent"], 0);
+  EXPECT_THAT(*peer.Run(peer.core().WaitForOperation({"table", outcome.operation_id, 1min})),
+              IsCommitted());
+}
+
+TEST_F(OperationTest, RetryAfterACrashReturnsTheOriginalOutcome) {
+  cluster.CrashNode(leader);
+  const Outcome retry =
+      Commit(peer, {{CreatePut(peer, "table", "first")}, first_outcome.operation_id});
+  ASSERT_THAT(retry, IsCommitted());
+  EXPECT_EQ(retry.parts[0].version, first_outcome.parts[0].version);
+  EXPECT_EQ(retry.evidence->attempt_id, first_outcome.evidence->attempt_id);
+  EXPECT_THAT(Commit(peer, {{Put{"table", "first", nullptr}}, first_outcome.operation_id}),
+              IsCommitted());
+}
+
+TEST_F(OperationTest, OperationIdWithOtherContentIsAnError) {
+  for (const Put& put :
+       {CreatePut(peer, "table", "first", "other"), CreatePut(peer, "table", "x")}) {
+    EXPECT_EQ(peer.Run(peer.core().Commit({{put}, first_outcome.operation_id})).code(),
+              StatusCode::kOperationIdReused);
+  }
+  EXPECT_THAT(ListNames(peer, "table"), ElementsAre("first"));
+}
+
+TEST_F(OperationTest, DuplicateCannotCommitAfterAnAbortOrARefusal) {
+  const OperationId aborted_id = peer.core().CreateOperationId();
+  EXPECT_THAT(*peer.Run(peer.core().AbortOperation({"table", aborted_id})),
+              IsRefused(Reason::kAborted));
+  EXPECT_THAT(Commit(leader, {{CreatePut(leader, "table", "x")}, aborted_id}),
+              IsRefused(Reason::kAborted));
+
+  const Outcome refused = Publish(peer, "table", "first");
+  EXPECT_THAT(Commit(peer, {{Remove{"table", "first"}}}), IsCommitted());
+  EXPECT_THAT(Commit(peer, {{CreatePut(peer, "table", "first")}, refused.operation_id}),
+              IsRefused(Reason::kAlreadyExists));
+}
+
+TEST_F(OperationTest, RenameAcrossLeadersCompletesOnceOrLeavesTheSource) {
+  ASSERT_THAT(Publish(peer, "other", "taken"), IsCommitted());
+  EXPECT_THAT(Commit(peer, {{Rename{"table", "first", "taken", "other"}}}),
+              IsRefused(Reason::kAlreadyExists));
+  EXPECT_THAT(ListNames(leader, "table"), ElementsAre("first"));
+  EXPECT_THAT(Commit(leader, {{Rename{"table", "first", "moved", "other"}}}), IsCommitted());
+  EXPECT_THAT(ListNames(leader, "table"), IsEmpty());
+  EXPECT_THAT(ListNames(leader, "other"), ElementsAre("moved", "taken"));
+  EXPECT_EQ(cluster.GetCounters()["log.seals_created"], 0);
+}
+
+TEST_F(OperationTest, LargeSnapshotAndDropSurviveATakeover) {
+  Transaction transaction;
+  for (int index = 0; index < 2500; ++index) {
+    transaction.mutations.emplace_back(Clone{"table", "first", std::to_string(index)});
+  }
+  ASSERT_THAT(Commit(leader, transaction), IsCommitted());
+  ASSERT_THAT(Commit(peer, {{Snapshot{"table", "backup"}}}), IsCommitted());
+  ASSERT_THAT(Commit(peer, {{Drop{"table"}}}), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.large_appends"], 3);
+  transaction = {};
+  cluster.CrashNode(leader);
+  cluster.CrashNode(peer);
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  EXPECT_THAT(ListNames(reader, "table"), IsEmpty());
+  EXPECT_EQ(ListNames(reader, "backup").size(), 2501);
+}
+
+TEST_F(OperationTest, ReplacedVersionIsReadableAfterATakeoverUntilRetentionEnds) {
+  ASSERT_THAT(Commit(peer, {{Remove{"table", "first"}}}), IsCommitted());
+  cluster.CrashNode(leader);
+  const PartRequest request{"table", "first", first_outcome.parts[0].version};
+  cluster.scheduler().RunFor(7min);
+  EXPECT_EQ(peer.Run(peer.Fetch(request))->at("data.bin"), "content");
+  cluster.scheduler().RunFor(2min);
+  EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kExpired);
+}
+
+TEST_F(OperationTest, ReceiptOutlivesAnOutageAndThenFallsBelowTheHorizon) {
+  const Outcome removal = Commit(peer, {{Remove{"table", "first"}}});
+  const auto retry = [&] {
+    return Commit(peer, {{Remove{"table", "first"}}, removal.operation_id});
+  };
+  cluster.server().SetFaults({{.error_before_apply = 1, .read_error = 1}});
+  cluster.scheduler().RunFor(30min);
+  cluster.server().SetFaults({});
+  cluster.scheduler().RunFor(14min);
+  EXPECT_THAT(retry(), IsCommitted());
+  cluster.scheduler().RunFor(10min);
+  ASSERT_THAT(Publish(peer, "table", "first"), IsCommitted());
+  EXPECT_EQ(retry().reason, Reason::kBelowHorizon);
+  EXPECT_THAT(ListNames(peer, "table"), ElementsAre("first"));
+}
+
+}  // namespace
+}  // namespace deed
