@@ -27,8 +27,8 @@ REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 PARTS_PER_SECOND_PER_CORE = 30
 # Covers the benchmark's settlement and verification.
 BENCH_TIMEOUT_S = 600
-# An operation's refusal can cost a part, for example in a race that a drop overtakes.
-MIN_COMMITTED_FRACTION = 0.95
+# A part is refused with upload_lost if its node is sealed during a large upload.
+MIN_COMMITTED_FRACTION = 0.99
 EXPECTED_ZERO_FIELDS = (
     "violation_count",
     "unresolved_count",
@@ -171,8 +171,7 @@ def check_nodes_serve(cluster: LocalCluster) -> Iterator[str]:
 def sum_counters(cluster: LocalCluster) -> collections.Counter[str]:
     counters: collections.Counter[str] = collections.Counter()
     for node in cluster.nodes:
-        if node.wait_for_exit(0):
-            raise RuntimeError(f"{node.server_id} exited by itself; see {node.log_path}")
+        node.check_running()
         url = node.url + "/v1/status"
         wait_until(functools.partial(request_json, url), f"{node.server_id} serves")
         counters.update(get_status(node)["counters"])

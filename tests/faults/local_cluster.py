@@ -43,9 +43,14 @@ class NodeProcess:
             self._child.wait()
         return has_exited
 
-    def send_signal(self, signal_number: signal.Signals) -> None:
+    def check_running(self) -> None:
         if self.wait_for_exit(0):
-            raise RuntimeError(f"{self.server_id} exited by itself; see {self.log_path}")
+            # Only the parent of a process learns its exit code.
+            code = self._child.returncode if self._child else "unknown"
+            raise RuntimeError(f"{self.server_id} exited with code {code}; see {self.log_path}")
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        self.check_running()
         signal.pidfd_send_signal(self._pidfd, signal_number)
 
     def restart(self, environment: dict[str, str]) -> None:
@@ -60,6 +65,8 @@ class NodeProcess:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                # A paused member of the caller's process group gets SIGHUP when its shell exits.
+                start_new_session=True,
             )
         self._pidfd = os.pidfd_open(self._child.pid)
         self.description["pid"] = self._child.pid

@@ -19,6 +19,7 @@ def test_32_nodes_keep_the_promises_under_every_fault(tmp_path):
     assert result["actions"]["pause"] == result["actions"]["resume"] >= 10
     assert result["counters"]["log.seals_created"] > 0
     assert result["counters"]["attempt.committed_by_read_back"] > 0
+    assert result["counters"]["gc.deleted_objects"] > 0
     assert result["report"]["retry_count"] > 0
 
 
