@@ -20,7 +20,8 @@ std::optional<pb::Horizon> AdvanceHorizon(const NamespaceState& state, uint64_t 
   const uint64_t interval_ms = GetServiceIntervalMs(receipt_retention_ms);
   pb::Horizon horizon = state.horizon();
   auto& times_ms = *horizon.mutable_service_times_ms();
-  if (state.receipts().empty() ||
+  // An id from a clock that is far ahead must not keep an idle namespace writing until that time.
+  if (!state.receipts().CanDropBefore(now_ms + 1) ||
       (!times_ms.empty() && *times_ms.rbegin() / interval_ms == now_ms / interval_ms)) {
     return std::nullopt;
   }

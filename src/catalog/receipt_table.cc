@@ -108,6 +108,12 @@ void ReceiptTable::DropBefore(uint64_t horizon_ms) {
   std::erase_if(runs_, [&](const RunPointer& run) { return GetLastId(*run) < bound; });
 }
 
+bool ReceiptTable::CanDropBefore(uint64_t horizon_ms) const {
+  const OperationId bound = OperationId::Create(horizon_ms, {});
+  return (!recent_.empty() && recent_.begin()->first < bound) ||
+         std::ranges::any_of(runs_, [&](const RunPointer& run) { return GetLastId(*run) < bound; });
+}
+
 uint64_t ReceiptTable::GetNewestTimestampMs() const {
   return std::max(greatest_run_id_.GetTimestampMs(),
                   recent_.empty() ? 0 : recent_.rbegin()->first.GetTimestampMs());

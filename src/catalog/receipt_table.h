@@ -29,6 +29,9 @@ class ReceiptTable {
   // Drops receipts whose ids are older than `horizon_ms`. Some of them may remain.
   void DropBefore(uint64_t horizon_ms);
 
+  // Returns true if DropBefore would drop a receipt.
+  bool CanDropBefore(uint64_t horizon_ms) const;
+
   bool empty() const { return recent_.empty() && runs_.empty(); }
   uint64_t GetNewestTimestampMs() const;
   size_t GetEncodedBytes() const;

@@ -46,5 +46,16 @@ TEST(RegressionTest, NodeWithASlowClockGetsIdsWellAboveTheHorizon) {
                   ->evidence.has_value());
 }
 
+TEST(RegressionTest, IdFromTheFutureDoesNotKeepAnIdleNamespaceWriting) {
+  Cluster cluster;
+  cluster.default_config().options.pool_settings.receipt_retention = 10s;
+  SimNode& leader = cluster.StartNode("leader");
+  leader.runtime().ShiftWallClock(600min);
+  ASSERT_EQ(leader.Run(PublishPart(leader, "part"))->kind, OutcomeKind::kCommitted);
+  leader.runtime().ShiftWallClock(-600min);
+  cluster.scheduler().RunFor(1min);
+  EXPECT_LE(cluster.GetCounters().at("log.segments"), 2);
+}
+
 }  // namespace
 }  // namespace deed::sim
