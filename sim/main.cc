@@ -69,14 +69,14 @@ int RunProgram(int argc, char** argv) {
   CLI::App app(
       "Runs deedstore nodes on virtual time, with a workload and faults drawn from a seed.");
   std::optional<uint64_t> seed;
+  std::vector<std::string> ranges;
   std::vector<uint64_t> seeds;
   RunnerOptions options;
   bool is_tracing = false;
   bool prints_counters = false;
   CLI::App* selection = app.add_option_group("Seeds")->require_option(1);
   CLI::Option* seed_option = selection->add_option("--seed", seed, "Replay one seed");
-  selection->add_option("--seeds", "Run many seeds, each given as N or FIRST..LAST")
-      ->expected(1, -1)
+  selection->add_option("--seeds", ranges, "Run many seeds, each given as N or FIRST..LAST")
       ->each([&](const std::string& range) { AppendSeeds(range, seeds); });
   app.add_flag("--trace", is_tracing, "Print every call, fault and stored change")
       ->needs(seed_option);

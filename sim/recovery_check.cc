@@ -13,7 +13,8 @@ namespace {
 
 // Without faults, one call with this timeout must succeed.
 constexpr std::chrono::milliseconds kCallTimeout = 90s;
-// A node learns the horizon of a namespace from its first operation below it.
+// A node learns of a horizon from its first operation below it, and may learn of a seal during an
+// upload, which then is lost.
 constexpr int kMaxNewIdCount = 4;
 
 class RecoveryCheck {
@@ -119,7 +120,7 @@ class RecoveryCheck {
     Outcome outcome;
     for (int id_count = 0; id_count < kMaxNewIdCount; ++id_count) {
       outcome = co_await SubmitUntilAdmitted(writer, writer.CreateOperation({mutation}));
-      if (outcome.reason != Reason::kBelowHorizon) {
+      if (outcome.reason != Reason::kBelowHorizon && outcome.reason != Reason::kUploadLost) {
         break;
       }
     }
