@@ -12,9 +12,6 @@ using Section = pb::Checkpoint::Section;
 using TermState = pb::Checkpoint::TermState;
 using SectionList = google::protobuf::RepeatedPtrField<Section>;
 
-// The bytes that one more request is worth when a state is loaded.
-constexpr uint64_t kRequestCostBytes = uint64_t{128} << 10;
-
 uint64_t SumSizes(const SectionList& sections) {
   uint64_t size = 0;
   for (const Section& section : sections) {
@@ -151,9 +148,9 @@ const TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key) 
   return term != checkpoint.terms().end() && get_key(*term) == key ? &*term : nullptr;
 }
 
-bool IsSnapshotDue(const TermState& term, uint64_t snapshot_bytes) {
+bool IsSnapshotDue(const TermState& term, uint64_t snapshot_bytes, const LogOptions& options) {
   return SumSizes(term.snapshot()) + SumSizes(term.deltas()) +
-             kRequestCostBytes * term.deltas_size() >
+             options.section_cost_bytes * term.deltas_size() >
          2 * snapshot_bytes;
 }
 

@@ -11,6 +11,7 @@
 
 #include "attempt/pool_access.h"
 #include "format/records.pb.h"
+#include "log/log_options.h"
 #include "log/segment.h"
 
 namespace deed {
@@ -46,7 +47,8 @@ const pb::Checkpoint::TermState* FindTerm(const pb::Checkpoint& checkpoint, cons
 
 // Returns true if reading the sections of `term` costs twice as much as reading a new snapshot of
 // `snapshot_bytes` would.
-bool IsSnapshotDue(const pb::Checkpoint::TermState& term, uint64_t snapshot_bytes);
+bool IsSnapshotDue(const pb::Checkpoint::TermState& term, uint64_t snapshot_bytes,
+                   const LogOptions& options);
 
 // Returns true if most bytes of the retained checkpoints are no longer in use.
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint);

@@ -10,8 +10,6 @@
 namespace deed {
 namespace {
 
-// A smaller checkpoint is encoded on the node's thread in about a millisecond.
-constexpr size_t kMinOffloadedPartCount = 2000;
 constexpr Duration kBindingTimeout = 5s;
 
 SnapshotEncoder CaptureSnapshot(const NamespaceState& state) {
@@ -84,7 +82,7 @@ bool Checkpointer::NeedsSnapshot(const LedNamespace& led, bool is_full) const {
     return false;  // It was adopted since, and has its first snapshot.
   }
   return is_full || (led.appended_position > latest_.position() &&
-                     IsSnapshotDue(*term, led.state.EstimateEncodedBytes()));
+                     IsSnapshotDue(*term, led.state.EstimateEncodedBytes(), context_.tuning.log));
 }
 
 Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
@@ -96,7 +94,7 @@ Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
     part_count += segment->changes_size();
   }
   BuiltCheckpoint checkpoint;
-  if (part_count < kMinOffloadedPartCount) {
+  if (part_count < context_.tuning.min_offloaded_part_count) {
     checkpoint = BuildCheckpoint(std::move(input));
   } else {
     checkpoint = co_await RunOnWorker(context_.runtime, [input = std::move(input)]() mutable {

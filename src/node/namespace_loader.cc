@@ -164,6 +164,7 @@ Task<Status> NamespaceLoader::LoadTerm(Progress& progress, uint64_t term, const 
       return delta.position() > progress.position;
     });
     const auto apply = [&](const pb::SegmentList& list) {
+      pool_.runtime.Count<"node.checkpoint_deltas_read">();
       for (const pb::Segment& segment : list.segments()) {
         ApplySegment(progress, segment);
       }

@@ -32,6 +32,8 @@ struct NodeTuning {
   Duration maintenance_interval = 100ms;
   // A checkpoint follows an adoption after this delay, so that the predecessors can be dropped.
   Duration adoption_checkpoint_delay = 2s;
+  // A smaller checkpoint is encoded on the node's thread in about a millisecond.
+  size_t min_offloaded_part_count = 2000;
   // A large record is split into changes of at most this many parts.
   int max_parts_per_change = 1000;
 };
