@@ -11,7 +11,9 @@
 namespace deed::sim {
 namespace {
 
-constexpr Duration kCollectionTimeout = 30min;
+// Collection may take a fixed time for timeouts, and some rounds at the interval of an idle pool.
+constexpr Duration kCollectionTimeout = 10min;
+constexpr int kMaxIdleRoundCount = 20;
 
 // Returns the keys of the committed index.
 std::set<std::string> GetIndexKeys(Context& context) {
@@ -78,9 +80,11 @@ void CheckGarbageIsCollected(Context& context) {
   context.reporter.Trace("waiting for the collector");
   const std::vector<std::string> keys = context.cluster.server().objects().ListKeys();
   const std::set<std::string> old_keys(keys.begin(), keys.end());
-  const TimePoint deadline = context.GetTime() + kCollectionTimeout;
-  while (!scheduler.RunUntil(has_violation,
-                             1s + context.settings.GetCommonOptions().collector.interval)) {
+  const Duration interval = context.settings.GetCommonOptions().collector.interval;
+  const TimePoint deadline =
+      context.GetTime() + kCollectionTimeout +
+      kMaxIdleRoundCount * CollectorTuning().max_idle_interval_factor * interval;
+  while (!scheduler.RunUntil(has_violation, 1s + interval)) {
     const std::string garbage = FindGarbage(context, old_keys);
     if (garbage.empty()) {
       return;

@@ -142,7 +142,9 @@ Duration Host::InterceptStoreEvent(const StoreEvent& event) {
   }
   const double factor = IsWrite(event.method) ? kWriteFaultFactor : 1;
   const auto draw_duration = [&] { return random.DrawDuration(10ms, faults.max_duration); };
-  if (random.DrawBool(factor * faults.request_delay_probability)) {
+  const double focus_probability =
+      event.key.contains(faults.focus_key_fragment) ? faults.focus_delay_probability : 0;
+  if (random.DrawBool(factor * faults.request_delay_probability + focus_probability)) {
     const Duration delay = draw_duration();
     context_.reporter.Trace(
         "{} {} of {} {} is delayed by {} ms", address_, event.is_reply ? "reply" : "request",

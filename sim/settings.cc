@@ -45,6 +45,7 @@ LogOptions DrawLogOptions(RandomSource& random) {
   }
   log.checkpoint_segment_count = random.DrawSize(1, 96);
   VarySize(random, log.checkpoint_metadata_bytes, 256, 65'536);
+  log.section_cost_bytes = random.DrawSize(1, 1024);
   VaryDuration(random, log.busy_head_poll_interval, 100ms, 3s);
   VaryDuration(random, log.idle_head_poll_interval, 500ms, 5s);
   return log;
@@ -81,6 +82,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.claim_timeout, 1ms, 2s);
   VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);
+  VarySize(random, tuning.min_offloaded_part_count, 1, 16);
   VarySize(random, tuning.max_parts_per_change, 1, 4);
   return tuning;
 }
@@ -137,8 +139,15 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   workload.namespace_names.resize(random.DrawOneOf({1, 2, 2, 3, 3, 4, 6}));
   workload.name_count = random.DrawSize(2, 16);
   workload.clients_per_node = random.DrawInteger(1, 4);
+  uint64_t action_count = random.DrawSize(40, 200) * std::max(1L, settings.duration / 20s);
+  // A namespace compresses its receipts only when it has more than a thousand.
+  if (random.DrawBool(0.003)) {
+    action_count = 4000;
+    workload.clients_per_node *= 8;
+    workload.namespace_names.resize(1);
+    workload.name_count = 64;
+  }
   const uint64_t client_count = workload.clients_per_node * settings.nodes.size();
-  const uint64_t action_count = random.DrawSize(40, 200) * std::max(1L, settings.duration / 20s);
   workload.mean_think_time = settings.duration * client_count / action_count;
   workload.burst_probability = DrawProbability(random, 0.6, 0.2, 0.8);
   workload.own_namespace_probability = DrawProbability(random, 0.6, 0.5, 0.95);
@@ -170,6 +179,11 @@ FaultMix DrawFaults(RandomSource& random, Duration duration) {
   faults.request_delay_probability = DrawProbability(random, share, 0.003, 0.1);
   faults.request_pause_probability = DrawProbability(random, share, 0.001, 0.02);
   faults.request_crash_probability = DrawProbability(random, share, 0.001, 0.01);
+  if (random.DrawBool(0.5)) {
+    faults.focus_key_fragment = random.DrawOneOf({"/checkpoints/", "/head", "/0000", "namespaces/",
+                                                  "members/", "gc/", "gc/state", "blobs/"});
+    faults.focus_delay_probability = random.DrawLogUniform(0.03, 0.4);
+  }
   return faults;
 }
 

@@ -86,6 +86,9 @@ struct FaultMix {
   double request_delay_probability = 0;
   double request_pause_probability = 0;
   double request_crash_probability = 0;
+  // A further probability of a delay, for the keys that contain the fragment.
+  std::string focus_key_fragment;
+  double focus_delay_probability = 0;
 };
 
 struct Settings {
