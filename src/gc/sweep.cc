@@ -1,5 +1,7 @@
 #include "gc/sweep.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -48,6 +50,13 @@ Task<std::vector<ListedObject>> ListNextPage(ActorContext& actor, pb::SweepCurso
   co_return std::move(page->objects);
 }
 
+// A probe writes `probe/<attempt id>/<name>`. Other keys in that directory are not the pool's.
+bool IsProbeKey(std::string_view key) {
+  const std::vector<std::string> components = absl::StrSplit(ToAbslView(key), '/');
+  return components.size() == 3 && components[0] == "probe" &&
+         DecodeHex(components[1]).value_or("").size() == sizeof(AttemptId);
+}
+
 void TakeExpiredProbes(ActorContext& actor, std::vector<std::string>& keys) {
   std::erase_if(actor.probe_listing_times, [&](const auto& probe) {
     const bool is_expired = actor.GetTime() - probe.second >= actor.tuning.probe_lifetime;
@@ -90,7 +99,7 @@ Task<SweepResult> SweepPool(ActorContext& actor, pb::CollectorObject parent_name
         result.objects.push_back(*std::move(object));
       } else if (std::optional<pb::CollectorObject> name = ParseCollectorKey(listed.key)) {
         collector_objects.push_back(*std::move(name));
-      } else if (listed.key.starts_with("probe/") &&
+      } else if (IsProbeKey(listed.key) &&
                  actor.probe_listing_times.size() < kMaxTrackedProbeCount) {
         actor.probe_listing_times.emplace(listed.key, actor.GetTime());
       }

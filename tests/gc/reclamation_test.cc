@@ -155,15 +155,17 @@ TEST_F(ReclamationTest, SweepRemovesWhatLatePutsRecreateDespiteIncompleteListing
 TEST_F(ReclamationTest, SweepRemovesOnlyOldProbesAndNoForeignKey) {
   options().collector.is_enabled = true;
   cluster_.StartNode("node");
-  const std::vector<std::string> foreign_keys = {"blobs/readme", "gc/notes", "logs/00/00", "other"};
+  const std::vector<std::string> foreign_keys = {"blobs/readme", "gc/notes", "logs/00/00",
+                                                 "probe/results/1"};
   for (const std::string& key : foreign_keys) {
     ASSERT_TRUE(objects().Overwrite(key, Cord("text")).ok());
   }
-  ASSERT_TRUE(objects().Overwrite("probe/0123/create", Cord("text")).ok());
+  const std::string probe_key = "probe/" + std::string(32, 'a') + "/create";
+  ASSERT_TRUE(objects().Overwrite(probe_key, Cord("text")).ok());
   RunFor(4min);
-  EXPECT_THAT(objects().ListKeys("probe/"), SizeIs(1));
+  EXPECT_TRUE(objects().Contains(probe_key));
   RunFor(2min);
-  EXPECT_THAT(objects().ListKeys("probe/"), IsEmpty());
+  EXPECT_FALSE(objects().Contains(probe_key));
   EXPECT_THAT(objects().ListKeys(), testing::IsSupersetOf(foreign_keys));
 }
 
@@ -249,7 +251,7 @@ TEST_F(ReclamationTest, PauseAndSuspensionHoldEverythingUntilTheyEnd) {
   EXPECT_THAT(ListBlobs(), IsEmpty());
 }
 
-TEST_F(ReclamationTest, ListsPacksThatAreMostlyUnreferenced) {
+TEST_F(ReclamationTest, ListsSegmentsThatAreMostlyUnreferenced) {
   cluster_.default_config().encoder.max_inline_bytes = 1 << 20;
   sim::SimNode& node = cluster_.StartNode("node");
   Publish(node, "first", MakeInlineFiles("first"));
