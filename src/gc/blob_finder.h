@@ -12,7 +12,7 @@ namespace deed {
 // Finds blobs for deduplication in the committed indexes (S17c). Calls may be concurrent.
 class BlobFinder {
  public:
-  explicit BlobFinder(PoolAccess& pool, size_t cache_bytes = IndexTuning().cache_bytes / 2);
+  explicit BlobFinder(PoolAccess& pool, size_t cache_bytes = IndexTuning().cache_bytes);
 
   // Returns a blob with `hash` that a part references in the index of exactly `round`, which is
   // the caller's pin minus one. Returns nullopt if there is none, if `gc/state` no longer names

@@ -45,7 +45,8 @@ class Evaluator {
       return;
     }
     const bool is_eligible = IsEligible(*object, *input_.parent, input_.retired_logs);
-    IndexEntry entry{change.object_id, {change.is_recorded ? 1 : 0, 0, object_size}};
+    IndexEntry entry{change.object_id,
+                     {change.is_recorded ? 1 : 0, after.HasReferences() ? 1 : 0, object_size}};
     if (is_candidate_without_add && is_eligible && !before.HasReferences() &&
         !after.HasReferences()) {
       result_.condemned.push_back(std::move(entry));

@@ -160,7 +160,7 @@ class CutWaiter {
     if (log.is_cut || !has_reached(1)) {
       co_return Status();
     }
-    spdlog::info("collector: sealing log {} of server {} after {} ms without progress",
+    spdlog::warn("collector: sealing log {} of server {} after {} ms without progress",
                  log.status->log().ToString(), QuoteText(log.status->member.server_id()),
                  ToMilliseconds(log.silence));
     runtime_.Count<"gc.seals">();

@@ -20,6 +20,7 @@ std::vector<ObjectChange> CombineChanges(std::vector<ObjectChange> changes) {
     sum.has_add = sum.has_add || change.has_add;
     sum.is_recorded = sum.is_recorded || change.is_recorded;
     sum.is_candidate = sum.is_candidate || change.is_candidate;
+    sum.is_absent_from_parent = sum.is_absent_from_parent || change.is_absent_from_parent;
   }
   changes.resize(object_count);
   return changes;

@@ -16,6 +16,8 @@ struct ObjectChange {
   bool is_recorded = false;
   // It is on a candidate list of the parent index.
   bool is_candidate = false;
+  // The parent's own round found its value to be zero, so it needs no lookup.
+  bool is_absent_from_parent = false;
   // Its value in the parent index, once that is looked up.
   IndexValue parent_value = {};
 };

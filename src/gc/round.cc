@@ -113,7 +113,7 @@ class Round {
       fold.changes.push_back({.object_id = object.encoded()});
     }
     for (IndexEntry& entry : std::exchange(actor_.undeleted_objects, {})) {
-      fold.changes.push_back(MakeZeroChange(std::move(entry), false));
+      fold.changes.push_back(MakeZeroChange(std::move(entry)));
     }
     int used_list_count = 0;
     if (fold.is_complete) {

@@ -19,14 +19,19 @@ constexpr size_t kMaxCachedRetiredLogCount = size_t{64} << 10;
 
 struct PreparedChanges {
   std::vector<ObjectChange> changes;
+  // The changes that need a lookup, and their keys.
+  std::vector<ObjectChange*> queried_changes;
   std::vector<std::string_view> object_ids;
   std::set<LogId> logs;  // Those that own a segment or a checkpoint of `changes`.
 };
 
 PreparedChanges PrepareChanges(std::vector<ObjectChange> changes) {
   PreparedChanges prepared{.changes = CombineChanges(std::move(changes))};
-  for (const ObjectChange& change : prepared.changes) {
-    prepared.object_ids.emplace_back(change.object_id);
+  for (ObjectChange& change : prepared.changes) {
+    if (!change.is_absent_from_parent) {
+      prepared.queried_changes.push_back(&change);
+      prepared.object_ids.emplace_back(change.object_id);
+    }
     if (HasKind(change.object_id, ObjectId::Kind::kSegment) ||
         HasKind(change.object_id, ObjectId::Kind::kCheckpoint)) {
       prepared.logs.insert(ObjectId::Decode(change.object_id).value().GetLog());
@@ -81,8 +86,8 @@ Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject&
     entry_count += parent.candidates(list_count++).run().entry_count();
   }
   const auto load = [&](size_t index) -> Task<Status> {
-    Result<std::vector<IndexEntry>> entries = co_await ReadRunEntries(
-        actor.pool, parent.candidates(static_cast<int>(index)).run(), deadline);
+    const pb::Run& run = parent.candidates(static_cast<int>(index)).run();
+    Result<std::vector<IndexEntry>> entries = co_await ReadRunEntries(actor.pool, run, deadline);
     if (entries.code() == StatusCode::kCorrupt) {
       DEED_CO_RETURN_IF_ERROR(co_await actor.state.Read(deadline));
       if (IsSameObject(actor.state.value().index(), parent_name)) {
@@ -93,7 +98,10 @@ Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject&
     }
     DEED_CO_RETURN_IF_ERROR(entries.status());
     for (IndexEntry& entry : *entries) {
-      changes.push_back(MakeZeroChange(std::move(entry), true));
+      const bool was_zero = entry.value.referenced_bytes == 0;
+      ObjectChange& change = changes.emplace_back(MakeZeroChange(std::move(entry)));
+      change.is_candidate = true;
+      change.is_absent_from_parent = was_zero && run.object().round() == parent.round();
     }
     co_return Status();
   };
@@ -109,7 +117,7 @@ Task<Result<RoundResult>> EvaluateChanges(ActorContext& actor, IndexRootPointer 
   };
   PreparedChanges prepared = co_await RunOnWorker(actor.pool.runtime, std::move(prepare));
   const auto add_to_parent_value = [&](size_t index, const IndexEntry& entry) {
-    prepared.changes[index].parent_value += entry.value;
+    prepared.queried_changes[index]->parent_value += entry.value;
   };
   DEED_CO_RETURN_IF_ERROR(co_await LookUpEntries(actor.cache, parent->tiers(), prepared.object_ids,
                                                  add_to_parent_value, deadline));

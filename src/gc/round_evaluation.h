@@ -19,11 +19,10 @@ Task<Result<RoundResult>> EvaluateChanges(ActorContext& actor, IndexRootPointer 
                                           std::vector<ObjectChange> changes, TimePoint deadline);
 
 // Enters an entry of a GarbageList as a change of zero.
-inline ObjectChange MakeZeroChange(IndexEntry entry, bool is_candidate) {
+inline ObjectChange MakeZeroChange(IndexEntry entry) {
   return {.object_id = std::move(entry.object_id),
           .delta = {.object_size = entry.value.object_size},
-          .is_recorded = entry.value.count != 0,
-          .is_candidate = is_candidate};
+          .is_recorded = entry.value.count != 0};
 }
 
 }  // namespace deed

@@ -64,7 +64,7 @@ Task<Result<RunCache::BlockPointer>> RunCache::ReadBlock(const pb::Run& run,
   DEED_CO_ASSIGN_OR_RETURN(std::string bytes,
                            co_await ReadRunBlock(pool_, run.object(), block, deadline));
   auto pointer = std::make_shared<const std::string>(std::move(bytes));
-  Insert({.key = key, .size = pointer->size(), .block = pointer});
+  Insert({.partition = &read_blocks_, .key = key, .size = pointer->size(), .block = pointer});
   co_return pointer;
 }
 
@@ -75,7 +75,8 @@ void RunCache::InsertRun(const pb::Run& run, const pb::RunMetadata& metadata,
     *copy->add_blocks() = GetWholeBlock(run);
   }
   for (const pb::RunMetadata::Block& block : copy->blocks()) {
-    Insert({.key = {run.object().attempt_id(), block.offset()},
+    Insert({.partition = &written_blocks_,
+            .key = {run.object().attempt_id(), block.offset()},
             .size = block.size(),
             .block = std::make_shared<std::string>(payload.substr(block.offset(), block.size()))});
   }
@@ -89,41 +90,37 @@ void RunCache::EraseRun(const pb::CollectorObject& object) {
   }
 }
 
-RunCache::Partition& RunCache::GetPartition(const Key& key) {
-  return key.second == kMetadataOffset ? metadata_ : blocks_;
-}
-
 const RunCache::Item* RunCache::Find(const Key& key) {
   const auto position = items_by_key_.find(key);
   if (position == items_by_key_.end()) {
     return nullptr;
   }
-  std::list<Item>& items = GetPartition(key).items;
+  std::list<Item>& items = position->second->partition->items;
   items.splice(items.begin(), items, position->second);
   return &items.front();
 }
 
 void RunCache::InsertMetadata(const pb::Run& run, MetadataPointer metadata) {
   const size_t size = run.metadata_size() + kItemOverheadBytes * metadata->blocks_size();
-  Insert({{run.object().attempt_id(), kMetadataOffset}, size, std::move(metadata)});
+  Insert({&metadata_, {run.object().attempt_id(), kMetadataOffset}, size, std::move(metadata)});
 }
 
 void RunCache::Insert(Item item) {
   if (items_by_key_.contains(item.key)) {
     return;
   }
-  Partition& partition = GetPartition(item.key);
+  Partition& partition = *item.partition;
   item.size += kItemOverheadBytes;
   partition.used_bytes += item.size;
   partition.items.push_front(std::move(item));
   items_by_key_.emplace(partition.items.front().key, partition.items.begin());
-  while (partition.used_bytes > capacity_bytes_ / 2) {
+  while (partition.used_bytes > capacity_bytes_ / 3) {
     Erase(items_by_key_.find(partition.items.back().key));
   }
 }
 
 RunCache::ItemMap::iterator RunCache::Erase(ItemMap::iterator position) {
-  Partition& partition = GetPartition(position->first);
+  Partition& partition = *position->second->partition;
   partition.used_bytes -= position->second->size;
   partition.items.erase(position->second);
   return items_by_key_.erase(position);

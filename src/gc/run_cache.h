@@ -45,21 +45,22 @@ class RunCache {
  private:
   // The attempt id of a run, and the offset of a block or kMetadataOffset.
   using Key = std::pair<std::string, int64_t>;
+  struct Partition;
   struct Item {
+    Partition* partition = nullptr;
     Key key;
     size_t size = 0;
     MetadataPointer metadata = nullptr;
     BlockPointer block = nullptr;
   };
   using ItemMap = std::map<Key, std::list<Item>::iterator>;
-  // Metadata and blocks have half of the capacity each, so that blocks that are read once do not
-  // evict the metadata.
+  // Each partition has a third of the capacity, so that blocks of cold objects, which are read
+  // once, evict neither the metadata nor the output of recent rounds.
   struct Partition {
     std::list<Item> items;  // Most recently used first.
     size_t used_bytes = 0;
   };
 
-  Partition& GetPartition(const Key& key);
   const Item* Find(const Key& key);
   void Insert(Item item);
   void InsertMetadata(const pb::Run& run, MetadataPointer metadata);
@@ -68,7 +69,8 @@ class RunCache {
   PoolAccess& pool_;
   const size_t capacity_bytes_;
   Partition metadata_;
-  Partition blocks_;
+  Partition written_blocks_;
+  Partition read_blocks_;
   ItemMap items_by_key_;
 };
 
