@@ -26,7 +26,6 @@ struct RoundResult {
   std::vector<IndexEntry> candidates;
   std::vector<IndexEntry> condemned;
   pb::IndexRoot::Totals totals;
-  std::vector<pb::SparseObject> sparse_objects;
   // Not empty if the counts contradict the protocol. Nothing may be committed then.
   std::string inconsistency;
 };
@@ -35,6 +34,6 @@ struct RoundResult {
 bool IsEligible(const ObjectId& object, const pb::IndexRoot& parent,
                 const std::map<LogId, uint64_t>& retired_logs);
 
-RoundResult EvaluateRound(RoundInput input);
+RoundResult EvaluateRound(const RoundInput& input);
 
 }  // namespace deed

@@ -48,12 +48,6 @@ Task<Status> DeleteBatch(PoolAccess& pool, std::vector<std::string> keys,
   }
 }
 
-std::string GetKey(const IndexEntry& entry) {
-  const std::optional<ObjectId> object = ObjectId::Decode(entry.object_id);
-  DEED_CHECK(object.has_value());
-  return object->ToKey();
-}
-
 class MarkerDeleter {
  public:
   MarkerDeleter(ActorContext& actor, GarbageTotals& deleted, TimePoint deadline)
@@ -103,7 +97,9 @@ class MarkerDeleter {
   Task<Status> DeleteEntries(std::span<const IndexEntry> entries) {
     auto format_keys = [entries = std::vector(entries.begin(), entries.end())] {
       std::vector<std::string> keys(entries.size());
-      std::ranges::transform(entries, keys.begin(), GetKey);
+      std::ranges::transform(entries, keys.begin(), [](const IndexEntry& entry) {
+        return DecodeValidId(entry.object_id).ToKey();
+      });
       return keys;
     };
     std::vector<std::string> keys =

@@ -3,6 +3,9 @@
 #include <cstdint>
 #include <string>
 
+#include "base/errors.h"
+#include "format/ids.h"
+
 namespace deed {
 
 // What the index knows about one object, or a change to that. All fields add, so runs merge in any
@@ -34,5 +37,12 @@ struct IndexEntry {
   std::string object_id;  // An encoded ObjectId.
   IndexValue value;
 };
+
+// For an id that was validated when it was read.
+inline ObjectId DecodeValidId(std::string_view encoded) {
+  std::optional<ObjectId> object = ObjectId::Decode(encoded);
+  DEED_CHECK(object.has_value());
+  return *std::move(object);
+}
 
 }  // namespace deed

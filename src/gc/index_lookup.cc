@@ -11,7 +11,8 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxReadsInFlight = 64;
+// Half of the S3 client's bulk connections, so that a lookup does not delay the node's reads.
+constexpr size_t kMaxReadsInFlight = 128;
 
 using Queries = std::span<const std::string_view>;
 

@@ -143,8 +143,6 @@ class Round {
 
   Task<Status> WriteResult(RoundResult result) {
     *root_->mutable_totals() = result.totals;
-    root_->mutable_sparse_objects()->Add(result.sparse_objects.begin(),
-                                         result.sparse_objects.end());
     outcome_.is_idle = outcome_.is_idle && SumRecorded(result.candidates).object_count == 0;
     const auto candidate_write = SpawnFuture(
         tasks_, WriteGarbageLists(actor_, round_, std::move(result.candidates), deadline_));

@@ -34,7 +34,7 @@ PreparedChanges PrepareChanges(std::vector<ObjectChange> changes) {
     }
     if (HasKind(change.object_id, ObjectId::Kind::kSegment) ||
         HasKind(change.object_id, ObjectId::Kind::kCheckpoint)) {
-      prepared.logs.insert(ObjectId::Decode(change.object_id).value().GetLog());
+      prepared.logs.insert(DecodeValidId(change.object_id).GetLog());
     }
   }
   return prepared;
@@ -124,7 +124,9 @@ Task<Result<RoundResult>> EvaluateChanges(ActorContext& actor, IndexRootPointer 
   RoundInput input{.parent = parent, .changes = std::move(prepared.changes)};
   DEED_CO_ASSIGN_OR_RETURN(input.retired_logs,
                            co_await FindRetiredLogs(actor, *parent, prepared.logs, deadline));
-  auto evaluate = [input = std::move(input)]() mutable { return EvaluateRound(std::move(input)); };
+  auto evaluate = [input = std::move(input)]() mutable {
+    return EvaluateRound(std::exchange(input, {}));  // Frees it on the worker.
+  };
   co_return co_await RunOnWorker(actor.pool.runtime, std::move(evaluate));
 }
 

@@ -1,7 +1,6 @@
 // What the collector deletes, and when.
-#include <algorithm>
+#include <map>
 
-#include "runtime/combinators.h"
 #include "tests/gc/collector_fixture.h"
 
 namespace deed {
@@ -249,27 +248,6 @@ TEST_F(ReclamationTest, PauseAndSuspensionHoldEverythingUntilTheyEnd) {
   EXPECT_THAT(ListBlobs(), SizeIs(1));
   RunFor(15s);
   EXPECT_THAT(ListBlobs(), IsEmpty());
-}
-
-TEST_F(ReclamationTest, ListsSegmentsThatAreMostlyUnreferenced) {
-  cluster_.default_config().encoder.max_inline_bytes = 1 << 20;
-  sim::SimNode& node = cluster_.StartNode("node");
-  Publish(node, "first", MakeInlineFiles("first"));
-  TaskScope scope(node.runtime());
-  for (const std::string name : {"a", "b", "c", "d", "e", "f"}) {
-    SpawnFuture(scope, node.Publish({"table", name, {}}, MakeInlineFiles(name)));
-  }
-  RunFor(2s);
-  for (const std::string name : {"a", "b", "c", "d", "e"}) {
-    Commit(node, Remove{"table", name});
-  }
-  RunRounds(node, 2);
-  const IndexRootPointer root = ReadIndex().root;
-  ASSERT_THAT(root->sparse_objects(), SizeIs(1));
-  EXPECT_LT(root->sparse_objects(0).referenced_bytes(), root->sparse_objects(0).object_size() / 2);
-  Commit(node, Remove{"table", "f"});
-  RunRounds(node, 1);
-  EXPECT_THAT(ReadIndex().root->sparse_objects(), IsEmpty());
 }
 
 class RetentionTest : public ReclamationTest {
