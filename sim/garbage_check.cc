@@ -11,7 +11,8 @@
 namespace deed::sim {
 namespace {
 
-// Collection may take a fixed time for timeouts, and some rounds at the interval of an idle pool.
+// Tiny rounds drain a backlog slowly, so the timeout applies to each deletion of an old object. It
+// is a fixed time plus some rounds at the interval of an idle pool.
 constexpr Duration kCollectionTimeout = 10min;
 constexpr int kMaxIdleRoundCount = 20;
 
@@ -78,16 +79,22 @@ void CheckGarbageIsCollected(Context& context) {
     scheduler.RunUntil(has_violation, context.settings.duration);
   }
   context.reporter.Trace("waiting for the collector");
-  const std::vector<std::string> keys = context.cluster.server().objects().ListKeys();
-  const std::set<std::string> old_keys(keys.begin(), keys.end());
+  const ObjectTable& objects = context.cluster.server().objects();
+  const std::vector<std::string> keys = objects.ListKeys();
+  std::set<std::string> old_keys(keys.begin(), keys.end());
   const Duration interval = context.settings.GetCommonOptions().collector.interval;
-  const TimePoint deadline =
-      context.GetTime() + kCollectionTimeout +
-      kMaxIdleRoundCount * CollectorTuning().max_idle_interval_factor * interval;
+  const Duration timeout = kCollectionTimeout + kMaxIdleRoundCount *
+                                                    CollectorTuning().max_idle_interval_factor *
+                                                    interval;
+  TimePoint deadline = context.GetTime() + timeout;
   while (!scheduler.RunUntil(has_violation, 1s + interval)) {
     const std::string garbage = FindGarbage(context, old_keys);
     if (garbage.empty()) {
       return;
+    }
+    if (std::erase_if(old_keys, [&](const std::string& key) { return !objects.Contains(key); }) >
+        0) {
+      deadline = context.GetTime() + timeout;
     }
     context.reporter.Check(context.GetTime() < deadline,
                            "liveness: the collector never removes {}; its blocker is '{}'", garbage,
