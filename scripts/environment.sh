@@ -9,7 +9,7 @@ readonly BUILD_PACKAGES=(
   protobuf-compiler python3
   libabsl-dev libarchive-dev libboost-url1.81-dev libboost1.81-dev libcli11-dev libfmt-dev
   libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libprotobuf-dev libpugixml-dev
-  libspdlog-dev libssl-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev prometheus-cpp-dev
+  libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
 readonly TEST_PACKAGES=(awscli curl g++ gcc openssl python3-pytest python3-pytest-xdist spin)
 readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)

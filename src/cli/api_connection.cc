@@ -18,19 +18,23 @@ constexpr size_t kContentPieceBytes = size_t{1} << 20;
 template <typename T>
 Result<T> ApiConnection::NameNodeInError(Result<T> result) const {
   if (!result.ok()) {
-    return AddContext(result.status(), "node " + FormatHostPort(address_));
+    return AddContext(result.status(), "node " + FormatHostPort(endpoint_.url.address));
   }
   return result;
 }
 
 Result<std::unique_ptr<BlockingHttpCall>> ApiConnection::Start(HttpRequestHead head,
                                                                uint64_t content_length) {
-  head.target +=
-      fmt::format("{}timeout_ms={}", head.target.contains('?') ? '&' : '?', timeout_.count());
-  if (!token_.empty()) {
-    head.headers.emplace_back("Authorization", "Bearer " + token_);
+  head.target += fmt::format("{}timeout_ms={}", head.target.contains('?') ? '&' : '?',
+                             endpoint_.timeout.count());
+  if (!endpoint_.token.empty()) {
+    head.headers.emplace_back("Authorization", "Bearer " + endpoint_.token);
   }
-  auto call = std::make_unique<BlockingHttpCall>(loop_, address_, timeout_ + kResponseMargin);
+  auto call = std::make_unique<BlockingHttpCall>(loop_, endpoint_.url.address,
+                                                 endpoint_.timeout + kResponseMargin);
+  if (endpoint_.url.is_secure) {
+    call->RequireTls(endpoint_.ca_file);
+  }
   if (Status status = call->Start(head, content_length); !status.ok()) {
     return NameNodeInError<std::unique_ptr<BlockingHttpCall>>(std::move(status));
   }
@@ -65,7 +69,7 @@ Result<Cord> ApiConnection::ReadContentPiece(BlockingHttpCall& call) const {
   if (!piece.ok()) {
     return MakeError(StatusCode::kUnavailable,
                      "the response of node {} is incomplete ({}); its log names the cause",
-                     FormatHostPort(address_), piece.status().message());
+                     FormatHostPort(endpoint_.url.address), piece.status().message());
   }
   return piece;
 }

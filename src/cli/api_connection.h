@@ -17,11 +17,17 @@ struct JsonResponse {
   Json body;
 };
 
+struct ApiEndpoint {
+  OriginUrl url;
+  std::string ca_file;
+  std::string token;
+  std::chrono::milliseconds timeout{};
+};
+
 // Blocking requests to the HTTP API of one node.
 class ApiConnection {
  public:
-  ApiConnection(HostPort address, std::string token, std::chrono::milliseconds timeout)
-      : address_(std::move(address)), token_(std::move(token)), timeout_(timeout) {}
+  explicit ApiConnection(ApiEndpoint endpoint) : endpoint_(std::move(endpoint)) {}
 
   // Adds the token and timeout_ms, connects and sends the head. After an error, the node has
   // received nothing.
@@ -48,9 +54,7 @@ class ApiConnection {
   Result<Json> ReadJsonBody(BlockingHttpCall& call, int status) const;
 
   EventLoop loop_;
-  HostPort address_;
-  std::string token_;
-  std::chrono::milliseconds timeout_;
+  ApiEndpoint endpoint_;
 };
 
 }  // namespace deed

@@ -6,13 +6,30 @@
 #include <algorithm>
 #include <array>
 #include <climits>
-#include <cstdlib>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "cli/cluster_file.h"
 #include "cli/file_io.h"
+#include "store/store_config.h"
 
 namespace deed {
+namespace {
+
+constexpr size_t kMaxTokenBytes = 4096;
+
+Result<std::string> ParseToken(std::string token, std::string_view source) {
+  absl::StripAsciiWhitespace(&token);
+  if (token.empty() || token.size() > kMaxTokenBytes ||
+      !std::ranges::all_of(token, absl::ascii_isgraph)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the token in {} must be 1 to {} printable ASCII characters without spaces",
+                     source, kMaxTokenBytes);
+  }
+  return token;
+}
+
+}  // namespace
 
 Result<StoreOptions> GetStoreOptions(const CommonOptions& options) {
   StoreOptions store = options.store;
@@ -34,21 +51,17 @@ Result<StoreOptions> GetStoreOptions(const CommonOptions& options) {
   return store;
 }
 
+Result<std::string> ReadTokenFile(const std::string& path) {
+  DEED_ASSIGN_OR_RETURN(std::string text, ReadTextFile(path, kMaxTokenBytes));
+  return ParseToken(std::move(text), QuoteText(path));
+}
+
 Result<std::string> GetToken(const CommonOptions& options) {
-  constexpr size_t kMaxTokenBytes = 4096;
-  const char* variable = std::getenv("DEED_TOKEN");  // NOLINT(concurrency-mt-unsafe)
-  std::string token = variable == nullptr ? "" : variable;
   if (!options.token_file.empty()) {
-    DEED_ASSIGN_OR_RETURN(token, ReadTextFile(options.token_file, kMaxTokenBytes));
+    return ReadTokenFile(options.token_file);
   }
-  absl::StripAsciiWhitespace(&token);
-  if ((token.empty() && !options.token_file.empty()) || token.size() > kMaxTokenBytes ||
-      !std::ranges::all_of(token, absl::ascii_isgraph)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the token must be 1 to {} printable ASCII characters without spaces",
-                     kMaxTokenBytes);
-  }
-  return token;
+  const std::string text = ReadProcessEnvironment("DEED_TOKEN");
+  return text.empty() ? text : ParseToken(text, "DEED_TOKEN");
 }
 
 Result<NodeOptions> GetNodeOptions(const CommonOptions& options, NodeMode mode) {

@@ -15,6 +15,7 @@ struct CommonOptions {
   StoreOptions store;             // --pool, --endpoint, --region. Read it with GetStoreOptions.
   std::string cluster_directory;  // --dir
   std::string node_url;           // --node
+  std::string node_ca_file;       // --node-ca-file
   std::string token_file;         // --token-file. Read it with GetToken.
   std::string server_id;          // --server-id
   std::chrono::milliseconds timeout = kDefaultTimeout;
@@ -24,6 +25,9 @@ struct CommonOptions {
 // Returns the store options of the flags, completed from cluster.json if --dir is given. The
 // library completes the rest from the environment.
 Result<StoreOptions> GetStoreOptions(const CommonOptions& options);
+
+// Returns the token in the file at `path`, without surrounding whitespace.
+Result<std::string> ReadTokenFile(const std::string& path);
 
 // Returns the bearer token from --token-file or DEED_TOKEN, or an empty string if there is none.
 Result<std::string> GetToken(const CommonOptions& options);

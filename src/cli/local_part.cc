@@ -65,6 +65,11 @@ Result<LocalPart> ScanDirectory(const fs::path& directory) {
 }
 
 Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
+  uint64_t total_bytes = 0;
+  for (const FileInfo& file : part.files) {
+    total_bytes += file.size;
+  }
+  TransferProgress progress("uploading", total_bytes);
   for (const FileInfo& file : part.files) {
     const fs::path path = part.directory / file.path;
     const auto describe_change = [&] {
@@ -75,6 +80,7 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
     uint64_t size = 0;
     DEED_RETURN_IF_ERROR(ReadFilePieces(path, [&](std::string_view piece) {
       size += piece.size();
+      progress.AddBytes(piece.size());
       return size <= file.size ? sink.Append(piece) : describe_change();
     }));
     if (size != file.size) {
@@ -133,10 +139,12 @@ Status DirectoryWriter::BeginFile(std::string_view path, uint64_t /*size*/) {
 }
 
 Status DirectoryWriter::Append(std::string_view bytes) {
+  progress_.AddBytes(bytes.size());
   return WriteBytes(file_.get(), file_path_, bytes);
 }
 
 Status DirectoryWriter::Finish() {
+  progress_.Erase();
   DEED_RETURN_IF_ERROR(CloseFile());
   DEED_RETURN_IF_ERROR(SyncContent());
   std::error_code error;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/file_io.h"
+#include "cli/progress.h"
 #include "deed/part.h"
 #include "deed/status.h"
 #include "server/tar/file_sink.h"
@@ -50,6 +51,7 @@ class DirectoryWriter final : public FileSink {
   std::filesystem::path file_path_;
   size_t file_count_ = 0;
   FileHandle file_{nullptr, std::fclose};
+  TransferProgress progress_{"downloading"};
 };
 
 }  // namespace deed

@@ -1,8 +1,7 @@
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "cli/commands.h"
+#include "cli/logging.h"
 #include "cli/program.h"
 
 namespace {
@@ -19,7 +18,7 @@ void RaiseOpenFileLimit() {
 }  // namespace
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("deed"));
+  deed::InstallLogger();
   RaiseOpenFileLimit();
 
   deed::Program program;

@@ -21,6 +21,8 @@ struct NodeArguments {
   std::string listen_address = "127.0.0.1:9100";
   std::string peer_listen = NodeOptions().peer_listen;
   std::string peer_advertise;
+  TlsFiles tls;
+  std::string read_token_file;
   NodeSettings settings;
 };
 
@@ -31,6 +33,16 @@ Result<ApiServerOptions> GetServerOptions(const CommonOptions& options,
   // Leaves half of the node's buffer to publishes, whatever clients have staged.
   server.uploads.max_bytes = arguments.settings.buffer_limit_bytes / 2;
   DEED_ASSIGN_OR_RETURN(server.token, GetToken(options));
+  if (!arguments.read_token_file.empty()) {
+    DEED_ASSIGN_OR_RETURN(server.read_token, ReadTokenFile(arguments.read_token_file));
+  }
+  if (arguments.tls.certificate_file.empty() != arguments.tls.key_file.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--tls-certificate-file and --tls-key-file require each other");
+  }
+  if (!arguments.tls.key_file.empty()) {
+    server.http.tls = arguments.tls;
+  }
   DEED_RETURN_IF_ERROR(ValidateApiServerOptions(server));
   return server;
 }
@@ -63,7 +75,7 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
   DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
   DEED_ASSIGN_OR_RETURN(const auto server, ApiServer::Start(*node, server_options));
-  const Json ready = {{"url", "http://" + server->GetAddress()},
+  const Json ready = {{"url", server->GetUrl()},
                       {"server_id", status.server_id},
                       {"peer_address", status.peer_address},
                       {"pid", getpid()}};
@@ -95,6 +107,16 @@ void AddNodeCommand(Program& program) {
   command
       .add_option("--peer-advertise", arguments->peer_advertise, "Address that other nodes dial")
       ->type_name("HOST[:PORT]");
+  command
+      .add_option("--tls-certificate-file", arguments->tls.certificate_file,
+                  "PEM certificate chain; enables HTTPS")
+      ->type_name("FILE");
+  command.add_option("--tls-key-file", arguments->tls.key_file, "Its unencrypted PEM key")
+      ->type_name("FILE");
+  command
+      .add_option("--read-token-file", arguments->read_token_file,
+                  "API bearer token that permits only reads")
+      ->type_name("FILE");
   arguments->settings.AddOptions(command);
 }
 

@@ -17,6 +17,12 @@ void NodeSettings::AddOptions(CLI::App& command) {
                      "Smaller files share objects; fixed when the pool is created"),
       AddBytesOption(command, "--chunk-size", pool.chunk_bytes,
                      "Chunk size of larger files; fixed when the pool is created"),
+      AddSecondsOption(command, "--receipt-retention", pool.receipt_retention,
+                       "Time for which outcomes are kept; fixed when the pool is created"),
+      command
+          .add_option("--member-shards", pool.member_shard_count,
+                      "Objects that list the nodes; fixed when the pool is created")
+          ->capture_default_str(),
       AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
                      "Bound on the file bytes that the node buffers"),
       command.add_option("--http-threads", http_thread_count, "Threads that serve the API")

@@ -7,6 +7,8 @@
 #include <cstdio>
 #include <utility>
 
+#include "base/errors.h"
+#include "cli/config_file.h"
 #include "cli/file_io.h"
 
 namespace deed {
@@ -25,7 +27,10 @@ CLI::App& Program::AddGroup(const std::string& name, const std::string& descript
 CLI::App& Program::AddCommand(const std::string& name, const std::string& description,
                               Action action, CLI::App* group) {
   CLI::App& command = *(group == nullptr ? app_ : *group).add_subcommand(name, description);
-  command.callback([this, action = std::move(action)] { selected_action_ = action; });
+  command.callback([this, &command, action = std::move(action)] {
+    selected_command_ = &command;
+    selected_action_ = action;
+  });
   AddCommonOptions(command);
   return command;
 }
@@ -44,25 +49,59 @@ int Program::Run(int argc, char** argv) {
     fmt::print(stderr, "{}", app_.help());
     return std::to_underlying(ExitCode::kInvalidInput);
   }
-  Result<ExitCode> result = selected_action_(options_);
+  Result<ExitCode> result = RunSelectedAction();
   if (result.ok() && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
     result = MakeFileError("write", "standard output", errno);
   }
   return std::to_underlying(result.ok() ? *result : PrintError(options_, result.status()));
 }
 
+Result<ExitCode> Program::RunSelectedAction() {
+  if (config_path_) {
+    CLI::App& node_command = *app_.get_subcommand("node");
+    const auto is_skipped = [&](const std::string& name) {
+      const auto is_given = [&](const CLI::App& command) {
+        const CLI::Option* option = command.get_option_no_throw(name);
+        return option != nullptr && option->count() > 0;
+      };
+      // Other commands share the node's common options, but must not assume its identity.
+      return is_given(app_) || is_given(*selected_command_) ||
+             (name == "--server-id" && selected_command_ != &node_command);
+    };
+    DEED_RETURN_IF_ERROR(ApplyConfigFile(*config_path_, node_command, is_skipped));
+  }
+  return selected_action_(options_);
+}
+
 void Program::AddCommonOptions(CLI::App& command) {
   const std::string group = "Common options";
   const auto add_text = [&](const char* name, std::string& value, const char* type_name,
                             const char* description) {
-    command.add_option(name, value, description)->type_name(type_name)->group(group);
+    return command.add_option(name, value, description)->type_name(type_name)->group(group);
   };
+  command.add_option("--config", config_path_, "TOML file of node options; flags override it")
+      ->type_name("FILE")
+      ->group(group)
+      ->configurable(false);
   add_text("--pool", options_.store.pool_url, "URL", "s3://BUCKET/PREFIX (default: DEED_POOL)");
   add_text("--endpoint", options_.store.endpoint, "URL", "Store (default: AWS_ENDPOINT_URL)");
   add_text("--region", options_.store.region, "REGION", "Signing region (default: AWS_REGION)");
+  add_text("--ca-file", options_.store.ca_file, "FILE",
+           "Trust anchors for the store (default: AWS_CA_BUNDLE)");
+  const auto set_addressing_style = [this](const std::string& style) {
+    options_.store.addressing_style =
+        style == "path" ? AddressingStyle::kPath : AddressingStyle::kVirtualHost;
+  };
+  command
+      .add_option_function<std::string>("--addressing-style", set_addressing_style,
+                                        "Position of the bucket in the store's URLs")
+      ->check(CLI::IsMember({"path", "virtual"}))
+      ->group(group);
   add_text("--dir", options_.cluster_directory, "DIR",
            "Local cluster; supplies the pool, the endpoint and the credentials");
-  add_text("--node", options_.node_url, "URL", "Go through this node instead of embedding one");
+  add_text("--node", options_.node_url, "URL", "Go through this node instead of embedding one")
+      ->configurable(false);
+  add_text("--node-ca-file", options_.node_ca_file, "FILE", "Trust anchors for an https:// --node");
   add_text("--token-file", options_.token_file, "FILE", "API bearer token (default: DEED_TOKEN)");
   add_text("--server-id", options_.server_id, "ID", "Owner of the parts that this process binds");
   AddSecondsOption(command, "--timeout", options_.timeout, "Bound on each wait")->group(group);

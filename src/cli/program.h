@@ -5,6 +5,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "cli/common_options.h"
@@ -33,9 +34,12 @@ class Program {
 
  private:
   void AddCommonOptions(CLI::App& command);
+  Result<ExitCode> RunSelectedAction();
 
   CLI::App app_;
   CommonOptions options_;
+  std::optional<std::string> config_path_;
+  const CLI::App* selected_command_ = nullptr;
   Action selected_action_;
 };
 

@@ -49,7 +49,14 @@ Status FetchPart(const CommonOptions& options, const ReadArguments& arguments, C
 }
 
 Status PrintFile(const CommonOptions& /*options*/, const ReadArguments& arguments, Client& client) {
-  return client.ReadFile(arguments.part, arguments.range, [](std::string_view bytes) {
+  TransferProgress progress("downloading");
+  // A program that reads a pipe may write to the same terminal.
+  std::error_code ignored;
+  const bool shows_progress = std::filesystem::is_regular_file("/dev/stdout", ignored);
+  return client.ReadFile(arguments.part, arguments.range, [&](std::string_view bytes) {
+    if (shows_progress) {
+      progress.AddBytes(bytes.size());
+    }
     return WriteBytes(stdout, "standard output", bytes);
   });
 }

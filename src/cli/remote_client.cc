@@ -1,5 +1,3 @@
-#include <absl/strings/strip.h>
-
 #include <limits>
 #include <tuple>
 #include <utility>
@@ -66,8 +64,7 @@ class TarUploader final : public FileSink {
 
 class RemoteClient final : public Client {
  public:
-  RemoteClient(HostPort address, std::string token, std::chrono::milliseconds timeout)
-      : api_(std::move(address), std::move(token), timeout) {}
+  explicit RemoteClient(ApiEndpoint endpoint) : api_(std::move(endpoint)) {}
 
   ~RemoteClient() override {
     for (const std::string& path : upload_paths_) {
@@ -201,16 +198,15 @@ class RemoteClient final : public Client {
 }  // namespace
 
 Result<std::unique_ptr<Client>> CreateRemoteClient(const CommonOptions& options) {
-  absl::string_view authority = absl::StripSuffix(options.node_url, "/");
-  absl::ConsumePrefix(&authority, "http://");
-  Result<HostPort> address = ParseHostPort(ToStdView(authority), /*default_port=*/80);
-  if (!address.ok()) {
-    return MakeError(StatusCode::kInvalidArgument, "--node must be http://HOST[:PORT], not {}",
-                     QuoteText(options.node_url));
+  const std::string& text = options.node_url;
+  const Result<OriginUrl> url = ParseOriginUrl(text.contains("://") ? text : "http://" + text);
+  if (!url.ok()) {
+    return MakeError(StatusCode::kInvalidArgument, "--node must be http(s)://HOST[:PORT], not {}",
+                     QuoteText(text));
   }
   DEED_ASSIGN_OR_RETURN(std::string token, GetToken(options));
-  return std::unique_ptr<Client>(
-      std::make_unique<RemoteClient>(*std::move(address), std::move(token), options.timeout));
+  return std::unique_ptr<Client>(std::make_unique<RemoteClient>(
+      ApiEndpoint{*url, options.node_ca_file, std::move(token), options.timeout}));
 }
 
 }  // namespace deed

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "net/dialer.h"
+#include "net/http_tls.h"
 #include "net/http_wire.h"
 #include "runtime/combinators.h"
 
@@ -40,6 +41,10 @@ Status BlockingHttpCall::Start(const HttpRequestHead& head, uint64_t content_len
     }
     DEED_CO_ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, *std::move(connected));
     stream->SetIdleTimeout(idle_timeout_);
+    if (ca_file_) {
+      DEED_CO_ASSIGN_OR_RETURN(const TlsContext context, CreateVerifyingContext(*ca_file_));
+      DEED_CO_RETURN_IF_ERROR(co_await RunClientHandshake(*stream, context, address_.host));
+    }
     connection_ = std::make_unique<Connection>(std::move(stream));
     co_return co_await connection_->stream->Write(Cord(text + "\r\n"));
   });
@@ -48,10 +53,13 @@ Status BlockingHttpCall::Start(const HttpRequestHead& head, uint64_t content_len
 Status BlockingHttpCall::WriteBody(Cord bytes) {
   return loop_.RunBlocking([&]() -> Task<Status> {
     boost::system::error_code ignored;
-    if (connection_->stream->GetSocket().available(ignored) > 0) {
+    Stream& stream = *connection_->stream;
+    // Under TLS, received bytes may be a session ticket instead of a response.
+    if (stream.GetSocket().available(ignored) > 0 &&
+        (!ca_file_ || (co_await stream.ReadMoreInput(loop_.GetTime() + 1ms)).ok())) {
       co_return MakeError(StatusCode::kUnavailable, "the server stopped reading the request");
     }
-    co_return co_await connection_->stream->Write(std::move(bytes));
+    co_return co_await stream.Write(std::move(bytes));
   });
 }
 

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "deed/status.h"
 #include "net/http_message.h"
@@ -11,13 +13,16 @@
 
 namespace deed {
 
-// One plain HTTP request on a connection of its own, with both bodies streamed from bounded memory.
+// One HTTP request on a connection of its own, with both bodies streamed from bounded memory.
 // Call it from any thread except the loop's.
 class BlockingHttpCall {
  public:
   // `idle_timeout` bounds each wait for the server.
   BlockingHttpCall(EventLoop& loop, HostPort address, Duration idle_timeout);
   ~BlockingHttpCall();
+
+  // Selects HTTPS; call it before Start. An empty `ca_file` selects the system's trust anchors.
+  void RequireTls(std::string ca_file) { ca_file_ = std::move(ca_file); }
 
   // Connects and sends the head. If it fails, the server has received no complete request.
   Status Start(const HttpRequestHead& head, uint64_t content_length);
@@ -37,6 +42,7 @@ class BlockingHttpCall {
   EventLoop& loop_;
   HostPort address_;
   Duration idle_timeout_;
+  std::optional<std::string> ca_file_;  // Unset for plain HTTP.
   std::unique_ptr<Connection> connection_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
-#include <openssl/ssl.h>
 
 #include <algorithm>
 #include <deque>
@@ -10,6 +9,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "net/http_client_connection.h"
+#include "net/http_tls.h"
 #include "net/http_wire.h"
 
 namespace deed {
@@ -199,41 +199,22 @@ class PooledHttpClient final : public HttpClient {
   std::shared_ptr<ConnectionPool> pool_;
 };
 
-Result<TlsContext> CreateVerifyingContext(const std::string& ca_file) {
-  TlsContext context = CreateTlsContext();
-  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-  if ((ca_file.empty() ? SSL_CTX_set_default_verify_paths(context.get())
-                       : SSL_CTX_load_verify_file(context.get(), ca_file.c_str())) != 1) {
-    return MakeError(StatusCode::kMisconfigured, "cannot load PEM certificates from ca_file {}",
-                     QuoteText(ca_file));
-  }
-  return context;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<HttpClient>> HttpClient::Create(EventLoop& loop, HttpClientOptions options) {
-  absl::string_view authority = absl::StripSuffix(options.base_url, "/");
-  const bool is_secure = absl::ConsumePrefix(&authority, "https://");
-  const uint16_t default_port = is_secure ? 443 : 80;
-  const bool has_scheme = is_secure || absl::ConsumePrefix(&authority, "http://");
-  const Result<HostPort> address = ParseHostPort(ToStdView(authority), default_port);
-  if (!has_scheme || !address.ok()) {
-    return MakeError(StatusCode::kInvalidArgument, "URL {} must be http(s)://HOST[:PORT]",
-                     QuoteText(options.base_url));
-  }
+  DEED_ASSIGN_OR_RETURN(const OriginUrl url, ParseOriginUrl(options.base_url));
   if (options.max_connection_count == 0) {
     return MakeError(StatusCode::kInvalidArgument, "max_connection_count must be at least 1");
   }
   HttpOrigin origin{.loop = loop,
-                    .host = address->host,
-                    .dialer = Dialer(loop, *address),
+                    .host = url.address.host,
+                    .dialer = Dialer(loop, url.address),
                     .max_response_bytes = options.max_response_bytes};
-  if (is_secure) {
+  if (url.is_secure) {
     DEED_ASSIGN_OR_RETURN(origin.tls_context, CreateVerifyingContext(options.ca_file));
   }
   return std::unique_ptr<HttpClient>(std::make_unique<PooledHttpClient>(
-      std::string(absl::StripSuffix(authority, fmt::format(":{}", default_port))),
+      std::string(absl::StripSuffix(FormatHostPort(url.address), url.is_secure ? ":443" : ":80")),
       std::make_shared<ConnectionPool>(std::move(origin), options.max_connection_count)));
 }
 

@@ -1,9 +1,7 @@
 #include "net/http_client_connection.h"
 
-#include <openssl/ssl.h>
-#include <openssl/x509v3.h>
-
 #include "base/errors.h"
+#include "net/http_tls.h"
 #include "net/http_wire.h"
 #include "runtime/combinators.h"
 
@@ -48,17 +46,7 @@ Task<Status> HttpClientConnection::Connect() {
   if (origin_.tls_context == nullptr) {
     co_return Status();
   }
-  SSL* tls = stream_->EnableTls(origin_.tls_context.get());
-  SSL_set_connect_state(tls);
-  const char* host = origin_.host.c_str();
-  // An IP address is checked against the certificate's addresses, and is not a valid SNI value.
-  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host) != 1) {
-    SSL_set_hostflags(tls, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
-    if (SSL_set1_host(tls, host) != 1 || SSL_set_tlsext_host_name(tls, host) != 1) {
-      co_return MakeError(StatusCode::kMisconfigured, "host name is not valid for TLS");
-    }
-  }
-  co_return co_await stream_->RunHandshake();
+  co_return co_await RunClientHandshake(*stream_, origin_.tls_context, origin_.host);
 }
 
 Task<Result<HttpResponse>> HttpClientConnection::Exchange(Cord request, bool is_head_request) {

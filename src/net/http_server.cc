@@ -8,12 +8,15 @@
 
 #include "base/errors.h"
 #include "net/http_server_connection.h"
+#include "net/http_tls.h"
 #include "net/listener.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 constexpr Duration kConnectionLimitPollInterval = 10ms;
+constexpr Duration kHandshakeTimeout = 30s;
 
 class ThreadedHttpServer final : public HttpServer {
  public:
@@ -33,6 +36,9 @@ class ThreadedHttpServer final : public HttpServer {
   }
 
   Status Listen() {
+    if (options_.tls) {
+      DEED_ASSIGN_OR_RETURN(tls_context_, CreateServerContext(*options_.tls));
+    }
     Worker& worker = workers_.front();
     return worker.loop.RunBlocking([&]() -> Task<Status> {
       DEED_CO_ASSIGN_OR_RETURN(Listener listener,
@@ -44,6 +50,7 @@ class ThreadedHttpServer final : public HttpServer {
   }
 
   const std::string& GetAddress() const override { return address_; }
+  std::string GetUrl() const override { return (options_.tls ? "https://" : "http://") + address_; }
 
  private:
   struct Worker {
@@ -74,11 +81,19 @@ class ThreadedHttpServer final : public HttpServer {
     const absl::Cleanup release_slot = [this] { --connection_count_; };
     Stream stream(loop, std::move(socket));
     stream.SetIdleTimeout(options_.idle_timeout);
+    if (tls_context_ != nullptr) {
+      const std::optional<Status> handshake = co_await RunWithDeadline(
+          loop, RunServerHandshake(stream, tls_context_), loop.GetTime() + kHandshakeTimeout);
+      if (!handshake || !handshake->ok()) {
+        co_return;
+      }
+    }
     co_await ServeHttpConnection(loop, stream, handler_);
   }
 
   HttpServerOptions options_;
   Handler handler_;
+  TlsContext tls_context_;  // Null for plain HTTP.
   std::string address_;
   std::atomic<size_t> connection_count_ = 0;
   std::deque<Worker> workers_;
@@ -95,6 +110,8 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(HttpServerOptions options,
   DEED_RETURN_IF_ERROR(server->Listen());
   return std::unique_ptr<HttpServer>(std::move(server));
 }
+
+Status ValidateTlsFiles(const TlsFiles& files) { return CreateServerContext(files).status(); }
 
 Result<bool> IsLoopbackAddress(const std::string& listen_address) {
   DEED_ASSIGN_OR_RETURN(const HostPort address, ParseHostPort(listen_address));

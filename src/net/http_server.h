@@ -44,12 +44,23 @@ class HttpExchange {
   virtual Task<> WaitForDisconnect(TimePoint deadline) = 0;
 };
 
+// Paths of PEM files, which are read once, when the server starts.
+struct TlsFiles {
+  std::string certificate_file;  // The server's certificate, then any intermediates.
+  std::string key_file;
+};
+
+// Fails unless both files load and the key belongs to the certificate.
+Status ValidateTlsFiles(const TlsFiles& files);
+
 struct HttpServerOptions {
   std::string listen_address = "127.0.0.1:0";  // HOST:PORT; port 0 selects a free port.
   size_t thread_count = 1;
   size_t max_connection_count = 16'384;
   // Bounds each wait for the client: between requests, and for progress within one.
   Duration idle_timeout = 120s;
+  // If set, the server accepts only HTTPS.
+  std::optional<TlsFiles> tls = {};
 };
 
 // An HTTP/1.1 server on its own threads, each with an EventLoop. The destructor closes all
@@ -65,6 +76,9 @@ class HttpServer {
 
   // Returns HOST:PORT with the bound port.
   virtual const std::string& GetAddress() const = 0;
+
+  // Returns http(s)://HOST:PORT.
+  virtual std::string GetUrl() const = 0;
 };
 
 // Returns true if the host of HOST:PORT resolves to loopback addresses only.

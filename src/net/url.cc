@@ -1,6 +1,9 @@
 #include "net/url.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
 #include <boost/url/encode.hpp>
@@ -107,6 +110,26 @@ Result<HostPort> ParseHostPort(std::string_view address, std::optional<uint16_t>
 std::string FormatHostPort(const HostPort& address) {
   return address.host.contains(':') ? fmt::format("[{}]:{}", address.host, address.port)
                                     : fmt::format("{}:{}", address.host, address.port);
+}
+
+Result<OriginUrl> ParseOriginUrl(std::string_view url) {
+  absl::string_view authority = absl::StripSuffix(ToAbslView(url), "/");
+  const bool is_secure = absl::ConsumePrefix(&authority, "https://");
+  const bool has_scheme = is_secure || absl::ConsumePrefix(&authority, "http://");
+  const Result<HostPort> address = ParseHostPort(ToStdView(authority), is_secure ? 443 : 80);
+  if (!has_scheme || !address.ok()) {
+    return MakeError(StatusCode::kInvalidArgument, "URL {} must be http(s)://HOST[:PORT]",
+                     QuoteText(url));
+  }
+  return OriginUrl{*address, is_secure};
+}
+
+bool IsLoopbackHost(const std::string& host) {
+  in_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1) {
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  return host == "::1" || absl::EqualsIgnoreCase(host, "localhost");
 }
 
 }  // namespace deed

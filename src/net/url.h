@@ -47,4 +47,15 @@ Result<HostPort> ParseHostPort(std::string_view address,
 
 std::string FormatHostPort(const HostPort& address);
 
+struct OriginUrl {
+  HostPort address;
+  bool is_secure = false;
+};
+
+// Parses http(s)://HOST[:PORT][/].
+Result<OriginUrl> ParseOriginUrl(std::string_view url);
+
+// Returns true for "localhost" and loopback IP addresses. Resolves no name.
+bool IsLoopbackHost(const std::string& host);
+
 }  // namespace deed

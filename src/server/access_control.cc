@@ -1,7 +1,6 @@
 #include "server/access_control.h"
 
 #include <absl/strings/match.h>
-#include <arpa/inet.h>
 #include <openssl/crypto.h>
 
 #include "base/errors.h"
@@ -10,38 +9,24 @@
 #include "runtime/hash.h"
 
 namespace deed {
-namespace {
-
-// Resolves no name: what DNS answers is under the control of the page's author.
-bool IsLoopbackHost(const std::string& host) {
-  in_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1) {
-    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  }
-  return host == "::1" || absl::EqualsIgnoreCase(host, "localhost");
-}
-
-}  // namespace
-
-Status CheckBearerToken(const HttpHeaders& headers, std::string_view token) {
+bool HasBearerToken(const HttpHeaders& headers, std::string_view token) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view value = FindHeader(headers, "Authorization").value_or("");
-  if (absl::StartsWithIgnoreCase(ToAbslView(value), ToAbslView(kScheme))) {
-    // Digests have equal lengths, so the comparison does not reveal the token's.
-    const auto expected = ComputeSha256(token);
-    const auto actual = ComputeSha256(value.substr(kScheme.size()));
-    if (CRYPTO_memcmp(expected.data(), actual.data(), expected.size()) == 0) {
-      return {};
-    }
+  if (token.empty() || !absl::StartsWithIgnoreCase(ToAbslView(value), ToAbslView(kScheme))) {
+    return false;
   }
-  return MakeError(StatusCode::kPermissionDenied,
-                   "the bearer token in the Authorization header is missing or wrong");
+  // Digests have equal lengths, so the comparison does not reveal the token's.
+  const auto expected = ComputeSha256(token);
+  const auto actual = ComputeSha256(value.substr(kScheme.size()));
+  return CRYPTO_memcmp(expected.data(), actual.data(), expected.size()) == 0;
 }
 
 Status CheckLocalClient(const HttpHeaders& headers) {
-  if (FindHeader(headers, "Origin")) {
+  if (FindHeader(headers, "Origin") ||
+      FindHeader(headers, "Sec-Fetch-Site").value_or("none") != "none") {
     return MakeError(StatusCode::kPermissionDenied,
-                     "an API without a token refuses requests with an Origin header");
+                     "an API without a token refuses requests of web pages, which have an Origin "
+                     "or Sec-Fetch-Site header");
   }
   const std::string_view host = FindHeader(headers, "Host").value_or("localhost");
   const Result<HostPort> address = ParseHostPort(host, /*default_port=*/80);

@@ -7,11 +7,13 @@
 
 namespace deed {
 
-// Requires "Authorization: Bearer `token`". The time taken does not depend on where they differ.
-Status CheckBearerToken(const HttpHeaders& headers, std::string_view token);
+// Returns true if `token` is not empty and `headers` has "Authorization: Bearer `token`". The time
+// taken does not depend on where they differ.
+bool HasBearerToken(const HttpHeaders& headers, std::string_view token);
 
 // Guards an API that has no token against web pages, which can reach loopback through the user's
-// browser: a cross-site request has an Origin header, and a rebound DNS name shows in Host.
+// browser: a page's request has an Origin or Sec-Fetch-Site header, and a rebound DNS name shows in
+// Host.
 Status CheckLocalClient(const HttpHeaders& headers);
 
 }  // namespace deed

@@ -14,13 +14,17 @@ namespace deed {
 
 Status ValidateApiServerOptions(const ApiServerOptions& options) {
   DEED_ASSIGN_OR_RETURN(const bool is_loopback, IsLoopbackAddress(options.http.listen_address));
-  if (!is_loopback && options.token.empty()) {
+  if (!is_loopback && options.token.empty() && options.read_token.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "listen address {} is not loopback, so the API needs a bearer token: use "
                      "--token-file or DEED_TOKEN",
                      QuoteText(options.http.listen_address));
   }
-  return {};
+  if (!options.token.empty() && options.token == options.read_token) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the read-only token must differ from the read-write token");
+  }
+  return options.http.tls ? ValidateTlsFiles(*options.http.tls) : Status();
 }
 
 Result<std::unique_ptr<ApiServer>> ApiServer::Start(Node& node, const ApiServerOptions& options) {
@@ -34,6 +38,7 @@ Result<std::unique_ptr<ApiServer>> ApiServer::Start(Node& node, const ApiServerO
 
 ApiServer::ApiServer(Node& node, const ApiServerOptions& options)
     : token_(options.token),
+      read_token_(options.read_token),
       context_(std::make_unique<ApiContext>(node, options.body_limit_bytes, options.uploads)) {}
 
 ApiServer::~ApiServer() = default;
@@ -59,16 +64,23 @@ Task<> ApiServer::HandleExchange(HttpExchange& exchange) {
 
 Task<Status> ApiServer::AdmitRequest(ApiRequest& request) {
   const HttpRequestHead& head = request.exchange.GetRequest();
-  if (token_.empty()) {
+  const bool is_health_check = head.target == "/healthz";  // Load balancers send no token.
+  if (token_.empty() && read_token_.empty()) {
     if (const Status access = CheckLocalClient(head.headers); !access.ok()) {
       co_return co_await request.RespondWithError(access, 403);
     }
-  } else if (head.target != "/healthz") {  // Load balancers probe it without credentials.
-    if (const Status access = CheckBearerToken(head.headers, token_); !access.ok()) {
-      co_return co_await request.RespondWithError(access, 401, {{"WWW-Authenticate", "Bearer"}});
+  } else if (HasBearerToken(head.headers, read_token_)) {
+    if (head.method != "GET" && head.method != "HEAD") {
+      co_return co_await request.RespondWithError(
+          {StatusCode::kPermissionDenied, "the read-only token permits only GET and HEAD"}, 403);
     }
+  } else if (!is_health_check && !HasBearerToken(head.headers, token_)) {
+    co_return co_await request.RespondWithError(
+        {StatusCode::kPermissionDenied,
+         "the bearer token in the Authorization header is missing or wrong"},
+        401, {{"WWW-Authenticate", "Bearer"}});
   }
-  if (is_draining_) {
+  if (is_draining_ || (is_unready_ && is_health_check)) {
     co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
   }
   co_return co_await RouteRequest(request);

@@ -19,14 +19,16 @@ struct ApiRequest;
 
 struct ApiServerOptions {
   HttpServerOptions http;
-  // The bearer token that requests must carry. Required unless the listener is on loopback.
+  // Bearer tokens, which differ. If either is set, every request must carry one. One is required
+  // unless the listener is on loopback.
   std::string token;
+  std::string read_token;  // Permits only GET and HEAD.
   // Bound on buffered request bodies, and separately on buffered file content of responses.
   uint64_t body_limit_bytes = uint64_t{256} << 20;
   UploadLimits uploads;
 };
 
-// Fails if the options would expose an API without a token.
+// Fails if the options would expose an API without a token, or name unusable TLS files.
 Status ValidateApiServerOptions(const ApiServerOptions& options);
 
 // The HTTP API of one node; see docs/http-api.md. The destructor cancels the running requests.
@@ -38,6 +40,10 @@ class ApiServer {
 
   // Returns HOST:PORT with the bound port.
   const std::string& GetAddress() const { return http_server_->GetAddress(); }
+  std::string GetUrl() const { return http_server_->GetUrl(); }
+
+  // Answers /healthz with 503 from now on, and still serves all other requests.
+  void ReportUnready() { is_unready_ = true; }
 
   // Answers new requests with 503 from now on, and waits for the running ones to end. Returns false
   // if `timeout` passes first.
@@ -51,7 +57,9 @@ class ApiServer {
   void EndRequest();
 
   std::string token_;
+  std::string read_token_;
   std::unique_ptr<ApiContext> context_;
+  std::atomic<bool> is_unready_ = false;
   std::atomic<bool> is_draining_ = false;
   std::mutex drain_mutex_;
   std::condition_variable request_ended_;

@@ -8,6 +8,7 @@ import json
 import os
 import re
 import signal
+import ssl
 import subprocess
 import tarfile
 import time
@@ -127,13 +128,18 @@ class Response:
         return self.expect(200).json["parts"][0]["version"]
 
 
-def send_request(url, method, path, body=None, headers=None, **query):
+def send_request(url, method, path, body=None, headers=None, ca_file=None, **query):
     """Sends one request on a new connection. A dictionary `body` is sent as JSON."""
     if isinstance(body, dict):
         body = json.dumps(body).encode()
     if query:
         path += "?" + urllib.parse.urlencode(query)
-    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=TIMEOUT_S)
+    scheme, _, address = url.rpartition("://")
+    if scheme == "https":
+        context = ssl.create_default_context(cafile=ca_file)
+        connection = http.client.HTTPSConnection(address, timeout=TIMEOUT_S, context=context)
+    else:
+        connection = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
     with contextlib.closing(connection):
         connection.request(method, path, body, headers or {})
         response = connection.getresponse()
@@ -190,6 +196,33 @@ class Node:
     def kill(self, signal_number=signal.SIGKILL):
         self.send_signal(signal_number)
         wait_until(lambda: not is_running(self.description["pid"]))
+
+
+@contextlib.contextmanager
+def run_node(log_path, *arguments, env=None):
+    """Runs `deed node` outside any cluster.json. Yields its Node, and expects a clean exit."""
+    with open(log_path, "wb") as log:
+        command = [DEED, "node", *map(str, arguments)]
+        process = subprocess.Popen(
+            command, env=create_environment(env), stdout=subprocess.PIPE, stderr=log
+        )
+    with process:
+        try:
+            ready_line = process.stdout.readline()
+            assert ready_line, log_path.read_text()
+            yield Node(json.loads(ready_line))
+        finally:
+            process.terminate()
+    assert process.returncode == 0, log_path.read_text()
+
+
+def create_certificate(directory, name, address="127.0.0.1"):
+    """Returns the paths of a new self-signed certificate for `address` and of its key."""
+    certificate, key = directory / f"{name}.pem", directory / f"{name}.key"
+    command = ["openssl", "req", "-x509", "-nodes", "-subj", f"/CN={name}", "-newkey", "ed25519"]
+    command += ["-addext", f"subjectAltName=IP:{address}", "-out", certificate, "-keyout", key]
+    subprocess.run(command, check=True, capture_output=True)
+    return certificate, key
 
 
 class Cluster:
