@@ -101,6 +101,9 @@ void Leader::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
   DEED_CHECK(led.term == change.term());
   led.state.Apply(change, slot);
   led.appended_position = slot.sequence() + 1;
+  if (change_observer_) {
+    change_observer_(led, change);
+  }
   while (!led.unproven_edits.empty() &&
          led.unproven_edits.front().position <= writer_.proven_position()) {
     led.unproven_edits.pop_front();

@@ -64,6 +64,10 @@ class Leader {
   bool is_busy() const { return is_busy_; }
   Task<Status> WaitUntilIdle(TimePoint deadline);
 
+  // `observer` is called after each change is applied to its namespace. It may be null.
+  using ChangeObserver = std::function<void(const LedNamespace&, const pb::Change&)>;
+  void SetChangeObserver(ChangeObserver observer) { change_observer_ = std::move(observer); }
+
   // Answers a query after the proofs that S15 requires.
   Task<pb::Reply> Query(LedNamespacePointer led, const pb::Request& request, TimePoint deadline);
 
@@ -114,6 +118,7 @@ class Leader {
   bool is_stopped_ = false;
   bool is_busy_ = false;
   Condition idle_;
+  ChangeObserver change_observer_;
   std::map<std::string, LedNamespacePointer, std::less<>> namespaces_;
   std::vector<LedNamespacePointer> adopted_terms_;
   TimePoint first_adoption_time_ = kNoDeadline;

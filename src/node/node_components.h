@@ -25,6 +25,7 @@ struct NodeComponents {
   NodeReferences references{context.pool, own_log, epochs, holds};
   NodeCollectorHost collector_host{context, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
+  TaskScope repacker{context.runtime};
 };
 
 }  // namespace deed

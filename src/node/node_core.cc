@@ -13,6 +13,7 @@
 #include "deed/limits.h"
 #include "node/namespace_listing.h"
 #include "node/node_components.h"
+#include "node/repacker.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -85,12 +86,14 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->collector_host.CreateActor();
     components_->collector->Start();
+    components_->repacker.Spawn(RunRepacker(*components_));
   }
   co_return Status();
 }
 
 Task<> NodeCore::Close(TimePoint deadline) {
   components_->collector = nullptr;
+  components_->repacker.CancelAll();
   co_await components_->own_log.Close(deadline);
   is_closed_.Set(true);
 }

@@ -36,6 +36,12 @@ struct NodeTuning {
   size_t min_offloaded_part_count = 2000;
   // A large record is split into changes of at most this many parts.
   int max_parts_per_change = 1000;
+
+  // The least time between two passes of the repacker, and from the last change of an object's
+  // references to its repack. It exceeds the time for which a new part waits for its first merge.
+  Duration min_repack_delay = 4s;
+  // Repacking starts when segments and packs hold this much garbage per used byte.
+  double max_garbage_fraction = 0.15;
 };
 
 }  // namespace deed

@@ -1,0 +1,95 @@
+#include "node/location_table.h"
+
+#include <ranges>
+#include <utility>
+
+#include "gc/run_format.h"
+
+namespace deed {
+namespace {
+
+// A step takes well under a millisecond, and commits run between steps.
+constexpr size_t kPartsPerStep = 500;
+constexpr Duration kStepInterval = 1ms;
+
+}  // namespace
+
+LocationTable::LocationTable(Runtime& runtime, Leader& leader, ChangeHandler on_change)
+    : runtime_(runtime), leader_(leader), on_change_(std::move(on_change)) {
+  leader_.SetChangeObserver(std::bind_front(&LocationTable::ApplyChange, this));
+}
+
+LocationTable::~LocationTable() { leader_.SetChangeObserver(nullptr); }
+
+Task<> LocationTable::SynchronizeNamespaces() {
+  for (auto entry = namespaces_.begin(); entry != namespaces_.end();) {
+    const LedNamespace& led = *entry->second;
+    if (led.is_released) {
+      co_await VisitParts(led, [&](const PartPointer& part) { RemovePart(led, *part); });
+      entry = namespaces_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  const auto served = std::views::values(leader_.namespaces());
+  for (const LedNamespacePointer& led : std::vector(served.begin(), served.end())) {
+    // Adding and removing are idempotent, so changes may interleave with the scan.
+    if (namespaces_.emplace(led->name, led).second) {
+      co_await VisitParts(*led, [&](const PartPointer& part) { AddPart(*led, part); });
+    }
+  }
+}
+
+void LocationTable::FindReferences(std::string_view object_id,
+                                   std::vector<PartReference>& references) const {
+  for (auto entry = references_.lower_bound(Key(object_id, {}, 0));
+       entry != references_.end() && std::get<0>(entry->first) == object_id; ++entry) {
+    references.push_back({std::string(std::get<1>(entry->first)), entry->second});
+  }
+}
+
+void LocationTable::ApplyChange(const LedNamespace& led, const pb::Change& change) {
+  const auto entry = namespaces_.find(led.name);
+  if (entry == namespaces_.end() || entry->second.get() != &led) {
+    return;
+  }
+  for (const pb::Part& part : change.removed()) {
+    RemovePart(led, part);
+  }
+  for (const pb::Part& part : change.added()) {
+    AddPart(led, led.state.FindPart(part.name()));
+  }
+}
+
+void LocationTable::AddPart(const LedNamespace& led, const PartPointer& part) {
+  for (const pb::Span& span : part->content().spans()) {
+    if (!HasKind(span.object_id(), ObjectId::Kind::kBlob)) {
+      references_.try_emplace(Key(span.object_id(), led.name, part->version().index()), part);
+      on_change_(span.object_id());
+    }
+  }
+}
+
+void LocationTable::RemovePart(const LedNamespace& led, const pb::Part& part) {
+  for (const pb::Span& span : part.content().spans()) {
+    if (references_.erase(Key(span.object_id(), led.name, part.version().index())) > 0) {
+      on_change_(span.object_id());
+    }
+  }
+}
+
+Task<> LocationTable::VisitParts(const LedNamespace& led,
+                                 std::function<void(const PartPointer&)> visit) {
+  const NamespaceState::PartMap& parts = led.state.parts();
+  size_t visited_count = 0;
+  for (auto entry = parts.begin(); entry != parts.end();) {
+    const PartPointer part = (entry++)->second;
+    visit(part);
+    if (++visited_count % kPartsPerStep == 0) {
+      co_await Sleep(runtime_, kStepInterval);
+      entry = parts.upper_bound(part->name());
+    }
+  }
+}
+
+}  // namespace deed

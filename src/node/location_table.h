@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "node/leader.h"
+#include "node/span_relocation.h"
+
+namespace deed {
+
+// Maps each segment and pack to the parts of one Leader that have a span in it.
+class LocationTable {
+ public:
+  // Receives the encoded id of an object whose references changed.
+  using ChangeHandler = std::function<void(const std::string&)>;
+
+  // Observes `leader`, which must outlive the table.
+  LocationTable(Runtime& runtime, Leader& leader, ChangeHandler on_change);
+  LocationTable(const LocationTable&) = delete;
+  LocationTable& operator=(const LocationTable&) = delete;
+  ~LocationTable();
+
+  // Adds the namespaces that were adopted since the previous call, and removes the released ones.
+  // Other changes take effect at once. Calls must not overlap.
+  Task<> SynchronizeNamespaces();
+
+  // Appends the parts that have a span in the object to `references`.
+  void FindReferences(std::string_view object_id, std::vector<PartReference>& references) const;
+
+ private:
+  // An encoded object id, a namespace and a version index. They are views of the mapped part and of
+  // a member of `namespaces_`.
+  using Key = std::tuple<std::string_view, std::string_view, uint64_t>;
+
+  void ApplyChange(const LedNamespace& led, const pb::Change& change);
+  void AddPart(const LedNamespace& led, const PartPointer& part);
+  void RemovePart(const LedNamespace& led, const pb::Part& part);
+  Task<> VisitParts(const LedNamespace& led, std::function<void(const PartPointer&)> visit);
+
+  Runtime& runtime_;
+  Leader& leader_;
+  ChangeHandler on_change_;
+  std::map<std::string, LedNamespacePointer> namespaces_;
+  absl::btree_map<Key, PartPointer> references_;
+};
+
+}  // namespace deed

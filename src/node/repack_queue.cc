@@ -1,0 +1,130 @@
+#include "node/repack_queue.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace deed {
+namespace {
+
+// At S3's prices, one GET costs as much as storing this many bytes for a month.
+constexpr uint64_t kRequestCostBytes = uint64_t{16} << 10;
+// The longest interval between two reviews, as a multiple of the settle delay.
+constexpr int kMaxBackoffFactor = 64;
+
+}  // namespace
+
+// The bytes freed for each byte of cost.
+double RepackQueue::Entry::GetBenefit() const {
+  return static_cast<double>(garbage_bytes) / static_cast<double>(used_bytes + kRequestCostBytes);
+}
+
+RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, double max_garbage_fraction)
+    : runtime_(runtime), settle_delay_(settle_delay), max_garbage_fraction_(max_garbage_fraction) {}
+
+void RepackQueue::MarkChanged(const std::string& object_id) {
+  Entry& entry = entries_[object_id];
+  entry.change_time = runtime_.GetTime();
+  RemoveCandidate(object_id, entry);
+  // TakeDueReviews postpones an earlier review, which keeps that work off the commit path.
+  SetReviewTime(object_id, entry, std::min(entry.review_time, entry.change_time + settle_delay_));
+}
+
+bool RepackQueue::HasDueReviews(TimePoint due_time) const {
+  return !reviews_.empty() && reviews_.begin()->first <= due_time;
+}
+
+std::vector<std::string> RepackQueue::TakeDueReviews(TimePoint due_time, size_t max_count) {
+  std::vector<std::string> object_ids;
+  for (size_t count = 0; count < max_count && HasDueReviews(due_time); ++count) {
+    std::string object_id = reviews_.begin()->second;
+    Entry& entry = entries_.at(object_id);
+    if (entry.change_time + settle_delay_ > runtime_.GetTime()) {
+      SetReviewTime(object_id, entry, entry.change_time + settle_delay_);
+    } else {
+      ScheduleRetry(object_id, entry);
+      object_ids.push_back(std::move(object_id));
+    }
+  }
+  return object_ids;
+}
+
+void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_time,
+                               const ObjectReview& review) {
+  Entry& entry = entries_.at(object_id);
+  if (entry.change_time >= start_time) {
+    return;
+  }
+  RemoveCandidate(object_id, entry);
+  used_bytes_ += review.used_bytes - std::exchange(entry.used_bytes, review.used_bytes);
+  if (review.used_bytes == 0 || !review.is_provisional) {
+    SetReviewTime(object_id, entry, kNoDeadline);
+  }
+  if (review.used_bytes == 0) {
+    entries_.erase(object_id);
+    return;
+  }
+  if (static_cast<double>(review.garbage_bytes) <=
+      max_garbage_fraction_ * static_cast<double>(review.used_bytes)) {
+    return;
+  }
+  // A repack stores the used bytes twice until the object is deleted. It waits until the garbage
+  // has cost as much, so data with a short lifetime is removed before it would be copied.
+  entry.garbage_bytes = review.garbage_bytes;
+  const TimePoint now = runtime_.GetTime();
+  const auto delay = std::min<std::chrono::duration<double>>(
+      review.deletion_delay / entry.GetBenefit() -
+          std::max(review.data_age, now - entry.change_time),
+      kMaxBackoffFactor * settle_delay_);
+  if (delay > Duration::zero()) {
+    entry.garbage_bytes = 0;
+    SetReviewTime(object_id, entry,
+                  std::min(entry.review_time, now + std::chrono::ceil<Duration>(delay)));
+    return;
+  }
+  garbage_bytes_ += entry.garbage_bytes;
+  candidates_.emplace(entry.GetBenefit(), object_id);
+}
+
+bool RepackQueue::HasExcessGarbage() const {
+  return static_cast<double>(garbage_bytes_) >
+         max_garbage_fraction_ * static_cast<double>(used_bytes_);
+}
+
+std::vector<std::string> RepackQueue::TakeCandidates(size_t max_count, uint64_t max_used_bytes) {
+  std::vector<std::string> object_ids;
+  uint64_t used_bytes = 0;
+  while (HasExcessGarbage() && object_ids.size() < max_count && used_bytes < max_used_bytes) {
+    const std::string& object_id = object_ids.emplace_back(candidates_.rbegin()->second);
+    Entry& entry = entries_.at(object_id);
+    used_bytes += entry.used_bytes;
+    RemoveCandidate(object_id, entry);
+    ScheduleRetry(object_id, entry);
+  }
+  return object_ids;
+}
+
+void RepackQueue::SetReviewTime(const std::string& object_id, Entry& entry, TimePoint time) {
+  if (time == entry.review_time) {
+    return;
+  }
+  reviews_.erase({std::exchange(entry.review_time, time), object_id});
+  if (time != kNoDeadline) {
+    reviews_.emplace(time, object_id);
+  }
+}
+
+void RepackQueue::ScheduleRetry(const std::string& object_id, Entry& entry) {
+  const TimePoint now = runtime_.GetTime();
+  SetReviewTime(
+      object_id, entry,
+      now + std::clamp(now - entry.change_time, settle_delay_, kMaxBackoffFactor * settle_delay_));
+}
+
+void RepackQueue::RemoveCandidate(const std::string& object_id, Entry& entry) {
+  if (entry.garbage_bytes > 0) {
+    candidates_.erase({entry.GetBenefit(), object_id});
+    garbage_bytes_ -= std::exchange(entry.garbage_bytes, 0);
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,267 @@
+#include "node/repacker.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "gc/index_lookup.h"
+#include "gc/index_root.h"
+#include "node/location_table.h"
+#include "node/repack_queue.h"
+#include "node/span_copier.h"
+#include "runtime/combinators.h"
+#include "store/counting_store.h"
+
+namespace deed {
+namespace {
+
+// Bounds on the work and the memory of one step.
+constexpr size_t kMaxReviewCount = 1024;
+constexpr size_t kMaxRepackCount = 256;
+constexpr uint64_t kMaxRepackBytes = uint64_t{16} << 20;
+constexpr size_t kIndexCacheBytes = size_t{4} << 20;
+constexpr Duration kStepTimeout = 30s;
+// A relocation shares its segment with commits, so it stays small.
+constexpr size_t kMaxRecordManifestBytes = size_t{64} << 10;
+// A rename or a clone between two records leaves a part for the next pass over the references.
+constexpr int kMaxRelocationPassCount = 4;
+// A slower store gets no load from repacking.
+constexpr Duration kMaxHealthyStall = 500ms;
+// The collector intervals until the index includes a change, and until its garbage is condemned.
+constexpr int kIndexDelayIntervals = 2;
+constexpr int kCondemnDelayIntervals = 3;
+
+// The repacker of one log.
+class LogRepacker {
+ public:
+  LogRepacker(NodeComponents& node, Leader& leader)
+      : context_(node.context),
+        runtime_(context_.runtime),
+        leader_(leader),
+        epochs_(node.epochs),
+        holds_(node.holds),
+        interval_(context_.options.collector.interval),
+        queue_(runtime_,
+               std::max(context_.tuning.min_repack_delay, kIndexDelayIntervals * interval_),
+               context_.tuning.max_garbage_fraction),
+        table_(runtime_, leader, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
+        index_cache_(pool_, kIndexCacheBytes),
+        copier_(pool_, node.references) {}
+
+  Task<> Run() {
+    while (true) {
+      co_await Sleep(runtime_,
+                     runtime_.AddJitter(std::max(context_.tuning.min_repack_delay, interval_)));
+      co_await table_.SynchronizeNamespaces();
+      if (!(co_await RunPass()).ok()) {
+        runtime_.Count<"repack.failed_passes">();
+      }
+    }
+  }
+
+ private:
+  Task<Status> RunPass() {
+    std::optional<CommittedIndex> index;
+    const TimePoint start_time = runtime_.GetTime();
+    while (queue_.HasDueReviews(start_time) && IsHealthy()) {
+      DEED_CO_RETURN_IF_ERROR(co_await ReviewObjects(start_time, index));
+    }
+    while (queue_.HasExcessGarbage() && IsHealthy()) {
+      DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
+      // Without deletions, a repack only adds bytes.
+      if (index->state.is_paused() || !index->state.stop_reason().empty()) {
+        break;
+      }
+      co_await table_.SynchronizeNamespaces();
+      DEED_CO_RETURN_IF_ERROR(
+          co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount, kMaxRepackBytes)));
+    }
+    co_return Status();
+  }
+
+  bool IsHealthy() const {
+    return leader_.IsServing() && !leader_.writer().IsOverloaded() &&
+           leader_.GetStallDuration() < kMaxHealthyStall;
+  }
+
+  TimePoint GetDeadline() const { return runtime_.GetTime() + kStepTimeout; }
+
+  // The runs of an index are deleted two rounds after it.
+  Task<Status> RefreshIndex(std::optional<CommittedIndex>& index) {
+    if (!index || runtime_.GetTime() > index_read_time_ + interval_) {
+      index_read_time_ = runtime_.GetTime();
+      DEED_CO_ASSIGN_OR_RETURN(index, co_await ReadCommittedIndex(pool_, GetDeadline()));
+    }
+    co_return Status();
+  }
+
+  Task<UsageMap> MeasureObjects(std::vector<std::string> object_ids) {
+    std::vector<PartReference> references;
+    for (const std::string& object_id : object_ids) {
+      table_.FindReferences(object_id, references);
+    }
+    co_return co_await RunOnWorker(
+        runtime_, [object_ids = std::move(object_ids), references = std::move(references)] {
+          return MeasureUsage(object_ids, references);
+        });
+  }
+
+  Task<Status> ReviewObjects(TimePoint due_time, std::optional<CommittedIndex>& index) {
+    const TimePoint start_time = runtime_.GetTime();
+    const UsageMap usages =
+        co_await MeasureObjects(queue_.TakeDueReviews(due_time, kMaxReviewCount));
+    std::vector<std::string_view> sparse_ids;
+    for (const auto& [object_id, usage] : usages) {
+      if (usage.used_bytes == 0 || usage.used_bytes == usage.object_size) {
+        queue_.RecordReview(object_id, start_time, {.used_bytes = usage.used_bytes});
+      } else {
+        sparse_ids.push_back(object_id);
+      }
+    }
+    if (sparse_ids.empty()) {
+      co_return Status();
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
+    std::vector<IndexValue> values(sparse_ids.size());
+    DEED_CO_RETURN_IF_ERROR(co_await LookUpEntries(
+        index_cache_, index->root->tiers(), sparse_ids,
+        [&](size_t position, const IndexEntry& entry) { values[position] += entry.value; },
+        GetDeadline()));
+    for (size_t position = 0; position < sparse_ids.size(); ++position) {
+      const std::string object_id(sparse_ids[position]);
+      queue_.RecordReview(object_id, start_time,
+                          CreateReview(usages.at(object_id), values[position], index->state));
+    }
+    co_return Status();
+  }
+
+  ObjectReview CreateReview(const ObjectUsage& usage, const IndexValue& indexed,
+                            const pb::CollectorState& state) const {
+    // A span that another leader shares counts twice, because each leader would copy it.
+    const int64_t foreign_bytes =
+        std::max<int64_t>(0, indexed.referenced_bytes - usage.referenced_bytes);
+    const int64_t garbage_bytes =
+        indexed.object_size - static_cast<int64_t>(usage.used_bytes) - foreign_bytes;
+    const uint64_t now_ms = runtime_.GetWallTimeMs();
+    return {.used_bytes = usage.used_bytes,
+            .garbage_bytes = static_cast<uint64_t>(std::max<int64_t>(0, garbage_bytes)),
+            .is_provisional = indexed.count != usage.reference_count || foreign_bytes > 0,
+            .data_age =
+                std::chrono::milliseconds(now_ms - std::min(now_ms, usage.oldest_commit_time_ms)),
+            .deletion_delay = std::chrono::milliseconds(state.retention_ms()) +
+                              kCondemnDelayIntervals * interval_};
+  }
+
+  Task<Status> RepackObjects(std::vector<std::string> object_ids) {
+    const UsageMap usages = co_await MeasureObjects(object_ids);
+    DEED_CO_ASSIGN_OR_RETURN(const CopiedSpans copied,
+                             co_await copier_.CopySpans(usages, GetDeadline()));
+    runtime_.Count<"repack.objects">(object_ids.size());
+    // The references are found after the copy, so they include renames and clones made during it.
+    for (int pass = 0; pass < kMaxRelocationPassCount && !copied.moves.empty(); ++pass) {
+      std::vector<PartReference> references;
+      for (const std::string& object_id : object_ids) {
+        table_.FindReferences(object_id, references);
+      }
+      for (std::span<const PartReference> remaining = references; !remaining.empty();) {
+        DEED_CO_RETURN_IF_ERROR(co_await PrepareAppend(copied));
+        if (const std::optional<uint64_t> position = AppendRelocation(remaining, copied.moves)) {
+          DEED_CO_RETURN_IF_ERROR(
+              co_await leader_.writer().WaitUntilProven(*position, GetDeadline()));
+        }
+      }
+    }
+    co_return Status();
+  }
+
+  // After it succeeds, a record may reference the packs until the caller suspends (S16).
+  Task<Status> PrepareAppend(const CopiedSpans& copied) {
+    std::vector<Hold*> holds;
+    for (const std::unique_ptr<Hold>& hold : copied.holds) {
+      holds.push_back(hold.get());
+    }
+    while (leader_.IsServing()) {
+      const Epoch pin = epochs_.epoch();
+      DEED_CO_RETURN_IF_ERROR(co_await holds_.Renew(holds, pin, GetDeadline()));
+      DEED_CO_RETURN_IF_ERROR(co_await leader_.WaitUntilIdle(GetDeadline()));
+      if (leader_.IsServing() && pin >= leader_.min_epoch()) {
+        co_return Status();
+      }
+      runtime_.Count<"repack.stale_pins">();
+    }
+    co_return MakeError(StatusCode::kUnavailable, "log {} has ended", leader_.log().ToString());
+  }
+
+  // Appends one record for a prefix of `references`, and removes that prefix. Returns the record's
+  // position, or nullopt if none of these parts moves.
+  std::optional<uint64_t> AppendRelocation(std::span<const PartReference>& references,
+                                           const MoveMap& moves) {
+    Record record;
+    absl::flat_hash_set<const pb::Part*> visited_parts;
+    size_t manifest_bytes = 0;
+    for (; !references.empty() && manifest_bytes < kMaxRecordManifestBytes;
+         references = references.subspan(1)) {
+      const auto& [namespace_name, part] = references.front();
+      const LedNamespacePointer led = leader_.Find(namespace_name);
+      // S23: the part is still the one whose locations are replaced.
+      if (led == nullptr || led->state.FindPart(part->name()) != part ||
+          !visited_parts.insert(part.get()).second) {
+        continue;
+      }
+      std::optional<pb::Content> content = RelocateContent(part->content(), moves);
+      if (!content) {
+        continue;
+      }
+      if (record.changes.empty() || record.changes.back().namespace_name() != namespace_name) {
+        pb::Change& change = record.changes.emplace_back(CreateChange(*led));
+        change.set_time_ms(runtime_.GetWallTimeMs());
+        change.set_is_relocation(true);
+      }
+      manifest_bytes += content->files().size();
+      *record.changes.back().add_removed() = *part;
+      pb::Part& added = *record.changes.back().add_added();
+      added = *part;
+      *added.mutable_content() = *std::move(content);
+      runtime_.Count<"repack.relocated_parts">();
+    }
+    if (record.changes.empty()) {
+      return std::nullopt;
+    }
+    return leader_.Append(std::move(record));
+  }
+
+  NodeContext& context_;
+  Runtime& runtime_;
+  Leader& leader_;
+  EpochTracker& epochs_;
+  HoldTable& holds_;
+  const Duration interval_;  // Of the collector.
+  CountingStore<"repack.store_requests"> store_{runtime_, context_.pool.store};
+  // Separate from the node's, so that repacking spends none of the writers' retry budget.
+  PoolAccess pool_{runtime_, store_};
+  RepackQueue queue_;
+  LocationTable table_;
+  RunCache index_cache_;
+  TimePoint index_read_time_;
+  SpanCopier copier_;
+};
+
+}  // namespace
+
+Task<> RunRepacker(NodeComponents& node) {
+  while (true) {
+    const Result<LeaderPointer> leader = co_await node.own_log.WaitForLeader(kNoDeadline);
+    if (!leader.ok()) {
+      co_await Sleep(node.context.runtime, 1s);
+      continue;
+    }
+    LogRepacker repacker(node, **leader);
+    TaskScope scope(node.context.runtime);
+    scope.Spawn(repacker.Run());
+    co_await (*leader)->writer().WaitUntilEnded();
+  }
+}
+
+}  // namespace deed
