@@ -10,6 +10,8 @@ void AddClusterCommands(Program& program);
 void AddMutationCommands(Program& program);
 void AddReadCommands(Program& program);
 void AddStatusCommands(Program& program);
+void AddCollectorCommands(Program& program);
+void AddFsckCommands(Program& program);
 void AddBenchCommands(Program& program);
 
 }  // namespace deed

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "deed/admin.h"
 #include "deed/node.h"
 #include "deed/options.h"
 #include "deed/status.h"
@@ -35,5 +36,8 @@ Result<std::string> GetToken(const CommonOptions& options);
 // Returns the options of a node embedded in this process. Without --server-id, the server id is
 // unique to the process, because a node takes over from others with its id.
 Result<NodeOptions> GetNodeOptions(const CommonOptions& options, NodeMode mode);
+
+// Fails with --node, because these commands access the store directly.
+Result<std::unique_ptr<Admin>> OpenAdmin(const CommonOptions& options);
 
 }  // namespace deed

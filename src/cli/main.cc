@@ -27,6 +27,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddMutationCommands(program);
   deed::AddReadCommands(program);
   deed::AddStatusCommands(program);
+  deed::AddCollectorCommands(program);
+  deed::AddFsckCommands(program);
   deed::AddBenchCommands(program);
   return program.Run(argc, argv);
 }

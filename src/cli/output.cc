@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstdio>
 
 #include "server/error_encoding.h"
@@ -56,6 +57,16 @@ std::string FormatValue(const Json& value) {
     return value.get<std::string>();
   }
   return FormatCompactJson(value);
+}
+
+std::string FormatBytes(uint64_t byte_count) {
+  const size_t exponent = byte_count == 0 ? 0 : (std::bit_width(byte_count) - 1) / 10;
+  if (exponent == 0) {
+    return fmt::format("{} B", byte_count);
+  }
+  const auto unit = static_cast<double>(uint64_t{1} << (10 * exponent));
+  return fmt::format("{:.1f} {}iB", static_cast<double>(byte_count) / unit,
+                     std::string_view("KMGTPE")[exponent - 1]);
 }
 
 ExitCode PrintOutcome(const CommonOptions& options, const Json& outcome) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "attempt/pool_access.h"
+#include "deed/admin.h"
 #include "deed/options.h"
 #include "gc/collector_host.h"
 #include "gc/collector_tuning.h"
@@ -23,16 +24,6 @@ struct CollectorRunOptions {
   std::optional<Duration> retention_override;
   // Waits for a retention period that ends within this time.
   Duration max_retention_wait = Duration::zero();
-};
-
-struct CollectorRunReport {
-  Epoch round = 0;                    // The newest committed round.
-  uint64_t authored_round_count = 0;  // Other actors committed the remaining rounds first.
-  uint64_t deleted_object_count = 0;
-  uint64_t deleted_bytes = 0;
-  // Unreferenced objects that are not deleted yet.
-  uint64_t reclaimable_object_count = 0;
-  uint64_t reclaimable_bytes = 0;
 };
 
 class Collector {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/errors.h"
 #include "data/extent_reader.h"
 #include "data/uploader.h"
 #include "deed/node.h"
@@ -73,6 +74,15 @@ class EmbeddedNode final : public Node {
   void ReadAsync(const Part& part, std::vector<FileRange> ranges, std::chrono::milliseconds timeout,
                  Callback<std::vector<std::string>> callback) override;
   void GetStatusAsync(Callback<NodeStatus> callback) override;
+
+  // Runs the Task that `create_task(LibraryComponents&)` returns on the node's thread, and blocks
+  // until it ends. The node must not be destroyed meanwhile.
+  template <typename CreateTask>
+  auto RunBlocking(CreateTask create_task)
+      -> decltype(create_task(std::declval<LibraryComponents&>()).await_resume()) {
+    DEED_RETURN_IF_ERROR(CheckThreadMayBlock());
+    return loop_.RunBlocking([&] { return create_task(*components_); });
+  }
 
  private:
   // Calls `create_task(LibraryComponents&)` on the node's thread, and passes the result of its

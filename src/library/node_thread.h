@@ -20,10 +20,13 @@ inline Status CheckThreadMayBlock() {
                         : Status();
 }
 
-// Accepts any `timeout`, including milliseconds::max(), without overflow.
+// Keeps deadline arithmetic from overflowing, for example with milliseconds::max().
+inline std::chrono::milliseconds ClampTimeout(std::chrono::milliseconds timeout) {
+  return std::clamp<std::chrono::milliseconds>(timeout, {}, std::chrono::days(365));
+}
+
 inline std::chrono::steady_clock::time_point GetDeadlineAfter(std::chrono::milliseconds timeout) {
-  return std::chrono::steady_clock::now() +
-         std::clamp<std::chrono::milliseconds>(timeout, {}, std::chrono::days(365));
+  return std::chrono::steady_clock::now() + ClampTimeout(timeout);
 }
 
 }  // namespace deed

@@ -1,0 +1,150 @@
+// Operator tasks on a pool: the collector, consistency checks and inspection of stored objects.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "deed/options.h"
+#include "deed/status.h"
+
+namespace deed {
+
+enum class FsckProblemKind {
+  kMissingObject,        // A part needs an object that the store lacks.
+  kCorruptData,          // An object is too short, or a block or a SHA-256 is wrong.
+  kCorruptManifest,      // A manifest cannot be decoded, or does not match its id.
+  kUnreadableNamespace,  // Its binding, a checkpoint or a segment is damaged or missing.
+  kUnreadableLog,        // A head, a checkpoint or a segment is damaged or missing.
+  kUnregisteredLog,      // The collector does not know a log that is in use.
+  kUnreadableIndex,      // An object of the collector is damaged or missing.
+  kUndercount,           // The index lacks a reference, so the object could be deleted.
+  kOvercount,            // The index has an excess reference, or wrong byte counts.
+  kCondemnedObject,      // A part needs an object that is scheduled for deletion.
+  kCollectorStopped,     // An earlier problem stopped the collector.
+};
+
+// Returns the snake_case name of `kind`, such as "missing_object".
+std::string_view GetProblemName(FsckProblemKind kind);
+
+// A field that does not apply is empty.
+struct FsckProblem {
+  FsckProblemKind kind{};
+  std::string message;
+  std::string object_key = {};  // Relative to the pool.
+  std::string namespace_name = {};
+  std::string part_name = {};
+};
+
+struct FsckProgress {
+  std::string_view phase;  // Names the unit of the counts, such as "tracing namespaces".
+  uint64_t completed_count = 0;
+  uint64_t total_count = 0;  // 0 if unknown.
+};
+
+struct FsckOptions {
+  // Also reads every file of every part, and checks its blocks, its SHA-256 and the manifest id.
+  bool verify_data = false;
+  // First replaces the index with traced counts, which restarts a stopped collector. Fails with
+  // kCorrupt, and changes nothing, if a namespace or a log is unreadable.
+  bool rebuild_index = false;
+  // Bounds memory, at about 120 bytes per object. A larger pool is traced several times.
+  size_t max_objects_per_pass = size_t{8} << 20;
+  // Runs on an internal thread, and must not block.
+  std::function<void(const FsckProgress&)> on_progress = {};
+};
+
+inline constexpr size_t kMaxListedProblemCount = 1000;
+
+struct FsckReport {
+  uint64_t namespace_count = 0;
+  uint64_t part_count = 0;
+  uint64_t logical_bytes = 0;
+  uint64_t object_count = 0;  // The segments, packs and blobs that parts need.
+  uint64_t verified_bytes = 0;
+  // The round whose index was compared with the trace. Unset if no round has committed yet, or if a
+  // problem prevented the comparison.
+  std::optional<uint64_t> compared_round;
+  bool is_index_rebuilt = false;
+  bool is_collector_stopped = false;  // Nothing is deleted until the index is rebuilt.
+  uint64_t problem_count = 0;
+  std::vector<FsckProblem> problems;  // The first kMaxListedProblemCount.
+};
+
+// Sizes are those of file bytes and snapshots, as of the newest committed round.
+struct CollectorStatus {
+  uint64_t announced_round = 0;
+  uint64_t committed_round = 0;
+  uint64_t round_duration_ms = 0;
+  uint64_t retention_ms = 0;
+  bool is_paused = false;
+  uint64_t live_object_count = 0;
+  uint64_t logical_bytes = 0;   // Counts shared bytes once for each reference.
+  uint64_t physical_bytes = 0;  // Includes `reclaimable_bytes`.
+  uint64_t reclaimable_bytes = 0;
+  uint64_t backlog_object_count = 0;  // Unreferenced objects that are not deleted yet.
+  uint64_t index_run_count = 0;
+  uint64_t unretired_log_count = 0;  // Sealed logs.
+  std::string blocker;               // What delays reclamation; empty if nothing does.
+  std::string last_error;            // The last list that was skipped, or deletion that failed.
+};
+
+struct CollectRequest {
+  // Writes and deletes nothing, and only estimates the reclaimable objects.
+  bool is_dry_run = false;
+  // The run ends earlier if a round leaves nothing to do.
+  int max_round_count = 8;
+  // Replaces the servers' retention period in this run, so running queries may fail with kExpired.
+  std::optional<std::chrono::milliseconds> retention = {};
+  // Bounds the whole run. Each round waits until every node has seen it.
+  std::chrono::milliseconds timeout = std::chrono::minutes(10);
+};
+
+struct CollectorRunReport {
+  uint64_t round = 0;                 // The newest committed round.
+  uint64_t authored_round_count = 0;  // Other actors committed the remaining rounds first.
+  uint64_t deleted_object_count = 0;
+  uint64_t deleted_bytes = 0;
+  // Unreferenced objects that are not deleted yet.
+  uint64_t reclaimable_object_count = 0;
+  uint64_t reclaimable_bytes = 0;
+};
+
+// All methods block and are thread-safe. All are safe while nodes serve traffic.
+class Admin {
+ public:
+  // Opens an existing pool. `options.open_timeout` bounds each wait for the store, and `mode` is
+  // ignored. RunCollector embeds a kTransient node with `options`, so it needs a `server_id` that
+  // no running node has.
+  static Result<std::unique_ptr<Admin>> Open(const NodeOptions& options);
+
+  virtual ~Admin() = default;
+
+  virtual Result<CollectorStatus> GetCollectorStatus() = 0;
+
+  // Runs rounds at once, as one more actor, and deletes the objects whose retention has ended.
+  // Fails with kUnavailable while the collector is paused, and with kCorrupt while it is stopped.
+  virtual Result<CollectorRunReport> RunCollector(const CollectRequest& request) = 0;
+
+  // Pauses the rounds, the deletions and the repacking of all nodes, until ResumeCollector.
+  virtual Status PauseCollector() = 0;
+  virtual Status ResumeCollector() = 0;
+
+  // Traces all parts from the bindings, checks that their objects exist, and compares the trace
+  // with the collector's index. Stops the collector if the index endangers data. An error means
+  // that the check did not finish.
+  virtual Result<FsckReport> CheckPool(const FsckOptions& options) = 0;
+
+  // Return a JSON object that describes a stored object, without file bytes or the peer secret.
+  // `key` is relative to the pool.
+  virtual Result<std::string> InspectObject(const std::string& key) = 0;
+  virtual Result<std::string> InspectBinding(const std::string& namespace_name) = 0;
+};
+
+}  // namespace deed

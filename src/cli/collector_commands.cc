@@ -1,0 +1,121 @@
+// gc run, status, pause and resume.
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+
+namespace deed {
+namespace {
+
+struct RunArguments {
+  CollectRequest request;
+  std::chrono::milliseconds retention{};
+  const CLI::Option* retention_option = nullptr;
+};
+
+double ToSeconds(uint64_t duration_ms) { return static_cast<double>(duration_ms) / 1000; }
+
+Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& arguments) {
+  CollectRequest request = arguments.request;
+  if (arguments.retention_option->count() > 0) {
+    request.retention = arguments.retention;
+  }
+  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
+  DEED_ASSIGN_OR_RETURN(const CollectorRunReport report, admin->RunCollector(request));
+  const Json json = {{"dry_run", request.is_dry_run},
+                     {"round", report.round},
+                     {"authored_round_count", report.authored_round_count},
+                     {"deleted_object_count", report.deleted_object_count},
+                     {"deleted_bytes", report.deleted_bytes},
+                     {"reclaimable_object_count", report.reclaimable_object_count},
+                     {"reclaimable_bytes", report.reclaimable_bytes}};
+  const std::string reclaimable = fmt::format("{} objects, {}", report.reclaimable_object_count,
+                                              FormatBytes(report.reclaimable_bytes));
+  const Json summary =
+      request.is_dry_run
+          ? Json{{"dry run", "nothing was written or deleted"}, {"reclaimable", reclaimable}}
+          : Json{{"round", report.round},
+                 {"rounds committed by this run", report.authored_round_count},
+                 {"deleted", fmt::format("{} objects, {}", report.deleted_object_count,
+                                         FormatBytes(report.deleted_bytes))},
+                 {"reclaimable later", reclaimable}};
+  PrintResult(options, json, FormatFields(summary));
+  return ExitCode::kSuccess;
+}
+
+Result<ExitCode> PrintCollectorStatus(const CommonOptions& options) {
+  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
+  DEED_ASSIGN_OR_RETURN(const CollectorStatus status, admin->GetCollectorStatus());
+  const Json json = {{"paused", status.is_paused},
+                     {"announced_round", status.announced_round},
+                     {"committed_round", status.committed_round},
+                     {"round_duration_ms", status.round_duration_ms},
+                     {"retention_ms", status.retention_ms},
+                     {"logical_bytes", status.logical_bytes},
+                     {"physical_bytes", status.physical_bytes},
+                     {"reclaimable_bytes", status.reclaimable_bytes},
+                     {"live_object_count", status.live_object_count},
+                     {"backlog_object_count", status.backlog_object_count},
+                     {"index_run_count", status.index_run_count},
+                     {"unretired_log_count", status.unretired_log_count},
+                     {"blocker", status.blocker},
+                     {"last_error", status.last_error}};
+  Json summary = {
+      {"round",
+       fmt::format("{} (took {} s)", status.committed_round, ToSeconds(status.round_duration_ms))},
+      {"retention", fmt::format("{} s", ToSeconds(status.retention_ms))},
+      {"logical", FormatBytes(status.logical_bytes)},
+      {"physical", fmt::format("{} in {} objects", FormatBytes(status.physical_bytes),
+                               status.live_object_count + status.backlog_object_count)},
+      {"reclaimable", fmt::format("{} in {} objects", FormatBytes(status.reclaimable_bytes),
+                                  status.backlog_object_count)},
+      {"sealed logs", status.unretired_log_count},
+      {"blocker", status.blocker.empty() ? "none" : status.blocker}};
+  if (!status.last_error.empty()) {
+    summary["last error"] = status.last_error;
+  }
+  PrintResult(options, json,
+              status.announced_round == 0 && status.blocker.empty()
+                  ? "the collector has not run a round yet\n"
+                  : FormatFields(summary));
+  return ExitCode::kSuccess;
+}
+
+Result<ExitCode> SetPaused(bool is_paused, const CommonOptions& options) {
+  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
+  DEED_RETURN_IF_ERROR(is_paused ? admin->PauseCollector() : admin->ResumeCollector());
+  PrintResult(options, {{"paused", is_paused}},
+              is_paused ? "the collector is paused\n" : "the collector is not paused\n");
+  return ExitCode::kSuccess;
+}
+
+}  // namespace
+
+void AddCollectorCommands(Program& program) {
+  CLI::App& group = program.AddGroup("gc", "Run or control the pool's garbage collector");
+  const auto arguments = std::make_shared<RunArguments>();
+  CLI::App& run = program.AddCommand(
+      "run", "Run rounds now, and delete the garbage whose retention period has ended",
+      [arguments](const CommonOptions& options) { return RunCollector(options, *arguments); },
+      &group);
+  run.add_flag("--dry-run", arguments->request.is_dry_run,
+               "Write and delete nothing, and estimate the reclaimable objects");
+  run.add_option("--rounds", arguments->request.max_round_count,
+                 "Most rounds to run; the run ends earlier if nothing is left to do")
+      ->capture_default_str();
+  arguments->retention_option =
+      AddSecondsOption(run, "--retention", arguments->retention,
+                       "Replaces the servers' retention period, so running queries may fail")
+          ->default_str("");
+  AddSecondsOption(run, "--max-duration", arguments->request.timeout, "Bound on the whole run");
+
+  program.AddCommand("status", "Show sizes, and what delays reclamation", PrintCollectorStatus,
+                     &group);
+  program.AddCommand("pause", "Stop rounds, deletions and repacking on all nodes",
+                     std::bind_front(SetPaused, true), &group);
+  program.AddCommand("resume", "End a pause", std::bind_front(SetPaused, false), &group);
+}
+
+}  // namespace deed

@@ -1,0 +1,134 @@
+// fsck and inspect.
+#include <fmt/core.h>
+
+#include <memory>
+#include <optional>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/progress.h"
+
+namespace deed {
+namespace {
+
+Json EncodeReport(const FsckReport& report) {
+  Json problems = Json::array();
+  for (const FsckProblem& problem : report.problems) {
+    problems.push_back({{"kind", GetProblemName(problem.kind)},
+                        {"object_key", problem.object_key},
+                        {"namespace", problem.namespace_name},
+                        {"part", problem.part_name},
+                        {"message", problem.message}});
+  }
+  return {{"namespace_count", report.namespace_count},
+          {"part_count", report.part_count},
+          {"logical_bytes", report.logical_bytes},
+          {"object_count", report.object_count},
+          {"verified_bytes", report.verified_bytes},
+          {"compared_round", report.compared_round ? Json(*report.compared_round) : Json()},
+          {"index_rebuilt", report.is_index_rebuilt},
+          {"collector_stopped", report.is_collector_stopped},
+          {"problem_count", report.problem_count},
+          {"problems", std::move(problems)}};
+}
+
+std::string FormatProblem(const FsckProblem& problem) {
+  std::string text =
+      fmt::format("{}: {}\n", GetProblemName(problem.kind), FormatValue(problem.message));
+  for (const auto& [label, value] :
+       {std::pair("object", problem.object_key), std::pair("namespace", problem.namespace_name),
+        std::pair("part", problem.part_name)}) {
+    text += value.empty() ? "" : fmt::format("  {}: {}\n", label, FormatValue(value));
+  }
+  return text;
+}
+
+std::string FormatReport(const FsckReport& report, const FsckOptions& options) {
+  std::string text;
+  for (const FsckProblem& problem : report.problems) {
+    text += FormatProblem(problem);
+  }
+  Json summary = {
+      {"namespaces", report.namespace_count},
+      {"parts", fmt::format("{} ({})", report.part_count, FormatBytes(report.logical_bytes))},
+      {"objects", report.object_count}};
+  if (options.verify_data) {
+    summary["verified"] = FormatBytes(report.verified_bytes);
+  }
+  summary["index"] =
+      (report.is_index_rebuilt ? "rebuilt, then " : "") +
+      (report.compared_round ? fmt::format("compared at round {}", *report.compared_round)
+                             : "not compared");
+  summary["problems"] =
+      report.problem_count > report.problems.size()
+          ? fmt::format("{} ({} listed)", report.problem_count, report.problems.size())
+          : std::to_string(report.problem_count);
+  if (report.is_collector_stopped) {
+    summary["collector"] = "stopped; nothing is deleted until `deed fsck --rebuild-index` succeeds";
+  }
+  return text + FormatFields(summary);
+}
+
+Result<FsckReport> CheckPoolWithProgress(Admin& admin, FsckOptions options) {
+  ProgressLine line;
+  options.on_progress = [&line](const FsckProgress& progress) {
+    line.Update([&progress] {
+      return fmt::format(
+          "{}: {}{}", progress.phase, progress.completed_count,
+          progress.total_count > 0 ? fmt::format(" of {}", progress.total_count) : "");
+    });
+  };
+  return admin.CheckPool(options);
+}
+
+Result<ExitCode> RunFsck(const CommonOptions& options, const FsckOptions& fsck_options) {
+  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
+  DEED_ASSIGN_OR_RETURN(const FsckReport report, CheckPoolWithProgress(*admin, fsck_options));
+  PrintResult(options, EncodeReport(report), FormatReport(report, fsck_options));
+  return report.problem_count == 0 ? ExitCode::kSuccess : ExitCode::kFailure;
+}
+
+struct InspectArguments {
+  std::optional<std::string> key;
+  std::optional<std::string> namespace_name;
+};
+
+Result<ExitCode> Inspect(const CommonOptions& options, const InspectArguments& arguments) {
+  if (arguments.key.has_value() == arguments.namespace_name.has_value()) {
+    return MakeError(StatusCode::kInvalidArgument, "give either KEY or --namespace (see --help)");
+  }
+  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
+  DEED_ASSIGN_OR_RETURN(const std::string text,
+                        arguments.key
+                            ? admin->InspectObject(*arguments.key)
+                            : admin->InspectBinding(arguments.namespace_name.value_or("")));
+  const Json json = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  PrintResult(options, json, json.dump(2) + '\n');
+  return ExitCode::kSuccess;
+}
+
+}  // namespace
+
+void AddFsckCommands(Program& program) {
+  const auto fsck_options = std::make_shared<FsckOptions>();
+  CLI::App& fsck = program.AddCommand(
+      "fsck", "Check the pool's parts and the collector's index, while nodes run",
+      [fsck_options](const CommonOptions& options) { return RunFsck(options, *fsck_options); });
+  fsck.add_flag("--verify-data", fsck_options->verify_data,
+                "Also read every file, and check its checksums, its SHA-256 and the manifest id");
+  fsck.add_flag("--rebuild-index", fsck_options->rebuild_index,
+                "First replace the collector's index, which restarts a stopped collector");
+  fsck.add_option("--max-objects-per-pass", fsck_options->max_objects_per_pass,
+                  "Bounds memory; a pool with more objects is traced several times")
+      ->check(CLI::PositiveNumber.description(""))
+      ->capture_default_str();
+
+  const auto arguments = std::make_shared<InspectArguments>();
+  CLI::App& inspect = program.AddCommand(
+      "inspect", "Print a stored object as JSON",
+      [arguments](const CommonOptions& options) { return Inspect(options, *arguments); });
+  inspect.add_option("KEY", arguments->key, "A key relative to the pool, such as gc/state");
+  inspect.add_option("--namespace", arguments->namespace_name, "Print this namespace's binding");
+}
+
+}  // namespace deed

@@ -1,0 +1,93 @@
+#include "deed/admin.h"
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "deed/limits.h"
+#include "format/keys.h"
+#include "gc/control.h"
+#include "library/embedded_node.h"
+#include "library/object_inspection.h"
+#include "node/fsck.h"
+#include "node/node_components.h"
+
+namespace deed {
+namespace {
+
+// The longest key that S3 accepts.
+constexpr size_t kMaxKeyBytes = 1024;
+
+Result<std::unique_ptr<EmbeddedNode>> OpenNode(NodeOptions options, NodeMode mode) {
+  options.mode = mode;
+  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(options));
+  return std::unique_ptr<EmbeddedNode>(static_cast<EmbeddedNode*>(node.release()));
+}
+
+class PoolAdmin final : public Admin {
+ public:
+  PoolAdmin(NodeOptions options, std::unique_ptr<EmbeddedNode> reader)
+      : options_(std::move(options)), reader_(std::move(reader)) {}
+
+  Result<CollectorStatus> GetCollectorStatus() override { return Call(ReadCollectorStatus); }
+  Status PauseCollector() override { return Call(deed::PauseCollector); }
+  Status ResumeCollector() override { return Call(deed::ResumeCollector); }
+
+  Result<CollectorRunReport> RunCollector(const CollectRequest& request) override {
+    if (request.max_round_count < 1) {
+      return MakeError(StatusCode::kInvalidArgument, "max_round_count is {}; it must be positive",
+                       request.max_round_count);
+    }
+    CollectorRunOptions run_options{.is_dry_run = request.is_dry_run,
+                                    .max_round_count = request.max_round_count,
+                                    .max_retention_wait = ClampTimeout(options_.open_timeout)};
+    if (request.retention) {
+      run_options.retention_override = ClampTimeout(*request.retention);
+    }
+    // An actor pings writers and adopts the namespaces of sealed logs, so it needs a node.
+    DEED_ASSIGN_OR_RETURN(
+        const std::unique_ptr<EmbeddedNode> actor,
+        OpenNode(options_, request.is_dry_run ? NodeMode::kReadOnly : NodeMode::kTransient));
+    return actor->RunBlocking([&](LibraryComponents& node) {
+      return node.core->RunCollector(run_options, GetDeadlineAfter(request.timeout));
+    });
+  }
+
+  Result<FsckReport> CheckPool(const FsckOptions& options) override {
+    return reader_->RunBlocking([&](LibraryComponents& node) {
+      return deed::CheckPool(node.pool,
+                             node.core->components().context.settings.member_shard_count(), options,
+                             ClampTimeout(options_.open_timeout));
+    });
+  }
+
+  Result<std::string> InspectObject(const std::string& key) override {
+    DEED_RETURN_IF_ERROR(ValidateName("key", key, kMaxKeyBytes));
+    return Call(std::bind_front(DescribeObject, key));
+  }
+
+  Result<std::string> InspectBinding(const std::string& namespace_name) override {
+    DEED_RETURN_IF_ERROR(ValidateName("namespace", namespace_name, kMaxNamespaceBytes));
+    return InspectObject(GetBindingKey(namespace_name));
+  }
+
+ private:
+  // Runs the Task that `function(pool, deadline)` returns.
+  template <typename Function>
+  auto Call(Function function)
+      -> decltype(function(std::declval<PoolAccess&>(), TimePoint()).await_resume()) {
+    return reader_->RunBlocking([&](LibraryComponents& node) {
+      return function(node.pool, GetDeadlineAfter(options_.open_timeout));
+    });
+  }
+
+  const NodeOptions options_;
+  const std::unique_ptr<EmbeddedNode> reader_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Admin>> Admin::Open(const NodeOptions& options) {
+  DEED_ASSIGN_OR_RETURN(auto reader, OpenNode(options, NodeMode::kReadOnly));
+  return std::unique_ptr<Admin>(std::make_unique<PoolAdmin>(options, std::move(reader)));
+}
+
+}  // namespace deed

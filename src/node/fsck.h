@@ -1,0 +1,14 @@
+#pragma once
+
+#include "attempt/pool_access.h"
+#include "deed/admin.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Implements Admin::CheckPool. `timeout` bounds each wait for the store. If it is cancelled, the
+// collector resumes within a minute.
+Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count,
+                                   FsckOptions options, Duration timeout);
+
+}  // namespace deed

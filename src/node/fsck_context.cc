@@ -1,0 +1,91 @@
+#include "node/fsck_context.h"
+
+#include <absl/strings/str_split.h>
+
+#include "format/keys.h"
+#include "gc/index_root.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// Returns the first object key in `message`. Every read error names the key of its object.
+std::string FindObjectKey(const std::string& message) {
+  const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" :,;"));
+  for (const std::string& word : words) {
+    if (ObjectId::ParseKey(word) || ParseCollectorKey(word) || ParseBindingKey(word) ||
+        (word.starts_with("logs/") && word.ends_with("/head"))) {
+      return word;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view GetProblemName(FsckProblemKind kind) {
+  switch (kind) {
+    case FsckProblemKind::kMissingObject:
+      return "missing_object";
+    case FsckProblemKind::kCorruptData:
+      return "corrupt_data";
+    case FsckProblemKind::kCorruptManifest:
+      return "corrupt_manifest";
+    case FsckProblemKind::kUnreadableNamespace:
+      return "unreadable_namespace";
+    case FsckProblemKind::kUnreadableLog:
+      return "unreadable_log";
+    case FsckProblemKind::kUnregisteredLog:
+      return "unregistered_log";
+    case FsckProblemKind::kUnreadableIndex:
+      return "unreadable_index";
+    case FsckProblemKind::kUndercount:
+      return "undercount";
+    case FsckProblemKind::kOvercount:
+      return "overcount";
+    case FsckProblemKind::kCondemnedObject:
+      return "condemned_object";
+    case FsckProblemKind::kCollectorStopped:
+      return "collector_stopped";
+  }
+  return "unknown";
+}
+
+void FsckContext::AddProblem(FsckProblem problem) {
+  if (++report.problem_count <= kMaxListedProblemCount) {
+    report.problems.push_back(std::move(problem));
+  }
+}
+
+Status FsckContext::AddDamage(const Status& status, FsckProblem problem) {
+  if (status.code() != StatusCode::kCorrupt && status.code() != StatusCode::kNotFound) {
+    return status;
+  }
+  problem.message = status.message();
+  if (problem.object_key.empty()) {
+    problem.object_key = FindObjectKey(problem.message);
+  }
+  AddProblem(std::move(problem));
+  return {};
+}
+
+void FsckContext::ReportProgress(std::string_view phase, uint64_t completed_count,
+                                 uint64_t total_count) const {
+  if (options.on_progress) {
+    options.on_progress({phase, completed_count, total_count});
+  }
+}
+
+Task<Status> FsckContext::RunPhase(std::string_view phase, size_t count, size_t concurrency,
+                                   std::function<Task<Status>(size_t)> function) const {
+  size_t completed_count = 0;
+  ReportProgress(phase, 0, count);
+  const auto run_step = [&](size_t index) -> Task<Status> {
+    const Status status = co_await function(index);
+    ReportProgress(phase, ++completed_count, count);
+    co_return status;
+  };
+  co_return co_await RunInParallel(pool.runtime, count, concurrency, run_step);
+}
+
+}  // namespace deed

@@ -1,0 +1,307 @@
+#include "node/fsck_trace.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/names.h"
+#include "gc/index_root.h"
+#include "log/checkpoint.h"
+#include "log/members.h"
+#include "node/namespace_listing.h"
+#include "node/namespace_loader.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kConcurrentNamespaceCount = 16;
+constexpr size_t kConcurrentLogCount = 16;
+constexpr size_t kConcurrentReadsPerLog = 16;
+
+Task<Result<std::set<LogId>>> ReadRegisteredLogs(FsckContext& context) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const std::vector<pb::Member> members,
+      co_await ReadMembers(context.pool, context.member_shard_count, context.GetDeadline()));
+  std::set<LogId> logs;
+  for (const pb::Member& member : members) {
+    logs.insert({member.log_id()});
+  }
+  co_return logs;
+}
+
+class Tracer {
+ public:
+  Tracer(FsckContext& context, const Cut& cut, TracedCounts& counts)
+      : context_(context), pool_(context.pool), cut_(cut), counts_(counts) {
+    for (const auto& [log, entry] : cut) {
+      logs_.insert(log);
+    }
+  }
+
+  Task<Result<TraceSummary>> Run() {
+    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("finding namespaces in logs", &Tracer::FindTerms));
+    DEED_CO_RETURN_IF_ERROR(co_await ListNamespaces());
+    DEED_CO_RETURN_IF_ERROR(co_await TraceNamespaces());
+    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("tracing logs", &Tracer::TraceLog));
+    co_return std::move(summary_);
+  }
+
+ private:
+  struct Namespace {
+    uint64_t logged_term = 0;  // The newest term that a log showed before the trace.
+    LogId log;                 // Of that term.
+    // The traced state includes all earlier terms, and `traced_term` below `traced_position`.
+    uint64_t traced_term = 0;
+    uint64_t traced_position = 0;
+  };
+  using LogVisitor = Task<Status> (Tracer::*)(LogId, const pb::LogCut&, const LogView&);
+
+  // Visits each known or registered log that the cut includes or that is not retired.
+  Task<Status> VisitLogs(std::string_view phase, LogVisitor visit) {
+    DEED_CO_ASSIGN_OR_RETURN(registered_logs_, co_await ReadRegisteredLogs(context_));
+    logs_.insert(registered_logs_.begin(), registered_logs_.end());
+    const std::vector<LogId> logs(logs_.begin(), logs_.end());
+    const auto visit_log = [&](size_t index) -> Task<Status> {
+      const LogId log = logs[index];
+      if (unreadable_logs_.contains(log)) {
+        co_return Status();
+      }
+      const std::shared_ptr<LogTail> tail = context_.tails.Get(log);
+      const auto view = co_await tail->Refresh(context_.GetDeadline());
+      Status status = view.status();
+      if (const auto entry = cut_.find(log); view.ok() && entry != cut_.end()) {
+        status = co_await (this->*visit)(log, entry->second, **view);
+      } else if (view.ok() && (*view)->head.state() != pb::Head::RETIRED) {
+        status = co_await (this->*visit)(log, pb::LogCut::default_instance(), **view);
+      }
+      if (!status.ok()) {
+        summary_.is_complete = false;
+        unreadable_logs_.insert(log);
+      }
+      co_return context_.AddDamage(status, {.kind = FsckProblemKind::kUnreadableLog});
+    };
+    co_return co_await context_.RunPhase(phase, logs.size(), kConcurrentLogCount, visit_log);
+  }
+
+  Task<Result<pb::Checkpoint>> ReadRequiredCheckpoint(LogId log, uint64_t number) {
+    Result<pb::Checkpoint> checkpoint =
+        co_await ReadCheckpoint(pool_, log, number, context_.GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(
+        RequireExistence(checkpoint.status(), ObjectId::ForCheckpoint(log, number).ToKey()));
+    co_return checkpoint;
+  }
+
+  // LIST may omit a binding. But when the phase starts, each namespace with parts is named by the
+  // checkpoint or the tail of some registered log, and so by one of the objects that this reads.
+  Task<Status> FindTerms(LogId log, const pb::LogCut& cut, const LogView& view) {
+    const auto add_terms = [&](const auto& entries) {
+      for (const auto& entry : entries) {
+        Namespace& found = namespaces_[entry.namespace_name()];
+        if (entry.term() > found.logged_term) {
+          found = {.logged_term = entry.term(), .log = log};
+        }
+      }
+    };
+    add_terms(view.checkpoint->terms());
+    for (const SegmentPointer& segment : view.segments) {
+      add_terms(segment->changes());
+    }
+    const uint64_t first_number = std::max<uint64_t>(cut.checkpoint_number(), 1);
+    const auto read_checkpoint = [&](size_t index) -> Task<Status> {
+      DEED_CO_ASSIGN_OR_RETURN(const pb::Checkpoint checkpoint,
+                               co_await ReadRequiredCheckpoint(log, first_number + index));
+      add_terms(checkpoint.terms());
+      co_return Status();
+    };
+    co_return co_await RunInParallel(
+        pool_.runtime, std::max(view.checkpoint->number(), first_number) - first_number,
+        kConcurrentReadsPerLog, read_checkpoint);
+  }
+
+  Task<Status> ListNamespaces() {
+    for (ListOptions options;;) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          const NamespacePage page,
+          co_await ListBoundNamespaces(pool_, options, context_.GetDeadline()));
+      for (const std::string& name : page.namespace_names) {
+        namespaces_.try_emplace(name);
+        options.start_after = name;
+      }
+      if (!page.is_truncated) {
+        co_return Status();
+      }
+    }
+  }
+
+  Task<Status> TraceNamespaces() {
+    // The loaders of one log share its tail while they overlap.
+    std::vector<std::pair<LogId, std::string>> names;
+    for (const auto& [name, entry] : namespaces_) {
+      names.emplace_back(entry.log, name);
+    }
+    std::ranges::sort(names);
+    const auto trace = [&](size_t index) -> Task<Status> {
+      const std::string& name = names[index].second;
+      const Status status = co_await TraceNamespace(name, namespaces_.at(name));
+      summary_.is_complete = summary_.is_complete && status.ok();
+      co_return context_.AddDamage(
+          status, {.kind = FsckProblemKind::kUnreadableNamespace, .namespace_name = name});
+    };
+    co_return co_await context_.RunPhase("tracing namespaces", names.size(),
+                                         kConcurrentNamespaceCount, trace);
+  }
+
+  Task<Status> TraceNamespace(const std::string& name, Namespace& traced) {
+    NamespaceLoader loader(pool_, context_.tails, name);
+    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
+    traced.traced_term = GetCurrentTerm(loader.binding().value).term();
+    if (traced.traced_term < traced.logged_term) {
+      co_return MakeError(
+          StatusCode::kCorrupt, "{} is missing or outdated: log {} has term {} of namespace {}",
+          GetBindingKey(name), traced.log.ToString(), traced.logged_term, QuoteText(name));
+    }
+    if (!loader.binding().exists()) {
+      co_return Status();
+    }
+    const LogView& view = loader.GetCurrentView();
+    traced.traced_position = view.checkpoint->position() + view.segments.size();
+    for (const pb::Binding::Term& term : loader.binding().value.terms()) {
+      logs_.insert({term.log_id()});
+    }
+    for (const auto& [part_name, part] : loader.state().parts()) {
+      counts_.AddReachablePart(*part);
+      summary_.logical_bytes += part->content().size();
+    }
+    summary_.part_count += loader.state().parts().size();
+    summary_.namespace_names.push_back(name);
+    co_return Status();
+  }
+
+  Task<Status> TraceLog(LogId log, const pb::LogCut& cut, const LogView& view) {
+    const bool is_retired = view.head.state() == pb::Head::RETIRED;
+    // S20: the log was in use before the members were read, and was not retired after that.
+    if (!is_retired && !registered_logs_.contains(log)) {
+      summary_.has_unregistered_log = true;
+      context_.AddProblem(
+          {.kind = FsckProblemKind::kUnregisteredLog,
+           .message = fmt::format("no object under members/ lists log {}", log.ToString()),
+           .object_key = GetHeadKey(log)});
+    }
+    if (cut.has_sealed()) {
+      AddSealedLog(log, cut);
+      co_return Status();
+    }
+    if (view.checkpoint->number() < cut.checkpoint_number()) {
+      co_return MakeError(StatusCode::kCorrupt,
+                          "{} is missing or outdated: the collector has folded checkpoint {}",
+                          GetHeadKey(log), cut.checkpoint_number());
+    }
+    if (cut.checkpoint_number() > 0) {
+      DEED_CO_ASSIGN_OR_RETURN(const pb::Checkpoint checkpoint,
+                               co_await ReadRequiredCheckpoint(log, cut.checkpoint_number()));
+      AddCheckpoint(log, checkpoint);
+    }
+    for (const SegmentPointer& segment : view.segments) {
+      UndoSegment(*segment);
+    }
+    co_return co_await RunInParallel(
+        pool_.runtime, view.checkpoint->position() - cut.position(), kConcurrentReadsPerLog,
+        [&](size_t index) { return UndoSlot(log, cut.position() + index); });
+  }
+
+  void AddSealedLog(LogId log, const pb::LogCut& cut) {
+    for (const uint64_t number : cut.sealed().retained_checkpoint_numbers()) {
+      counts_.Add(ObjectId::ForCheckpoint(log, number).encoded(), {.count = 1});
+    }
+    for (uint64_t sequence = cut.position(); sequence < cut.sealed().seal_position(); ++sequence) {
+      counts_.Add(ObjectId::ForSegment(log, sequence).encoded(), {.count = 1});
+    }
+  }
+
+  void AddCheckpoint(LogId log, const pb::Checkpoint& checkpoint) {
+    for (const pb::Checkpoint::Retained& retained : checkpoint.retained()) {
+      counts_.Add(ObjectId::ForCheckpoint(log, retained.number()).encoded(),
+                  {.count = 1, .object_size = static_cast<int64_t>(retained.payload_size())});
+    }
+    for (const pb::ReferenceDelta& hold : checkpoint.open_holds()) {
+      counts_.Add(hold.object_id(), {.count = hold.count()});
+    }
+  }
+
+  Task<Status> UndoSlot(LogId log, uint64_t sequence) {
+    const std::string key = ObjectId::ForSegment(log, sequence).ToKey();
+    const Result<SegmentPointer> segment =
+        co_await ReadSlot(pool_, log, sequence, context_.GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(RequireExistence(segment.status(), key));
+    if (*segment == nullptr) {
+      co_return MakeError(StatusCode::kCorrupt, "{} is a seal below the floor of its log", key);
+    }
+    UndoSegment(**segment);
+    co_return Status();
+  }
+
+  // Undoes the changes that the traced states include. A namespace that was not traced had no part
+  // at any time before the trace, so all its changes are later.
+  void UndoSegment(const pb::Segment& segment) {
+    for (const pb::Change& change : segment.changes()) {
+      const auto entry = namespaces_.find(change.namespace_name());
+      if (entry != namespaces_.end() &&
+          std::pair(change.term(), segment.slot().sequence()) <
+              std::pair(entry->second.traced_term, entry->second.traced_position)) {
+        counts_.UndoChange(change);
+      }
+    }
+  }
+
+  FsckContext& context_;
+  PoolAccess& pool_;
+  const Cut& cut_;
+  TracedCounts& counts_;
+  std::set<LogId> logs_;
+  std::set<LogId> registered_logs_;
+  std::set<LogId> unreadable_logs_;
+  std::map<std::string, Namespace> namespaces_;
+  TraceSummary summary_;
+};
+
+}  // namespace
+
+Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::set<LogId> registered, co_await ReadRegisteredLogs(context));
+  const std::vector<LogId> logs(registered.begin(), registered.end());
+  const auto advance = [&](size_t index) -> Task<Status> {
+    const LogId log = logs[index];
+    const Result<Revision<pb::Head>> head =
+        co_await ReadRegister<pb::Head>(context.pool, GetHeadKey(log), context.GetDeadline());
+    if (!head.ok()) {
+      // The trace reports a damaged head.
+      co_return head.code() == StatusCode::kCorrupt ? Status() : head.status();
+    }
+    if (head->value.state() == pb::Head::RETIRED) {
+      // The collector releases its references to a sealed log. Of any other, nothing is counted.
+      if (!committed[log].has_sealed()) {
+        committed.erase(log);
+      }
+    } else if (head->exists()) {
+      pb::LogCut& entry = committed[log];
+      entry.set_log_id(log.value);
+      if (!entry.has_sealed() && head->value.checkpoint_number() > entry.checkpoint_number()) {
+        entry.set_checkpoint_number(head->value.checkpoint_number());
+        entry.set_position(head->value.floor());
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await context.RunPhase("reading heads", logs.size(), kConcurrentLogCount, advance));
+  co_return committed;
+}
+
+Task<Result<TraceSummary>> TraceReferences(FsckContext& context, const Cut& cut,
+                                           TracedCounts& counts) {
+  Tracer tracer(context, cut, counts);
+  co_return co_await tracer.Run();
+}
+
+}  // namespace deed

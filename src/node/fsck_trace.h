@@ -1,0 +1,37 @@
+// Computes reference counts from the bindings, without the index or the logs' summaries.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "format/collector.pb.h"
+#include "node/fsck_context.h"
+#include "node/fsck_counts.h"
+
+namespace deed {
+
+// A log without an entry is cut before its first slot, unless it is retired.
+using Cut = std::map<LogId, pb::LogCut>;
+
+// Returns `committed` advanced to the present checkpoint of every registered log.
+Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed);
+
+struct TraceSummary {
+  std::vector<std::string> namespace_names;  // The readable ones, grouped by log.
+  uint64_t part_count = 0;
+  uint64_t logical_bytes = 0;
+  // False if a namespace or a log was unreadable. The values at the cut are then meaningless.
+  bool is_complete = true;
+  bool has_unregistered_log = false;
+};
+
+// Adds to `counts` the objects that are reachable now, and the value that the index must have for
+// each object at `cut`. Damage becomes a problem of `context`. No round may commit meanwhile.
+//
+// Each namespace is loaded at its own instant. Its changes between the cut and that instant are
+// then undone, which leaves exactly the sum of all changes below the cut.
+Task<Result<TraceSummary>> TraceReferences(FsckContext& context, const Cut& cut,
+                                           TracedCounts& counts);
+
+}  // namespace deed
