@@ -11,10 +11,13 @@ inline constexpr size_t kMaxNamespaceBytes = 255;
 inline constexpr size_t kMaxPartNameBytes = 1024;
 inline constexpr size_t kMaxFilePathBytes = 1024;
 inline constexpr size_t kMaxVersionBytes = 64;
+// Sum of the sizes of the keys and values of one part's attributes.
+inline constexpr size_t kMaxAttributeBytes = size_t{16} << 10;
 inline constexpr size_t kMaxFilesPerPart = 100'000;
 inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;
 // Small files plus chunks of large files. The default chunk size cannot reach it.
 inline constexpr size_t kMaxExtentsPerPart = 500'000;
+// Each source of a Concatenate counts as one mutation.
 inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
 inline constexpr size_t kMaxNamespacesPerTransaction = 16;
 inline constexpr size_t kMaxListLimit = 10'000;

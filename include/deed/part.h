@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,12 +12,17 @@
 
 namespace deed {
 
+// The caller's own annotations of a version. They are outside the manifest id.
+using Attributes = std::map<std::string, std::string>;
+
 struct PartInfo {
   std::string name;
   std::string version;  // Opaque, and never reused within a namespace.
   std::string owner;    // Server id of the node whose operation bound the name.
   OperationId operation_id;
-  std::string manifest_id;      // Hexadecimal SHA-256; equal for parts with equal files.
+  // Hexadecimal SHA-256. Parts with equal ids have equal files. Parts with equal files have equal
+  // ids, unless a Concatenate has joined a file at other offsets.
+  std::string manifest_id;
   uint64_t size = 0;            // Sum of the file sizes.
   uint64_t commit_time_ms = 0;  // The leader's wall clock; informational.
 };
@@ -34,6 +40,7 @@ struct Part {
   PartInfo info;
   std::vector<FileInfo> files;  // Sorted by path.
   std::shared_ptr<const PartLocations> locations;
+  Attributes attributes = {};
 };
 
 // A range of one file. A range that extends past the end of the file is shortened.
@@ -47,12 +54,17 @@ struct ListOptions {
   std::string prefix;
   std::string start_after;
   size_t limit = 1000;  // 1 to kMaxListLimit.
+  // For parts only. The names that contain it after `prefix` are listed as one common prefix, up to
+  // and including its first occurrence. A common prefix counts toward `limit`, and is omitted
+  // unless it is greater than `start_after`.
+  std::string delimiter = {};
 };
 
 // The names in one range at one instant, in byte order.
 struct PartPage {
   std::vector<PartInfo> parts;
   bool is_truncated = false;
+  std::vector<std::string> common_prefixes = {};
 };
 
 struct NamespacePage {

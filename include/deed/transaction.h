@@ -11,6 +11,7 @@
 
 #include "deed/operation_id.h"
 #include "deed/options.h"
+#include "deed/part.h"
 #include "deed/part_writer.h"
 
 namespace deed {
@@ -24,9 +25,19 @@ struct Put {
   Upload upload;
   std::optional<std::string> if_version = {};
   bool overwrite = false;
+  Attributes attributes = {};
 };
 
 struct Remove {
+  std::string namespace_name;
+  std::string name;
+  std::optional<std::string> if_version = {};
+  bool ignore_missing = false;  // A missing part causes no refusal.
+};
+
+// Changes nothing, but refuses the transaction unless the part exists and has `if_version`. Like a
+// mutation, it involves the leader of its namespace.
+struct Require {
   std::string namespace_name;
   std::string name;
   std::optional<std::string> if_version = {};
@@ -41,8 +52,9 @@ struct Rename {
   std::optional<std::string> if_version = {};
 };
 
-// Binds an absent name to a version of the source that was current during the call, and copies no
-// bytes. An empty `to_namespace` means `namespace_name`.
+// Binds `to_name` to a version of the source that was current during the call, and copies no bytes.
+// The name must be absent unless `overwrite` is set. An empty `to_namespace` means
+// `namespace_name`.
 struct Clone {
   std::string namespace_name;
   std::string name;
@@ -53,11 +65,30 @@ struct Clone {
   std::optional<Upload> upload = {};
   // Files of the source to leave out.
   std::vector<std::string> remove_paths = {};
+  bool overwrite = false;
+  std::optional<Attributes> attributes = {};  // Default: those of the source.
 };
 
-// Removes every part of a namespace.
+// Replaces the sources with one part, and copies no bytes. Files with equal paths are joined in the
+// order of the sources, and the attributes are those of the first source. `to_name` must be absent
+// or a source unless `overwrite` is set. An empty `to_namespace` means `namespace_name`.
+struct Concatenate {
+  struct Source {
+    std::string name;
+    std::optional<std::string> if_version = {};
+  };
+
+  std::string namespace_name;
+  std::vector<Source> sources;
+  std::string to_name;
+  std::string to_namespace = {};
+  bool overwrite = false;
+};
+
+// Removes every part of a namespace whose name starts with `prefix`.
 struct Drop {
   std::string namespace_name;
+  std::string prefix = {};
 };
 
 // Clones every part of a namespace, as of one instant, into the empty `to_namespace`.
@@ -66,7 +97,7 @@ struct Snapshot {
   std::string to_namespace;
 };
 
-using Mutation = std::variant<Put, Remove, Rename, Clone, Drop, Snapshot>;
+using Mutation = std::variant<Put, Remove, Rename, Clone, Drop, Snapshot, Require, Concatenate>;
 
 // The mutations apply in order, all or none.
 struct Transaction {
@@ -75,6 +106,9 @@ struct Transaction {
   std::optional<OperationId> operation_id = {};
   // The outcome is kUnresolved if nothing is proven within this time.
   std::chrono::milliseconds timeout = kDefaultTimeout;
+  // For a derived operation id: the least timestamp that the id of an earlier try may have. If that
+  // try's receipt may have been dropped, the outcome is kUnresolved with kBelowHorizon.
+  std::optional<uint64_t> min_try_time_ms = {};
 };
 
 // Returns the namespace that keeps the operation's receipt: the least one that it mutates.
@@ -122,15 +156,17 @@ struct [[nodiscard]] Outcome {
   OutcomeKind kind = OutcomeKind::kUnresolved;
   OperationId operation_id;
   std::string home_namespace;
-  // For kCommitted: the names bound by each Put, Rename and Clone, in order. If `evidence` is
-  // unset, the receipt has expired, and these are the operation's remaining parts in its home, by
-  // name.
+  // For kCommitted: the names bound by each Put, Rename, Clone and Concatenate, in order. If
+  // `evidence` is unset, the receipt has expired, and these are the operation's remaining parts in
+  // its home, by name.
   std::vector<BoundName> parts;
   Reason reason = Reason::kNone;
   std::string message;
   std::optional<Evidence> evidence;
   // For kBelowHorizon: new operations need an id with at least this timestamp.
   uint64_t horizon_ms = 0;
+  // For a refusal that one mutation caused: its index in the transaction.
+  std::optional<size_t> mutation_index = {};
 };
 
 }  // namespace deed

@@ -1,2 +1,2 @@
 deed_add_layer(base absl::btree absl::cord absl::flat_hash_map absl::flat_hash_set absl::strings
-  Boost::headers fmt::fmt spdlog::spdlog)
+  Boost::headers fmt::fmt OpenSSL::Crypto spdlog::spdlog)

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 
@@ -14,6 +15,9 @@ namespace {
 constexpr size_t kTimestampBytes = 6;
 constexpr size_t kVersionIndex = 6;
 constexpr size_t kVariantIndex = 8;
+// A derived id has this version and these 12 random bits, and a digest of its key in the other 62.
+// A random id that has them too is the only id of an unknown key, which changes nothing for it.
+constexpr std::array<uint8_t, 2> kDerivedIdMarker = {0x7d, 0xee};
 
 }  // namespace
 
@@ -39,6 +43,13 @@ OperationId OperationId::Create(uint64_t timestamp_ms, std::array<uint8_t, 16> r
   return id;
 }
 
+OperationId OperationId::Derive(uint64_t timestamp_ms, std::string_view key) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(key.data()), key.size(), digest.data());
+  std::ranges::copy(kDerivedIdMarker, digest.begin() + kVersionIndex);
+  return Create(timestamp_ms, CopyBytes<16>(ViewBytes(digest)));
+}
+
 std::string OperationId::ToString() const {
   std::string text = EncodeHex(ViewBytes(bytes));
   for (const size_t index : {8, 13, 18, 23}) {
@@ -49,6 +60,13 @@ std::string OperationId::ToString() const {
 
 uint64_t OperationId::GetTimestampMs() const {
   return ParseBigEndian(ViewBytes(bytes).substr(0, kTimestampBytes));
+}
+
+std::optional<uint64_t> OperationId::GetKeyDigest() const {
+  if (!ViewBytes(bytes).substr(kVersionIndex).starts_with(ViewBytes(kDerivedIdMarker))) {
+    return std::nullopt;
+  }
+  return ParseBigEndian(ViewBytes(bytes).substr(kVariantIndex));
 }
 
 }  // namespace deed

@@ -1,6 +1,7 @@
 #include "catalog/manifest.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string_view>
@@ -78,7 +79,10 @@ Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>
   manifest.reserve(files.files_size() * kTypicalEntryBytes);
   std::vector<std::optional<uint32_t>> new_span_indexes(spans.size());
   for (pb::File& file : *files.mutable_files()) {
+    uint64_t file_offset = 0;
     for (pb::Extent& extent : *file.mutable_extents()) {
+      extent.set_file_offset(file_offset);
+      file_offset += extent.size();
       std::optional<uint32_t>& span_index = new_span_indexes.at(extent.span_index());
       if (!span_index) {
         span_index = content.spans_size();
@@ -87,7 +91,7 @@ Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>
       extent.set_span_index(*span_index);
     }
     AppendManifestEntry(file, manifest);
-    content.set_size(content.size() + GetFileSize(file));
+    content.set_size(content.size() + file_offset);
   }
   if (content.size() > kMaxPartBytes) {
     return MakeError(StatusCode::kTooLarge, "the part has {} bytes; the limit is {}",
@@ -135,6 +139,35 @@ Result<pb::Content> DeriveContent(const pb::Content& source, const pb::Content& 
   if (!unmatched_paths.empty()) {
     return MakeError(StatusCode::kNotFound, "the source has no file {}",
                      QuoteText(*unmatched_paths.begin()));
+  }
+  return BuildContent(std::move(files), spans);
+}
+
+Result<pb::Content> ConcatenateContents(const std::vector<const pb::Content*>& sources) {
+  pb::FileList files;
+  std::map<std::string, pb::File*> files_by_path;
+  std::vector<pb::Span> spans;
+  size_t extent_count = 0;
+  for (const pb::Content* source : sources) {
+    DEED_ASSIGN_OR_RETURN(pb::FileList source_files, DecodeFiles(*source));
+    for (pb::File& file : *source_files.mutable_files()) {
+      pb::File*& joined = files_by_path[file.path()];
+      if (joined == nullptr) {
+        joined = files.add_files();
+        joined->set_path(file.path());
+      }
+      extent_count += file.extents().size();
+      for (pb::Extent& extent : *file.mutable_extents()) {
+        extent.set_span_index(extent.span_index() + spans.size());
+        *joined->add_extents() = std::move(extent);
+      }
+    }
+    if (extent_count > kMaxExtentsPerPart) {
+      return MakeError(StatusCode::kTooLarge,
+                       "the part exceeds the limit of {} small files and chunks",
+                       kMaxExtentsPerPart);
+    }
+    spans.insert(spans.end(), source->spans().begin(), source->spans().end());
   }
   return BuildContent(std::move(files), spans);
 }

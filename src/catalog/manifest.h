@@ -25,4 +25,7 @@ Result<pb::FileList> DecodeFiles(const pb::Content& content);
 Result<pb::Content> DeriveContent(const pb::Content& source, const pb::Content& added,
                                   const std::vector<std::string>& removed_paths);
 
+// Returns the union of the files of `sources`, in which files with equal paths are joined in order.
+Result<pb::Content> ConcatenateContents(const std::vector<const pb::Content*>& sources);
+
 }  // namespace deed

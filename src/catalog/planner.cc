@@ -22,6 +22,7 @@ struct Refusal {
 };
 
 using MaybeRefusal = std::optional<Refusal>;
+using AttributeList = google::protobuf::RepeatedPtrField<pb::Attribute>;
 
 // A namespace with the mutations so far laid over it.
 struct Draft {
@@ -30,16 +31,18 @@ struct Draft {
     return edit == edits.end() ? state->FindPart(name) : edit->second;
   }
 
-  std::vector<PartPointer> GetParts() const {
+  std::vector<PartPointer> GetParts(const std::string& prefix = "") const {
     std::vector<PartPointer> parts;
-    for (const auto& [name, part] : state->parts()) {
-      if (!edits.contains(name)) {
-        parts.push_back(part);
+    for (auto entry = state->parts().lower_bound(prefix);
+         entry != state->parts().end() && entry->first.starts_with(prefix); ++entry) {
+      if (!edits.contains(entry->first)) {
+        parts.push_back(entry->second);
       }
     }
-    for (const auto& [name, part] : edits) {
-      if (part != nullptr) {
-        parts.push_back(part);
+    for (auto edit = edits.lower_bound(prefix);
+         edit != edits.end() && edit->first.starts_with(prefix); ++edit) {
+      if (edit->second != nullptr) {
+        parts.push_back(edit->second);
       }
     }
     return parts;
@@ -51,20 +54,28 @@ struct Draft {
   std::map<std::string, std::shared_ptr<pb::Part>, std::less<>> edits;  // Null for a removal.
 };
 
+size_t GetManifestBytes(const pb::Part& part) {
+  size_t size = part.content().files().size();
+  for (const pb::Attribute& attribute : part.attributes()) {
+    size += attribute.key().size() + attribute.value().size();
+  }
+  return size;
+}
+
 std::string DescribePart(const std::string& namespace_name, const std::string& name) {
   return fmt::format("part {} in namespace {}", QuoteText(name), QuoteText(namespace_name));
 }
 
-// Requires that `part` exists and has the version that `mutation` names, if any.
-MaybeRefusal CheckPresent(const PartPointer& part, const pb::Mutation& mutation,
+// Requires that `part` exists and has the version that `condition` names, if any.
+MaybeRefusal CheckPresent(const PartPointer& part, const auto& condition,
                           const std::string& namespace_name, const std::string& name) {
   if (part == nullptr) {
     return Refusal{pb::Receipt::NOT_FOUND, DescribePart(namespace_name, name) + " does not exist"};
   }
-  if (mutation.has_if_version() && mutation.if_version() != FormatVersion(part->version())) {
+  if (condition.has_if_version() && condition.if_version() != FormatVersion(part->version())) {
     return Refusal{pb::Receipt::VERSION_MISMATCH,
                    fmt::format("{} does not have version {}", DescribePart(namespace_name, name),
-                               QuoteText(mutation.if_version()))};
+                               QuoteText(condition.if_version()))};
   }
   return std::nullopt;
 }
@@ -113,6 +124,7 @@ class Planner {
     }
     for (int index = 0; index < operation_.mutations_size(); ++index) {
       if (MaybeRefusal refusal = ApplyMutation(index)) {
+        receipt_.set_mutation_index(index);
         return refusal;
       }
     }
@@ -128,6 +140,8 @@ class Planner {
         return ApplyDrop(mutation);
       case pb::Mutation::SNAPSHOT:
         return ApplySnapshot(mutation, index);
+      case pb::Mutation::CONCATENATE:
+        return ApplyConcatenate(mutation);
       default:
         return ApplyToSourcePart(mutation, index);
     }
@@ -139,16 +153,16 @@ class Planner {
       refusal =
           CheckPresent(drafts_.at(mutation.target_namespace()).FindPart(mutation.target_name()),
                        mutation, mutation.target_namespace(), mutation.target_name());
-    } else if (!mutation.overwrite()) {
+    } else {
       refusal = CheckTargetAbsent(mutation);
     }
     if (!refusal) {
-      BindTarget(mutation, mutation.content());
+      BindTarget(mutation, mutation.content(), mutation.attributes());
     }
     return refusal;
   }
 
-  // Applies a REMOVE, a RENAME or a CLONE.
+  // Applies a REQUIRE, a REMOVE, a RENAME or a CLONE.
   MaybeRefusal ApplyToSourcePart(const pb::Mutation& mutation, int index) {
     PartPointer source;
     if (const auto copied = input_.copied_parts.find(index); copied == input_.copied_parts.end()) {
@@ -156,40 +170,70 @@ class Planner {
     } else if (!copied->second.empty()) {
       source = copied->second.front();
     }
+    if (source == nullptr && mutation.ignore_missing()) {
+      return std::nullopt;
+    }
     MaybeRefusal refusal =
         CheckPresent(source, mutation, mutation.source_namespace(), mutation.source_name());
-    if (!refusal && mutation.type() != pb::Mutation::REMOVE) {
-      refusal = CopyToTarget(mutation, source->content());
+    const pb::Mutation::Type type = mutation.type();
+    if (!refusal && (type == pb::Mutation::RENAME || type == pb::Mutation::CLONE)) {
+      refusal = CopyToTarget(mutation, *source);
     }
-    if (!refusal && mutation.type() != pb::Mutation::CLONE) {
+    if (!refusal && (type == pb::Mutation::RENAME || type == pb::Mutation::REMOVE)) {
       drafts_.at(mutation.source_namespace()).edits[mutation.source_name()] = nullptr;
     }
     return refusal;
   }
 
-  MaybeRefusal CopyToTarget(const pb::Mutation& mutation, const pb::Content& source) {
+  MaybeRefusal CopyToTarget(const pb::Mutation& mutation, const pb::Part& source) {
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
       return refusal;
     }
+    const AttributeList& attributes =
+        mutation.replaces_attributes() ? mutation.attributes() : source.attributes();
     if (!mutation.has_upload() && mutation.remove_paths().empty()) {
-      BindTarget(mutation, source);
+      BindTarget(mutation, source.content(), attributes);
       return std::nullopt;
     }
     const Result<pb::Content> derived =
-        DeriveContent(source, mutation.content(),
+        DeriveContent(source.content(), mutation.content(),
                       {mutation.remove_paths().begin(), mutation.remove_paths().end()});
     if (!derived.ok()) {
       return Refusal{derived.code() == StatusCode::kNotFound ? pb::Receipt::NOT_FOUND
                                                              : pb::Receipt::INVALID_MANIFEST,
                      derived.status().message()};
     }
-    BindTarget(mutation, *derived);
+    BindTarget(mutation, *derived, attributes);
+    return std::nullopt;
+  }
+
+  MaybeRefusal ApplyConcatenate(const pb::Mutation& mutation) {
+    Draft& draft = drafts_.at(mutation.source_namespace());
+    std::vector<PartPointer> parts;
+    std::vector<const pb::Content*> contents;
+    for (const pb::Mutation::Source& source : mutation.sources()) {
+      const PartPointer& part = parts.emplace_back(draft.FindPart(source.name()));
+      if (MaybeRefusal refusal =
+              CheckPresent(part, source, mutation.source_namespace(), source.name())) {
+        return refusal;
+      }
+      contents.push_back(&part->content());
+      draft.edits[source.name()] = nullptr;
+    }
+    if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
+      return refusal;
+    }
+    const Result<pb::Content> joined = ConcatenateContents(contents);
+    if (!joined.ok()) {
+      return Refusal{pb::Receipt::INVALID_MANIFEST, joined.status().message()};
+    }
+    BindTarget(mutation, *joined, parts.front()->attributes());
     return std::nullopt;
   }
 
   MaybeRefusal ApplyDrop(const pb::Mutation& mutation) {
     Draft& draft = drafts_.at(mutation.source_namespace());
-    for (const PartPointer& part : draft.GetParts()) {
+    for (const PartPointer& part : draft.GetParts(mutation.source_name())) {
       draft.edits[part->name()] = nullptr;
     }
     return std::nullopt;
@@ -206,13 +250,14 @@ class Planner {
     for (const PartPointer& part : copied == input_.copied_parts.end()
                                        ? drafts_.at(mutation.source_namespace()).GetParts()
                                        : copied->second) {
-      Bind(target, part->name(), part->content());
+      Bind(target, part->name(), part->content(), part->attributes());
     }
     return std::nullopt;
   }
 
   MaybeRefusal CheckTargetAbsent(const pb::Mutation& mutation) const {
-    if (drafts_.at(mutation.target_namespace()).FindPart(mutation.target_name()) == nullptr) {
+    if (mutation.overwrite() ||
+        drafts_.at(mutation.target_namespace()).FindPart(mutation.target_name()) == nullptr) {
       return std::nullopt;
     }
     return Refusal{
@@ -220,17 +265,19 @@ class Planner {
         DescribePart(mutation.target_namespace(), mutation.target_name()) + " already exists"};
   }
 
-  void BindTarget(const pb::Mutation& mutation, const pb::Content& content) {
+  void BindTarget(const pb::Mutation& mutation, const pb::Content& content,
+                  const AttributeList& attributes) {
     pb::Receipt::BoundName& bound = *receipt_.add_bound_names();
     if (mutation.target_namespace() != input_.home) {
       bound.set_namespace_name(mutation.target_namespace());
     }
     bound.set_name(mutation.target_name());
     *bound.mutable_version() =
-        Bind(drafts_.at(mutation.target_namespace()), mutation.target_name(), content);
+        Bind(drafts_.at(mutation.target_namespace()), mutation.target_name(), content, attributes);
   }
 
-  const pb::Version& Bind(Draft& draft, const std::string& name, const pb::Content& content) {
+  const pb::Version& Bind(Draft& draft, const std::string& name, const pb::Content& content,
+                          const AttributeList& attributes) {
     auto part = std::make_shared<pb::Part>();
     part->set_name(name);
     part->mutable_version()->set_term(draft.term);
@@ -239,6 +286,7 @@ class Planner {
     part->set_operation_id(operation_.operation_id());
     part->set_commit_time_ms(input_.time_ms);
     *part->mutable_content() = content;
+    *part->mutable_attributes() = attributes;
     draft.edits[name] = part;
     return part->version();
   }
@@ -264,11 +312,11 @@ class Planner {
       ++part_count;
       // S23: the removed references come from the leader's own state.
       if (const PartPointer removed = draft.state->FindPart(name)) {
-        manifest_bytes += removed->content().files().size();
+        manifest_bytes += GetManifestBytes(*removed);
         *changes_.back().add_removed() = *removed;
       }
       if (added != nullptr) {
-        manifest_bytes += added->content().files().size();
+        manifest_bytes += GetManifestBytes(*added);
         *changes_.back().add_added() = std::move(*added);
       }
     }

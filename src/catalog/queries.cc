@@ -1,5 +1,6 @@
 #include "catalog/queries.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -43,17 +44,35 @@ void CopyWithoutLocations(const pb::Part& part, pb::Part& copy) {
   copy.mutable_content()->set_size(part.content().size());
 }
 
+// Returns an empty string if `name`, which starts with the prefix, is listed as a part.
+std::string GetCommonPrefix(std::string_view name, const pb::Request::List& list) {
+  const size_t position = name.find(list.delimiter(), list.prefix().size());
+  return list.delimiter().empty() || position == std::string_view::npos
+             ? ""
+             : std::string(name.substr(0, position + list.delimiter().size()));
+}
+
 pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list) {
   pb::Reply reply = MakeReply(pb::Reply::OK);
   const NamespaceState::PartMap& parts = state.parts();
   auto entry = list.start_after() < list.prefix() ? parts.lower_bound(list.prefix())
                                                   : parts.upper_bound(list.start_after());
-  for (; entry != parts.end() && entry->first.starts_with(list.prefix()); ++entry) {
-    if (static_cast<uint64_t>(reply.parts_size()) == list.limit()) {
+  while (entry != parts.end() && entry->first.starts_with(list.prefix())) {
+    if (std::cmp_equal(reply.parts_size() + reply.common_prefixes_size(), list.limit())) {
       reply.set_is_truncated(true);
       break;
     }
-    CopyWithoutLocations(*entry->second, *reply.add_parts());
+    const std::string common_prefix = GetCommonPrefix(entry->first, list);
+    if (common_prefix.empty()) {
+      CopyWithoutLocations(*entry->second, *reply.add_parts());
+      ++entry;
+      continue;
+    }
+    if (common_prefix > list.start_after()) {
+      reply.add_common_prefixes(common_prefix);
+    }
+    // Names are UTF-8, which has no byte 0xff.
+    entry = parts.lower_bound(common_prefix + '\xff');
   }
   return reply;
 }
@@ -81,14 +100,17 @@ Status GetReplyError(const pb::Reply& reply) {
   return {code == StatusCode::kOk ? StatusCode::kUnavailable : code, reply.error_message()};
 }
 
-pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id) {
+pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id,
+                      std::optional<uint64_t> min_try_time_ms) {
   const OperationId id{CopyBytes<16>(operation_id)};
   pb::Reply reply = MakeReply(pb::Reply::OK);
   if (std::optional<pb::Receipt> receipt = state.receipts().Find(id)) {
     *reply.mutable_receipt() = std::move(*receipt);
     return reply;
   }
-  if (id.GetTimestampMs() >= state.horizon().horizon_ms()) {
+  const uint64_t timestamp_ms = id.GetTimestampMs();
+  if (std::min(timestamp_ms, min_try_time_ms.value_or(timestamp_ms)) >=
+      state.horizon().horizon_ms()) {
     return MakeReply(pb::Reply::NO_RECEIPT);
   }
   // The receipt may have been dropped. A part that the operation bound still proves its commit.

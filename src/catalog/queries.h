@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "catalog/namespace_state.h"
@@ -17,7 +18,8 @@ pb::Reply MakeErrorReply(const Status& error);
 Status GetReplyError(const pb::Reply& reply);
 
 // Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT (S13, S14).
-pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id);
+pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id,
+                      std::optional<uint64_t> min_try_time_ms = {});
 
 // Answers a resolve, list or find_operation_id request. Versions that were replaced before
 // `min_removal_time_ms` are expired.

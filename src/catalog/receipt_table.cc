@@ -64,8 +64,9 @@ void ReceiptTable::Insert(const pb::Receipt& receipt, const pb::Slot& slot) {
     bytes += slot_header;
     slot.AppendToString(&bytes);
   }
-  recent_.insert_or_assign(recent_.end(), OperationId{CopyBytes<kIdBytes>(receipt.operation_id())},
-                           std::move(bytes));
+  const OperationId id{CopyBytes<kIdBytes>(receipt.operation_id())};
+  recent_.insert_or_assign(recent_.end(), id, std::move(bytes));
+  AddToKeyIndex(id);
   // Keeping a run's worth of receipts lets ids that arrive slightly late skip the runs in Find.
   if (recent_.size() >= 2 * kReceiptsPerRun) {
     CompressOldest();
@@ -77,11 +78,23 @@ Status ReceiptTable::InsertRun(pb::ReceiptRun run) {
     return MakeError(StatusCode::kCorrupt, "corrupt receipt run with {} bytes of ids",
                      run.operation_ids().size());
   }
+  for (size_t index = 0; index < GetIdCount(run); ++index) {
+    AddToKeyIndex(GetId(run, index));
+  }
   AddRun(std::move(run));
   return {};
 }
 
 std::optional<pb::Receipt> ReceiptTable::Find(const OperationId& id) const {
+  const std::optional<uint64_t> digest = id.GetKeyDigest();
+  if (!digest) {
+    return FindExactId(id);
+  }
+  const auto entry = derived_ids_.find(*digest);
+  return entry == derived_ids_.end() ? std::nullopt : FindExactId(entry->second);
+}
+
+std::optional<pb::Receipt> ReceiptTable::FindExactId(const OperationId& id) const {
   if (const auto entry = recent_.find(id); entry != recent_.end()) {
     return DecodeReceipt(entry->second);
   }
@@ -104,8 +117,34 @@ std::optional<pb::Receipt> ReceiptTable::Find(const OperationId& id) const {
 
 void ReceiptTable::DropBefore(uint64_t horizon_ms) {
   const OperationId bound = OperationId::Create(horizon_ms, {});
-  recent_.erase(recent_.begin(), recent_.lower_bound(bound));
-  std::erase_if(runs_, [&](const RunPointer& run) { return GetLastId(*run) < bound; });
+  const auto recent_end = recent_.lower_bound(bound);
+  for (auto entry = recent_.begin(); entry != recent_end; ++entry) {
+    RemoveFromKeyIndex(entry->first);
+  }
+  recent_.erase(recent_.begin(), recent_end);
+  const auto is_dropped = [&](const RunPointer& run) { return GetLastId(*run) < bound; };
+  for (const RunPointer& run : runs_) {
+    for (size_t index = 0; is_dropped(run) && index < GetIdCount(*run); ++index) {
+      RemoveFromKeyIndex(GetId(*run, index));
+    }
+  }
+  std::erase_if(runs_, is_dropped);
+}
+
+// A key has a second receipt only if it was used again after the horizon had passed the first.
+void ReceiptTable::AddToKeyIndex(const OperationId& id) {
+  if (const std::optional<uint64_t> digest = id.GetKeyDigest()) {
+    OperationId& newest = derived_ids_[*digest];
+    newest = std::max(newest, id);
+  }
+}
+
+void ReceiptTable::RemoveFromKeyIndex(const OperationId& id) {
+  const std::optional<uint64_t> digest = id.GetKeyDigest();
+  if (const auto entry = digest ? derived_ids_.find(*digest) : derived_ids_.end();
+      entry != derived_ids_.end() && entry->second == id) {
+    derived_ids_.erase(entry);
+  }
 }
 
 bool ReceiptTable::CanDropBefore(uint64_t horizon_ms) const {

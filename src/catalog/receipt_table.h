@@ -24,6 +24,7 @@ class ReceiptTable {
   void Insert(const pb::Receipt& receipt, const pb::Slot& slot);
   Status InsertRun(pb::ReceiptRun run);
 
+  // A derived id also finds the receipt of any other id with its key.
   std::optional<pb::Receipt> Find(const OperationId& id) const;
 
   // Drops receipts whose ids are older than `horizon_ms`. Some of them may remain.
@@ -41,12 +42,16 @@ class ReceiptTable {
   const std::vector<RunPointer>& runs() const { return runs_; }
 
  private:
+  std::optional<pb::Receipt> FindExactId(const OperationId& id) const;
+  void AddToKeyIndex(const OperationId& id);
+  void RemoveFromKeyIndex(const OperationId& id);
   void CompressOldest();
   void AddRun(pb::ReceiptRun run);
 
   absl::btree_map<OperationId, std::string> recent_;
   std::vector<RunPointer> runs_;
   OperationId greatest_run_id_;
+  absl::btree_map<uint64_t, OperationId> derived_ids_;  // By the digest of their key.
 };
 
 }  // namespace deed

@@ -32,24 +32,22 @@ Result<const pb::File*> FindFile(const PartVersion& part, const std::string& pat
   return &*file;
 }
 
-// Every extent of a file but the last has the same size, so no lookup scans the extents.
-uint64_t GetExtentOffset(const pb::File& file, int index) { return index * file.extents(0).size(); }
+uint64_t GetEndOffset(const pb::Extent& extent) { return extent.file_offset() + extent.size(); }
 
 Status AppendExtentReads(const PartVersion& part, const FileRange& range, std::span<char> output,
                          std::vector<ExtentRead>& reads) {
   DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, range.path));
   for (uint64_t offset = range.offset; !output.empty();) {
-    const uint64_t chunk_size = file->extents().empty() ? 0 : file->extents(0).size();
-    if (chunk_size == 0 || std::cmp_greater_equal(offset / chunk_size, file->extents_size()) ||
-        offset % chunk_size >= file->extents(static_cast<int>(offset / chunk_size)).size()) {
+    const auto stored = std::partition_point(
+        file->extents().begin(), file->extents().end(),
+        [&](const pb::Extent& other) { return GetEndOffset(other) <= offset; });
+    if (stored == file->extents().end() || stored->file_offset() > offset) {
       return MakeError(StatusCode::kCorrupt, "corrupt manifest: file {} has no extent at offset {}",
                        QuoteText(range.path), offset);
     }
-    DEED_ASSIGN_OR_RETURN(
-        LocatedExtent extent,
-        LocateExtent(file->extents(static_cast<int>(offset / chunk_size)), part.locations->spans));
-    const uint64_t length = std::min<uint64_t>(output.size(), extent.size - offset % chunk_size);
-    reads.push_back({std::move(extent), offset % chunk_size, output.first(length)});
+    DEED_ASSIGN_OR_RETURN(LocatedExtent extent, LocateExtent(*stored, part.locations->spans));
+    const uint64_t length = std::min<uint64_t>(output.size(), GetEndOffset(*stored) - offset);
+    reads.push_back({std::move(extent), offset - stored->file_offset(), output.first(length)});
     offset += length;
     output = output.subspan(length);
   }
@@ -127,9 +125,7 @@ Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, Par
 
 Result<FileRange> ClampRange(const PartVersion& part, FileRange range) {
   DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, range.path));
-  const int last_index = file->extents_size() - 1;
-  const uint64_t file_size =
-      last_index < 0 ? 0 : GetExtentOffset(*file, last_index) + file->extents(last_index).size();
+  const uint64_t file_size = file->extents().empty() ? 0 : GetEndOffset(*file->extents().rbegin());
   range.offset = std::min(range.offset, file_size);
   range.length = std::min(range.length, file_size - range.offset);
   return range;

@@ -40,6 +40,9 @@ Result<Part> DecodePart(const std::string& namespace_name, const pb::Part& store
   for (const pb::File& file : locations->files.files()) {
     part.files.push_back({file.path(), GetFileSize(file)});
   }
+  for (const pb::Attribute& attribute : stored.attributes()) {
+    part.attributes.emplace(attribute.key(), attribute.value());
+  }
   return part;
 }
 
@@ -102,6 +105,9 @@ OperationId NodeCore::CreateOperationId() { return components_->submitter.Create
 
 Task<Result<Outcome>> NodeCore::Commit(Transaction transaction) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
+  if (transaction.min_try_time_ms) {
+    encoded.operation.set_min_try_time_ms(*transaction.min_try_time_ms);
+  }
   co_return co_await Submit(std::move(encoded), transaction.operation_id,
                             GetDeadline(transaction.timeout));
 }
@@ -148,15 +154,21 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
   request.mutable_list()->set_prefix(std::move(options.prefix));
   request.mutable_list()->set_start_after(std::move(options.start_after));
   request.mutable_list()->set_limit(options.limit);
+  request.mutable_list()->set_delimiter(std::move(options.delimiter));
   DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await RunUntilClosed(components_->reader.Query(
                                                       std::move(request), deadline)));
-  PartPage page{.is_truncated = reply.is_truncated()};
+  PartPage page{
+      .is_truncated = reply.is_truncated(),
+      .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()}};
   std::ranges::transform(reply.parts(), std::back_inserter(page.parts), GetPartInfo);
   co_return page;
 }
 
 Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
+  if (!options.delimiter.empty()) {
+    co_return MakeError(StatusCode::kInvalidArgument, "a listing of namespaces takes no delimiter");
+  }
   co_return co_await RunUntilClosed(
       ListBoundNamespaces(components_->context.pool, std::move(options), deadline));
 }

@@ -13,6 +13,14 @@
 namespace deed {
 namespace {
 
+void AddAttributes(const Attributes& attributes, pb::Mutation& mutation) {
+  for (const auto& [key, value] : attributes) {
+    pb::Attribute& attribute = *mutation.add_attributes();
+    attribute.set_key(key);
+    attribute.set_value(value);
+  }
+}
+
 // Appends each visited mutation to a transaction.
 struct MutationEncoder {
   void operator()(const Put& put) const {
@@ -21,10 +29,15 @@ struct MutationEncoder {
     mutation.set_target_name(put.name);
     mutation.set_overwrite(put.overwrite);
     mutation.set_has_upload(true);
+    AddAttributes(put.attributes, mutation);
     encoded.uploads.back() = put.upload;
   }
 
-  void operator()(const Remove& remove) const { AddWithSource(pb::Mutation::REMOVE, remove); }
+  void operator()(const Remove& remove) const {
+    AddWithSource(pb::Mutation::REMOVE, remove).set_ignore_missing(remove.ignore_missing);
+  }
+
+  void operator()(const Require& require) const { AddWithSource(pb::Mutation::REQUIRE, require); }
 
   void operator()(const Rename& rename) const { AddWithTarget(pb::Mutation::RENAME, rename); }
 
@@ -32,11 +45,30 @@ struct MutationEncoder {
     pb::Mutation& mutation = AddWithTarget(pb::Mutation::CLONE, clone);
     mutation.mutable_remove_paths()->Assign(clone.remove_paths.begin(), clone.remove_paths.end());
     mutation.set_has_upload(clone.upload.has_value());
+    mutation.set_overwrite(clone.overwrite);
+    mutation.set_replaces_attributes(clone.attributes.has_value());
+    AddAttributes(clone.attributes.value_or(Attributes()), mutation);
     encoded.uploads.back() = clone.upload.value_or(nullptr);
   }
 
+  void operator()(const Concatenate& concatenate) const {
+    pb::Mutation& mutation = Add(pb::Mutation::CONCATENATE, {});
+    mutation.set_source_namespace(concatenate.namespace_name);
+    SetTarget(concatenate, mutation);
+    mutation.set_overwrite(concatenate.overwrite);
+    for (const Concatenate::Source& source : concatenate.sources) {
+      pb::Mutation::Source& added = *mutation.add_sources();
+      added.set_name(source.name);
+      if (source.if_version) {
+        added.set_if_version(*source.if_version);
+      }
+    }
+  }
+
   void operator()(const Drop& drop) const {
-    Add(pb::Mutation::DROP, {}).set_source_namespace(drop.namespace_name);
+    pb::Mutation& mutation = Add(pb::Mutation::DROP, {});
+    mutation.set_source_namespace(drop.namespace_name);
+    mutation.set_source_name(drop.prefix);
   }
 
   void operator()(const Snapshot& snapshot) const {
@@ -64,10 +96,14 @@ struct MutationEncoder {
 
   pb::Mutation& AddWithTarget(pb::Mutation::Type type, const auto& source) const {
     pb::Mutation& mutation = AddWithSource(type, source);
+    SetTarget(source, mutation);
+    return mutation;
+  }
+
+  static void SetTarget(const auto& source, pb::Mutation& mutation) {
     mutation.set_target_namespace(source.to_namespace.empty() ? source.namespace_name
                                                               : source.to_namespace);
     mutation.set_target_name(source.to_name);
-    return mutation;
   }
 
   EncodedTransaction& encoded;
@@ -90,28 +126,66 @@ Status ValidateLocation(std::string_view field_prefix, const std::string& namesp
   return name == nullptr ? Status() : ValidateName(prefix + "name", *name, kMaxPartNameBytes);
 }
 
+Status ValidateSources(const pb::Mutation& mutation) {
+  if (mutation.sources().empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "sources must not be empty");
+  }
+  for (const pb::Mutation::Source& source : mutation.sources()) {
+    DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(), &source.name()));
+    if (source.has_if_version()) {
+      DEED_RETURN_IF_ERROR(ValidateName("if_version", source.if_version(), kMaxVersionBytes));
+    }
+  }
+  return {};
+}
+
+Status ValidateAttributes(const pb::Mutation& mutation) {
+  size_t byte_count = 0;
+  for (const pb::Attribute& attribute : mutation.attributes()) {
+    DEED_RETURN_IF_ERROR(ValidateName("attribute key", attribute.key(), kMaxAttributeBytes));
+    byte_count += attribute.key().size() + attribute.value().size();
+  }
+  if (byte_count > kMaxAttributeBytes) {
+    return MakeError(StatusCode::kTooLarge, "the attributes have {} bytes; the limit is {}",
+                     byte_count, kMaxAttributeBytes);
+  }
+  return {};
+}
+
 Status ValidateMutation(const pb::Mutation& mutation) {
   const pb::Mutation::Type type = mutation.type();
   const bool has_names = type != pb::Mutation::DROP && type != pb::Mutation::SNAPSHOT;
-  if (type != pb::Mutation::PUT) {
+  const bool has_source_name = has_names || !mutation.source_name().empty();
+  if (type == pb::Mutation::CONCATENATE) {
+    DEED_RETURN_IF_ERROR(ValidateSources(mutation));
+  } else if (type != pb::Mutation::PUT) {
     DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(),
-                                          has_names ? &mutation.source_name() : nullptr));
+                                          has_source_name ? &mutation.source_name() : nullptr));
   }
-  if (type != pb::Mutation::REMOVE && type != pb::Mutation::DROP) {
+  if (type != pb::Mutation::REMOVE && type != pb::Mutation::REQUIRE && type != pb::Mutation::DROP) {
     DEED_RETURN_IF_ERROR(ValidateLocation(type == pb::Mutation::PUT ? "" : "to_",
                                           mutation.target_namespace(),
                                           has_names ? &mutation.target_name() : nullptr));
   }
   if (mutation.has_if_version()) {
     DEED_RETURN_IF_ERROR(ValidateName("if_version", mutation.if_version(), kMaxVersionBytes));
-    if (mutation.overwrite()) {
+    if (type == pb::Mutation::PUT && mutation.overwrite()) {
       return MakeError(StatusCode::kInvalidArgument, "if_version and overwrite exclude each other");
     }
   }
   for (const std::string& path : mutation.remove_paths()) {
     DEED_RETURN_IF_ERROR(ValidateFilePath(path));
   }
-  return {};
+  return ValidateAttributes(mutation);
+}
+
+size_t CountMutations(const std::vector<Mutation>& mutations) {
+  size_t count = 0;
+  for (const Mutation& mutation : mutations) {
+    const auto* concatenate = std::get_if<Concatenate>(&mutation);
+    count += concatenate == nullptr ? 1 : concatenate->sources.size();
+  }
+  return count;
 }
 
 // Zero is reserved for a digest that matches any other.
@@ -148,9 +222,9 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
   if (mutations.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "mutations must not be empty");
   }
-  if (mutations.size() > kMaxMutationsPerTransaction) {
+  if (const size_t count = CountMutations(mutations); count > kMaxMutationsPerTransaction) {
     return MakeError(StatusCode::kTooLarge, "the transaction has {} mutations; the limit is {}",
-                     mutations.size(), kMaxMutationsPerTransaction);
+                     count, kMaxMutationsPerTransaction);
   }
   EncodedTransaction encoded = EncodeUnchecked(mutations);
   for (int index = 0; index < encoded.operation.mutations_size(); ++index) {
@@ -199,6 +273,12 @@ Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::
       receipt.refusal() == pb::Receipt::NONE ? OutcomeKind::kCommitted : OutcomeKind::kRefused;
   outcome.reason = GetReason(receipt.refusal());
   outcome.message = receipt.message();
+  if (!receipt.operation_id().empty()) {  // It differs from `id` if another try derived it.
+    outcome.operation_id = {CopyBytes<16>(receipt.operation_id())};
+  }
+  if (receipt.has_mutation_index()) {
+    outcome.mutation_index = receipt.mutation_index();
+  }
   for (const pb::Receipt::BoundName& bound : receipt.bound_names()) {
     outcome.parts.push_back({bound.namespace_name().empty() ? home : bound.namespace_name(),
                              bound.name(), FormatVersion(bound.version())});

@@ -34,6 +34,9 @@ Json EncodeResult(const Outcome& outcome) {
     json["reason"] = GetReasonName(outcome.reason);
     json["message"] = outcome.message;
   }
+  if (outcome.mutation_index) {
+    json["mutation_index"] = *outcome.mutation_index;
+  }
   if (outcome.evidence) {
     Json& evidence = json["evidence"];
     evidence["segment_key"] = outcome.evidence->segment_key;
@@ -48,6 +51,9 @@ Json EncodeResult(const Outcome& outcome) {
 Json EncodeResult(const Part& part) {
   Json json = EncodePartInfo(part.info);
   json["namespace"] = part.namespace_name;
+  if (!part.attributes.empty()) {
+    json["attributes"] = part.attributes;
+  }
   Json& files = json["files"] = Json::array();
   for (const FileInfo& info : part.files) {
     Json& file = files.emplace_back();
@@ -61,6 +67,9 @@ Json EncodeResult(const PartPage& page) {
   Json json = {{"parts", Json::array()}, {"truncated", page.is_truncated}};
   for (const PartInfo& info : page.parts) {
     json["parts"].push_back(EncodePartInfo(info));
+  }
+  if (!page.common_prefixes.empty()) {
+    json["common_prefixes"] = page.common_prefixes;
   }
   return json;
 }

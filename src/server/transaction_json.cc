@@ -68,6 +68,18 @@ class FieldReader {
     return field->get<std::vector<std::string>>();
   }
 
+  std::optional<Attributes> ReadAttributes() {
+    const Json* field = Find("attributes", Json::value_t::object);
+    if (field == nullptr) {
+      return std::nullopt;
+    }
+    if (!std::ranges::all_of(*field, &Json::is_string)) {
+      Fail("attributes", "must have only strings as values");
+      return std::nullopt;
+    }
+    return field->get<Attributes>();
+  }
+
   void Fail(std::string_view key, std::string_view problem) {
     if (status_.ok()) {
       status_ = MakeError(StatusCode::kInvalidArgument, "field \"{}\" {}", key, problem);
@@ -108,7 +120,8 @@ Put ReadPut(FieldReader& fields, const UploadFinder& find_upload) {
           .name = fields.ReadRequired("name"),
           .upload = find_upload(fields.ReadRequired("upload_id")),
           .if_version = fields.ReadOptional("if_version"),
-          .overwrite = fields.ReadFlag("overwrite")};
+          .overwrite = fields.ReadFlag("overwrite"),
+          .attributes = fields.ReadAttributes().value_or(Attributes())};
   if (put.if_version && put.overwrite) {
     fields.Fail("overwrite", "excludes \"if_version\"");
   }
@@ -121,7 +134,30 @@ Clone ReadClone(FieldReader& fields, const UploadFinder& find_upload) {
     clone.upload.emplace(find_upload(*upload_id));
   }
   clone.remove_paths = fields.ReadStrings("remove_paths");
+  clone.overwrite = fields.ReadFlag("overwrite");
+  clone.attributes = fields.ReadAttributes();
   return clone;
+}
+
+Concatenate ReadConcatenate(FieldReader& fields) {
+  Concatenate concatenate{.namespace_name = fields.ReadRequired("namespace"),
+                          .to_name = fields.ReadRequired("to_name"),
+                          .to_namespace = fields.ReadOptional("to_namespace").value_or(""),
+                          .overwrite = fields.ReadFlag("overwrite")};
+  const Json* sources = fields.Find("sources", Json::value_t::array);
+  if (sources == nullptr || !std::ranges::all_of(*sources, &Json::is_object)) {
+    fields.Fail("sources", "must be an array of objects");
+    return concatenate;
+  }
+  for (const Json& source : *sources) {
+    FieldReader source_fields(source);
+    concatenate.sources.push_back(
+        {source_fields.ReadRequired("name"), source_fields.ReadOptional("if_version")});
+    if (const Status status = source_fields.Finish(); !status.ok()) {
+      fields.Fail("sources", "has an invalid entry: " + status.message());
+    }
+  }
+  return concatenate;
 }
 
 Result<Mutation> DecodeMutation(const Json& json, const UploadFinder& find_upload) {
@@ -135,18 +171,26 @@ Result<Mutation> DecodeMutation(const Json& json, const UploadFinder& find_uploa
     mutation = ReadPut(fields, find_upload);
   } else if (type == "remove") {
     mutation = Remove{fields.ReadRequired("namespace"), fields.ReadRequired("name"),
-                      fields.ReadOptional("if_version")};
+                      fields.ReadOptional("if_version"), fields.ReadFlag("ignore_missing")};
+  } else if (type == "require") {
+    mutation = Require{fields.ReadRequired("namespace"), fields.ReadRequired("name"),
+                       fields.ReadOptional("if_version")};
+  } else if (type == "concatenate") {
+    mutation = ReadConcatenate(fields);
   } else if (type == "rename") {
     mutation = ReadTransfer<Rename>(fields);
   } else if (type == "clone") {
     mutation = ReadClone(fields, find_upload);
   } else if (type == "drop") {
-    mutation = Drop{fields.ReadRequired("namespace")};
+    mutation = Drop{fields.ReadRequired("namespace"), fields.ReadOptional("prefix").value_or("")};
   } else if (type == "snapshot") {
     mutation = Snapshot{fields.ReadRequired("namespace"), fields.ReadRequired("to_namespace")};
   } else {
-    fields.Fail("type", fmt::format("must be put, remove, rename, clone, drop or snapshot, not {}",
-                                    QuoteText(type)));
+    fields.Fail(
+        "type",
+        fmt::format(
+            "must be put, remove, rename, clone, concatenate, require, drop or snapshot, not {}",
+            QuoteText(type)));
     return fields.GetStatus();
   }
   DEED_RETURN_IF_ERROR(fields.Finish());
