@@ -233,8 +233,10 @@ Task<Result<std::vector<S3Part>>> ModelBackend::ListParts(const S3Request& reque
 
 Task<Result<S3ObjectInfo>> ModelBackend::CompleteUpload(const S3Request& request,
                                                         std::string upload_id,
-                                                        std::vector<S3Part> parts,
+                                                        std::vector<S3PartReference> references,
                                                         S3WriteCondition condition) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto uploaded_parts, co_await ListParts(request, upload_id));
+  DEED_CO_ASSIGN_OR_RETURN(const auto parts, SelectParts(references, uploaded_parts));
   const MultipartUpload upload(buckets_.uploads(), request, upload_id);
   DEED_CO_ASSIGN_OR_RETURN(StoredObject object, co_await RunBlockingWork(request, [upload, parts] {
                              return upload.Assemble(parts);

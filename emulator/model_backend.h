@@ -47,7 +47,7 @@ class ModelBackend final : public S3Backend {
   Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
                                               std::string upload_id) override;
   Task<Result<S3ObjectInfo>> CompleteUpload(const S3Request& request, std::string upload_id,
-                                            std::vector<S3Part> parts,
+                                            std::vector<S3PartReference> references,
                                             S3WriteCondition condition) override;
   Task<Status> AbortUpload(const S3Request& request, std::string upload_id) override;
 

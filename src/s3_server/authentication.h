@@ -1,9 +1,12 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "deed/status.h"
+#include "net/url.h"
 #include "s3_server/s3_backend.h"
 #include "store/sigv4.h"
 
@@ -15,12 +18,16 @@ struct RequestSignature {
   SigningKey key;
   std::string timestamp;
   std::string signature;
-  std::string payload_hash;  // The value of x-amz-content-sha256.
+  std::string payload_hash;                 // The value of x-amz-content-sha256.
+  std::optional<uint64_t> signing_time_ms;  // Unset for a presigned URL.
 };
 
-// Verifies the Signature Version 4 in the Authorization header. Accepts any region.
+// Verifies the Signature Version 4 in the Authorization header or the query. Accepts any region.
 Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpRequestHead& head,
-                                             uint64_t wall_time_ms);
+                                             const RequestTarget& target, uint64_t wall_time_ms);
+
+// Returns true for the query parameters that carry the signature of a presigned URL.
+bool IsSignatureParameter(std::string_view name);
 
 // Compares in a time that does not depend on the contents.
 bool AreSecretsEqual(std::string_view a, std::string_view b);

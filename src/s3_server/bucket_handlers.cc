@@ -55,24 +55,19 @@ Task<Result<S3ListPage>> FetchPage(const S3Call& call, S3ListQuery query, bool i
   co_return MakeS3Error(S3ErrorCode::kServiceUnavailable, "the listing makes no progress");
 }
 
-// Applies the request's encoding-type.
-std::string EncodeKey(const S3Call& call, const std::string& key) {
-  return call.target.FindParameter("encoding-type") ? PercentEncodePath(key) : key;
-}
-
 void AppendPosition(const S3Call& call, const S3ListPage& page, bool is_version_2,
                     XmlResponse& xml) {
   xml.Append("IsTruncated", page.next_start_after.has_value());
   if (!is_version_2) {
-    xml.Append("Marker", EncodeKey(call, call.GetParameter("marker")));
+    xml.Append("Marker", call.EncodeKey(call.GetParameter("marker")));
     if (page.next_start_after) {
-      xml.Append("NextMarker", EncodeKey(call, *page.next_start_after));
+      xml.Append("NextMarker", call.EncodeKey(*page.next_start_after));
     }
     return;
   }
   xml.Append("KeyCount", page.objects.size() + page.common_prefixes.size());
   if (call.target.FindParameter("start-after")) {
-    xml.Append("StartAfter", EncodeKey(call, call.GetParameter("start-after")));
+    xml.Append("StartAfter", call.EncodeKey(call.GetParameter("start-after")));
   }
   if (call.target.FindParameter("continuation-token")) {
     xml.Append("ContinuationToken", call.GetParameter("continuation-token"));
@@ -87,12 +82,12 @@ void AppendPosition(const S3Call& call, const S3ListPage& page, bool is_version_
 void AppendEntries(const S3Call& call, const S3ListPage& page, XmlResponse& xml) {
   for (const S3ListedObject& object : page.objects) {
     const pugi::xml_node contents = xml.root().append_child("Contents");
-    AppendElement(contents, "Key", EncodeKey(call, object.key));
+    AppendElement(contents, "Key", call.EncodeKey(object.key));
     AppendObjectInfo(contents, object.info);
     AppendElement(contents, "StorageClass", "STANDARD");
   }
   for (const std::string& prefix : page.common_prefixes) {
-    AppendElement(xml.root().append_child("CommonPrefixes"), "Prefix", EncodeKey(call, prefix));
+    AppendElement(xml.root().append_child("CommonPrefixes"), "Prefix", call.EncodeKey(prefix));
   }
 }
 
@@ -164,10 +159,10 @@ Task<Status> HandleListObjects(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const S3ListPage page, co_await FetchPage(call, query, is_version_2));
   XmlResponse xml("ListBucketResult");
   xml.Append("Name", call.request.bucket);
-  xml.Append("Prefix", EncodeKey(call, query.prefix));
+  xml.Append("Prefix", call.EncodeKey(query.prefix));
   xml.Append("MaxKeys", query.max_entry_count);
   if (!query.delimiter.empty()) {
-    xml.Append("Delimiter", EncodeKey(call, query.delimiter));
+    xml.Append("Delimiter", call.EncodeKey(query.delimiter));
   }
   if (call.target.FindParameter("encoding-type")) {
     xml.Append("EncodingType", "url");

@@ -27,6 +27,7 @@ Task<Status> HandleCreateUpload(const S3Call& call);
 Task<Status> HandleUploadPart(const S3Call& call);
 Task<Status> HandleListParts(const S3Call& call);
 Task<Status> HandleCompleteUpload(const S3Call& call);
+Task<Status> HandleListUploads(const S3Call& call);
 Task<Status> HandleAbortUpload(const S3Call& call);
 
 }  // namespace deed

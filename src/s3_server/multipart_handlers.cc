@@ -9,40 +9,30 @@
 namespace deed {
 namespace {
 
-constexpr uint64_t kMaxPartNumber = 10'000;
 constexpr uint64_t kMinPartBytes = uint64_t{5} << 20;
-constexpr uint64_t kMaxListedPartCount = 1000;
+constexpr uint64_t kMaxListedCount = 1000;
 
 void AppendBucketAndKey(const S3Call& call, XmlResponse& xml) {
   xml.Append("Bucket", call.request.bucket);
   xml.Append("Key", call.request.key);
 }
 
-// Returns the parts of `uploaded_parts` that the Part elements of `root` name.
-Result<std::vector<S3Part>> SelectParts(pugi::xml_node root,
-                                        const std::vector<S3Part>& uploaded_parts) {
-  std::vector<S3Part> parts;
+Result<std::vector<S3PartReference>> ParsePartReferences(pugi::xml_node root) {
+  std::vector<S3PartReference> references;
   for (const pugi::xml_node element : root.children("Part")) {
     const uint64_t number = element.child("PartNumber").text().as_ullong();
-    if (!parts.empty() && number <= parts.back().number) {
+    if (!references.empty() && number <= references.back().number) {
       return MakeS3Error(S3ErrorCode::kInvalidPartOrder, "part numbers must ascend");
     }
-    const auto part = std::ranges::lower_bound(uploaded_parts, number, {}, &S3Part::number);
-    if (part == uploaded_parts.end() || part->number != number ||
-        part->info.etag != UnquoteEtag(element.child_value("ETag"))) {
-      return MakeS3Error(S3ErrorCode::kInvalidPart, "part {} is missing or has another ETag",
-                         number);
+    if (number < 1 || number > kMaxS3PartNumber) {
+      return MakeS3Error(S3ErrorCode::kInvalidPart, "PartNumber must be 1 to {}", kMaxS3PartNumber);
     }
-    if (!parts.empty() && parts.back().info.size < kMinPartBytes) {
-      return MakeS3Error(S3ErrorCode::kEntityTooSmall, "part {} is smaller than {} bytes",
-                         parts.back().number, kMinPartBytes);
-    }
-    parts.push_back(*part);
+    references.push_back({number, UnquoteEtag(element.child_value("ETag"))});
   }
-  if (parts.empty()) {
+  if (references.empty()) {
     return MakeS3Error(S3ErrorCode::kMalformedXml, "CompleteMultipartUpload has no Part element");
   }
-  return parts;
+  return references;
 }
 
 Task<Status> HandleUploadPartCopy(const S3Call& call, uint64_t part_number) {
@@ -67,11 +57,29 @@ Task<Status> HandleUploadPartCopy(const S3Call& call, uint64_t part_number) {
                                                         call.request, call.GetParameter("uploadId"),
                                                         part_number, *object.body));
   const XmlResponse xml("CopyPartResult");
-  AppendObjectInfo(xml.root(), info);
+  AppendObjectVersion(xml.root(), info);
   co_return co_await call.Respond(xml.Serialize());
 }
 
 }  // namespace
+
+Result<std::vector<S3Part>> SelectParts(const std::vector<S3PartReference>& references,
+                                        const std::vector<S3Part>& uploaded_parts) {
+  std::vector<S3Part> parts;
+  for (const auto& [number, etag] : references) {
+    const auto part = std::ranges::lower_bound(uploaded_parts, number, {}, &S3Part::number);
+    if (part == uploaded_parts.end() || part->number != number || part->info.etag != etag) {
+      return MakeS3Error(S3ErrorCode::kInvalidPart, "part {} is missing or has another ETag",
+                         number);
+    }
+    if (!parts.empty() && parts.back().info.size < kMinPartBytes) {
+      return MakeS3Error(S3ErrorCode::kEntityTooSmall, "part {} is smaller than {} bytes",
+                         parts.back().number, kMinPartBytes);
+    }
+    parts.push_back(*part);
+  }
+  return parts;
+}
 
 Task<Status> HandleCreateUpload(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(HttpHeaders metadata, call.ParseMetadata());
@@ -85,9 +93,9 @@ Task<Status> HandleCreateUpload(const S3Call& call) {
 
 Task<Status> HandleUploadPart(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const uint64_t number, call.ParseNumberParameter("partNumber", 0));
-  if (number < 1 || number > kMaxPartNumber) {
+  if (number < 1 || number > kMaxS3PartNumber) {
     co_return MakeS3Error(S3ErrorCode::kInvalidArgument, "partNumber must be 1 to {}",
-                          kMaxPartNumber);
+                          kMaxS3PartNumber);
   }
   if (call.FindHeader("x-amz-copy-source")) {
     co_return co_await HandleUploadPartCopy(call, number);
@@ -105,8 +113,8 @@ Task<Status> HandleListParts(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const uint64_t marker,
                            call.ParseNumberParameter("part-number-marker", 0));
   DEED_CO_ASSIGN_OR_RETURN(uint64_t max_count,
-                           call.ParseNumberParameter("max-parts", kMaxListedPartCount));
-  max_count = std::min(max_count, kMaxListedPartCount);
+                           call.ParseNumberParameter("max-parts", kMaxListedCount));
+  max_count = std::min(max_count, kMaxListedCount);
   DEED_CO_ASSIGN_OR_RETURN(auto parts, co_await call.backend.ListParts(call.request, upload_id));
   std::erase_if(parts, [marker](const S3Part& part) { return part.number <= marker; });
   XmlResponse xml("ListPartsResult");
@@ -132,15 +140,46 @@ Task<Status> HandleCompleteUpload(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(
       const pugi::xml_node root,
       co_await call.ReadXml("CompleteMultipartUpload", {.ignores_amz_checksums = true}, document));
-  DEED_CO_ASSIGN_OR_RETURN(const std::vector<S3Part> uploaded_parts,
-                           co_await call.backend.ListParts(call.request, upload_id));
-  DEED_CO_ASSIGN_OR_RETURN(std::vector<S3Part> parts, SelectParts(root, uploaded_parts));
-  DEED_CO_ASSIGN_OR_RETURN(
-      const S3ObjectInfo info,
-      co_await call.backend.CompleteUpload(call.request, upload_id, std::move(parts), condition));
+  DEED_CO_ASSIGN_OR_RETURN(auto references, ParsePartReferences(root));
+  DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info,
+                           co_await call.backend.CompleteUpload(call.request, upload_id,
+                                                                std::move(references), condition));
   XmlResponse xml("CompleteMultipartUploadResult");
   AppendBucketAndKey(call, xml);
   xml.Append("ETag", QuoteEtag(info.etag));
+  co_return co_await call.Respond(xml.Serialize());
+}
+
+Task<Status> HandleListUploads(const S3Call& call) {
+  if (!call.GetParameter("delimiter").empty()) {
+    co_return MakeS3Error(S3ErrorCode::kNotImplemented, "ListMultipartUploads takes no delimiter");
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const uint64_t max_count,
+                           call.ParseNumberParameter("max-uploads", kMaxListedCount));
+  const S3UploadQuery query{.prefix = call.GetParameter("prefix"),
+                            .start_after_key = call.GetParameter("key-marker"),
+                            .start_after_upload_id = call.GetParameter("upload-id-marker"),
+                            .max_count = std::clamp<uint64_t>(max_count, 1, kMaxListedCount)};
+  DEED_CO_ASSIGN_OR_RETURN(const S3UploadPage page,
+                           co_await call.backend.ListUploads(call.request, query));
+  XmlResponse xml("ListMultipartUploadsResult");
+  xml.Append("Bucket", call.request.bucket);
+  xml.Append("Prefix", call.EncodeKey(query.prefix));
+  xml.Append("MaxUploads", query.max_count);
+  xml.Append("IsTruncated", page.is_truncated);
+  if (call.target.FindParameter("encoding-type")) {
+    xml.Append("EncodingType", "url");
+  }
+  if (page.is_truncated) {
+    xml.Append("NextKeyMarker", call.EncodeKey(page.uploads.back().key));
+    xml.Append("NextUploadIdMarker", page.uploads.back().upload_id);
+  }
+  for (const S3UploadInfo& upload : page.uploads) {
+    const pugi::xml_node element = xml.root().append_child("Upload");
+    AppendElement(element, "Key", call.EncodeKey(upload.key));
+    AppendElement(element, "UploadId", upload.upload_id);
+    AppendTime(element, "Initiated", upload.creation_time_ms);
+  }
   co_return co_await call.Respond(xml.Serialize());
 }
 

@@ -1,7 +1,5 @@
-#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
-#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -13,12 +11,6 @@ namespace deed {
 namespace {
 
 constexpr const char* kHttpDateFormat = "%a, %d %b %Y %H:%M:%S GMT";
-
-bool MatchesEtagList(std::string_view header, const std::string& etag) {
-  const std::vector<std::string> candidates =
-      absl::StrSplit(ToAbslView(header), absl::ByAnyChar(", \""), absl::SkipEmpty());
-  return header == "*" || std::ranges::count(candidates, etag) > 0;
-}
 
 // Returns whether the object is newer than the date in `header_name`, if that is a valid date.
 std::optional<bool> IsModifiedSince(const S3Call& call, std::string_view header_name,
@@ -60,7 +52,7 @@ HttpResponse MakeInvalidRangeResponse(uint64_t object_size) {
   HttpResponse response = MakeErrorResponse(
       DescribeS3Error(MakeS3Error(S3ErrorCode::kInvalidRange, "the range is not satisfiable")),
       {{"ActualObjectSize", std::to_string(object_size)}});
-  response.headers.emplace_back("Content-Range", fmt::format("bytes */{}", object_size));
+  response.headers.emplace_back("Content-Range", FormatContentRange({}, object_size));
   return response;
 }
 
@@ -99,7 +91,7 @@ Task<Status> HandleCopyObject(const S3Call& call, S3WriteCondition condition) {
                            co_await call.backend.CopyObject(call.request, std::move(source),
                                                             std::move(metadata), condition));
   const XmlResponse xml("CopyObjectResult");
-  AppendObjectInfo(xml.root(), info);
+  AppendObjectVersion(xml.root(), info);
   co_return co_await call.Respond(xml.Serialize());
 }
 
@@ -120,6 +112,7 @@ Task<Status> HandlePutObject(const S3Call& call) {
 }
 
 Task<Status> HandleGetObject(const S3Call& call) {
+  // S3 ignores a malformed Range.
   const std::optional<ByteRange> range = call.FindHeader("Range").and_then(ParseByteRange);
   DEED_CO_ASSIGN_OR_RETURN(const S3Object object,
                            co_await call.backend.GetObject(call.request, range));
@@ -137,9 +130,9 @@ Task<Status> HandleGetObject(const S3Call& call) {
   }
   if (range) {
     response.status = 206;
-    response.headers.emplace_back("Content-Range",
-                                  fmt::format("bytes {}-{}/{}", object.offset,
-                                              object.offset + object.length - 1, object.info.size));
+    response.headers.emplace_back(
+        "Content-Range",
+        FormatContentRange({object.offset, object.offset + object.length}, object.info.size));
   }
   co_return co_await SendObject(call.request.exchange, std::move(response), object);
 }

@@ -30,6 +30,7 @@ class RequestBody final : public S3BodyStream {
                                                    const RequestBodyOptions& options = {});
 
   Task<Result<Cord>> ReadPiece() override;
+  std::optional<uint64_t> GetDeclaredSize() const override { return declared_size_; }
 
  private:
   struct ExpectedChecksum {

@@ -11,9 +11,12 @@
 #include "deed/status.h"
 #include "net/http_server.h"
 #include "runtime/task.h"
+#include "s3_server/s3_error.h"
 #include "store/object_store.h"
 
 namespace deed {
+
+inline constexpr uint64_t kMaxS3PartNumber = 10'000;
 
 // An authenticated request. The bucket and the key are decoded; a key is valid UTF-8.
 struct S3Request {
@@ -22,6 +25,8 @@ struct S3Request {
   std::string access_key_id;
   std::string bucket;
   std::string key;
+  // When the client signed this try, by its own clock. Unset for a presigned URL.
+  std::optional<uint64_t> signing_time_ms = {};
 };
 
 class S3BodyStream {
@@ -31,6 +36,8 @@ class S3BodyStream {
   // Returns the next bytes, or an empty Cord at the end. A request body is verified only once its
   // end has been returned, so nothing may be committed before that.
   virtual Task<Result<Cord>> ReadPiece() = 0;
+
+  virtual std::optional<uint64_t> GetDeclaredSize() const { return std::nullopt; }
 };
 
 struct S3BucketInfo {
@@ -87,6 +94,38 @@ struct S3Part {
   S3ObjectInfo info;
 };
 
+// A part as CompleteMultipartUpload names it.
+struct S3PartReference {
+  uint64_t number = 0;
+  std::string etag;
+};
+
+struct S3UploadInfo {
+  std::string key;
+  std::string upload_id;
+  uint64_t creation_time_ms = 0;
+};
+
+struct S3UploadQuery {
+  std::string prefix;
+  // Omits the uploads up to this one; without an id, all uploads of this key too.
+  std::string start_after_key;
+  std::string start_after_upload_id;
+  size_t max_count = 0;  // Positive.
+};
+
+struct S3UploadPage {
+  std::vector<S3UploadInfo> uploads;  // In the order of key and id.
+  bool is_truncated = false;
+};
+
+// Returns the entries of `uploaded_parts`, which ascend, that `references` names. Fails if one is
+// missing or has another ETag, or if any but the last is too small.
+Result<std::vector<S3Part>> SelectParts(const std::vector<S3PartReference>& references,
+                                        const std::vector<S3Part>& uploaded_parts);
+
+// The result of a write needs only its ETag and time.
+//
 // Methods are called concurrently from all server threads, each on the loop of its request's
 // exchange. They return errors from MakeS3Error, or any other Status (see DescribeS3Error).
 class S3Backend {
@@ -94,6 +133,9 @@ class S3Backend {
   virtual ~S3Backend() = default;
 
   virtual std::optional<std::string> FindSecretKey(std::string_view access_key_id) = 0;
+
+  // Runs before any other method receives `bucket`, also as the source of a copy.
+  virtual Status CheckBucket(const std::string& /*bucket*/) { return {}; }
 
   virtual Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) = 0;
   virtual Task<Result<S3BucketInfo>> GetBucket(const S3Request& request) = 0;
@@ -127,11 +169,16 @@ class S3Backend {
   // Returns all parts in ascending order.
   virtual Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
                                                       std::string upload_id) = 0;
-  // `parts` is a subsequence of a result of ListParts. Fails with kInvalidPart if one has changed.
+  // `references` is not empty, and its numbers ascend. Check it with SelectParts.
   virtual Task<Result<S3ObjectInfo>> CompleteUpload(const S3Request& request, std::string upload_id,
-                                                    std::vector<S3Part> parts,
+                                                    std::vector<S3PartReference> references,
                                                     S3WriteCondition condition) = 0;
   virtual Task<Status> AbortUpload(const S3Request& request, std::string upload_id) = 0;
+
+  virtual Task<Result<S3UploadPage>> ListUploads(const S3Request& /*request*/,
+                                                 S3UploadQuery /*query*/) {
+    co_return MakeS3Error(S3ErrorCode::kNotImplemented, "ListMultipartUploads is not supported");
+  }
 };
 
 }  // namespace deed

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <utility>
 #include <vector>
 
@@ -22,6 +21,7 @@ constexpr size_t kMaxMetadataBytes = 8192;
 // Holds 1,000 keys of the greatest length with every character escaped.
 constexpr size_t kMaxXmlBytes = size_t{8} << 20;
 
+constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
 constexpr auto kStoredHeaders =
     std::to_array<std::string_view>({"cache-control", "content-disposition", "content-encoding",
                                      "content-language", "content-type", "expires"});
@@ -60,13 +60,12 @@ Result<HttpHeaders> S3Call::ParseMetadata() const {
   size_t byte_count = 0;
   for (const auto& [original_name, original_value] : request.exchange.GetRequest().headers) {
     std::string name = absl::AsciiStrToLower(original_name);
-    const bool is_user_defined = name.starts_with("x-amz-meta-");
-    if (!is_user_defined && std::ranges::count(kStoredHeaders, name) == 0) {
+    if (!IsMetadataHeader(name)) {
       continue;
     }
     std::string value =
         name == "content-encoding" ? RemoveAwsChunkedEncoding(original_value) : original_value;
-    if (is_user_defined || !value.empty()) {
+    if (name.starts_with(kUserMetadataPrefix) || !value.empty()) {
       byte_count += name.size() + value.size();
       metadata.emplace_back(std::move(name), std::move(value));
     }
@@ -90,6 +89,7 @@ Result<S3CopySource> S3Call::ParseCopySource() const {
   const std::pair<std::string, std::string> fields =
       absl::StrSplit(absl::StripPrefix(path, "/"), absl::MaxSplits('/', 1));
   DEED_RETURN_IF_ERROR(ValidateName("the key of x-amz-copy-source", fields.second, kMaxS3KeyBytes));
+  DEED_RETURN_IF_ERROR(backend.CheckBucket(fields.first));
   return S3CopySource{fields.first, fields.second,
                       FindHeader("x-amz-copy-source-if-match").transform(UnquoteEtag)};
 }
@@ -120,38 +120,15 @@ Task<Status> S3Call::Respond(HttpResponse response) const {
   co_return status.ok() ? status : MakeS3Error(S3ErrorCode::kResetConnection, status.message());
 }
 
+bool IsMetadataHeader(std::string_view name) {
+  return name.starts_with(kUserMetadataPrefix) || std::ranges::count(kStoredHeaders, name) > 0;
+}
+
 Status ValidateObjectKey(std::string_view key) {
   if (key.size() > kMaxS3KeyBytes) {
     return MakeS3Error(S3ErrorCode::kKeyTooLongError, "the key exceeds {} bytes", kMaxS3KeyBytes);
   }
   return ValidateName("key", key, kMaxS3KeyBytes);
-}
-
-std::optional<ByteRange> ParseByteRange(std::string_view header) {
-  constexpr uint64_t kMaxPosition = std::numeric_limits<int64_t>::max();
-  absl::string_view text = ToAbslView(header);
-  if (!absl::ConsumePrefix(&text, "bytes=") || std::ranges::count(text, '-') != 1) {
-    return std::nullopt;
-  }
-  const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(text, '-');
-  uint64_t first = 0;
-  uint64_t last = kMaxPosition;
-  const bool has_last = absl::SimpleAtoi(fields.second, &last);
-  if (fields.first.empty() && has_last) {
-    return ByteRange{.length = last};
-  }
-  last = fields.second.empty() ? kMaxPosition : std::min(last, kMaxPosition);
-  if (!absl::SimpleAtoi(fields.first, &first) || (!has_last && !fields.second.empty()) ||
-      last < first) {
-    return std::nullopt;
-  }
-  return ByteRange{first, last - first + 1};
-}
-
-std::string QuoteEtag(std::string_view etag) { return fmt::format("\"{}\"", etag); }
-
-std::string UnquoteEtag(std::string_view etag) {
-  return std::string(absl::StripSuffix(absl::StripPrefix(ToAbslView(etag), "\""), "\""));
 }
 
 }  // namespace deed

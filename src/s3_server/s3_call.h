@@ -9,6 +9,7 @@
 
 #include "net/url.h"
 #include "s3_server/authentication.h"
+#include "s3_server/object_headers.h"
 #include "s3_server/request_body.h"
 #include "s3_server/s3_backend.h"
 
@@ -27,6 +28,11 @@ struct S3Call {
   }
 
   Result<uint64_t> ParseNumberParameter(std::string_view name, uint64_t default_value) const;
+  // Applies the request's encoding-type.
+  std::string EncodeKey(const std::string& key) const {
+    return target.FindParameter("encoding-type") ? PercentEncodePath(key) : key;
+  }
+
   Result<S3WriteCondition> ParseWriteCondition() const;
   Result<HttpHeaders> ParseMetadata() const;
   Result<S3CopySource> ParseCopySource() const;
@@ -44,12 +50,9 @@ struct S3Call {
   RequestSignature signature;
 };
 
+// Returns true if the header with the lowercase `name` is stored with an object.
+bool IsMetadataHeader(std::string_view name);
+
 Status ValidateObjectKey(std::string_view key);
-
-// Returns nullopt for anything but a single byte range, in which case S3 ignores the header.
-std::optional<ByteRange> ParseByteRange(std::string_view header);
-
-std::string QuoteEtag(std::string_view etag);
-std::string UnquoteEtag(std::string_view etag);
 
 }  // namespace deed

@@ -36,6 +36,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {Resource::kObject, "POST", "uploadId", HandleCompleteUpload},
     {Resource::kObject, "DELETE", "uploadId", HandleAbortUpload},
     {Resource::kBucket, "GET", "", HandleListObjects},
+    {Resource::kBucket, "GET", "uploads", HandleListUploads},
     {Resource::kBucket, "POST", "delete", HandleDeleteObjects},
     {Resource::kBucket, "PUT", "", HandleCreateBucket},
     {Resource::kBucket, "HEAD", "", HandleHeadBucket},
@@ -48,16 +49,16 @@ constexpr auto kRoutes = std::to_array<Route>({
 // Any other query parameter selects a subresource, so that an unsupported operation such as
 // PUT ?tagging is rejected instead of being executed as a plain PUT.
 constexpr auto kArgumentNames = std::to_array<std::string_view>(
-    {"continuation-token", "delimiter", "encoding-type", "fetch-owner", "list-type", "marker",
-     "max-buckets", "max-keys", "max-parts", "part-number-marker", "prefix", "start-after",
-     "x-id"});
+    {"continuation-token", "delimiter", "encoding-type", "fetch-owner", "key-marker", "list-type",
+     "marker", "max-buckets", "max-keys", "max-parts", "max-uploads", "part-number-marker",
+     "prefix", "start-after", "upload-id-marker", "x-id"});
 
 std::string FindSubresource(const RequestTarget& target) {
   if (target.FindParameter("uploadId")) {
     return "uploadId";
   }
   for (const auto& [name, value] : target.parameters) {
-    if (std::ranges::count(kArgumentNames, name) == 0) {
+    if (std::ranges::count(kArgumentNames, name) == 0 && !IsSignatureParameter(name)) {
       return name;
     }
   }
@@ -79,13 +80,18 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
   const HttpRequestHead& head = exchange.GetRequest();
   S3Request request{.exchange = exchange, .arrival_time = exchange.GetLoop().GetTime()};
   DEED_ASSIGN_OR_RETURN(RequestTarget target, ParseRequestTarget(head.target));
-  DEED_ASSIGN_OR_RETURN(RequestSignature signature,
-                        AuthenticateRequest(backend, head, exchange.GetLoop().GetWallTimeMs()));
+  DEED_ASSIGN_OR_RETURN(
+      RequestSignature signature,
+      AuthenticateRequest(backend, head, target, exchange.GetLoop().GetWallTimeMs()));
   const std::optional<std::string> host_bucket = FindHostBucket(head, options.domain);
   request.access_key_id = signature.access_key_id;
+  request.signing_time_ms = signature.signing_time_ms;
   request.bucket = host_bucket.value_or(target.segments.front());
   request.key =
       absl::StrJoin(target.segments.begin() + (host_bucket ? 0 : 1), target.segments.end(), "/");
+  if (!request.bucket.empty() || !request.key.empty()) {
+    DEED_RETURN_IF_ERROR(backend.CheckBucket(request.bucket));
+  }
   if (!request.key.empty()) {
     DEED_RETURN_IF_ERROR(ValidateObjectKey(request.key));
   }

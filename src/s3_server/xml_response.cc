@@ -5,15 +5,22 @@
 
 #include <sstream>
 
-#include "s3_server/s3_call.h"
+#include "s3_server/object_headers.h"
 
 namespace deed {
 
-void AppendObjectInfo(pugi::xml_node parent, const S3ObjectInfo& info) {
-  const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(info.modified_time_ms));
-  AppendElement(parent, "LastModified",
-                absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone()));
+void AppendTime(pugi::xml_node parent, const char* name, uint64_t time_ms) {
+  const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(time_ms));
+  AppendElement(parent, name, absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone()));
+}
+
+void AppendObjectVersion(pugi::xml_node parent, const S3ObjectInfo& info) {
+  AppendTime(parent, "LastModified", info.modified_time_ms);
   AppendElement(parent, "ETag", QuoteEtag(info.etag));
+}
+
+void AppendObjectInfo(pugi::xml_node parent, const S3ObjectInfo& info) {
+  AppendObjectVersion(parent, info);
   AppendElement(parent, "Size", info.size);
 }
 

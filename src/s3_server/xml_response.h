@@ -19,6 +19,11 @@ void AppendElement(pugi::xml_node parent, const char* name, const Value& value) 
   parent.append_child(name).text().set(fmt::format("{}", value).c_str());
 }
 
+void AppendTime(pugi::xml_node parent, const char* name, uint64_t time_ms);
+
+// Appends the elements LastModified and ETag.
+void AppendObjectVersion(pugi::xml_node parent, const S3ObjectInfo& info);
+
 // Appends the elements LastModified, ETag and Size.
 void AppendObjectInfo(pugi::xml_node parent, const S3ObjectInfo& info);
 

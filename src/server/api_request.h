@@ -1,7 +1,6 @@
 // What every handler of the HTTP API receives.
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -16,7 +15,8 @@
 #include "server/loop_signal.h"
 #include "server/memory_budget.h"
 #include "server/metrics.h"
-#include "server/tar_stager.h"
+#include "server/part_stager.h"
+#include "server/request_tracker.h"
 #include "server/upload_registry.h"
 
 namespace deed {
@@ -34,9 +34,9 @@ struct ApiContext {
   MemoryBudget request_budget;
   MemoryBudget response_budget;
   UploadRegistry uploads;
-  TarStager stager{node, request_budget};
+  PartStager stager{node, request_budget, ReadTar};
   Metrics metrics;
-  std::atomic<uint64_t> active_request_count = 0;
+  RequestTracker requests;
 };
 
 struct ApiRequest {

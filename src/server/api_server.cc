@@ -1,7 +1,5 @@
 #include "server/api_server.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <tuple>
 
 #include "base/names.h"
@@ -44,15 +42,11 @@ ApiServer::ApiServer(Node& node, const ApiServerOptions& options)
 ApiServer::~ApiServer() = default;
 
 bool ApiServer::Drain(std::chrono::milliseconds timeout) {
-  is_draining_ = true;
-  std::unique_lock lock(drain_mutex_);
-  return request_ended_.wait_for(lock, timeout,
-                                 [this] { return context_->active_request_count == 0; });
+  return context_->requests.Drain(timeout);
 }
 
 Task<> ApiServer::HandleExchange(HttpExchange& exchange) {
-  ++context_->active_request_count;
-  const absl::Cleanup end_request = [this] { EndRequest(); };
+  const auto tracked_request = context_->requests.TrackRequest();
   ApiRequest request{
       .context = *context_, .exchange = exchange, .start_time = exchange.GetLoop().GetTime()};
   const Status status = co_await AdmitRequest(request);
@@ -80,17 +74,10 @@ Task<Status> ApiServer::AdmitRequest(ApiRequest& request) {
          "the bearer token in the Authorization header is missing or wrong"},
         401, {{"WWW-Authenticate", "Bearer"}});
   }
-  if (is_draining_ || (is_unready_ && is_health_check)) {
+  if (context_->requests.IsDraining() || (is_unready_ && is_health_check)) {
     co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
   }
   co_return co_await RouteRequest(request);
-}
-
-void ApiServer::EndRequest() {
-  if (--context_->active_request_count == 0 && is_draining_) {
-    const std::lock_guard lock(drain_mutex_);
-    request_ended_.notify_all();
-  }
 }
 
 }  // namespace deed

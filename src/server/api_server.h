@@ -2,10 +2,8 @@
 
 #include <atomic>
 #include <chrono>
-#include <condition_variable>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "deed/node.h"
@@ -54,15 +52,11 @@ class ApiServer {
 
   Task<> HandleExchange(HttpExchange& exchange);
   Task<Status> AdmitRequest(ApiRequest& request);
-  void EndRequest();
 
   std::string token_;
   std::string read_token_;
   std::unique_ptr<ApiContext> context_;
   std::atomic<bool> is_unready_ = false;
-  std::atomic<bool> is_draining_ = false;
-  std::mutex drain_mutex_;
-  std::condition_variable request_ended_;
   std::unique_ptr<HttpServer> http_server_;  // Last, because its handlers use the other members.
 };
 

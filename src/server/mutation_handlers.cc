@@ -95,8 +95,8 @@ Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
 
 Task<Status> HandlePublish(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(Put put, ParsePut(request));
-  DEED_CO_ASSIGN_OR_RETURN(
-      StagedPart part, co_await request.context.stager.Stage(request.exchange, request.timeout));
+  DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await request.context.stager.Stage(
+                                                GetBodySource(request.exchange), request.timeout));
   put.upload = std::move(part.upload);
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, {std::move(put)}));
   request.context.metrics.RecordPublish(request.GetElapsedTime());
@@ -143,8 +143,8 @@ Task<Status> HandleTransaction(ApiRequest& request) {
 }
 
 Task<Status> HandleCreateUpload(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      StagedPart part, co_await request.context.stager.Stage(request.exchange, request.timeout));
+  DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await request.context.stager.Stage(
+                                                GetBodySource(request.exchange), request.timeout));
   const std::string upload_id = EncodeHex(ViewBytes(request.GetLoop().GenerateBytes<16>()));
   DEED_CO_RETURN_IF_ERROR(
       request.context.uploads.Add(upload_id, std::move(part.upload), part.size));

@@ -54,7 +54,7 @@ Task<Status> HandleMetrics(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(const NodeStatus status, co_await GetNodeStatus(request));
   ApiContext& context = request.context;
   const ServerGauges gauges{
-      .active_request_count = context.active_request_count,
+      .active_request_count = context.requests.GetActiveCount(),
       .staged_upload_count = context.uploads.GetCount(),
       .body_bytes = context.request_budget.GetUsedBytes() + context.response_budget.GetUsedBytes()};
   co_return co_await request.Respond(

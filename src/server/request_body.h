@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <optional>
 
 #include "net/http_server.h"
 #include "server/json.h"
@@ -8,12 +10,19 @@
 
 namespace deed {
 
-// Like HttpExchange::ReadBodyPiece, but a body that ends early is kInvalidArgument.
-Task<Result<Cord>> ReadRequestPiece(HttpExchange& exchange, size_t max_bytes);
+struct BodySource {
+  EventLoop& loop;
+  std::optional<uint64_t> size;
+  // Returns the next `max_bytes`, or fewer at the end.
+  std::function<Task<Result<Cord>>(size_t max_bytes)> read_piece;
+};
+
+// A body that ends early is kInvalidArgument.
+BodySource GetBodySource(HttpExchange& exchange);
 
 // Returns the whole body if it has at most `max_bytes`, and otherwise a prefix that is longer than
 // that. Reserves the memory before it reads.
-Task<Result<Cord>> ReadRequestPrefix(HttpExchange& exchange, size_t max_bytes,
+Task<Result<Cord>> ReadRequestPrefix(const BodySource& source, size_t max_bytes,
                                      MemoryReservation& reservation);
 
 Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryBudget& budget);

@@ -1,4 +1,4 @@
-#include "server/tar_stager.h"
+#include "server/part_stager.h"
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -12,8 +12,6 @@
 #include "deed/limits.h"
 #include "server/loop_signal.h"
 #include "server/part_writer_sink.h"
-#include "server/request_body.h"
-#include "server/tar/tar_reader.h"
 
 namespace deed {
 namespace {
@@ -26,7 +24,8 @@ constexpr size_t kMaxQueuedPieces = 2;
 // Returns the next piece of a body, or an empty one at its end.
 using PieceSource = std::function<Result<Cord>()>;
 
-Result<StagedPart> WritePart(PartWriter& writer, PartWriterSink& sink, const PieceSource& source) {
+Result<StagedPart> WritePart(PartStager::Decoder decoder, PartWriter& writer, PartWriterSink& sink,
+                             const PieceSource& source) {
   Cord piece;
   size_t consumed_bytes = 0;
   const auto read_chunk = [&]() -> Result<std::string_view> {
@@ -38,7 +37,7 @@ Result<StagedPart> WritePart(PartWriter& writer, PartWriterSink& sink, const Pie
     consumed_bytes = chunk.size();
     return chunk;
   };
-  DEED_RETURN_IF_ERROR(ReadTar(read_chunk, sink));
+  DEED_RETURN_IF_ERROR(decoder(read_chunk, sink));
   DEED_ASSIGN_OR_RETURN(Upload upload, writer.Finish());
   return StagedPart{std::move(upload), sink.GetSize()};
 }
@@ -73,10 +72,10 @@ class BodyPipe {
   }
 
   // The thread's side.
-  void Consume(Node& node, std::chrono::milliseconds timeout) {
+  void Consume(Node& node, PartStager::Decoder decoder, std::chrono::milliseconds timeout) {
     const std::unique_ptr<PartWriter> writer = node.CreatePartWriter(timeout);
     PartWriterSink sink(*writer, kMaxPartBytes, cancellation_.get_token());
-    Result<StagedPart> result = WritePart(*writer, sink, [this] { return Pop(); });
+    Result<StagedPart> result = WritePart(decoder, *writer, sink, [this] { return Pop(); });
     const std::lock_guard lock(mutex_);
     result_ = std::move(result);
     notify_handler_();
@@ -102,7 +101,7 @@ class BodyPipe {
   std::optional<Result<StagedPart>> result_;
 };
 
-Task<Result<StagedPart>> FeedPipe(HttpExchange& exchange, BodyPipe& pipe, LoopSignal& signal) {
+Task<Result<StagedPart>> FeedPipe(const BodySource& source, BodyPipe& pipe, LoopSignal& signal) {
   bool is_body_complete = false;
   while (true) {
     if (std::optional<Result<StagedPart>> result = pipe.TakeResult()) {
@@ -112,7 +111,7 @@ Task<Result<StagedPart>> FeedPipe(HttpExchange& exchange, BodyPipe& pipe, LoopSi
       co_await signal.Wait();
       continue;
     }
-    DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await ReadRequestPiece(exchange, kPieceBytes));
+    DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await source.read_piece(kPieceBytes));
     is_body_complete = piece.empty();
     pipe.Push(std::move(piece));
   }
@@ -120,43 +119,43 @@ Task<Result<StagedPart>> FeedPipe(HttpExchange& exchange, BodyPipe& pipe, LoopSi
 
 }  // namespace
 
-TarStager::TarStager(Node& node, MemoryBudget& budget) : node_(node), budget_(budget) {}
+PartStager::PartStager(Node& node, MemoryBudget& budget, Decoder decoder)
+    : node_(node), budget_(budget), decoder_(decoder) {}
 
-TarStager::~TarStager() {
+PartStager::~PartStager() {
   if (threads_ != nullptr) {
     threads_->join();
   }
 }
 
-Task<Result<StagedPart>> TarStager::Stage(HttpExchange& exchange,
-                                          std::chrono::milliseconds timeout) {
-  if (exchange.GetContentLength().value_or(0) > kNonBlockingPartBytes) {
-    co_return co_await StageOnThread(exchange, {}, timeout);
+Task<Result<StagedPart>> PartStager::Stage(BodySource source, std::chrono::milliseconds timeout) {
+  if (source.size.value_or(0) > kNonBlockingPartBytes) {
+    co_return co_await StageOnThread(source, {}, timeout);
   }
   MemoryReservation reservation(budget_);
-  DEED_CO_ASSIGN_OR_RETURN(
-      Cord body, co_await ReadRequestPrefix(exchange, kNonBlockingPartBytes, reservation));
+  DEED_CO_ASSIGN_OR_RETURN(Cord body,
+                           co_await ReadRequestPrefix(source, kNonBlockingPartBytes, reservation));
   if (body.size() <= kNonBlockingPartBytes) {
     const std::unique_ptr<PartWriter> writer = node_.CreatePartWriter(timeout);
     PartWriterSink sink(*writer, kNonBlockingPartBytes);
     Cord remainder = body;
     Result<StagedPart> part =
-        WritePart(*writer, sink, [&] { return std::exchange(remainder, {}); });
+        WritePart(decoder_, *writer, sink, [&] { return std::exchange(remainder, {}); });
     // Sparse entries make a part larger than its archive, and then the writer may block.
     if (part.code() != StatusCode::kTooLarge) {
       co_return part;
     }
   }
-  co_return co_await StageOnThread(exchange, std::move(body), timeout);
+  co_return co_await StageOnThread(source, std::move(body), timeout);
 }
 
-Task<Result<StagedPart>> TarStager::StageOnThread(HttpExchange& exchange, Cord prefix,
-                                                  std::chrono::milliseconds timeout) {
+Task<Result<StagedPart>> PartStager::StageOnThread(const BodySource& source, Cord prefix,
+                                                   std::chrono::milliseconds timeout) {
   if (++job_count_ > kMaxJobCount) {
     --job_count_;
     co_return MakeError(StatusCode::kOverloaded, "{} large uploads are queued", kMaxJobCount);
   }
-  LoopSignal signal(exchange.GetLoop());
+  LoopSignal signal(source.loop);
   const auto pipe = std::make_shared<BodyPipe>(signal.GetNotifier());
   const std::unique_ptr<BodyPipe, void (*)(BodyPipe*)> cancel_on_exit(
       pipe.get(), [](BodyPipe* ended_pipe) { ended_pipe->Cancel(); });
@@ -165,18 +164,18 @@ Task<Result<StagedPart>> TarStager::StageOnThread(HttpExchange& exchange, Cord p
   }
   boost::asio::post(GetThreads(), [this, pipe, timeout, notify = signal.GetNotifier()] {
     notify();
-    pipe->Consume(node_, timeout);
+    pipe->Consume(node_, decoder_, timeout);
     --job_count_;
   });
   // Only the uploads that have a thread read their bodies, which bounds their memory.
-  if (!co_await signal.Wait(exchange.GetLoop().GetTime() + timeout)) {
+  if (!co_await signal.Wait(source.loop.GetTime() + timeout)) {
     co_return MakeError(StatusCode::kOverloaded, "all {} threads for large uploads stayed busy",
                         kThreadCount);
   }
-  co_return co_await FeedPipe(exchange, *pipe, signal);
+  co_return co_await FeedPipe(source, *pipe, signal);
 }
 
-boost::asio::thread_pool& TarStager::GetThreads() {
+boost::asio::thread_pool& PartStager::GetThreads() {
   std::call_once(threads_flag_,
                  [this] { threads_ = std::make_unique<boost::asio::thread_pool>(kThreadCount); });
   return *threads_;
