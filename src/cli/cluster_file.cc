@@ -26,6 +26,7 @@ ClusterFile DecodeClusterFile(const Json& json) {
   for (const Json& node : json.at("nodes")) {
     cluster.nodes.push_back({.server_id = node.at("server_id"),
                              .url = node.at("url"),
+                             .s3_url = node.value("s3_url", ""),
                              .pid = node.value("pid", 0),
                              .command = node.value("command", std::vector<std::string>()),
                              .env = node.value("env", cluster.env)});
@@ -43,6 +44,7 @@ Json EncodeClusterFile(const ClusterFile& cluster) {
   for (const ClusterProcess& node : cluster.nodes) {
     json["nodes"].push_back({{"server_id", node.server_id},
                              {"url", node.url},
+                             {"s3_url", node.s3_url},
                              {"pid", node.pid},
                              {"command", node.command},
                              {"env", node.env}});

@@ -17,6 +17,7 @@ using Environment = std::map<std::string, std::string>;
 struct ClusterProcess {
   std::string server_id;  // Empty for the emulator.
   std::string url;
+  std::string s3_url;
   int pid = 0;
   std::vector<std::string> command;
   Environment env;

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "cli/cluster_process.h"
 #include "cli/file_io.h"
+#include "cli/gateway_arguments.h"
 #include "store/store_config.h"
 
 namespace deed {
@@ -53,6 +54,9 @@ Status ClusterLauncher::StartAll() {
   std::random_device random;
   cluster_.env[kClusterIdVariable] = fmt::format("{:08x}{:08x}", random(), random());
   DEED_RETURN_IF_ERROR(options_.store.endpoint.empty() ? StartEmulator() : RecordStore());
+  const GatewayCredentials gateway = GatewayCredentials::Generate();
+  cluster_.env[kGatewayAccessKeyVariable] = gateway.access_key_id;
+  cluster_.env[kGatewaySecretVariable] = gateway.secret_access_key;
   for (size_t index = 0; index < plan_.node_count; ++index) {
     cluster_.nodes.push_back(DescribeNode(index));
   }
@@ -106,6 +110,7 @@ ClusterProcess ClusterLauncher::DescribeNode(size_t index) const {
   node.command = {executable_, "node", "--server-id", node.server_id};
   AppendArguments({"--pool", cluster_.pool, "--endpoint", cluster_.endpoint}, node);
   AppendArguments({"--listen", kAnyLoopbackPort, "--peer-listen", kAnyLoopbackPort}, node);
+  AppendArguments({"--s3-listen", kAnyLoopbackPort}, node);
   AppendArguments(plan_.node_arguments, node);
   if (cluster_.emulator) {
     // The suffix is the client name by which the emulator's faults can select this node.
@@ -122,6 +127,8 @@ Status ClusterLauncher::StartNodes(std::span<ClusterProcess> nodes) {
     DEED_ASSIGN_OR_RETURN(const Json ready, WaitUntilReady(node));
     node.url = GetString(ready, "url");
     PinAddress(node, "--listen", node.url);
+    node.s3_url = GetString(ready, "s3_url");
+    PinAddress(node, "--s3-listen", node.s3_url);
     PinAddress(node, "--peer-listen", GetString(ready, "peer_address"));
   }
   return {};

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/gateway_arguments.h"
 #include "cli/node_settings.h"
 #include "cli/termination_signals.h"
 #include "server/api_server.h"
@@ -23,6 +24,7 @@ struct NodeArguments {
   std::string peer_advertise;
   TlsFiles tls;
   std::string read_token_file;
+  GatewayArguments gateway;
   NodeSettings settings;
 };
 
@@ -63,6 +65,18 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   return opening.get();
 }
 
+// Adds the gateway's fields to the line that announces the node.
+Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayConfig& config,
+                                              Json& ready) {
+  DEED_ASSIGN_OR_RETURN(auto gateway, Gateway::Start(node, config.options));
+  ready["s3_url"] = gateway->GetUrl();
+  if (config.has_generated_credentials) {
+    ready["s3_access_key_id"] = config.options.access_key_id;
+    ready["s3_secret_access_key"] = config.options.secret_access_key;
+  }
+  return gateway;
+}
+
 Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& arguments) {
   if (options.server_id.empty() || !options.node_url.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -72,19 +86,31 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   DEED_ASSIGN_OR_RETURN(const ApiServerOptions server_options,
                         GetServerOptions(options, arguments));
+  std::optional<GatewayConfig> gateway_config;
+  if (!arguments.gateway.listen_address.empty()) {
+    DEED_ASSIGN_OR_RETURN(gateway_config, arguments.gateway.Resolve(options));
+    gateway_config->options.http.thread_count = server_options.http.thread_count;
+    gateway_config->options.http.tls = server_options.http.tls;
+  }
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
   DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
   DEED_ASSIGN_OR_RETURN(const auto server, ApiServer::Start(*node, server_options));
-  const Json ready = {{"url", server->GetUrl()},
-                      {"server_id", status.server_id},
-                      {"peer_address", status.peer_address},
-                      {"pid", getpid()}};
+  Json ready = {{"url", server->GetUrl()},
+                {"server_id", status.server_id},
+                {"peer_address", status.peer_address},
+                {"pid", getpid()}};
+  std::unique_ptr<Gateway> gateway;
+  if (gateway_config) {
+    DEED_ASSIGN_OR_RETURN(gateway, StartGateway(*node, *gateway_config, ready));
+  }
   PrintResult(options, ready, FormatJson(ready));
 
   signals.Wait();
   signals.Unblock();
   alarm(kShutdownTimeoutSeconds);
-  if (!server->Drain(kDrainTimeout)) {
+  auto is_gateway_drained =
+      std::async(std::launch::async, [&] { return !gateway || gateway->Drain(kDrainTimeout); });
+  if (!server->Drain(kDrainTimeout) || !is_gateway_drained.get()) {
     spdlog::warn("cancelling the requests that are still running after {} s",
                  kDrainTimeout.count());
   }
@@ -117,6 +143,7 @@ void AddNodeCommand(Program& program) {
       .add_option("--read-token-file", arguments->read_token_file,
                   "API bearer token that permits only reads")
       ->type_name("FILE");
+  arguments->gateway.AddOptions(command);
   arguments->settings.AddOptions(command);
 }
 

@@ -1,0 +1,99 @@
+#include "cli/gateway_arguments.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "cli/file_io.h"
+#include "store/store_config.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxCredentialsFileBytes = 4096;
+
+std::string GetVariable(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value == nullptr ? "" : value;
+}
+
+// Returns nullopt if neither the file nor a variable is given.
+Result<std::optional<GatewayCredentials>> ReadCredentials(const std::string& path) {
+  std::pair<std::string, std::string> fields = {GetVariable(kGatewayAccessKeyVariable),
+                                                GetVariable(kGatewaySecretVariable)};
+  auto& [access_key_id, secret] = fields;
+  if (!path.empty()) {
+    DEED_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path, kMaxCredentialsFileBytes));
+    fields = absl::StrSplit(absl::StripAsciiWhitespace(text), absl::MaxSplits(':', 1));
+  } else if (access_key_id.empty() && secret.empty()) {
+    return std::optional<GatewayCredentials>();
+  }
+  if (access_key_id.empty() || secret.empty() ||
+      access_key_id.find_first_of("/,") != std::string::npos ||
+      !std::ranges::all_of(access_key_id + secret, absl::ascii_isgraph)) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "the gateway needs both {} and {}, or a file with ID:SECRET, in printable ASCII "
+        "without spaces, and with no '/' or ',' in the id",
+        kGatewayAccessKeyVariable, kGatewaySecretVariable);
+  }
+  return std::optional(GatewayCredentials{access_key_id, secret});
+}
+
+}  // namespace
+
+GatewayCredentials GatewayCredentials::Generate() {
+  std::array<uint8_t, 20> secret{};
+  DEED_CHECK(RAND_bytes(secret.data(), secret.size()) == 1);
+  return {"deed-gateway", EncodeHex(ViewBytes(secret))};
+}
+
+void GatewayArguments::AddOptions(CLI::App& command) {
+  CLI::Option* listen =
+      command.add_option("--s3-listen", listen_address, "Address of the S3 gateway")
+          ->type_name("HOST:PORT");
+  command
+      .add_option("--s3-credentials-file", credentials_file,
+                  fmt::format("File with the gateway's ID:SECRET; default: {} and {}",
+                              kGatewayAccessKeyVariable, kGatewaySecretVariable))
+      ->type_name("FILE")
+      ->needs(listen);
+  command.add_option("--s3-domain", domain, "A Host of BUCKET.DOMAIN selects that bucket")
+      ->type_name("DOMAIN")
+      ->capture_default_str()
+      ->needs(listen);
+}
+
+Result<GatewayConfig> GatewayArguments::Resolve(const CommonOptions& options) const {
+  DEED_ASSIGN_OR_RETURN(const auto given, ReadCredentials(credentials_file));
+  DEED_ASSIGN_OR_RETURN(const bool is_loopback, IsLoopbackAddress(listen_address));
+  if (!given && !is_loopback) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--s3-listen {} is not loopback, so the gateway needs credentials: use "
+                     "--s3-credentials-file, or {} and {}",
+                     QuoteText(listen_address), kGatewayAccessKeyVariable, kGatewaySecretVariable);
+  }
+  const GatewayCredentials credentials = given ? *given : GatewayCredentials::Generate();
+  DEED_ASSIGN_OR_RETURN(const StoreOptions store, GetStoreOptions(options));
+  DEED_ASSIGN_OR_RETURN(const StoreConfig store_config, ResolveStoreConfig(store));
+  if (credentials.secret_access_key == store_config.credentials.secret_access_key) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the gateway's secret access key is also the store's, with which a client "
+                     "could bypass the pool; choose another");
+  }
+  return GatewayConfig{.options = {.http = {.listen_address = listen_address},
+                                   .protocol = {.domain = domain},
+                                   .access_key_id = credentials.access_key_id,
+                                   .secret_access_key = credentials.secret_access_key},
+                       .has_generated_credentials = !given};
+}
+
+}  // namespace deed

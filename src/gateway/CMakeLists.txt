@@ -1,0 +1,1 @@
+deed_add_layer(gateway deed_s3_server deed_server)

@@ -1,0 +1,96 @@
+#include "gateway/object_mapping.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "deed/limits.h"
+#include "runtime/hash.h"
+#include "s3_server/s3_call.h"
+
+namespace deed {
+namespace {
+
+constexpr std::string_view kUploadNamespaceSuffix = "/s3-uploads";
+constexpr size_t kMaxBucketNameBytes = kMaxNamespaceBytes - kUploadNamespaceSuffix.size();
+constexpr size_t kEtagDigestBytes = 6;
+constexpr std::string_view kNoVersion = "none";
+
+bool IsValidHeader(const std::string& name, const std::string& value) {
+  const auto is_token_character = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("!#$%&'*+-.^_`|~").contains(c);
+  };
+  const auto is_control_character = [](char c) { return absl::ascii_iscntrl(c) && c != '\t'; };
+  return std::ranges::all_of(name, is_token_character) &&
+         std::ranges::none_of(value, is_control_character);
+}
+
+}  // namespace
+
+Status CheckBucketName(const std::string& bucket) {
+  if (bucket.contains('/') || !ValidateName("bucket", bucket, kMaxBucketNameBytes).ok()) {
+    return MakeS3Error(S3ErrorCode::kInvalidBucketName,
+                       "bucket name {} must be 1 to {} bytes of UTF-8 without '/' and NUL",
+                       QuoteText(bucket), kMaxBucketNameBytes);
+  }
+  return {};
+}
+
+std::string GetUploadNamespace(const std::string& bucket) {
+  return bucket + std::string(kUploadNamespaceSuffix);
+}
+
+EtagCodec::EtagCodec(std::string_view pool_id, std::string_view namespace_name) {
+  const Sha256Digest digest = ComputeSha256(fmt::format("{}/{}", pool_id, namespace_name));
+  prefix_ = EncodeHex(ViewBytes(digest).substr(0, kEtagDigestBytes)) + '-';
+}
+
+std::string EtagCodec::ParseVersion(std::string_view etag) const {
+  const std::string_view version = etag.starts_with(prefix_) ? etag.substr(prefix_.size()) : "";
+  return std::string(ValidateName("version", version, kMaxVersionBytes).ok() ? version
+                                                                             : kNoVersion);
+}
+
+S3ObjectInfo EtagCodec::DescribePart(const PartInfo& part) const {
+  return {
+      .size = part.size, .etag = FormatEtag(part.version), .modified_time_ms = part.commit_time_ms};
+}
+
+Attributes EncodeMetadata(const HttpHeaders& metadata) {
+  Attributes attributes;
+  for (const auto& [name, value] : metadata) {
+    if (const auto [entry, is_new] = attributes.emplace(name, value); !is_new) {
+      entry->second += ',' + value;
+    }
+  }
+  return attributes;
+}
+
+HttpHeaders DecodeMetadata(const Attributes& attributes) {
+  HttpHeaders metadata;
+  for (const auto& [name, value] : attributes) {
+    if (IsMetadataHeader(name) && IsValidHeader(name, value)) {
+      metadata.emplace_back(name, value);
+    }
+  }
+  return metadata;
+}
+
+Status CheckCommitted(const Outcome& outcome) {
+  switch (outcome.reason) {
+    case Reason::kNone:
+      DEED_CHECK(outcome.kind == OutcomeKind::kCommitted);
+      return {};
+    case Reason::kAlreadyExists:
+    case Reason::kVersionMismatch:
+      return MakeS3Error(S3ErrorCode::kPreconditionFailed, outcome.message);
+    case Reason::kNotFound:
+      return MakeS3Error(S3ErrorCode::kNoSuchKey, outcome.message);
+    default:
+      return MakeS3Error(S3ErrorCode::kInvalidRequest, outcome.message);
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,160 @@
+#include "gateway/pool_backend.h"
+
+#include <algorithm>
+
+#include "base/names.h"
+#include "deed/limits.h"
+
+namespace deed {
+
+std::optional<std::string> PoolBackend::FindSecretKey(std::string_view access_key_id) {
+  return access_key_id == options_.access_key_id ? std::optional(options_.secret_access_key)
+                                                 : std::nullopt;
+}
+
+Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request& request) {
+  std::vector<S3BucketInfo> buckets;
+  ListOptions options{.limit = kMaxListLimit};
+  for (bool is_truncated = true; is_truncated;) {
+    DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
+                             co_await GetClient(request).ListNamespaces(options));
+    for (const std::string& name : page.namespace_names) {
+      if (CheckBucketName(name).ok()) {
+        buckets.push_back({name});
+      }
+      options.start_after = name;
+    }
+    is_truncated = page.is_truncated;
+  }
+  co_return buckets;
+}
+
+// Like a namespace, a bucket needs no creation.
+Task<Result<S3BucketInfo>> PoolBackend::GetBucket(const S3Request& request) {
+  co_return S3BucketInfo{request.bucket};
+}
+
+// Any operation makes ListBuckets show the namespace.
+Task<Status> PoolBackend::CreateBucket(const S3Request& request) {
+  // It changes no part, so its outcome does not matter.
+  co_return (co_await GetClient(request).Commit({Require{request.bucket, "any"}})).status();
+}
+
+Task<Status> PoolBackend::DeleteBucket(const S3Request& request) {
+  DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
+                           co_await GetClient(request).ListParts(request.bucket, {.limit = 1}));
+  co_return page.parts.empty()
+      ? Status()
+      : MakeS3Error(S3ErrorCode::kBucketNotEmpty, "the bucket has objects");
+}
+
+Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3BodyStream& body,
+                                                  HttpHeaders metadata,
+                                                  S3WriteCondition condition) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      StagedPart part,
+      co_await StageObjectBody(stager_, request.exchange.GetLoop(), body, options_.timeout));
+  std::vector<Mutation> mutations;
+  AppendMatchCondition(request, condition, mutations);
+  mutations.emplace_back(Put{.namespace_name = request.bucket,
+                             .name = request.key,
+                             .upload = std::move(part.upload),
+                             .overwrite = !condition.requires_absence,
+                             .attributes = EncodeMetadata(metadata)});
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await GetClient(request).Commit(std::move(mutations)));
+  co_return DescribeWrite(request, outcome);
+}
+
+Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
+                                              std::optional<ByteRange> range) {
+  DEED_CO_ASSIGN_OR_RETURN(Part part,
+                           co_await GetClient(request).Resolve(request.bucket, request.key));
+  if (part.files.size() != 1) {
+    co_return MakeS3Error(S3ErrorCode::kInvalidRequest,
+                          "part {} has {} files, and an object has one; use the native API",
+                          QuoteText(request.key), part.files.size());
+  }
+  const ByteInterval interval =
+      ClampByteRange(range.value_or(ByteRange{0, part.info.size}), part.info.size);
+  S3Object object{.info = GetCodec(request.bucket).DescribePart(part.info),
+                  .offset = interval.begin,
+                  .length = interval.end - interval.begin};
+  object.info.metadata = DecodeMetadata(part.attributes);
+  object.body = std::make_unique<ObjectStream>(node_, request.exchange.GetLoop(), response_budget_,
+                                               std::move(part), interval, options_.timeout);
+  co_return object;
+}
+
+Task<Result<S3ObjectInfo>> PoolBackend::CopyObject(const S3Request& request, S3CopySource source,
+                                                   std::optional<HttpHeaders> metadata,
+                                                   S3WriteCondition condition) {
+  Clone clone{.namespace_name = source.bucket,
+              .name = source.key,
+              .to_name = request.key,
+              .to_namespace = request.bucket,
+              .overwrite = !condition.requires_absence,
+              .attributes = metadata.transform(EncodeMetadata)};
+  if (source.if_match) {
+    clone.if_version = GetCodec(source.bucket).ParseVersion(*source.if_match);
+  }
+  std::vector<Mutation> mutations;
+  AppendMatchCondition(request, condition, mutations);
+  mutations.emplace_back(std::move(clone));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await GetClient(request).Commit(std::move(mutations)));
+  co_return DescribeWrite(request, outcome);
+}
+
+Task<Result<std::vector<DeleteFailure>>> PoolBackend::DeleteObjects(const S3Request& request,
+                                                                    std::vector<std::string> keys) {
+  std::vector<Mutation> mutations;
+  mutations.reserve(keys.size());
+  for (std::string& key : keys) {
+    mutations.emplace_back(
+        Remove{.namespace_name = request.bucket, .name = std::move(key), .ignore_missing = true});
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await GetClient(request).Commit(std::move(mutations)));
+  DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
+  co_return std::vector<DeleteFailure>();
+}
+
+Task<Result<S3ListPage>> PoolBackend::ListObjects(const S3Request& request, S3ListQuery query) {
+  if (query.max_entry_count == 0) {
+    co_return S3ListPage();
+  }
+  ListOptions options{std::move(query.prefix), std::move(query.start_after), query.max_entry_count,
+                      std::move(query.delimiter)};
+  DEED_CO_ASSIGN_OR_RETURN(
+      PartPage parts, co_await GetClient(request).ListParts(request.bucket, std::move(options)));
+  S3ListPage page{.common_prefixes = std::move(parts.common_prefixes)};
+  const EtagCodec codec = GetCodec(request.bucket);
+  for (const PartInfo& part : parts.parts) {
+    page.objects.push_back({part.name, codec.DescribePart(part)});
+  }
+  if (parts.is_truncated) {
+    page.next_start_after =
+        std::max(page.objects.empty() ? "" : page.objects.back().key,
+                 page.common_prefixes.empty() ? "" : page.common_prefixes.back());
+  }
+  co_return page;
+}
+
+void PoolBackend::AppendMatchCondition(const S3Request& request, const S3WriteCondition& condition,
+                                       std::vector<Mutation>& mutations) const {
+  if (condition.if_match) {
+    mutations.emplace_back(Require{request.bucket, request.key,
+                                   GetCodec(request.bucket).ParseVersion(*condition.if_match)});
+  }
+}
+
+Result<S3ObjectInfo> PoolBackend::DescribeWrite(const S3Request& request,
+                                                const Outcome& outcome) const {
+  DEED_RETURN_IF_ERROR(CheckCommitted(outcome));
+  const BoundName& bound = outcome.parts.at(0);
+  return S3ObjectInfo{.etag = GetCodec(bound.namespace_name).FormatEtag(bound.version),
+                      .modified_time_ms = request.exchange.GetLoop().GetWallTimeMs()};
+}
+
+}  // namespace deed

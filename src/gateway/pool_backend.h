@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "gateway/gateway.h"
+#include "gateway/object_mapping.h"
+#include "gateway/object_streams.h"
+#include "gateway/pool_client.h"
+
+namespace deed {
+
+// Executes S3 requests on a node. A bucket is a namespace, and an object is a part with one file.
+// Each write is one transaction that depends on the request alone, so that a retry repeats it.
+// pool_backend.cc has the buckets and objects, and multipart_backend.cc the multipart uploads.
+class PoolBackend final : public S3Backend {
+ public:
+  PoolBackend(Node& node, std::string pool_id, GatewayOptions options)
+      : node_(node), pool_id_(std::move(pool_id)), options_(std::move(options)) {}
+
+  std::optional<std::string> FindSecretKey(std::string_view access_key_id) override;
+  Status CheckBucket(const std::string& bucket) override { return CheckBucketName(bucket); }
+
+  Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) override;
+  Task<Result<S3BucketInfo>> GetBucket(const S3Request& request) override;
+  Task<Status> CreateBucket(const S3Request& request) override;
+  Task<Status> DeleteBucket(const S3Request& request) override;
+
+  Task<Result<S3ObjectInfo>> PutObject(const S3Request& request, S3BodyStream& body,
+                                       HttpHeaders metadata, S3WriteCondition condition) override;
+  Task<Result<S3Object>> GetObject(const S3Request& request,
+                                   std::optional<ByteRange> range) override;
+  Task<Result<S3ObjectInfo>> CopyObject(const S3Request& request, S3CopySource source,
+                                        std::optional<HttpHeaders> metadata,
+                                        S3WriteCondition condition) override;
+  Task<Result<std::vector<DeleteFailure>>> DeleteObjects(const S3Request& request,
+                                                         std::vector<std::string> keys) override;
+  Task<Result<S3ListPage>> ListObjects(const S3Request& request, S3ListQuery query) override;
+
+  Task<Result<std::string>> CreateUpload(const S3Request& request, HttpHeaders metadata) override;
+  Task<Result<S3ObjectInfo>> UploadPart(const S3Request& request, std::string upload_id,
+                                        uint64_t part_number, S3BodyStream& body) override;
+  Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
+                                              std::string upload_id) override;
+  Task<Result<S3ObjectInfo>> CompleteUpload(const S3Request& request, std::string upload_id,
+                                            std::vector<S3PartReference> references,
+                                            S3WriteCondition condition) override;
+  Task<Status> AbortUpload(const S3Request& request, std::string upload_id) override;
+  Task<Result<S3UploadPage>> ListUploads(const S3Request& request, S3UploadQuery query) override;
+
+ private:
+  PoolClient GetClient(const S3Request& request) const {
+    return {node_, request, options_.timeout};
+  }
+  EtagCodec GetCodec(const std::string& namespace_name) const { return {pool_id_, namespace_name}; }
+
+  // Appends the mutation that checks the If-Match of `condition` on the request's key, if any.
+  void AppendMatchCondition(const S3Request& request, const S3WriteCondition& condition,
+                            std::vector<Mutation>& mutations) const;
+
+  // Returns the object that `outcome` bound, or the S3 error of its refusal.
+  Result<S3ObjectInfo> DescribeWrite(const S3Request& request, const Outcome& outcome) const;
+
+  Node& node_;
+  const std::string pool_id_;
+  const GatewayOptions options_;
+  // Separate, so that slow readers cannot block writes.
+  MemoryBudget request_budget_{options_.body_limit_bytes};
+  MemoryBudget response_budget_{options_.body_limit_bytes};
+  PartStager stager_{node_, request_budget_, DecodeObjectBody};
+};
+
+}  // namespace deed
