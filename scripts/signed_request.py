@@ -8,16 +8,27 @@ import urllib.parse
 from contextlib import closing
 
 
-def request_object(env: dict[str, str], method: str, key: str, body: bytes = b"") -> bytes:
-    """Sends one S3 request for `key`, relative to the pool that `env` of cluster.json names."""
-    host = urllib.parse.urlsplit(env["AWS_ENDPOINT_URL"]).netloc
-    path = urllib.parse.quote(f"/{env['DEED_POOL'].removeprefix('s3://')}/{key}")
-    timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-    body_hash = hashlib.sha256(body).hexdigest()
-    headers = {"host": host, "x-amz-content-sha256": body_hash, "x-amz-date": timestamp}
-    header_names = ";".join(headers)
-    header_lines = "".join(f"{name}:{value}\n" for name, value in headers.items())
-    canonical_request = "\n".join([method, path, "", header_lines, header_names, body_hash])
+def sign_request(
+    env: dict[str, str],
+    method: str,
+    target: str,
+    body: bytes,
+    extra_headers: dict[str, str] | None = None,
+    signing_time_s: float | None = None,
+) -> dict[str, str]:
+    """Returns all headers of an S3 request. The query of `target` must be in canonical form."""
+    path, _, query = target.partition("?")
+    timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(signing_time_s))
+    headers = {
+        "host": urllib.parse.urlsplit(env["AWS_ENDPOINT_URL"]).netloc,
+        "x-amz-date": timestamp,
+    } | {name.lower(): value for name, value in (extra_headers or {}).items()}
+    if "x-amz-content-sha256" not in headers:
+        headers["x-amz-content-sha256"] = hashlib.sha256(body).hexdigest()
+    body_hash = headers["x-amz-content-sha256"]
+    header_names = ";".join(sorted(headers))
+    header_lines = "".join(f"{name}:{headers[name]}\n" for name in sorted(headers))
+    canonical_request = "\n".join([method, path, query, header_lines, header_names, body_hash])
     request_hash = hashlib.sha256(canonical_request.encode()).hexdigest()
     scope = f"{timestamp[:8]}/{env['AWS_REGION']}/s3/aws4_request"
 
@@ -28,7 +39,14 @@ def request_object(env: dict[str, str], method: str, key: str, body: bytes = b""
         f"AWS4-HMAC-SHA256 Credential={env['AWS_ACCESS_KEY_ID']}/{scope}, "
         f"SignedHeaders={header_names}, Signature={signature.hex()}"
     )
-    with closing(http.client.HTTPConnection(host, timeout=60)) as connection:
+    return headers
+
+
+def request_object(env: dict[str, str], method: str, key: str, body: bytes = b"") -> bytes:
+    """Sends one S3 request for `key`, relative to the pool that `env` of cluster.json names."""
+    path = urllib.parse.quote(f"/{env['DEED_POOL'].removeprefix('s3://')}/{key}")
+    headers = sign_request(env, method, path, body)
+    with closing(http.client.HTTPConnection(headers["host"], timeout=60)) as connection:
         connection.request(method, path, body, headers)
         response = connection.getresponse()
         if response.status >= 300:

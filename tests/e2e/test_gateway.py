@@ -1,0 +1,321 @@
+"""The S3 gateway, request by request. tests/engines has the real clients."""
+
+import os
+import re
+import subprocess
+import time
+import urllib.parse
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from gateway_client import MIB, BucketClient, find_texts, get_error
+from harness import create_environment, run_deed, send_request, wait_until
+
+IF_ABSENT = {"If-None-Match": "*"}
+
+
+@pytest.fixture
+def clients(cluster, namespace):
+    return [BucketClient(cluster, node, namespace) for node in cluster.nodes]
+
+
+def create_tries(invocation_id=None):
+    """Returns the headers of the first and of a later try of one SDK call."""
+    identity = {"amz-sdk-invocation-id": invocation_id or str(uuid.uuid4())}
+    return [identity | {"amz-sdk-request": f"attempt={number}; max=5"} for number in (1, 2)]
+
+
+@pytest.mark.parametrize("size", [0, 1, 4 * MIB, 4 * MIB + 1, 20 * MIB + 3])
+def test_object_round_trip(cluster, namespace, clients, size):
+    key, body = "a dir/../é+%&.bin", os.urandom(size)
+    metadata = {"Content-Type": "text/csv", "x-amz-meta-origin": "test"}
+    etag = clients[0].put(key, body, metadata)
+    response = clients[1].request("GET", key).expect(200)
+    assert response.body == body
+    for headers in (response.headers, clients[2].request("HEAD", key).expect(200).headers):
+        assert (headers["ETag"], headers["Content-Length"]) == (etag, str(size))
+        assert {name: headers[name] for name in metadata} == metadata
+    assert cluster.nodes[2].read_part(namespace, key) == {"data": body}
+
+
+def test_ranges_and_read_conditions(clients):
+    body = os.urandom(5 * MIB)
+    etag = clients[0].put("key", body)
+    for header, expected in [("1-9", body[1:10]), ("-7", body[-7:]), (f"{MIB}-", body[MIB:])]:
+        response = clients[1].request("GET", "key", headers={"Range": f"bytes={header}"})
+        assert response.expect(206).body == expected
+    clients[1].request("GET", "key", headers={"Range": f"bytes={5 * MIB}-"}).expect(416)
+    clients[1].request("GET", "key", headers={"If-None-Match": etag}).expect(304)
+    clients[1].request("GET", "key", headers={"If-Match": '"other"'}).expect(412)
+    assert get_error(clients[1].request("GET", "missing")) == "404 NoSuchKey"
+
+
+def test_etag_changes_with_every_version_and_is_no_md5(cluster, namespace, clients):
+    other_bucket = BucketClient(cluster, cluster.nodes[0], namespace + "-other")
+    etags = [client.put("key", b"same") for client in [*clients, other_bucket]]
+    assert len(set(etags)) == 4
+    assert not any(re.match(r'"[0-9a-f]{32}', etag) for etag in etags)
+
+
+def test_conditional_puts(clients):
+    first = clients[0].put("key", b"1", IF_ABSENT)
+    assert get_error(clients[1].request("PUT", "key", b"2", IF_ABSENT)) == "412 PreconditionFailed"
+    clients[1].put("key", b"3", {"If-Match": first})
+    for etag in (first, '"other"', '""'):
+        clients[2].request("PUT", "key", b"4", {"If-Match": etag}).expect(412)
+    clients[2].request("PUT", "missing", b"5", {"If-Match": first}).expect(404)
+    assert (clients[0].get("key"), clients[0].list_keys()) == (b"3", ["key"])
+
+
+def test_a_body_that_fails_its_checksum_commits_nothing(clients):
+    for size in (10, 6 * MIB):
+        headers = {"Content-MD5": "A" * 22 + "=="}
+        assert get_error(clients[0].request("PUT", "key", bytes(size), headers)) == "400 BadDigest"
+    assert clients[0].list_keys() == []
+
+
+def test_copies(cluster, namespace, clients):
+    source = f"{namespace}/source"
+    source_etag = clients[0].put("source", b"new", {"Content-Type": "a/b"})
+    old_etag = clients[0].put("target", b"old")
+    for headers in (IF_ABSENT, {"If-Match": source_etag}, {"x-amz-copy-source-if-match": old_etag}):
+        clients[1].copy(source, "target", headers).expect(412)
+    conditions = {"If-Match": old_etag, "x-amz-copy-source-if-match": source_etag}
+    (etag,) = find_texts(clients[1].copy(source, "target", conditions).expect(200), "ETag")
+    response = clients[2].request("GET", "target")
+    assert (response.body, response.headers["ETag"]) == (b"new", etag)
+    assert response.headers["Content-Type"] == "a/b"
+    replacement = {"x-amz-metadata-directive": "REPLACE", "Content-Type": "c/d"}
+    clients[1].copy(source, "source", replacement).expect(200)
+    other_bucket = BucketClient(cluster, cluster.nodes[2], namespace + "-other")
+    other_bucket.copy(source, "copy").expect(200)
+    assert other_bucket.request("HEAD", "copy").headers["Content-Type"] == "c/d"
+    assert get_error(clients[1].copy(f"{namespace}/missing", "target")) == "404 NoSuchKey"
+
+
+def test_deletes_ignore_missing_keys(clients):
+    for key in ("a", "b<", "c"):
+        clients[0].put(key)
+    response = clients[1].delete_keys(["a", "missing", "b<", "a"]).expect(200)
+    assert find_texts(response, "Deleted/Key") == ["a", "missing", "b<", "a"]
+    clients[2].request("DELETE", "missing").expect(204)
+    assert clients[2].list_keys() == ["c"]
+
+
+@pytest.mark.parametrize("list_type", [1, 2])
+def test_listing_pages_with_a_delimiter(clients, list_type):
+    for key in ("p/a", "p/b/1", "p/b/2", "p/c", "p/d/", "q"):
+        clients[0].put(key)
+    position_name, element = {
+        1: ("marker", "NextMarker"),
+        2: ("continuation_token", "NextContinuationToken"),
+    }[list_type]
+    query, pages = {"prefix": "p/", "delimiter": "/", "max_keys": 2, "list_type": list_type}, []
+    for _ in range(2):
+        page = clients[1].request("GET", **query).expect(200)
+        pages.append(find_texts(page, "Contents/Key") + find_texts(page, "CommonPrefixes/Prefix"))
+        query[position_name] = "".join(find_texts(page, element))
+    assert pages == [["p/a", "p/b/"], ["p/c", "p/d/"]]
+    assert find_texts(page, "IsTruncated") == ["false"]
+
+
+def test_buckets(cluster):
+    client = BucketClient(cluster, cluster.nodes[0], f"bucket-{uuid.uuid4().hex}")
+    client.request("PUT").expect(200)
+    client.create_upload("key")
+    service = BucketClient(cluster, cluster.nodes[1], "")
+    names = find_texts(service.request("GET").expect(200), "Buckets/Bucket/Name")
+    assert [name for name in names if name.startswith(client.bucket)] == [client.bucket]
+    client.request("DELETE").expect(204)
+    client.put("key")
+    assert get_error(client.request("DELETE")) == "409 BucketNotEmpty"
+    too_long = BucketClient(cluster, cluster.nodes[0], "b" * 250)
+    assert get_error(too_long.request("PUT", "key")) == "400 InvalidBucketName"
+
+
+def test_native_parts(cluster, namespace, clients):
+    node = cluster.nodes[0]
+    attributes = {"content-type": "a/b", "etag": "x", "x-amz-meta-a": "line\nbreak"}
+    put = {"type": "put", "namespace": namespace, "name": "one", "attributes": attributes}
+    node.commit(put | {"upload_id": node.stage(namespace, {"any": b"1"})}).expect(200)
+    assert node.resolve(namespace, "one").json["attributes"] == attributes
+    response = clients[1].request("GET", "one").expect(200)
+    assert (response.body, response.headers["Content-Type"]) == (b"1", "a/b")
+    assert response.headers.get_all("ETag") != ["x"] and "x-amz-meta-a" not in response.headers
+    node.publish(namespace, "two", {"a": b"1", "b": b"2"}).expect(200)
+    assert get_error(clients[1].request("GET", "two")) == "400 InvalidRequest"
+
+
+def test_multipart_validation_listing_and_abort(cluster, namespace, clients):
+    uploads = sorted((key, clients[0].create_upload(key)) for key in ("a", "a", "a b"))
+    listed, markers = [], {}
+    for _ in uploads:
+        page = clients[1].request("GET", uploads="", max_uploads=1, **markers).expect(200)
+        listed += zip(
+            find_texts(page, "Upload/Key"), find_texts(page, "Upload/UploadId"), strict=True
+        )
+        markers = {"key_marker": listed[-1][0], "upload_id_marker": listed[-1][1]}
+    assert (listed, find_texts(page, "IsTruncated")) == (uploads, ["false"])
+
+    key, upload_id = uploads[0]
+    etags = {n: clients[1].put(key, b"x", partNumber=n, uploadId=upload_id) for n in (1, 2)}
+    response = clients[2].request("GET", key, uploadId=upload_id)
+    assert find_texts(response, "Part/ETag") == list(etags.values())
+    assert get_error(clients[2].complete_upload(key, upload_id, etags)) == "400 EntityTooSmall"
+    assert get_error(clients[2].complete_upload(key, upload_id, {1: etags[2]})) == "400 InvalidPart"
+    assert get_error(clients[2].complete_upload("b", upload_id, etags)) == "404 NoSuchUpload"
+    assert clients[2].list_keys() == []
+
+    for upload in uploads:
+        clients[2].request("DELETE", upload[0], uploadId=upload[1]).expect(204)
+    for method, query in (("PUT", {"partNumber": 3}), ("GET", {}), ("DELETE", {})):
+        response = clients[0].request(method, key, uploadId=upload_id, **query)
+        assert get_error(response) == "404 NoSuchUpload"
+    assert cluster.nodes[0].list_names(f"{namespace}/s3-uploads") == []
+
+
+def test_multipart_survives_a_crash_and_neither_completion_nor_copy_moves_bytes(start_cluster):
+    cluster = start_cluster(2)
+    first, second = (BucketClient(cluster, node, "bucket") for node in cluster.nodes)
+    bodies = {1: os.urandom(5 * MIB + 1), 2: b"unused", 4: os.urandom(17 * MIB), 7: b"end"}
+    upload_id = first.create_upload("key", {"Content-Type": "a/b"})
+    etags = {
+        n: first.put("key", body, partNumber=n, uploadId=upload_id) for n, body in bodies.items()
+    }
+    del etags[2], bodies[2]
+    cluster.nodes[0].kill()
+
+    uploaded_bytes = cluster.get_store_statistics()["uploaded_bytes"]
+    old_etag = second.put("key", b"old")
+    second.complete_upload("key", upload_id, etags, IF_ABSENT).expect(412)
+    second.complete_upload("key", upload_id, etags, {"If-Match": old_etag}).expect(200)
+    second.copy("bucket/key", "copy").expect(200)
+    assert cluster.get_store_statistics()["uploaded_bytes"] - uploaded_bytes < MIB
+    response = second.request("GET", "copy").expect(200)
+    assert response.body == b"".join(bodies.values())
+    assert response.headers["Content-Type"] == "a/b"
+    assert cluster.nodes[1].list_names("bucket/s3-uploads") == []
+
+
+def test_a_retry_on_another_node_with_another_date_executes_once(clients):
+    first_try, retry = create_tries()
+    start_s = time.time() - 200
+    etag = clients[0].put("key", b"1", IF_ABSENT | first_try, signing_time_s=start_s)
+    clients[0].put("key", b"later")
+    assert clients[1].put("key", b"1", IF_ABSENT | retry) == etag
+    assert get_error(clients[1].request("PUT", "key", b"2", retry)) == "400 InvalidRequest"
+    assert clients[1].get("key") == b"later"
+    clients[1].put("other key", b"1", retry)
+
+    # The first try arrives after its retry.
+    first_try, retry = create_tries()
+    clients[1].request("DELETE", "key", headers=retry).expect(204)
+    clients[1].put("key", b"kept")
+    clients[2].request("DELETE", "key", headers=first_try, signing_time_s=start_s).expect(204)
+    assert clients[2].get("key") == b"kept"
+
+
+def test_retries_of_multipart_requests_execute_once(clients):
+    first_try, retry = create_tries()
+    upload_id = clients[0].create_upload("key", first_try)
+    assert clients[1].create_upload("key", retry) == upload_id
+    etags = {1: clients[0].put("key", b"1", first_try, partNumber=1, uploadId=upload_id)}
+    assert clients[1].put("key", b"1", retry, partNumber=1, uploadId=upload_id) == etags[1]
+    completed = clients[0].complete_upload("key", upload_id, etags, IF_ABSENT | first_try)
+    repeated = clients[1].complete_upload("key", upload_id, etags, IF_ABSENT | retry)
+    assert completed.expect(200).body == repeated.expect(200).body
+    assert get_error(clients[1].complete_upload("key", upload_id, etags)) == "404 NoSuchUpload"
+
+
+def test_a_retry_that_may_predate_the_horizon_is_503(start_cluster):
+    cluster = start_cluster(1, "--receipt-retention", "2")
+    client = BucketClient(cluster, cluster.nodes[0], "bucket")
+    client.put("old", b"1")
+    responses = []
+
+    def is_retry_unresolved():
+        key = f"key-{len(responses)}"
+        responses.append(client.request("PUT", key, headers=create_tries()[1]))
+        return responses[-1].status != 200
+
+    wait_until(is_retry_unresolved)
+    assert get_error(responses[-1]) == "503 ServiceUnavailable"
+    assert b"below_horizon" in responses[-1].body
+    client.request("HEAD", f"key-{len(responses) - 1}").expect(404)
+    client.put("new", b"1", create_tries()[0], signing_time_s=time.time() + 300)
+
+
+def test_an_unresolved_put_is_503_and_its_retry_learns_the_outcome(start_cluster):
+    cluster = start_cluster(2)
+    first, second = (BucketClient(cluster, node, "bucket") for node in cluster.nodes)
+    first.put("existing")
+    first_try, retry = create_tries()
+    # The store applies each write, but confirms nothing.
+    cluster.set_faults(error_after_apply=1, read_error=1)
+    with ThreadPoolExecutor() as executor:
+        read = executor.submit(first.request, "GET", "missing")
+        write = first.request("PUT", "key", b"1", IF_ABSENT | first_try)
+    assert get_error(write) == get_error(read.result()) == "503 ServiceUnavailable"
+    cluster.set_faults()
+    etag = second.put("key", b"1", IF_ABSENT | retry)
+    assert first.request("HEAD", "key").expect(200).headers["ETag"] == etag
+
+
+def test_racing_creates_have_one_winner_while_the_store_loses_replies(start_cluster):
+    cluster = start_cluster(3)
+    racers = [BucketClient(cluster, node, "bucket") for node in cluster.nodes] * 2
+    cluster.set_faults(reset_after_apply=0.15, error_after_apply=0.15, duplicate_apply=0.15)
+
+    def create(key, index):
+        return racers[index].request("PUT", key, bytes([index]), IF_ABSENT).status
+
+    with ThreadPoolExecutor(len(racers)) as executor:
+        for key in map(str, range(25)):
+            statuses = list(executor.map(create, [key] * len(racers), range(len(racers))))
+            assert sorted(statuses) == [200] + [412] * (len(racers) - 1)
+            assert racers[0].get(key) == bytes([statuses.index(200)])
+    assert sum(cluster.get_store_statistics()["faults"].values()) > 0
+
+
+def test_presigned_urls(clients):
+    clients[0].put("a key", b"content")
+    env = clients[1].env
+    command = ["/usr/bin/aws", "--endpoint-url", env["AWS_ENDPOINT_URL"], "s3", "presign"]
+
+    def presign(lifetime_s):
+        url = subprocess.check_output(
+            [*command, f"s3://{clients[1].bucket}/a key", "--expires-in", str(lifetime_s)],
+            env=create_environment(env),
+            text=True,
+        )
+        return urllib.parse.urlsplit(url.strip())._replace(scheme="", netloc="").geturl()
+
+    def send(method, target):
+        return send_request(env["AWS_ENDPOINT_URL"], method, target)
+
+    target, short_target = presign(3600), presign(1)
+    assert send("GET", target).expect(200).body == b"content"
+    assert get_error(send("DELETE", target)) == "403 SignatureDoesNotMatch"
+    assert get_error(send("GET", target.replace("=3600", "=3601"))) == "403 SignatureDoesNotMatch"
+    wait_until(lambda: send("GET", short_target).status == 403)
+
+
+def test_the_gateway_has_its_own_credentials(cluster, clients, tmp_path):
+    clients[0].env |= {
+        key: cluster.env[key] for key in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+    }
+    assert get_error(clients[0].request("GET", "key")) == "403 InvalidAccessKeyId"
+    clients[1].env["AWS_SECRET_ACCESS_KEY"] = cluster.env["AWS_SECRET_ACCESS_KEY"]
+    assert get_error(clients[1].request("GET", "key")) == "403 SignatureDoesNotMatch"
+
+    def get_start_error(*arguments, env=None):
+        command = ("node", "--server-id", "other", "--listen", "127.0.0.1:0", *arguments)
+        return run_deed(*command, "--dir", cluster.directory, env=env, exit_code=2).stderr
+
+    loopback = ("--s3-listen", "127.0.0.1:0")
+    assert b"needs credentials" in get_start_error("--s3-listen", "0.0.0.0:0")
+    assert b"needs both" in get_start_error(*loopback, env={"DEED_S3_ACCESS_KEY_ID": "id"})
+    path = tmp_path / "credentials"
+    path.write_bytes(f"\ufeffid:{cluster.env['AWS_SECRET_ACCESS_KEY']}\r\n".encode())
+    assert b"also the store's" in get_start_error(*loopback, "--s3-credentials-file", path)
