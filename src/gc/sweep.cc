@@ -18,7 +18,15 @@ constexpr int64_t kObjectsPerExtraPage = 20'000'000;
 constexpr int64_t kMaxPageCount = 8;
 constexpr size_t kMaxTrackedProbeCount = 1000;
 
-int64_t GetPageCount(const pb::IndexRoot& parent) {
+int64_t GetPageCount(const pb::IndexRoot& parent, const CollectorTuning& tuning) {
+  uint64_t candidate_count = 0;
+  for (const pb::GarbageList& list : parent.candidates()) {
+    candidate_count += list.run().entry_count();
+  }
+  // The sweep would list the objects of a backlog again, and so lengthen it.
+  if (candidate_count > tuning.max_round_entry_count) {
+    return 0;
+  }
   const bool is_due = parent.candidates().empty() || parent.round() % kBusyRoundsPerSweep == 0;
   return std::min(kMaxPageCount,
                   (is_due ? 1 : 0) + parent.totals().object_count() / kObjectsPerExtraPage);
@@ -92,7 +100,7 @@ Task<SweepResult> SweepPool(ActorContext& actor, pb::CollectorObject parent_name
                             const pb::IndexRoot& parent, TimePoint deadline) {
   SweepResult result{.cursor = parent.sweep()};
   std::vector<pb::CollectorObject> collector_objects;
-  for (int64_t page_index = 0; page_index < GetPageCount(parent); ++page_index) {
+  for (int64_t page_index = 0; page_index < GetPageCount(parent, actor.tuning); ++page_index) {
     const std::vector<ListedObject> page = co_await ListNextPage(actor, result.cursor, deadline);
     for (const ListedObject& listed : page) {
       if (std::optional<ObjectId> object = ObjectId::ParseKey(listed.key)) {
