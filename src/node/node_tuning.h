@@ -42,6 +42,8 @@ struct NodeTuning {
   Duration min_repack_delay = 4s;
   // Repacking starts when segments and packs hold this much garbage per used byte.
   double max_garbage_fraction = 0.15;
+  // At S3's prices, one GET costs as much as storing this many bytes for a month.
+  uint64_t repack_request_cost_bytes = uint64_t{16} << 10;
 };
 
 }  // namespace deed

@@ -6,20 +6,23 @@
 namespace deed {
 namespace {
 
-// At S3's prices, one GET costs as much as storing this many bytes for a month.
-constexpr uint64_t kRequestCostBytes = uint64_t{16} << 10;
 // The longest interval between two reviews, as a multiple of the settle delay.
 constexpr int kMaxBackoffFactor = 64;
 
 }  // namespace
 
 // The bytes freed for each byte of cost.
-double RepackQueue::Entry::GetBenefit() const {
-  return static_cast<double>(garbage_bytes) / static_cast<double>(used_bytes + kRequestCostBytes);
+double RepackQueue::GetBenefit(const Entry& entry) const {
+  return static_cast<double>(entry.garbage_bytes) /
+         static_cast<double>(entry.used_bytes + request_cost_bytes_);
 }
 
-RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, double max_garbage_fraction)
-    : runtime_(runtime), settle_delay_(settle_delay), max_garbage_fraction_(max_garbage_fraction) {}
+RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, double max_garbage_fraction,
+                         uint64_t request_cost_bytes)
+    : runtime_(runtime),
+      settle_delay_(settle_delay),
+      max_garbage_fraction_(max_garbage_fraction),
+      request_cost_bytes_(request_cost_bytes) {}
 
 void RepackQueue::MarkChanged(const std::string& object_id) {
   Entry& entry = entries_[object_id];
@@ -72,7 +75,7 @@ void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_tim
   entry.garbage_bytes = review.garbage_bytes;
   const TimePoint now = runtime_.GetTime();
   const auto delay = std::min<std::chrono::duration<double>>(
-      review.deletion_delay / entry.GetBenefit() -
+      review.deletion_delay / GetBenefit(entry) -
           std::max(review.data_age, now - entry.change_time),
       kMaxBackoffFactor * settle_delay_);
   if (delay > Duration::zero()) {
@@ -82,7 +85,7 @@ void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_tim
     return;
   }
   garbage_bytes_ += entry.garbage_bytes;
-  candidates_.emplace(entry.GetBenefit(), object_id);
+  candidates_.emplace(GetBenefit(entry), object_id);
 }
 
 bool RepackQueue::HasExcessGarbage() const {
@@ -122,7 +125,7 @@ void RepackQueue::ScheduleRetry(const std::string& object_id, Entry& entry) {
 
 void RepackQueue::RemoveCandidate(const std::string& object_id, Entry& entry) {
   if (entry.garbage_bytes > 0) {
-    candidates_.erase({entry.GetBenefit(), object_id});
+    candidates_.erase({GetBenefit(entry), object_id});
     garbage_bytes_ -= std::exchange(entry.garbage_bytes, 0);
   }
 }

@@ -29,7 +29,8 @@ class RepackQueue {
  public:
   // An object is reviewed once its references have not changed for `settle_delay`. Repacking starts
   // when the garbage exceeds `max_garbage_fraction` of the used bytes.
-  RepackQueue(Runtime& runtime, Duration settle_delay, double max_garbage_fraction);
+  RepackQueue(Runtime& runtime, Duration settle_delay, double max_garbage_fraction,
+              uint64_t request_cost_bytes);
 
   void MarkChanged(const std::string& object_id);
 
@@ -48,14 +49,13 @@ class RepackQueue {
 
  private:
   struct Entry {
-    double GetBenefit() const;
-
     TimePoint change_time;
     TimePoint review_time = kNoDeadline;
     uint64_t used_bytes = 0;
     uint64_t garbage_bytes = 0;  // Zero unless the object is a candidate.
   };
 
+  double GetBenefit(const Entry& entry) const;
   void SetReviewTime(const std::string& object_id, Entry& entry, TimePoint time);
   void ScheduleRetry(const std::string& object_id, Entry& entry);
   void RemoveCandidate(const std::string& object_id, Entry& entry);
@@ -63,9 +63,10 @@ class RepackQueue {
   Runtime& runtime_;
   const Duration settle_delay_;
   const double max_garbage_fraction_;
+  const uint64_t request_cost_bytes_;
   absl::btree_map<std::string, Entry> entries_;
   absl::btree_set<std::pair<TimePoint, std::string>> reviews_;
-  absl::btree_set<std::pair<double, std::string>> candidates_;  // By Entry::GetBenefit.
+  absl::btree_set<std::pair<double, std::string>> candidates_;  // By GetBenefit.
   // Sums over `entries_`.
   uint64_t used_bytes_ = 0;
   uint64_t garbage_bytes_ = 0;

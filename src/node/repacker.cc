@@ -45,7 +45,7 @@ class LogRepacker {
         interval_(context_.options.collector.interval),
         queue_(runtime_,
                std::max(context_.tuning.min_repack_delay, kIndexDelayIntervals * interval_),
-               context_.tuning.max_garbage_fraction),
+               context_.tuning.max_garbage_fraction, context_.tuning.repack_request_cost_bytes),
         table_(runtime_, leader, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
         copier_(pool_, node.references) {}
