@@ -56,6 +56,8 @@ Task<> Client::RunAction(Action action) {
       return RunCompetingCollector(context_, node_);
     case Action::kInterruptCollector:
       return InterruptCollector(context_, node_);
+    case Action::kCheckPool:
+      return RunFsck(context_, node_, /*must_succeed=*/false);
     case Action::kResolve:
       return RunResolve();
     case Action::kResolveOldVersion:

@@ -4,6 +4,7 @@
 
 #include "gc/collector.h"
 #include "gc/control.h"
+#include "node/fsck.h"
 
 namespace deed::sim {
 
@@ -17,6 +18,29 @@ Task<> RunCompetingCollector(Context& context, SimNode& node) {
       options, context.GetTime() + random.DrawDuration(200ms, 10s));
   context.reporter.Trace("{} collector run: {} {}", node.address(), GetCodeName(report.code()),
                          report.status().message());
+}
+
+Task<> RunFsck(Context& context, SimNode& node, bool must_succeed) {
+  RandomSource& random = context.random;
+  FsckOptions options{.verify_data = random.DrawBool(0.3), .rebuild_index = random.DrawBool(0.4)};
+  if (random.DrawBool(0.3)) {
+    options.max_objects_per_pass = random.DrawSize(16, 256);
+  }
+  context.may_collector_be_paused = true;
+  context.reporter.Trace("{} fsck starts, rebuild={}", node.address(), options.rebuild_index);
+  const Result<FsckReport> report =
+      co_await CheckPool(node.pool(), node.config().options.pool_settings.member_shard_count,
+                         options, must_succeed ? 90s : random.DrawDuration(500ms, 10s));
+  context.reporter.Trace("{} fsck ends: {}", node.address(), GetCodeName(report.code()));
+  if (!report.ok()) {
+    context.reporter.Check(!must_succeed && IsTransient(report.code()), "S22: fsck failed: {}",
+                           report.status().message());
+    co_return;
+  }
+  for (const FsckProblem& problem : report->problems) {
+    context.reporter.Check(false, "S22: fsck reports {} at {} in an intact pool: {}",
+                           GetProblemName(problem.kind), problem.object_key, problem.message);
+  }
 }
 
 Task<> InterruptCollector(Context& context, SimNode& node) {

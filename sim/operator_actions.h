@@ -8,6 +8,9 @@ namespace deed::sim {
 // Runs another actor in `node`'s process, as `deed gc run` does.
 Task<> RunCompetingCollector(Context& context, SimNode& node);
 
+// Runs fsck, sometimes with a rebuild of the index. It must report no problem.
+Task<> RunFsck(Context& context, SimNode& node, bool must_succeed);
+
 // Pauses the collector and resumes it, or suspends it for a while.
 Task<> InterruptCollector(Context& context, SimNode& node);
 

@@ -7,6 +7,7 @@
 #include "sim/checked_reader.h"
 #include "sim/checked_writer.h"
 #include "sim/operation_planner.h"
+#include "sim/operator_actions.h"
 
 namespace deed::sim {
 namespace {
@@ -132,6 +133,9 @@ class RecoveryCheck {
 
   void ReadOnEveryNode() {
     reporter_.Trace("reading all data");
+    if (context_.random.DrawBool(0.15)) {
+      Spawn(*writers_.back(), RunFsck(context_, *writers_.back(), /*must_succeed=*/true));
+    }
     for (const std::string& namespace_name : context_.settings.workload.namespace_names) {
       for (const Host& host : hosts_) {
         Spawn(*host.node(), List(*host.node(), namespace_name));

@@ -83,6 +83,9 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);
   VarySize(random, tuning.min_offloaded_part_count, 1, 16);
+  tuning.min_repack_delay = random.DrawDuration(50ms, 2s);
+  tuning.repack_request_cost_bytes = random.DrawSize(1, 64);
+  tuning.max_garbage_fraction = random.DrawLogUniform(0.001, 0.3);
   VarySize(random, tuning.max_parts_per_change, 1, 4);
   return tuning;
 }
@@ -96,8 +99,13 @@ NodeConfig DrawCommonConfig(RandomSource& random, Duration duration) {
   if (random.DrawBool(0.4)) {
     pool.receipt_retention = random.DrawMilliseconds(duration / 20, duration);
   }
-  config.options.collector.interval = random.DrawMilliseconds(duration / 40, duration / 3);
-  config.options.collector.retention = random.DrawMilliseconds(1ms, duration / 2);
+  // A race with a deletion or a repack needs several rounds within one fault.
+  const bool is_collector_fast = random.DrawBool(0.3);
+  CollectorOptions& collector = config.options.collector;
+  collector.interval = is_collector_fast ? random.DrawMilliseconds(duration / 80, duration / 30)
+                                         : random.DrawMilliseconds(duration / 30, duration / 3);
+  collector.retention =
+      random.DrawMilliseconds(1ms, is_collector_fast ? duration / 50 : duration / 2);
   config.options.open_timeout = random.DrawMilliseconds(5s, 30s);
   VarySize(random, config.encoder.max_inline_bytes, 1, 1024);
   VarySize(random, config.encoder.pack_bytes, 64, 4096);
@@ -134,6 +142,9 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   // Most seeds need a collector that makes progress.
   workload.action_weights[std::to_underlying(Action::kInterruptCollector)] =
       random.DrawBool(0.15) ? 1 : 0;
+  // fsck takes many damaged replies in a row for a damaged object, and stops the collector.
+  workload.action_weights[std::to_underlying(Action::kCheckPool)] =
+      settings.faults.store.corrupt_read == 0 && random.DrawBool(0.2) ? 1 : 0;
   // The names need every kind of escaping, and one is a prefix of another.
   workload.namespace_names = {"a", "a/b", "b", "c.ns", "d é", "e"};
   workload.namespace_names.resize(random.DrawOneOf({1, 2, 2, 3, 3, 4, 6}));
@@ -197,8 +208,8 @@ Settings DrawSettings(RandomSource& random) {
   settings.store_latency =
       random.DrawOneOf({kS3Latency, kExpressLatency, kExpressLatency, kHeavyTailLatency});
   settings.nodes = DrawNodes(random, settings.duration);
-  settings.workload = DrawWorkload(random, settings);
   settings.faults = DrawFaults(random, settings.duration);
+  settings.workload = DrawWorkload(random, settings);
   return settings;
 }
 

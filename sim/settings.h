@@ -33,6 +33,7 @@ enum class Action {
   kReuseOperationId,
   kRunCollector,
   kInterruptCollector,
+  kCheckPool,
   kResolve,
   kResolveOldVersion,
   kReadOldPart,
