@@ -115,6 +115,8 @@ Task<> Host::RunProcess() {
   node_->tasks().Spawn(RunClients());
   co_await changed_.WaitUntil([this] { return is_close_requested_; });
   context_.reporter.Trace("{} closes", address_);
+  co_await node_->core().HandOverNamespaces(context_.GetTime() +
+                                            context_.random.DrawDuration(1ms, 10s));
   co_await node_->core().Close(context_.GetTime() + context_.random.DrawDuration(50ms, 10s));
   node_->runtime().Count<"sim.closes">();
   Crash(downtime_);

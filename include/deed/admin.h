@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "deed/collector_status.h"
 #include "deed/options.h"
 #include "deed/status.h"
 
@@ -75,24 +76,6 @@ struct FsckReport {
   bool is_collector_stopped = false;  // Nothing is deleted until the index is rebuilt.
   uint64_t problem_count = 0;
   std::vector<FsckProblem> problems;  // The first kMaxListedProblemCount.
-};
-
-// Sizes are those of file bytes and snapshots, as of the newest committed round.
-struct CollectorStatus {
-  uint64_t announced_round = 0;
-  uint64_t committed_round = 0;
-  uint64_t round_duration_ms = 0;
-  uint64_t retention_ms = 0;
-  bool is_paused = false;
-  uint64_t live_object_count = 0;
-  uint64_t logical_bytes = 0;   // Counts shared bytes once for each reference.
-  uint64_t physical_bytes = 0;  // Includes `reclaimable_bytes`.
-  uint64_t reclaimable_bytes = 0;
-  uint64_t backlog_object_count = 0;  // Unreferenced objects that are not deleted yet.
-  uint64_t index_run_count = 0;
-  uint64_t unretired_log_count = 0;  // Sealed logs.
-  std::string blocker;               // What delays reclamation; empty if nothing does.
-  std::string last_error;            // The last list that was skipped, or deletion that failed.
 };
 
 struct CollectRequest {

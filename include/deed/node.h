@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "deed/collector_status.h"
+#include "deed/member_status.h"
 #include "deed/operation_id.h"
 #include "deed/options.h"
 #include "deed/part.h"
@@ -42,6 +44,10 @@ struct NodeStatus {
   uint64_t epoch = 0;
   std::vector<std::string> led_namespaces;
   uint64_t pending_operation_count = 0;
+  uint64_t oldest_pending_operation_age_ms = 0;
+  // The segments whose authorship is not proven yet, even if their callers have timed out.
+  uint64_t unresolved_segment_count = 0;
+  uint64_t oldest_unresolved_segment_age_ms = 0;
   uint64_t buffered_bytes = 0;
   // Event counts since the node opened, such as "attempt.committed_by_read_back".
   std::map<std::string, uint64_t> counters;
@@ -57,8 +63,9 @@ class Node {
   // that the store enforces conditional writes.
   static Result<std::unique_ptr<Node>> Open(const NodeOptions& options);
 
-  // Releases the node's namespaces and seals its log, within a bounded time. Pending mutations
-  // complete as kUnresolved, and pending reads with kUnavailable.
+  // Hands the node's namespaces to other servers and seals its log, within a bounded time.
+  // Mutations that are still pending then complete as kUnresolved, and pending reads with
+  // kUnavailable.
   virtual ~Node() = default;
 
   virtual OperationId CreateOperationId() = 0;
@@ -111,6 +118,17 @@ class Node {
 
   virtual void GetStatusAsync(Callback<NodeStatus> callback) = 0;
   Result<NodeStatus> GetStatus();
+
+  // Reads the registered logs from the store, and asks their writers. Sorted by server id.
+  virtual void ListMembersAsync(std::chrono::milliseconds timeout,
+                                Callback<std::vector<MemberStatus>> callback) = 0;
+  Result<std::vector<MemberStatus>> ListMembers(
+      std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Reads the state of the pool's collector from the store.
+  virtual void GetCollectorStatusAsync(std::chrono::milliseconds timeout,
+                                       Callback<CollectorStatus> callback) = 0;
+  Result<CollectorStatus> GetCollectorStatus(std::chrono::milliseconds timeout = kDefaultTimeout);
 };
 
 // Checks that the store enforces create-if-absent and overwrite-if-version-matches, also when

@@ -29,6 +29,7 @@ class Client {
   virtual Result<Json> ListParts(const std::string& namespace_name, const ListOptions& options) = 0;
   virtual Result<Json> ListNamespaces(const ListOptions& options) = 0;
   virtual Result<Json> GetStatus() = 0;
+  virtual Result<Json> GetFleet() = 0;
 
   virtual Status ReadFile(const PartRequest& request, const FileRange& range,
                           const ByteSink& sink) = 0;

@@ -61,6 +61,12 @@ class EmbeddedClient final : public Client {
 
   Result<Json> GetStatus() override { return Encode(node_->GetStatus()); }
 
+  Result<Json> GetFleet() override {
+    DEED_ASSIGN_OR_RETURN(const auto members, node_->ListMembers(timeout_));
+    DEED_ASSIGN_OR_RETURN(const CollectorStatus collector, node_->GetCollectorStatus(timeout_));
+    return EncodeFleet(members, collector);
+  }
+
   Status ReadFile(const PartRequest& request, const FileRange& range,
                   const ByteSink& sink) override {
     DEED_ASSIGN_OR_RETURN(const Part part, node_->Resolve(request));

@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "cli/client.h"
 #include "cli/commands.h"
+#include "cli/evidence_check.h"
 #include "server/transaction_json.h"
 
 namespace deed {
@@ -146,6 +147,7 @@ void AddOperationCommand(Program& program) {
     std::string home_namespace;
     std::string operation_id;
     bool is_abort = false;
+    bool is_verified = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
@@ -153,9 +155,15 @@ void AddOperationCommand(Program& program) {
     const OperationRequest request{arguments->home_namespace, id, options.timeout};
     const NodeMode mode = arguments->is_abort ? NodeMode::kTransient : NodeMode::kReadOnly;
     DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, mode));
-    DEED_ASSIGN_OR_RETURN(const Json outcome, arguments->is_abort
-                                                  ? client->AbortOperation(request)
-                                                  : client->WaitForOperation(request));
+    DEED_ASSIGN_OR_RETURN(Json outcome, arguments->is_abort ? client->AbortOperation(request)
+                                                            : client->WaitForOperation(request));
+    if (arguments->is_verified && GetString(outcome, "outcome") != "unresolved") {
+      if (const Status status = CheckEvidence(options, request, outcome); !status.ok()) {
+        return AddContext(status, fmt::format("cannot verify that the operation is {}",
+                                              GetString(outcome, "outcome")));
+      }
+      outcome["evidence"]["verified"] = true;
+    }
     return PrintOutcome(options, outcome);
   };
   CLI::App& command =
@@ -163,6 +171,7 @@ void AddOperationCommand(Program& program) {
   command.add_option("NAMESPACE", arguments->home_namespace, "Its home namespace")->required();
   command.add_option("ID", arguments->operation_id, "Its operation id")->required();
   command.add_flag("--abort", arguments->is_abort, "Refuse it unless it has an outcome");
+  command.add_flag("--verify", arguments->is_verified, "Check the evidence against the store");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <future>
 #include <memory>
+#include <thread>
 
 #include "base/errors.h"
 #include "cli/commands.h"
@@ -16,7 +17,7 @@ namespace {
 
 constexpr std::chrono::seconds kDrainTimeout{10};
 // The process may end at any moment without harm, so a stuck shutdown is simply cut off.
-constexpr unsigned kShutdownTimeoutSeconds = 30;
+constexpr std::chrono::seconds kShutdownTimeout{30};
 
 struct NodeArguments {
   std::string listen_address = "127.0.0.1:9100";
@@ -107,14 +108,17 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
 
   signals.Wait();
   signals.Unblock();
-  alarm(kShutdownTimeoutSeconds);
+  const std::chrono::milliseconds delay = arguments.settings.shutdown_delay;
+  alarm(static_cast<unsigned>((delay + kShutdownTimeout) / 1s));
+  server->ReportUnready();
+  std::this_thread::sleep_for(delay);
   auto is_gateway_drained =
       std::async(std::launch::async, [&] { return !gateway || gateway->Drain(kDrainTimeout); });
   if (!server->Drain(kDrainTimeout) || !is_gateway_drained.get()) {
     spdlog::warn("cancelling the requests that are still running after {} s",
                  kDrainTimeout.count());
   }
-  return ExitCode::kSuccess;
+  return ExitCode::kSuccess;  // The node's destructor hands over its namespaces.
 }
 
 }  // namespace

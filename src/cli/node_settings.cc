@@ -25,6 +25,8 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->capture_default_str(),
       AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
                      "Bound on the file bytes that the node buffers"),
+      AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
+                       "Time after SIGTERM in which only /healthz answers 503"),
       command.add_option("--http-threads", http_thread_count, "Threads that serve the API")
           ->check(CLI::Range(size_t{1}, kMaxHttpThreadCount))
           ->capture_default_str(),

@@ -20,6 +20,7 @@ struct NodeSettings {
   CollectorOptions collector;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   size_t http_thread_count = 1;
+  std::chrono::milliseconds shutdown_delay{0};
   std::vector<const CLI::Option*> options;
 };
 

@@ -128,6 +128,7 @@ class RemoteClient final : public Client {
   }
 
   Result<Json> GetStatus() override { return Call("GET", "/v1/status"); }
+  Result<Json> GetFleet() override { return Call("GET", "/v1/fleet"); }
 
   Status ReadFile(const PartRequest& request, const FileRange& range,
                   const ByteSink& sink) override {

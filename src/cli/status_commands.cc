@@ -1,7 +1,10 @@
 // status and probe.
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <array>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "cli/client.h"
@@ -12,52 +15,111 @@
 namespace deed {
 namespace {
 
-Result<Json> GetNodeStatus(const CommonOptions& options) {
-  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kReadOnly));
-  return client->GetStatus();
+constexpr size_t kColumnCount = 7;
+using Row = std::array<std::string, kColumnCount>;
+
+// A log that was sealed belongs to a process that has exited, which is no fault.
+bool IsUnhealthy(const Json& member) {
+  return GetString(member, "log_state") == "open" && GetString(member, "mode") == "server" &&
+         (member.value("reachable", Json()) == false || member.value("stalled", Json()) == true);
 }
 
-Result<ExitCode> PrintClusterStatus(const CommonOptions& options) {
+std::string DescribeReachability(const Json& member) {
+  const Json is_reachable = member.value("reachable", Json());
+  if (GetString(member, "log_state") != "open" || is_reachable.is_null()) {
+    return "-";
+  }
+  for (const char* state : {"stalled", "leaving"}) {
+    if (member.value(state, Json()) == true) {
+      return fmt::format("yes, {}", state);
+    }
+  }
+  return is_reachable == true ? "yes" : "no";
+}
+
+std::string FormatMemberTable(const Json& members) {
+  std::vector<Row> rows = {
+      {"SERVER", "ADDRESS", "LOG", "REACHABLE", "NAMESPACES", "EPOCH", "PENDING"}};
+  for (const Json& member : members) {
+    const auto format_field = [&](const char* key) {
+      return FormatValue(member.value(key, Json("-")));
+    };
+    rows.push_back({format_field("server_id"), format_field("peer_address"),
+                    format_field("log_state"), DescribeReachability(member),
+                    format_field("led_namespace_count"), format_field("epoch"),
+                    format_field("pending_operation_count")});
+  }
+  std::array<size_t, kColumnCount> widths{};
+  for (const Row& row : rows) {
+    std::ranges::transform(row, widths, widths.begin(), [](const std::string& cell, size_t width) {
+      return std::max(width, cell.size());
+    });
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t index = 0; index + 1 < kColumnCount; ++index) {
+      text += fmt::format("{:<{}}  ", row.at(index), widths.at(index));
+    }
+    text += row.back() + '\n';
+  }
+  return text;
+}
+
+// Asks the members through a transient node. `reader` has shown that the pool exists, which a
+// transient node would create.
+Result<Json> GetFleetDirectly(const CommonOptions& options, Client& reader) {
+  const auto client = CreateEmbeddedClient(options, NodeMode::kTransient);
+  if (client.code() != StatusCode::kPermissionDenied) {
+    DEED_RETURN_IF_ERROR(client.status());
+    return (*client)->GetFleet();
+  }
+  // The bucket policy hides the peer secret.
+  DEED_ASSIGN_OR_RETURN(Json fleet, reader.GetFleet());
+  for (Json& member : fleet["members"]) {
+    member["reachable"] = nullptr;
+  }
+  return fleet;
+}
+
+// Returns the status of each node of the local cluster, or the error that it gave.
+Result<Json> GetClusterNodes(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(const ClusterFile cluster, ReadClusterFile(options.cluster_directory));
-  Json result = {{"pool", cluster.pool}, {"endpoint", cluster.endpoint}};
-  std::string text = FormatFields(result);
-  ExitCode exit_code = ExitCode::kSuccess;
+  Json nodes = Json::array();
   for (const ClusterProcess& node : cluster.nodes) {
     CommonOptions node_options = options;
     node_options.node_url = node.url;
-    const Result<Json> status = GetNodeStatus(node_options);
-    Json entry = status.ok() ? *status : EncodeError(status.status());
-    text += fmt::format("{}\t{}\t", node.server_id, node.url);
-    if (status.ok()) {
-      text += fmt::format("epoch {}, {} led namespaces, {} pending operations\n",
-                          FormatValue(entry["epoch"]), entry["led_namespaces"].size(),
-                          FormatValue(entry["pending_operation_count"]));
-    } else {
-      text += FormatValue(entry["message"]) + '\n';
-      exit_code = ExitCode::kFailure;
-    }
-    entry.update({{"server_id", node.server_id}, {"url", node.url}});
-    result["nodes"].push_back(std::move(entry));
+    DEED_ASSIGN_OR_RETURN(const auto client, CreateRemoteClient(node_options));
+    const Result<Json> status = client->GetStatus();
+    nodes.push_back(status.ok() ? *status : EncodeError(status.status()));
+    nodes.back().update({{"server_id", node.server_id}, {"url", node.url}});
   }
-  PrintResult(options, result, text);
-  return exit_code;
+  return nodes;
 }
 
 Result<ExitCode> PrintStatus(const CommonOptions& options) {
-  if (options.node_url.empty() && !options.cluster_directory.empty()) {
-    return PrintClusterStatus(options);
-  }
-  DEED_ASSIGN_OR_RETURN(const Json status, GetNodeStatus(options));
-  Json summary = status;
-  summary["counters"] = Json::object();
-  const Json counters = status.value("counters", Json::object());
-  for (const auto& [event, count] : counters.items()) {
-    if (count != 0) {
-      summary["counters"][event] = count;
+  const bool is_remote = !options.node_url.empty();
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kReadOnly));
+  DEED_ASSIGN_OR_RETURN(Json status, client->GetStatus());
+  DEED_ASSIGN_OR_RETURN(Json fleet,
+                        is_remote ? client->GetFleet() : GetFleetDirectly(options, *client));
+  const Json pool = {{"pool_id", status["pool_id"]}};
+  std::string text = FormatFields(pool) + FormatMemberTable(fleet["members"]) +
+                     FormatFields({{"collector", fleet["collector"]}});
+  bool is_healthy = std::ranges::none_of(fleet["members"], IsUnhealthy);
+  Json result = is_remote ? status : pool;
+  result.update(fleet);
+  if (!is_remote && !options.cluster_directory.empty()) {
+    DEED_ASSIGN_OR_RETURN(result["nodes"], GetClusterNodes(options));
+    Json summary = Json::array();
+    for (const Json& node : result["nodes"]) {
+      summary.push_back(
+          Json::array({node["server_id"], node["url"], node.value("message", Json("ready"))}));
+      is_healthy = is_healthy && !node.contains("error");
     }
+    text += FormatFields({{"nodes", summary}});
   }
-  PrintResult(options, status, FormatFields(summary));
-  return ExitCode::kSuccess;
+  PrintResult(options, result, text);
+  return is_healthy ? ExitCode::kSuccess : ExitCode::kFailure;
 }
 
 Result<ExitCode> ProbePoolStore(const CommonOptions& options) {
@@ -75,7 +137,7 @@ Result<ExitCode> ProbePoolStore(const CommonOptions& options) {
 }  // namespace
 
 void AddStatusCommands(Program& program) {
-  program.AddCommand("status", "Show a node, a local cluster or the pool", PrintStatus);
+  program.AddCommand("status", "Show the pool's members and its collector", PrintStatus);
   program.AddCommand("probe", "Check that the store enforces conditional writes", ProbePoolStore);
 }
 

@@ -59,6 +59,7 @@ Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint de
       .round_duration_ms = state.round_duration_ms(),
       .retention_ms = state.retention_ms(),
       .is_paused = state.is_paused(),
+      .is_stopped = !state.stop_reason().empty(),
       .live_object_count = ClampToZero(root.totals().object_count()),
       .logical_bytes = ClampToZero(root.totals().referenced_bytes()),
       .physical_bytes = ClampToZero(root.totals().object_bytes()) + garbage.byte_count,

@@ -91,6 +91,14 @@ Result<NodeStatus> Node::GetStatus() {
   return CallBlocking<NodeStatus>(this, &Node::GetStatusAsync);
 }
 
+Result<std::vector<MemberStatus>> Node::ListMembers(std::chrono::milliseconds timeout) {
+  return CallBlocking<std::vector<MemberStatus>>(this, &Node::ListMembersAsync, timeout);
+}
+
+Result<CollectorStatus> Node::GetCollectorStatus(std::chrono::milliseconds timeout) {
+  return CallBlocking<CollectorStatus>(this, &Node::GetCollectorStatusAsync, timeout);
+}
+
 Status Node::ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
                         std::chrono::milliseconds timeout) {
   DEED_ASSIGN_OR_RETURN(FileRange unread, ClampRange(PartVersion::Of(part), range));

@@ -4,6 +4,7 @@
 #include "base/names.h"
 #include "data/part_reader.h"
 #include "deed/limits.h"
+#include "gc/control.h"
 #include "library/buffered_part_writer.h"
 #include "net/tls_peer_transport.h"
 #include "node/pool_setup.h"
@@ -12,6 +13,7 @@
 namespace deed {
 namespace {
 
+constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kCloseTimeout = 5s;
 
 Status ValidateOptions(const NodeOptions& options) {
@@ -70,6 +72,7 @@ Task<> EmbeddedNode::CloseComponents() {
   cancellable_calls_.CancelAll();
   if (staging_area_) {
     staging_area_->Close();
+    co_await components_->core->HandOverNamespaces(loop_.GetTime() + kHandoverTimeout);
     co_await components_->core->Close(loop_.GetTime() + kCloseTimeout);
     co_await operations_.Join(0, loop_.GetTime() + kCloseTimeout);
     operations_.CancelAll();
@@ -146,6 +149,20 @@ void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
                   [&node](PartRequest request) { return node.core->Resolve(std::move(request)); },
                   std::move(version), std::move(ranges), deadline);
             });
+}
+
+void EmbeddedNode::ListMembersAsync(std::chrono::milliseconds timeout,
+                                    Callback<std::vector<MemberStatus>> callback) {
+  StartCall(std::move(callback), [deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) {
+    return node.core->ListMembers(deadline);
+  });
+}
+
+void EmbeddedNode::GetCollectorStatusAsync(std::chrono::milliseconds timeout,
+                                           Callback<CollectorStatus> callback) {
+  StartCall(std::move(callback), [deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) {
+    return ReadCollectorStatus(node.pool, deadline);
+  });
 }
 
 void EmbeddedNode::GetStatusAsync(Callback<NodeStatus> callback) {

@@ -74,6 +74,10 @@ class EmbeddedNode final : public Node {
   void ReadAsync(const Part& part, std::vector<FileRange> ranges, std::chrono::milliseconds timeout,
                  Callback<std::vector<std::string>> callback) override;
   void GetStatusAsync(Callback<NodeStatus> callback) override;
+  void ListMembersAsync(std::chrono::milliseconds timeout,
+                        Callback<std::vector<MemberStatus>> callback) override;
+  void GetCollectorStatusAsync(std::chrono::milliseconds timeout,
+                               Callback<CollectorStatus> callback) override;
 
   // Runs the Task that `create_task(LibraryComponents&)` returns on the node's thread, and blocks
   // until it ends. The node must not be destroyed meanwhile.

@@ -131,17 +131,37 @@ Task<pb::Reply> Executor::ServeDecoded(Cord bytes) {
   }
   const std::string& name = request->message.namespace_name();
   if (name.empty()) {
-    co_return MakeReply(pb::Reply::OK);
+    co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
   }
   const uint64_t timeout_ms =
       std::min<uint64_t>(request->message.timeout_ms(), kMaxTryDuration / 1ms);
   const TimePoint deadline = context_.runtime.GetTime() + std::chrono::milliseconds(timeout_ms);
+  if (request->message.adopt() && context_.is_leaving) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
   if (own_log_.Find(name) == nullptr) {
-    if (const Status status = co_await directory_.AdoptIfBoundHere(name, deadline); !status.ok()) {
+    const Status status =
+        co_await (request->message.adopt()
+                      ? directory_.Establish(name, LeaderDirectory::Goal::kSuccessor, deadline)
+                      : directory_.AdoptIfBoundHere(name, deadline));
+    if (!status.ok()) {
       co_return MakeErrorReply(status);
     }
   }
   co_return co_await Serve(*request, deadline);
+}
+
+pb::Reply Executor::DescribeNode() const {
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  pb::NodeReport& report = *reply.mutable_report();
+  report.set_epoch(epochs_.epoch());
+  report.set_pending_operation_count(context_.pending_start_times.size());
+  report.set_is_leaving(context_.is_leaving);
+  if (const LeaderPointer leader = own_log_.GetLeader()) {
+    report.set_log_id(leader->log().value);
+    report.set_led_namespace_count(leader->namespaces().size());
+  }
+  return reply;
 }
 
 Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& request,

@@ -34,7 +34,10 @@ void LeaderDirectory::ForgetRoute(const std::string& name, const std::string& ad
 
 Task<Status> LeaderDirectory::Establish(std::string name, Goal goal, TimePoint deadline) {
   const std::shared_ptr<Search> search = StartSearch(name, deadline);
-  if (goal == Goal::kLocalLeader) {
+  if (goal == Goal::kSuccessor) {
+    search->RequirePreload();
+  }
+  if (goal != Goal::kAnyLeader) {
     search->RequireLocalLeader();
   }
   co_return co_await search->result.Wait(deadline) ? search->result.Get() : search->last_error();

@@ -13,7 +13,8 @@ namespace deed {
 // the node at its address checks for itself that it leads.
 class LeaderDirectory {
  public:
-  enum class Goal { kAnyLeader, kLocalLeader };
+  // kSuccessor is kLocalLeader with a preload; see Takeover::RequirePreload.
+  enum class Goal { kAnyLeader, kLocalLeader, kSuccessor };
 
   LeaderDirectory(NodeContext& context, OwnLog& own_log, PeerClient& peers, LogTailCache& tails);
 

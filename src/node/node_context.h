@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <list>
 #include <string>
 
 #include "attempt/pool_access.h"
@@ -25,6 +26,9 @@ struct NodeContext {
   NodeOptions options;
   NodeTuning tuning;
   std::string peer_address;
+  // Of the operations of this node's callers, oldest first.
+  std::list<TimePoint> pending_start_times = {};
+  bool is_leaving = false;  // The node accepts no handover.
 };
 
 }  // namespace deed

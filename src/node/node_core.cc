@@ -11,6 +11,7 @@
 #include "catalog/version.h"
 #include "data/part_locations.h"
 #include "deed/limits.h"
+#include "node/fleet.h"
 #include "node/namespace_listing.h"
 #include "node/node_components.h"
 #include "node/repacker.h"
@@ -92,6 +93,18 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     components_->repacker.Spawn(RunRepacker(*components_));
   }
   co_return Status();
+}
+
+Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
+  components_->collector = nullptr;  // It would adopt namespaces.
+  components_->context.is_leaving = true;
+  if (components_->context.options.mode == NodeMode::kServer) {
+    co_await HandOverToPeers(*components_, deadline);
+  }
+}
+
+Task<Result<std::vector<MemberStatus>>> NodeCore::ListMembers(TimePoint deadline) {
+  co_return co_await RunUntilClosed(DescribeMembers(*components_, deadline));
 }
 
 Task<> NodeCore::Close(TimePoint deadline) {
@@ -188,9 +201,16 @@ NodeStatus NodeCore::GetStatus() const {
                     .pool_id = EncodeHex(context.settings.pool_id()),
                     .peer_address = context.peer_address,
                     .epoch = components_->epochs.epoch(),
-                    .pending_operation_count = pending_operation_count_,
+                    .pending_operation_count = context.pending_start_times.size(),
                     .counters = context.runtime.counters().GetAll()};
+  if (!context.pending_start_times.empty()) {
+    status.oldest_pending_operation_age_ms =
+        (context.runtime.GetTime() - context.pending_start_times.front()) / 1ms;
+  }
   if (const LeaderPointer leader = components_->own_log.GetLeader()) {
+    const LogWriter& writer = leader->writer();
+    status.unresolved_segment_count = writer.GetAppendedPosition() - writer.proven_position();
+    status.oldest_unresolved_segment_age_ms = writer.GetStallDuration() / 1ms;
     status.log_id = leader->log().ToString();
     for (const auto& [name, led] : leader->namespaces()) {
       status.led_namespaces.push_back(name);
@@ -220,9 +240,10 @@ Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
   const std::string home = transaction.home;
   Result<Outcome> outcome = MakeError(StatusCode::kOverloaded, "the node has {} pending operations",
                                       kMaxPendingOperationCount);
-  if (pending_operation_count_ < kMaxPendingOperationCount) {
-    ++pending_operation_count_;
-    const absl::Cleanup on_end = [this] { --pending_operation_count_; };
+  std::list<TimePoint>& start_times = components_->context.pending_start_times;
+  if (start_times.size() < kMaxPendingOperationCount) {
+    const auto entry = start_times.insert(start_times.end(), runtime.GetTime());
+    const absl::Cleanup on_end = [&] { start_times.erase(entry); };
     outcome = co_await RunUntilClosed(
         components_->submitter.Submit(std::move(transaction), id, !given_id, deadline));
   }

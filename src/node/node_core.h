@@ -30,6 +30,10 @@ class NodeCore {
   // In kServer mode, opens the node's log and seals those of earlier processes with its server id.
   Task<Status> Start(TimePoint deadline);
 
+  // Has other servers adopt this server's namespaces, and refuses theirs from now on. The node
+  // still serves its callers. Whatever remains at `deadline` is taken over after Close.
+  Task<> HandOverNamespaces(TimePoint deadline);
+
   // Stops serving, checkpoints and seals the log, so that peers take over without a timeout.
   Task<> Close(TimePoint deadline);
 
@@ -43,6 +47,8 @@ class NodeCore {
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    TimePoint deadline);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
+
+  Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
 
   // Runs one more collector actor, besides the background actor of kServer mode.
   Task<Result<CollectorRunReport>> RunCollector(CollectorRunOptions options, TimePoint deadline);
@@ -66,7 +72,6 @@ class NodeCore {
   TimePoint GetDeadline(std::chrono::milliseconds timeout) const;
 
   std::unique_ptr<NodeComponents> components_;
-  uint64_t pending_operation_count_ = 0;
   Future<bool> is_closed_;
 };
 

@@ -103,6 +103,9 @@ Task<StepResult> Takeover::Step(TimePoint deadline) {
 Task<StepResult> Takeover::Contest(LeaderPointer leader, LeaderHealth health, TimePoint deadline) {
   const LogId current_log{GetCurrentTerm(binding_->value).log_id()};
   const bool is_own_log = current_log == leader->log();
+  if (health == LeaderHealth::kServing && std::exchange(must_preload_, false)) {
+    DEED_CO_RETURN_IF_ERROR(co_await loader_.Refresh(deadline));
+  }
   if (binding_->exists() && !is_own_log) {
     DEED_CO_RETURN_IF_ERROR(co_await AskForRelease(health, deadline));
   }

@@ -23,6 +23,10 @@ class Takeover {
   // Makes Run take the namespace from a working leader too.
   void RequireLocalLeader() { must_lead_ = true; }
 
+  // Makes Run load the namespace before it asks a working leader for a release. That takes longer,
+  // but the namespace is without a leader only while the last segments are read.
+  void RequirePreload() { must_preload_ = true; }
+
   // Lets Run continue until `deadline`.
   void ExtendDeadline(TimePoint deadline) { deadline_ = std::max(deadline_, deadline); }
 
@@ -63,6 +67,7 @@ class Takeover {
   const std::string name_;
   NamespaceLoader loader_;
   bool must_lead_ = false;
+  bool must_preload_ = false;
   TimePoint deadline_;
   Status last_error_;
   std::optional<BindingRevision> binding_;  // Unset if it must be read again.

@@ -36,6 +36,9 @@ Task<Status> ApiRequest::Respond(HttpResponse response) {
   if (response.status == 503) {
     response.headers.emplace_back("Retry-After", "1");
   }
+  if (context.is_unready) {
+    response.headers.emplace_back("Connection", "close");
+  }
   return exchange.Respond(std::move(response));
 }
 

@@ -1,6 +1,7 @@
 // What every handler of the HTTP API receives.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -37,6 +38,7 @@ struct ApiContext {
   PartStager stager{node, request_budget, ReadTar};
   Metrics metrics;
   RequestTracker requests;
+  std::atomic<bool> is_unready = false;  // See ApiServer::ReportUnready.
 };
 
 struct ApiRequest {

@@ -41,6 +41,8 @@ ApiServer::ApiServer(Node& node, const ApiServerOptions& options)
 
 ApiServer::~ApiServer() = default;
 
+void ApiServer::ReportUnready() { context_->is_unready = true; }
+
 bool ApiServer::Drain(std::chrono::milliseconds timeout) {
   return context_->requests.Drain(timeout);
 }
@@ -74,7 +76,7 @@ Task<Status> ApiServer::AdmitRequest(ApiRequest& request) {
          "the bearer token in the Authorization header is missing or wrong"},
         401, {{"WWW-Authenticate", "Bearer"}});
   }
-  if (context_->requests.IsDraining() || (is_unready_ && is_health_check)) {
+  if (context_->requests.IsDraining()) {
     co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
   }
   co_return co_await RouteRequest(request);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -40,8 +39,9 @@ class ApiServer {
   const std::string& GetAddress() const { return http_server_->GetAddress(); }
   std::string GetUrl() const { return http_server_->GetUrl(); }
 
-  // Answers /healthz with 503 from now on, and still serves all other requests.
-  void ReportUnready() { is_unready_ = true; }
+  // Answers /healthz with 503 from now on, and closes connections after a JSON response, so that
+  // a load balancer moves their clients. All other requests are still served.
+  void ReportUnready();
 
   // Answers new requests with 503 from now on, and waits for the running ones to end. Returns false
   // if `timeout` passes first.
@@ -56,7 +56,6 @@ class ApiServer {
   std::string token_;
   std::string read_token_;
   std::unique_ptr<ApiContext> context_;
-  std::atomic<bool> is_unready_ = false;
   std::unique_ptr<HttpServer> http_server_;  // Last, because its handlers use the other members.
 };
 

@@ -22,6 +22,7 @@ Task<Status> HandleReadArchive(ApiRequest& request);
 Task<Status> HandleListParts(ApiRequest& request);
 Task<Status> HandleListNamespaces(ApiRequest& request);
 Task<Status> HandleStatus(ApiRequest& request);
+Task<Status> HandleFleet(ApiRequest& request);
 Task<Status> HandleHealth(ApiRequest& request);
 Task<Status> HandleMetrics(ApiRequest& request);
 

@@ -1,5 +1,6 @@
 #include "server/json_encoding.h"
 
+#include <array>
 #include <utility>
 
 namespace deed {
@@ -13,6 +14,24 @@ Json EncodePartInfo(const PartInfo& info) {
           {"manifest_id", info.manifest_id},
           {"size", info.size},
           {"commit_time_ms", info.commit_time_ms}};
+}
+
+Json EncodeMember(const MemberStatus& member) {
+  constexpr std::array kLogStateNames = {"absent", "open", "fenced", "retired"};
+  Json json = {{"server_id", member.server_id},
+               {"mode", member.is_server ? "server" : "transient"},
+               {"peer_address", member.peer_address},
+               {"log_id", member.log_id},
+               {"log_state", kLogStateNames.at(std::to_underlying(member.log_state))},
+               {"reachable", member.report.has_value()}};
+  if (member.report) {
+    json.update({{"epoch", member.report->epoch},
+                 {"led_namespace_count", member.report->led_namespace_count},
+                 {"pending_operation_count", member.report->pending_operation_count},
+                 {"stalled", member.report->is_stalled},
+                 {"leaving", member.report->is_leaving}});
+  }
+  return json;
 }
 
 }  // namespace
@@ -85,9 +104,38 @@ Json EncodeResult(const NodeStatus& status) {
           {"peer_address", status.peer_address},
           {"epoch", status.epoch},
           {"pending_operation_count", status.pending_operation_count},
+          {"oldest_pending_operation_age_ms", status.oldest_pending_operation_age_ms},
+          {"unresolved_segment_count", status.unresolved_segment_count},
+          {"oldest_unresolved_segment_age_ms", status.oldest_unresolved_segment_age_ms},
           {"buffered_bytes", status.buffered_bytes},
           {"led_namespaces", status.led_namespaces},
           {"counters", status.counters}};
+}
+
+Json EncodeResult(const CollectorStatus& status) {
+  return {{"announced_round", status.announced_round},
+          {"committed_round", status.committed_round},
+          {"round_duration_ms", status.round_duration_ms},
+          {"retention_ms", status.retention_ms},
+          {"paused", status.is_paused},
+          {"stopped", status.is_stopped},
+          {"live_object_count", status.live_object_count},
+          {"logical_bytes", status.logical_bytes},
+          {"physical_bytes", status.physical_bytes},
+          {"reclaimable_bytes", status.reclaimable_bytes},
+          {"backlog_object_count", status.backlog_object_count},
+          {"index_run_count", status.index_run_count},
+          {"unretired_log_count", status.unretired_log_count},
+          {"blocker", status.blocker},
+          {"last_error", status.last_error}};
+}
+
+Json EncodeFleet(const std::vector<MemberStatus>& members, const CollectorStatus& collector) {
+  Json json = {{"members", Json::array()}, {"collector", EncodeResult(collector)}};
+  for (const MemberStatus& member : members) {
+    json["members"].push_back(EncodeMember(member));
+  }
+  return json;
 }
 
 }  // namespace deed

@@ -11,5 +11,7 @@ Json EncodeResult(const Part& part);
 Json EncodeResult(const PartPage& page);
 Json EncodeResult(const NamespacePage& page);
 Json EncodeResult(const NodeStatus& status);
+Json EncodeResult(const CollectorStatus& status);
+Json EncodeFleet(const std::vector<MemberStatus>& members, const CollectorStatus& collector);
 
 }  // namespace deed

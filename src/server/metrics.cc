@@ -5,6 +5,8 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <map>
+#include <utility>
 #include <vector>
 
 namespace deed {
@@ -28,6 +30,80 @@ MetricFamily MakeCounter(const std::string& event, uint64_t value) {
       name, "Count of " + event, MetricType::Counter, {{.counter = {static_cast<double>(value)}}}};
 }
 
+MetricFamily MakeSecondsGauge(const char* name, const char* help, uint64_t value_ms) {
+  return {name, help, MetricType::Gauge, {{.gauge = {static_cast<double>(value_ms) / 1000}}}};
+}
+
+// Event counters that are one metric with a label.
+struct CounterGroup {
+  const char* name;
+  const char* help;
+  const char* label_name;
+  std::vector<std::pair<const char*, const char*>> events_by_label;
+};
+
+std::vector<CounterGroup> GetCounterGroups() {
+  return {{"deed_operations_total",
+           "Outcomes returned to this node's callers",
+           "outcome",
+           {{"committed", "node.operations_committed"},
+            {"refused", "node.operations_refused"},
+            {"unresolved", "node.operations_unresolved"},
+            {"rejected", "node.operations_rejected"}}},
+          {"deed_write_attempts_total",
+           "Conditional writes, by the proof of their outcome",
+           "proof",
+           {{"success_reply", "attempt.committed_by_reply"},
+            {"read_back", "attempt.committed_by_read_back"},
+            {"register_history", "attempt.committed_by_history"},
+            {"foreign_attempt", "attempt.conflicts"},
+            {"none", "attempt.unresolved_at_deadline"}}},
+          {"deed_store_requests_total",
+           "Requests sent to the store",
+           "method",
+           {{"put", "store.put_requests"},
+            {"get", "store.get_requests"},
+            {"list", "store.list_requests"},
+            {"delete", "store.delete_requests"}}}};
+}
+
+void AppendCounters(std::map<std::string, uint64_t> counters, std::vector<MetricFamily>& families) {
+  for (const CounterGroup& group : GetCounterGroups()) {
+    MetricFamily family{group.name, group.help, MetricType::Counter, {}};
+    for (const auto& [label, event] : group.events_by_label) {
+      family.metric.push_back({.label = {{group.label_name, label}},
+                               .counter = {static_cast<double>(counters[event])}});
+      counters.erase(event);
+    }
+    families.push_back(std::move(family));
+  }
+  for (const auto& [event, value] : counters) {
+    families.push_back(MakeCounter(event, value));
+  }
+}
+
+void AppendCollectorGauges(const CollectorStatus& status, std::vector<MetricFamily>& families) {
+  families.insert(
+      families.end(),
+      {MakeGauge("deed_collector_committed_round", "Newest committed round",
+                 status.committed_round),
+       MakeSecondsGauge("deed_collector_round_duration_seconds", "Duration of that round",
+                        status.round_duration_ms),
+       MakeGauge("deed_collector_paused", "1 if an operator paused the collector",
+                 status.is_paused ? 1 : 0),
+       MakeGauge("deed_collector_stopped", "1 if the index must be rebuilt",
+                 status.is_stopped ? 1 : 0),
+       MakeGauge("deed_collector_backlog_objects", "Unreferenced objects that are not deleted yet",
+                 status.backlog_object_count),
+       MakeGauge("deed_collector_backlog_bytes", "Size of those objects", status.reclaimable_bytes),
+       MakeGauge("deed_collector_unretired_logs", "Sealed logs that are kept",
+                 status.unretired_log_count),
+       MakeGauge("deed_pool_objects", "Referenced objects", status.live_object_count),
+       MakeGauge("deed_pool_logical_bytes", "Referenced bytes, once per reference",
+                 status.logical_bytes),
+       MakeGauge("deed_pool_physical_bytes", "Stored payload bytes", status.physical_bytes)});
+}
+
 }  // namespace
 
 Metrics::Metrics()
@@ -41,7 +117,8 @@ void Metrics::RecordResolve(Duration latency) {
   resolve_seconds_.Observe(std::chrono::duration<double>(latency).count());
 }
 
-std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges) const {
+std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges,
+                            const Result<CollectorStatus>& collector) const {
   std::vector<MetricFamily> families = {
       MakeGauge("deed_node_info", "Identity of the node", 1),
       MakeGauge("deed_epoch", "Newest collector round that the node saw", status.epoch),
@@ -49,6 +126,15 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
                 status.led_namespaces.size()),
       MakeGauge("deed_pending_operations", "Operations without an outcome",
                 status.pending_operation_count),
+      MakeSecondsGauge("deed_pending_operation_age_seconds", "Age of the oldest of them",
+                       status.oldest_pending_operation_age_ms),
+      MakeGauge("deed_unresolved_segments", "Segments whose authorship is not proven yet",
+                status.unresolved_segment_count),
+      MakeSecondsGauge("deed_unresolved_segment_age_seconds", "Age of the oldest of them",
+                       status.oldest_unresolved_segment_age_ms),
+      MakeGauge("deed_log_open", "1 if the node has an open log", status.log_id.empty() ? 0 : 1),
+      MakeGauge("deed_collector_state_readable", "1 if this scrape read the collector's state",
+                collector.ok() ? 1 : 0),
       MakeGauge("deed_buffered_bytes", "File bytes of uploads and pending operations",
                 status.buffered_bytes),
       MakeGauge("deed_http_active_requests", "Running requests", gauges.active_request_count),
@@ -64,8 +150,9 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
        {resolve_seconds_.Collect()}},
   };
   families[0].metric[0].label = {{"server_id", status.server_id}, {"pool_id", status.pool_id}};
-  for (const auto& [event, value] : status.counters) {
-    families.push_back(MakeCounter(event, value));
+  AppendCounters(status.counters, families);
+  if (collector.ok()) {
+    AppendCollectorGauges(*collector, families);
   }
   return prometheus::TextSerializer().Serialize(families);
 }

@@ -25,7 +25,8 @@ class Metrics {
   void RecordResolve(Duration latency);
 
   // Returns the text exposition format.
-  std::string Format(const NodeStatus& status, const ServerGauges& gauges) const;
+  std::string Format(const NodeStatus& status, const ServerGauges& gauges,
+                     const Result<CollectorStatus>& collector) const;
 
  private:
   prometheus::Histogram publish_seconds_;

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <utility>
 
 #include "deed/limits.h"
@@ -5,6 +6,9 @@
 
 namespace deed {
 namespace {
+
+// A scrape must succeed during an outage of the store too.
+constexpr std::chrono::milliseconds kScrapeStoreTimeout = 2s;
 
 Result<ListOptions> ParseListOptions(const ApiRequest& request) {
   ListOptions options{.prefix = request.FindParameter("prefix").value_or(""),
@@ -18,6 +22,13 @@ Result<ListOptions> ParseListOptions(const ApiRequest& request) {
 Task<Result<NodeStatus>> GetNodeStatus(ApiRequest& request) {
   PendingResult<NodeStatus> pending(request.GetLoop());
   request.context.node.GetStatusAsync(pending.GetCallback());
+  co_return co_await pending.Take();
+}
+
+Task<Result<CollectorStatus>> GetCollectorStatus(ApiRequest& request,
+                                                 std::chrono::milliseconds timeout) {
+  PendingResult<CollectorStatus> pending(request.GetLoop());
+  request.context.node.GetCollectorStatusAsync(timeout, pending.GetCallback());
   co_return co_await pending.Take();
 }
 
@@ -44,13 +55,27 @@ Task<Status> HandleStatus(ApiRequest& request) {
   co_return co_await request.RespondWithJson(EncodeResult(status));
 }
 
+Task<Status> HandleFleet(ApiRequest& request) {
+  PendingResult<std::vector<MemberStatus>> pending(request.GetLoop());
+  request.context.node.ListMembersAsync(request.timeout, pending.GetCallback());
+  DEED_CO_ASSIGN_OR_RETURN(const CollectorStatus collector,
+                           co_await GetCollectorStatus(request, request.timeout));
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<MemberStatus> members, co_await pending.Take());
+  co_return co_await request.RespondWithJson(EncodeFleet(members, collector));
+}
+
 Task<Status> HandleHealth(ApiRequest& request) {
+  if (request.context.is_unready) {
+    co_return MakeError(StatusCode::kUnavailable, "the node is shutting down");
+  }
   // The answer shows that the node's thread is running too.
   DEED_CO_RETURN_IF_ERROR((co_await GetNodeStatus(request)).status());
   co_return co_await request.RespondWithJson({{"status", "ready"}});
 }
 
 Task<Status> HandleMetrics(ApiRequest& request) {
+  const Result<CollectorStatus> collector =
+      co_await GetCollectorStatus(request, std::min(request.timeout, kScrapeStoreTimeout));
   DEED_CO_ASSIGN_OR_RETURN(const NodeStatus status, co_await GetNodeStatus(request));
   ApiContext& context = request.context;
   const ServerGauges gauges{
@@ -59,7 +84,7 @@ Task<Status> HandleMetrics(ApiRequest& request) {
       .body_bytes = context.request_budget.GetUsedBytes() + context.response_budget.GetUsedBytes()};
   co_return co_await request.Respond(
       {.headers = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
-       .body = Cord(context.metrics.Format(status, gauges))});
+       .body = Cord(context.metrics.Format(status, gauges, collector))});
 }
 
 }  // namespace deed

@@ -62,6 +62,7 @@ std::vector<Route> CreateRoutes() {
        {"prefix", "start_after", "limit", "delimiter"}},
       {"GET", {"v1", "namespaces"}, HandleListNamespaces, list_parameters},
       {"GET", {"v1", "status"}, HandleStatus},
+      {"GET", {"v1", "fleet"}, HandleFleet},
       {"GET", {"healthz"}, HandleHealth},
       {"GET", {"metrics"}, HandleMetrics},
   };

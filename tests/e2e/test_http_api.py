@@ -287,7 +287,7 @@ def test_status_health_and_metrics(node, namespace):
     samples = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     assert all(re.fullmatch(r"deed_\w+(\{.*\})?", name) for name in samples)
     for name in [
-        "deed_attempt_committed_by_reply_total",
+        'deed_write_attempts_total{proof="success_reply"}',
         "deed_led_namespaces",
         "deed_publish_duration_seconds_count",
         'deed_resolve_duration_seconds_bucket{le="+Inf"}',

@@ -43,6 +43,9 @@ class MockNode : public Node {
                Callback<std::vector<std::string>>),
               (override));
   MOCK_METHOD(void, GetStatusAsync, (Callback<NodeStatus>), (override));
+  MOCK_METHOD(void, ListMembersAsync, (milliseconds, Callback<std::vector<MemberStatus>>),
+              (override));
+  MOCK_METHOD(void, GetCollectorStatusAsync, (milliseconds, Callback<CollectorStatus>), (override));
 };
 
 std::string CreateTar(size_t file_bytes) {
