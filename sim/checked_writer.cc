@@ -1,5 +1,6 @@
 #include "sim/checked_writer.h"
 
+#include <span>
 #include <utility>
 
 namespace deed::sim {
@@ -35,6 +36,14 @@ Mutation ConvertMutation(const PlannedMutation& planned, Upload upload) {
 
 std::vector<Mutation> ConvertMutations(const std::vector<PlannedMutation>& planned,
                                        std::vector<Upload> uploads) {
+  if (planned.front().is_concatenation) {
+    const history::Mutation& clone = planned.front().description;
+    Concatenate concatenate{clone.namespace_name, {}, clone.to_name, clone.to_namespace};
+    for (const PlannedMutation& remove : std::span(planned).subspan(1)) {
+      concatenate.sources.push_back({remove.description.name, remove.description.if_version});
+    }
+    return {std::move(concatenate)};
+  }
   uploads.resize(planned.size());
   std::vector<Mutation> mutations;
   mutations.reserve(planned.size());

@@ -22,6 +22,8 @@ struct PlannedMutation {
   history::Mutation description;
   std::optional<FileMap> files;  // The upload of a put or of a derived clone.
   std::vector<std::string> remove_paths;
+  // This derived clone and the removes after it describe one Concatenate.
+  bool is_concatenation = false;
 };
 
 // What the clients remember of an operation, across crashes of its node.

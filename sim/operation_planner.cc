@@ -14,6 +14,9 @@ using history::MutationType;
 
 // "b" collides with the directory of "b/c" in a derived part.
 constexpr std::array kFilePaths{"a", "b/c", "b/d", "e", "b"};
+// Clones and concatenations would otherwise grow a part exponentially.
+constexpr uint64_t kMaxConcatenatedBytes = 8192;
+constexpr size_t kMaxConcatenatedPartCount = 3;
 
 std::string GenerateContent(uint64_t content_id, size_t size) {
   SeededRandom random(content_id, 0);
@@ -51,12 +54,17 @@ std::vector<PlannedMutation> OperationPlanner::PlanMutations(Action action) {
     mutations.push_back(PlanPut(namespace_name, false));
     for (const auto& [name, part] : context_.catalog.GetNamespace(namespace_name).parts) {
       if (random_.DrawBool(0.5)) {
-        mutations.push_back({.description = {.type = MutationType::kRemove,
-                                             .namespace_name = namespace_name,
-                                             .name = name,
-                                             .if_version = ObserveVersion(namespace_name, part)}});
+        mutations.push_back(PlanRemoval(namespace_name, part));
       }
     }
+  } else if (action == Action::kBatchPut) {
+    // Their files share a segment, which becomes sparse as later operations replace some of them.
+    for (uint64_t count = random_.DrawInteger(2, 4); count > 0; --count) {
+      history::Mutation& put = mutations.emplace_back(PlanPut(namespace_name, false)).description;
+      put.is_overwrite = true;
+    }
+  } else if (action == Action::kConcatenate) {
+    return PlanConcatenation(namespace_name);
   } else if (action == Action::kMixedTransaction) {
     for (uint64_t count = random_.DrawInteger(2, 4); count > 0; --count) {
       const auto step =
@@ -122,23 +130,66 @@ PlannedMutation OperationPlanner::PlanDerive(const std::string& namespace_name) 
   if (derive.remove_paths.empty() || random_.DrawBool(0.5)) {
     derive.files = DrawFiles();
   }
-
-  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
-  const auto source = model.parts.find(description.name);
-  if (source == model.parts.end() ||
-      description.if_version != model.states.back().versions.at(description.name)) {
-    return derive;
-  }
-  const auto known =
-      context_.files_by_manifest_id.find(EncodeHex(source->second.content().manifest_id()));
-  if (known != context_.files_by_manifest_id.end()) {
+  if (const FileMap* source_files = FindKnownFiles(description)) {
     FileMap result = derive.files.value_or(FileMap());
-    std::ranges::copy_if(known->second, std::inserter(result, result.end()), [&](const auto& file) {
+    std::ranges::copy_if(*source_files, std::inserter(result, result.end()), [&](const auto& file) {
       return std::ranges::count(derive.remove_paths, file.first) == 0;
     });
     description.content = ComputeDigest(result);
   }
   return derive;
+}
+
+std::vector<PlannedMutation> OperationPlanner::PlanConcatenation(
+    const std::string& namespace_name) {
+  history::Mutation clone{.type = MutationType::kClone,
+                          .namespace_name = namespace_name,
+                          .to_namespace = DrawRelatedNamespace(namespace_name),
+                          .is_derived = true};
+  clone.to_name = DrawName(clone.to_namespace, false);
+  std::vector<PlannedMutation> mutations = {{.is_concatenation = true}};
+  FileMap result;
+  bool is_result_known = true;
+  for (const auto& [name, part] : context_.catalog.GetNamespace(namespace_name).parts) {
+    if (name == clone.to_name || part.content().size() > kMaxConcatenatedBytes ||
+        mutations.size() > kMaxConcatenatedPartCount || random_.DrawBool(0.3)) {
+      continue;
+    }
+    mutations.push_back(PlanRemoval(namespace_name, part));
+    const FileMap* files = FindKnownFiles(mutations.back().description);
+    is_result_known = is_result_known && files != nullptr;
+    for (const auto& [path, content] : is_result_known ? *files : FileMap()) {
+      result[path] += content;
+    }
+  }
+  if (mutations.size() == 1) {
+    return {PlanPut(namespace_name, false)};
+  }
+  clone.name = mutations[1].description.name;
+  clone.if_version = mutations[1].description.if_version;
+  clone.content = is_result_known ? std::optional(ComputeDigest(result)) : std::nullopt;
+  mutations.front().description = std::move(clone);
+  return mutations;
+}
+
+PlannedMutation OperationPlanner::PlanRemoval(const std::string& namespace_name,
+                                              const pb::Part& part) {
+  return {.description = {.type = MutationType::kRemove,
+                          .namespace_name = namespace_name,
+                          .name = part.name(),
+                          .if_version = ObserveVersion(namespace_name, part)}};
+}
+
+const FileMap* OperationPlanner::FindKnownFiles(const history::Mutation& mutation) {
+  const NamespaceModel& model = context_.catalog.GetNamespace(mutation.namespace_name);
+  const auto source = model.parts.find(mutation.name);
+  if (source == model.parts.end() ||
+      mutation.if_version != FormatVersion(source->second.version())) {
+    return nullptr;
+  }
+  const auto known =
+      context_.files_by_manifest_id.find(EncodeHex(source->second.content().manifest_id()));
+  return known == context_.files_by_manifest_id.end() ? nullptr : &known->second;
 }
 
 PlannedMutation OperationPlanner::PlanSnapshot(const std::string& namespace_name) {

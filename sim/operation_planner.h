@@ -30,6 +30,10 @@ class OperationPlanner {
   PlannedMutation PlanPut(const std::string& namespace_name, bool is_replacement);
   history::Mutation PlanOnSource(history::MutationType type, const std::string& namespace_name);
   PlannedMutation PlanDerive(const std::string& namespace_name);
+  std::vector<PlannedMutation> PlanConcatenation(const std::string& namespace_name);
+  PlannedMutation PlanRemoval(const std::string& namespace_name, const pb::Part& part);
+  // Returns the files of the version that `mutation` names, if it is current and has been read.
+  const FileMap* FindKnownFiles(const history::Mutation& mutation);
   PlannedMutation PlanSnapshot(const std::string& namespace_name);
   std::string DrawRelatedNamespace(const std::string& namespace_name);
   std::optional<std::string> DrawVersion(const std::string& namespace_name,

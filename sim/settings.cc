@@ -139,6 +139,11 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   DrawWeights(random, random.DrawOneOf({0.3, 0.6, 0.9}), workload.action_weights);
   workload.action_weights[std::to_underlying(Action::kCreate)] += random.DrawSize(4, 16);
   workload.action_weights[std::to_underlying(Action::kResolve)] += 2;
+  if (random.DrawBool(0.25)) {
+    workload.action_weights[std::to_underlying(Action::kBatchPut)] += 6;
+    workload.action_weights[std::to_underlying(Action::kRemove)] += 6;
+    workload.action_weights[std::to_underlying(Action::kReadOldPart)] += 6;
+  }
   // Most seeds need a collector that makes progress.
   workload.action_weights[std::to_underlying(Action::kInterruptCollector)] =
       random.DrawBool(0.15) ? 1 : 0;

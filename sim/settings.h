@@ -24,6 +24,8 @@ enum class Action {
   kClone,
   kDerive,
   kMerge,
+  kBatchPut,
+  kConcatenate,
   kMixedTransaction,
   kDrop,
   kSnapshot,
