@@ -252,6 +252,7 @@ def main() -> int:
     for name in [name for name in os.environ if name.startswith(("AWS_", "DEED_"))]:
         del os.environ[name]
     os.environ.update(AWS_CONFIG_FILE=os.devnull, AWS_SHARED_CREDENTIALS_FILE=os.devnull)
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)  # So that the clean-up runs.
     try:

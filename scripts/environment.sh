@@ -11,7 +11,9 @@ readonly BUILD_PACKAGES=(
   libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libprotobuf-dev libpugixml-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
-readonly TEST_PACKAGES=(awscli curl g++ gcc openssl python3-pytest python3-pytest-xdist spin)
+readonly TEST_PACKAGES=(
+  awscli curl g++ gcc openssl prometheus python3-pytest python3-pytest-xdist spin
+)
 readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)
 
 # Debian 12 does not have these, so they come from conda-forge.

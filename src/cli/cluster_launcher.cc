@@ -94,11 +94,14 @@ Status ClusterLauncher::RecordStore() {
   cluster_.endpoint = config.endpoint;
   cluster_.env.insert({{"DEED_POOL", cluster_.pool},
                        {"AWS_ENDPOINT_URL", config.endpoint},
-                       {"AWS_REGION", config.region},
-                       {"AWS_ACCESS_KEY_ID", config.credentials.access_key_id},
-                       {"AWS_SECRET_ACCESS_KEY", config.credentials.secret_access_key},
-                       {"AWS_SESSION_TOKEN", config.credentials.session_token},
-                       {"AWS_EC2_METADATA_DISABLED", "true"}});
+                       {"AWS_REGION", config.region}});
+  // The nodes inherit any other source with the environment, and refresh it themselves.
+  if (const auto* keys = std::get_if<Credentials>(&config.credentials)) {
+    cluster_.env.insert({{"AWS_ACCESS_KEY_ID", keys->access_key_id},
+                         {"AWS_SECRET_ACCESS_KEY", keys->secret_access_key},
+                         {"AWS_SESSION_TOKEN", keys->session_token},
+                         {"AWS_EC2_METADATA_DISABLED", "true"}});
+  }
   if (!config.ca_file.empty()) {
     cluster_.env["AWS_CA_BUNDLE"] = config.ca_file;
   }

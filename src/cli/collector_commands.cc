@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "server/json_encoding.h"
 
 namespace deed {
 namespace {
@@ -48,20 +49,6 @@ Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& 
 Result<ExitCode> PrintCollectorStatus(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
   DEED_ASSIGN_OR_RETURN(const CollectorStatus status, admin->GetCollectorStatus());
-  const Json json = {{"paused", status.is_paused},
-                     {"announced_round", status.announced_round},
-                     {"committed_round", status.committed_round},
-                     {"round_duration_ms", status.round_duration_ms},
-                     {"retention_ms", status.retention_ms},
-                     {"logical_bytes", status.logical_bytes},
-                     {"physical_bytes", status.physical_bytes},
-                     {"reclaimable_bytes", status.reclaimable_bytes},
-                     {"live_object_count", status.live_object_count},
-                     {"backlog_object_count", status.backlog_object_count},
-                     {"index_run_count", status.index_run_count},
-                     {"unretired_log_count", status.unretired_log_count},
-                     {"blocker", status.blocker},
-                     {"last_error", status.last_error}};
   Json summary = {
       {"round",
        fmt::format("{} (took {} s)", status.committed_round, ToSeconds(status.round_duration_ms))},
@@ -76,7 +63,7 @@ Result<ExitCode> PrintCollectorStatus(const CommonOptions& options) {
   if (!status.last_error.empty()) {
     summary["last error"] = status.last_error;
   }
-  PrintResult(options, json,
+  PrintResult(options, EncodeResult(status),
               status.announced_round == 0 && status.blocker.empty()
                   ? "the collector has not run a round yet\n"
                   : FormatFields(summary));

@@ -48,6 +48,16 @@ Result<std::optional<GatewayCredentials>> ReadCredentials(const std::string& pat
   return std::optional(GatewayCredentials{access_key_id, secret});
 }
 
+// Returns an empty string for a source of temporary credentials.
+std::string GetLongTermSecret(const CredentialSource& source) {
+  if (const auto* files = std::get_if<ProfileSource>(&source)) {
+    const auto profile = LoadAwsProfile(files->name, files->credentials_path, files->config_path);
+    return profile.ok() ? GetProfileCredentials(*profile).secret_access_key : "";
+  }
+  const auto* keys = std::get_if<Credentials>(&source);
+  return keys == nullptr ? "" : keys->secret_access_key;
+}
+
 }  // namespace
 
 GatewayCredentials GatewayCredentials::Generate() {
@@ -84,7 +94,7 @@ Result<GatewayConfig> GatewayArguments::Resolve(const CommonOptions& options) co
   const GatewayCredentials credentials = given ? *given : GatewayCredentials::Generate();
   DEED_ASSIGN_OR_RETURN(const StoreOptions store, GetStoreOptions(options));
   DEED_ASSIGN_OR_RETURN(const StoreConfig store_config, ResolveStoreConfig(store));
-  if (credentials.secret_access_key == store_config.credentials.secret_access_key) {
+  if (credentials.secret_access_key == GetLongTermSecret(store_config.credentials)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the gateway's secret access key is also the store's, with which a client "
                      "could bypass the pool; choose another");

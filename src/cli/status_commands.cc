@@ -65,6 +65,17 @@ std::string FormatMemberTable(const Json& members) {
   return text;
 }
 
+// `deed gc status` has the details.
+std::string FormatCollector(Json collector) {
+  const std::string blocker = GetString(collector, "blocker");
+  const char* state = collector["paused"] == true ? "paused" : "active";
+  return fmt::format("collector: {}, round {}, backlog of {} objects{}\n",
+                     collector["stopped"] == true ? "stopped" : state,
+                     FormatValue(collector["committed_round"]),
+                     FormatValue(collector["backlog_object_count"]),
+                     blocker.empty() ? "" : "; " + FormatValue(blocker));
+}
+
 // Asks the members through a transient node. `reader` has shown that the pool exists, which a
 // transient node would create.
 Result<Json> GetFleetDirectly(const CommonOptions& options, Client& reader) {
@@ -104,7 +115,7 @@ Result<ExitCode> PrintStatus(const CommonOptions& options) {
                         is_remote ? client->GetFleet() : GetFleetDirectly(options, *client));
   const Json pool = {{"pool_id", status["pool_id"]}};
   std::string text = FormatFields(pool) + FormatMemberTable(fleet["members"]) +
-                     FormatFields({{"collector", fleet["collector"]}});
+                     FormatCollector(fleet["collector"]);
   bool is_healthy = std::ranges::none_of(fleet["members"], IsUnhealthy);
   Json result = is_remote ? status : pool;
   result.update(fleet);

@@ -1,1 +1,2 @@
-deed_add_layer(store deed_net absl::time Boost::url OpenSSL::Crypto pugixml::pugixml)
+deed_add_layer(store deed_net absl::time Boost::url nlohmann_json::nlohmann_json OpenSSL::Crypto
+  pugixml::pugixml)

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <array>
 #include <cerrno>
 #include <cstdio>
 #include <memory>
@@ -18,27 +19,6 @@ namespace {
 constexpr size_t kMaxFileBytes = size_t{4} << 20;
 
 using Sections = std::map<std::string, AwsProfile>;
-
-Result<std::string> ReadOptionalFile(const std::string& path) {
-  const std::unique_ptr<FILE, decltype(&fclose)> file(fopen(path.c_str(), "rbe"), fclose);
-  if (!file && (errno == ENOENT || errno == ENOTDIR)) {
-    return std::string();
-  }
-  std::string content(file ? kMaxFileBytes + 1 : 0, '\0');
-  if (file) {
-    content.resize(fread(content.data(), 1, content.size(), file.get()));
-  }
-  if (!file || ferror(file.get()) != 0) {
-    const std::error_code error(errno, std::generic_category());
-    return MakeError(StatusCode::kMisconfigured, "cannot read {}: {}", QuoteText(path),
-                     error.message());
-  }
-  if (content.size() > kMaxFileBytes) {
-    return MakeError(StatusCode::kMisconfigured, "{} exceeds the limit of {} bytes",
-                     QuoteText(path), kMaxFileBytes);
-  }
-  return content;
-}
 
 // Parses the INI dialect of AWS tools, in which indented settings belong to the setting above.
 class SectionParser {
@@ -100,7 +80,7 @@ Result<Sections> LoadSections(const std::string& path) {
   }
   SectionParser parser;
   size_t line_number = 0;
-  for (const auto line : absl::StrSplit(absl::StripPrefix(content, "\xEF\xBB\xBF"), '\n')) {
+  for (const auto line : absl::StrSplit(content, '\n')) {
     ++line_number;
     // The message omits the line, which may hold a secret.
     if (!parser.ParseLine(line)) {
@@ -113,6 +93,29 @@ Result<Sections> LoadSections(const std::string& path) {
 }
 
 }  // namespace
+
+Result<std::string> ReadOptionalFile(const std::string& path) {
+  const std::unique_ptr<FILE, decltype(&fclose)> file(fopen(path.c_str(), "rbe"), fclose);
+  if (!file && (errno == ENOENT || errno == ENOTDIR)) {
+    return std::string();
+  }
+  std::string content;
+  std::array<char, 4096> buffer{};
+  while (file && feof(file.get()) == 0 && ferror(file.get()) == 0 &&
+         content.size() <= kMaxFileBytes) {
+    content.append(buffer.data(), fread(buffer.data(), 1, buffer.size(), file.get()));
+  }
+  if (!file || ferror(file.get()) != 0) {
+    const std::error_code error(errno, std::generic_category());
+    return MakeError(StatusCode::kMisconfigured, "cannot read {}: {}", QuoteText(path),
+                     error.message());
+  }
+  if (content.size() > kMaxFileBytes) {
+    return MakeError(StatusCode::kMisconfigured, "{} exceeds the limit of {} bytes",
+                     QuoteText(path), kMaxFileBytes);
+  }
+  return std::string(absl::StripPrefix(content, "\xEF\xBB\xBF"));
+}
 
 Result<AwsProfile> LoadAwsProfile(const std::string& name, const std::string& credentials_path,
                                   const std::string& config_path) {

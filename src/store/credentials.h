@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <utility>
 
 #include "deed/status.h"
 #include "runtime/task.h"
@@ -23,19 +22,6 @@ class CredentialsProvider {
 
   // Called for every request, so a provider of expiring credentials must cache them.
   virtual Task<Result<Credentials>> GetCredentials(TimePoint deadline) = 0;
-};
-
-class StaticCredentialsProvider final : public CredentialsProvider {
- public:
-  explicit StaticCredentialsProvider(Credentials credentials)
-      : credentials_(std::move(credentials)) {}
-
-  Task<Result<Credentials>> GetCredentials(TimePoint /*deadline*/) override {
-    co_return credentials_;
-  }
-
- private:
-  const Credentials credentials_;
 };
 
 }  // namespace deed

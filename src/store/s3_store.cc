@@ -6,6 +6,7 @@
 #include "base/names.h"
 #include "net/http_client.h"
 #include "net/url.h"
+#include "store/refreshing_credentials.h"
 #include "store/s3_errors.h"
 #include "store/s3_messages.h"
 #include "store/sigv4.h"
@@ -217,12 +218,11 @@ class S3Store final : public ObjectStore {
 
 Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, const StoreOptions& options) {
   DEED_ASSIGN_OR_RETURN(StoreConfig config, ResolveStoreConfig(options));
-  auto provider = std::make_unique<StaticCredentialsProvider>(config.credentials);
-  return CreateS3Store(loop, std::move(config), std::move(provider));
+  return CreateResolvedS3Store(loop, std::move(config));
 }
 
-Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, StoreConfig config,
-                                                   std::unique_ptr<CredentialsProvider> provider) {
+Result<std::unique_ptr<ObjectStore>> CreateResolvedS3Store(EventLoop& loop, StoreConfig config) {
+  auto provider = CreateCredentialsProvider(loop, config.credentials, config.ca_file);
   const auto create_client = [&](size_t connection_count) {
     return HttpClient::Create(loop, {.base_url = config.GetBaseUrl(),
                                      .ca_file = config.ca_file,

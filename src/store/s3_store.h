@@ -15,8 +15,7 @@ namespace deed {
 // Use and destroy the client on the thread of `loop`. It must outlive the Tasks that it returns.
 Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, const StoreOptions& options);
 
-// Like the above, but signs with the credentials of `provider` instead of `config.credentials`.
-Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, StoreConfig config,
-                                                   std::unique_ptr<CredentialsProvider> provider);
+// Like the above, but reads no environment variable.
+Result<std::unique_ptr<ObjectStore>> CreateResolvedS3Store(EventLoop& loop, StoreConfig config);
 
 }  // namespace deed

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <boost/url/parse.hpp>
 #include <cstdlib>
-#include <initializer_list>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -19,11 +18,6 @@ constexpr size_t kMaxBucketBytes = 255;
 // S3 allows 1024 bytes for a key, and the rest is for the pool's own keys.
 constexpr size_t kMaxPrefixBytes = 200;
 
-std::string SelectFirst(std::initializer_list<std::string> candidates) {
-  const auto* found = std::ranges::find_if_not(candidates, &std::string::empty);
-  return found == candidates.end() ? "" : *found;
-}
-
 // Returns true if `text` has only letters, digits and the characters of `punctuation`.
 bool IsIdentifier(std::string_view text, std::string_view punctuation) {
   return std::ranges::all_of(text, [&](char character) {
@@ -31,14 +25,14 @@ bool IsIdentifier(std::string_view text, std::string_view punctuation) {
   });
 }
 
-Result<AwsProfile> LoadSelectedProfile(const EnvironmentReader& read_variable) {
+ProfileSource SelectProfile(const EnvironmentReader& read_variable) {
   const auto get_path = [&](const char* variable, const char* default_path) {
     const std::string path = SelectFirst({read_variable(variable), default_path});
     return path.starts_with("~/") ? read_variable("HOME") + path.substr(1) : path;
   };
-  return LoadAwsProfile(SelectFirst({read_variable("AWS_PROFILE"), "default"}),
-                        get_path("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
-                        get_path("AWS_CONFIG_FILE", "~/.aws/config"));
+  return {SelectFirst({read_variable("AWS_PROFILE"), "default"}),
+          get_path("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
+          get_path("AWS_CONFIG_FILE", "~/.aws/config")};
 }
 
 Status ParsePoolUrl(std::string_view pool_url, StoreConfig& config) {
@@ -95,8 +89,7 @@ Status ResolveEndpoint(std::string endpoint, AddressingStyle style,
                        const std::string& profile_style, StoreConfig& config) {
   const bool is_aws = endpoint.empty();
   if (is_aws) {
-    endpoint = fmt::format("https://s3.{}.amazonaws.com{}", config.region,
-                           config.region.starts_with("cn-") ? ".cn" : "");
+    endpoint = GetAwsEndpoint("s3", config.region);
   }
   DEED_ASSIGN_OR_RETURN(const boost::urls::url_view url, ParseEndpoint(endpoint));
   config.endpoint = std::string(url.encoded_origin());
@@ -115,55 +108,6 @@ Status ResolveEndpoint(std::string endpoint, AddressingStyle style,
                              ? !(prefers_virtual_host && is_dns_label && has_host_name)
                              : style == AddressingStyle::kPath;
   return {};
-}
-
-// The messages omit the values.
-Result<Credentials> ValidateCredentials(Credentials credentials, std::string_view source) {
-  if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {
-    return MakeError(StatusCode::kPermissionDenied, "the credentials in {} have no {}", source,
-                     credentials.access_key_id.empty() ? "access key id" : "secret access key");
-  }
-  if (!std::ranges::all_of(credentials.access_key_id + credentials.session_token,
-                           absl::ascii_isgraph) ||
-      std::ranges::any_of(credentials.secret_access_key, absl::ascii_iscntrl)) {
-    return MakeError(StatusCode::kPermissionDenied,
-                     "the credentials in {} contain whitespace or a non-printable character",
-                     source);
-  }
-  return credentials;
-}
-
-Result<Credentials> ResolveCredentials(const StoreOptions& options,
-                                       const EnvironmentReader& read_variable,
-                                       AwsProfile& profile) {
-  const Credentials from_options{options.access_key_id, options.secret_access_key,
-                                 options.session_token};
-  if (from_options != Credentials()) {
-    return ValidateCredentials(from_options, "the store options");
-  }
-  const Credentials from_environment{read_variable("AWS_ACCESS_KEY_ID"),
-                                     read_variable("AWS_SECRET_ACCESS_KEY"),
-                                     read_variable("AWS_SESSION_TOKEN")};
-  if (!from_environment.access_key_id.empty() || !from_environment.secret_access_key.empty()) {
-    return ValidateCredentials(from_environment, "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-  }
-  // Keys beside one of these settings would be another identity than the one that AWS tools use.
-  for (const char* setting : {"role_arn", "sso_session", "sso_start_url", "credential_process"}) {
-    if (profile.contains(setting)) {
-      return MakeError(StatusCode::kPermissionDenied,
-                       "the AWS profile uses {}, which is not supported; set the variables that "
-                       "`aws configure export-credentials --format env` prints",
-                       setting);
-    }
-  }
-  const Credentials from_profile{profile["aws_access_key_id"], profile["aws_secret_access_key"],
-                                 profile["aws_session_token"]};
-  if (from_profile != Credentials()) {
-    return ValidateCredentials(from_profile, "the AWS profile");
-  }
-  return MakeError(StatusCode::kPermissionDenied,
-                   "no credentials are set: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or "
-                   "add them to a profile in ~/.aws/credentials");
 }
 
 }  // namespace
@@ -189,7 +133,9 @@ Result<StoreConfig> ResolveStoreConfig(const StoreOptions& options,
   StoreConfig config;
   DEED_RETURN_IF_ERROR(
       ParsePoolUrl(SelectFirst({options.pool_url, read_variable("DEED_POOL")}), config));
-  DEED_ASSIGN_OR_RETURN(AwsProfile profile, LoadSelectedProfile(read_variable));
+  const ProfileSource files = SelectProfile(read_variable);
+  DEED_ASSIGN_OR_RETURN(AwsProfile profile,
+                        LoadAwsProfile(files.name, files.credentials_path, files.config_path));
   config.region =
       SelectFirst({options.region, read_variable("AWS_REGION"), read_variable("AWS_DEFAULT_REGION"),
                    profile["region"], "us-east-1"});
@@ -205,7 +151,9 @@ Result<StoreConfig> ResolveStoreConfig(const StoreOptions& options,
       ResolveEndpoint(endpoint, options.addressing_style, profile["s3.addressing_style"], config));
   config.ca_file =
       SelectFirst({options.ca_file, read_variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
-  DEED_ASSIGN_OR_RETURN(config.credentials, ResolveCredentials(options, read_variable, profile));
+  DEED_ASSIGN_OR_RETURN(
+      config.credentials,
+      SelectCredentialSource(options, read_variable, files, std::move(profile), config.region));
   return config;
 }
 

@@ -1,12 +1,11 @@
 // Resolution of StoreOptions against the environment and the shared AWS files.
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "deed/options.h"
 #include "deed/status.h"
-#include "store/credentials.h"
+#include "store/credential_source.h"
 
 namespace deed {
 
@@ -24,12 +23,10 @@ struct StoreConfig {
   std::string region;
   std::string ca_file;
   bool is_path_style = true;
-  Credentials credentials;
+  CredentialSource credentials;
 };
 
-// Returns the value of an environment variable, or an empty string.
-using EnvironmentReader = std::function<std::string(const char* name)>;
-
+// An EnvironmentReader.
 std::string ReadProcessEnvironment(const char* name);
 
 // Takes each setting from the first source that has it. Uses no network.
@@ -40,11 +37,9 @@ std::string ReadProcessEnvironment(const char* name);
 //   region       AWS_REGION, AWS_DEFAULT_REGION             region (default: us-east-1)
 //   ca_file      AWS_CA_BUNDLE                              ca_bundle
 //   addressing                                              s3.addressing_style
-//   credentials  AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY,  the same names in lowercase
-//                AWS_SESSION_TOKEN
 //
-// `options` comes first, and the three credentials always come from one source. The profile is
-// AWS_PROFILE in AWS_SHARED_CREDENTIALS_FILE and AWS_CONFIG_FILE, by default "default" in
+// `options` comes first. The profile is AWS_PROFILE in AWS_SHARED_CREDENTIALS_FILE and
+// AWS_CONFIG_FILE, by default "default" in
 // ~/.aws/credentials and ~/.aws/config.
 Result<StoreConfig> ResolveStoreConfig(
     const StoreOptions& options, const EnvironmentReader& read_variable = ReadProcessEnvironment);

@@ -15,11 +15,11 @@ namespace deed {
 class BlockingStore {
  public:
   explicit BlockingStore(const StoreOptions& options) {
-    const StoreConfig config =
-        GetValue(ResolveStoreConfig(options, [](const char*) { return ""; }));
+    const StoreConfig config = GetValue(ResolveStoreConfig(options, [](std::string_view name) {
+      return name == "AWS_EC2_METADATA_DISABLED" ? "true" : "";
+    }));
     loop_.RunBlocking([&]() -> Task<> {
-      store_ = GetValue(CreateS3Store(
-          loop_, config, std::make_unique<StaticCredentialsProvider>(config.credentials)));
+      store_ = GetValue(CreateResolvedS3Store(loop_, config));
       co_return;
     });
   }

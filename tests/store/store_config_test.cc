@@ -37,12 +37,24 @@ class StoreConfigTest : public testing::Test {
     return ResolveStoreConfig(options, [&](const char* name) { return variables_[name]; });
   }
 
+  template <typename Source = Credentials>
+  Source GetSource(const StoreOptions& options = {}) {
+    return std::get<Source>(GetValue(Resolve(options)).credentials);
+  }
+
+  Credentials LoadProfileCredentials() {
+    const auto source = GetSource<ProfileSource>();
+    return GetProfileCredentials(
+        GetValue(LoadAwsProfile(source.name, source.credentials_path, source.config_path)));
+  }
+
   std::string GetBaseUrl(const StoreOptions& options = {}) {
     return GetValue(Resolve(options)).GetBaseUrl();
   }
 
   std::string home_ = testing::TempDir() + "store_config_XXXXXX";
   std::map<std::string, std::string> variables_ = {{"DEED_POOL", "s3://bucket/pool"},
+                                                   {"AWS_EC2_METADATA_DISABLED", "true"},
                                                    {"AWS_ACCESS_KEY_ID", "key"},
                                                    {"AWS_SECRET_ACCESS_KEY", "secret"}};
 };
@@ -115,15 +127,39 @@ TEST_F(StoreConfigTest, PrefersOptionsThenVariablesThenProfile) {
 TEST_F(StoreConfigTest, TakesCredentialsFromOneSource) {
   WriteFile(".aws/credentials",
             "[default]\naws_access_key_id=a\naws_secret_access_key=b\naws_session_token=c==");
-  EXPECT_EQ(GetValue(Resolve()).credentials, Credentials("key", "secret", ""));
+  EXPECT_EQ(GetSource(), Credentials("key", "secret", ""));
   variables_["AWS_SESSION_TOKEN"] = "token";
-  EXPECT_EQ(GetValue(Resolve()).credentials, Credentials("key", "secret", "token"));
-  EXPECT_EQ(GetValue(Resolve({.access_key_id = "x", .secret_access_key = "y"})).credentials,
-            Credentials("x", "y", ""));
+  EXPECT_EQ(GetSource(), Credentials("key", "secret", "token"));
+  EXPECT_EQ(GetSource({.access_key_id = "x", .secret_access_key = "y"}), Credentials("x", "y", ""));
   EXPECT_THAT(Resolve({.access_key_id = "x"}),
               FailsWith(StatusCode::kPermissionDenied, "no secret access key"));
   UseProfileCredentials();
-  EXPECT_EQ(GetValue(Resolve()).credentials, Credentials("a", "b", "c=="));
+  EXPECT_EQ(LoadProfileCredentials(), Credentials("a", "b", "c=="));
+}
+
+// Selecting a source sends no request.
+TEST_F(StoreConfigTest, SelectsRoleSourcesInOrder) {
+  UseProfileCredentials();
+  variables_["AWS_EC2_METADATA_SERVICE_ENDPOINT"] = "http://127.0.0.1:1";
+  EXPECT_THAT(Resolve(), FailsWith(StatusCode::kPermissionDenied, "no credentials"));
+  variables_["AWS_EC2_METADATA_DISABLED"] = "false";
+  EXPECT_EQ(GetSource<InstanceSource>().endpoint, "http://127.0.0.1:1");
+  variables_["AWS_CONTAINER_CREDENTIALS_FULL_URI"] = "http://agent.invalid/path";
+  EXPECT_THAT(Resolve(), FailsWith(StatusCode::kPermissionDenied, "must use HTTPS"));
+  variables_["AWS_CONTAINER_CREDENTIALS_FULL_URI"] = "http://127.0.0.1:2?query";
+  EXPECT_EQ(GetSource<ContainerSource>().endpoint, "http://127.0.0.1:2");
+  EXPECT_EQ(GetSource<ContainerSource>().target, "/?query");
+  variables_["AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"] = "/v2/credentials/id";
+  EXPECT_EQ(GetSource<ContainerSource>().target, "/v2/credentials/id");
+  WriteFile(".aws/config", "[default]\ncredential_process = program --flag=1");
+  EXPECT_EQ(GetSource<ProcessSource>().command, "program --flag=1");
+  WriteFile(".aws/config", "[default]\nrole_arn = arn:a\nweb_identity_token_file = a");
+  variables_["AWS_ENDPOINT_URL"] = "http://127.0.0.1:3";
+  variables_["AWS_ENDPOINT_URL_STS"] = "http://127.0.0.1:4";
+  EXPECT_EQ(GetSource<WebIdentitySource>().role_arn, "arn:a");
+  EXPECT_EQ(GetSource<WebIdentitySource>().endpoint, "http://127.0.0.1:4");
+  variables_["AWS_WEB_IDENTITY_TOKEN_FILE"] = "b";
+  EXPECT_THAT(Resolve(), FailsWith(StatusCode::kPermissionDenied, "AWS_ROLE_ARN"));
 }
 
 TEST_F(StoreConfigTest, ExplainsUnusableCredentials) {
@@ -148,7 +184,7 @@ TEST_F(StoreConfigTest, ReadsNamedProfileWithCrlfAndByteOrderMark) {
             "aws_access_key_id = overridden\r\nservices = local\r\nsts =\r\n  region = nested\r\n"
             "region = eu-west-1\r\n[services local]\r\ns3 =\r\n  endpoint_url = http://h:9000\r\n");
   const StoreConfig config = GetValue(Resolve());
-  EXPECT_EQ(config.credentials, Credentials("a", "b/+=", ""));
+  EXPECT_EQ(LoadProfileCredentials(), Credentials("a", "b/+=", ""));
   EXPECT_EQ(config.region, "eu-west-1");
   EXPECT_EQ(config.endpoint, "http://h:9000");
 }
