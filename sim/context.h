@@ -9,6 +9,7 @@
 
 #include "history/checker.h"
 #include "history/json_lines.h"
+#include "sim/attempt_oracle.h"
 #include "sim/catalog_oracle.h"
 #include "sim/cluster/cluster.h"
 #include "sim/random_source.h"
@@ -61,6 +62,7 @@ struct Context {
   Reporter reporter;
   CatalogOracle catalog{reporter};
   StoreOracle store_oracle{reporter, catalog, settings.GetCommonOptions().collector.retention};
+  AttemptOracle attempt_oracle{reporter, random};
   history::Checker history;
 
   std::deque<PlannedOperation> operations;

@@ -127,6 +127,10 @@ Task<> Host::RunClients() {
   for (uint64_t count = context_.settings.workload.clients_per_node; count > 0; --count) {
     clients.Spawn(RunClient());
   }
+  for (uint64_t count = context_.settings.workload.attempt_writers_per_node; count > 0; --count) {
+    clients.Spawn(context_.attempt_oracle.RunWriter(node_->pool(), context_.settings.duration / 60,
+                                                    end_time_));
+  }
   co_await clients.Join();
   is_idle_ = true;
 }

@@ -173,6 +173,7 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   workload.large_file_probability = DrawProbability(random, 0.7, 0.1, 0.8);
   workload.slow_upload_probability = DrawProbability(random, 0.5, 0.03, 0.3);
   workload.short_timeout_probability = DrawProbability(random, 0.6, 0.05, 0.5);
+  workload.attempt_writers_per_node = random.DrawBool(0.1) ? random.DrawInteger(1, 3) : 0;
   return workload;
 }
 

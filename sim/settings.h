@@ -74,6 +74,7 @@ struct WorkloadSettings {
   double large_file_probability = 0;
   double slow_upload_probability = 0;
   double short_timeout_probability = 0;
+  uint64_t attempt_writers_per_node = 0;  // See AttemptOracle.
 };
 
 struct FaultMix {

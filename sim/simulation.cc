@@ -37,8 +37,10 @@ SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
   if (is_tracing) {
     context.reporter.Trace("{}", DescribeSettings(context.settings));
   }
-  context.cluster.server().SetObserver(
-      [&](const AppliedChange& change) { context.store_oracle.Observe(change); });
+  context.cluster.server().SetObserver([&](const AppliedChange& change) {
+    context.attempt_oracle.Observe(change);
+    context.store_oracle.Observe(change);
+  });
   std::list<Host> hosts;
   RunWithFaults(context, hosts);
   CheckRecovery(context, hosts);
