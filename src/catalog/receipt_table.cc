@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kIdBytes = sizeof(OperationId::bytes);
 constexpr size_t kIdFieldBytes = 2 + kIdBytes;
+constexpr size_t kMaxSlotFieldBytes = 40;
 constexpr size_t kReceiptsPerRun = 512;
 
 size_t GetIdCount(const pb::ReceiptRun& run) { return run.operation_ids().size() / kIdBytes; }
@@ -55,14 +56,11 @@ pb::Receipt DecodeFromRun(const pb::ReceiptRun& run, size_t index) {
 
 void ReceiptTable::Insert(const pb::Receipt& receipt, const pb::Slot& slot) {
   DEED_CHECK(receipt.operation_id().size() == kIdBytes);
-  const std::string slot_header =
-      EncodeFieldHeader(pb::Receipt::kSlotFieldNumber, slot.ByteSizeLong());
   std::string bytes;
-  bytes.reserve(receipt.ByteSizeLong() + slot_header.size() + slot.GetCachedSize());
+  bytes.reserve(receipt.ByteSizeLong() + kMaxSlotFieldBytes);
   receipt.AppendToString(&bytes);
   if (!receipt.has_slot()) {
-    bytes += slot_header;
-    slot.AppendToString(&bytes);
+    AppendField(pb::Receipt::kSlotFieldNumber, slot, bytes);
   }
   const OperationId id{CopyBytes<kIdBytes>(receipt.operation_id())};
   recent_.insert_or_assign(recent_.end(), id, std::move(bytes));

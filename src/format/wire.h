@@ -1,6 +1,7 @@
 #pragma once
 
 #include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/message_lite.h>
 
 #include <array>
 #include <cstdint>
@@ -17,6 +18,16 @@ inline std::string EncodeFieldHeader(int field_number, size_t size) {
   uint8_t* end = CodedOutputStream::WriteTagToArray(
       static_cast<uint32_t>(field_number) << 3 | kLengthDelimitedType, header.data());
   return {header.data(), CodedOutputStream::WriteVarint64ToArray(size, end)};
+}
+
+// Appends `message` as an embedded message.
+inline void AppendField(int field_number, const google::protobuf::MessageLite& message,
+                        std::string& output) {
+  const size_t size = message.ByteSizeLong();
+  output += EncodeFieldHeader(field_number, size);
+  output.resize(output.size() + size);
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<uint8_t*>(output.data() + output.size() - size));
 }
 
 }  // namespace deed

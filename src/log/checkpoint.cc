@@ -1,8 +1,10 @@
 #include "log/checkpoint.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "attempt/reader.h"
+#include "format/wire.h"
 #include "log/reference_deltas.h"
 
 namespace deed {
@@ -30,16 +32,44 @@ void AddSection(Cord bytes, SectionList& sections, BuiltCheckpoint& checkpoint) 
   checkpoint.payload.Append(std::move(bytes));
 }
 
-void AppendToDelta(const pb::Slot& slot, const pb::Change& change, pb::SegmentList& delta) {
-  if (delta.segments().empty() || delta.segments().rbegin()->slot().sequence() != slot.sequence()) {
-    *delta.add_segments()->mutable_slot() = slot;
+// Accumulates a serialized pb::SegmentList.
+class DeltaWriter {
+ public:
+  void AddChange(const pb::Slot& slot, const pb::Change& change) {
+    if (sequence_ != slot.sequence()) {
+      EndSegment();
+      sequence_ = slot.sequence();
+      AppendField(pb::Segment::kSlotFieldNumber, slot, segment_);
+    }
+    if (change.removed().empty()) {
+      AppendField(pb::Segment::kChangesFieldNumber, change, segment_);
+      return;
+    }
+    pb::Change copy = change;
+    for (pb::Part& part : *copy.mutable_removed()) {
+      part.clear_content();
+    }
+    AppendField(pb::Segment::kChangesFieldNumber, copy, segment_);
   }
-  pb::Change& copy = *delta.mutable_segments()->rbegin()->add_changes();
-  copy = change;
-  for (pb::Part& part : *copy.mutable_removed()) {
-    part.clear_content();
+
+  Cord Finish() {
+    EndSegment();
+    return std::move(list_);
   }
-}
+
+ private:
+  void EndSegment() {
+    if (!segment_.empty()) {
+      list_.Append(EncodeFieldHeader(pb::SegmentList::kSegmentsFieldNumber, segment_.size()));
+      list_.Append(segment_);
+      segment_.clear();
+    }
+  }
+
+  std::optional<uint64_t> sequence_;
+  std::string segment_;
+  Cord list_;
+};
 
 void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
   std::map<TermKey, TermState> terms;
@@ -59,10 +89,10 @@ void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
       AddSection(std::move(piece), *term.mutable_snapshot(), checkpoint);
     }
   }
-  std::map<TermKey, pb::SegmentList> deltas;
+  std::map<TermKey, DeltaWriter> deltas;
   const auto add_delta_sections = [&] {
-    for (const auto& [key, delta] : std::exchange(deltas, {})) {
-      AddSection(Cord(delta.SerializeAsString()), *terms[key].mutable_deltas(), checkpoint);
+    for (auto& [key, delta] : std::exchange(deltas, {})) {
+      AddSection(delta.Finish(), *terms[key].mutable_deltas(), checkpoint);
     }
   };
   for (const SegmentPointer& segment : input.segments) {
@@ -73,7 +103,7 @@ void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
         terms[key].set_is_released(true);
       }
       if (!input.snapshots.contains(key)) {
-        AppendToDelta(segment->slot(), change, deltas[key]);
+        deltas[key].AddChange(segment->slot(), change);
       }
     }
     if (segment->is_continued()) {

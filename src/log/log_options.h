@@ -24,7 +24,7 @@ struct LogOptions {
 
   // A checkpoint bounds the tail that a takeover reads, by count and by size.
   size_t checkpoint_segment_count = 96;
-  size_t checkpoint_metadata_bytes = size_t{16} << 20;
+  size_t checkpoint_metadata_bytes = size_t{8} << 20;
   // The bytes that the request for one more section is worth when a state is loaded.
   uint64_t section_cost_bytes = uint64_t{128} << 10;
 
