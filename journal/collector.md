@@ -92,6 +92,6 @@ Real processes, one run each, with one-second rounds:
   committed; every round waits for each paused or killed node.
 - 8 nodes for 10 minutes at 600 parts/s, with a part lifetime of 30 s and a retention of 10 s, sampled every 20 s from
   150 s on: 480 rounds of 0.85 to 1.34 s, a backlog of 2,816 to 3,274 objects, and 0.070 requests per part. The mean stored
-  bytes were 1.25 times the live bytes plus 10 s of deletions. Node memory was not flat: the largest node grew from 401 to
+  bytes were 1.24 times the live bytes plus 10 s of deletions. Node memory was not flat: the largest node grew from 401 to
   583 MiB, and the smallest from 138 to 415 MiB. Only one node ran the collector, so the cause lies elsewhere. Receipts,
   which are kept for 15 minutes, are the likely one; that was not verified.
