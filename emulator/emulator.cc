@@ -31,8 +31,7 @@ Result<std::unique_ptr<Emulator>> Emulator::Start(const EmulatorOptions& options
       DEED_RETURN_IF_ERROR(emulator->buckets_->CreateBucket(name));
     }
   }
-  emulator->backend_ =
-      std::make_unique<ModelBackend>(emulator->model_, *emulator->buckets_, options.credentials);
+  DEED_RETURN_IF_ERROR(emulator->CreateBackend(options));
   const HttpServerOptions http_options{.listen_address = options.listen_address,
                                        .thread_count = options.thread_count,
                                        .max_connection_count = kMaxConnectionCount};
@@ -42,12 +41,40 @@ Result<std::unique_ptr<Emulator>> Emulator::Start(const EmulatorOptions& options
   return emulator;
 }
 
+Emulator::~Emulator() {
+  if (shards_) {
+    shards_->client().Close();
+  }
+}
+
+Status Emulator::CreateBackend(const EmulatorOptions& options) {
+  if (options.shards.urls.empty()) {
+    backend_ = std::make_unique<ModelBackend>(model_, *buckets_, options.credentials);
+    return {};
+  }
+  if (!options.data_directory.empty()) {
+    return {StatusCode::kInvalidArgument,
+            "--shard excludes --data-dir, because the keys' owners are not durable"};
+  }
+  DEED_ASSIGN_OR_RETURN(
+      shards_,
+      ShardSet::Create(options.shards, options.credentials.secret_access_key, model_, *buckets_));
+  sharded_backend_ =
+      std::make_unique<ShardedBackend>(model_, *buckets_, options.credentials, *shards_);
+  return {};
+}
+
 Task<> Emulator::ServeRequest(HttpExchange& exchange) {
   // No bucket name starts with an underscore.
   if (exchange.GetRequest().target.starts_with(kControlPathPrefix)) {
     return ServeControlRequest(model_, control_token_, exchange);
   }
-  return ServeS3Request(*backend_, server_options_, exchange);
+  if (!shards_) {
+    return ServeS3Request(*backend_, server_options_, exchange);
+  }
+  return exchange.GetRequest().target.starts_with(kShardPathPrefix)
+             ? shards_->ServeCall(exchange)
+             : sharded_backend_->ServeRequest(server_options_, exchange);
 }
 
 }  // namespace deed

@@ -11,6 +11,7 @@
 #include "emulator/bucket_registry.h"
 #include "emulator/model/store_model.h"
 #include "emulator/model_backend.h"
+#include "emulator/sharded_backend.h"
 #include "net/http_server.h"
 #include "s3_server/s3_server.h"
 
@@ -24,6 +25,7 @@ struct EmulatorOptions {
   EmulatorCredentials credentials;
   bool has_explicit_credentials = false;  // Required for a non-loopback listener.
   S3ServerOptions server;
+  ShardOptions shards;  // Without URLs, this process holds all keys.
   StoreModelOptions model = {.shard_count = 256, .statistics_group_depth = 2};
 };
 
@@ -31,6 +33,8 @@ class Emulator {
  public:
   // Returns once the emulator accepts connections.
   static Result<std::unique_ptr<Emulator>> Start(const EmulatorOptions& options);
+
+  ~Emulator();
 
   // Returns http://HOST:PORT.
   std::string GetEndpoint() const { return "http://" + http_server_->GetAddress(); }
@@ -42,13 +46,17 @@ class Emulator {
   explicit Emulator(const EmulatorOptions& options)
       : server_options_(options.server), model_(options.model) {}
 
+  Status CreateBackend(const EmulatorOptions& options);
   Task<> ServeRequest(HttpExchange& exchange);
 
   S3ServerOptions server_options_;
   std::optional<std::string> control_token_;
   StoreModel model_;
   std::unique_ptr<BucketRegistry> buckets_;
+  std::unique_ptr<ShardSet> shards_;
+  // Exactly one of the two is set.
   std::unique_ptr<ModelBackend> backend_;
+  std::unique_ptr<ShardedBackend> sharded_backend_;
   std::unique_ptr<HttpServer> http_server_;
 };
 

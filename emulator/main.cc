@@ -34,6 +34,17 @@ void AddServerOptions(CLI::App& app, EmulatorOptions& options) {
   app.add_option("--secret-access-key", credentials.secret_access_key)->check(non_empty);
 }
 
+void AddShardOptions(CLI::App& app, ShardOptions& options) {
+  CLI::Option* urls = app.add_option("--shard", options.urls,
+                                     "The URL of each shard, this one included; repeatable");
+  app.add_option("--shard-index", options.index, "The index of this process among --shard")
+      ->needs(urls);
+  app.add_option("--max-local-bytes", options.max_local_bytes,
+                 "Above this stored size, new keys are spread over all shards")
+      ->default_str("unlimited")
+      ->needs(urls);
+}
+
 void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
   static const std::map<std::string, LatencyModel> kLatencyModels{
       {"s3", kS3Latency}, {"express", kExpressLatency}, {"none", kNoLatency}};
@@ -99,6 +110,7 @@ int main(int argc, char** argv) {
   CLI::App app("An S3 emulator with latency models and fault injection.", "deed-emulator");
   app.option_defaults()->always_capture_default();
   deed::AddServerOptions(app, options);
+  deed::AddShardOptions(app, options.shards);
   deed::AddModelOptions(app, options.model);
   try {
     app.parse(argc, argv);

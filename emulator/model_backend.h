@@ -17,7 +17,7 @@ struct EmulatorCredentials {
 };
 
 // Executes S3 requests on the store model. Accepts the access key ids ID and ID.CLIENT.
-class ModelBackend final : public S3Backend {
+class ModelBackend : public S3Backend {
  public:
   ModelBackend(StoreModel& model, BucketRegistry& buckets, EmulatorCredentials credentials);
   // Discards the late writes that are not yet due.

@@ -68,10 +68,12 @@ class StoreModel {
   // Applies `request` at `time`, checking its condition then.
   Task<> ApplyLate(Runtime& runtime, StoreRequest request, TimePoint time);
 
+  // Applies `request` at once, with no latency, fault or request count. Blocks if its table does.
+  StoreReply ApplyNow(const StoreRequest& request);
+
  private:
   FaultDecision AdmitRequest(const StoreRequest& request);
   Task<StoreReply> Apply(Runtime& runtime, StoreRequest request);
-  StoreReply ApplyNow(const StoreRequest& request);
   StoreReply ApplyPut(const StoreRequest& request);
   StoreReply ApplyDelete(const StoreRequest& request);
 

@@ -83,12 +83,11 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
   DEED_ASSIGN_OR_RETURN(
       RequestSignature signature,
       AuthenticateRequest(backend, head, target, exchange.GetLoop().GetWallTimeMs()));
-  const std::optional<std::string> host_bucket = FindHostBucket(head, options.domain);
+  S3Resource resource = GetResource(options, head, target);
   request.access_key_id = signature.access_key_id;
   request.signing_time_ms = signature.signing_time_ms;
-  request.bucket = host_bucket.value_or(target.segments.front());
-  request.key =
-      absl::StrJoin(target.segments.begin() + (host_bucket ? 0 : 1), target.segments.end(), "/");
+  request.bucket = std::move(resource.bucket);
+  request.key = std::move(resource.key);
   if (!request.bucket.empty() || !request.key.empty()) {
     DEED_RETURN_IF_ERROR(backend.CheckBucket(request.bucket));
   }
@@ -118,6 +117,14 @@ Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
 }
 
 }  // namespace
+
+S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& head,
+                       const RequestTarget& target) {
+  const std::optional<std::string> host_bucket = FindHostBucket(head, options.domain);
+  return {
+      host_bucket.value_or(target.segments.front()),
+      absl::StrJoin(target.segments.begin() + (host_bucket ? 0 : 1), target.segments.end(), "/")};
+}
 
 Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpExchange& exchange) {
   const Status status = co_await DispatchRequest(backend, options, exchange);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "net/http_server.h"
+#include "net/url.h"
 #include "runtime/task.h"
 #include "s3_server/s3_backend.h"
 
@@ -13,6 +14,16 @@ struct S3ServerOptions {
   // A Host of BUCKET.DOMAIN selects the virtual-host style; any other, the path style.
   std::string domain = "localhost";
 };
+
+// What a request addresses. Either field may be empty.
+struct S3Resource {
+  std::string bucket;
+  std::string key;
+};
+
+// `target` is the parsed target of `head`.
+S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& head,
+                       const RequestTarget& target);
 
 // Authenticates, executes and answers one request. Thread-safe.
 Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpExchange& exchange);

@@ -1,0 +1,78 @@
+// One process's view of a sharded emulator: which shard owns a key, and the calls between shards.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "emulator/bucket_registry.h"
+#include "emulator/shard_client.h"
+#include "net/http_server.h"
+#include "s3_server/s3_backend.h"
+
+namespace deed {
+
+inline constexpr std::string_view kShardPathPrefix = "/_shard/";
+
+struct ShardOptions {
+  std::vector<std::string> urls;  // Of all shards, in the same order in every process.
+  size_t index = 0;
+  // A shard that stores more than this leaves new key groups to their directory shards.
+  uint64_t max_local_bytes = std::numeric_limits<uint64_t>::max();
+};
+
+// A key group is the keys that differ only in their last two bytes. The first request for a group
+// makes its own shard the owner, so a writer's bytes stay on its machine. The group's directory
+// shard, selected by hash, arbitrates, and an owner never changes. So all requests for a key are
+// applied to one table, and each key is linearizable. Thread-safe.
+class ShardSet {
+ public:
+  static Result<std::unique_ptr<ShardSet>> Create(const ShardOptions& options,
+                                                  const std::string& token, StoreModel& model,
+                                                  BucketRegistry& buckets);
+
+  size_t size() const { return options_.urls.size(); }
+  bool IsLocal(ShardIndex shard) const { return shard == ShardIndex{options_.index}; }
+  ShardClient& client() { return *client_; }
+
+  std::optional<ShardIndex> FindCachedOwner(std::string_view key);
+  Task<Result<ShardIndex>> GetOwner(EventLoop& loop, std::string_view key);
+
+  // These act on another shard's table at once, with no latency, fault or request count.
+  Task<Result<S3ListPage>> ListObjects(const S3Request& request, ShardIndex shard,
+                                       const S3ListQuery& query);
+  Task<Status> DeleteObjects(const S3Request& request, ShardIndex shard,
+                             const std::vector<std::string>& keys);
+
+  // Answers a call of another shard, whose path starts with kShardPathPrefix.
+  Task<> ServeCall(HttpExchange& exchange);
+
+ private:
+  ShardSet(ShardOptions options, const std::string& token, StoreModel& model,
+           BucketRegistry& buckets);
+
+  // Returns the owner of `group`, which becomes `candidate` if it has none.
+  ShardIndex AssignOwner(std::string_view group, ShardIndex candidate);
+  Task<Result<nlohmann::json>> Call(EventLoop& loop, ShardIndex shard, std::string name,
+                                    nlohmann::json arguments);
+  Result<nlohmann::json> ExecuteCall(std::string_view name, const nlohmann::json& arguments);
+
+  const ShardOptions options_;
+  const std::string authorization_;
+  StoreModel& model_;
+  BucketRegistry& buckets_;
+  std::unique_ptr<ShardClient> client_;
+  std::mutex mutex_;
+  // Authoritative for the groups whose directory shard this is, and a cache for the others.
+  absl::flat_hash_map<std::string, ShardIndex> owners_;
+};
+
+}  // namespace deed
