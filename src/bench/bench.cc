@@ -26,29 +26,71 @@ constexpr Duration kStartDelay = 200ms;
 
 double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-Schedule CreateSchedule(const BenchOptions& options) {
-  const TimePoint load_start = Clock::now() + kStartDelay;
-  const TimePoint load_end = load_start + options.warmup + options.duration;
-  return {load_start, load_start + options.warmup, load_end, load_end + options.settle_timeout / 2,
-          load_end + options.settle_timeout};
+uint64_t DrawSeed() {
+  std::random_device device;
+  return std::bit_cast<uint64_t>(std::array{device(), device()});
 }
 
-GeneratorOptions CreateGeneratorOptions(const BenchOptions& options) {
-  const double rate = options.parts_per_second > 0
-                          ? options.parts_per_second
-                          : options.workload.parts_per_second_per_node *
-                                static_cast<double>(options.node_urls.size());
+Result<Schedule> CreateSchedule(const BenchOptions& options) {
+  Duration delay = kStartDelay;
+  if (options.start_time_ms > 0) {
+    delay = std::chrono::milliseconds(options.start_time_ms) -
+            std::chrono::system_clock::now().time_since_epoch();
+    if (delay < 0ms || delay > kMaxLoadTime) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the start time is in {} s; it must be in 0 to {} s", ToSeconds(delay),
+                       ToSeconds(kMaxLoadTime));
+    }
+  }
+  const TimePoint load_start = Clock::now() + delay;
+  const TimePoint load_end = load_start + options.warmup + options.duration;
+  return Schedule{load_start, load_start + options.warmup, load_end,
+                  load_end + options.settle_timeout / 2, load_end + options.settle_timeout};
+}
+
+Result<Shard> CreateShard(const BenchOptions& options) {
+  const size_t node_count = options.node_urls.size();
+  const size_t first = options.first_loaded_node;
+  if (first >= node_count || options.loaded_node_count > node_count - first) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} loaded nodes from index {} exceed the cluster's {} nodes",
+                     options.loaded_node_count, first, node_count);
+  }
+  Shard shard{first,
+              options.loaded_node_count > 0 ? options.loaded_node_count : node_count - first};
+  if (shard.node_count == node_count) {
+    return shard;
+  }
+  if (options.workload.snapshots_per_second > 0 || options.workload.drops_per_second > 0) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "snapshots and drops affect all names, so they need a run that loads all nodes");
+  }
+  shard.name_prefix = fmt::format("{}.", first);
+  return shard;
+}
+
+GeneratorOptions CreateGeneratorOptions(const BenchOptions& options, const Shard& shard,
+                                        const Topology& topology) {
+  const double share = topology.GetLoadShare();
+  Workload workload = options.workload;
+  workload.listings_per_second *= share;
+  const double total_rate = options.parts_per_second > 0
+                                ? options.parts_per_second
+                                : options.workload.parts_per_second_per_node *
+                                      static_cast<double>(options.node_urls.size());
+  const double rate = total_rate * share;
   const size_t default_thread_count =
       std::min<size_t>(std::llround(std::ceil(rate / kPartsPerSecondPerThread)),
                        std::max(std::thread::hardware_concurrency(), 1U));
-  std::random_device device;
-  return {.workload = options.workload,
+  return {.workload = workload,
           .parts_per_second = rate,
           .max_pending_count = options.max_pending_count,
           .max_pending_bytes = options.max_pending_bytes,
           .thread_count = options.thread_count > 0 ? options.thread_count : default_thread_count,
-          .seed = options.seed,
-          .data_seed = std::bit_cast<uint64_t>(std::array{device(), device()})};
+          .seed = options.seed + (shard.first_node << 32),
+          .records_publishes = options.records_publishes,
+          .data_seed = DrawSeed()};
 }
 
 Result<std::vector<std::string>> GetServerIds(const BenchOptions& options, Monitor& monitor) {
@@ -127,7 +169,8 @@ class Run {
     DEED_RETURN_IF_ERROR(monitor_.ClearFaults());
     const std::vector<Result<NodeSample>> after = monitor_.SampleNodes();
     const std::vector<Result<NodeSample>> before = first_samples.get();
-    for (size_t node = 0; node < after.size(); ++node) {
+    const Shard& shard = plan_.client.shard;
+    for (size_t node = shard.first_node; node < shard.first_node + shard.node_count; ++node) {
       if (after[node].ok()) {
         AddIncrease(before[node].ok() ? before[node]->counters : Counts(), after[node]->counters,
                     result.node_counters);
@@ -154,19 +197,25 @@ Result<BenchResult> RunBench(const BenchOptions& options,
     return MakeError(StatusCode::kInvalidArgument,
                      "the warm-up and the duration exceed {} s together", ToSeconds(kMaxLoadTime));
   }
-  DEED_ASSIGN_OR_RETURN(const auto monitor,
-                        Monitor::Create(options.node_urls, options.token, options.endpoint));
+  DEED_ASSIGN_OR_RETURN(const Shard shard, CreateShard(options));
+  DEED_ASSIGN_OR_RETURN(
+      const auto monitor,
+      Monitor::Create(options.node_urls, options.token, options.endpoint, options.emulator_token));
   DEED_ASSIGN_OR_RETURN(std::vector<std::string> server_ids, GetServerIds(options, *monitor));
   DEED_RETURN_IF_ERROR(options.faults.empty() ? Status() : monitor->SetFaults(options.faults));
-  const GeneratorOptions generator = CreateGeneratorOptions(options);
   // The checker requires namespaces that start empty.
-  const std::string namespace_prefix = fmt::format("bench_{:010x}.", generator.data_seed >> 24);
+  const std::string namespace_prefix = options.run_name.empty()
+                                           ? fmt::format("bench_{:010x}.", DrawSeed() >> 24)
+                                           : options.run_name + ".";
   Topology topology(options.workload, server_ids.size(), namespace_prefix, options.seed);
+  topology.RestrictTargets(shard);
+  const GeneratorOptions generator = CreateGeneratorOptions(options, shard, topology);
+  DEED_ASSIGN_OR_RETURN(const Schedule schedule, CreateSchedule(options));
   Recorder recorder(options.history_file);
   const RunPlan plan{
       .node_urls = options.node_urls,
       .token = options.token,
-      .client = {std::move(server_ids), CreateSchedule(options), options.request_timeout, recorder},
+      .client = {std::move(server_ids), schedule, options.request_timeout, recorder, shard},
       .topology = std::move(topology),
       .generator = generator,
       .max_verified_part_count = options.max_verified_part_count};

@@ -28,8 +28,9 @@ inline constexpr std::string_view kBrownoutFaults = R"({
 struct BenchOptions {
   std::vector<std::string> node_urls;
   std::string token;
-  std::string endpoint;  // If it is the emulator, the result has the store's request counts.
-  std::string faults;    // The emulator's fault settings during the load. Empty changes nothing.
+  std::string endpoint;        // If it is the emulator, the result has the store's request counts.
+  std::string emulator_token;  // Required by an emulator that is not on loopback.
+  std::string faults;  // The emulator's fault settings during the load. Empty changes nothing.
   Workload workload;
   double parts_per_second = 0;  // 0 selects the workload's rate per node.
   std::chrono::milliseconds warmup{0};
@@ -42,6 +43,13 @@ struct BenchOptions {
   size_t max_verified_part_count = std::numeric_limits<size_t>::max();
   uint64_t seed = 1;
   std::ostream* history_file = nullptr;
+
+  // For a run of several processes, which all get the same options except the range of nodes.
+  size_t first_loaded_node = 0;
+  size_t loaded_node_count = 0;    // 0 loads all nodes from `first_loaded_node` on.
+  std::string run_name;            // Prefixes the namespaces. Empty selects a random name.
+  uint64_t start_time_ms = 0;      // Unix time. 0 starts at once.
+  bool records_publishes = false;  // See Statistics::GetPublishes.
 };
 
 struct BenchResult {

@@ -37,6 +37,7 @@ struct ClientContext {
   Schedule schedule;
   Duration request_timeout;
   Recorder& recorder;
+  Shard shard;
 };
 
 // Use it on the thread of its loop.
@@ -50,6 +51,7 @@ class Client {
   // The reads make at most `max_try_count` tries, and return nullopt or false if all of them fail.
   Task<std::optional<history::Resolve>> Resolve(NodeIndex node, std::string namespace_name,
                                                 std::string name, int max_try_count);
+  // Lists the names of this process's shard.
   Task<std::optional<history::Listing>> List(NodeIndex node, std::string namespace_name,
                                              std::string start_after, size_t limit,
                                              int max_try_count);
@@ -65,6 +67,7 @@ class Client {
   EventLoop& GetLoop() { return loop_; }
   Statistics& GetStatistics() { return statistics_; }
   const Schedule& GetSchedule() const { return context_.schedule; }
+  const std::string& GetNamePrefix() const { return context_.shard.name_prefix; }
 
  private:
   struct PendingOperation;

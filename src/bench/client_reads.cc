@@ -100,14 +100,15 @@ Task<std::optional<history::Listing>> Client::List(NodeIndex node, std::string n
                                                    std::string start_after, size_t limit,
                                                    int max_try_count) {
   const std::string target =
-      fmt::format("{}/parts?start_after={}&limit={}", GetNamespacePath(namespace_name),
-                  PercentEncode(start_after), limit);
+      fmt::format("{}/parts?prefix={}&start_after={}&limit={}", GetNamespacePath(namespace_name),
+                  PercentEncode(GetNamePrefix()), PercentEncode(start_after), limit);
   const std::optional<Answer> answer = co_await Get(node, target, max_try_count);
   if (!answer) {
     co_return std::nullopt;
   }
   history::Listing listing{.interval = answer->interval,
                            .namespace_name = std::move(namespace_name),
+                           .prefix = GetNamePrefix(),
                            .start_after = std::move(start_after)};
   if (const Status status = DecodeListing(answer->response, listing); !status.ok()) {
     ReportError(AddContext(status, target).message());

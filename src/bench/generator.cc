@@ -125,6 +125,9 @@ Task<std::optional<Generator::Part>> Generator::PublishOnNode(Part part, Operati
   statistics_.RecordLatency(
       part.spec.size <= kMaxSmallPartBytes ? Latency::kSmallPublish : Latency::kLargePublish,
       scheduled_start);
+  if (options_.records_publishes) {
+    statistics_.RecordPublish(part.target, scheduled_start);
+  }
   if (part.target.table == kSharedTable) {
     statistics_.RecordLatency(Latency::kSharedPublish, scheduled_start);
   }
@@ -207,7 +210,7 @@ Task<> Generator::Merge(std::vector<Part> sources) {
   }
   const bool is_renamed = random_.DrawBool(workload_.merge_rename_fraction);
   Part written = output;
-  written.name.insert(0, is_renamed ? "tmp_" : "");
+  written.name.insert(client_.GetNamePrefix().size(), is_renamed ? "tmp_" : "");
   Operation operation = co_await CreatePut(written);
   if (is_renamed) {
     if (!co_await Commit(std::move(operation), written, std::nullopt)) {
@@ -285,7 +288,7 @@ PartSpec Generator::DrawLargeSpec() {
 }
 
 std::string Generator::CreateName(std::string_view prefix) {
-  return fmt::format("{}_{}_{}", prefix, thread_index_, ++name_count_);
+  return fmt::format("{}{}_{}_{}", client_.GetNamePrefix(), prefix, thread_index_, ++name_count_);
 }
 
 history::Mutation Generator::CreateMutation(MutationType type, const Part& part) const {

@@ -21,7 +21,8 @@ struct GeneratorOptions {
   size_t max_pending_count = 0;
   uint64_t max_pending_bytes = 0;
   size_t thread_count = 1;
-  uint64_t seed = 0;       // Of arrival times, sizes and choices.
+  uint64_t seed = 0;  // Of arrival times, sizes and choices.
+  bool records_publishes = false;
   uint64_t data_seed = 0;  // Differs in each run, so that all bytes are new to the pool.
 };
 

@@ -53,8 +53,12 @@ void AddIncrease(const Counts& before, const Counts& after, Counts& sum) {
 
 Result<std::unique_ptr<Monitor>> Monitor::Create(const std::vector<std::string>& node_urls,
                                                  const std::string& token,
-                                                 const std::string& endpoint) {
+                                                 const std::string& endpoint,
+                                                 const std::string& emulator_token) {
   auto monitor = std::make_unique<Monitor>();
+  if (!emulator_token.empty()) {
+    monitor->emulator_headers_ = {{"Authorization", "Bearer " + emulator_token}};
+  }
   monitor->node_count_ = node_urls.size();
   DEED_RETURN_IF_ERROR(monitor->loop_.RunBlocking([&]() -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(monitor->nodes_,
@@ -131,7 +135,7 @@ Task<Result<HttpResponse>> Monitor::CallEmulator(std::string method, std::string
     co_return MakeError(StatusCode::kInvalidArgument,
                         "the endpoint is unset or is not deed-emulator");
   }
-  co_return co_await emulator_->Send({.method = std::move(method), .target = std::move(target)},
+  co_return co_await emulator_->Send({std::move(method), std::move(target), emulator_headers_},
                                      Cord(std::move(body)), loop_.GetTime() + kTimeout);
 }
 

@@ -35,7 +35,8 @@ class Monitor {
   // `endpoint` may be empty, or a store that is not the emulator.
   static Result<std::unique_ptr<Monitor>> Create(const std::vector<std::string>& node_urls,
                                                  const std::string& token,
-                                                 const std::string& endpoint);
+                                                 const std::string& endpoint,
+                                                 const std::string& emulator_token);
   // Clears the faults that SetFaults set.
   ~Monitor();
 
@@ -55,6 +56,7 @@ class Monitor {
   size_t node_count_ = 0;
   std::unique_ptr<NodePool> nodes_;
   std::unique_ptr<HttpClient> emulator_;
+  HttpHeaders emulator_headers_;
   bool has_faults_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <initializer_list>
+#include <map>
 #include <utility>
 
 namespace deed::bench {
@@ -13,6 +14,8 @@ constexpr double kDollarsPerMillionPuts = 5;
 constexpr double kDollarsPerMillionGets = 0.4;
 // Above this p99, the generator is a visible part of the publish latency.
 constexpr double kMaxHealthyLagMs = 10;
+constexpr double kHistogramBase = 1.01;
+constexpr double kMinHistogramMs = 0.1;
 
 constexpr auto kQuantiles = std::to_array<std::pair<std::string_view, double>>(
     {{"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}, {"max", 1}});
@@ -22,12 +25,26 @@ Json EncodeNumber(std::optional<double> value) {
   return value && std::isfinite(*value) ? Json(std::round(*value * 1e4) / 1e4) : Json();
 }
 
-void AddLatency(Samples& samples, Latency latency, Json& json) {
+// Returns the pairs [n, count] for the non-empty buckets. Bucket n ends at 1.01^n ms.
+Json EncodeHistogram(const std::vector<float>& latencies_ms) {
+  std::map<int64_t, uint64_t> counts;
+  for (const double latency_ms : latencies_ms) {
+    ++counts[std::llround(
+        std::ceil(std::log(std::max(latency_ms, kMinHistogramMs)) / std::log(kHistogramBase)))];
+  }
+  return counts;
+}
+
+void AddLatency(Samples& samples, Latency latency, bool has_histogram, Json& json) {
   const std::string_view name = kLatencyNames[std::to_underlying(latency)];
   json[fmt::format("{}_count", name)] = samples.latencies_ms[std::to_underlying(latency)].size();
   for (const auto& [quantile_name, quantile] : kQuantiles) {
     json[fmt::format("{}_{}_ms", name, quantile_name)] =
         EncodeNumber(samples.GetQuantileMs(latency, quantile));
+  }
+  if (has_histogram) {
+    json[fmt::format("{}_histogram", name)] =
+        EncodeHistogram(samples.latencies_ms[std::to_underlying(latency)]);
   }
 }
 
@@ -101,7 +118,7 @@ std::string FormatLatencyTable(const Json& report) {
 
 }  // namespace
 
-Json EncodeReport(BenchResult& result) {
+Json EncodeReport(BenchResult& result, bool has_histograms) {
   Samples samples = result.statistics.GetMeasuredSamples();
   const auto get_rate = [&](Counter counter) {
     return EncodeNumber(static_cast<double>(samples.GetCount(counter)) / result.duration_s);
@@ -113,7 +130,7 @@ Json EncodeReport(BenchResult& result) {
                {"parts_per_second", get_rate(Counter::kCommittedPart)},
                {"bytes_per_second", get_rate(Counter::kCommittedByte)}};
   for (size_t index = 0; index < kLatencyNames.size(); ++index) {
-    AddLatency(samples, static_cast<Latency>(index), json);
+    AddLatency(samples, static_cast<Latency>(index), has_histograms, json);
   }
   AddCostFields(result, samples, json);
   json["generator_thread_count"] = result.thread_count;
@@ -128,7 +145,7 @@ Json EncodeReport(BenchResult& result) {
   return json;
 }
 
-std::string EncodeTimeline(BenchResult& result) {
+std::string EncodeTimeline(BenchResult& result, bool has_histograms) {
   std::string lines;
   size_t index = 0;
   for (Samples& samples : result.statistics.GetSeconds()) {
@@ -140,11 +157,21 @@ std::string EncodeTimeline(BenchResult& result) {
     }
     for (const Latency latency : {Latency::kPublish, Latency::kSharedPublish, Latency::kMerge,
                                   Latency::kResolve, Latency::kGeneratorLag}) {
-      AddLatency(samples, latency, json);
+      AddLatency(samples, latency, has_histograms, json);
     }
     AddStoreFields(GetStoreIncrease(result, index, index + 1), json);
     lines += FormatJson(json);
     ++index;
+  }
+  return lines;
+}
+
+std::string EncodePublishes(const BenchResult& result) {
+  std::string lines = "start_ms,latency_ms,table,node\n";
+  for (const PublishRecord& publish : result.statistics.GetPublishes()) {
+    lines += fmt::format("{},{},{},{}\n", publish.scheduled_start / 1ms, publish.latency / 1ms,
+                         std::to_underlying(publish.target.table),
+                         std::to_underlying(publish.target.node));
   }
   return lines;
 }

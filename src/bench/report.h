@@ -9,10 +9,13 @@
 namespace deed::bench {
 
 // Reorders the latency samples of `result`.
-Json EncodeReport(BenchResult& result);
+Json EncodeReport(BenchResult& result, bool has_histograms = false);
 
 // Returns one line of JSON for each second of the load. Reorders the latency samples.
-std::string EncodeTimeline(BenchResult& result);
+std::string EncodeTimeline(BenchResult& result, bool has_histograms = false);
+
+// Returns the recorded publishes as CSV.
+std::string EncodePublishes(const BenchResult& result);
 
 // Returns the main fields of a report as text.
 std::string FormatReport(const Json& report);

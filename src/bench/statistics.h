@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "bench/schedule.h"
+#include "bench/topology.h"
 
 namespace deed::bench {
 
@@ -64,6 +65,12 @@ struct Samples {
   std::array<uint64_t, kCounterNames.size()> counts{};
 };
 
+struct PublishRecord {
+  Target target;
+  Duration scheduled_start;  // From the start of the measurement.
+  Duration latency;
+};
+
 // A latency belongs to the second of its scheduled start, and a count to that of its event.
 class Statistics {
  public:
@@ -71,6 +78,7 @@ class Statistics {
 
   // Records the time from `scheduled_start` until now.
   void RecordLatency(Latency latency, TimePoint scheduled_start);
+  void RecordPublish(Target target, TimePoint scheduled_start);
   void Count(Counter counter, uint64_t amount = 1);
 
   void Merge(const Statistics& other);
@@ -81,6 +89,8 @@ class Statistics {
 
   Samples GetMeasuredSamples() const;
 
+  const std::vector<PublishRecord>& GetPublishes() const { return publishes_; }
+
   // Includes the warm-up and everything after the load.
   uint64_t GetTotalCount(Counter counter) const;
 
@@ -90,6 +100,7 @@ class Statistics {
   Schedule schedule_;
   size_t warmup_second_count_;
   std::vector<Samples> buckets_;  // The last one is for the time after the load.
+  std::vector<PublishRecord> publishes_;
 };
 
 }  // namespace deed::bench

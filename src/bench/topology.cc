@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 #include <utility>
 
 namespace deed::bench {
@@ -61,6 +62,35 @@ Target Topology::GetTarget(double position) const {
       std::ranges::upper_bound(cumulative_shares_, position * cumulative_shares_.back()) -
       cumulative_shares_.begin();
   return targets_[std::min(index, targets_.size() - 1)];
+}
+
+void Topology::RestrictTargets(const Shard& shard) {
+  const auto find_start = [&](size_t node) {
+    return std::ranges::lower_bound(targets_, NodeIndex{node}, {}, &Target::node) -
+           targets_.begin();
+  };
+  const ptrdiff_t start = find_start(shard.first_node);
+  const ptrdiff_t end = find_start(shard.first_node + shard.node_count);
+  const double preceding_share = start == 0 ? 0 : cumulative_shares_[start - 1];
+  targets_ = std::vector(targets_.begin() + start, targets_.begin() + end);
+  cumulative_shares_ =
+      std::vector(cumulative_shares_.begin() + start, cumulative_shares_.begin() + end);
+  for (double& share : cumulative_shares_) {
+    share -= preceding_share;
+  }
+}
+
+std::vector<TableIndex> Topology::GetWrittenTables(const Workload& workload) const {
+  std::set<TableIndex> tables;
+  if (workload.clone_fraction > 0 || workload.derive_fraction > 0 || workload.move_fraction > 0) {
+    for (size_t table = 0; table < writers_.size(); ++table) {
+      tables.insert(TableIndex{table});
+    }
+  }
+  for (const Target& target : targets_) {
+    tables.insert(target.table);
+  }
+  return {tables.begin(), tables.end()};
 }
 
 Target Topology::DrawPrivateTarget(Random& random) const {

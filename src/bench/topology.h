@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bench/random.h"
+#include "bench/shard.h"
 #include "bench/workload.h"
 
 namespace deed::bench {
@@ -30,6 +31,17 @@ class Topology {
   // Maps a uniform `position` in [0, 1) to a target, by its share. Targets are ordered by node, so
   // a thread that draws from a subrange connects to few nodes.
   Target GetTarget(double position) const;
+
+  // Removes the targets at other nodes than those of `shard`. Call it at most once.
+  void RestrictTargets(const Shard& shard);
+
+  // Returns the targets' fraction of the whole cluster's load.
+  double GetLoadShare() const {
+    return cumulative_shares_.back() / static_cast<double>(node_count_);
+  }
+
+  // Returns the tables that `workload` can write, starting from the targets.
+  std::vector<TableIndex> GetWrittenTables(const Workload& workload) const;
 
   // Returns a table that is not the shared one, and one of its writers.
   Target DrawPrivateTarget(Random& random) const;

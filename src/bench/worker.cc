@@ -32,9 +32,9 @@ std::future<void> Worker::StartLoad() { return StartPhase(generator_->Run()); }
 std::future<void> Worker::StartVerification() {
   const size_t thread_count = plan_.generator.thread_count;
   std::vector<std::string> namespaces = generator_->GetSnapshotNamespaces();
-  for (size_t table = thread_index_; table < plan_.topology.GetTableCount();
-       table += thread_count) {
-    namespaces.push_back(plan_.topology.GetNamespace(TableIndex{table}));
+  const std::vector<TableIndex> tables = plan_.topology.GetWrittenTables(plan_.generator.workload);
+  for (size_t index = thread_index_; index < tables.size(); index += thread_count) {
+    namespaces.push_back(plan_.topology.GetNamespace(tables[index]));
   }
   const size_t max_read_count =
       (plan_.max_verified_part_count / thread_count) +

@@ -27,6 +27,8 @@ struct BenchArguments {
   std::string faults;
   std::string history_path;
   std::string timeline_path;
+  std::string publishes_path;
+  bool has_histograms = false;
   // Of a cluster that the command starts itself.
   size_t node_count = 3;
   std::string latency_model = "s3";
@@ -129,15 +131,22 @@ Result<ExitCode> RunBenchCommand(const CommonOptions& common, const BenchArgumen
   DEED_RETURN_IF_ERROR(ReadInputFiles(arguments, options));
   std::ofstream history_file;
   std::ofstream timeline_file;
+  std::ofstream publishes_file;
   DEED_RETURN_IF_ERROR(OpenOutput(arguments.history_path, history_file));
   DEED_RETURN_IF_ERROR(OpenOutput(arguments.timeline_path, timeline_file));
+  DEED_RETURN_IF_ERROR(OpenOutput(arguments.publishes_path, publishes_file));
+  options.records_publishes = publishes_file.is_open();
   options.history_file = history_file.is_open() ? &history_file : nullptr;
   DEED_ASSIGN_OR_RETURN(bench::BenchResult result, SelectClusterAndRun(common, arguments, options));
-  const Json report = bench::EncodeReport(result);
+  const Json report = bench::EncodeReport(result, arguments.has_histograms);
   PrintResult(common, report, bench::FormatReport(report));
   if (timeline_file.is_open()) {
-    timeline_file << bench::EncodeTimeline(result);
+    timeline_file << bench::EncodeTimeline(result, arguments.has_histograms);
   }
+  if (publishes_file.is_open()) {
+    publishes_file << bench::EncodePublishes(result);
+  }
+  DEED_RETURN_IF_ERROR(FlushOutput(arguments.publishes_path, publishes_file));
   DEED_RETURN_IF_ERROR(FlushOutput(arguments.history_path, history_file));
   DEED_RETURN_IF_ERROR(FlushOutput(arguments.timeline_path, timeline_file));
   return bench::IsSuccessful(result) ? ExitCode::kSuccess : ExitCode::kFailure;
@@ -189,6 +198,22 @@ void AddLoadOptions(CLI::App& command, BenchArguments& arguments) {
       ->check(CLI::NonNegativeNumber);
   command.add_option("--history", arguments.history_path, "Write the history to this file");
   command.add_option("--timeline", arguments.timeline_path, "Write one JSON line per second");
+  command.add_option("--publishes", arguments.publishes_path, "Write one CSV row per publish");
+}
+
+void AddShardOptions(CLI::App& command, BenchArguments& arguments) {
+  bench::BenchOptions& options = arguments.options;
+  CLI::App& group = *command.add_option_group("Several generators");
+  group.add_option("--first-loaded-node", options.first_loaded_node,
+                   "Index of the first node whose arrivals this process generates");
+  group.add_option("--loaded-nodes", options.loaded_node_count, "Number of such nodes")
+      ->check(CLI::PositiveNumber);
+  group.add_option("--run-name", options.run_name, "Prefix of the namespaces; new in each run");
+  group.add_option("--start-time-ms", options.start_time_ms, "Unix time at which the load starts")
+      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 42));
+  group.add_flag("--histograms", arguments.has_histograms, "Add mergeable latency histograms");
+  group.add_option("--emulator-token", options.emulator_token, "The emulator's secret access key")
+      ->envname("DEED_EMULATOR_TOKEN");
 }
 
 void AddClusterOptions(CLI::App& command, BenchArguments& arguments) {
@@ -214,6 +239,7 @@ void AddBenchCommands(Program& program) {
       "bench", "Generate load, measure latency and cost, and check every answer",
       [arguments](const CommonOptions& common) { return RunBenchCommand(common, *arguments); });
   AddLoadOptions(bench, *arguments);
+  AddShardOptions(bench, *arguments);
   AddClusterOptions(bench, *arguments);
 
   const auto path = std::make_shared<std::string>();
