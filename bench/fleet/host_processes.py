@@ -11,6 +11,16 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 
 
+def read_network_bytes() -> dict[str, int]:
+    """Returns the counters of the busiest interface other than loopback, for each direction."""
+    rows = [line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    rows = [row for row in rows if row[0] != "lo:"]
+    return {
+        direction: max((int(row[column]) for row in rows), default=0)
+        for direction, column in (("received", 1), ("sent", 9))
+    }
+
+
 class HostProcesses:
     def __init__(self, output_directory: Path, environment: dict[str, str]) -> None:
         self._output_directory = output_directory
@@ -52,4 +62,5 @@ class HostProcesses:
                 fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
                 cpu_s[name] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
                 resident_bytes[name] = int(fields[21]) * PAGE_BYTES
-        return json.dumps({"time": time.time(), "cpu_s": cpu_s, "resident_bytes": resident_bytes})
+        sample = {"cpu_s": cpu_s, "resident_bytes": resident_bytes, "network": read_network_bytes()}
+        return json.dumps({"time": time.time(), **sample})

@@ -75,16 +75,21 @@ def compute_usage(directories: list[Path], summaries: list[Json], duration_s: fl
     """Returns the mean cores and the peak memory of each kind of process in the measurement."""
     cores: dict[str, list[float]] = {}
     mebibytes: dict[str, list[float]] = {}
+    network: dict[str, list[float]] = {}
     for directory, summary in zip(directories, summaries, strict=True):
         samples = [json.loads(line) for line in (directory / "usage.jsonl").open()]
         start = summary["measure_start_time"]
         samples = [sample for sample in samples if start <= sample["time"] <= start + duration_s]
+        elapsed_s = samples[-1]["time"] - samples[0]["time"]
+        for direction, byte_count in samples[-1]["network"].items():
+            rate = (byte_count - samples[0]["network"][direction]) / elapsed_s
+            network.setdefault(direction, []).append(rate / 1e6)
         for name in samples[-1]["cpu_s"]:
             values = [sample["cpu_s"].get(name, 0) for sample in samples]
             # A restart resets the count.
             cpu_s = sum(max(0, b - a) for a, b in zip(values, values[1:], strict=False))
             kind = name.partition("-")[0]
-            cores.setdefault(kind, []).append(cpu_s / (samples[-1]["time"] - samples[0]["time"]))
+            cores.setdefault(kind, []).append(cpu_s / elapsed_s)
             if peak := max(sample["resident_bytes"].get(name, 0) for sample in samples):
                 mebibytes.setdefault(kind, []).append(peak / 2**20)
     return {
@@ -92,7 +97,7 @@ def compute_usage(directories: list[Path], summaries: list[Json], duration_s: fl
             kind: {"median": round(statistics.median(values), 2), "max": round(max(values), 2)}
             for kind, values in table.items()
         }
-        for unit, table in (("cores", cores), ("resident_mib", mebibytes))
+        for unit, table in (("cores", cores), ("resident_mib", mebibytes), ("network_mb_s", network))
     }
 
 
