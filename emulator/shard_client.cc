@@ -8,9 +8,9 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxConnectionsPerShard = 4096;
+constexpr size_t kMaxConnectionsPerShard = 512;
 // Also the time for which a reply that the owner dropped occupies a connection.
-constexpr Duration kCallTimeout = 120s;
+constexpr Duration kCallTimeout = 30s;
 
 }  // namespace
 

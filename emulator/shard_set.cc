@@ -15,7 +15,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr size_t kGroupSuffixBytes = 2;
+constexpr size_t kGroupSuffixBytes = 3;
 constexpr size_t kMaxCallBytes = size_t{4} << 20;
 
 std::string_view GetGroup(std::string_view key) {
@@ -31,6 +31,13 @@ Cord EncodeMessage(const Json& message) {
 
 Json DecodeMessage(const Cord& bytes) {
   return Json::from_cbor(std::string(bytes), /*strict=*/true, /*allow_exceptions=*/false);
+}
+
+Json EncodeShard(std::optional<ShardIndex> shard) { return shard ? Json(*shard) : Json(); }
+
+std::optional<ShardIndex> DecodeShard(const Json& json, size_t shard_count) {
+  return json.is_null() ? std::nullopt
+                        : std::optional(ShardIndex{json.get<size_t>() % shard_count});
 }
 
 Json EncodePage(const ObjectPage& page) {
@@ -82,26 +89,28 @@ ShardSet::ShardSet(ShardOptions options, const std::string& token, StoreModel& m
       buckets_(buckets) {}
 
 std::optional<ShardIndex> ShardSet::FindCachedOwner(std::string_view key) {
-  const std::scoped_lock lock(mutex_);
-  const auto position = owners_.find(ToAbslView(GetGroup(key)));
-  return position == owners_.end() ? std::nullopt : std::optional(position->second);
+  return AssignOwner(GetGroup(key), std::nullopt);
 }
 
-Task<Result<ShardIndex>> ShardSet::GetOwner(EventLoop& loop, std::string_view key) {
+Task<Result<ShardIndex>> ShardSet::GetOwner(EventLoop& loop, std::string_view key,
+                                            bool may_create) {
   if (const std::optional<ShardIndex> owner = FindCachedOwner(key)) {
     co_return *owner;
   }
   const std::string_view group = GetGroup(key);
+  const ShardIndex local{options_.index};
   const ShardIndex directory{ComputeCrc32c(group) % size()};
-  const bool is_full =
-      std::cmp_greater(model_.statistics().GetTotal().stored_bytes, options_.max_local_bytes);
-  ShardIndex candidate = is_full ? directory : ShardIndex{options_.index};
-  if (!IsLocal(directory)) {
-    const Json arguments = {{"group", group}, {"candidate", candidate}};
-    DEED_CO_ASSIGN_OR_RETURN(const Json owner, co_await Call(loop, directory, "assign", arguments));
-    candidate = owner.get<ShardIndex>();
+  std::optional<ShardIndex> candidate;
+  if (may_create) {
+    const int64_t stored_bytes = model_.statistics().GetTotal().stored_bytes;
+    candidate = std::cmp_greater(stored_bytes, options_.max_local_bytes) ? directory : local;
   }
-  co_return AssignOwner(group, candidate);
+  if (directory != local) {
+    const Json arguments = {{"group", group}, {"candidate", EncodeShard(candidate)}};
+    DEED_CO_ASSIGN_OR_RETURN(const Json owner, co_await Call(loop, directory, "assign", arguments));
+    candidate = DecodeShard(owner, size());
+  }
+  co_return AssignOwner(group, candidate).value_or(local);
 }
 
 Task<Result<S3ListPage>> ShardSet::ListObjects(const S3Request& request, ShardIndex shard,
@@ -137,9 +146,12 @@ Task<> ShardSet::ServeCall(HttpExchange& exchange) {
   std::ignore = co_await exchange.Respond(std::move(response));
 }
 
-ShardIndex ShardSet::AssignOwner(std::string_view group, ShardIndex candidate) {
+std::optional<ShardIndex> ShardSet::AssignOwner(std::string_view group,
+                                                std::optional<ShardIndex> candidate) {
   const std::scoped_lock lock(mutex_);
-  return owners_.try_emplace(ToAbslView(group), candidate).first->second;
+  const auto position = candidate ? owners_.try_emplace(ToAbslView(group), *candidate).first
+                                  : owners_.find(ToAbslView(group));
+  return position == owners_.end() ? std::nullopt : std::optional(position->second);
 }
 
 Task<Result<Json>> ShardSet::Call(EventLoop& loop, ShardIndex shard, std::string name,
@@ -160,8 +172,8 @@ Task<Result<Json>> ShardSet::Call(EventLoop& loop, ShardIndex shard, std::string
 
 Result<Json> ShardSet::ExecuteCall(std::string_view name, const Json& arguments) try {
   if (name == "assign") {
-    const ShardIndex candidate{arguments.at("candidate").get<size_t>() % size()};
-    return Json(AssignOwner(arguments.at("group").get<std::string>(), candidate));
+    return EncodeShard(AssignOwner(arguments.at("group").get<std::string>(),
+                                   DecodeShard(arguments.at("candidate"), size())));
   }
   DEED_ASSIGN_OR_RETURN(auto table, buckets_.FindBucket(arguments.at("bucket")));
   if (name == "list") {

@@ -29,7 +29,7 @@ struct ShardOptions {
   uint64_t max_local_bytes = std::numeric_limits<uint64_t>::max();
 };
 
-// A key group is the keys that differ only in their last two bytes. The first request for a group
+// A key group is the keys that differ only in their last three bytes. The first write to a group
 // makes its own shard the owner, so a writer's bytes stay on its machine. The group's directory
 // shard, selected by hash, arbitrates, and an owner never changes. So all requests for a key are
 // applied to one table, and each key is linearizable. Thread-safe.
@@ -44,7 +44,10 @@ class ShardSet {
   ShardClient& client() { return *client_; }
 
   std::optional<ShardIndex> FindCachedOwner(std::string_view key);
-  Task<Result<ShardIndex>> GetOwner(EventLoop& loop, std::string_view key);
+
+  // Returns this shard for a group without an owner, unless `may_create`, which assigns one. The
+  // key was absent at the time of that lookup, and this shard's table says the same.
+  Task<Result<ShardIndex>> GetOwner(EventLoop& loop, std::string_view key, bool may_create);
 
   // These act on another shard's table at once, with no latency, fault or request count.
   Task<Result<S3ListPage>> ListObjects(const S3Request& request, ShardIndex shard,
@@ -60,7 +63,8 @@ class ShardSet {
            BucketRegistry& buckets);
 
   // Returns the owner of `group`, which becomes `candidate` if it has none.
-  ShardIndex AssignOwner(std::string_view group, ShardIndex candidate);
+  std::optional<ShardIndex> AssignOwner(std::string_view group,
+                                        std::optional<ShardIndex> candidate);
   Task<Result<nlohmann::json>> Call(EventLoop& loop, ShardIndex shard, std::string name,
                                     nlohmann::json arguments);
   Result<nlohmann::json> ExecuteCall(std::string_view name, const nlohmann::json& arguments);

@@ -51,7 +51,8 @@ Task<Result<std::vector<DeleteFailure>>> ShardedBackend::DeleteObjects(
   EventLoop& loop = request.exchange.GetLoop();
   std::vector<std::vector<std::string>> keys_by_shard(shards_.size());
   const auto add_key = [&](size_t index) -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(const ShardIndex owner, co_await shards_.GetOwner(loop, keys[index]));
+    DEED_CO_ASSIGN_OR_RETURN(const ShardIndex owner,
+                             co_await shards_.GetOwner(loop, keys[index], /*may_create=*/false));
     if (!shards_.IsLocal(owner)) {
       keys_by_shard[std::to_underlying(owner)].push_back(keys[index]);
     }
@@ -99,8 +100,10 @@ Task<Result<std::optional<ShardIndex>>> ShardedBackend::FindRemoteOwner(
   if (!owner || !shards_.IsLocal(*owner)) {
     // An unauthenticated request must neither assign an owner nor get its body buffered.
     EventLoop& loop = exchange.GetLoop();
-    DEED_CO_RETURN_IF_ERROR(AuthenticateRequest(*this, head, target, loop.GetWallTimeMs()).status());
-    DEED_CO_ASSIGN_OR_RETURN(owner, co_await shards_.GetOwner(loop, resource.key));
+    DEED_CO_RETURN_IF_ERROR(
+        AuthenticateRequest(*this, head, target, loop.GetWallTimeMs()).status());
+    const bool may_create = head.method == "PUT" || head.method == "POST";
+    DEED_CO_ASSIGN_OR_RETURN(owner, co_await shards_.GetOwner(loop, resource.key, may_create));
   }
   co_return shards_.IsLocal(*owner) ? std::nullopt : owner;
 }

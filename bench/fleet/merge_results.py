@@ -81,7 +81,7 @@ def compute_usage(directories: list[Path], summaries: list[Json], duration_s: fl
         start = summary["measure_start_time"]
         samples = [sample for sample in samples if start <= sample["time"] <= start + duration_s]
         elapsed_s = samples[-1]["time"] - samples[0]["time"]
-        for direction, byte_count in samples[-1]["network"].items():
+        for direction, byte_count in samples[-1].get("network", {}).items():
             rate = (byte_count - samples[0]["network"][direction]) / elapsed_s
             network.setdefault(direction, []).append(rate / 1e6)
         for name in samples[-1]["cpu_s"]:
