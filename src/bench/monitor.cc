@@ -61,8 +61,8 @@ Result<std::unique_ptr<Monitor>> Monitor::Create(const std::vector<std::string>&
   }
   monitor->node_count_ = node_urls.size();
   DEED_RETURN_IF_ERROR(monitor->loop_.RunBlocking([&]() -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(monitor->nodes_,
-                             NodePool::Create(monitor->loop_, node_urls, token, 1));
+    DEED_CO_ASSIGN_OR_RETURN(
+        monitor->nodes_, NodePool::Create(monitor->loop_, node_urls, token, 1, node_urls.size()));
     if (!endpoint.empty()) {
       DEED_CO_ASSIGN_OR_RETURN(monitor->emulator_,
                                HttpClient::Create(monitor->loop_, {.base_url = endpoint}));

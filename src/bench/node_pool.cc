@@ -32,10 +32,12 @@ Json ParseBody(const HttpResponse& response) {
 
 Result<std::unique_ptr<NodePool>> NodePool::Create(EventLoop& loop,
                                                    const std::vector<std::string>& urls,
-                                                   const std::string& token, size_t thread_count) {
+                                                   const std::string& token, size_t thread_count,
+                                                   size_t loaded_node_count) {
   auto pool = std::make_unique<NodePool>(loop);
   pool->token_ = token;
-  pool->max_connection_count_ = GetConnectionLimit(urls.size(), thread_count);
+  pool->max_connection_count_ =
+      GetConnectionLimit(std::min(urls.size(), 2 * loaded_node_count), thread_count);
   for (const std::string& url : urls) {
     DEED_ASSIGN_OR_RETURN(
         pool->nodes_.emplace_back().client,

@@ -18,9 +18,11 @@ Json ParseBody(const HttpResponse& response);
 class NodePool {
  public:
   // `token` may be empty. The pools of `thread_count` threads share the limit on open files.
+  // Only `loaded_node_count` nodes get more than occasional requests.
   static Result<std::unique_ptr<NodePool>> Create(EventLoop& loop,
                                                   const std::vector<std::string>& urls,
-                                                  const std::string& token, size_t thread_count);
+                                                  const std::string& token, size_t thread_count,
+                                                  size_t loaded_node_count);
 
   explicit NodePool(EventLoop& loop) : loop_(loop), probes_(loop) {}
 

@@ -10,7 +10,9 @@ Worker::Worker(const RunPlan& plan, size_t thread_index)
     : plan_(plan), thread_index_(thread_index) {
   loop_.RunBlocking([this]() -> Task<> {
     client_ = std::make_unique<Client>(
-        loop_, *NodePool::Create(loop_, plan_.node_urls, plan_.token, plan_.generator.thread_count),
+        loop_,
+        *NodePool::Create(loop_, plan_.node_urls, plan_.token, plan_.generator.thread_count,
+                          plan_.client.shard.node_count),
         plan_.client);
     generator_ =
         std::make_unique<Generator>(*client_, plan_.topology, plan_.generator, thread_index_);
