@@ -6,10 +6,13 @@
 #include <utility>
 
 #include "catalog/queries.h"
+#include "node/binding.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
+
+constexpr Duration kBindingReadTimeout = 1s;
 
 size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
 
@@ -38,10 +41,9 @@ Leader::Leader(NodeContext& context, LogId log, Revision<pb::Head> head, Epoch m
       min_epoch_(min_epoch),
       writer_(context.pool, log, context.tuning.log),
       head_(context.pool, writer_, context.tuning.log, std::move(head),
-            [this](const pb::NamespaceTerm& request) {
-              RequestRelease(request.namespace_name(), request.term());
-            }),
-      large_append_(context.runtime) {}
+            std::bind_front(&Leader::HandleHeadRequest, this)),
+      large_append_(context.runtime),
+      deferred_releases_(context.runtime) {}
 
 LedNamespacePointer Leader::Find(std::string_view name) const {
   const auto entry = namespaces_.find(name);
@@ -184,6 +186,40 @@ Epoch Leader::LimitEpoch(Epoch epoch) const {
 std::vector<LedNamespacePointer> Leader::TakeAdoptedTerms() {
   first_adoption_time_ = kNoDeadline;
   return std::exchange(adopted_terms_, {});
+}
+
+void Leader::HandleHeadRequest(const pb::NamespaceTerm& request) {
+  const LedNamespacePointer led = Find(request.namespace_name());
+  if (led != nullptr && led->term == request.term() &&
+      !std::exchange(led->is_release_deferred, true)) {
+    deferred_releases_.Spawn(ReleaseIfStillClaimed(led));
+  }
+}
+
+// The requester seals a log that stands still, so only an advancing log can afford the delay.
+Task<> Leader::ReleaseIfStillClaimed(LedNamespacePointer led) {
+  Runtime& runtime = context_.runtime;
+  const TimePoint release_time = runtime.GetTime() + context_.tuning.busy_release_delay;
+  const auto get_wait_end = [&] {
+    const Duration max_send_gap = 2 * context_.pool.control_writes.latency.median();
+    return std::min(release_time, writer_.last_send_time() + max_send_gap);
+  };
+  const bool is_deferred = runtime.GetTime() < get_wait_end();
+  while (runtime.GetTime() < get_wait_end()) {
+    co_await SleepUntil(get_wait_end());
+  }
+  bool is_withdrawn = false;
+  if (is_deferred) {
+    const Result<BindingRevision> binding =
+        co_await ReadBinding(context_.pool, led->name, runtime.GetTime() + kBindingReadTimeout);
+    is_withdrawn = binding.ok() && binding->value.claimant_log_id() == 0;
+  }
+  led->is_release_deferred = false;
+  if (is_withdrawn) {
+    runtime.Count<"node.release_requests_dismissed">();
+  } else {
+    RequestRelease(led->name, led->term);
+  }
 }
 
 void Leader::ReleaseIfUnlocked(LedNamespace& led) {

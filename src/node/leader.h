@@ -36,6 +36,7 @@ struct LedNamespace {
   int lock_count = 0;
   bool is_release_requested = false;
   bool is_released = false;
+  bool is_release_deferred = false;
 };
 
 using LedNamespacePointer = std::shared_ptr<LedNamespace>;
@@ -110,6 +111,8 @@ class Leader {
  private:
   Task<> RunLargeAppend(std::move_only_function<Record()> plan);
   void ApplyChange(const pb::Change& change, const pb::Slot& slot);
+  void HandleHeadRequest(const pb::NamespaceTerm& request);
+  Task<> ReleaseIfStillClaimed(LedNamespacePointer led);
   void ReleaseIfUnlocked(LedNamespace& led);
 
   NodeContext& context_;
@@ -128,6 +131,7 @@ class Leader {
   LogWriter writer_;
   HeadMonitor head_;
   TaskScope large_append_;
+  TaskScope deferred_releases_;
 };
 
 using LeaderPointer = std::shared_ptr<Leader>;

@@ -44,9 +44,10 @@ NamespaceReader::NamespaceReader(NodeContext& context, OwnLog& own_log, PeerClie
 
 Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint deadline) {
   PeerRequest peer_request{std::move(request)};
-  Backoff backoff(context_.runtime, 2ms);
+  const TimePoint start_time = context_.runtime.GetTime();
+  Backoff backoff(context_.runtime, 10ms, 200ms);
   while (true) {
-    Result<pb::Reply> reply = co_await QueryOnce(peer_request, deadline);
+    Result<pb::Reply> reply = co_await QueryOnce(peer_request, start_time, deadline);
     const Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
     if (error.ok()) {
       co_return reply;
@@ -94,7 +95,8 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadAllParts(std::string
   co_return std::vector<PartPointer>(parts.begin(), parts.end());
 }
 
-Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoint deadline) {
+Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoint start_time,
+                                                   TimePoint deadline) {
   const std::string& name = request.message.namespace_name();
   if (context_.options.mode == NodeMode::kReadOnly) {
     co_return co_await QueryStore(request.message, deadline);
@@ -121,7 +123,24 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
       co_return std::move(*reply);
     }
   }
+  if (!IsStoreReadDue(name, binding.value, start_time, deadline)) {
+    context_.runtime.Count<"node.reads_delayed">();
+    co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer", address);
+  }
   co_return co_await QueryStore(request.message, deadline);
+}
+
+bool NamespaceReader::IsStoreReadDue(const std::string& name, const pb::Binding& binding,
+                                     TimePoint start_time, TimePoint deadline) const {
+  const bool is_claimed = binding.claimant_log_id() != 0;
+  if (context_.options.mode != NodeMode::kServer || loaders_.contains(name) ||
+      (binding.peer_address() == context_.peer_address && !is_claimed)) {
+    return true;
+  }
+  const Duration delay =
+      is_claimed ? context_.tuning.claimed_read_delay : context_.tuning.store_read_delay;
+  return context_.runtime.GetTime() - start_time >=
+         std::min(delay, (deadline - start_time) * 3 / 4);
 }
 
 Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, PeerRequest& request,

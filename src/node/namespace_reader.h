@@ -35,7 +35,9 @@ class NamespaceReader {
     TimePoint last_use_time;
   };
 
-  Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
+  Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint start_time, TimePoint deadline);
+  bool IsStoreReadDue(const std::string& name, const pb::Binding& binding, TimePoint start_time,
+                      TimePoint deadline) const;
   Task<std::optional<pb::Reply>> AskLeader(std::string address, PeerRequest& request,
                                            TimePoint deadline);
   Task<Result<pb::Reply>> QueryStore(const pb::Request& request, TimePoint deadline);

@@ -25,6 +25,14 @@ struct NodeTuning {
   Duration stall_grace = 4s;
   // A leader whose log advances is sealed only if it ignores a release request for this long.
   Duration max_release_wait = 20s;
+  // A busy leader answers a release request in its head after this delay, and only if the claim
+  // still stands. So one writer's lost packets do not move a table that hundreds of nodes write.
+  Duration busy_release_delay = 2s;
+  // A server whose read finds no leader retries for this long before it loads the namespace from
+  // the store, and for `claimed_read_delay` while a takeover is claimed. Otherwise every reader
+  // of a table would load it at the same moment.
+  Duration store_read_delay = 500ms;
+  Duration claimed_read_delay = 3s;
   // How long a node waits for another node's takeover before it starts its own.
   Duration claim_timeout = 1500ms;
 

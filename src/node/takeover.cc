@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -15,6 +16,8 @@ using StepResult = Result<std::optional<Takeover::Leadership>>;
 
 constexpr Duration kStepTimeout = 30s;
 constexpr Duration kPollInterval = 40ms;
+// Hundreds of nodes may wait for one claim, and all bindings share a store prefix.
+constexpr Duration kClaimPollInterval = 120ms;
 // A leader needs a head read and a write to answer a release request.
 constexpr int kGraceRoundTrips = 3;
 
@@ -87,13 +90,13 @@ Task<StepResult> Takeover::Step(TimePoint deadline) {
   // A node that loses its claim continues. Otherwise, if a takeover is slower than `claim_timeout`,
   // nodes would displace one another for ever.
   watch_.has_claimed = watch_.has_claimed || claimant == leader->log().value;
-  if (!binding_->exists() || is_bound_here || watch_.has_claimed) {
+  if (!binding_->exists() || is_bound_here || (watch_.has_claimed && claimant != 0)) {
     co_return co_await Contest(leader, health, deadline);
   }
   if (claimant != 0 &&
       context_.runtime.GetTime() < watch_.claim_seen_time + context_.tuning.claim_timeout) {
     binding_.reset();
-    co_await Pause();
+    co_await Pause(kClaimPollInterval);
   } else {
     DEED_CO_RETURN_IF_ERROR(co_await ReplaceClaim(claimant, leader->log().value, deadline));
   }
@@ -110,7 +113,10 @@ Task<StepResult> Takeover::Contest(LeaderPointer leader, LeaderHealth health, Ti
     DEED_CO_RETURN_IF_ERROR(co_await AskForRelease(health, deadline));
   }
   const TimePoint refresh_start_time = context_.runtime.GetTime();
-  DEED_CO_RETURN_IF_ERROR(co_await loader_.Refresh(deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_loaded, co_await LoadUnlessRecovered(health, deadline));
+  if (!is_loaded) {
+    co_return Continue();
+  }
   binding_ = loader_.binding();
   if (GetCurrentTerm(binding_->value).term() != watch_.term) {
     co_return Continue();
@@ -123,7 +129,7 @@ Task<StepResult> Takeover::Contest(LeaderPointer leader, LeaderHealth health, Ti
   }
   if (!loader_.IsTermEnded()) {
     if (is_own_log || !IsSealDue(health, refresh_start_time)) {
-      co_await Pause();
+      co_await Pause(kPollInterval);
       co_return Continue();
     }
     if (loader_.GetCurrentView().head.state() == pb::Head::OPEN) {
@@ -179,6 +185,22 @@ Task<Takeover::LeaderHealth> Takeover::ProbeLeader(TimePoint deadline) {
   }
   co_return reply.ok() && reply->code() == pb::Reply::OK ? LeaderHealth::kServing
                                                          : LeaderHealth::kAbsent;
+}
+
+// Returns false if an absent leader serves again first. Loading a large namespace takes longer than
+// the leader waits for the claim to be withdrawn.
+Task<Result<bool>> Takeover::LoadUnlessRecovered(LeaderHealth health, TimePoint deadline) {
+  Runtime& runtime = context_.runtime;
+  TaskScope scope(runtime);
+  const Future<Status> load = SpawnFuture(scope, loader_.Refresh(deadline));
+  while (!co_await load.Wait(runtime.GetTime() + context_.tuning.ping_timeout)) {
+    if (health == LeaderHealth::kAbsent && !must_lead_ &&
+        co_await ProbeLeader(deadline) == LeaderHealth::kServing) {
+      co_return false;
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(load.Get());
+  co_return true;
 }
 
 Task<Status> Takeover::ReplaceClaim(uint64_t old_log_id, uint64_t new_log_id, TimePoint deadline) {
@@ -239,8 +261,8 @@ bool Takeover::IsSealDue(LeaderHealth health, TimePoint refresh_start_time) {
          refresh_start_time >= *watch_.request_time + tuning.max_release_wait;
 }
 
-Task<> Takeover::Pause() {
-  co_await Sleep(context_.runtime, context_.runtime.AddJitter(kPollInterval));
+Task<> Takeover::Pause(Duration interval) {
+  co_await Sleep(context_.runtime, context_.runtime.AddJitter(interval));
 }
 
 }  // namespace deed

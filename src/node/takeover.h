@@ -56,10 +56,11 @@ class Takeover {
   Task<Result<std::optional<Leadership>>> Bind(LeaderPointer leader, TimePoint deadline);
 
   Task<LeaderHealth> ProbeLeader(TimePoint deadline);
+  Task<Result<bool>> LoadUnlessRecovered(LeaderHealth health, TimePoint deadline);
   Task<Status> ReplaceClaim(uint64_t old_log_id, uint64_t new_log_id, TimePoint deadline);
   Task<Status> AskForRelease(LeaderHealth health, TimePoint deadline);
   bool IsSealDue(LeaderHealth health, TimePoint refresh_start_time);
-  Task<> Pause();
+  Task<> Pause(Duration interval);
 
   NodeContext& context_;
   OwnLog& own_log_;

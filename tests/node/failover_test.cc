@@ -90,6 +90,27 @@ TEST_P(FailoverTest, BothHalvesOfAPartitionCommitWithoutASeal) {
   EXPECT_EQ(GetSealCount(), 0);
 }
 
+TEST_P(FailoverTest, ShortLinkFailureOfOneWriterMovesNoNamespace) {
+  const BackgroundLoad load(peer, "shared");
+  const BackgroundLoad other_load(other_peer, "shared");
+  WarmUp();
+  cluster.network().SetLink("peer", "leader", sim::LinkState::kDropping);
+  cluster.scheduler().RunFor(1s);
+  cluster.network().RestoreLinks();
+  cluster.scheduler().RunFor(10s);
+  EXPECT_EQ(cluster.GetCounters()["node.claims_withdrawn"], 1);
+  EXPECT_THAT(leader.core().GetStatus().led_namespaces, ::testing::ElementsAre("shared"));
+  EXPECT_LT(other_load.max_latency(), 1s);
+}
+
+TEST_P(FailoverTest, ReaderWaitsForATakeoverInsteadOfLoadingTheNamespace) {
+  const BackgroundLoad load(peer, "shared");
+  WarmUp();
+  cluster.CrashNode(leader);
+  EXPECT_THAT(ListNames(other_peer, "shared"), ::testing::Contains("first"));
+  EXPECT_EQ(cluster.GetCounters()["node.reads_from_store"], 0);
+}
+
 TEST_P(FailoverTest, PeerTakesOverFromALeaderThatCannotReachTheStore) {
   const BackgroundLoad load(peer, "shared");
   WarmUp();
