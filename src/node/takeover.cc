@@ -17,7 +17,7 @@ using StepResult = Result<std::optional<Takeover::Leadership>>;
 constexpr Duration kStepTimeout = 30s;
 constexpr Duration kPollInterval = 40ms;
 // Hundreds of nodes may wait for one claim, and all bindings share a store prefix.
-constexpr Duration kClaimPollInterval = 120ms;
+constexpr Duration kClaimPollInterval = 60ms;
 // A leader needs a head read and a write to answer a release request.
 constexpr int kGraceRoundTrips = 3;
 
@@ -190,17 +190,18 @@ Task<Takeover::LeaderHealth> Takeover::ProbeLeader(TimePoint deadline) {
 // Returns false if an absent leader serves again first. Loading a large namespace takes longer than
 // the leader waits for the claim to be withdrawn.
 Task<Result<bool>> Takeover::LoadUnlessRecovered(LeaderHealth health, TimePoint deadline) {
-  Runtime& runtime = context_.runtime;
-  TaskScope scope(runtime);
-  const Future<Status> load = SpawnFuture(scope, loader_.Refresh(deadline));
-  while (!co_await load.Wait(runtime.GetTime() + context_.tuning.ping_timeout)) {
-    if (health == LeaderHealth::kAbsent && !must_lead_ &&
-        co_await ProbeLeader(deadline) == LeaderHealth::kServing) {
-      co_return false;
-    }
-  }
-  DEED_CO_RETURN_IF_ERROR(load.Get());
-  co_return true;
+  const auto load = [&]() -> Task<Result<bool>> {
+    DEED_CO_RETURN_IF_ERROR(co_await loader_.Refresh(deadline));
+    co_return true;
+  };
+  const auto wait_for_recovery = [&]() -> Task<Result<bool>> {
+    do {
+      co_await Sleep(context_.runtime, context_.tuning.ping_timeout);
+    } while (health != LeaderHealth::kAbsent || must_lead_ ||
+             co_await ProbeLeader(deadline) != LeaderHealth::kServing);
+    co_return false;
+  };
+  co_return co_await Race(context_.runtime, load(), wait_for_recovery());
 }
 
 Task<Status> Takeover::ReplaceClaim(uint64_t old_log_id, uint64_t new_log_id, TimePoint deadline) {
