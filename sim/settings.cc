@@ -80,6 +80,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.stall_grace, 100ms, 4s);
   VaryDuration(random, tuning.max_release_wait, 500ms, 10s);
   VaryDuration(random, tuning.busy_release_delay, 1ms, 2s);
+  VaryDuration(random, tuning.serving_release_delay, 1ms, 5s);
   VaryDuration(random, tuning.store_read_delay, 1ms, 500ms);
   VaryDuration(random, tuning.claimed_read_delay, 1ms, 3s);
   VaryDuration(random, tuning.claim_timeout, 1ms, 2s);

@@ -148,6 +148,9 @@ Task<pb::Reply> Executor::ServeDecoded(Cord bytes) {
       co_return MakeErrorReply(status);
     }
   }
+  if (const LedNamespacePointer led = own_log_.Find(name)) {
+    led->last_peer_request_time = context_.runtime.GetTime();
+  }
   co_return co_await Serve(*request, deadline);
 }
 

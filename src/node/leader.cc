@@ -199,9 +199,13 @@ void Leader::HandleHeadRequest(const pb::NamespaceTerm& request) {
 // The requester seals a log that stands still, so only an advancing log can afford the delay.
 Task<> Leader::ReleaseIfStillClaimed(LedNamespacePointer led) {
   Runtime& runtime = context_.runtime;
-  const TimePoint release_time = runtime.GetTime() + context_.tuning.busy_release_delay;
+  const NodeTuning& tuning = context_.tuning;
+  const TimePoint start_time = runtime.GetTime();
   const auto get_wait_end = [&] {
     const Duration max_send_gap = 2 * context_.pool.control_writes.latency.median();
+    const TimePoint release_time =
+        std::min(start_time + tuning.serving_release_delay,
+                 std::max(start_time, led->last_peer_request_time) + tuning.busy_release_delay);
     return std::min(release_time, writer_.last_send_time() + max_send_gap);
   };
   const bool is_deferred = runtime.GetTime() < get_wait_end();

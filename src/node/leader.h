@@ -37,6 +37,7 @@ struct LedNamespace {
   bool is_release_requested = false;
   bool is_released = false;
   bool is_release_deferred = false;
+  TimePoint last_peer_request_time = TimePoint::min();
 };
 
 using LedNamespacePointer = std::shared_ptr<LedNamespace>;

@@ -12,6 +12,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxLoaderCount = 256;
+constexpr size_t kMaxOutageCount = 100'000;
 constexpr Duration kLoaderIdleTimeout = 30s;
 // After this, the read goes to the store, which this node may reach although the leader does not.
 constexpr Duration kLeaderTimeout = 5s;
@@ -44,10 +45,9 @@ NamespaceReader::NamespaceReader(NodeContext& context, OwnLog& own_log, PeerClie
 
 Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint deadline) {
   PeerRequest peer_request{std::move(request)};
-  const TimePoint start_time = context_.runtime.GetTime();
   Backoff backoff(context_.runtime, 10ms, 200ms);
   while (true) {
-    Result<pb::Reply> reply = co_await QueryOnce(peer_request, start_time, deadline);
+    Result<pb::Reply> reply = co_await QueryOnce(peer_request, deadline);
     const Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
     if (error.ok()) {
       co_return reply;
@@ -95,8 +95,7 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadAllParts(std::string
   co_return std::vector<PartPointer>(parts.begin(), parts.end());
 }
 
-Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoint start_time,
-                                                   TimePoint deadline) {
+Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoint deadline) {
   const std::string& name = request.message.namespace_name();
   if (context_.options.mode == NodeMode::kReadOnly) {
     co_return co_await QueryStore(request.message, deadline);
@@ -123,24 +122,30 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
       co_return std::move(*reply);
     }
   }
-  if (!IsStoreReadDue(name, binding.value, start_time, deadline)) {
+  if (!IsStoreReadDue(name, binding.value)) {
     context_.runtime.Count<"node.reads_delayed">();
     co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer", address);
   }
   co_return co_await QueryStore(request.message, deadline);
 }
 
-bool NamespaceReader::IsStoreReadDue(const std::string& name, const pb::Binding& binding,
-                                     TimePoint start_time, TimePoint deadline) const {
+bool NamespaceReader::IsStoreReadDue(const std::string& name, const pb::Binding& binding) {
   const bool is_claimed = binding.claimant_log_id() != 0;
-  if (context_.options.mode != NodeMode::kServer || loaders_.contains(name) ||
+  if (context_.options.mode != NodeMode::kServer ||
       (binding.peer_address() == context_.peer_address && !is_claimed)) {
     return true;
   }
-  const Duration delay =
-      is_claimed ? context_.tuning.claimed_read_delay : context_.tuning.store_read_delay;
-  return context_.runtime.GetTime() - start_time >=
-         std::min(delay, (deadline - start_time) * 3 / 4);
+  if (outages_.size() >= kMaxOutageCount) {
+    outages_.clear();
+  }
+  const TimePoint now = context_.runtime.GetTime();
+  Outage& outage = outages_[name];
+  if (outage.term != GetCurrentTerm(binding).term()) {
+    outage = {GetCurrentTerm(binding).term(), now};
+  }
+  const NodeTuning& tuning = context_.tuning;
+  return now - outage.start_time >=
+         (is_claimed ? tuning.claimed_read_delay : tuning.store_read_delay);
 }
 
 Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, PeerRequest& request,
@@ -149,6 +154,7 @@ Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, P
       address, request, std::min(deadline, context_.runtime.GetTime() + kLeaderTimeout));
   if (reply.ok() && reply->code() != pb::Reply::NOT_LEADER &&
       !IsTransient(GetReplyError(*reply).code())) {
+    outages_.erase(request.message.namespace_name());
     co_return std::move(*reply);
   }
   directory_.ForgetRoute(request.message.namespace_name(), address);

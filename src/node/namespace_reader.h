@@ -30,14 +30,19 @@ class NamespaceReader {
                                                       TimePoint deadline);
 
  private:
+  // The period since the leader of a term last answered a read.
+  struct Outage {
+    uint64_t term = 0;
+    TimePoint start_time;
+  };
+
   struct CachedLoader {
     std::shared_ptr<NamespaceLoader> loader;
     TimePoint last_use_time;
   };
 
-  Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint start_time, TimePoint deadline);
-  bool IsStoreReadDue(const std::string& name, const pb::Binding& binding, TimePoint start_time,
-                      TimePoint deadline) const;
+  Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
+  bool IsStoreReadDue(const std::string& name, const pb::Binding& binding);
   Task<std::optional<pb::Reply>> AskLeader(std::string address, PeerRequest& request,
                                            TimePoint deadline);
   Task<Result<pb::Reply>> QueryStore(const pb::Request& request, TimePoint deadline);
@@ -50,6 +55,7 @@ class NamespaceReader {
   LogTailCache& tails_;
   LeaderDirectory& directory_;
   std::map<std::string, CachedLoader> loaders_;
+  std::map<std::string, Outage> outages_;
   TaskScope evictor_;
 };
 

@@ -28,11 +28,13 @@ struct NodeTuning {
   // A busy leader answers a release request in its head after this delay, and only if the claim
   // still stands. So one writer's lost packets do not move a table that hundreds of nodes write.
   Duration busy_release_delay = 2s;
-  // A server whose read finds no leader retries for this long before it loads the namespace from
-  // the store, and for `claimed_read_delay` while a takeover is claimed. Otherwise every reader
-  // of a table would load it at the same moment.
+  // The same while other nodes still forward to it, which suggests overload instead of a partition.
+  Duration serving_release_delay = 10s;
+  // A server loads a namespace from the store once its reads have found no leader for this long, or
+  // for `claimed_read_delay` while a takeover is claimed. Otherwise every reader of a table would
+  // load it whenever the leader is slow.
   Duration store_read_delay = 500ms;
-  Duration claimed_read_delay = 3s;
+  Duration claimed_read_delay = 10s;
   // How long a node waits for another node's takeover before it starts its own.
   Duration claim_timeout = 1500ms;
 

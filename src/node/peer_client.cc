@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kSizeBytes = 4;
 // A failed ping counts for this many ping timeouts, which covers a takeover, unless a reply comes.
 constexpr int kFailureLifetimeFactor = 6;
+// A reply counts up to this many ping timeouts late. It extends the peer's timeout for
+// kSlowPingLifetime.
+constexpr int kMaxPingTimeoutFactor = 16;
+constexpr Duration kSlowPingLifetime = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
 Cord EncodePeerRequest(const PeerRequest& request) {
@@ -106,13 +110,29 @@ Future<bool> PeerClient::StartPing(const PeerPointer& peer) {
   return *peer->ping;
 }
 
+// Outlives the ping's timeout, because a late reply tells an overloaded peer from a dead one.
+Task<bool> PeerClient::SendPing(PeerPointer peer) {
+  const TimePoint start_time = context_.runtime.GetTime();
+  const Duration max_wait = kMaxPingTimeoutFactor * context_.tuning.ping_timeout;
+  const bool is_answered = (co_await Send(peer, EncodePeerRequest({}), start_time + max_wait)).ok();
+  const TimePoint now = context_.runtime.GetTime();
+  if (is_answered && now - start_time > context_.tuning.ping_timeout / 2) {
+    context_.runtime.Count<"node.slow_pings">();
+    peer->slow_round_trip =
+        std::max(now - start_time, now < peer->slow_until ? peer->slow_round_trip : Duration());
+    peer->slow_until = now + kSlowPingLifetime;
+  }
+  co_return is_answered;
+}
+
 Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
   const TimePoint start_time = context_.runtime.GetTime();
   const Duration timeout = context_.tuning.ping_timeout;
+  const Duration slack = start_time < peer->slow_until ? 2 * peer->slow_round_trip : Duration();
+  const Future<bool> reply = SpawnFuture(pings_, SendPing(peer));
   // A reply to any other call is as good as the reply to the ping.
-  const bool is_reachable =
-      (co_await Send(peer, EncodePeerRequest({}), start_time + timeout)).ok() ||
-      peer->last_reply_time > start_time;
+  const bool is_reachable = (co_await reply.Wait(start_time + timeout + slack) && reply.Get()) ||
+                            peer->last_reply_time > start_time;
   if (!is_reachable) {
     context_.runtime.Count<"node.ping_failures">();
     peer->failed_until = context_.runtime.GetTime() + kFailureLifetimeFactor * timeout;

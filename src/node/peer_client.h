@@ -42,6 +42,9 @@ class PeerClient {
     TimePoint last_reply_time = TimePoint::min();
     // Until this time, calls fail without waiting for another ping timeout.
     TimePoint failed_until = TimePoint::min();
+    // The round trip of the latest ping that was slow, and the time until which it counts.
+    Duration slow_round_trip{};
+    TimePoint slow_until = TimePoint::min();
     bool is_stalled = false;
     std::optional<Future<bool>> ping;
   };
@@ -51,6 +54,7 @@ class PeerClient {
   Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline);
   Task<Result<pb::Reply>> WaitForFailure(PeerPointer peer);
   Future<bool> StartPing(const PeerPointer& peer);
+  Task<bool> SendPing(PeerPointer peer);
   Task<> RunPing(PeerPointer peer, Future<bool> result);
 
   NodeContext& context_;

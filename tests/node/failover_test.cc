@@ -103,6 +103,20 @@ TEST_P(FailoverTest, ShortLinkFailureOfOneWriterMovesNoNamespace) {
   EXPECT_LT(other_load.max_latency(), 1s);
 }
 
+TEST_P(FailoverTest, LeaderThatAnswersLateKeepsItsNamespace) {
+  const BackgroundLoad load(peer, "shared");
+  const BackgroundLoad other_load(other_peer, "shared");
+  WarmUp();
+  for (int count = 0; count < 20; ++count) {
+    leader.runtime().Pause();
+    cluster.scheduler().RunFor(count == 0 ? 600ms : 900ms);
+    leader.runtime().Resume();
+    cluster.scheduler().RunFor(100ms);
+  }
+  EXPECT_THAT(leader.core().GetStatus().led_namespaces, ::testing::ElementsAre("shared"));
+  EXPECT_LE(cluster.GetCounters()["node.ping_failures"], 4);
+}
+
 TEST_P(FailoverTest, ReaderWaitsForATakeoverInsteadOfLoadingTheNamespace) {
   const BackgroundLoad load(peer, "shared");
   WarmUp();
