@@ -1,0 +1,62 @@
+"""Pools that released versions wrote must open, whole, in this one."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness import create_files, format_path, run_deed, run_node
+from sample_pool import (
+    NAMESPACES,
+    NODE_ARGUMENTS,
+    copy_objects,
+    describe_parts,
+    get_sample_environment,
+)
+
+ARCHIVES = sorted((Path(__file__).parents[1] / "format").glob("pool-v*.tar.gz"))
+# Every kind of docs/format.md except the probe's.
+DURABLE_KINDS = {1, 2, 3, 4, 5, 6, 7, 8, 10, 11}
+
+
+def read_kinds(directory):
+    paths = (path for path in directory.rglob("*") if path.is_file())
+    return {int.from_bytes(path.read_bytes()[-12:-10], "big") for path in paths}
+
+
+def select_fields(actual, expected):
+    """Later versions may add fields to a result."""
+    return {field: actual.get(field) for field in expected}
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
+def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, tmp_path):
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    assert read_kinds(tmp_path / "objects") == DURABLE_KINDS
+    cluster = start_cluster(1, "--in-memory")
+    copy_objects(cluster, tmp_path / "objects", "s3://deed/sample")
+    environment = get_sample_environment(cluster)
+
+    arguments = ("--listen", "127.0.0.1:0", "--no-gc", "--gc-interval", "0.1", *NODE_ARGUMENTS)
+    with run_node(tmp_path / "node.log", *arguments, env=environment) as node:
+        parts = describe_parts(node)
+        assert parts.keys() == expected["parts"].keys()
+        for key, part in expected["parts"].items():
+            assert select_fields(parts[key], part) == part
+        receipt = expected["receipt"]
+        path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
+        assert select_fields(node.request("GET", path).expect(200).json, receipt) == receipt
+        run_deed("fsck", "--verify-data", env=environment)
+
+        for namespace in NAMESPACES:
+            node.request("DELETE", format_path(namespace)).expect(200)
+        files = create_files()
+        node.publish("db.events", "new", files).expect(200)
+        run_deed("gc", "run", "--retention", "0", env=environment)
+        run_deed("fsck", "--verify-data", env=environment)
+        assert node.read_part("db.events", "new") == files
+
+    copy_objects(cluster, "s3://deed/sample", tmp_path / "collected")
+    assert {path.name for path in (tmp_path / "collected").iterdir()}.isdisjoint({"blobs", "packs"})
