@@ -156,13 +156,8 @@ Task<> CheckedReader::ListNamespaces(std::chrono::milliseconds timeout) {
 
 void CheckedReader::CheckFailure(std::string_view call_name, const Status& error) {
   context_.reporter.Trace("{} {} failed: {}", node_.address(), call_name, error.message());
-  // Many damaged replies in a row look like a damaged object.
-  const bool is_damage_injected = context_.settings.faults.store.corrupt_read > 0 &&
-                                  error.code() == StatusCode::kCorrupt &&
-                                  error.message().contains("checksum");
-  context_.reporter.Check(IsTransient(error.code()) || is_damage_injected,
-                          "promise 1: a {} on {} failed with {}: {}", call_name, node_.address(),
-                          GetCodeName(error.code()), error.message());
+  context_.reporter.Check(IsTransient(error.code()), "promise 1: a {} on {} failed with {}: {}",
+                          call_name, node_.address(), GetCodeName(error.code()), error.message());
 }
 
 void CheckedReader::CheckVersionFailure(const Part& part, const Status& error) {

@@ -41,6 +41,7 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
                                     TimePoint deadline) {
   Backoff backoff(pool.runtime, 2ms);
   int corrupt_read_count = 0;
+  uint32_t corrupt_reply_crc32c = 0;
   while (true) {
     Result<GetReply> reply = co_await SendHedged(pool, request, deadline);
     Status status = reply.ok() ? verify(*reply) : reply.status();
@@ -49,6 +50,11 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
     }
     if (reply.ok()) {
       status = AddContext(status, request.key);
+      // A damaged object gives the same reply each time, and a damaging network does not.
+      const uint32_t crc32c = ComputeCrc32c(reply->body);
+      if (std::exchange(corrupt_reply_crc32c, crc32c) != crc32c) {
+        corrupt_read_count = 0;
+      }
     }
     if (status.code() == StatusCode::kCorrupt && ++corrupt_read_count < kMaxCorruptReadCount) {
       pool.runtime.Count<"attempt.corrupt_reads">();

@@ -12,8 +12,8 @@
 namespace deed {
 
 // Returns a reply that `verify` accepts, from a request sent during this call. If `verify` returns
-// kCorrupt, the read is repeated a few times, since the reply and not the object may be damaged.
-// Errors name the key.
+// kCorrupt, the read is repeated until several replies are identical, since the reply and not the
+// object may be damaged. Errors name the key.
 Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
                                     std::function<Status(const GetReply&)> verify,
                                     TimePoint deadline);

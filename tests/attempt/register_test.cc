@@ -102,7 +102,7 @@ TEST_F(RegisterTest, IdenticalConcurrentEditsApplyOnceEachUnderFaults) {
 
 TEST_F(RegisterTest, ReadRetriesADamagedReplyAndReportsADamagedObject) {
   WriteRevisions(1);
-  server_.SetFaults({{.corrupt_read = 1, .max_fault_count = 3}});
+  server_.SetFaults({{.corrupt_read = 1, .max_fault_count = 20}});
   EXPECT_EQ(Read().contents.revision(), 1);
   ASSERT_TRUE(server_.objects().Corrupt("key", 0).ok());
   EXPECT_EQ(first_.runtime.Run(ReadRevision(first_.pool, "key", GetDeadline())).code(),
