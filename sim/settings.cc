@@ -87,9 +87,12 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);
   VarySize(random, tuning.min_offloaded_part_count, 1, 16);
-  tuning.min_repack_delay = random.DrawDuration(50ms, 2s);
-  tuning.repack_request_cost_bytes = random.DrawSize(1, 64);
-  tuning.max_garbage_fraction = random.DrawLogUniform(0.001, 0.3);
+  tuning.repack = {.min_delay = random.DrawDuration(50ms, 2s),
+                   .max_garbage_fraction = random.DrawLogUniform(0.001, 0.3),
+                   .payback_factor = random.DrawOneOf({0.0, 0.0, 0.1}),
+                   .request_cost_bytes = random.DrawSize(1, 64),
+                   .batch_bytes = random.DrawSize(1, 16'384),
+                   .record_manifest_bytes = random.DrawSize(1, 1024)};
   VarySize(random, tuning.max_parts_per_change, 1, 4);
   return tuning;
 }
@@ -151,9 +154,7 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   // Most seeds need a collector that makes progress.
   workload.action_weights[std::to_underlying(Action::kInterruptCollector)] =
       random.DrawBool(0.15) ? 1 : 0;
-  // fsck takes many damaged replies in a row for a damaged object, and stops the collector.
-  workload.action_weights[std::to_underlying(Action::kCheckPool)] =
-      settings.faults.store.corrupt_read == 0 && random.DrawBool(0.2) ? 1 : 0;
+  workload.action_weights[std::to_underlying(Action::kCheckPool)] = random.DrawBool(0.2) ? 1 : 0;
   // The names need every kind of escaping, and one is a prefix of another.
   workload.namespace_names = {"a", "a/b", "b", "c.ns", "d é", "e"};
   workload.namespace_names.resize(random.DrawOneOf({1, 2, 2, 3, 3, 4, 6}));

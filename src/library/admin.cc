@@ -13,9 +13,6 @@
 namespace deed {
 namespace {
 
-// The longest key that S3 accepts.
-constexpr size_t kMaxKeyBytes = 1024;
-
 Result<std::unique_ptr<EmbeddedNode>> OpenNode(NodeOptions options, NodeMode mode) {
   options.mode = mode;
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(options));
@@ -60,7 +57,10 @@ class PoolAdmin final : public Admin {
   }
 
   Result<std::string> InspectObject(const std::string& key) override {
-    DEED_RETURN_IF_ERROR(ValidateName("key", key, kMaxKeyBytes));
+    // A store that normalizes paths would let ".." leave the pool.
+    if (const Status status = ValidateFilePath(key); !status.ok()) {
+      return AddContext(status, "invalid key");
+    }
     return Call(std::bind_front(DescribeObject, key));
   }
 

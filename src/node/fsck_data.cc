@@ -1,5 +1,6 @@
 #include "node/fsck_data.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
@@ -191,10 +192,16 @@ class DataVerifier {
       size += extent.size;
     }
     const Sha256Digest digest = ComputeSha256(description);
-    const auto permit = co_await read_bytes_.Acquire(std::max(size, kMinReadCostBytes));
+    co_await read_ended_.WaitUntil([&] { return !pending_spans_.contains(digest); });
     if (verified_spans_.contains(digest)) {
       co_return Status();
     }
+    pending_spans_.insert(digest);
+    const absl::Cleanup end_read = [&] {
+      pending_spans_.erase(digest);
+      read_ended_.NotifyAll();
+    };
+    const auto permit = co_await read_bytes_.Acquire(std::max(size, kMinReadCostBytes));
     DEED_CO_RETURN_IF_ERROR(
         (co_await reader_.ReadExtents(std::move(extents), context_.GetDeadline())).status());
     context_.report.verified_bytes += size;
@@ -211,6 +218,8 @@ class DataVerifier {
   std::set<std::string> reported_keys_;
   // Saves reading the bytes that parts share again.
   absl::btree_set<Sha256Digest> verified_spans_;
+  std::set<Sha256Digest> pending_spans_;
+  Condition read_ended_;
   uint64_t verified_part_count_ = 0;
 };
 

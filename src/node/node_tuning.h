@@ -2,6 +2,7 @@
 
 #include "gc/collector_tuning.h"
 #include "log/log_options.h"
+#include "node/repack_tuning.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -11,6 +12,7 @@ namespace deed {
 struct NodeTuning {
   LogOptions log;
   CollectorTuning collector;
+  RepackTuning repack;
 
   // A peer that was silent for `ping_delay` during a call is pinged, and is unreachable if it does
   // not answer within `ping_timeout`.
@@ -46,14 +48,6 @@ struct NodeTuning {
   size_t min_offloaded_part_count = 2000;
   // A large record is split into changes of at most this many parts.
   int max_parts_per_change = 1000;
-
-  // The least time between two passes of the repacker, and from the last change of an object's
-  // references to its repack. It exceeds the time for which a new part waits for its first merge.
-  Duration min_repack_delay = 4s;
-  // Repacking starts when segments and packs hold this much garbage per used byte.
-  double max_garbage_fraction = 0.15;
-  // At S3's prices, one GET costs as much as storing this many bytes for a month.
-  uint64_t repack_request_cost_bytes = uint64_t{16} << 10;
 };
 
 }  // namespace deed

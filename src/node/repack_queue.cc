@@ -11,18 +11,8 @@ constexpr int kMaxBackoffFactor = 64;
 
 }  // namespace
 
-// The bytes freed for each byte of cost.
-double RepackQueue::GetBenefit(const Entry& entry) const {
-  return static_cast<double>(entry.garbage_bytes) /
-         static_cast<double>(entry.used_bytes + request_cost_bytes_);
-}
-
-RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, double max_garbage_fraction,
-                         uint64_t request_cost_bytes)
-    : runtime_(runtime),
-      settle_delay_(settle_delay),
-      max_garbage_fraction_(max_garbage_fraction),
-      request_cost_bytes_(request_cost_bytes) {}
+RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, const RepackTuning& tuning)
+    : runtime_(runtime), settle_delay_(settle_delay), tuning_(tuning) {}
 
 void RepackQueue::MarkChanged(const std::string& object_id) {
   Entry& entry = entries_[object_id];
@@ -67,15 +57,13 @@ void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_tim
     return;
   }
   if (static_cast<double>(review.garbage_bytes) <=
-      max_garbage_fraction_ * static_cast<double>(review.used_bytes)) {
+      tuning_.max_garbage_fraction * static_cast<double>(review.used_bytes)) {
     return;
   }
-  // A repack stores the used bytes twice until the object is deleted. It waits until the garbage
-  // has cost as much, so data with a short lifetime is removed before it would be copied.
   entry.garbage_bytes = review.garbage_bytes;
   const TimePoint now = runtime_.GetTime();
   const auto delay = std::min<std::chrono::duration<double>>(
-      review.deletion_delay / GetBenefit(entry) -
+      tuning_.payback_factor * review.deletion_delay / GetBenefit(entry) -
           std::max(review.data_age, now - entry.change_time),
       kMaxBackoffFactor * settle_delay_);
   if (delay > Duration::zero()) {
@@ -90,13 +78,13 @@ void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_tim
 
 bool RepackQueue::HasExcessGarbage() const {
   return static_cast<double>(garbage_bytes_) >
-         max_garbage_fraction_ * static_cast<double>(used_bytes_);
+         tuning_.max_garbage_fraction * static_cast<double>(used_bytes_);
 }
 
-std::vector<std::string> RepackQueue::TakeCandidates(size_t max_count, uint64_t max_used_bytes) {
+std::vector<std::string> RepackQueue::TakeCandidates(size_t max_count) {
   std::vector<std::string> object_ids;
   uint64_t used_bytes = 0;
-  while (HasExcessGarbage() && object_ids.size() < max_count && used_bytes < max_used_bytes) {
+  while (HasExcessGarbage() && object_ids.size() < max_count && used_bytes < tuning_.batch_bytes) {
     const std::string& object_id = object_ids.emplace_back(candidates_.rbegin()->second);
     Entry& entry = entries_.at(object_id);
     used_bytes += entry.used_bytes;
@@ -104,6 +92,12 @@ std::vector<std::string> RepackQueue::TakeCandidates(size_t max_count, uint64_t 
     ScheduleRetry(object_id, entry);
   }
   return object_ids;
+}
+
+// Returns the bytes that a repack frees for each byte of its cost.
+double RepackQueue::GetBenefit(const Entry& entry) const {
+  return static_cast<double>(entry.garbage_bytes) /
+         static_cast<double>(entry.used_bytes + tuning_.request_cost_bytes);
 }
 
 void RepackQueue::SetReviewTime(const std::string& object_id, Entry& entry, TimePoint time) {

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "node/repack_tuning.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -20,17 +21,15 @@ struct ObjectReview {
   // change, or another leader references the object too.
   bool is_provisional = false;
   Duration data_age = Duration::zero();
-  Duration deletion_delay = Duration::zero();  // From an object's last reference to its deletion.
+  Duration deletion_delay = Duration::zero();  // The least time for which garbage stays stored.
 };
 
 // Decides when a leader reviews its segments and packs, and which of them it repacks. Objects are
 // named by their encoded ids. journal/repacking.md compares the rules with others.
 class RepackQueue {
  public:
-  // An object is reviewed once its references have not changed for `settle_delay`. Repacking starts
-  // when the garbage exceeds `max_garbage_fraction` of the used bytes.
-  RepackQueue(Runtime& runtime, Duration settle_delay, double max_garbage_fraction,
-              uint64_t request_cost_bytes);
+  // An object is reviewed once its references have not changed for `settle_delay`.
+  RepackQueue(Runtime& runtime, Duration settle_delay, const RepackTuning& tuning);
 
   void MarkChanged(const std::string& object_id);
 
@@ -43,9 +42,9 @@ class RepackQueue {
   void RecordReview(const std::string& object_id, TimePoint start_time, const ObjectReview& review);
 
   // Returns the objects that free the most bytes for their cost, until the remaining garbage is
-  // tolerable or they use `max_used_bytes`.
+  // tolerable or they fill a batch.
   bool HasExcessGarbage() const;
-  std::vector<std::string> TakeCandidates(size_t max_count, uint64_t max_used_bytes);
+  std::vector<std::string> TakeCandidates(size_t max_count);
 
  private:
   struct Entry {
@@ -62,8 +61,7 @@ class RepackQueue {
 
   Runtime& runtime_;
   const Duration settle_delay_;
-  const double max_garbage_fraction_;
-  const uint64_t request_cost_bytes_;
+  const RepackTuning tuning_;
   absl::btree_map<std::string, Entry> entries_;
   absl::btree_set<std::pair<TimePoint, std::string>> reviews_;
   absl::btree_set<std::pair<double, std::string>> candidates_;  // By GetBenefit.

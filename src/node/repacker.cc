@@ -20,18 +20,14 @@ namespace {
 // Bounds on the work and the memory of one step.
 constexpr size_t kMaxReviewCount = 1024;
 constexpr size_t kMaxRepackCount = 256;
-constexpr uint64_t kMaxRepackBytes = uint64_t{16} << 20;
 constexpr size_t kIndexCacheBytes = size_t{4} << 20;
 constexpr Duration kStepTimeout = 30s;
-// A relocation shares its segment with commits, so it stays small.
-constexpr size_t kMaxRecordManifestBytes = size_t{64} << 10;
 // A rename or a clone between two records leaves a part for the next pass over the references.
 constexpr int kMaxRelocationPassCount = 4;
 // A slower store gets no load from repacking.
 constexpr Duration kMaxHealthyStall = 500ms;
-// The collector intervals until the index includes a change, and until its garbage is condemned.
+// The collector intervals until the index includes a change.
 constexpr int kIndexDelayIntervals = 2;
-constexpr int kCondemnDelayIntervals = 3;
 
 // The repacker of one log.
 class LogRepacker {
@@ -43,17 +39,14 @@ class LogRepacker {
         epochs_(node.epochs),
         holds_(node.holds),
         interval_(context_.options.collector.interval),
-        queue_(runtime_,
-               std::max(context_.tuning.min_repack_delay, kIndexDelayIntervals * interval_),
-               context_.tuning.max_garbage_fraction, context_.tuning.repack_request_cost_bytes),
+        queue_(runtime_, std::max(tuning_.min_delay, kIndexDelayIntervals * interval_), tuning_),
         table_(runtime_, leader, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
         copier_(pool_, node.references) {}
 
   Task<> Run() {
     while (true) {
-      co_await Sleep(runtime_,
-                     runtime_.AddJitter(std::max(context_.tuning.min_repack_delay, interval_)));
+      co_await Sleep(runtime_, runtime_.AddJitter(std::max(tuning_.min_delay, interval_)));
       co_await table_.SynchronizeNamespaces();
       if (!(co_await RunPass()).ok()) {
         runtime_.Count<"repack.failed_passes">();
@@ -75,8 +68,7 @@ class LogRepacker {
         break;
       }
       co_await table_.SynchronizeNamespaces();
-      DEED_CO_RETURN_IF_ERROR(
-          co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount, kMaxRepackBytes)));
+      DEED_CO_RETURN_IF_ERROR(co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount)));
     }
     co_return Status();
   }
@@ -150,8 +142,7 @@ class LogRepacker {
             .is_provisional = indexed.count != usage.reference_count || foreign_bytes > 0,
             .data_age =
                 std::chrono::milliseconds(now_ms - std::min(now_ms, usage.oldest_commit_time_ms)),
-            .deletion_delay = std::chrono::milliseconds(state.retention_ms()) +
-                              kCondemnDelayIntervals * interval_};
+            .deletion_delay = std::chrono::milliseconds(state.retention_ms()) + interval_};
   }
 
   Task<Status> RepackObjects(std::vector<std::string> object_ids) {
@@ -201,7 +192,7 @@ class LogRepacker {
     Record record;
     absl::flat_hash_set<const pb::Part*> visited_parts;
     size_t manifest_bytes = 0;
-    for (; !references.empty() && manifest_bytes < kMaxRecordManifestBytes;
+    for (; !references.empty() && manifest_bytes < tuning_.record_manifest_bytes;
          references = references.subspan(1)) {
       const auto& [namespace_name, part] = references.front();
       const LedNamespacePointer led = leader_.Find(namespace_name);
@@ -233,6 +224,7 @@ class LogRepacker {
   }
 
   NodeContext& context_;
+  const RepackTuning& tuning_ = context_.tuning.repack;
   Runtime& runtime_;
   Leader& leader_;
   EpochTracker& epochs_;

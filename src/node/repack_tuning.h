@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// When and how much a leader repacks. Every value is safe; journal/repacking.md has measurements.
+struct RepackTuning {
+  // The least time between two passes, and from the last change of an object's references to its
+  // review. It exceeds the time for which a new part usually waits for its first merge.
+  Duration min_delay = 4s;
+  // Repacking starts when segments and packs hold this much garbage per used byte.
+  double max_garbage_fraction = 0.1;
+  // A repack stores the used bytes twice until the object is deleted. It waits until the garbage
+  // has cost this multiple of that, so data with a short lifetime is removed before it would be
+  // copied.
+  double payback_factor = 1;
+  // At S3's prices, one GET costs as much as storing this many bytes for a month.
+  uint64_t request_cost_bytes = uint64_t{16} << 10;
+  // Bounds the bytes that are in memory at once, give or take one object.
+  uint64_t batch_bytes = uint64_t{16} << 20;
+  // A relocation shares its segment with commits, so it stays small.
+  size_t record_manifest_bytes = size_t{64} << 10;
+};
+
+}  // namespace deed

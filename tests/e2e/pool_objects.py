@@ -1,0 +1,36 @@
+"""Lists and damages the objects of a test cluster's pool, with plain S3 requests."""
+
+import xml.etree.ElementTree as ET
+
+from harness import send_request
+from signed_request import request_object, sign_request
+
+TRAILER_BYTES = 36
+
+
+class PoolObjects:
+    """Keys are relative to the pool."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.bucket, self.prefix = cluster.env["DEED_POOL"].removeprefix("s3://").split("/", 1)
+
+    def list_keys(self, prefix=""):
+        target = f"/{self.bucket}?list-type=2"
+        headers = sign_request(self.cluster.env, "GET", target, b"")
+        response = send_request(self.cluster.endpoint, "GET", target, headers=headers)
+        page = ET.fromstring(response.expect(200).body)
+        assert page.findtext("{*}IsTruncated") == "false"
+        keys = (key.text.removeprefix(f"{self.prefix}/") for key in page.findall(".//{*}Key"))
+        return [key for key in keys if key.startswith(prefix)]
+
+    def delete(self, key):
+        request_object(self.cluster.env, "DELETE", key)
+
+    def corrupt(self, key, offset=3):
+        body = bytearray(request_object(self.cluster.env, "GET", key))
+        body[offset] ^= 1
+        request_object(self.cluster.env, "PUT", key, bytes(body))
+
+    def corrupt_metadata(self, key):
+        self.corrupt(key, -TRAILER_BYTES - 1)
