@@ -7,6 +7,8 @@
 namespace deed::sim {
 namespace {
 
+constexpr size_t kMinNonPingBytes = 24;
+
 // Replaces a default value in half of the draws.
 template <typename T>
 void VarySize(RandomSource& random, T& value, uint64_t min, uint64_t max) {
@@ -197,7 +199,8 @@ FaultMix DrawFaults(RandomSource& random, Duration duration) {
                     .drop_probability = DrawProbability(random, share, 0.003, 0.1),
                     .reset_probability = DrawProbability(random, share, 0.003, 0.2),
                     .delay_probability = DrawProbability(random, share, 0.01, 0.3),
-                    .max_delay = duration};
+                    .max_delay = duration,
+                    .min_delayed_bytes = random.DrawBool(0.5) ? kMinNonPingBytes : 0};
   faults.request_delay_probability = DrawProbability(random, share, 0.003, 0.1);
   faults.request_pause_probability = DrawProbability(random, share, 0.001, 0.02);
   faults.request_crash_probability = DrawProbability(random, share, 0.001, 0.01);
@@ -209,6 +212,41 @@ FaultMix DrawFaults(RandomSource& random, Duration duration) {
   return faults;
 }
 
+// A reference becomes unsafe only if it is delayed across about three rounds while its object loses
+// all others. Independent draws rarely combine the settings that this needs.
+void FocusOnCollectorRaces(RandomSource& random, Settings& settings) {
+  const auto interval = random.DrawMilliseconds(40ms, 150ms);
+  const uint64_t pack_threshold_bytes = random.DrawOneOf({0, 0, 1024});
+  for (NodeConfig& node : settings.nodes) {
+    node.options.collector.interval = interval;
+    node.options.collector.retention = 1ms;
+    node.options.pool_settings.pack_threshold_bytes = pack_threshold_bytes;
+    node.runtime = {};
+    node.tuning.maintenance_interval = 40ms;
+    node.tuning.collector.max_round_entry_count = CollectorTuning().max_round_entry_count;
+    node.tuning.collector.max_idle_interval_factor = 1;
+    node.tuning.collector.unreachable_seal_delay = 10ms;
+  }
+  WorkloadSettings& workload = settings.workload;
+  for (const Action action : {Action::kOverwrite, Action::kRemove, Action::kClone, Action::kDrop}) {
+    workload.action_weights[std::to_underlying(action)] += random.DrawInteger(2, 10);
+  }
+  workload.action_weights[std::to_underlying(Action::kInterruptCollector)] = 0;
+  workload.action_weights[std::to_underlying(Action::kCheckPool)] = 0;
+  workload.name_count = random.DrawInteger(3, 6);
+  workload.cross_namespace_probability = 0.9;
+  workload.short_timeout_probability = random.DrawOneOf({0.1, 0.6});
+  workload.shared_content_count = random.DrawInteger(4, 16);
+  FaultMix& faults = settings.faults;
+  faults.network.delay_probability = random.DrawLogUniform(0.05, 0.3);
+  faults.network.min_delayed_bytes = kMinNonPingBytes;
+  faults.request_delay_probability = 0;
+  faults.request_pause_probability /= 8;
+  faults.request_crash_probability /= 8;
+  faults.focus_key_fragment = "blobs/";
+  faults.focus_delay_probability = random.DrawOneOf({0.0, 0.1});
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -218,9 +256,17 @@ Settings DrawSettings(RandomSource& random) {
   constexpr LatencyModel kHeavyTailLatency{{20ms, 400ms}, {10ms, 300ms}};
   settings.store_latency =
       random.DrawOneOf({kS3Latency, kExpressLatency, kExpressLatency, kHeavyTailLatency});
+  const bool has_collector_focus = random.DrawBool(0.15);
+  if (has_collector_focus) {
+    settings.duration = random.DrawDuration(4s, 8s);
+    settings.store_latency = kExpressLatency;
+  }
   settings.nodes = DrawNodes(random, settings.duration);
   settings.faults = DrawFaults(random, settings.duration);
   settings.workload = DrawWorkload(random, settings);
+  if (has_collector_focus) {
+    FocusOnCollectorRaces(random, settings);
+  }
   return settings;
 }
 

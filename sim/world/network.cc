@@ -27,7 +27,7 @@ LinkState Network::GetLink(const std::string& from, const std::string& to) const
 }
 
 Task<bool> Network::Transmit(const Exchange& exchange, const std::string& from,
-                             const std::string& to) {
+                             const std::string& to, size_t size) {
   co_await Sleep(runtime_,
                  options_.min_latency +
                      GenerateDuration(random_, options_.max_latency - options_.min_latency));
@@ -45,16 +45,17 @@ Task<bool> Network::Transmit(const Exchange& exchange, const std::string& from,
       co_return false;
     }
   }
-  if (is_reset || random_.GenerateFraction() < options_.delay_probability) {
+  if (is_reset || (size >= options_.min_delayed_bytes &&
+                   random_.GenerateFraction() < options_.delay_probability)) {
     // The shift makes short delays as likely as long ones.
-    const Duration max_delay = options_.max_delay / (1 << random_.GenerateBelow(10));
+    const Duration max_delay = options_.max_delay / (1 << random_.GenerateBelow(5));
     co_await Sleep(runtime_, GenerateDuration(random_, max_delay));
   }
   co_return true;
 }
 
 Task<> Network::DeliverRequest(Exchange exchange, Cord request) {
-  if (!co_await Transmit(exchange, exchange.caller, exchange.callee)) {
+  if (!co_await Transmit(exchange, exchange.caller, exchange.callee, request.size())) {
     co_return;
   }
   const auto entry = transports_.find(exchange.callee);
@@ -70,7 +71,8 @@ Task<> Network::DeliverRequest(Exchange exchange, Cord request) {
 }
 
 Task<> Network::DeliverReply(Exchange exchange, Result<Cord> reply) {
-  if (co_await Transmit(exchange, exchange.callee, exchange.caller)) {
+  if (co_await Transmit(exchange, exchange.callee, exchange.caller,
+                        reply.ok() ? reply->size() : 0)) {
     exchange.reply.Set(std::move(reply));
   }
 }

@@ -21,6 +21,8 @@ struct NetworkOptions {
   double reset_probability = 0;
   double delay_probability = 0;
   Duration max_delay = 10s;
+  // Smaller messages are not delayed. If pings are, a caller rarely waits for a delayed reply.
+  size_t min_delayed_bytes = 0;
 };
 
 enum class LinkState {
@@ -61,7 +63,8 @@ class Network {
 
   LinkState GetLink(const std::string& from, const std::string& to) const;
   // Waits for the travel time of one message. Returns false if the message is lost.
-  Task<bool> Transmit(const Exchange& exchange, const std::string& from, const std::string& to);
+  Task<bool> Transmit(const Exchange& exchange, const std::string& from, const std::string& to,
+                      size_t size);
   Task<> DeliverRequest(Exchange exchange, Cord request);
   Task<> DeliverReply(Exchange exchange, Result<Cord> reply);
 
