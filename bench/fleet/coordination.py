@@ -6,6 +6,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable
+from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
@@ -85,4 +86,7 @@ class Coordinator:
         wait_until(has_ended, f"the end of the load on {host.address}", timeout_s)
 
     def _get_phases(self, host: Host) -> dict[str, float]:
-        return dict(request_json(host.get_url(host.phase_port)).get(self._run_name, {}))
+        try:
+            return dict(request_json(host.get_url(host.phase_port)).get(self._run_name, {}))
+        except (ValueError, HTTPException) as error:
+            raise ConnectionResetError(f"{host.address} exited during its reply") from error

@@ -12,6 +12,7 @@
 namespace deed {
 namespace {
 
+constexpr Duration kMinReleaseDelay = 5ms;
 constexpr Duration kBindingReadTimeout = 1s;
 
 size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
@@ -208,18 +209,15 @@ Task<> Leader::ReleaseIfStillClaimed(LedNamespacePointer led) {
                  std::max(start_time, led->last_peer_request_time) + tuning.busy_release_delay);
     return std::min(release_time, writer_.last_send_time() + max_send_gap);
   };
-  const bool is_deferred = runtime.GetTime() < get_wait_end();
-  while (runtime.GetTime() < get_wait_end()) {
+  do {
     co_await SleepUntil(get_wait_end());
-  }
-  bool is_withdrawn = false;
-  if (is_deferred) {
-    const Result<BindingRevision> binding =
-        co_await ReadBinding(context_.pool, led->name, runtime.GetTime() + kBindingReadTimeout);
-    is_withdrawn = binding.ok() && binding->value.claimant_log_id() == 0;
-  }
+    // After a pause, the queued requests show that the log is busy.
+    co_await Sleep(runtime, kMinReleaseDelay);
+  } while (runtime.GetTime() < get_wait_end());
+  const Result<BindingRevision> binding =
+      co_await ReadBinding(context_.pool, led->name, runtime.GetTime() + kBindingReadTimeout);
   led->is_release_deferred = false;
-  if (is_withdrawn) {
+  if (binding.ok() && binding->value.claimant_log_id() == 0) {
     runtime.Count<"node.release_requests_dismissed">();
   } else {
     RequestRelease(led->name, led->term);
