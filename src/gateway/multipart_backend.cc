@@ -56,6 +56,34 @@ std::string CreateUploadId(const S3Request& request) {
                            : request.exchange.GetLoop().GenerateBytes<kUploadIdBytes>()));
 }
 
+// The result is empty for an upload that has ended.
+Task<Result<std::vector<S3Part>>> ListUploadedParts(const PoolClient& client,
+                                                    const UploadNames& names,
+                                                    const EtagCodec& codec) {
+  static_assert(kMaxS3PartNumber <= kMaxListLimit);
+  DEED_CO_ASSIGN_OR_RETURN(
+      const PartPage page,
+      co_await client.ListParts(names.namespace_name,
+                                {.prefix = names.part_prefix, .limit = kMaxS3PartNumber}));
+  std::vector<S3Part> parts;
+  for (const PartInfo& part : page.parts) {
+    uint64_t number = 0;
+    if (absl::SimpleAtoi(part.name.substr(names.part_prefix.size()), &number)) {
+      parts.push_back({number, codec.DescribePart(part)});
+    }
+  }
+  co_return parts;
+}
+
+// A record that exists after a listing shows that no completion or abort preceded the listing.
+Task<Result<bool>> HasRecord(const PoolClient& client, const UploadNames& names) {
+  const Result<Part> record = co_await client.Resolve(names.namespace_name, names.record_name);
+  if (!record.ok() && record.code() != StatusCode::kNotFound) {
+    co_return record.status();
+  }
+  co_return record.ok();
+}
+
 // Commits `mutations`, the first of which needs the record of the upload.
 Task<Result<Outcome>> CommitToUpload(PoolClient client, std::vector<Mutation> mutations) {
   DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await client.Commit(std::move(mutations)));
@@ -100,25 +128,13 @@ Task<Result<S3ObjectInfo>> PoolBackend::UploadPart(const S3Request& request, std
 
 Task<Result<std::vector<S3Part>>> PoolBackend::ListParts(const S3Request& request,
                                                          std::string upload_id) {
-  static_assert(kMaxS3PartNumber <= kMaxListLimit);
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names, UploadNames::Create(request, upload_id));
   const PoolClient client = GetClient(request);
   DEED_CO_ASSIGN_OR_RETURN(
-      const PartPage page,
-      co_await client.ListParts(names.namespace_name,
-                                {.prefix = names.part_prefix, .limit = kMaxS3PartNumber}));
-  // A record that exists after the listing shows that no completion or abort preceded the listing.
-  const Result<Part> record = co_await client.Resolve(names.namespace_name, names.record_name);
-  if (!record.ok()) {
-    co_return record.code() == StatusCode::kNotFound ? MakeNoSuchUploadError() : record.status();
-  }
-  const EtagCodec codec = GetCodec(names.namespace_name);
-  std::vector<S3Part> parts;
-  for (const PartInfo& part : page.parts) {
-    uint64_t number = 0;
-    if (absl::SimpleAtoi(part.name.substr(names.part_prefix.size()), &number)) {
-      parts.push_back({number, codec.DescribePart(part)});
-    }
+      auto parts, co_await ListUploadedParts(client, names, GetCodec(names.namespace_name)));
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await HasRecord(client, names));
+  if (!is_unfinished) {
+    co_return MakeNoSuchUploadError();
   }
   co_return parts;
 }
@@ -128,19 +144,21 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
                                                        std::vector<S3PartReference> references,
                                                        S3WriteCondition condition) {
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names, UploadNames::Create(request, upload_id));
-  // If the upload is gone, an earlier try may have completed it, which the transaction finds out.
-  if (const Result<std::vector<S3Part>> parts = co_await ListParts(request, upload_id);
-      parts.ok()) {
-    DEED_CO_RETURN_IF_ERROR(SelectParts(references, *parts).status());
-  } else if (DescribeS3Error(parts.status()).error != S3ErrorCode::kNoSuchUpload) {
-    co_return parts.status();
+  const PoolClient client = GetClient(request);
+  const EtagCodec codec = GetCodec(names.namespace_name);
+  DEED_CO_ASSIGN_OR_RETURN(const auto parts, co_await ListUploadedParts(client, names, codec));
+  if (const Status mismatch = SelectParts(references, parts).status(); !mismatch.ok()) {
+    // Without the record, the transaction is refused, or finds the receipt of an earlier try.
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await HasRecord(client, names));
+    if (is_unfinished) {
+      co_return mismatch;
+    }
   }
   Concatenate concatenate{.namespace_name = names.namespace_name,
                           .sources = {{names.record_name}},
                           .to_name = request.key,
                           .to_namespace = request.bucket,
                           .overwrite = !condition.requires_absence};
-  const EtagCodec codec = GetCodec(names.namespace_name);
   for (const auto& [number, etag] : references) {
     concatenate.sources.push_back({names.GetPartName(number), codec.ParseVersion(etag)});
   }
@@ -150,7 +168,7 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
   mutations.emplace_back(std::move(concatenate));
   mutations.emplace_back(Drop{names.namespace_name, names.part_prefix});
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await CommitToUpload(GetClient(request), std::move(mutations)));
+                           co_await CommitToUpload(client, std::move(mutations)));
   if (outcome.mutation_index == concatenate_index && outcome.reason != Reason::kAlreadyExists) {
     co_return MakeS3Error(S3ErrorCode::kInvalidPart, outcome.message);
   }

@@ -77,7 +77,7 @@ class S3Fixture : public testing::Test {
   TestResponse SendHead(const HttpRequestHead& head, const std::string& body = "") {
     return loop.RunBlocking([&]() -> Task<TestResponse> {
       if (!client_) {
-        client_ = GetValue(HttpClient::Create(loop, {.base_url = emulator->GetEndpoint()}));
+        client_ = GetValue(HttpClient::Create(loop, {.base_url = endpoint}));
       }
       const HttpResponse response =
           GetValue(co_await client_->Send(head, Cord(body), loop.GetTime() + kTestTimeout));
@@ -97,10 +97,11 @@ class S3Fixture : public testing::Test {
     return response.GetHeader("ETag");
   }
 
-  std::string GetAddress() const { return emulator->GetEndpoint().substr(sizeof("http://") - 1); }
+  std::string GetAddress() const { return endpoint.substr(sizeof("http://") - 1); }
 
   EventLoop loop;
   std::unique_ptr<Emulator> emulator = GetValue(Emulator::Start({}));
+  std::string endpoint = emulator->GetEndpoint();  // Of the server under test.
   EmulatorCredentials credentials;
   std::string timestamp = FormatSigningTimestamp(loop.GetWallTimeMs());
 

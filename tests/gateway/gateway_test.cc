@@ -1,0 +1,98 @@
+// The paths of the gateway that cross threads or need its options. tests/e2e/test_gateway.py has
+// the S3 semantics.
+#include "gateway/gateway.h"
+
+#include "tests/data/test_files.h"
+#include "tests/s3_server/s3_fixture.h"
+
+namespace deed {
+namespace {
+
+class GatewayTest : public S3Fixture {
+ protected:
+  GatewayTest() {
+    NodeOptions options{.store = {.pool_url = "s3://deed/pool",
+                                  .endpoint = emulator->GetEndpoint(),
+                                  .region = "us-east-1",
+                                  .access_key_id = credentials.access_key_id,
+                                  .secret_access_key = credentials.secret_access_key},
+                        .server_id = "server",
+                        .buffer_limit_bytes = 8 * kMiB};
+    options.pool_settings.chunk_bytes = kMiB;
+    node_ = GetValue(Node::Open(options));
+    credentials = {"gateway-id", "gateway-secret"};
+  }
+
+  // Call it once. Both memory limits are smaller than the objects of the tests.
+  void StartGateway(std::chrono::milliseconds timeout = 5min) {
+    gateway_ = GetValue(Gateway::Start(*node_, {.http = {.thread_count = 2},
+                                                .access_key_id = credentials.access_key_id,
+                                                .secret_access_key = credentials.secret_access_key,
+                                                .timeout = timeout,
+                                                .body_limit_bytes = 16 * kMiB}));
+    endpoint = gateway_->GetUrl();
+  }
+
+  static HttpHeaders GetTryHeaders(int try_number) {
+    return {{"amz-sdk-invocation-id", "call"},
+            {"amz-sdk-request", fmt::format("attempt={}; max=3", try_number)},
+            {"If-None-Match", "*"}};
+  }
+
+  std::unique_ptr<Node> node_;
+  std::unique_ptr<Gateway> gateway_;
+};
+
+TEST_F(GatewayTest, StreamsObjectsThatExceedItsMemory) {
+  StartGateway();
+  std::string body(20 * kMiB, '\0');
+  for (size_t index = 0; index < body.size(); ++index) {
+    body[index] = static_cast<char>(index % 251);
+  }
+  PutObject("source", body);
+  const std::string upload_id = Send("POST", "/deed/key?uploads").SelectText("//UploadId");
+  const std::string target = "/deed/key?uploadId=" + upload_id;
+  const TestResponse copied =
+      Send("PUT", target + "&partNumber=1",
+           {{"x-amz-copy-source", "deed/source"}, {"x-amz-copy-source-range", "bytes=3-9999999"}});
+  const TestResponse uploaded = Send("PUT", target + "&partNumber=2", {}, "end");
+  const std::string completion = fmt::format(
+      "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>"
+      "<Part><PartNumber>2</PartNumber><ETag>{}</ETag></Part></CompleteMultipartUpload>",
+      copied.SelectText("//ETag"), uploaded.GetHeader("ETag"));
+  EXPECT_EQ(Send("POST", target, {}, completion).status, 200);
+  EXPECT_TRUE(Send("GET", "/deed/source").body == body);
+  EXPECT_TRUE(Send("GET", "/deed/key").body == body.substr(3, 9'999'997) + "end");
+}
+
+TEST_F(GatewayTest, AWriteWithoutProofIs503) {
+  StartGateway(/*timeout=*/200ms);
+  emulator->model().SetFaults({{.error_after_apply = 1, .read_error = 1}});
+  EXPECT_EQ(Send("PUT", "/deed/key", GetTryHeaders(1), "1").GetError(), "503 ServiceUnavailable");
+  EXPECT_EQ(Send("DELETE", "/deed/key").GetError(), "503 ServiceUnavailable");
+  emulator->model().SetFaults({});
+}
+
+TEST_F(GatewayTest, RetriesPassALostUploadAndCommitOnce) {
+  StartGateway();
+  // The operation of the first try, as if its node had lost the upload.
+  const Transaction lost{
+      .mutations = {Put{"deed", "key", nullptr}},
+      .operation_id = OperationId::Derive(loop.GetWallTimeMs(), "0 PUT key  call")};
+  ASSERT_EQ(GetValue(node_->Commit(lost)).reason, Reason::kUploadLost);
+  EXPECT_EQ(Send("PUT", "/deed/key", GetTryHeaders(1), "1").GetError(), "503 ServiceUnavailable");
+  const TestResponse second = Send("PUT", "/deed/key", GetTryHeaders(2), "1");
+  EXPECT_EQ(second.status, 200);
+  EXPECT_EQ(Send("PUT", "/deed/key", GetTryHeaders(3), "1").GetHeader("ETag"),
+            second.GetHeader("ETag"));
+}
+
+TEST_F(GatewayTest, DrainRejectsNewRequests) {
+  StartGateway();
+  PutObject("key");
+  EXPECT_TRUE(gateway_->Drain(5min));
+  EXPECT_EQ(Send("GET", "/deed/key").GetError(), "503 ServiceUnavailable");
+}
+
+}  // namespace
+}  // namespace deed
