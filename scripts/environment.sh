@@ -19,6 +19,11 @@ readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)
 # Debian 12 does not have these, so they come from conda-forge.
 readonly CONDA_TOOLS=(minio-server=2025.01.20.14.49.07 ruff=0.16.9 seaweedfs=4.18)
 
+# For tests/engines. These three sets need different versions of Python.
+readonly CLIENT_PACKAGES=(python=3.11 deltalake=1.5.0 nodejs=22 pyarrow=25.0.0 rclone=1.73.3)
+readonly AWS_CLI_PACKAGES=(awscli=2.36.47)
+readonly LANCE_PACKAGES=(python=3.10 pylance=0.38.3)
+
 # The largest translation units need about this much under the sanitizers.
 readonly MEMORY_MIB_PER_JOB=2048
 
@@ -83,23 +88,43 @@ install_debian_packages() {
   "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}"
 }
 
-# Installs CONDA_TOOLS into .tools/bin, unless these versions are there.
-install_conda_tools() {
-  local version_file=.tools/installed-versions
-  if [[ -f $version_file && $(<"$version_file") == "${CONDA_TOOLS[*]}" ]]; then
+# Usage: install_conda_packages DIRECTORY PACKAGE...; does nothing if these versions are there.
+install_conda_packages() {
+  local directory=$1 version_file=$1/installed-versions packages=("${@:2}")
+  if [[ -f $version_file && $(<"$version_file") == "${packages[*]}" ]]; then
     return
   fi
   if ! command -v micromamba >/dev/null; then
     exit_with_error "micromamba is not on PATH, and Debian 12 has no package for it.
-The tests and linters use it to install MinIO, SeaweedFS and ruff from conda-forge into .tools/.
+The tests and linters use it to install programs from conda-forge into .tools/.
 Download the single executable micromamba-linux-64 (or -aarch64) from the releases of
 https://github.com/mamba-org/micromamba-releases, then run:
   sudo install micromamba-linux-64 /usr/local/bin/micromamba
 \"./run build\" and \"./run demo\" do not need it."
   fi
-  print_step "Installing ${CONDA_TOOLS[*]} into .tools/"
-  rm -rf .tools
-  micromamba create --quiet --yes --prefix "$PWD/.tools" --override-channels \
-    --channel conda-forge "${CONDA_TOOLS[@]}"
-  echo "${CONDA_TOOLS[*]}" >"$version_file"
+  print_step "Installing ${packages[*]} into $directory/"
+  rm -rf "$directory"
+  micromamba create --quiet --yes --prefix "$PWD/$directory" --override-channels \
+    --channel conda-forge "${packages[@]}"
+  echo "${packages[*]}" >"$version_file"
+}
+
+install_conda_tools() {
+  install_conda_packages .tools "${CONDA_TOOLS[@]}"
+}
+
+install_engines() {
+  local chdb_directory=.tools/engines/chdb
+  install_conda_tools # First, because it replaces all of .tools/.
+  install_conda_packages .tools/engines/clients "${CLIENT_PACKAGES[@]}"
+  install_conda_packages .tools/engines/aws "${AWS_CLI_PACKAGES[@]}"
+  install_conda_packages .tools/engines/lance "${LANCE_PACKAGES[@]}"
+  if ! cmp --silent tests/engines/package-lock.json "$chdb_directory/installed-lock.json"; then
+    print_step "Installing chdb into $chdb_directory/"
+    mkdir -p "$chdb_directory"
+    cp tests/engines/package.json tests/engines/package-lock.json "$chdb_directory"
+    PATH=$PWD/.tools/engines/clients/bin:$PATH npm ci --prefix "$chdb_directory" \
+      --ignore-scripts --no-audit --no-fund --no-update-notifier
+    cp tests/engines/package-lock.json "$chdb_directory/installed-lock.json"
+  fi
 }

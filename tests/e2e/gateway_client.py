@@ -6,7 +6,7 @@ import urllib.parse
 from xml.etree import ElementTree
 from xml.sax.saxutils import escape
 
-from harness import send_request
+from harness import format_path, send_request
 from signed_request import sign_request
 
 MIB = 1 << 20
@@ -20,6 +20,12 @@ def get_gateway_env(cluster, node):
         "AWS_ENDPOINT_URL": node.description["s3_url"],
         "AWS_REGION": "us-east-1",
     }
+
+
+def has_invocation_ids(cluster, bucket):
+    """Returns whether the operation id of each object was derived from an invocation id."""
+    page = cluster.nodes[0].request("GET", format_path(bucket, "parts")).expect(200).json
+    return {part["operation_id"].split("-")[2] for part in page["parts"]} == {"7dee"}
 
 
 def find_texts(response, path):
