@@ -241,8 +241,8 @@ class Tracer {
     co_return Status();
   }
 
-  // Undoes the changes that the traced states include. A namespace that was not traced had no part
-  // at any time before the trace, so all its changes are later.
+  // Undoes the changes that the traced states include. A namespace that no log named when the trace
+  // began was empty then, and has no change between the cut and that instant.
   void UndoSegment(const pb::Segment& segment) {
     for (const pb::Change& change : segment.changes()) {
       const auto entry = namespaces_.find(change.namespace_name());

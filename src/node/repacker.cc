@@ -19,6 +19,7 @@ namespace {
 
 // Bounds on the work and the memory of one step.
 constexpr size_t kMaxReviewCount = 1024;
+constexpr size_t kMaxMeasuredCount = 16;
 constexpr size_t kMaxRepackCount = 256;
 constexpr size_t kIndexCacheBytes = size_t{4} << 20;
 constexpr Duration kStepTimeout = 30s;
@@ -89,21 +90,38 @@ class LogRepacker {
     co_return Status();
   }
 
-  Task<UsageMap> MeasureObjects(std::vector<std::string> object_ids) {
+  std::vector<PartReference> FindReferences(std::span<const std::string> object_ids) const {
     std::vector<PartReference> references;
     for (const std::string& object_id : object_ids) {
       table_.FindReferences(object_id, references);
     }
-    co_return co_await RunOnWorker(
-        runtime_, [object_ids = std::move(object_ids), references = std::move(references)] {
-          return MeasureUsage(object_ids, references);
-        });
+    return references;
+  }
+
+  // Decodes the manifests on a worker thread. The extents of dense objects would take much memory,
+  // so the result has none unless `keeps_spans` is set.
+  Task<UsageMap> MeasureObjects(std::vector<std::string> object_ids, bool keeps_spans) {
+    UsageMap usages;
+    for (std::span<const std::string> rest = object_ids; !rest.empty();) {
+      const auto ids = rest.first(std::min(rest.size(), kMaxMeasuredCount));
+      rest = rest.subspan(ids.size());
+      auto measure = [keeps_spans, ids = std::vector(ids.begin(), ids.end()),
+                      references = FindReferences(ids)] {
+        UsageMap measured = MeasureUsage(ids, references);
+        if (!keeps_spans) {
+          std::ranges::for_each(measured, [](auto& entry) { entry.second.spans.clear(); });
+        }
+        return measured;
+      };
+      usages.merge(co_await RunOnWorker(runtime_, std::move(measure)));
+    }
+    co_return usages;
   }
 
   Task<Status> ReviewObjects(TimePoint due_time, std::optional<CommittedIndex>& index) {
     const TimePoint start_time = runtime_.GetTime();
-    const UsageMap usages =
-        co_await MeasureObjects(queue_.TakeDueReviews(due_time, kMaxReviewCount));
+    const UsageMap usages = co_await MeasureObjects(
+        queue_.TakeDueReviews(due_time, kMaxReviewCount), /*keeps_spans=*/false);
     std::vector<std::string_view> sparse_ids;
     for (const auto& [object_id, usage] : usages) {
       if (usage.used_bytes == 0 || usage.used_bytes == usage.object_size) {
@@ -146,16 +164,13 @@ class LogRepacker {
   }
 
   Task<Status> RepackObjects(std::vector<std::string> object_ids) {
-    const UsageMap usages = co_await MeasureObjects(object_ids);
+    const UsageMap usages = co_await MeasureObjects(object_ids, /*keeps_spans=*/true);
     DEED_CO_ASSIGN_OR_RETURN(const CopiedSpans copied,
                              co_await copier_.CopySpans(usages, GetDeadline()));
     runtime_.Count<"repack.objects">(object_ids.size());
     // The references are found after the copy, so they include renames and clones made during it.
     for (int pass = 0; pass < kMaxRelocationPassCount && !copied.moves.empty(); ++pass) {
-      std::vector<PartReference> references;
-      for (const std::string& object_id : object_ids) {
-        table_.FindReferences(object_id, references);
-      }
+      const std::vector<PartReference> references = FindReferences(object_ids);
       for (std::span<const PartReference> remaining = references; !remaining.empty();) {
         DEED_CO_RETURN_IF_ERROR(co_await PrepareAppend(copied));
         if (const std::optional<uint64_t> position = AppendRelocation(remaining, copied.moves)) {

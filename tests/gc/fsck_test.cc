@@ -312,6 +312,20 @@ TEST_F(FsckTest, ReportsAMissingCheckpoint) {
   EXPECT_EQ(TryCheck({.rebuild_index = true}).code(), StatusCode::kCorrupt);
 }
 
+TEST_F(FsckTest, ARebuildSkipsALostCheckpointThatOnlyTheCollectorNeeds) {
+  const uint64_t lost_number = ReadIndex().root->cut(0).checkpoint_number() + 1;
+  // The writer checkpoints after every 96 segments.
+  for (int index = 0; index < 200; ++index) {
+    Publish(*node_, "temporary", MakeInlineFiles("temporary"));
+    Commit(*node_, Remove{"table", "temporary"});
+  }
+  const std::string key = ObjectId::ForCheckpoint(GetLog(), lost_number).ToKey();
+  ASSERT_TRUE(objects().Delete(key).ok());
+  EXPECT_THAT(TryRound(*node_).status().message(), HasSubstr(key));
+  EXPECT_THAT(DescribeProblems(Check()), ElementsAre(Describe(kUnreadableLog, key)));
+  ExpectRebuildRepairs();
+}
+
 TEST_F(FsckTest, ReportsAMissingSegmentInATail) {
   Publish(*node_, "lost", MakeInlineFiles("lost"));
   Publish(*node_, "later", MakeInlineFiles("later"));
