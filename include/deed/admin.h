@@ -92,6 +92,8 @@ struct CollectRequest {
 struct CollectorRunReport {
   uint64_t round = 0;                 // The newest committed round.
   uint64_t authored_round_count = 0;  // Other actors committed the remaining rounds first.
+  // Of the remaining rounds, those in which this run wrote a list of objects to delete.
+  uint64_t contested_marker_count = 0;
   uint64_t deleted_object_count = 0;
   uint64_t deleted_bytes = 0;
   // Unreferenced objects that are not deleted yet.

@@ -28,6 +28,7 @@ Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& 
   const Json json = {{"dry_run", request.is_dry_run},
                      {"round", report.round},
                      {"authored_round_count", report.authored_round_count},
+                     {"contested_marker_count", report.contested_marker_count},
                      {"deleted_object_count", report.deleted_object_count},
                      {"deleted_bytes", report.deleted_bytes},
                      {"reclaimable_object_count", report.reclaimable_object_count},

@@ -41,6 +41,7 @@ class Collector::Actor {
     for (int index = 0; index < options.max_round_count; ++index) {
       DEED_CO_ASSIGN_OR_RETURN(const RoundOutcome outcome, co_await RunRound(context_, deadline));
       report.authored_round_count += outcome.is_author ? 1 : 0;
+      report.contested_marker_count += outcome.has_lost_marker ? 1 : 0;
       co_await context_.adoptions.Join(0, deadline);
       if (outcome.is_idle && context_.root->candidates().empty()) {
         break;

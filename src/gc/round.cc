@@ -182,6 +182,7 @@ class Round {
                           round_);
     } else {
       runtime_.Count<"gc.contested_rounds">();
+      outcome_.has_lost_marker = has_marker_;
       runtime_.Count<"gc.contested_markers">(has_marker_ ? 1 : 0);
     }
     co_return Status();

@@ -39,6 +39,7 @@ TEST_P(ContestTest, IdenticalMarkersHaveExactlyOneAuthor) {
   EXPECT_EQ(reports[0].Get()->authored_round_count + reports[1].Get()->authored_round_count, 1);
   EXPECT_EQ(ReadStatus().committed_round, 4);
   EXPECT_EQ(GetCounter("gc.contested_markers"), 1);
+  EXPECT_EQ(reports[0].Get()->contested_marker_count, reports[1].Get()->authored_round_count);
   EXPECT_THAT(objects().ListKeys("blobs/"), testing::IsEmpty());
   cluster_.server().SetFaults({});
   RunRounds(node, 8);
