@@ -107,7 +107,10 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
   TaskScope scope(pool.runtime);
   const Future<Result<pb::Pool>> first_read =
       SpawnFuture(scope, ReadMessage<pb::Pool>(pool, kPoolKey, ObjectKind::kPool, deadline));
-  DEED_CO_RETURN_IF_ERROR(co_await CheckStoreIsReachable(pool, deadline));
+  // A server may be restarted during an outage. The other modes serve commands that a user awaits.
+  const OutagePolicy policy =
+      options.mode == NodeMode::kServer ? OutagePolicy::kWarnAndWait : OutagePolicy::kFail;
+  DEED_CO_RETURN_IF_ERROR(co_await CheckStoreIsReachable(pool, policy, deadline));
   Result<pb::Pool> settings = co_await first_read.Take();
   if (settings.code() == StatusCode::kNotFound) {
     if (is_read_only) {

@@ -243,7 +243,7 @@ Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, TimePoint deadline) {
   co_return report;
 }
 
-Task<Status> CheckStoreIsReachable(PoolAccess& pool, TimePoint deadline) {
+Task<Status> CheckStoreIsReachable(PoolAccess& pool, OutagePolicy policy, TimePoint deadline) {
   while (true) {
     const Result<GetReply> reply = co_await ReadVerified(
         pool, {.key = kPoolKey}, [](const GetReply&) { return Status(); },
@@ -251,10 +251,12 @@ Task<Status> CheckStoreIsReachable(PoolAccess& pool, TimePoint deadline) {
     if (reply.ok() || reply.code() == StatusCode::kNotFound) {
       co_return Status();
     }
-    if (reply.code() != StatusCode::kOverloaded || pool.runtime.GetTime() >= deadline) {
+    const bool may_wait = reply.code() == StatusCode::kOverloaded ||
+                          (policy == OutagePolicy::kWarnAndWait && IsTransient(reply.code()));
+    if (!may_wait || pool.runtime.GetTime() >= deadline) {
       co_return AddContext(reply.status(), "cannot read from the store");
     }
-    spdlog::warn("waiting for the store, which throttles: {}", reply.status().message());
+    spdlog::warn("waiting for the store: {}", reply.status().message());
   }
 }
 

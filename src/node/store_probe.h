@@ -19,8 +19,11 @@ struct ProbeReport {
 // repeated, and fails with kUnavailable at `deadline`.
 Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, TimePoint deadline);
 
-// Reads the `pool` key, and succeeds whether or not it exists. Fails after a few seconds, instead
-// of at `deadline`, if the store does not answer.
-Task<Status> CheckStoreIsReachable(PoolAccess& pool, TimePoint deadline);
+// What to do if the store does not answer for a few seconds: the endpoint may be wrong, or the
+// store may have an outage.
+enum class OutagePolicy { kFail, kWarnAndWait };
+
+// Reads the `pool` key, and succeeds whether or not it exists.
+Task<Status> CheckStoreIsReachable(PoolAccess& pool, OutagePolicy policy, TimePoint deadline);
 
 }  // namespace deed

@@ -217,8 +217,22 @@ TEST(OpenPoolTest, FailsLongBeforeTheDeadline) {
   ASSERT_TRUE(world.server.objects().Overwrite(kPoolKey, Cord(std::string(99, 'x'))).ok());
   EXPECT_THAT(world.Open(), FailsWith(StatusCode::kCorrupt, "pool"));
   world.server.SetFaults({{.read_error = 1}});
-  EXPECT_THAT(world.Open(), FailsWith(StatusCode::kUnavailable, "cannot read from the store"));
+  EXPECT_THAT(world.Open({.mode = NodeMode::kTransient}),
+              FailsWith(StatusCode::kUnavailable, "cannot read from the store"));
   EXPECT_LT(world.scheduler.GetElapsedTime(), 5s);
+}
+
+TEST(OpenPoolTest, ServerWaitsForAnOutageUntilTheDeadline) {
+  World world;
+  world.server.SetFaults({{.read_error = 1}});
+  EXPECT_THAT(world.Open(), FailsWith(StatusCode::kUnavailable, "cannot read from the store"));
+
+  TaskScope scope(world.runtime);
+  const auto opened = SpawnFuture(scope, OpenPool(world.pool, {}, world.GetDeadline()));
+  world.scheduler.RunFor(20s);
+  world.server.SetFaults({});
+  world.scheduler.RunFor(10s);
+  EXPECT_EQ(opened.Get().status().message(), "");
 }
 
 }  // namespace
