@@ -235,8 +235,16 @@ Task<Result<S3ObjectInfo>> ModelBackend::CompleteUpload(const S3Request& request
                                                         std::string upload_id,
                                                         std::vector<S3PartReference> references,
                                                         S3WriteCondition condition) {
-  DEED_CO_ASSIGN_OR_RETURN(const auto uploaded_parts, co_await ListParts(request, upload_id));
-  DEED_CO_ASSIGN_OR_RETURN(const auto parts, SelectParts(references, uploaded_parts));
+  const Result<std::vector<S3Part>> uploaded_parts = co_await ListParts(request, upload_id);
+  if (!uploaded_parts.ok()) {
+    // A client that lost the reply repeats the completion, which succeeds again on S3.
+    const Result<S3Object> current = co_await GetObject(request, ByteRange{.length = 1});
+    if (current.ok() && current->info.etag == ComputeMultipartEtag(references)) {
+      co_return current->info;
+    }
+    co_return uploaded_parts.status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const auto parts, SelectParts(references, *uploaded_parts));
   const MultipartUpload upload(buckets_.uploads(), request, upload_id);
   DEED_CO_ASSIGN_OR_RETURN(StoredObject object, co_await RunBlockingWork(request, [upload, parts] {
                              return upload.Assemble(parts);

@@ -10,6 +10,14 @@
 
 namespace deed {
 
+std::string ComputeMultipartEtag(const std::vector<S3PartReference>& references) {
+  EtagHasher hasher;
+  for (const S3PartReference& reference : references) {
+    hasher.Update(Cord(absl::HexStringToBytes(reference.etag)));
+  }
+  return fmt::format("{}-{}", hasher.Finish(), references.size());
+}
+
 MultipartUpload::MultipartUpload(std::shared_ptr<ObjectTable> table, const S3Request& request,
                                  const std::string& upload_id)
     : table_(std::move(table)),
@@ -47,17 +55,17 @@ Result<std::vector<S3Part>> MultipartUpload::ListParts() const {
 
 Result<StoredObject> MultipartUpload::Assemble(const std::vector<S3Part>& parts) const {
   DEED_ASSIGN_OR_RETURN(StoredObject object, GetRecord());
-  EtagHasher hasher;
+  std::vector<S3PartReference> references;
   for (const S3Part& part : parts) {
     const Result<StoredObject> stored_part = table_->Get(GetPartKey(part.number));
     if (!stored_part.ok() || stored_part->etag != part.info.etag) {
       return MakeS3Error(S3ErrorCode::kInvalidPart, "part {} has changed", part.number);
     }
     object.body.Append(stored_part->body);
-    hasher.Update(Cord(absl::HexStringToBytes(part.info.etag)));
+    references.push_back({part.number, part.info.etag});
   }
   object.size = object.body.size();
-  object.etag = fmt::format("{}-{}", hasher.Finish(), parts.size());
+  object.etag = ComputeMultipartEtag(references);
   return object;
 }
 

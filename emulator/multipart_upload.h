@@ -11,6 +11,9 @@
 
 namespace deed {
 
+// Returns the ETag that S3 gives the object made of these parts.
+std::string ComputeMultipartEtag(const std::vector<S3PartReference>& references);
+
 // One unfinished multipart upload, kept in an ObjectTable. Methods block if the table does, and
 // return S3 errors.
 class MultipartUpload {
@@ -22,7 +25,7 @@ class MultipartUpload {
   Status PutPart(uint64_t number, StoredObject part) const;
   Result<std::vector<S3Part>> ListParts() const;
 
-  // Returns the concatenation of `parts`, with the ETag that S3 gives a multipart object.
+  // Returns the concatenation of `parts`.
   Result<StoredObject> Assemble(const std::vector<S3Part>& parts) const;
 
   Status Remove() const;

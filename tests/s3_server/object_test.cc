@@ -165,6 +165,16 @@ TEST_F(MultipartTest, RejectsInvalidCompletions) {
   EXPECT_EQ(Complete(first).status, 200);
 }
 
+TEST_F(MultipartTest, RepeatsACompletionWhileItsObjectIsCurrent) {
+  const std::string replaced = UploadPart(1, "old");
+  const std::string part = UploadPart(1, "new");
+  const std::string etag = Complete(part).SelectText("//ETag");
+  EXPECT_EQ(Complete(part).SelectText("//ETag"), etag);
+  EXPECT_EQ(Complete(replaced).GetError(), "404 NoSuchUpload");
+  PutObject("key");
+  EXPECT_EQ(Complete(part).GetError(), "404 NoSuchUpload");
+}
+
 TEST_F(MultipartTest, AbortsOnlyItsOwnUpload) {
   UploadPart(1, "body");
   EXPECT_EQ(Send("PUT", target + "&partNumber=10001").GetError(), "400 InvalidArgument");
