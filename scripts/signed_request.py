@@ -6,6 +6,7 @@ import http.client
 import time
 import urllib.parse
 from contextlib import closing
+from xml.etree import ElementTree
 
 
 def sign_request(
@@ -42,9 +43,7 @@ def sign_request(
     return headers
 
 
-def request_object(env: dict[str, str], method: str, key: str, body: bytes = b"") -> bytes:
-    """Sends one S3 request for `key`, relative to the pool that `env` of cluster.json names."""
-    path = urllib.parse.quote(f"/{env['DEED_POOL'].removeprefix('s3://')}/{key}")
+def send_signed_request(env: dict[str, str], method: str, path: str, body: bytes = b"") -> bytes:
     headers = sign_request(env, method, path, body)
     with closing(http.client.HTTPConnection(headers["host"], timeout=60)) as connection:
         connection.request(method, path, body, headers)
@@ -52,3 +51,25 @@ def request_object(env: dict[str, str], method: str, key: str, body: bytes = b""
         if response.status >= 300:
             raise OSError(f"{method} {path} returned HTTP {response.status}")
         return response.read()
+
+
+def request_object(env: dict[str, str], method: str, key: str, body: bytes = b"") -> bytes:
+    """Sends one S3 request for `key`, relative to the pool that `env` of cluster.json names."""
+    path = urllib.parse.quote(f"/{env['DEED_POOL'].removeprefix('s3://')}/{key}")
+    return send_signed_request(env, method, path, body)
+
+
+def list_objects(env: dict[str, str]) -> dict[str, int]:
+    """Returns the size of each object of the pool, by its key relative to the pool."""
+    bucket, _, prefix = env["DEED_POOL"].removeprefix("s3://").partition("/")
+    parameters = {"list-type": "2", "prefix": f"{prefix}/"}
+    sizes = {}
+    while True:
+        query = urllib.parse.urlencode(sorted(parameters.items()), quote_via=urllib.parse.quote)
+        page = ElementTree.fromstring(send_signed_request(env, "GET", f"/{bucket}?{query}"))
+        for entry in page.iterfind("{*}Contents"):
+            key = entry.findtext("{*}Key", "").removeprefix(f"{prefix}/")
+            sizes[key] = int(entry.findtext("{*}Size", ""))
+        if page.findtext("{*}IsTruncated") != "true":
+            return sizes
+        parameters["continuation-token"] = page.findtext("{*}NextContinuationToken", "")

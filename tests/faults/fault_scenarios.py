@@ -1,7 +1,8 @@
-"""Seeded schedules of store and process faults."""
+"""Seeded schedules of store, process and network faults."""
 
 import dataclasses
 import enum
+import itertools
 import random
 from collections.abc import Callable
 
@@ -16,6 +17,28 @@ class Action(enum.Enum):
     RESUME = enum.auto()
     # Makes a node send LIST requests, which the load alone hardly does.
     LIST_NAMESPACES = enum.auto()
+    # `node_index` selects one of the `deed gc run` loops.
+    KILL_ACTOR = enum.auto()
+    PAUSE_ACTOR = enum.auto()
+    RESUME_ACTOR = enum.auto()
+    KILL_STORE = enum.auto()
+    RESTART_STORE = enum.auto()
+    SET_PARTITION = enum.auto()
+    # The remaining actions delay the later steps until their writes have committed.
+    MEASURE_HALVES = enum.auto()
+    MEASURE_RESTART = enum.auto()
+    MEASURE_KILLED_LEADER = enum.auto()
+    MEASURE_PAUSED_LEADER = enum.auto()
+
+
+@dataclasses.dataclass(frozen=True)
+class Partition:
+    """The packets that are dropped silently. Clients reach every node."""
+
+    # (source, target): the connections that `source` opens to `target`.
+    blocked_peers: frozenset[tuple[int, int]] = frozenset()
+    nodes_without_store_requests: frozenset[int] = frozenset()
+    nodes_without_store_replies: frozenset[int] = frozenset()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -24,6 +47,16 @@ class Step:
     action: Action
     node_index: int = 0
     store_faults: FaultSettings = dataclasses.field(default_factory=dict)
+    partition: Partition = Partition()
+    # The time that a measurement takes without delaying the later steps.
+    duration_s: float = 0
+
+    def describe(self) -> str:
+        subjects = {
+            Action.SET_STORE_FAULTS: self.store_faults,
+            Action.SET_PARTITION: self.partition,
+        }
+        return f"{self.action.name} {subjects.get(self.action, self.node_index)}"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -35,8 +68,12 @@ class Scenario:
     expected_faults: list[str]
     # Whether every node must answer throughout, and no log may be sealed.
     has_healthy_nodes: bool
+    # The number of `deed gc run` loops.
+    actor_count: int = 0
+    needs_network_namespaces: bool = False
 
 
+ACTOR_COUNT = 3
 AMBIGUOUS_WRITES = (
     "drop_reply",
     "reset_after_apply",
@@ -89,6 +126,22 @@ def create_process_steps(node_count: int, duration_s: float, seed: int) -> list[
     return steps
 
 
+def create_actor_steps(duration_s: float, seed: int) -> list[Step]:
+    """Kills or pauses one actor at a time, about every 5 s."""
+    generator = random.Random(seed)
+    steps: list[Step] = []
+    time_s = 0.0
+    while (time_s := time_s + generator.uniform(1, 5)) < duration_s:
+        index = generator.randrange(ACTOR_COUNT)
+        if steps and steps[-1].action is Action.KILL_ACTOR:
+            steps.append(Step(time_s, Action.PAUSE_ACTOR, index))
+            time_s = min(time_s + generator.uniform(0.5, 8), duration_s)
+            steps.append(Step(time_s, Action.RESUME_ACTOR, index))
+        else:
+            steps.append(Step(time_s, Action.KILL_ACTOR, index))
+    return steps
+
+
 def create_every_fault_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
     faults = EVERY_FAULT | {"seed": seed}
     phases = [
@@ -100,6 +153,7 @@ def create_every_fault_scenario(node_count: int, duration_s: float, seed: int) -
     ]
     steps = create_store_steps(duration_s, phases)
     steps += create_process_steps(node_count, duration_s, seed)
+    steps += create_actor_steps(duration_s, seed)
     steps += [
         Step(i / 2, Action.LIST_NAMESPACES, i % node_count) for i in range(int(2 * duration_s))
     ]
@@ -107,6 +161,7 @@ def create_every_fault_scenario(node_count: int, duration_s: float, seed: int) -
         sorted(steps, key=lambda step: step.time_s),
         expected_faults=[*EVERY_FAULT, "max_requests_per_second"],
         has_healthy_nodes=False,
+        actor_count=ACTOR_COUNT,
     )
 
 
@@ -119,7 +174,64 @@ def create_store_scenario(_node_count: int, duration_s: float, seed: int) -> Sce
     )
 
 
+def create_process_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
+    """Needs no emulator."""
+    steps = sorted(create_process_steps(node_count, duration_s, seed), key=lambda s: s.time_s)
+    return Scenario(steps, expected_faults=[], has_healthy_nodes=False, actor_count=1)
+
+
+def create_failover_scenario(node_count: int, duration_s: float, _seed: int) -> Scenario:
+    actions = (Action.MEASURE_RESTART, Action.MEASURE_KILLED_LEADER, Action.MEASURE_PAUSED_LEADER)
+    steps = [
+        Step(time_s, actions[index % len(actions)], index % node_count, duration_s=3)
+        for index, time_s in enumerate(range(1, int(duration_s), 3))
+    ]
+    return Scenario(steps, expected_faults=[], has_healthy_nodes=False)
+
+
+def draw_partitions(node_count: int, seed: int) -> dict[str, Partition]:
+    lower, upper = range(node_count // 2), range(node_count // 2, node_count)
+    upward = frozenset(itertools.product(lower, upper))
+    first, second, third = random.Random(seed).sample(range(node_count), 3)
+    others = [index for index in range(node_count) if index != third]
+    isolation = frozenset(
+        [*itertools.product([third], others), *itertools.product(others, [third])]
+    )
+    return {
+        "halves": Partition(upward | frozenset(itertools.product(upper, lower))),
+        "one_way": Partition(upward),
+        "store": Partition(isolation, frozenset([first, third]), frozenset([second])),
+    }
+
+
+def create_partition_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
+    partitions = draw_partitions(node_count, seed)
+    steps = [
+        Step(0.02 * duration_s, Action.MEASURE_HALVES, duration_s=0.05 * duration_s),
+        Step(0.08 * duration_s, Action.SET_PARTITION, partition=partitions["halves"]),
+        Step(0.08 * duration_s, Action.MEASURE_HALVES, duration_s=0.17 * duration_s),
+        Step(0.27 * duration_s, Action.SET_PARTITION, partition=partitions["one_way"]),
+        Step(0.42 * duration_s, Action.SET_PARTITION, partition=partitions["store"]),
+        Step(0.70 * duration_s, Action.SET_PARTITION),
+        Step(0.75 * duration_s, Action.KILL_STORE),
+        Step(0.80 * duration_s, Action.RESTART_STORE),
+        *create_store_steps(duration_s, [(0.85, BROWNOUT), (0.9, OUTAGE), (0.95, BROWNOUT)]),
+    ]
+    # Processes fail after the measurements, which need their nodes.
+    for step in create_process_steps(node_count, 0.7 * duration_s, seed):
+        steps.append(dataclasses.replace(step, time_s=step.time_s + 0.3 * duration_s))
+    return Scenario(
+        sorted(steps, key=lambda step: step.time_s),
+        expected_faults=list(OUTAGE),
+        has_healthy_nodes=False,
+        needs_network_namespaces=True,
+    )
+
+
 SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
     "every-fault": create_every_fault_scenario,
+    "failover": create_failover_scenario,
+    "partitions": create_partition_scenario,
+    "processes": create_process_scenario,
     "store": create_store_scenario,
 }

@@ -1,0 +1,97 @@
+"""Processes that a fault run kills, pauses and restarts."""
+
+import contextlib
+import os
+import select
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+TIMEOUT_S = 180
+JsonObject = dict[str, Any]
+Value = TypeVar("Value")
+
+
+def wait_until(predicate: Callable[[], Value | None], description: str) -> Value:
+    """Returns the first true value of `predicate`. A network error counts as false."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            if value := predicate():
+                return value
+        time.sleep(0.02)
+    raise RuntimeError(f"timeout of {TIMEOUT_S} s while waiting until {description}")
+
+
+def create_base_environment() -> dict[str, str]:
+    """Returns the environment without the caller's own AWS or deedstore configuration."""
+    inherited = {k: v for k, v in os.environ.items() if not k.startswith(("AWS_", "DEED_"))}
+    return inherited | {"AWS_EC2_METADATA_DISABLED": "true"}
+
+
+class Process:
+    """Signals go through a pidfd, so they cannot reach a process that reuses the pid."""
+
+    def __init__(self, description: JsonObject, log_path: Path) -> None:
+        """`description` has `command`, `env`, and `pid` if the process runs already."""
+        self.description = description
+        self.log_path = log_path
+        self._child: subprocess.Popen[bytes] | None = None
+        if "pid" in description:
+            self._pidfd = os.pidfd_open(description["pid"])
+        else:
+            self._start()
+
+    def _start(self) -> None:
+        with self.log_path.open("ab") as log:
+            self._child = subprocess.Popen(
+                self.description["command"],
+                env=create_base_environment() | self.description["env"],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                # A paused member of the caller's process group gets SIGHUP when its shell exits.
+                start_new_session=True,
+            )
+        self._pidfd = os.pidfd_open(self._child.pid)
+        self.description["pid"] = self._child.pid
+
+    def wait_for_exit(self, timeout_s: float) -> bool:
+        """Returns whether the process has exited."""
+        has_exited = bool(select.select([self._pidfd], [], [], timeout_s)[0])
+        if has_exited and self._child:
+            self._child.wait()
+        return has_exited
+
+    def check_running(self) -> None:
+        if self.wait_for_exit(0):
+            # Only the parent of a process learns its exit code.
+            code = self._child.returncode if self._child else "unknown"
+            raise RuntimeError(f"the process of {self.log_path} exited with code {code}")
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        self.check_running()
+        signal.pidfd_send_signal(self._pidfd, signal_number)
+
+    def restart(self) -> None:
+        """Starts a killed process on its ports, without waiting until it is ready."""
+        if not self.wait_for_exit(TIMEOUT_S):
+            raise RuntimeError(f"the process of {self.log_path} survived SIGKILL for {TIMEOUT_S} s")
+        os.close(self._pidfd)
+        self._start()
+
+    def stop(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._pidfd, signal.SIGKILL)
+        self.wait_for_exit(TIMEOUT_S)
+        os.close(self._pidfd)
+
+
+class NodeProcess(Process):
+    def __init__(self, description: JsonObject, log_directory: Path) -> None:
+        self.server_id: str = description["server_id"]
+        self.url: str = description["url"]
+        super().__init__(description, log_directory / f"{self.server_id}.log")
