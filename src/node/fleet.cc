@@ -15,6 +15,9 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxConcurrentCalls = 64;
+// A takeover makes a few store requests at a time, which share connections with the peer's log.
+constexpr size_t kMaxHandoversPerPeer = 64;
+constexpr size_t kMaxBusyPeerCount = 8;
 // Bounds the connections that a fleet opens when all of its nodes exit at once.
 constexpr size_t kMaxCandidateCount = 32;
 // A handover needs the store, so it is pointless to delay the exit during an outage.
@@ -140,10 +143,13 @@ Task<> HandOverToPeers(NodeComponents& node, TimePoint deadline) {
     co_return;
   }
   PeerLoads loads = co_await FindSuccessors(node, deadline);
+  if (loads.empty()) {
+    co_return;
+  }
   const auto keys = std::views::keys(leader->namespaces());
   const std::vector<std::string> names(keys.begin(), keys.end());
   std::ignore = co_await RunInParallel(
-      node.context.runtime, names.size(), kMaxConcurrentCalls,
+      node.context.runtime, names.size(), std::min(loads.size(), kMaxBusyPeerCount) * kMaxHandoversPerPeer,
       [&](size_t index) { return HandOverNamespace(node, names[index], loads, deadline); });
 }
 

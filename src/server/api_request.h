@@ -16,6 +16,7 @@
 #include "server/loop_signal.h"
 #include "server/memory_budget.h"
 #include "server/metrics.h"
+#include "server/part_cache.h"
 #include "server/part_stager.h"
 #include "server/request_tracker.h"
 #include "server/upload_registry.h"
@@ -36,6 +37,7 @@ struct ApiContext {
   MemoryBudget response_budget;
   UploadRegistry uploads;
   PartStager stager{node, request_budget, ReadTar};
+  PartCache parts;
   Metrics metrics;
   RequestTracker requests;
   std::atomic<bool> is_unready = false;  // See ApiServer::ReportUnready.

@@ -35,7 +35,7 @@ class BatchReader {
         timeout_(timeout),
         reservation_(budget) {}
 
-  // Waits for the memory of the one batch that is always in progress.
+  // Waits for the output buffer of the one batch that is always in progress. Call it first.
   Task<Status> Reserve(uint64_t content_length);
 
   bool IsDone() const { return plan_.IsDone() && reads_.empty(); }
@@ -50,6 +50,7 @@ class BatchReader {
     ReadBatch batch;
   };
 
+  Task<Status> ReserveBuffer(uint64_t large_percent, uint64_t small_percent);
   bool ReserveReadAhead();
 
   Node& node_;
@@ -57,6 +58,7 @@ class BatchReader {
   const Part& part_;
   ReadPlan plan_;
   std::chrono::milliseconds timeout_;
+  uint64_t batch_bytes_ = 0;  // No batch is larger.
   MemoryReservation reservation_;
   std::deque<Read> reads_;
 };

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <stop_token>
+#include <thread>
 #include <utility>
 
 #include "deed/limits.h"
@@ -164,7 +165,9 @@ Task<Result<StagedPart>> PartStager::StageOnThread(const BodySource& source, Cor
   }
   boost::asio::post(GetThreads(), [this, pipe, timeout, notify = signal.GetNotifier()] {
     notify();
-    pipe->Consume(node_, decoder_, timeout);
+    // The upload's blocks are freed later, by the node's thread. mimalloc keeps such memory for the
+    // thread that allocated it, unless that thread has ended. So the pool only bounds concurrency.
+    std::thread([&] { pipe->Consume(node_, decoder_, timeout); }).join();
     --job_count_;
   });
   // Only the uploads that have a thread read their bodies, which bounds their memory.

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "base/names.h"
@@ -38,15 +39,34 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
   co_return Status();
 }
 
-Task<Result<Part>> ResolvePart(ApiRequest& request) {
+using SharedPart = std::shared_ptr<const Part>;
+
+Task<Result<SharedPart>> ResolveAtLeader(ApiRequest& request) {
   PendingResult<Part> pending(request.GetLoop());
   request.context.node.ResolveAsync(
       {request.namespace_name, request.name, request.FindParameter("version"), request.timeout},
       pending.GetCallback());
-  Result<Part> part = co_await pending.Take();
+  Result<Part> resolved = co_await pending.Take();
   request.context.metrics.RecordResolve(request.GetElapsedTime());
+  DEED_CO_RETURN_IF_ERROR(resolved.status());
+  SharedPart part = std::make_shared<Part>(*std::move(resolved));
+  request.context.parts.Add(part, request.GetLoop().GetTime());
+  co_return part;
+}
+
+// A client reads many files of one version, so those reads may use the cache.
+Task<Result<SharedPart>> ResolvePart(ApiRequest& request) {
+  SharedPart part;
+  if (const auto version = request.FindParameter("version");
+      version && !request.file_path.empty()) {
+    part = request.context.parts.Find({request.namespace_name, request.name, *version},
+                                      request.GetLoop().GetTime());
+  }
+  if (part == nullptr) {
+    DEED_CO_ASSIGN_OR_RETURN(part, co_await ResolveAtLeader(request));
+  }
   const std::optional<std::string_view> if_match = request.FindHeader("If-Match");
-  if (part.ok() && if_match && !MatchesEtagList(*if_match, part->info.version)) {
+  if (if_match && !MatchesEtagList(*if_match, part->info.version)) {
     co_return MakeError(StatusCode::kPreconditionFailed,
                         "the version of part {} does not match If-Match", QuoteText(request.name));
   }
@@ -67,20 +87,20 @@ Result<ByteInterval> ApplyRangeHeader(std::string_view header, uint64_t file_siz
 }  // namespace
 
 Task<Status> HandleResolve(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(const Part part, co_await ResolvePart(request));
-  co_return co_await request.RespondWithJson(EncodeResult(part), 200,
-                                             {{"ETag", QuoteEtag(part.info.version)}});
+  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
+  co_return co_await request.RespondWithJson(EncodeResult(*part), 200,
+                                             {{"ETag", QuoteEtag(part->info.version)}});
 }
 
 Task<Status> HandleReadFile(ApiRequest& request) {
   DEED_CO_RETURN_IF_ERROR(ValidateFilePath(request.file_path));
-  DEED_CO_ASSIGN_OR_RETURN(const Part part, co_await ResolvePart(request));
-  const auto file = std::ranges::lower_bound(part.files, request.file_path, {}, &FileInfo::path);
-  if (file == part.files.end() || file->path != request.file_path) {
+  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
+  const auto file = std::ranges::lower_bound(part->files, request.file_path, {}, &FileInfo::path);
+  if (file == part->files.end() || file->path != request.file_path) {
     co_return MakeError(StatusCode::kNotFound, "part {} has no file {}", QuoteText(request.name),
                         QuoteText(request.file_path));
   }
-  const std::string entity_tag = QuoteEtag(part.info.version);
+  const std::string entity_tag = QuoteEtag(part->info.version);
   HttpResponse response{.headers = {{"ETag", entity_tag},
                                     {"Accept-Ranges", "bytes"},
                                     {"Content-Type", "application/octet-stream"},
@@ -98,13 +118,13 @@ Task<Status> HandleReadFile(ApiRequest& request) {
     response.status = 206;
     response.headers.emplace_back("Content-Range", FormatContentRange(interval, file->size));
   }
-  co_return co_await StreamResponse(request, part, ReadPlan(*file, interval.begin, interval.end),
+  co_return co_await StreamResponse(request, *part, ReadPlan(*file, interval.begin, interval.end),
                                     std::move(response), interval.end - interval.begin,
                                     JoinBatchContents);
 }
 
 Task<Status> HandleReadArchive(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(const Part part, co_await ResolvePart(request));
+  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
   TarWriter writer;
   const auto encode = [&writer](const ReadBatch& batch, BatchContents contents,
                                 bool is_last) -> Result<Cord> {
@@ -113,9 +133,9 @@ Task<Status> HandleReadArchive(ApiRequest& request) {
     return Cord(writer.TakeOutput());
   };
   HttpResponse response{
-      .headers = {{"ETag", QuoteEtag(part.info.version)}, {"Content-Type", "application/x-tar"}}};
-  co_return co_await StreamResponse(request, part, ReadPlan(part.files), std::move(response),
-                                    GetTarSize(part.files), encode);
+      .headers = {{"ETag", QuoteEtag(part->info.version)}, {"Content-Type", "application/x-tar"}}};
+  co_return co_await StreamResponse(request, *part, ReadPlan(part->files), std::move(response),
+                                    GetTarSize(part->files), encode);
 }
 
 }  // namespace deed

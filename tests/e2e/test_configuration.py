@@ -16,9 +16,11 @@ from harness import (
     read_directory,
     run_deed,
     run_node,
+    send_request,
     wait_until,
     write_directory,
 )
+from signed_request import sign_request
 
 ANY_PORT = ("--listen", "127.0.0.1:0")
 
@@ -103,6 +105,30 @@ def test_tls_api_is_verified_by_the_command(node_arguments, tmp_path):
             assert b"certificate rejected" in run_deed("ls", *rejected, exit_code=1).stderr
         run_deed("ls", "--node", node.url.replace("https", "http"), exit_code=1)
     assert (tmp_path / "log").read_text() == ""
+
+
+def test_gateway_uses_tls_and_refuses_the_unsigned_requests_of_a_web_page(node_arguments, tmp_path):
+    certificate, key = create_certificate(tmp_path, "node")
+    config = tmp_path / "node.toml"
+    config.write_text(
+        f"s3-listen='127.0.0.1:0'\ntls-certificate-file='{certificate}'\ntls-key-file='{key}'"
+    )
+    with run_node(tmp_path / "log", *node_arguments, "--config", config) as node:
+        url = node.description["s3_url"]
+        assert url.startswith("https://")
+        env = {
+            "AWS_ACCESS_KEY_ID": node.description["s3_access_key_id"],
+            "AWS_SECRET_ACCESS_KEY": node.description["s3_secret_access_key"],
+            "AWS_ENDPOINT_URL": url,
+            "AWS_REGION": "us-east-1",
+        }
+        headers = sign_request(env, "PUT", "/bucket/key", b"1", None, None)
+        send_request(url, "PUT", "/bucket/key", b"1", headers, certificate).expect(200)
+        for method in ["GET", "PUT", "POST", "DELETE", "OPTIONS"]:
+            headers = {"Origin": "https://page.example"}
+            response = send_request(url, method, "/bucket/key", None, headers, certificate)
+            assert "Access-Control-Allow-Origin" not in response.expect(403).headers
+        assert node.resolve("bucket", "key", ca_file=certificate).expect(200).json["size"] == 1
 
 
 def test_unusable_tls_files_name_the_cause(tmp_path):

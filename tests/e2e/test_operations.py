@@ -1,12 +1,13 @@
 """Handover, rolling restarts, the fleet's status and evidence."""
 
+import http.server
 import itertools
 import json
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import create_files, create_operation_id, run_deed, wait_until
+from harness import create_files, create_operation_id, run_deed, send_request, wait_until
 
 
 def get_fleet(cluster, exit_code=0):
@@ -115,6 +116,37 @@ def test_status_shows_every_member_and_the_collector(start_cluster):
         ["fenced", "-", "-", "-", "-"],
         ["open", "no", "-", "-", "-"],
     ]
+
+
+def test_reader_without_the_peer_secret_can_read_and_list_the_members(cluster, namespace):
+    class ReaderPolicy(http.server.BaseHTTPRequestHandler):
+        """Forwards only GET requests to the emulator, and denies the key `secret`."""
+
+        def do_GET(self):
+            if self.path.endswith("/secret"):
+                self.send_error(403)
+                return
+            response = send_request(cluster.endpoint, "GET", self.path, None, dict(self.headers))
+            self.send_response_only(response.status)
+            for header in response.headers.items():
+                self.send_header(*header)
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(response.body)
+
+    class Proxy(http.server.ThreadingHTTPServer):
+        request_queue_size = 128
+
+    cluster.nodes[0].publish(namespace, "part", {"f": b"1"}).expect(200)
+    with Proxy(("127.0.0.1", 0), ReaderPolicy) as proxy:
+        threading.Thread(target=proxy.serve_forever, args=[0.05]).start()
+        try:
+            endpoint = ["--endpoint", f"http://127.0.0.1:{proxy.server_port}"]
+            assert cluster.run_deed("cat", namespace, "part", "f", *endpoint).stdout == b"1"
+            fleet = json.loads(run_deed("status", "--json", *endpoint, env=cluster.env).stdout)
+        finally:
+            proxy.shutdown()
+    assert {member["reachable"] for member in fleet["members"]} == {None}
 
 
 def test_status_creates_no_pool(cluster):

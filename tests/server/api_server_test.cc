@@ -10,6 +10,7 @@
 #include "deed/limits.h"
 #include "net/blocking_http_call.h"
 #include "server/json.h"
+#include "server/part_cache.h"
 #include "server/read_plan.h"
 #include "server/tar/tar_writer.h"
 
@@ -139,7 +140,7 @@ TEST_F(ApiServerTest, WriterErrorOnABlockingThreadReachesTheClient) {
 }
 
 TEST_F(ApiServerTest, LargeReadsWaitForMemoryAndSmallOnesPass) {
-  StartServer({.body_limit_bytes = 2 * kReadBatchBytes});
+  StartServer({.body_limit_bytes = 5 * kReadBatchBytes / 2});
   ON_CALL(node_, ResolveAsync)
       .WillByDefault([](const PartRequest&, const Callback<Part>& callback) {
         callback(Part{.files = {{"large", kReadBatchBytes}, {"small", 1}}});
@@ -167,6 +168,42 @@ TEST_F(ApiServerTest, LargeReadsWaitForMemoryAndSmallOnesPass) {
   finish_first(Status(StatusCode::kExpired, "expired"));
   EXPECT_EQ(first->ReadResponseHead()->status, 410);
   EXPECT_EQ(waiting->ReadResponseHead()->status, 200);
+}
+
+TEST_F(ApiServerTest, ReadAheadCountsTheReplyAndTheOutputOfEachBatch) {
+  StartServer({.body_limit_bytes = 12 * kReadBatchBytes});
+  EXPECT_CALL(node_, ResolveAsync).WillOnce([](const PartRequest&, const Callback<Part>& callback) {
+    callback(Part{.files = {{"f", 100 * kReadBatchBytes}}});
+  });
+  // Half of the budget holds three batches twice.
+  EXPECT_CALL(node_, ReadAsync)
+      .Times(3)
+      .WillRepeatedly([](const Part&, const auto&, milliseconds, const auto& callback) {
+        callback(Status(StatusCode::kExpired, "expired"));
+      });
+  EXPECT_EQ(
+      StartCall({"GET", "/v1/namespaces/t/parts/p/files/f", {}}, 0)->ReadResponseHead()->status,
+      410);
+}
+
+TEST(PartCacheTest, ExpiresEntriesAndEvictsTheOldest) {
+  PartCache cache(/*max_bytes=*/100'000, /*max_age=*/10s);
+  const TimePoint start;
+  const auto add = [&](const std::string& version, size_t file_count) {
+    cache.Add(std::make_shared<Part>(Part{.namespace_name = "t",
+                                          .info = {.name = "p", .version = version},
+                                          .files = std::vector<FileInfo>(file_count)}),
+              start);
+  };
+  add("1", 200);
+  add("2", 200);
+  EXPECT_NE(cache.Find({"t", "p", "1"}, start + 9s), nullptr);
+  EXPECT_EQ(cache.Find({"t", "other", "1"}, start), nullptr);
+  EXPECT_EQ(cache.Find({"other", "p", "1"}, start), nullptr);
+  add("3", 200);
+  EXPECT_EQ(cache.Find({"t", "p", "1"}, start), nullptr);
+  EXPECT_NE(cache.Find({"t", "p", "2"}, start), nullptr);
+  EXPECT_EQ(cache.Find({"t", "p", "3"}, start + 10s), nullptr);
 }
 
 TEST_F(ApiServerTest, CallbackMayRunAfterTheServerIsDestroyed) {
