@@ -1,10 +1,12 @@
 // gc run, status, pause and resume.
 #include <fmt/core.h>
 
+#include <future>
 #include <memory>
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/progress.h"
 #include "server/json_encoding.h"
 
 namespace deed {
@@ -18,13 +20,30 @@ struct RunArguments {
 
 double ToSeconds(uint64_t duration_ms) { return static_cast<double>(duration_ms) / 1000; }
 
+Result<CollectorRunReport> RunCollectorWithProgress(Admin& admin, const CollectRequest& request) {
+  constexpr std::chrono::seconds kPollInterval{1};
+  auto report = std::async(std::launch::async, [&] { return admin.RunCollector(request); });
+  ProgressLine line;
+  do {
+    line.Update([&admin] {
+      const Result<CollectorStatus> status = admin.GetCollectorStatus();
+      return status.ok()
+                 ? fmt::format("collecting: round {} of {} is committed, backlog of {} objects",
+                               status->committed_round, status->announced_round,
+                               status->backlog_object_count)
+                 : "collecting";
+    });
+  } while (report.wait_for(kPollInterval) != std::future_status::ready);
+  return report.get();
+}
+
 Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& arguments) {
   CollectRequest request = arguments.request;
   if (arguments.retention_option->count() > 0) {
     request.retention = arguments.retention;
   }
   DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
-  DEED_ASSIGN_OR_RETURN(const CollectorRunReport report, admin->RunCollector(request));
+  DEED_ASSIGN_OR_RETURN(const CollectorRunReport report, RunCollectorWithProgress(*admin, request));
   const Json json = {{"dry_run", request.is_dry_run},
                      {"round", report.round},
                      {"authored_round_count", report.authored_round_count},

@@ -67,19 +67,16 @@ GatewayCredentials GatewayCredentials::Generate() {
 }
 
 void GatewayArguments::AddOptions(CLI::App& command) {
-  CLI::Option* listen =
-      command.add_option("--s3-listen", listen_address, "Address of the S3 gateway")
-          ->type_name("HOST:PORT");
+  command.add_option("--s3-listen", listen_address, "Address of the S3 gateway")
+      ->type_name("HOST:PORT");
   command
       .add_option("--s3-credentials-file", credentials_file,
                   fmt::format("File with the gateway's ID:SECRET; default: {} and {}",
                               kGatewayAccessKeyVariable, kGatewaySecretVariable))
-      ->type_name("FILE")
-      ->needs(listen);
+      ->type_name("FILE");
   command.add_option("--s3-domain", domain, "A Host of BUCKET.DOMAIN selects that bucket")
       ->type_name("DOMAIN")
-      ->capture_default_str()
-      ->needs(listen);
+      ->capture_default_str();
 }
 
 Result<GatewayConfig> GatewayArguments::Resolve(const CommonOptions& options) const {

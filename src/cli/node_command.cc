@@ -78,6 +78,19 @@ Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayConfig& c
   return gateway;
 }
 
+// `gateway` may be null.
+void DrainServers(ApiServer& server, Gateway* gateway, std::chrono::milliseconds delay) {
+  alarm(static_cast<unsigned>((delay + kShutdownTimeout) / 1s));
+  server.ReportUnready();
+  std::this_thread::sleep_for(delay);
+  auto is_gateway_drained = std::async(
+      std::launch::async, [&] { return gateway == nullptr || gateway->Drain(kDrainTimeout); });
+  if (!server.Drain(kDrainTimeout) || !is_gateway_drained.get()) {
+    spdlog::warn("cancelling the requests that are still running after {} s",
+                 kDrainTimeout.count());
+  }
+}
+
 Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& arguments) {
   if (options.server_id.empty() || !options.node_url.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -92,6 +105,8 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
     DEED_ASSIGN_OR_RETURN(gateway_config, arguments.gateway.Resolve(options));
     gateway_config->options.http.thread_count = server_options.http.thread_count;
     gateway_config->options.http.tls = server_options.http.tls;
+  } else if (!arguments.gateway.credentials_file.empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "--s3-credentials-file requires --s3-listen");
   }
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
   DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
@@ -108,16 +123,7 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
 
   signals.Wait();
   signals.Unblock();
-  const std::chrono::milliseconds delay = arguments.settings.shutdown_delay;
-  alarm(static_cast<unsigned>((delay + kShutdownTimeout) / 1s));
-  server->ReportUnready();
-  std::this_thread::sleep_for(delay);
-  auto is_gateway_drained =
-      std::async(std::launch::async, [&] { return !gateway || gateway->Drain(kDrainTimeout); });
-  if (!server->Drain(kDrainTimeout) || !is_gateway_drained.get()) {
-    spdlog::warn("cancelling the requests that are still running after {} s",
-                 kDrainTimeout.count());
-  }
+  DrainServers(*server, gateway.get(), arguments.settings.shutdown_delay);
   return ExitCode::kSuccess;  // The node's destructor hands over its namespaces.
 }
 

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from harness import (
     DEED,
+    REPOSITORY_ROOT,
     create_certificate,
     create_environment,
     create_files,
@@ -82,6 +83,14 @@ def test_bad_config_file_names_the_line(tmp_path, line, expected_text):
     error = run_deed("node", "--config", config, exit_code=2).stderr.decode()
     assert f'line 2 of "{config}"' in error
     assert expected_text in error
+
+
+def test_manual_describes_every_key():
+    keys = re.findall(r"^  --([\w-]+)", run_deed("node", "--help").stdout.decode(), re.MULTILINE)
+    manual = (REPOSITORY_ROOT / "docs/configuration.md").read_text()
+    documented_keys = re.findall(r"^\| `([a-z][a-z0-9-]*)`", manual, re.MULTILINE)
+    assert set(keys) - set(documented_keys) == {"config", "dir", "json", "node"}
+    assert set(documented_keys) <= set(keys)
 
 
 def test_tls_api_is_verified_by_the_command(node_arguments, tmp_path):
@@ -213,6 +222,7 @@ def test_progress_appears_only_on_a_terminal(cluster, namespace, tmp_path):
     for arguments, expected_pattern in [
         (["publish", namespace, "b", source], rb"\ruploading: [\d.]+ of 2.0 MiB"),
         (["fetch", namespace, "b", tmp_path / "copy"], rb"\rdownloading: [\d.]+ MiB"),
+        (["gc", "run", "--dry-run"], rb"\rcollecting: round \d+"),
     ]:
         controller, terminal = pty.openpty()
         with open(controller, "rb", buffering=0) as screen, open(terminal, "wb") as stderr:
