@@ -1,6 +1,7 @@
 #include "s3_server/s3_server.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -52,6 +53,26 @@ constexpr auto kArgumentNames = std::to_array<std::string_view>(
     {"continuation-token", "delimiter", "encoding-type", "fetch-owner", "key-marker", "list-type",
      "marker", "max-buckets", "max-keys", "max-parts", "max-uploads", "part-number-marker",
      "prefix", "start-after", "upload-id-marker", "x-id"});
+
+// Ignoring one of these would do something else than the client asked for, such as storing
+// plaintext, or replacing an object instead of appending to it.
+constexpr auto kUnsupportedHeaderPrefixes =
+    std::to_array<absl::string_view>({"x-amz-if-match-", "x-amz-object-lock-",
+                                      "x-amz-server-side-encryption", "x-amz-write-offset-bytes"});
+
+Status CheckHeadersAreSupported(const HttpHeaders& headers) {
+  for (const auto& [name, value] : headers) {
+    const auto is_prefix = [&](absl::string_view prefix) {
+      return absl::StartsWithIgnoreCase(name, prefix);
+    };
+    if (std::ranges::any_of(kUnsupportedHeaderPrefixes, is_prefix) ||
+        (absl::EqualsIgnoreCase(name, "x-amz-tagging") && !value.empty())) {
+      return MakeS3Error(S3ErrorCode::kNotImplemented, "header {} is not supported",
+                         QuoteText(name));
+    }
+  }
+  return {};
+}
 
 std::string FindSubresource(const RequestTarget& target) {
   if (target.FindParameter("uploadId")) {
@@ -120,6 +141,7 @@ Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
 
 S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& head,
                        const RequestTarget& target) {
+  DEED_RETURN_IF_ERROR(CheckHeadersAreSupported(head.headers));
   const std::optional<std::string> host_bucket = FindHostBucket(head, options.domain);
   return {
       host_bucket.value_or(target.segments.front()),

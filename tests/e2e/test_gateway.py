@@ -75,6 +75,15 @@ def test_a_body_that_fails_its_checksum_commits_nothing(clients):
     assert clients[0].list_keys() == []
 
 
+@pytest.mark.parametrize(
+    "header", ["write-offset-bytes", "server-side-encryption", "object-lock-mode", "tagging"]
+)
+def test_a_header_that_would_be_ignored_is_rejected(clients, header):
+    clients[0].put("key", b"kept")
+    response = clients[0].request("PUT", "key", b"more", {f"x-amz-{header}": "4"})
+    assert (get_error(response), clients[0].get("key")) == ("501 NotImplemented", b"kept")
+
+
 def test_copies(cluster, namespace, clients):
     source = f"{namespace}/source"
     source_etag = clients[0].put("source", b"new", {"Content-Type": "a/b"})
