@@ -105,6 +105,7 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
       RequestSignature signature,
       AuthenticateRequest(backend, head, target, exchange.GetLoop().GetWallTimeMs()));
   S3Resource resource = GetResource(options, head, target);
+  DEED_RETURN_IF_ERROR(CheckHeadersAreSupported(head.headers));
   request.access_key_id = signature.access_key_id;
   request.signing_time_ms = signature.signing_time_ms;
   request.bucket = std::move(resource.bucket);
@@ -141,7 +142,6 @@ Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
 
 S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& head,
                        const RequestTarget& target) {
-  DEED_RETURN_IF_ERROR(CheckHeadersAreSupported(head.headers));
   const std::optional<std::string> host_bucket = FindHostBucket(head, options.domain);
   return {
       host_bucket.value_or(target.segments.front()),
