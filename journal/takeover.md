@@ -43,6 +43,6 @@ connection fails at once.
 
 ## What remains
 
-An idle leader reads its head only every 1.5 s, to stay below one request a second. If it is cut off from
+An idle leader reads its head only every 2 s, to stay below one request a second. If it is cut off from
 a peer that wants its namespace, it can be sealed before it sees the request. Its next write then pays for
 a new log and a takeover.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -46,7 +47,7 @@ struct ActorContext {
   // When the actor first saw the unfinished marker of each round named.
   std::map<Epoch, TimePoint> marker_times = {};
   // The time that writers usually need to answer an announcement.
-  Duration cut_delay = 20ms;
+  Duration cut_delay = std::min<Duration>(options.interval / 2, 10s);
   // The next round enters them as garbage again.
   std::vector<IndexEntry> undeleted_objects = {};
   TaskScope adoptions{pool.runtime};

@@ -30,7 +30,7 @@ struct LogOptions {
 
   // How soon a writer notices a fence or a release request.
   Duration busy_head_poll_interval = 200ms;
-  Duration idle_head_poll_interval = 1500ms;
+  Duration idle_head_poll_interval = 2s;
 };
 
 }  // namespace deed

@@ -141,5 +141,22 @@ TEST_F(OperationTest, ReceiptOutlivesAnOutageAndThenFallsBelowTheHorizon) {
   EXPECT_THAT(ListNames(peer, "table"), ElementsAre("first"));
 }
 
+// The collector's rounds cost about 0.8 requests a second, which the nodes of a pool share.
+TEST_F(OperationTest, TenIdleNodesSendAtMostOneRequestPerSecondEach) {
+  for (int index = 2; index < 10; ++index) {
+    cluster.StartNode(std::to_string(index));
+  }
+  const auto count_requests = [&] {
+    const StoreCounters counters = cluster.server().GetCounters();
+    return counters.GetRequestCount(StoreMethod::kGet) +
+           counters.GetRequestCount(StoreMethod::kPut) +
+           counters.GetRequestCount(StoreMethod::kList);
+  };
+  cluster.scheduler().RunFor(10s);
+  const uint64_t start_count = count_requests();
+  cluster.scheduler().RunFor(600s);
+  EXPECT_LE(count_requests() - start_count, 10 * 600);
+}
+
 }  // namespace
 }  // namespace deed
