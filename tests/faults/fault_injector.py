@@ -33,6 +33,7 @@ class FaultInjector:
     ) -> None:
         # The results of the MEASURE_ actions, by action name.
         self.measurements: dict[str, list[object]] = collections.defaultdict(list)
+        self.deleted_object_count = 0  # Before the last change of the store's faults.
         self._cluster = cluster
         self._scenario = scenario
         self._actors = actors
@@ -73,6 +74,7 @@ class FaultInjector:
             case Action.RESTART:
                 cluster.restart_process(node)
             case Action.SET_STORE_FAULTS:
+                self.deleted_object_count = cluster.get_store_statistics()["deleted_object_count"]
                 cluster.set_store_faults(step.store_faults)
             case Action.LIST_NAMESPACES:
                 threading.Thread(target=self._list_namespaces, args=[node], daemon=True).start()

@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--nodes", type=int, default=32)
-    parser.add_argument("--duration", type=float, default=60, help="seconds of load and faults")
+    parser.add_argument("--duration", type=float, default=75, help="seconds of load and faults")
     parser.add_argument("--rate", type=float, help="parts per second")
     parser.add_argument("--seed", type=int, default=1)
     default_workload = REPOSITORY_ROOT / "bench/workloads/all_operations.json"
@@ -128,6 +128,7 @@ def run_load(
         injector = FaultInjector(cluster, scenario, actors)
         result["measurements"] = injector.measurements
         result["report"] = run_bench(cluster, injector, options)
+    result["deleted_object_count_under_faults"] = injector.deleted_object_count
     result["actors"] = sum((actor.counts for actor in actors), collections.Counter[str]())
     for actor in actors:
         yield from actor.failures[:5]

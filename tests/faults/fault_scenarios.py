@@ -4,9 +4,9 @@ import dataclasses
 import enum
 import itertools
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 
-FaultSettings = dict[str, float]
+FaultSettings = Mapping[str, object]
 
 
 class Action(enum.Enum):
@@ -46,13 +46,13 @@ class Step:
     time_s: float
     action: Action
     node_index: int = 0
-    store_faults: FaultSettings = dataclasses.field(default_factory=dict)
+    store_faults: Sequence[FaultSettings] = ()
     partition: Partition = Partition()
     # The time that a measurement takes without delaying the later steps.
     duration_s: float = 0
 
     def describe(self) -> str:
-        subjects = {
+        subjects: dict[Action, object] = {
             Action.SET_STORE_FAULTS: self.store_faults,
             Action.SET_PARTITION: self.partition,
         }
@@ -97,10 +97,22 @@ EVERY_FAULT = (
 )
 
 
-def create_store_steps(duration_s: float, phases: list[tuple[float, FaultSettings]]) -> list[Step]:
+# A round sends only a few DELETE requests. The first rule delays two of them in each phase, before
+# any other fault can hit one.
+LATE_DELETES = (
+    {"methods": ["DELETE"], "late_apply": 1, "late_apply_ms": 4000, "max_fault_count": 2},
+    {"methods": ["DELETE"], "late_apply": 0.2, "late_apply_ms": 4000},
+)
+
+
+def create_store_steps(
+    duration_s: float,
+    phases: Sequence[tuple[float, FaultSettings]],
+    first_rules: Sequence[FaultSettings] = (),
+) -> list[Step]:
     """Each phase starts at its fraction of `duration_s`. The faults end at `duration_s`."""
     steps = [
-        Step(fraction * duration_s, Action.SET_STORE_FAULTS, store_faults=faults)
+        Step(fraction * duration_s, Action.SET_STORE_FAULTS, store_faults=[*first_rules, faults])
         for fraction, faults in phases
     ]
     return [*steps, Step(duration_s, Action.SET_STORE_FAULTS)]
@@ -151,8 +163,12 @@ def create_every_fault_scenario(node_count: int, duration_s: float, seed: int) -
         (0.55, faults | {"latency_multiplier": 3}),
         (0.7, faults | {"late_apply_ms": 3000}),
     ]
-    steps = create_store_steps(duration_s, phases)
-    steps += create_process_steps(node_count, duration_s, seed)
+    # Every round waits for each killed or paused node. So the last fifth has only store faults and
+    # failing actors, and rounds that follow each other at once.
+    node_fault_duration_s = 0.8 * duration_s
+    steps = create_store_steps(node_fault_duration_s, phases, LATE_DELETES)
+    steps[-1] = dataclasses.replace(steps[-1], time_s=duration_s)
+    steps += create_process_steps(node_count, node_fault_duration_s, seed)
     steps += create_actor_steps(duration_s, seed)
     steps += [
         Step(i / 2, Action.LIST_NAMESPACES, i % node_count) for i in range(int(2 * duration_s))

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import urllib.request
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from processes import TIMEOUT_S, JsonObject, NodeProcess, Process, create_base_environment
@@ -74,9 +75,9 @@ class LocalCluster:
         temporary_path.write_text(json.dumps(self.description))
         temporary_path.replace(self.directory / "cluster.json")
 
-    def set_store_faults(self, settings: JsonObject) -> None:
+    def set_store_faults(self, rules: Sequence[Mapping[str, object]]) -> None:
         url = self.description["endpoint"] + "/_emulator/faults"
-        self.send_request(url, "PUT", json.dumps(settings).encode())
+        self.send_request(url, "PUT", json.dumps(rules or {}).encode())
 
     def get_store_statistics(self) -> JsonObject:
         return self.send_request(self.description["endpoint"] + "/_emulator/stats")

@@ -6,7 +6,7 @@ from fault_run import run_scenario
 
 
 def test_32_nodes_and_competing_collectors_keep_the_promises_under_every_fault(tmp_path):
-    result = run_scenario("every-fault", tmp_path, "--nodes=32", "--duration=60")
+    result = run_scenario("every-fault", tmp_path, "--nodes=32", "--duration=75")
     assert result["actions"]["kill"] == result["actions"]["restart"] >= 10
     assert result["actions"]["pause"] == result["actions"]["resume"] >= 10
     assert result["actions"]["pause_actor"] == result["actions"]["resume_actor"] >= 3
@@ -16,7 +16,7 @@ def test_32_nodes_and_competing_collectors_keep_the_promises_under_every_fault(t
 
     actors, counters = result["actors"], result["counters"]
     assert actors["killed_run_count"] > 3
-    assert actors.get("deleted_object_count", 0) + counters.get("gc.deleted_objects", 0) > 0
+    assert result["deleted_object_count_under_faults"] > 0
     assert actors.get("contested_marker_count", 0) + counters.get("gc.contested_markers", 0) > 0
 
 
