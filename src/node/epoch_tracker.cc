@@ -38,7 +38,9 @@ Task<> EpochTracker::Poll() {
 }
 
 Duration EpochTracker::GetPollInterval() const {
-  return std::clamp<Duration>(context_.options.collector.interval / 4, 10ms, 5s);
+  // Every round waits for each open log, and a command does not know the servers' interval.
+  const Duration max_interval = context_.options.mode == NodeMode::kServer ? 5s : 250ms;
+  return std::clamp<Duration>(context_.options.collector.interval / 4, 10ms, max_interval);
 }
 
 }  // namespace deed

@@ -46,6 +46,17 @@ TEST_F(SealingTest, PartitionedWriterWithTheDefaultIntervalIsNotSealed) {
   ExpectRoundsWithoutSeal(10min);
 }
 
+TEST_F(SealingTest, CommandWithTheDefaultIntervalDelaysNoRound) {
+  StartActorNode();
+  options().collector.interval = CollectorOptions().interval;
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  ASSERT_TRUE(command.Run(command.Publish(Put{"table", "part", {}}, {{"path", "bytes"}})).ok());
+  for (int count = 0; count < 10; ++count) {
+    RunFor(7s);
+    EXPECT_LT(ReadStatus().round_duration_ms, 2000);
+  }
+}
+
 TEST_F(SealingTest, BrownoutDuringAPartitionSealsNobody) {
   StartActorNode();
   cluster_.StartNode("other");
