@@ -1,6 +1,7 @@
 #include "sim/catalog_oracle.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/version.h"
 #include "log/segment.h"
@@ -132,11 +133,11 @@ void CatalogOracle::CheckOutcome(const Outcome& outcome) {
 bool CatalogOracle::HasMatchingState(const std::string& namespace_name, history::Interval interval,
                                      const std::function<bool(const VersionMap&)>& is_match) {
   const std::vector<NamespaceModel::State>& states = namespaces_[namespace_name].states;
-  for (auto state = states.rbegin(); state != states.rend(); ++state) {
-    if (state->start_ns < interval.end_ns && is_match(state->versions)) {
+  for (const NamespaceModel::State& state : std::views::reverse(states)) {
+    if (state.start_ns < interval.end_ns && is_match(state.versions)) {
       return true;
     }
-    if (state->start_ns < interval.start_ns) {
+    if (state.start_ns < interval.start_ns) {
       break;
     }
   }

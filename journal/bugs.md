@@ -1,0 +1,23 @@
+# Bugs, and what found them
+
+Seed numbers belong to the commit before each fix: any change to the code or to the simulator gives a seed another run. So
+each bug that matters also has a scenario test.
+
+| Bug | Effect | Found by | Fix and test |
+|---|---|---|---|
+| A segment that held complete records and the start of a large one was acknowledged once it was proven. Readers apply a continued segment only together with its continuation. | **An acknowledged operation was lost** if the log was sealed between the two segments (promise 1). It needs a record above `max_segment_metadata_bytes`, such as a large drop, behind an ordinary commit. | `deed-sim` seed 8, in the first run: a committed outcome whose receipt was not in effect. The oracle saw it without any crash. Unit tests had covered only a continued record alone. | `LogWriter` acknowledges up to the last segment that is not continued. `LogTest.RecordInAContinuedSegmentIsAcknowledgedOnlyWithTheLastSegment` |
+| A node that waited `claim_timeout` took the claim on a takeover, and the displaced node discarded its progress. | Livelock: if a takeover took longer than `claim_timeout`, several nodes displaced one another and none sealed the dead leader. With the defaults, a tenfold brownout would be enough (calculated, not run). | Seed 92: an operation did not settle in 90 s without faults. | A displaced node continues. `RegressionTest.TakeoverSlowerThanTheClaimTimeoutEnds` |
+| After a below-horizon reply, a node used the horizon itself as the timestamp of new ids. | A node with a slow clock lost its receipts at the horizon's next step, and could stay below the horizon try after try. | Seed 6458: four new ids in a row were below the horizon. | New ids start one retention period above the horizon. `RegressionTest.NodeWithASlowClockGetsIdsWellAboveTheHorizon` |
+| A leader logged service intervals while it had any receipt. | One id from a clock that was hours ahead kept an idle namespace writing segments for those hours. | Seeds 9958, 16213 and 18012: the writes kept a collector with tiny rounds from catching up. | Only receipts that are not from the future count. `RegressionTest.IdFromTheFutureDoesNotKeepAnIdleNamespaceWriting` |
+| The sweep listed objects that were already waiting in the candidate backlog, and appended them again. | If a sweep added more than the rounds between two sweeps processed, the backlog grew, and deletions came ever later. The default round is far larger than a sweep, so this needs a small `max_round_entry_count`. | Seeds 106416, 233423 and 249289: garbage remained after hundreds of rounds. | No sweep while there is a backlog. It has no scenario test. |
+| An outcome proven by a live part, after its receipt expired, lists the parts that remain, by name. The header promised one entry for each mutation, in order. | A caller that indexed `Outcome::parts` by mutation could take the wrong version. | Seeds 122 and 760: the history checker saw two tries with different versions. | The header states the difference, which an unset `evidence` signals. The behaviour is unchanged, because the order is gone with the receipt. |
+
+## Failures that were not bugs of the product
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 7 and others | The history checker did not know that a derived clone is refused with `not_found` if a path to remove is missing. | The checker accepts that. |
+| 19 and others | The workload took `if_version` from the oracle, so the history named versions that no client had seen. | The workload records each such observation. |
+| 174 | A final commit was refused with `upload_lost`, because its node learned of a seal during the upload. That is the specified outcome (S19). | The final commit takes a new id, up to four times. |
+| 693 | The check counted a version's retention from the instant at which its removal took effect. The metadata counts it from the append. | The metadata is checked against the record's time, and each delete of data against the true time. |
+| 1359 | The bound on collection was 30 minutes, which was three rounds of that seed's idle collector. | The bound is in rounds, and applies to each deletion. |

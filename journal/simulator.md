@@ -1,0 +1,59 @@
+# The simulator
+
+## Problem
+
+The promises depend on orders of events that real runs almost never produce: a write that lands after a seal, a reference
+that is delayed across three collector rounds. The production code must run through millions of such orders, and each
+failure must replay.
+
+## Design
+
+`sim/world` is virtual time and the peer network, `sim/cluster` runs `NodeCore` and the data layer on them, and `sim/` draws
+settings, workload and faults from a seed. The store is the emulator's model.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| An oracle folds the store's changes as they are applied, besides the history checker. | The history checker alone. | A client sees a lost commit only if a crash hits the window and a read follows. The oracle fails at the acknowledgement: it found the one bug that lost data in seed 8, with no crash. It shares no fold with the product. |
+| Each seed enables a random subset of actions and faults. | All of them in every seed. | With everything on, few operations commit and few rounds end. Not compared by measurement. |
+| Pauses, crashes and delays also trigger at store requests and replies. | Only at random times. | The windows that matter lie between a reply and the next request. |
+| Seeds run in forked workers, with the current seed in shared memory. | Threads. | A failed `DEED_CHECK` or an endless loop fails one seed and reports it. |
+| Timeouts are drawn too, down to 1 ms. | Default timeouts. | Timeouts must never decide what is true. A short `claim_timeout` exposed a livelock. |
+
+After the faults end, every operation must settle, every node must commit and list, all data must read back, and fsck must
+agree with the index in 15% of the seeds. Then every namespace is dropped, and all garbage must go.
+
+## What made it blind
+
+Counters showed three paths that no seed reached, because a constant assumed production sizes: checkpoint deltas, checkpoints
+built on a worker, and repacking. Each constant is now a tuning value. Repacking then ran in 5 of 1,500 seeds, and in 126 of
+3,000 once the workload had transactions of several puts.
+
+Temporary one-line mutants measured the rest. Each ran on seeds 1 to 4,000, until its third failure.
+
+| Mutant | Seeds per failure |
+|---|---|
+| A 412 is a conflict; holds are not logged | under 10 |
+| A continued segment is acknowledged; the cut is one round early; the binding is not reread (S11) | about 20 |
+| Any id in the history counts as the own one; no floor check after a walk; a read ignores unproven edits | about 50 |
+| A blob is condemned one round early | about 400 |
+| A read has no head proof; a brief reference does not count | about 700 |
+| A hold survives its log; a hold accepts a stale pin | 2,000 to 4,000 |
+| The leader ignores a stale pin | none in 4,000 at first; about 400 with the collector focus |
+| A remote copy takes no pin; a hold is renewed without a head proof; deduplication uses an old index; a load skips its early check for pruned terms | none in 4,000 |
+| A history overflow is a conflict | none; equivalent, because `UpdateRegister` rereads in both cases |
+
+The collector focus is 15% of the seeds: rounds of about 100 ms, no retention, mostly blobs, and long delays of peer messages
+other than pings. Hedged reads defeat the delay of a single GET, and a delayed ping ends the call that it watches, so delays
+alone rarely hold a reference back for three rounds. The four surviving mutants are open: they need more seeds or another focus.
+
+## Cost
+
+Without the collector a seed took 16 ms of CPU, and with it 30 ms. `malloc` and `free` were 30% of the first profile, so
+`deed-sim` links mimalloc. The rest is flat: the store model takes about 10%, and the history checker 3%. A third of the time
+goes to the final wait for the collector. With the repacker and fsck, 8,000 seeds took 29 ms each on a shared 32-core machine.
+Extrapolated, 1,000,000 seeds take 15 minutes on 32 cores.
+
+## Not covered
+
+Damaged or lost objects, permanent store errors, commits without a caller's operation id, `Require` and the optional flags that
+the S3 gateway uses, and everything above `NodeCore`. A pause or a crash falls between two batches of resumed Tasks, not inside one.
