@@ -40,7 +40,8 @@ LogOptions DrawLogOptions(RandomSource& random) {
   LogOptions log;
   VarySize(random, log.flush_bytes, 1, 8192);
   VarySize(random, log.max_segment_metadata_bytes, 1, 4096);
-  log.flush_interval_fraction = random.DrawLogUniform(0.05, 2);
+  log.flush_wait_factor = random.DrawLogUniform(0.1, 16);
+  log.max_flush_interval_fraction = random.DrawLogUniform(0.05, 2);
   VarySize(random, log.pipeline_depth, 1, kMaxPipelineDepth);
   if (random.DrawBool(0.15)) {
     log.max_unproven_bytes = random.DrawSize(256, 65'536);

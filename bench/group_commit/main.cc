@@ -34,9 +34,16 @@ class Load {
  public:
   explicit Load(const Options& options) : options_(options) {
     if (options.has_brownout) {
-      server_.SetFaults({{.drop_reply = 0.00286, .reset_after_apply = 0.00286, .error_after_apply = 0.00286,
-         .error_before_apply = 0.00286, .late_apply = 0.00286, .duplicate_apply = 0.00286, .spurious_412 = 0.00286,
-         .read_error = 0.01, .throttle = 0.01, .latency_multiplier = 2}});
+      server_.SetFaults({{.drop_reply = 0.00286,
+                          .reset_after_apply = 0.00286,
+                          .error_after_apply = 0.00286,
+                          .error_before_apply = 0.00286,
+                          .late_apply = 0.00286,
+                          .duplicate_apply = 0.00286,
+                          .spurious_412 = 0.00286,
+                          .read_error = 0.01,
+                          .throttle = 0.01,
+                          .latency_multiplier = 2}});
     }
   }
 
@@ -48,19 +55,23 @@ class Load {
       return std::chrono::duration<double, std::milli>(latencies_[index]).count();
     };
     const auto get_count_per_part = [&](StoreMethod method) {
-      return static_cast<double>(server_.GetCounters().GetRequestCount(method)) / static_cast<double>(options_.part_count);
+      return static_cast<double>(server_.GetCounters().GetRequestCount(method)) /
+             static_cast<double>(options_.part_count);
     };
-    fmt::print("p50 {:.1f} ms, p99 {:.0f} ms, p99.9 {:.0f} ms, {:.3f} PUTs and {:.3f} GETs per part\n",
-               get_quantile_ms(0.5), get_quantile_ms(0.99), get_quantile_ms(0.999),
-               get_count_per_part(StoreMethod::kPut), get_count_per_part(StoreMethod::kGet));
+    fmt::print(
+        "p50 {:.1f} ms, p99 {:.0f} ms, p99.9 {:.0f} ms, {:.3f} PUTs and {:.3f} GETs per part\n",
+        get_quantile_ms(0.5), get_quantile_ms(0.99), get_quantile_ms(0.999),
+        get_count_per_part(StoreMethod::kPut), get_count_per_part(StoreMethod::kGet));
   }
 
  private:
   Task<> GenerateArrivals() {
     TaskScope parts(client_.runtime);
-    
+
     std::exponential_distribution gap_s(options_.parts_per_second);
-    std::lognormal_distribution size(std::log(options_.median_bytes), std::log(options_.p99_bytes / options_.median_bytes) / kNormalQuantile99);
+    std::lognormal_distribution size(
+        std::log(options_.median_bytes),
+        std::log(options_.p99_bytes / options_.median_bytes) / kNormalQuantile99);
     for (size_t index = 0; index < options_.part_count; ++index) {
       co_await Sleep(client_.runtime, std::chrono::duration_cast<Duration>(gap_s(random_) * 1s));
       parts.Spawn(Publish(static_cast<size_t>(size(random_))));
@@ -83,7 +94,8 @@ class Load {
   }
 
   Task<> Commit(size_t size) {
-    const uint64_t position = writer_.Append({{pb::Change()}, payload_.Subcord(0, size)}, [](const auto&, const auto&) {});
+    const uint64_t position = writer_.Append({{pb::Change()}, payload_.Subcord(0, size)},
+                                             [](const auto&, const auto&) {});
     DEED_CHECK((co_await writer_.WaitUntilProven(position, kNoDeadline)).ok());
   }
 
@@ -113,8 +125,12 @@ int main(int argc, char** argv) {
   app.add_option("--p99-bytes", options.p99_bytes)->check(CLI::PositiveNumber);
   app.add_flag("--brownout", options.has_brownout);
   app.add_option("--flush-bytes", options.log.flush_bytes);
-  app.add_option("--flush-interval-fraction", options.log.flush_interval_fraction);
-  app.add_option("--pipeline-depth", options.log.pipeline_depth)->check(CLI::Range(uint64_t{1}, deed::kMaxPipelineDepth));
+  app.add_option("--flush-wait-factor", options.log.flush_wait_factor);
+  app.add_option("--min-flush-interval-fraction", options.log.min_flush_interval_fraction);
+  app.add_option("--max-flush-interval-fraction", options.log.max_flush_interval_fraction);
+  app.add_option("--hedge-early", options.log.hedges_early);
+  app.add_option("--pipeline-depth", options.log.pipeline_depth)
+      ->check(CLI::Range(uint64_t{1}, deed::kMaxPipelineDepth));
   CLI11_PARSE(app, argc, argv);
   deed::Load(options).PrintResult();
 }

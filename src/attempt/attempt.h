@@ -29,6 +29,8 @@ struct Attempt {
   PutRequest request;
   // The revision that the attempt writes to a register; 0 for a write-once object.
   uint64_t revision = 0;
+  // For a write that clients wait for: sends about a fifth more copies to shorten the tail.
+  bool hedges_early = false;
 };
 
 // Proven by the attempt's own success reply, or by its id in the stored object (S1).

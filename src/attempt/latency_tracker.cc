@@ -26,10 +26,15 @@ void LatencyTracker::Record(Duration latency, size_t transferred_bytes) {
   std::ranges::sort(sorted);
   median_ = sorted[sorted.size() / 2];
   hedge_delay_ = std::min(sorted[sorted.size() * 95 / 100], kMaxHedgeToMedianRatio * median_);
+  early_hedge_delay_ = std::min(sorted[sorted.size() * 80 / 100], hedge_delay_);
 }
 
 Duration LatencyTracker::GetHedgeDelay(size_t transferred_bytes) const {
   return std::max(hedge_delay_, kMinHedgeDelay) + 2 * GetTransferTime(transferred_bytes);
+}
+
+Duration LatencyTracker::GetEarlyHedgeDelay(size_t transferred_bytes) const {
+  return std::max(early_hedge_delay_, kMinHedgeDelay) + GetTransferTime(transferred_bytes);
 }
 
 Duration GetRequestTimeout(size_t transferred_bytes) {

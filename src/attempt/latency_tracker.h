@@ -11,7 +11,9 @@ namespace deed {
 class LatencyTracker {
  public:
   explicit LatencyTracker(Duration initial_median)
-      : median_(initial_median), hedge_delay_(kMaxHedgeToMedianRatio * initial_median) {}
+      : median_(initial_median),
+        hedge_delay_(kMaxHedgeToMedianRatio * initial_median),
+        early_hedge_delay_(hedge_delay_) {}
 
   void Record(Duration latency, size_t transferred_bytes);
 
@@ -21,6 +23,9 @@ class LatencyTracker {
   // Returns the time after which a request is probably lost or in the latency tail.
   Duration GetHedgeDelay(size_t transferred_bytes) const;
 
+  // Returns the time after which one in five requests has no reply.
+  Duration GetEarlyHedgeDelay(size_t transferred_bytes) const;
+
  private:
   // Keeps the delay short when more than 5% of the replies are lost.
   static constexpr int kMaxHedgeToMedianRatio = 3;
@@ -29,6 +34,7 @@ class LatencyTracker {
   size_t sample_count_ = 0;
   Duration median_;
   Duration hedge_delay_;
+  Duration early_hedge_delay_;
 };
 
 // Returns a bound on the time for which a reply to one request is awaited.

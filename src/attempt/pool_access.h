@@ -11,7 +11,9 @@ namespace deed {
 // The state that the requests of one kind share.
 struct RequestPolicy {
   LatencyTracker latency;
-  RetryBudget retry_budget = {};
+  RetryBudget retry_budget{8};
+  // Separate, so that hedges for latency leave the budget for errors intact.
+  RetryBudget early_hedge_budget{5};
 };
 
 // A node's access to its pool: the injected interfaces, and what it has learned about the store.

@@ -39,9 +39,11 @@ class Resolution {
     Backoff backoff(runtime_, 2ms);
     policy_.retry_budget.RecordFirstTransmission();
     StartTransmission();
+    if (attempt_.hedges_early) {
+      co_await HedgeEarly();
+    }
     while (true) {
-      co_await changed_.WaitUntil([this] { return outcome_ || has_new_failure_; },
-                                  GetTimeAfter(hedge_delay));
+      co_await WaitForReply(hedge_delay);
       if (!outcome_ && std::exchange(has_new_failure_, false)) {
         co_await changed_.WaitUntil([this] { return outcome_.has_value(); },
                                     GetTimeAfter(backoff.TakeDelay()));
@@ -62,6 +64,23 @@ class Resolution {
 
  private:
   TimePoint GetTimeAfter(Duration delay) { return std::min(deadline_, runtime_.GetTime() + delay); }
+
+  Task<bool> WaitForReply(Duration timeout) {
+    return changed_.WaitUntil([this] { return outcome_ || has_new_failure_; },
+                              GetTimeAfter(timeout));
+  }
+
+  Task<> HedgeEarly() {
+    policy_.early_hedge_budget.RecordFirstTransmission();
+    if (!co_await WaitForReply(policy_.latency.GetEarlyHedgeDelay(attempt_.request.body.size())) &&
+        runtime_.GetTime() < deadline_) {
+      hedges_.Spawn(ReadBack());
+      if (policy_.early_hedge_budget.TryWithdraw()) {
+        runtime_.Count<"attempt.early_hedges">();
+        StartTransmission();
+      }
+    }
+  }
 
   void Hedge(Duration initial_delay) {
     if (hedges_.size() >= kMaxHedgesInFlight) {

@@ -8,21 +8,24 @@ namespace deed {
 // does not get more requests.
 class RetryBudget {
  public:
-  void RecordFirstTransmission() { balance_ = std::min(balance_ + 1, kMaxBalance); }
+  // Each `retry_cost` first transmissions pay for one more.
+  explicit RetryBudget(int retry_cost) : retry_cost_(retry_cost) {}
+
+  void RecordFirstTransmission() { balance_ = std::min(balance_ + 1, kMaxBurst * retry_cost_); }
 
   bool TryWithdraw() {
-    if (balance_ < kRetryCost) {
+    if (balance_ < retry_cost_) {
       return false;
     }
-    balance_ -= kRetryCost;
+    balance_ -= retry_cost_;
     return true;
   }
 
  private:
-  static constexpr int kRetryCost = 8;
-  static constexpr int kMaxBalance = 16 * kRetryCost;
+  static constexpr int kMaxBurst = 16;
 
-  int balance_ = kMaxBalance;
+  int retry_cost_;
+  int balance_ = kMaxBurst * retry_cost_;
 };
 
 }  // namespace deed

@@ -15,9 +15,15 @@ struct LogOptions {
   size_t flush_bytes = size_t{1} << 20;
   // A record whose changes are larger than this continues in the next segment.
   size_t max_segment_metadata_bytes = size_t{8} << 20;
-  // While a segment is in flight, the next follows after this fraction of the median write
-  // latency. So a slow store gets larger batches, not more requests.
-  double flush_interval_fraction = 0.5;
+  // While a segment is in flight, a batch of n records follows it after `flush_wait_factor` / n
+  // median write latencies, within the two limits. The request rate then grows with the square
+  // root of the load, which minimizes the fleet's latency at a given cost, and a slow store gets
+  // larger batches. See journal/group-commit.md.
+  double flush_wait_factor = 4;
+  double min_flush_interval_fraction = 0.25;
+  double max_flush_interval_fraction = 0.9;
+  // A segment is sent again at the 80th percentile of the write latency instead of the 95th.
+  bool hedges_early = true;
   uint64_t pipeline_depth = kMaxPipelineDepth;
   // Back-pressure starts when the unproven segments hold this many bytes.
   size_t max_unproven_bytes = size_t{256} << 20;

@@ -57,10 +57,12 @@ void LogWriter::AppendChange(pb::Change change, ChangeVisitor visit) {
 uint64_t LogWriter::EndRecord() {
   DEED_CHECK(open_record_->has_change);
   open_record_.reset();
+  ++open_batch_.record_count;
   const uint64_t position = GetAppendedPosition();
   if (open_batch_.total_bytes >= options_.flush_bytes) {
     CloseBatch();
-  } else if (!std::exchange(is_flush_needed_, true) || is_flusher_blocked_) {
+  } else if (!std::exchange(is_flush_needed_, true) || is_flusher_blocked_ ||
+             GetNextSendTime() <= pool_.runtime.GetTime()) {
     flusher_wakeup_.NotifyAll();
   }
   return position;
@@ -162,8 +164,11 @@ TimePoint LogWriter::GetNextSendTime() const {
   // Later segments cannot take effect before a stalled one, so they wait longer and grow.
   const Duration latency = std::max(pool_.control_writes.latency.median(),
                                     (last_send_time_ - closed_batches_.front().send_time) / 4);
-  return last_send_time_ +
-         std::chrono::duration_cast<Duration>(latency * options_.flush_interval_fraction);
+  const double record_count = std::max(static_cast<double>(open_batch_.record_count), 1.0);
+  const double fraction = std::min(
+      options_.max_flush_interval_fraction,
+      std::max(options_.min_flush_interval_fraction, options_.flush_wait_factor / record_count));
+  return last_send_time_ + std::chrono::duration_cast<Duration>(latency * fraction);
 }
 
 Task<> LogWriter::RunFlusher() {
@@ -191,6 +196,7 @@ Task<> LogWriter::WriteBatch(Batch& batch) {
       GetSegmentId(slot).ToKey(),
       {ObjectKind::kSegment, batch.segment->SerializeAsString(), std::move(batch.payload)},
       {CopyBytes<16>(slot.attempt_id())});
+  attempt.hedges_early = options_.hedges_early;
   pool_.runtime.Count<"log.segments">();
   if (!co_await ResolveAttemptToEnd(pool_, std::move(attempt))) {
     pool_.runtime.Count<"log.seal_found">();  // S6: the only foreign object in a log is a seal.

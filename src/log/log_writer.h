@@ -76,6 +76,7 @@ class LogWriter {
     Cord payload;
     size_t metadata_bytes = 0;
     size_t total_bytes = 0;
+    size_t record_count = 0;
     TimePoint send_time;
     bool is_proven = false;
   };
