@@ -84,6 +84,8 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.max_release_wait, 500ms, 10s);
   VaryDuration(random, tuning.busy_release_delay, 1ms, 2s);
   VaryDuration(random, tuning.serving_release_delay, 1ms, 5s);
+  VarySize(random, tuning.shedding_unproven_bytes, 1, 8192);
+  VarySize(random, tuning.min_inline_limit_bytes, 1, 1024);
   VaryDuration(random, tuning.store_read_delay, 1ms, 500ms);
   VaryDuration(random, tuning.claimed_read_delay, 1ms, 3s);
   VaryDuration(random, tuning.claim_timeout, 1ms, 2s);

@@ -63,6 +63,7 @@ class LogWriter {
   bool is_ended() const { return is_ended_; }
   // Returns the greatest position for which WaitUntilProven returns at once.
   uint64_t proven_position() const { return effective_position_; }
+  size_t unproven_bytes() const { return unproven_bytes_; }
   bool IsOverloaded() const { return unproven_bytes_ > options_.max_unproven_bytes; }
   bool IsCheckpointDue() const;
   TimePoint last_send_time() const { return last_send_time_; }

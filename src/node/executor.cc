@@ -7,6 +7,7 @@
 
 #include "catalog/planner.h"
 #include "catalog/queries.h"
+#include "node/inline_limit.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -121,6 +122,10 @@ Task<Cord> Executor::ServePeer(Cord bytes) {
   pb::Reply reply = co_await ServeDecoded(std::move(bytes));
   const LeaderPointer leader = own_log_.GetLeader();
   reply.set_is_stalled(leader && leader->GetStallDuration() > context_.tuning.stall_threshold);
+  if (const auto limit =
+          GetInlineLimit(context_.tuning, leader ? leader->writer().unproven_bytes() : 0)) {
+    reply.set_inline_limit_bytes(*limit);
+  }
   co_return Cord(reply.SerializeAsString());
 }
 
@@ -150,8 +155,19 @@ Task<pb::Reply> Executor::ServeDecoded(Cord bytes) {
   }
   if (const LedNamespacePointer led = own_log_.Find(name)) {
     led->last_peer_request_time = context_.runtime.GetTime();
+    if (IsPayloadRejected(request->payload.size())) {
+      context_.runtime.Count<"node.payloads_rejected">();
+      co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader has a backlog"));
+    }
   }
   co_return co_await Serve(*request, deadline);
+}
+
+// Keeps the second half of the log's capacity for the requests that obey the inline limit.
+bool Executor::IsPayloadRejected(size_t payload_bytes) const {
+  const size_t unproven_bytes = own_log_.GetLeader()->writer().unproven_bytes();
+  return unproven_bytes > context_.tuning.log.max_unproven_bytes / 2 &&
+         payload_bytes > GetInlineLimit(context_.tuning, unproven_bytes).value_or(payload_bytes);
 }
 
 pb::Reply Executor::DescribeNode() const {

@@ -26,6 +26,7 @@ class Executor {
   Task<Status> GatherNamespaces(Preparation& preparation, TimePoint deadline);
   void AppendOperation(Preparation& preparation, const PeerRequest& request);
   Task<pb::Reply> ServeDecoded(Cord bytes);
+  bool IsPayloadRejected(size_t payload_bytes) const;
   pb::Reply DescribeNode() const;
 
   NodeContext& context_;

@@ -144,8 +144,9 @@ bool NamespaceReader::IsStoreReadDue(const std::string& name, const pb::Binding&
     outage = {GetCurrentTerm(binding).term(), now};
   }
   const NodeTuning& tuning = context_.tuning;
-  return now - outage.start_time >=
-         (is_claimed ? tuning.claimed_read_delay : tuning.store_read_delay);
+  return now - outage.start_time >= (is_claimed || peers_.IsSlow(binding.peer_address())
+                                         ? tuning.claimed_read_delay
+                                         : tuning.store_read_delay);
 }
 
 Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, PeerRequest& request,

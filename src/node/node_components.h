@@ -21,8 +21,8 @@ struct NodeComponents {
   LeaderDirectory directory{context, own_log, peers, tails};
   NamespaceReader reader{context, own_log, peers, tails, directory};
   Executor executor{context, own_log, epochs, directory, reader};
-  Submitter submitter{context, own_log, epochs, holds, peers, directory, executor};
   NodeReferences references{context.pool, own_log, epochs, holds};
+  Submitter submitter{context, own_log, epochs, holds, peers, directory, executor, references};
   NodeCollectorHost collector_host{context, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{context.runtime};

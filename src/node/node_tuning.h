@@ -33,12 +33,17 @@ struct NodeTuning {
   // The same while other nodes still forward to it, which suggests overload instead of a partition.
   Duration serving_release_delay = 10s;
   // A server loads a namespace from the store once its reads have found no leader for this long, or
-  // for `claimed_read_delay` while a takeover is claimed. Otherwise every reader of a table would
-  // load it whenever the leader is slow.
+  // for `claimed_read_delay` while a takeover is claimed or the leader is slow. Otherwise every
+  // reader of a table would load it whenever the leader is slow.
   Duration store_read_delay = 500ms;
   Duration claimed_read_delay = 10s;
   // How long a node waits for another node's takeover before it starts its own.
   Duration claim_timeout = 1500ms;
+
+  // A leader with more unproven bytes asks other nodes to upload their larger payloads as packs.
+  uint64_t shedding_unproven_bytes = uint64_t{8} << 20;
+  // A smaller payload costs the leader less than its manifest does.
+  uint64_t min_inline_limit_bytes = uint64_t{8} << 10;
 
   // Period of checkpoint, epoch and horizon checks.
   Duration maintenance_interval = 100ms;

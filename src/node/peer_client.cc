@@ -17,6 +17,7 @@ constexpr int kFailureLifetimeFactor = 6;
 // kSlowPingLifetime.
 constexpr int kMaxPingTimeoutFactor = 16;
 constexpr Duration kSlowPingLifetime = 10s;
+constexpr Duration kInlineLimitLifetime = 2s;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
 Cord EncodePeerRequest(const PeerRequest& request) {
@@ -66,6 +67,16 @@ Task<bool> PeerClient::IsReachable(std::string address) {
 
 bool PeerClient::IsStalled(const std::string& address) { return GetPeer(address)->is_stalled; }
 
+bool PeerClient::IsSlow(const std::string& address) {
+  return context_.runtime.GetTime() < GetPeer(address)->slow_until;
+}
+
+bool PeerClient::ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes) {
+  const PeerPointer peer = GetPeer(address);
+  return payload_bytes > peer->inline_limit_bytes.value_or(payload_bytes) &&
+         context_.runtime.GetTime() < peer->last_reply_time + kInlineLimitLifetime;
+}
+
 PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
   if (const auto entry = peers_.find(address); entry != peers_.end()) {
     return entry->second;
@@ -87,6 +98,8 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   peer->last_reply_time = context_.runtime.GetTime();
   peer->failed_until = TimePoint::min();
   peer->is_stalled = reply.is_stalled();
+  peer->inline_limit_bytes =
+      reply.has_inline_limit_bytes() ? std::optional(reply.inline_limit_bytes()) : std::nullopt;
   co_return reply;
 }
 

@@ -36,6 +36,12 @@ class PeerClient {
   // Returns true if the peer is reachable and reported that it cannot reach the store.
   bool IsStalled(const std::string& address);
 
+  // Returns true if the peer was recently slow to answer a ping, which suggests overload.
+  bool IsSlow(const std::string& address);
+
+  // Returns true if the peer recently asked not to be sent a payload of this size.
+  bool ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes);
+
  private:
   struct Peer {
     std::string address;
@@ -45,6 +51,7 @@ class PeerClient {
     // The round trip of the latest ping that was slow, and the time until which it counts.
     Duration slow_round_trip{};
     TimePoint slow_until = TimePoint::min();
+    std::optional<uint64_t> inline_limit_bytes;
     bool is_stalled = false;
     std::optional<Future<bool>> ping;
   };

@@ -5,11 +5,14 @@
 
 #include "catalog/queries.h"
 #include "data/staged_upload.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kMaxRequestBytes = kMaxPeerMessageBytes / 2;
+// After this, the bytes go to the leader, which may reach the store although this node does not.
+constexpr Duration kPackTimeout = 2s;
 
 bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
 
@@ -26,14 +29,16 @@ void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& pa
 }  // namespace
 
 Submitter::Submitter(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
-                     PeerClient& peers, LeaderDirectory& directory, Executor& executor)
+                     PeerClient& peers, LeaderDirectory& directory, Executor& executor,
+                     ReferenceSource& references)
     : context_(context),
       own_log_(own_log),
       epochs_(epochs),
       holds_(holds),
       peers_(peers),
       directory_(directory),
-      executor_(executor) {}
+      executor_(executor),
+      uploader_(context.pool, references) {}
 
 OperationId Submitter::CreateOperationId() {
   return OperationId::Create(std::max(context_.runtime.GetWallTimeMs(), min_timestamp_ms_.load()),
@@ -107,6 +112,32 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
   co_return Status();
 }
 
+// Returns false, and changes nothing, if the upload fails.
+Task<bool> Submitter::PackPayload(Submission& submission, TimePoint deadline) {
+  Cord& payload = submission.request.payload;
+  std::optional<Result<HeldObject>> pack =
+      co_await RunWithDeadline(context_.runtime, uploader_.StoreObject({.payload = payload}),
+                               std::min(deadline, context_.runtime.GetTime() + kPackTimeout));
+  if (!pack || !pack->ok()) {
+    co_return false;
+  }
+  context_.runtime.Count<"node.payloads_packed">();
+  auto& mutations = *submission.request.message.mutable_execute()->mutable_mutations();
+  const PackedPayload& packed =
+      submission.packed.emplace(**std::move(pack), std::exchange(payload, {}), mutations);
+  for (pb::Mutation& mutation : mutations) {
+    for (int index = 0; index < mutation.content().spans_size(); ++index) {
+      if (pb::Span& span = *mutation.mutable_content()->mutable_spans(index);
+          span.object_id().empty()) {
+        span.set_object_id(packed.pack.id.encoded());
+        span.set_object_size(packed.payload.size());
+      }
+    }
+  }
+  submission.holds.push_back(packed.pack.hold.get());
+  co_return true;
+}
+
 Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR((co_await own_log_.WaitForLeader(deadline)).status());
   pb::Operation& operation = *submission.request.message.mutable_execute();
@@ -117,6 +148,15 @@ Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline
   }
   if (status.code() != StatusCode::kNotFound) {
     co_return status;
+  }
+  if (submission.packed) {
+    // The lost hold may be the pack's, whose bytes are still here.
+    submission.request.payload = std::move(submission.packed->payload);
+    *operation.mutable_mutations() = std::move(submission.packed->mutations);
+    operation.clear_pin();
+    submission.holds.pop_back();
+    submission.packed.reset();
+    co_return Status(StatusCode::kUnavailable, status.message());
   }
   // S13: an earlier copy may have committed, so only the home can refuse the operation.
   for (pb::Mutation& mutation : *operation.mutable_mutations()) {
@@ -162,6 +202,11 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
     if (!address) {
       DEED_CO_RETURN_IF_ERROR(
           co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
+      continue;
+    }
+    if (peers_.ExceedsInlineLimit(*address, submission.request.payload.size()) &&
+        co_await PackPayload(submission, deadline)) {
+      DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
       continue;
     }
     ++submission.try_count;

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
+#include "data/uploader.h"
 #include "deed/node.h"
 #include "node/executor.h"
 #include "node/operation_encoding.h"
@@ -14,7 +16,8 @@ namespace deed {
 class Submitter {
  public:
   Submitter(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
-            PeerClient& peers, LeaderDirectory& directory, Executor& executor);
+            PeerClient& peers, LeaderDirectory& directory, Executor& executor,
+            ReferenceSource& references);
 
   // Thread-safe if the Runtime's wall clock and random generator are.
   OperationId CreateOperationId();
@@ -26,14 +29,23 @@ class Submitter {
                                TimePoint deadline);
 
  private:
+  // A pack that replaces the payload of a request, and what it replaced.
+  struct PackedPayload {
+    HeldObject pack;
+    Cord payload;
+    google::protobuf::RepeatedPtrField<pb::Mutation> mutations;
+  };
+
   struct Submission {
     PeerRequest request;
     std::vector<Hold*> holds;
+    std::optional<PackedPayload> packed;
     int try_count = 0;
   };
 
   Task<Status> AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
                              TimePoint deadline);
+  Task<bool> PackPayload(Submission& submission, TimePoint deadline);
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);
@@ -45,6 +57,7 @@ class Submitter {
   PeerClient& peers_;
   LeaderDirectory& directory_;
   Executor& executor_;
+  Uploader uploader_;
   // One retention period after the greatest horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;
 };
