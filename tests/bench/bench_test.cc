@@ -36,6 +36,23 @@ Json RunOnMock(const MockOptions& mock, BenchOptions options = CreateOptions()) 
   return report;
 }
 
+TEST(BenchTest, ShardsOfOneRunOfferItsRateAndCheckTheirOwnNames) {
+  const MockCluster cluster({});
+  BenchOptions options = CreateOptions();
+  options.node_urls = cluster.GetUrls();
+  options.run_name = "run";
+  options.loaded_node_count = 1;
+  uint64_t offered_count = 0;
+  for (; options.first_loaded_node < options.node_urls.size(); ++options.first_loaded_node) {
+    const Result<BenchResult> result = RunBench(options, [] { return false; });
+    ASSERT_TRUE(result.ok()) << result.status().message();
+    EXPECT_TRUE(IsSuccessful(*result));
+    offered_count += result->statistics.GetTotalCount(Counter::kOfferedPart);
+  }
+  EXPECT_NEAR(static_cast<double>(offered_count), options.parts_per_second, 60);
+  EXPECT_THAT(RunBench(options, [] { return false; }).status().message(), HasSubstr("exceed"));
+}
+
 TEST(BenchTest, RetriesLostRepliesWithTheSameOperationId) {
   std::stringstream history;
   BenchOptions options = CreateOptions();

@@ -159,8 +159,11 @@ HttpResponse MockCluster::List(const Namespace& state, const Request& request) {
   Json page = Json::array();
   auto part =
       parts.upper_bound(std::string(request.target.FindParameter("start_after").value_or("")));
+  const std::string_view prefix = request.target.FindParameter("prefix").value_or("");
   for (; part != parts.end() && page.size() < limit; ++part) {
-    page.push_back(EncodePart(part->first, part->second));
+    if (part->first.starts_with(prefix)) {
+      page.push_back(EncodePart(part->first, part->second));
+    }
   }
   return CreateResponse(200, {{"parts", std::move(page)}, {"truncated", part != parts.end()}});
 }

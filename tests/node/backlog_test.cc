@@ -1,0 +1,51 @@
+#include "node/inline_limit.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+TEST(InlineLimitTest, FallsWithTheSquareOfTheBacklog) {
+  const NodeTuning tuning;
+  EXPECT_EQ(GetInlineLimit(tuning, 8 << 20), std::nullopt);
+  EXPECT_EQ(GetInlineLimit(tuning, 16 << 20), 256 << 10);
+  EXPECT_EQ(GetInlineLimit(tuning, 32 << 20), 64 << 10);
+  EXPECT_EQ(GetInlineLimit(tuning, 256 << 20), tuning.min_inline_limit_bytes);
+}
+
+// Any unproven record counts as a backlog, and the leader always has one.
+class BacklogTest : public ::testing::Test {
+ public:
+  BacklogTest() {
+    EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted());
+    load.emplace(leader, "shared");
+    cluster.scheduler().RunFor(1s);
+    EXPECT_THAT(Publish(peer, "shared", "small"), IsCommitted());
+  }
+
+  sim::SimNode& StartLeader() {
+    cluster.default_config().tuning.shedding_unproven_bytes = 1;
+    return cluster.StartNode("leader");
+  }
+
+  sim::Cluster cluster{{.latency = kS3Latency}};
+  sim::SimNode& leader = StartLeader();
+  sim::SimNode& peer = cluster.StartNode("peer");
+  std::optional<BackgroundLoad> load;
+  const std::string content = std::string(100'000, 'x');
+};
+
+TEST_F(BacklogTest, LargePayloadGoesToAPackAndIsReadable) {
+  EXPECT_THAT(Publish(peer, "shared", "large", content), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 1);
+  EXPECT_EQ(leader.Run(leader.Fetch({"shared", "large"}))->at("data.bin"), content);
+}
+
+TEST_F(BacklogTest, PayloadGoesToTheLeaderIfThePackCannotBeWritten) {
+  cluster.server().SetFaults({{.key_prefix = "packs/", .error_before_apply = 1}});
+  EXPECT_THAT(Publish(peer, "shared", "large", content), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 0);
+  EXPECT_EQ(leader.Run(leader.Fetch({"shared", "large"}))->at("data.bin"), content);
+}
+
+}  // namespace
+}  // namespace deed
