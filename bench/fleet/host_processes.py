@@ -38,7 +38,11 @@ class HostProcesses:
 
     def kill_processes(self, names: list[str] | None = None) -> None:
         """Sends SIGKILL to the named processes, or to all, and waits until they have exited."""
-        killed = [self._processes.pop(name) for name in list(self._processes) if names is None or name in names]
+        killed = [
+            self._processes.pop(name)
+            for name in list(self._processes)
+            if names is None or name in names
+        ]
         for process in killed:
             process.kill()
         for process in killed:

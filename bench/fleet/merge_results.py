@@ -66,7 +66,8 @@ def compute_costs(report: Json) -> Json:
         "store_requests_per_part": sum(requests.values()),
         "store_puts_per_part": requests.get("PUT", 0),
         "dollars_per_million_parts": dollars,
-        "dollars_per_million_parts_without_reads": dollars - read_count * DOLLARS_PER_MILLION["GET"],
+        "dollars_per_million_parts_without_reads": dollars
+        - read_count * DOLLARS_PER_MILLION["GET"],
     }
     return {name: round(total / part_count, 4) for name, total in totals.items()}
 
@@ -97,7 +98,11 @@ def compute_usage(directories: list[Path], summaries: list[Json], duration_s: fl
             kind: {"median": round(statistics.median(values), 2), "max": round(max(values), 2)}
             for kind, values in table.items()
         }
-        for unit, table in (("cores", cores), ("resident_mib", mebibytes), ("network_mb_s", network))
+        for unit, table in (
+            ("cores", cores),
+            ("resident_mib", mebibytes),
+            ("network_mb_s", network),
+        )
     }
 
 
@@ -109,7 +114,9 @@ def compute_failover(directories: list[Path], summaries: list[Json]) -> Json:
         for names in summary["killed_nodes"].values()
         for name in names
     }
-    kill_ms = round(1000 * min(each["event_time"] - each["measure_start_time"] for each in summaries))
+    kill_ms = round(
+        1000 * min(each["event_time"] - each["measure_start_time"] for each in summaries)
+    )
     # By table: the arrival time and the completion time of the publishes since the kill.
     first_arrival_ms: dict[int, int] = {}
     first_commit_ms: dict[int, int] = {}
@@ -154,7 +161,10 @@ def merge_directories(directories: list[Path]) -> Json:
         for directory in directories
     ]
     merged = merge_records(reports)
-    if sum(len(each["nodes"]) + len(each.get("killed_nodes", {})) for each in summaries) != merged["node_count"]:
+    if (
+        sum(len(each["nodes"]) + len(each.get("killed_nodes", {})) for each in summaries)
+        != merged["node_count"]
+    ):
         merged["is_incomplete"] = True
     merged |= compute_costs(merged) | compute_usage(directories, summaries, merged["duration_s"])
     merged["violations"] = [violation for report in reports for violation in report["violations"]]
@@ -164,7 +174,9 @@ def merge_directories(directories: list[Path]) -> Json:
     if "killed_nodes" in summaries[0]:
         merged["failover"] = compute_failover(directories, summaries)
     timelines = [
-        [json.loads(line) for line in gzip.open(directory / "timeline.jsonl.gz")]
+        map(
+            json.loads, gzip.decompress((directory / "timeline.jsonl.gz").read_bytes()).splitlines()
+        )
         for directory in directories
     ]
     merged["timeline"] = [merge_records(list(second)) for second in zip(*timelines, strict=True)]

@@ -4,6 +4,7 @@
 import argparse
 import json
 import sys
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -27,7 +28,7 @@ def plot_latencies(axes: Any, records: list[Json], x_key: str, marker: str = "")
 
 
 def plot_load(latency_axes: Any, cost_axes: Any, reports: list[Json]) -> None:
-    reports.sort(key=lambda report: report["parts_per_second"])
+    reports.sort(key=itemgetter("parts_per_second"))
     plot_latencies(latency_axes, reports, "parts_per_second", marker="o")
     rates = [report["parts_per_second"] for report in reports]
     costs = [report["dollars_per_million_parts_without_reads"] for report in reports]

@@ -26,7 +26,7 @@ ACCESS_KEY_ID = "deed-access-key"
 START_DELAY_S = 4
 END_TIMEOUT_S = 600
 # The emulator's share of a host's memory, above which it spreads new keys over all hosts.
-LOCAL_MEMORY_FRACTION = 0.6
+LOCAL_MEMORY_FRACTION = 0.7
 
 
 def parse_arguments() -> argparse.Namespace:

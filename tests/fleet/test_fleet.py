@@ -30,7 +30,12 @@ def find_first_port():
 
 
 def run_fleet(tmp_path, *arguments):
-    command = [sys.executable, SCRIPT_DIRECTORY / "run_host.py", "--bin-directory", BINARY_DIRECTORY]
+    command = [
+        sys.executable,
+        SCRIPT_DIRECTORY / "run_host.py",
+        "--bin-directory",
+        BINARY_DIRECTORY,
+    ]
     command += ["--hosts", ",".join(["127.0.0.1"] * HOST_COUNT), "--run-name", "test"]
     command += ["--first-port", str(find_first_port()), "--nodes", str(NODE_COUNT)]
     command += ["--warmup", "1", "--duration", "6", "--event-start", "3", *arguments]
