@@ -88,7 +88,8 @@ def test_slow_or_failing_refresh_delays_no_request(start_cluster, service, tmp_p
         tmp_path, configure_source("container", service, tmp_path, cluster)
     ) as node:
         service.may_respond.clear()
-        wait_until(lambda: service.request_count == 2)
+        request_count = service.request_count
+        wait_until(lambda: service.request_count > request_count)
         node.publish("t", "during_refresh", {"f": b"1"}).expect(200)
         assert node.get_status()["counters"]["store.credential_refresh_failures"] == 0
         service.status = 500
