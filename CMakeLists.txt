@@ -10,7 +10,7 @@ enable_testing()
 foreach(directory
     src/base src/runtime src/net src/store src/format src/attempt src/log src/catalog src/data
     src/gc src/node src/library src/s3_server src/server src/gateway src/history src/bench src/cli
-    emulator sim bench/collector bench/group_commit bench/library)
+    emulator sim bench/alternatives bench/collector bench/group_commit bench/library)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()
