@@ -55,7 +55,7 @@ struct FsckOptions {
   // First replaces the index with traced counts, which restarts a stopped collector. Fails with
   // kCorrupt, and changes nothing, if a namespace or a log is unreadable.
   bool rebuild_index = false;
-  // Bounds memory, at about 120 bytes per object. A larger pool is traced several times.
+  // Bounds memory, at up to 153 bytes per object. A larger pool is traced several times.
   size_t max_objects_per_pass = size_t{8} << 20;
   // Runs on an internal thread, and must not block.
   std::function<void(const FsckProgress&)> on_progress = {};

@@ -20,7 +20,9 @@ from pool_objects import PoolObjects
 
 LARGE_BYTES = 1 << 20
 ROUND_OPTIONS = ("--gc-interval", "0.2", "--chunk-size", "1MiB")
-CONTROL_KEY = re.compile(r"pool|secret|gc/.*|members/.*|namespaces/.*|logs/\w+/(head|checkpoints/.*)")
+CONTROL_KEY = re.compile(
+    r"pool|secret|gc/.*|members/.*|namespaces/.*|logs/\w+/(head|checkpoints/.*)"
+)
 
 
 @pytest.fixture
@@ -307,4 +309,6 @@ def test_bad_arguments(cluster, arguments, exit_code, message):
 def test_commands_take_a_pool_and_refuse_a_node(cluster):
     store = ("--pool", cluster.description["pool"], "--endpoint", cluster.endpoint)
     assert b"problems: 0" in run_deed("fsck", *store, env=cluster.env).stdout
-    assert b"--pool or --dir" in run_deed("fsck", "--node", cluster.nodes[0].url, exit_code=2).stderr
+    assert (
+        b"--pool or --dir" in run_deed("fsck", "--node", cluster.nodes[0].url, exit_code=2).stderr
+    )

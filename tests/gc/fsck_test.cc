@@ -194,6 +194,31 @@ TEST_F(FsckTest, RepeatsATryWhoseSuspensionWasEnded) {
   EXPECT_EQ(operator_.GetCounter("fsck.repeated_tries"), 1);
 }
 
+TEST_F(FsckTest, APartThatIsCollectedDuringDataVerificationIsNoProblem) {
+  std::string phase;
+  sim::SimNode& checker = cluster_.StartNode("checker", NodeMode::kReadOnly);
+  checker.store().SetInterceptor([&](const sim::StoreEvent& event) {
+    const bool is_blob_read = event.method == StoreMethod::kGet && event.key.starts_with("blobs/");
+    if (is_blob_read && phase.empty()) {
+      phase = "reading";
+    }
+    return is_blob_read && phase == "reading" ? 1s : 0s;
+  });
+  const auto report =
+      SpawnFuture(checker.tasks(), CheckPool(checker.pool(), 2, {.verify_data = true}, 5min));
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return phase == "reading"; }, 1min));
+  checker.runtime().Pause();
+  Commit(*node_, Drop{"table"});
+  RunRounds(*node_, 5);
+  ASSERT_THAT(objects().ListKeys("blobs/"), IsEmpty());
+  phase = "collected";
+  checker.runtime().Resume();
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return report.IsReady(); }, 1min));
+  ASSERT_TRUE(report.Get().ok()) << report.Get().status().message();
+  EXPECT_THAT(DescribeProblems(*report.Get()), IsEmpty());
+  EXPECT_GT(GetCounter("fsck.collected_parts"), 0);
+}
+
 TEST_F(FsckTest, ReportsEachPartOfAMissingObject) {
   const std::string key = GetKey("blob");
   ASSERT_TRUE(objects().Delete(key).ok());

@@ -1,0 +1,56 @@
+# fsck
+
+## Problem
+
+The index holds the sum of all reference changes below the committed cut. The cut has one position per log
+and is no consistent snapshot: it can include the removal of a part and not its addition. A trace sees each
+namespace at a later instant, a different one for each. Comparing the two with a tolerance would hide
+exactly the error that matters, a count that is one too low.
+
+## Design
+
+fsck suspends the collector, loads each namespace from its binding, and notes its term and position. It then
+reads each log from the cut on, and undoes the changes that the loaded states include. What remains is the
+sum below the cut, without any use of the checkpoints' reference summaries. Open holds, retained checkpoints
+and the slots of sealed logs are added from the cut's own checkpoints, so an error in the list of open
+holds is not detected.
+
+- Namespaces come from LIST and from every checkpoint since the cut. The newest checkpoints alone are not
+  enough: a namespace can move from a log that is read later to one that was read earlier.
+- A problem counts only if `gc/state` still names the same index afterwards. Otherwise the check repeats.
+- A rebuild traces at the present checkpoints, so it needs neither the old root nor a lost checkpoint that
+  only the collector had left to fold.
+- Existence comes from LIST, at 1,000 objects per request, and a GET for each object that LIST omits.
+- Data is verified after the suspension has ended, since that can take hours. An object that is missing then
+  is a loss only if a newer load of the namespace still references it (S18).
+- Counts are kept for a range of object ids that shrinks when it holds too many. Each further range costs
+  another trace. Spilling sorted runs would avoid that, but a node has no disk.
+
+Rejected without being built: loading the states of the cut's checkpoints and folding forward. It reads fewer
+segments, but checks a past state, so the existence check would need a second trace.
+
+## What failed
+
+- A read reported corruption after six damaged replies in a row. With the simulator's corrupted replies,
+  fsck could take that for a damaged index and stop the collector. Reads now need six identical replies, and
+  the simulator no longer tolerates a corruption error from that fault.
+- Clones were verified concurrently, so shared bytes were read once per clone. A span that is being read now
+  makes the other parts wait.
+
+## Measurements
+
+A pool of 41 namespaces, 3,481 parts, 1,649 objects and 681 MiB, on `deed-emulator` with the S3 latency model.
+One run each, on a 32-core machine with a load average near 100:
+
+| Command | Time | CPU | Peak memory |
+|---|---|---|---|
+| `deed fsck` | 1.9 s | 0.1 s | 24 MiB |
+| `deed fsck --verify-data` | 4.6 s | 1.4 s | 97 MiB |
+| `deed fsck --rebuild-index` | 4.7 s | 0.4 s | 25 MiB |
+
+With 2 million random ids, the counts take 105 bytes per segment and 153 per blob. No larger pool was
+measured.
+
+False alarms: none in 2,000 simulator seeds, about a fifth of which run fsck and rebuilds during their faults. None
+in `tests/gc/fsck_test.cc`, with moving namespaces, 30% corrupted replies and half of the LIST pages
+incomplete. None after 60 s of every fault on 32 real nodes, with 17 kills and a competing `deed gc run`.
