@@ -5,6 +5,7 @@ import concurrent.futures
 import functools
 import json
 import os
+import signal
 import struct
 import sys
 import time
@@ -84,6 +85,16 @@ def check_stored_state(cluster: LocalCluster, result: JsonObject) -> Iterator[st
         yield f"fsck verified no data or compared no index: {result['fsck']}"
 
 
+def release_staged_uploads(cluster: LocalCluster) -> None:
+    """A client that timed out may have left an upload, which its node would hold for an hour."""
+    for node in cluster.nodes:
+        if b"\ndeed_http_staged_uploads 0\n" not in cluster.fetch_bytes(node.url + "/metrics"):
+            node.send_signal(signal.SIGKILL)
+            cluster.restart_process(node)
+    for node in cluster.nodes:
+        wait_until(functools.partial(cluster.get_status, node), f"{node.server_id} serves")
+
+
 def drop_all_namespaces(cluster: LocalCluster) -> None:
     listing = cluster.send_request(cluster.nodes[0].url + "/v1/namespaces?limit=10000")
 
@@ -139,6 +150,7 @@ def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
 
 def check_pool_drains(cluster: LocalCluster, result: JsonObject) -> Iterator[str]:
     """Drops every namespace, and waits until the nodes' own collector has deleted everything."""
+    release_staged_uploads(cluster)
     drop_all_namespaces(cluster)
     start_time = time.monotonic()
     while True:

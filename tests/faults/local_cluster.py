@@ -50,13 +50,16 @@ class LocalCluster:
         result: JsonObject = json.loads(self.run_deed(*arguments, *common_arguments))
         return result
 
-    def send_request(self, url: str, method: str = "GET", body: bytes | None = None) -> JsonObject:
+    def fetch_bytes(self, url: str, method: str = "GET", body: bytes | None = None) -> bytes:
         """Raises OSError unless the response has a 2xx status."""
         token = self.environment.get("DEED_TOKEN")
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         request = urllib.request.Request(url, body, headers, method=method)
         with _OPENER.open(request, timeout=TIMEOUT_S) as response:
-            result: JsonObject = json.loads(response.read() or "{}")
+            return bytes(response.read())
+
+    def send_request(self, url: str, method: str = "GET", body: bytes | None = None) -> JsonObject:
+        result: JsonObject = json.loads(self.fetch_bytes(url, method, body) or "{}")
         return result
 
     def get_status(self, node: NodeProcess) -> JsonObject:
