@@ -50,8 +50,11 @@ alone rarely hold a reference back for three rounds. The four surviving mutants 
 
 Without the collector a seed took 16 ms of CPU, and with it 30 ms. `malloc` and `free` were 30% of the first profile, so
 `deed-sim` links mimalloc. The rest is flat: the store model takes about 10%, and the history checker 3%. A third of the time
-goes to the final wait for the collector. With the repacker and fsck, 8,000 seeds took 29 ms each on a shared 32-core machine.
-Extrapolated, 1,000,000 seeds take 15 minutes on 32 cores.
+goes to the final wait for the collector. With the repacker and fsck, `deed-sim --seeds 500000..535000 --jobs 12` took 27 ms of
+CPU per seed on a shared 32-core machine. Extrapolated, 1,000,000 seeds take 14 minutes on 32 cores.
+
+That run left five counters at zero. `data.missing_objects` and `gc.stops` need a damaged pool, so they must stay at zero.
+`fsck.collected_parts`, `repack.failed_reads` and `repack.stale_pins` are races that it did not reach.
 
 ## Not covered
 
