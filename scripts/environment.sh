@@ -12,7 +12,8 @@ readonly BUILD_PACKAGES=(
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
 readonly TEST_PACKAGES=(
-  awscli curl g++ gcc iproute2 nftables openssl prometheus python3-pytest python3-pytest-xdist spin
+  awscli curl g++ gcc iproute2 jq nftables openssl prometheus python3-pytest python3-pytest-xdist
+  spin
 )
 readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)
 

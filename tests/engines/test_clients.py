@@ -7,9 +7,11 @@ import os
 import select
 import socket
 import socketserver
+import subprocess
 import threading
 import urllib.parse
 import uuid
+from pathlib import Path
 
 import pytest
 from engine_tools import (
@@ -22,7 +24,17 @@ from engine_tools import (
     run_program,
 )
 from gateway_client import MIB, BucketClient, get_gateway_env, has_invocation_ids
-from harness import create_certificate, create_files, read_directory, run_node, write_directory
+from harness import (
+    DEED,
+    REPOSITORY_ROOT,
+    create_certificate,
+    create_environment,
+    create_files,
+    read_directory,
+    run_deed,
+    run_node,
+    write_directory,
+)
 
 
 @pytest.fixture
@@ -162,3 +174,14 @@ def test_the_retry_of_an_sdk_does_not_overwrite_a_later_write(
         else:
             run_program(env, CLIENT_PYTHON, SCRIPT_DIRECTORY / "pyarrow_job.py", "put", bucket)
     assert client.get("key") == b"later"
+
+
+def test_the_example_in_the_manual(tmp_path):
+    manual = (REPOSITORY_ROOT / "docs/s3-gateway.md").read_text()
+    script = manual.split("```sh\n")[1].split("```")[0]
+    env = create_environment({"PATH": f"{Path(DEED).parent}:{AWS.parent}:{os.defpath}"})
+    try:
+        output = subprocess.check_output(["bash", "-ec", script], cwd=tmp_path, env=env, text=True)
+    finally:
+        run_deed("cluster", "down", "--dir", tmp_path / "cluster", exit_code=None)
+    assert "hello" in output.splitlines()

@@ -1,0 +1,79 @@
+# S3 gateway: retries, ETags and multipart uploads
+
+Figures are from the emulator's `s3` model on a shared 32-core machine at a load average of 45 to 85.
+
+## One operation for all tries of an SDK call
+
+An operation id is a UUIDv7, and the horizon (S14) drops receipts by its timestamp. An SDK keeps its
+invocation id across tries, but signs each with a new `x-amz-date`, and no header has the first try's time.
+
+| Option | Result |
+|---|---|
+| A fixed timestamp | Not built: its receipt is below the horizon at once, or never dropped. |
+| Round the date to a time bucket; a retry first aborts the ids of earlier buckets | Not built: more commits per retry, and it fails if the client's clock steps back. |
+| A list of alias ids for the nearby buckets, checked by the leader | Not built: after an outage longer than the list, the receipt exists and is not found, which is the case that the horizon was designed for. |
+| The leader searches all receipts for the id's suffix | Not built: every operation would search every compressed run. |
+| Ids derived from a key, and an index from the key's digest to the id | Chosen. One lookup, about 24 bytes for each such receipt, and no change to stored checkpoints: the index is rebuilt from the ids. |
+
+Three details were wrong in the first design:
+
+- The id's timestamp was to be the gateway's clock, or the date plus the upload time, so that a slow upload
+  stays above the horizon. A node that is paused for 20 minutes would then execute a try whose retry had
+  committed and been forgotten. The timestamp is the client's date, and a slow upload gets 503.
+- Giving a retry the timestamp "date minus 10 minutes" would have needed no new field, but its own receipt
+  would be dropped while a further retry is still admitted. `min_try_time_ms` is separate for this reason.
+- A refusal is a receipt, so one `upload_lost` would have failed every later try. The key has a generation,
+  and a try passes a generation only after reading its refusal.
+
+The receipt's digest covers the mutations, so they must be equal in all tries. A gateway that resolves
+first and then commits cannot promise that. This is why the core gained `Require`, `ignore_missing`, an
+overwriting `Clone` and a `Drop` with a prefix: each S3 write is a function of the request alone.
+
+The guess that every AWS SDK's retry carries the id was wrong twice. Behind a proxy that drops the first 200,
+Debian's AWS CLI 2.9.19 overwrote a later write, because it sends no id. rclone 1.73 did too: it sets
+`max=1` and repeats the PUT with a new id. The AWS CLI 2.36 and pyarrow keep it.
+
+## ETags
+
+| Option | Result |
+|---|---|
+| The content's MD5 | Not built: `If-Match` would accept a name that was rewritten with equal bytes, and MD5 is one more pass over the body. |
+| A hash of the version, in 32 hexadecimal digits | Not built: rclone takes that form for an MD5, and `If-Match` would need a resolve to find the version. |
+| The version alone | Not built: `1-1` recurs in every bucket and every new pool, and engines key caches by path and ETag. |
+| A digest of pool and bucket, then the version | Chosen. |
+
+Both AWS CLI versions, ClickHouse, pyarrow and `object_store` accept it. rclone with `use_multipart_etag`
+fails a multipart upload with "Etag differ", and works with `provider = Other`.
+
+## Multipart uploads
+
+| Option | Result |
+|---|---|
+| Parts staged in the node's memory until completion | Not built: an acknowledged part would not survive a crash, and all parts would need the same node. |
+| One part for each upload, derived again for every UploadPart | Not built: the log would grow with the square of the part count. |
+| Hidden names in the bucket's namespace | Not built: every valid name is a valid key, and listings and snapshots would show them. |
+| A second namespace, and `Concatenate` | Chosen. A bucket's first completion may move that namespace to the bucket's leader. |
+
+The reader had assumed that all extents of a file but the last have one size. Each extent now stores its
+offset in the file, so a read is a binary search.
+
+Completion first read the parts and then the upload's record. The record matters only if the parts do not
+match, so that read (25 ms in the model) left the usual path. Its gain alone is within the noise of the wide
+ClickHouse insert: 1,544 ms before, and 1,254, 1,612 and 1,641 ms after.
+
+## Where the gateway is slower than the store
+
+A file of 1 MiB or more is a blob and then a commit: two store writes in a row, where a direct PUT is one.
+A multipart upload adds a commit at each end. ClickHouse's wide insert is therefore slower through the
+gateway, and its compact insert faster; docs/integrating.md has the figures. Not tried: committing a large
+object's record together with its upload.
+
+## Memory
+
+A 1 GiB PUT from the AWS CLI raised a new node's peak resident memory from 21 to 69 MiB, and the GET that
+followed to 127 MiB.
+
+## Headers that were ignored
+
+The first version answered 200 to a PUT with `x-amz-server-side-encryption` or `x-amz-tagging`, and would
+have replaced an object on `x-amz-write-offset-bytes`. Such headers are 501 now.
