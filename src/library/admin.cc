@@ -13,6 +13,10 @@
 namespace deed {
 namespace {
 
+// An actor waits half of its interval before it first reads the writers' heads. A manual run does
+// not know the servers' interval, so it starts early and backs off.
+constexpr std::chrono::milliseconds kActorInterval{200};
+
 Result<std::unique_ptr<EmbeddedNode>> OpenNode(NodeOptions options, NodeMode mode) {
   options.mode = mode;
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(options));
@@ -39,10 +43,12 @@ class PoolAdmin final : public Admin {
     if (request.retention) {
       run_options.retention_override = ClampTimeout(*request.retention);
     }
+    NodeOptions actor_options = options_;
+    actor_options.collector.interval = kActorInterval;
     // An actor pings writers and adopts the namespaces of sealed logs, so it needs a node.
     DEED_ASSIGN_OR_RETURN(
         const std::unique_ptr<EmbeddedNode> actor,
-        OpenNode(options_, request.is_dry_run ? NodeMode::kReadOnly : NodeMode::kTransient));
+        OpenNode(actor_options, request.is_dry_run ? NodeMode::kReadOnly : NodeMode::kTransient));
     return actor->RunBlocking([&](LibraryComponents& node) {
       return node.core->RunCollector(run_options, GetDeadlineAfter(request.timeout));
     });
