@@ -1,0 +1,67 @@
+"""A client of the HTTP API of deedstore nodes. docs/python.md is its manual."""
+
+from ._archive import Files
+from .client import Client
+from .errors import (
+    DeedError,
+    ExpiredError,
+    InvalidRequestError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from .mutations import (
+    Clone,
+    Concatenate,
+    Drop,
+    Mutation,
+    Put,
+    Remove,
+    Rename,
+    Require,
+    Snapshot,
+    Source,
+    Upload,
+)
+from .outcomes import (
+    BoundName,
+    Committed,
+    Evidence,
+    Outcome,
+    Refused,
+    Unresolved,
+    create_operation_id,
+)
+from .parts import CommonPrefix, Part, PartInfo
+
+__all__ = [
+    "BoundName",
+    "Client",
+    "Clone",
+    "Committed",
+    "CommonPrefix",
+    "Concatenate",
+    "DeedError",
+    "Drop",
+    "Evidence",
+    "ExpiredError",
+    "Files",
+    "InvalidRequestError",
+    "Mutation",
+    "NotFoundError",
+    "Outcome",
+    "Part",
+    "PartInfo",
+    "PermissionDeniedError",
+    "Put",
+    "Refused",
+    "Remove",
+    "Rename",
+    "Require",
+    "Snapshot",
+    "Source",
+    "UnavailableError",
+    "Unresolved",
+    "Upload",
+    "create_operation_id",
+]

@@ -1,0 +1,119 @@
+"""The files of a part as a tar stream, in both directions."""
+
+import os
+import shutil
+import stat
+import tarfile
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import IO, Any
+
+from ._connection import NodeError
+from .errors import create_error
+
+Content = bytes | bytearray | memoryview | os.PathLike[str]
+Files = str | os.PathLike[str] | Mapping[str, Content]
+"""A directory, or the bytes or the local file of each path."""
+
+_PIECE_BYTES = 1 << 20
+_END_MARKER = bytes(2 * tarfile.BLOCKSIZE)
+
+
+def check_path(path: str) -> None:
+    """Rejects the paths that a tar header would alter, or that could leave a directory."""
+    if "\0" in path or any(component in ("", ".", "..") for component in path.split("/")):
+        raise create_error(
+            "invalid_argument",
+            f"file path {path!r} must be relative, with no NUL and no empty, . or .. component",
+        )
+
+
+def _list_directory(directory: str | os.PathLike[str], prefix: str) -> Iterator[tuple[str, Path]]:
+    with os.scandir(directory) as iterator:
+        entries = sorted(iterator, key=lambda entry: entry.name)
+    for entry in entries:
+        if entry.is_symlink():
+            raise create_error("invalid_argument", f"{entry.path!r} is a symbolic link")
+        if entry.is_dir():
+            yield from _list_directory(entry.path, f"{prefix}{entry.name}/")
+        else:
+            yield prefix + entry.name, Path(entry.path)
+
+
+def _get_size(path: str, content: Content) -> int:
+    if isinstance(content, str):
+        raise TypeError(f"the content of {path!r} must be bytes or a pathlib.Path, not str")
+    if not isinstance(content, os.PathLike):
+        return memoryview(content).nbytes
+    status = os.stat(content)
+    if not stat.S_ISREG(status.st_mode):
+        raise create_error("invalid_argument", f"{os.fspath(content)!r} is not a regular file")
+    return status.st_size
+
+
+def _read_content(content: Content, size: int) -> Iterator[bytes | memoryview]:
+    if not isinstance(content, os.PathLike):
+        view = memoryview(content).cast("B") if size else memoryview(b"")
+        yield from (view[start : start + _PIECE_BYTES] for start in range(0, size, _PIECE_BYTES))
+        return
+    with open(content, "rb", buffering=0) as file:
+        while size > 0 and (piece := file.read(min(size, _PIECE_BYTES))):
+            size -= len(piece)
+            yield piece
+        if size > 0 or file.read(1):
+            message = f"the size of {os.fspath(content)!r} changed during the upload"
+            raise create_error("invalid_argument", message)
+
+
+class Archive:
+    """A tar archive that is generated again for each try, in pieces of bounded size."""
+
+    def __init__(self, files: Files) -> None:
+        self._entries: list[tuple[bytes, Content, int]] = []
+        self._size = len(_END_MARKER)
+        contents = files.items() if isinstance(files, Mapping) else _list_directory(files, "")
+        for path, content in contents:
+            check_path(path)
+            entry = tarfile.TarInfo(path)
+            entry.size = _get_size(path, content)
+            header = entry.tobuf(tarfile.GNU_FORMAT, "utf-8")
+            self._entries.append((header, content, entry.size))
+            self._size += len(header) + entry.size + -entry.size % tarfile.BLOCKSIZE
+
+    def __len__(self) -> int:
+        return self._size
+
+    def __iter__(self) -> Iterator[bytes | memoryview]:
+        pending = bytearray()  # Joins small pieces, to save system calls.
+        for header, content, size in self._entries:
+            pending += header
+            for piece in _read_content(content, size):
+                if len(piece) < _PIECE_BYTES:
+                    pending += piece
+                    continue
+                yield bytes(pending)
+                yield piece
+                pending.clear()
+            pending += bytes(-size % tarfile.BLOCKSIZE)
+            if len(pending) >= _PIECE_BYTES:
+                yield bytes(pending)
+                pending.clear()
+        yield bytes(pending) + _END_MARKER
+
+
+def extract_archive(
+    stream: Any, open_output: Callable[[str], AbstractContextManager[IO[bytes]]]
+) -> None:
+    """Copies each file of a tar stream to `open_output(path)`."""
+    try:
+        with tarfile.open(fileobj=stream, mode="r|", bufsize=1 << 16, encoding="utf-8") as archive:
+            for entry in archive:
+                check_path(entry.name)
+                content = archive.extractfile(entry) if entry.isreg() else None
+                if content is None:
+                    raise tarfile.ReadError(f"{entry.name!r} is not a regular file")
+                with open_output(entry.name) as output:
+                    shutil.copyfileobj(content, output, _PIECE_BYTES)
+    except tarfile.TarError as error:
+        raise NodeError(f"the archive is invalid: {error}") from error

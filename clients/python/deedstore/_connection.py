@@ -1,0 +1,173 @@
+"""HTTP requests to one node, on keep-alive connections."""
+
+import contextlib
+import http.client
+import json
+import os
+import select
+import ssl
+import threading
+import urllib.parse
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+from .errors import create_error
+
+_MAX_IDLE_CONNECTION_COUNT = 64
+# The node answers when its own timeout ends. A node that is silent for this much longer has failed.
+_RESPONSE_MARGIN_S = 2.0
+
+
+class NodeError(Exception):
+    """A try got no valid response. It may have taken effect."""
+
+
+class ConnectError(NodeError):
+    """The request was not sent."""
+
+
+class Body(Protocol):
+    def __len__(self) -> int: ...
+    def __iter__(self) -> Iterator[bytes | memoryview]: ...
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    query: Mapping[str, str | int | None] = field(default_factory=dict)
+    headers: Mapping[str, str] = field(default_factory=dict)
+    body: bytes | Body = b""
+
+
+def format_path(namespace: str, *segments: str) -> str:
+    encoded = (urllib.parse.quote(segment, safe="") for segment in (namespace, *segments))
+    return "/v1/namespaces/" + "/".join(encoded)
+
+
+@contextlib.contextmanager
+def _convert_socket_errors(error_type: type[NodeError] = NodeError) -> Iterator[None]:
+    """Separates the failures of a node from those of local files, which must not be retried."""
+    try:
+        yield
+    except ssl.SSLCertVerificationError as error:
+        raise create_error("misconfigured", f"{error}; check the URL and ssl_context") from error
+    except (OSError, http.client.HTTPException) as error:
+        raise error_type(f"{type(error).__name__}: {error}") from error
+
+
+class Response:
+    def __init__(self, response: http.client.HTTPResponse) -> None:
+        self._response = response
+        self.status = response.status
+
+    def read(self, size: int | None = None) -> bytes:
+        with _convert_socket_errors():
+            content = self._response.read(size)
+        if size and not content and self._response.length:
+            raise NodeError(f"the last {self._response.length} bytes of the response are missing")
+        return content
+
+    def read_json(self) -> dict[str, Any]:
+        """Returns a result or an outcome. Raises the error that any other body describes."""
+        content = self.read()
+        try:
+            body = json.loads(content)
+        except ValueError:
+            body = None
+        if isinstance(body, dict) and "error" in body:
+            raise create_error(str(body["error"]), str(body.get("message")))
+        if isinstance(body, dict) and (self.status < 300 or "outcome" in body):
+            return body
+        description = f"HTTP status {self.status} with the body {content[:200]!r}"
+        if self.status in (400, 413, 414, 431):  # The request did not reach the API.
+            raise create_error("invalid_argument", description)
+        raise NodeError(description)
+
+
+class NodeConnections:
+    """The connections to one node. Thread-safe."""
+
+    def __init__(self, url: str, token: str | None, ssl_context: ssl.SSLContext | None) -> None:
+        parts = urllib.parse.urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+            raise ValueError(f"node URL {url!r} must be http(s)://HOST[:PORT]")
+        is_tls = parts.scheme == "https"
+        if ssl_context and not is_tls:
+            raise ValueError(f"ssl_context is set, so node URL {url!r} must start with https://")
+        self.url = url
+        self._address = (parts.hostname, parts.port or (443 if is_tls else 80))
+        self._ssl_context = (ssl_context or ssl.create_default_context()) if is_tls else None
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._idle: list[http.client.HTTPConnection] = []
+        self._process_id = os.getpid()
+        self._lock = threading.Lock()
+
+    def close(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.pop().close()
+
+    @contextlib.contextmanager
+    def send(self, request: Request, timeout_s: float) -> Iterator[Response]:
+        """Yields the response. `timeout_s` bounds each wait, and not a transfer that progresses."""
+        connection = self._take_connection()
+        try:
+            if not connection.sock:
+                connection.timeout = timeout_s
+                with _convert_socket_errors(ConnectError):
+                    connection.connect()
+            connection.sock.settimeout(timeout_s + _RESPONSE_MARGIN_S)
+            is_sent = self._write_request(connection, request, timeout_s)
+            with _convert_socket_errors():
+                response = connection.getresponse()
+            with response:
+                yield Response(response)
+                is_reusable = is_sent and response.isclosed() and not response.will_close
+        except BaseException:
+            connection.close()
+            raise
+        with self._lock:
+            if is_reusable and len(self._idle) < _MAX_IDLE_CONNECTION_COUNT:
+                self._idle.append(connection)
+            else:
+                connection.close()
+
+    def _take_connection(self) -> http.client.HTTPConnection:
+        if self._process_id != os.getpid():  # A forked child must not use its parent's sockets.
+            self._idle, self._lock, self._process_id = [], threading.Lock(), os.getpid()
+        with self._lock:
+            while self._idle:
+                connection = self._idle.pop()
+                poller = select.poll()
+                poller.register(connection.sock, select.POLLIN)
+                if not poller.poll(0):  # An idle socket is readable once the node has closed it.
+                    return connection
+                connection.close()
+        if self._ssl_context:
+            return http.client.HTTPSConnection(*self._address, context=self._ssl_context)
+        return http.client.HTTPConnection(*self._address)
+
+    def _write_request(
+        self, connection: http.client.HTTPConnection, request: Request, timeout_s: float
+    ) -> bool:
+        """Returns False if the node closed the connection first; its response may say why."""
+        query = {name: value for name, value in request.query.items() if value is not None}
+        if request.path.startswith("/v1/"):
+            query["timeout_ms"] = round(timeout_s * 1000)
+        target = f"{request.path}?{urllib.parse.urlencode(query)}" if query else request.path
+        connection.putrequest(request.method, target)
+        headers = {**self._headers, **request.headers, "Content-Length": str(len(request.body))}
+        for name, value in headers.items():
+            connection.putheader(name, value)
+        with _convert_socket_errors():
+            connection.endheaders()
+        for piece in [request.body] if isinstance(request.body, bytes) else request.body:
+            with _convert_socket_errors():
+                try:
+                    if piece:
+                        connection.send(piece)
+                except (ConnectionError, ssl.SSLEOFError):
+                    return False
+        return True

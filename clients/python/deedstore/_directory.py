@@ -1,0 +1,39 @@
+"""An output directory that is either complete or absent."""
+
+import contextlib
+import os
+import shutil
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO
+
+
+def _sync_path(path: str | Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def create_directory_atomically(directory: Path) -> Iterator[Path]:
+    """Yields a hidden directory beside `directory`, then syncs it and renames it."""
+    if directory.exists() and any(directory.iterdir()):
+        raise FileExistsError(f"output directory {str(directory)!r} is not empty")
+    incomplete = directory.parent / f".deed-incomplete-{uuid.uuid4().hex}"
+    incomplete.mkdir(parents=True)
+    try:
+        yield incomplete
+        for path in (*incomplete.rglob("*"), incomplete):
+            _sync_path(path)
+        incomplete.rename(directory)
+        _sync_path(directory.parent)
+    finally:
+        shutil.rmtree(incomplete, ignore_errors=True)
+
+
+def create_file(directory: Path, path: str) -> IO[bytes]:
+    (directory / path).parent.mkdir(parents=True, exist_ok=True)
+    return open(directory / path, "wb")

@@ -1,0 +1,111 @@
+"""Retries across the nodes of a pool."""
+
+import random
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from ._connection import ConnectError, NodeConnections, NodeError, Request, Response
+from .errors import DeedError, UnavailableError
+from .outcomes import Outcome, Unresolved, decode_outcome
+
+T = TypeVar("T")
+
+_MIN_DELAY_S = 0.05
+_MAX_DELAY_S = 1.0
+_TRANSIENT_REASONS = ("timeout", "overloaded", "unavailable")
+
+
+@dataclass(frozen=True)
+class Try:
+    """One turn of one node."""
+
+    node: NodeConnections
+    timeout_s: float
+
+    def send(self, request: Request, read_body: Callable[[Response], T]) -> T:
+        with self.node.send(request, self.timeout_s) as response:
+            if response.status >= 300:
+                raise NodeError(f"unexpected response {response.read_json()}")
+            return read_body(response)
+
+    def request_json(self, request: Request) -> dict[str, Any]:
+        with self.node.send(request, self.timeout_s) as response:
+            return response.read_json()
+
+
+class Failover:
+    """Sends calls to one node, and moves on to the next when a try fails."""
+
+    def __init__(
+        self, nodes: Sequence[NodeConnections], timeout_s: float, try_timeout_s: float
+    ) -> None:
+        self.nodes = {node.url: node for node in nodes}
+        self.try_timeout_s = try_timeout_s
+        self._timeout_s = timeout_s
+        self._preferred_url = nodes[0].url
+
+    def call(self, run_try: Callable[[Try], T]) -> T:
+        """Retries a call that changes nothing."""
+        failures = {}
+        for current in self._iterate_tries(None):
+            try:
+                return run_try(current)
+            except (NodeError, UnavailableError) as error:
+                failures[current.node.url] = str(error)
+        raise UnavailableError("unavailable", _format_failures(failures))
+
+    def mutate(
+        self,
+        run_try: Callable[[Try], dict[str, Any]],
+        operation_id: str,
+        home_namespace: str,
+        first_url: str | None = None,
+    ) -> Outcome:
+        """Retries a call that returns the outcome of `operation_id`, until that is final."""
+        failures: dict[str, str] = {}
+        reason, may_have_committed = "unavailable", False
+        for current in self._iterate_tries(first_url):
+            try:
+                outcome = decode_outcome(run_try(current), operation_id, home_namespace)
+            except ConnectError as error:
+                failures[current.node.url] = str(error)
+                continue
+            except (NodeError, DeedError, OSError) as error:
+                is_transient = isinstance(error, NodeError | UnavailableError)
+                # After an ambiguous try, an exception would wrongly mean that nothing has changed.
+                if not is_transient and not may_have_committed:
+                    raise
+                default_reason = "unavailable" if is_transient else "invalid_argument"
+                code = error.code if isinstance(error, DeedError) else default_reason
+                outcome = Unresolved(operation_id, home_namespace, code, str(error))
+            if not isinstance(outcome, Unresolved) or outcome.reason not in _TRANSIENT_REASONS:
+                return outcome
+            reason, failures[current.node.url] = outcome.reason, outcome.message
+            may_have_committed = True
+        return Unresolved(operation_id, home_namespace, reason, _format_failures(failures))
+
+    def _iterate_tries(self, first_url: str | None) -> Iterator[Try]:
+        """Yields the nodes in turn until the timeout, with a growing delay after each cycle."""
+        deadline = time.monotonic() + self._timeout_s
+        urls = list(self.nodes)
+        first_index = urls.index(first_url if first_url in self.nodes else self._preferred_url)
+        urls = urls[first_index:] + urls[:first_index]
+        remaining_s, delay_s = self._timeout_s, _MIN_DELAY_S
+        while True:
+            for url, next_url in zip(urls, urls[1:] + urls[:1], strict=True):
+                yield Try(self.nodes[url], min(self.try_timeout_s, remaining_s))
+                if self._preferred_url == url:
+                    self._preferred_url = next_url
+                if next_url == urls[0]:
+                    remaining_s = max(0, deadline - time.monotonic())
+                    time.sleep(min(random.uniform(delay_s / 2, delay_s), remaining_s))
+                    delay_s = min(2 * delay_s, _MAX_DELAY_S)
+                # A try with less time would only replace the cause of the failure with a timeout.
+                if (remaining_s := deadline - time.monotonic()) < _MIN_DELAY_S:
+                    return
+
+
+def _format_failures(failures: dict[str, str]) -> str:
+    return "; ".join(f"{url}: {message}" for url, message in failures.items())

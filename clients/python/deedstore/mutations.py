@@ -1,0 +1,143 @@
+"""The mutations of a transaction. docs/http-api.md describes their fields."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Any
+
+from ._archive import Archive, Files
+from .errors import create_error
+
+
+@dataclass(eq=False)
+class Upload:
+    """Files that `Client.stage` has sent to one node. A retry elsewhere reads them again."""
+
+    archive: Archive
+    node_url: str | None = None
+    upload_id: str | None = None
+    """None unless the files are known to be staged on `node_url`."""
+
+
+@dataclass(frozen=True)
+class Put:
+    """Binds a name to new files; by default only if it is absent."""
+
+    namespace: str
+    name: str
+    files: Files | Upload
+    _: KW_ONLY
+    if_version: str | None = None
+    overwrite: bool = False
+    attributes: Mapping[str, str] | None = None
+
+
+@dataclass(frozen=True)
+class Remove:
+    namespace: str
+    name: str
+    _: KW_ONLY
+    if_version: str | None = None
+    ignore_missing: bool = False
+
+
+@dataclass(frozen=True)
+class Require:
+    """Changes nothing, but refuses the transaction unless the part exists."""
+
+    namespace: str
+    name: str
+    _: KW_ONLY
+    if_version: str | None = None
+
+
+@dataclass(frozen=True)
+class Rename:
+    namespace: str
+    name: str
+    to_name: str
+    _: KW_ONLY
+    to_namespace: str | None = None
+    if_version: str | None = None
+
+
+@dataclass(frozen=True)
+class Clone:
+    """Binds `to_name` to the files of a part, with `files` added and `remove_paths` left out."""
+
+    namespace: str
+    name: str
+    to_name: str
+    _: KW_ONLY
+    to_namespace: str | None = None
+    if_version: str | None = None
+    files: Files | Upload | None = None
+    remove_paths: Sequence[str] | None = None
+    overwrite: bool = False
+    attributes: Mapping[str, str] | None = None
+
+
+@dataclass(frozen=True)
+class Source:
+    name: str
+    if_version: str | None = None
+
+
+@dataclass(frozen=True)
+class Concatenate:
+    """Replaces the sources with one part, joining files with equal paths in order."""
+
+    namespace: str
+    sources: Sequence[Source]
+    to_name: str
+    _: KW_ONLY
+    to_namespace: str | None = None
+    overwrite: bool = False
+
+
+@dataclass(frozen=True)
+class Drop:
+    """Removes all parts, or those whose name starts with `prefix`."""
+
+    namespace: str
+    _: KW_ONLY
+    prefix: str | None = None
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """Clones all parts into the empty `to_namespace`."""
+
+    namespace: str
+    to_namespace: str
+
+
+Mutation = Put | Remove | Require | Rename | Clone | Concatenate | Drop | Snapshot
+
+
+def get_home_namespace(mutations: Sequence[Mutation]) -> str:
+    """Returns the namespace that keeps the operation's outcome: the least one that it mutates."""
+    if not mutations:
+        raise create_error("invalid_argument", "mutations must not be empty")
+    namespaces = []
+    for mutation in mutations:
+        namespaces.append(getattr(mutation, "to_namespace", None) or mutation.namespace)
+        if not isinstance(mutation, Clone | Snapshot):
+            namespaces.append(mutation.namespace)
+    return min(namespaces)  # Code point order equals the byte order of UTF-8.
+
+
+def get_upload(mutation: Mutation) -> Upload | None:
+    """Returns the new files of a mutation, which may not be staged yet."""
+    files = mutation.files if isinstance(mutation, Put | Clone) else None
+    return files if files is None or isinstance(files, Upload) else Upload(Archive(files))
+
+
+def encode_mutation(mutation: Mutation, upload: Upload | None) -> dict[str, Any]:
+    encoded: dict[str, Any] = {**vars(mutation), "files": None}
+    encoded["type"] = type(mutation).__name__.lower()
+    encoded["upload_id"] = upload.upload_id if upload else None
+    if isinstance(mutation, Concatenate):
+        encoded["sources"] = [vars(source) for source in mutation.sources]
+    if isinstance(mutation, Put | Clone) and mutation.attributes is not None:
+        encoded["attributes"] = dict(mutation.attributes)
+    return {name: value for name, value in encoded.items() if value is not None}

@@ -1,0 +1,87 @@
+"""The three outcomes of a mutation, and operation ids."""
+
+import os
+import time
+import uuid
+from dataclasses import dataclass
+from typing import Any, NoReturn
+
+
+@dataclass(frozen=True)
+class BoundName:
+    namespace: str
+    name: str
+    version: str
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """The stored segment that holds an outcome, and the attempt id that proves its author."""
+
+    segment_key: str
+    attempt_id: str
+
+
+@dataclass(frozen=True)
+class _Outcome:
+    operation_id: str
+    namespace: str
+    """The operation's home, which `wait_for_operation` and `abort_operation` take."""
+
+    def __bool__(self) -> NoReturn:
+        raise TypeError(
+            "an outcome has no truth value: it is Committed, Refused or Unresolved; "
+            "use match or isinstance"
+        )
+
+
+@dataclass(frozen=True)
+class Committed(_Outcome):
+    """Durable, and proven to be this operation's."""
+
+    parts: tuple[BoundName, ...]
+    evidence: Evidence | None = None
+
+
+@dataclass(frozen=True)
+class Refused(_Outcome):
+    """Proven never to take effect."""
+
+    reason: str
+    message: str
+    mutation_index: int | None = None
+    evidence: Evidence | None = None
+
+
+@dataclass(frozen=True)
+class Unresolved(_Outcome):
+    """Not proven either way. Repeat the call with `operation_id`, wait for it, or abort it."""
+
+    reason: str
+    message: str
+    horizon_ms: int | None = None
+
+
+Outcome = Committed | Refused | Unresolved
+
+
+def create_operation_id(timestamp_ms: int | None = None) -> str:
+    """Returns a UUIDv7. Store it before a mutation to find the outcome after a crash."""
+    if timestamp_ms is None:
+        timestamp_ms = time.time_ns() // 1_000_000
+    id_bytes = bytearray(timestamp_ms.to_bytes(6, "big") + os.urandom(10))
+    id_bytes[6] = 0x70 | id_bytes[6] & 0x0F  # The version.
+    id_bytes[8] = 0x80 | id_bytes[8] & 0x3F  # The variant.
+    return str(uuid.UUID(bytes=bytes(id_bytes)))
+
+
+def decode_outcome(body: dict[str, Any], operation_id: str, home_namespace: str) -> Outcome:
+    evidence = body.get("evidence")
+    evidence = evidence and Evidence(evidence["segment_key"], evidence["attempt_id"])
+    if body["outcome"] == "committed":
+        parts = (BoundName(p["namespace"], p["name"], p["version"]) for p in body["parts"])
+        return Committed(operation_id, home_namespace, tuple(parts), evidence)
+    fields = (operation_id, home_namespace, body["reason"], body["message"])
+    if body["outcome"] == "refused":
+        return Refused(*fields, body.get("mutation_index"), evidence)
+    return Unresolved(*fields, body.get("horizon_ms"))

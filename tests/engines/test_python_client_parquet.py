@@ -1,0 +1,33 @@
+"""pyarrow reads Parquet through the seekable files of the Python client."""
+
+import subprocess
+
+from documents import create_python_manual_script
+from engine_tools import CLIENT_PYTHON, PROGRAM_TIMEOUT_S
+from harness import REPOSITORY_ROOT, create_environment
+
+# Continues the manual's script with many row groups, which are replaced while the file is open.
+LARGE_FILE_SCRIPT = """
+import os
+row_count = 200_000
+blobs = [os.urandom(100) for _ in range(row_count)]
+expected = pyarrow.table({"id": range(row_count), "blob": blobs})
+sink = pyarrow.BufferOutputStream()
+pyarrow.parquet.write_table(expected, sink, row_group_size=20_000)
+assert isinstance(client.publish("t", "p", {"f": memoryview(sink.getvalue())}), Committed)
+with client.open_file(client.resolve("t", "p"), "f") as file:
+    assert isinstance(client.publish("t", "p", {"f": b"replaced"}, overwrite=True), Committed)
+    assert pyarrow.parquet.read_table(file).equals(expected)
+    selected = pyarrow.parquet.read_table(file, columns=["id"], filters=[("id", "==", 123_456)])
+    assert selected.to_pydict() == {"id": [123_456]}
+"""
+
+
+def test_manual_and_a_replaced_file(start_cluster):
+    cluster = start_cluster(2, "--in-memory", "--chunk-size", "1MiB")
+    subprocess.run(
+        [CLIENT_PYTHON, "-c", create_python_manual_script(cluster) + LARGE_FILE_SCRIPT],
+        env=create_environment({"PYTHONPATH": str(REPOSITORY_ROOT / "clients/python")}),
+        timeout=PROGRAM_TIMEOUT_S,
+        check=True,
+    )
