@@ -1,23 +1,41 @@
 cmake_minimum_required(VERSION 3.25)
-project(deedstore VERSION 0.1.0 LANGUAGES CXX)
+project(deedstore VERSION 0.1.0 LANGUAGES CXX
+  DESCRIPTION "Content-addressed storage for database servers that share an object store")
+
+option(DEED_BUILD_PROGRAMS "Build deed and deed-emulator" ${PROJECT_IS_TOP_LEVEL})
+include(CMakeDependentOption)
+cmake_dependent_option(DEED_BUILD_TESTS "Build the tests, the simulator and the benchmarks"
+  ${PROJECT_IS_TOP_LEVEL} DEED_BUILD_PROGRAMS OFF)
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
-enable_testing()
 
-# Layers, lowest first. A layer may depend only on the layers before it.
+# The foreach(directory ...) lists name the layers, lowest first. A layer may depend only on the
+# layers before it, which scripts/check_layers.py checks.
 foreach(directory
     src/base src/runtime src/net src/store src/format src/attempt src/log src/catalog src/data
-    src/gc src/node src/library src/s3_server src/server src/gateway src/history src/bench src/cli
-    emulator sim bench/alternatives bench/collector bench/group_commit bench/library)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+    src/gc src/node src/library)
+  add_subdirectory(${directory})
 endforeach()
 
-file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
-foreach(test_list ${test_lists})
-  cmake_path(GET test_list PARENT_PATH test_directory)
-  add_subdirectory(${test_directory})
-endforeach()
+if(DEED_BUILD_PROGRAMS)
+  foreach(directory src/s3_server src/server src/gateway src/history src/bench src/cli emulator)
+    add_subdirectory(${directory})
+  endforeach()
+endif()
+
+add_subdirectory(packaging)
+
+if(DEED_BUILD_TESTS)
+  enable_testing()
+  foreach(directory
+      sim bench/alternatives bench/collector bench/group_commit bench/library examples/cpp)
+    add_subdirectory(${directory})
+  endforeach()
+  foreach(test_name
+      attempt bench catalog data emulator gateway gc history library log net node runtime s3_server
+      server sim store)
+    add_subdirectory(tests/${test_name})
+  endforeach()
+endif()

@@ -1,5 +1,3 @@
-include(GoogleTest)
-
 # Builds the sources of the current directory, except main.cc, as the static library deed_<name>.
 # The remaining arguments are its dependencies.
 function(deed_add_layer name)
@@ -9,6 +7,13 @@ function(deed_add_layer name)
   target_include_directories(deed_${name} PUBLIC
     ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(deed_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Makes a program use mimalloc, except under the sanitizers, which bring their own allocator.
+function(deed_link_allocator target)
+  if(NOT DEED_SANITIZERS)
+    target_link_libraries(${target} PRIVATE mimalloc)
+  endif()
 endfunction()
 
 # Builds the sources of the current directory as the GoogleTest program <name>_test.

@@ -4,10 +4,9 @@ deed_add_layer(emulator deed_s3_server deed_store_model nlohmann_json::nlohmann_
 
 add_executable(deed-emulator main.cc)
 target_link_libraries(deed-emulator PRIVATE deed_emulator CLI11::CLI11)
-if(NOT DEED_SANITIZERS)
-  find_package(mimalloc REQUIRED)
-  target_link_libraries(deed-emulator PRIVATE mimalloc)
-endif()
+deed_link_allocator(deed-emulator)
 
-add_executable(deed-emulator-load load/main.cc)
-target_link_libraries(deed-emulator-load PRIVATE deed_emulator CLI11::CLI11)
+if(DEED_BUILD_TESTS)
+  add_executable(deed-emulator-load load/main.cc)
+  target_link_libraries(deed-emulator-load PRIVATE deed_emulator CLI11::CLI11)
+endif()

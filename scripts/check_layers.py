@@ -37,10 +37,11 @@ COMMENT_OR_LITERAL = re.compile(
 
 def read_layers(root: Path) -> list[str]:
     """Returns the directories of the layers, lowest first, as CMakeLists.txt lists them."""
-    match = re.search(r"foreach\(directory\s([^)]*)\)", (root / "CMakeLists.txt").read_text())
-    if match is None:
+    text = (root / "CMakeLists.txt").read_text()
+    lists = re.findall(r"^ *foreach\(directory\s([^)]*)\)", text, re.MULTILINE)
+    if not lists:
         raise SystemExit("CMakeLists.txt has no foreach(directory ...) that lists the layers")
-    return [PUBLIC_LAYER, *match[1].split()]
+    return [PUBLIC_LAYER, *" ".join(lists).split()]
 
 
 def find_layer(path: str, layers: list[str]) -> str | None:

@@ -11,9 +11,11 @@ readonly BUILD_PACKAGES=(
   libgmock-dev libgtest-dev libisal-dev libmimalloc-dev libprotobuf-dev libpugixml-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
 )
+readonly PACKAGING_PACKAGES=(dpkg-dev file python3-pip python3-setuptools python3-wheel)
 readonly TEST_PACKAGES=(
   awscli curl g++ gcc iproute2 jq nftables openssl prometheus python3-pytest python3-pytest-xdist
   spin
+  "${PACKAGING_PACKAGES[@]}" git python3-venv systemd
 )
 readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)
 

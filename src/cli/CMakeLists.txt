@@ -3,6 +3,4 @@ target_compile_definitions(deed_cli PRIVATE DEED_VERSION="${PROJECT_VERSION}")
 
 add_executable(deed main.cc)
 target_link_libraries(deed PRIVATE deed_cli)
-if(NOT DEED_SANITIZERS)  # The sanitizers bring their own allocator.
-  target_link_libraries(deed PRIVATE mimalloc)
-endif()
+deed_link_allocator(deed)
