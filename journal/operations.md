@@ -30,7 +30,7 @@ was twice as slow as the first, which suggests that the machine was starved; gen
 recorded for it.
 
 With 64 handovers at a time, 899 of 1,001 namespaces moved to two peers within the 10 s limit. The limit
-is now 64 per peer, for up to 8 peers.
+is now 64 per peer, for up to 8 peers; all 1,001 then moved, and the node exited after 7.1 s.
 
 The successor is the peer that leads the fewest namespaces, which in a rolling restart is the one that
 restarted last. It need not write to the namespace, so a table with one writer pays for forwarding

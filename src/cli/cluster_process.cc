@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,6 +13,7 @@
 
 #include "base/errors.h"
 #include "cli/file_io.h"
+#include "runtime/spawn.h"
 
 namespace deed {
 namespace {
@@ -32,16 +32,6 @@ std::vector<std::string> MergeEnvironment(const Environment& overrides) {
     entries.push_back(fmt::format("{}={}", name, value));
   }
   return entries;
-}
-
-std::vector<char*> GetPointers(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) {
-    pointers.push_back(text.data());
-  }
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 // Returns an empty string if the process has ended.
@@ -75,26 +65,18 @@ void SignalAndWait(std::vector<const ClusterProcess*>& processes, int signal_num
 }  // namespace
 
 Status StartProcess(ClusterProcess& process, const std::filesystem::path& log_path) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
-                                   O_WRONLY | O_CREAT | O_TRUNC | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
-
+  // Appends, because whoever restarts the process may open the log too.
+  const int log = open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0644);
+  if (log < 0) {
+    return MakeFileError("create", log_path, errno);
+  }
   std::vector<std::string> environment = MergeEnvironment(process.env);
-  const int error_number =
-      posix_spawn(&process.pid, process.command.front().c_str(), &actions, &attributes,
-                  GetPointers(process.command).data(), GetPointers(environment).data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
+  const int error_number = SpawnProcess({.command = process.command,
+                                         .environment = GetPointers(environment).data(),
+                                         .output_descriptor = log,
+                                         .redirects_standard_error = true},
+                                        process.pid);
+  close(log);
   return error_number == 0 ? Status() : MakeFileError("run", process.command.front(), error_number);
 }
 

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,6 +13,7 @@
 #include <system_error>
 
 #include "base/errors.h"
+#include "runtime/spawn.h"
 
 namespace deed {
 namespace {
@@ -25,33 +25,6 @@ constexpr size_t kMaxOutputBytes = size_t{64} << 10;
 Status MakeStartError(int error_number) {
   return MakeError(StatusCode::kUnavailable, "cannot start credential_process: {}",
                    std::generic_category().message(error_number));
-}
-
-// The shell leads a process group of its own, so that its children can be killed with it.
-Result<pid_t> StartShell(std::string command, int output_descriptor) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, output_descriptor, STDOUT_FILENO);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-  std::string shell = "/bin/sh";
-  std::string option = "-c";
-  const std::array<char*, 4> arguments = {shell.data(), option.data(), command.data(), nullptr};
-  pid_t pid = 0;
-  const int error_number =
-      posix_spawn(&pid, shell.c_str(), &actions, &attributes, arguments.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) {
-    return MakeStartError(error_number);
-  }
-  return pid;
 }
 
 // Appends the bytes that are ready, and stops once `output` exceeds the limit.
@@ -78,7 +51,12 @@ Result<std::string> RunCredentialProcess(std::string command, const std::stop_to
     close(pipe_ends[0]);
     close(pipe_ends[1]);
   };
-  DEED_ASSIGN_OR_RETURN(const pid_t pid, StartShell(std::move(command), pipe_ends[1]));
+  pid_t pid = 0;  // Also the id of its process group, so its children can be killed with it.
+  if (const int error_number =
+          SpawnProcess({{"/bin/sh", "-c", std::move(command)}, environ, pipe_ends[1]}, pid);
+      error_number != 0) {
+    return MakeStartError(error_number);
+  }
   const auto deadline = std::chrono::steady_clock::now() + kTimeout;
   std::string output;
   int wait_status = 0;
