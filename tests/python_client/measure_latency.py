@@ -26,7 +26,7 @@ from harness import (  # noqa: E402
 )
 
 # The file count, the bytes of each file and the number of samples.
-CASES = [(10, 1 << 10, 400), (1000, 1 << 10, 100), (16, 4 << 20, 30)]
+CASES = [(10, 1 << 10, 400), (1000, 1 << 10, 300), (16, 4 << 20, 30)]
 
 
 def time_call(samples, name, function, *arguments):

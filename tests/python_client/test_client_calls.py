@@ -4,11 +4,13 @@ import concurrent.futures
 import io
 import os
 import ssl
+import tarfile
 import tracemalloc
 
 import deedstore as deed
 import pytest
 from client_fixtures import create_client, expect_committed, list_names, run_proxy
+from deedstore._archive import encode_header
 from harness import create_certificate, read_directory, run_node, write_directory
 
 MIB = 1 << 20
@@ -39,6 +41,14 @@ def test_bytes_directories_and_local_files_give_the_same_part(client, namespace,
         assert part.files == {path: len(content) for path, content in FILES.items()}
         assert client.read_part(part) == FILES
     assert {path: client.read_file(part, path) for path in FILES} == FILES
+
+
+@pytest.mark.parametrize("path", ["f", "100%b", "é" * 50, "x" * 101])
+@pytest.mark.parametrize("size", [0, 1000, 8**11 - 1, 8**11])
+def test_tar_header_equals_that_of_tarfile(path, size):
+    entry = tarfile.TarInfo(path)
+    entry.size = size
+    assert encode_header(path, size) == entry.tobuf(tarfile.GNU_FORMAT, "utf-8")
 
 
 def test_conditions_and_outcome_types(client, cluster, namespace):

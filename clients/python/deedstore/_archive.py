@@ -4,7 +4,7 @@ import os
 import shutil
 import stat
 import tarfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import IO, Any
@@ -16,17 +16,39 @@ Content = bytes | bytearray | memoryview | os.PathLike[str]
 Files = str | os.PathLike[str] | Mapping[str, Content]
 """A directory, or the bytes or the local file of each path."""
 
+_BUFFER_TYPES = (bytes, bytearray, memoryview)
 _PIECE_BYTES = 1 << 20
 _END_MARKER = bytes(2 * tarfile.BLOCKSIZE)
+_INVALID_COMPONENTS = frozenset(("", ".", ".."))
+
+# The path is at bytes 0-99 of a header, the octal size at 124-134 and the checksum at 148-153.
+_EMPTY_HEADER = tarfile.TarInfo().tobuf(tarfile.GNU_FORMAT)
+_HEADER_FORMAT = b"%%b%b%%b%b%%06o%b" % (
+    _EMPTY_HEADER[100:124],
+    _EMPTY_HEADER[135:148],
+    _EMPTY_HEADER[154:],
+)
+_FIXED_CHECKSUM = int(_EMPTY_HEADER[148:154], 8) - sum(_EMPTY_HEADER[124:135])
 
 
 def check_path(path: str) -> None:
     """Rejects the paths that a tar header would alter, or that could leave a directory."""
-    if "\0" in path or any(component in ("", ".", "..") for component in path.split("/")):
+    if "\0" in path or not _INVALID_COMPONENTS.isdisjoint(path.split("/")):
         raise create_error(
             "invalid_argument",
             f"file path {path!r} must be relative, with no NUL and no empty, . or .. component",
         )
+
+
+def encode_header(path: str, size: int) -> bytes:
+    """Equals TarInfo.tobuf, which alone would add a fifth to the latency of a 1,000-file part."""
+    path_field, size_field = path.encode(errors="surrogateescape"), b"%011o" % size
+    if len(path_field) > 100 or len(size_field) > 11:  # These need GNU extensions.
+        entry = tarfile.TarInfo(path)
+        entry.size = size
+        return entry.tobuf(tarfile.GNU_FORMAT, "utf-8")
+    checksum = _FIXED_CHECKSUM + sum(path_field + size_field)
+    return _HEADER_FORMAT % (path_field.ljust(100, b"\0"), size_field, checksum)
 
 
 def _list_directory(directory: str | os.PathLike[str], prefix: str) -> Iterator[tuple[str, Path]]:
@@ -42,27 +64,37 @@ def _list_directory(directory: str | os.PathLike[str], prefix: str) -> Iterator[
 
 
 def _get_size(path: str, content: Content) -> int:
-    if isinstance(content, str):
-        raise TypeError(f"the content of {path!r} must be bytes or a pathlib.Path, not str")
-    if not isinstance(content, os.PathLike):
+    if isinstance(content, _BUFFER_TYPES):
         return memoryview(content).nbytes
+    if not isinstance(content, os.PathLike):
+        type_name = type(content).__name__
+        raise TypeError(f"the content of {path!r} must be bytes or a pathlib.Path, not {type_name}")
     status = os.stat(content)
     if not stat.S_ISREG(status.st_mode):
         raise create_error("invalid_argument", f"{os.fspath(content)!r} is not a regular file")
     return status.st_size
 
 
-def _read_content(content: Content, size: int) -> Iterator[bytes | memoryview]:
-    if not isinstance(content, os.PathLike):
-        view = memoryview(content).cast("B") if size else memoryview(b"")
-        yield from (view[start : start + _PIECE_BYTES] for start in range(0, size, _PIECE_BYTES))
-        return
-    with open(content, "rb", buffering=0) as file:
+def _read_content(content: Content, size: int) -> Iterable[bytes | memoryview]:
+    if not isinstance(content, _BUFFER_TYPES):
+        return _read_file(content, size)
+    if memoryview(content).nbytes != size:
+        raise create_error("invalid_argument", "the size of a bytearray changed during the upload")
+    if size == 0:
+        return ()
+    view = memoryview(content).cast("B")
+    if size <= _PIECE_BYTES:
+        return (view,)
+    return (view[start : start + _PIECE_BYTES] for start in range(0, size, _PIECE_BYTES))
+
+
+def _read_file(local_path: os.PathLike[str], size: int) -> Iterator[bytes]:
+    with open(local_path, "rb", buffering=0) as file:
         while size > 0 and (piece := file.read(min(size, _PIECE_BYTES))):
             size -= len(piece)
             yield piece
         if size > 0 or file.read(1):
-            message = f"the size of {os.fspath(content)!r} changed during the upload"
+            message = f"the size of {os.fspath(local_path)!r} changed during the upload"
             raise create_error("invalid_argument", message)
 
 
@@ -75,11 +107,10 @@ class Archive:
         contents = files.items() if isinstance(files, Mapping) else _list_directory(files, "")
         for path, content in contents:
             check_path(path)
-            entry = tarfile.TarInfo(path)
-            entry.size = _get_size(path, content)
-            header = entry.tobuf(tarfile.GNU_FORMAT, "utf-8")
-            self._entries.append((header, content, entry.size))
-            self._size += len(header) + entry.size + -entry.size % tarfile.BLOCKSIZE
+            size = _get_size(path, content)
+            header = encode_header(path, size)
+            self._entries.append((header, content, size))
+            self._size += len(header) + size + -size % tarfile.BLOCKSIZE
 
     def __len__(self) -> int:
         return self._size
