@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/names.h"
+#include "catalog/version.h"
 #include "format/wire.h"
 
 namespace deed {
@@ -88,10 +90,14 @@ std::vector<Cord> NamespaceSnapshot::Encode() const {
   return writer.TakePieces();
 }
 
-void NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
+Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
   for (const pb::Part& part : change.removed()) {
     const auto entry = parts_.find(part.name());
-    DEED_CHECK(entry != parts_.end() && entry->second->version().index() == part.version().index());
+    if (entry == parts_.end() || entry->second->version().index() != part.version().index()) {
+      return MakeError(StatusCode::kCorrupt,
+                       "corrupt record: it removes version {} of part {}, which is not bound",
+                       FormatVersion(part.version()), QuoteText(part.name()));
+    }
     part_bytes_ -= EstimatePartBytes(*entry->second);
     parts_.erase(entry);
     if (!change.is_relocation()) {
@@ -99,16 +105,17 @@ void NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
     }
   }
   for (const pb::Part& part : change.added()) {
-    InsertPart(std::make_shared<pb::Part>(part));
+    DEED_RETURN_IF_ERROR(InsertPart(std::make_shared<pb::Part>(part)));
   }
   last_index_ = std::max(last_index_, change.last_index());
   if (change.has_receipt()) {
-    receipts_.Insert(change.receipt(), slot);
+    DEED_RETURN_IF_ERROR(receipts_.Insert(change.receipt(), slot));
   }
   if (change.has_horizon()) {
     horizon_ = change.horizon();
     receipts_.DropBefore(horizon_.horizon_ms());
   }
+  return {};
 }
 
 Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
@@ -117,13 +124,13 @@ Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
     horizon_ = piece.horizon();
   }
   for (pb::Part& part : *piece.mutable_parts()) {
-    InsertPart(std::make_shared<pb::Part>(std::move(part)));
+    DEED_RETURN_IF_ERROR(InsertPart(std::make_shared<pb::Part>(std::move(part))));
   }
   for (pb::ReceiptRun& run : *piece.mutable_receipt_runs()) {
     DEED_RETURN_IF_ERROR(receipts_.InsertRun(std::move(run)));
   }
   for (const pb::Receipt& receipt : piece.receipts()) {
-    receipts_.Insert(receipt, receipt.slot());
+    DEED_RETURN_IF_ERROR(receipts_.Insert(receipt, receipt.slot()));
   }
   std::ranges::move(*piece.mutable_replaced_versions(), std::back_inserter(replaced_versions_));
   return {};
@@ -170,10 +177,14 @@ void NamespaceState::DropRemovalsBefore(uint64_t min_time_ms) {
   });
 }
 
-void NamespaceState::InsertPart(PartPointer part) {
+Status NamespaceState::InsertPart(PartPointer part) {
   part_bytes_ += EstimatePartBytes(*part);
   const std::string_view name = part->name();
-  DEED_CHECK(parts_.emplace(name, std::move(part)).second);
+  if (!parts_.try_emplace(name, std::move(part)).second) {
+    return MakeError(StatusCode::kCorrupt, "corrupt record: it binds part {}, which is bound",
+                     QuoteText(name));
+  }
+  return {};
 }
 
 void NamespaceState::RecordRemoval(const pb::Part& part, uint64_t time_ms, const pb::Slot& slot) {

@@ -38,8 +38,9 @@ class NamespaceState {
   // Each key is a view of its part's name.
   using PartMap = absl::btree_map<std::string_view, PartPointer>;
 
-  // `slot` is the segment that holds `change`.
-  void Apply(const pb::Change& change, const pb::Slot& slot);
+  // `slot` is the segment that holds `change`. Fails with kCorrupt if `change` does not follow from
+  // this state. After an error here or in LoadPiece, the state must be discarded.
+  Status Apply(const pb::Change& change, const pb::Slot& slot);
 
   // Adds a piece of an encoded snapshot. Pieces are loaded in order.
   Status LoadPiece(pb::SnapshotPiece piece);
@@ -65,7 +66,7 @@ class NamespaceState {
   uint64_t last_index() const { return last_index_; }
 
  private:
-  void InsertPart(PartPointer part);
+  Status InsertPart(PartPointer part);
   void RecordRemoval(const pb::Part& part, uint64_t time_ms, const pb::Slot& slot);
 
   PartMap parts_;

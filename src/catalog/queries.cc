@@ -104,7 +104,11 @@ pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id
                       std::optional<uint64_t> min_try_time_ms) {
   const OperationId id{CopyBytes<16>(operation_id)};
   pb::Reply reply = MakeReply(pb::Reply::OK);
-  if (std::optional<pb::Receipt> receipt = state.receipts().Find(id)) {
+  Result<std::optional<pb::Receipt>> found = state.receipts().Find(id);
+  if (!found.ok()) {
+    return MakeErrorReply(found.status());
+  }
+  if (std::optional<pb::Receipt>& receipt = *found) {
     *reply.mutable_receipt() = std::move(*receipt);
     return reply;
   }

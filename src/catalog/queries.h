@@ -17,7 +17,7 @@ pb::Reply MakeErrorReply(const Status& error);
 // Returns the error of a FAILED reply, and an OK status for any other.
 Status GetReplyError(const pb::Reply& reply);
 
-// Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT (S13, S14).
+// Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT (S13, S14); FAILED for a corrupt receipt.
 pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id,
                       std::optional<uint64_t> min_try_time_ms = {});
 

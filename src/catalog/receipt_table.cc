@@ -3,11 +3,13 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 #include <string_view>
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "format/envelope.h"
 #include "format/wire.h"
 
 namespace deed {
@@ -17,6 +19,8 @@ constexpr size_t kIdBytes = sizeof(OperationId::bytes);
 constexpr size_t kIdFieldBytes = 2 + kIdBytes;
 constexpr size_t kMaxSlotFieldBytes = 40;
 constexpr size_t kReceiptsPerRun = 512;
+// Bounds the memory of the decoder. Compress uses at most 19 bits.
+constexpr int kMaxWindowBits = 23;
 
 size_t GetIdCount(const pb::ReceiptRun& run) { return run.operation_ids().size() / kIdBytes; }
 
@@ -39,23 +43,49 @@ std::string Compress(const std::string& bytes) {
   return frame.substr(0, size);
 }
 
-// A run is built in memory or has passed the checksum of its section, so it is well-formed.
-pb::Receipt DecodeFromRun(const pb::ReceiptRun& run, size_t index) {
-  const std::string& frame = run.compressed_receipts();
-  std::string bytes(ZSTD_getFrameContentSize(frame.data(), frame.size()), '\0');
-  DEED_CHECK(ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) ==
-             bytes.size());
+// The output grows with the decoded bytes, whatever size the frame declares.
+std::optional<std::string> Decompress(const std::string& frame) {
+  const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
+                                                                   ZSTD_freeDCtx);
+  ZSTD_DCtx_setParameter(context.get(), ZSTD_d_windowLogMax, kMaxWindowBits);
+  ZSTD_inBuffer input{frame.data(), frame.size(), 0};
+  ZSTD_outBuffer output{};
+  std::string bytes;
+  while (output.pos == output.size && bytes.size() < std::numeric_limits<int>::max()) {
+    bytes.resize(bytes.size() + ZSTD_DStreamOutSize());
+    output = {bytes.data(), bytes.size(), output.pos};
+    const size_t result = ZSTD_decompressStream(context.get(), &output, &input);
+    if (ZSTD_isError(result)) {
+      break;
+    }
+    if (result == 0) {
+      bytes.resize(output.pos);
+      return bytes;
+    }
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<pb::Receipt>> DecodeFromRun(const pb::ReceiptRun& run, size_t index) {
+  const std::optional<std::string> bytes = Decompress(run.compressed_receipts());
   pb::ReceiptList list;
-  DEED_CHECK(list.ParseFromString(bytes));
-  pb::Receipt receipt = list.receipts().at(static_cast<int>(index));
+  if (!bytes || !ParseMessage(*bytes, list).ok() ||
+      std::cmp_not_equal(list.receipts_size(), GetIdCount(run))) {
+    return MakeError(StatusCode::kCorrupt, "corrupt receipt run for operation {}",
+                     GetId(run, index).ToString());
+  }
+  pb::Receipt receipt = list.receipts(static_cast<int>(index));
   receipt.set_operation_id(std::string(ViewBytes(GetId(run, index).bytes)));
-  return receipt;
+  return std::optional(std::move(receipt));
 }
 
 }  // namespace
 
-void ReceiptTable::Insert(const pb::Receipt& receipt, const pb::Slot& slot) {
-  DEED_CHECK(receipt.operation_id().size() == kIdBytes);
+Status ReceiptTable::Insert(const pb::Receipt& receipt, const pb::Slot& slot) {
+  if (receipt.operation_id().size() != kIdBytes) {
+    return MakeError(StatusCode::kCorrupt, "corrupt receipt with an id of {} bytes",
+                     receipt.operation_id().size());
+  }
   std::string bytes;
   bytes.reserve(receipt.ByteSizeLong() + kMaxSlotFieldBytes);
   receipt.AppendToString(&bytes);
@@ -69,6 +99,7 @@ void ReceiptTable::Insert(const pb::Receipt& receipt, const pb::Slot& slot) {
   if (recent_.size() >= 2 * kReceiptsPerRun) {
     CompressOldest();
   }
+  return {};
 }
 
 Status ReceiptTable::InsertRun(pb::ReceiptRun run) {
@@ -77,27 +108,30 @@ Status ReceiptTable::InsertRun(pb::ReceiptRun run) {
                      run.operation_ids().size());
   }
   for (size_t index = 0; index < GetIdCount(run); ++index) {
+    if (index > 0 && !(GetId(run, index - 1) < GetId(run, index))) {
+      return MakeError(StatusCode::kCorrupt, "corrupt receipt run: id {} is out of order", index);
+    }
     AddToKeyIndex(GetId(run, index));
   }
   AddRun(std::move(run));
   return {};
 }
 
-std::optional<pb::Receipt> ReceiptTable::Find(const OperationId& id) const {
+Result<std::optional<pb::Receipt>> ReceiptTable::Find(const OperationId& id) const {
   const std::optional<uint64_t> digest = id.GetKeyDigest();
   if (!digest) {
     return FindExactId(id);
   }
   const auto entry = derived_ids_.find(*digest);
-  return entry == derived_ids_.end() ? std::nullopt : FindExactId(entry->second);
+  return entry == derived_ids_.end() ? std::optional<pb::Receipt>() : FindExactId(entry->second);
 }
 
-std::optional<pb::Receipt> ReceiptTable::FindExactId(const OperationId& id) const {
+Result<std::optional<pb::Receipt>> ReceiptTable::FindExactId(const OperationId& id) const {
   if (const auto entry = recent_.find(id); entry != recent_.end()) {
-    return DecodeReceipt(entry->second);
+    return std::optional(DecodeReceipt(entry->second));
   }
   if (greatest_run_id_ < id) {
-    return std::nullopt;
+    return std::optional<pb::Receipt>();
   }
   for (const RunPointer& run : runs_) {
     if (GetLastId(*run) < id || id < GetId(*run, 0)) {
@@ -110,7 +144,7 @@ std::optional<pb::Receipt> ReceiptTable::FindExactId(const OperationId& id) cons
       return DecodeFromRun(*run, index);
     }
   }
-  return std::nullopt;
+  return std::optional<pb::Receipt>();
 }
 
 void ReceiptTable::DropBefore(uint64_t horizon_ms) {

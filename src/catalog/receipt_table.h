@@ -20,12 +20,13 @@ class ReceiptTable {
  public:
   using RunPointer = std::shared_ptr<const pb::ReceiptRun>;
 
-  // `slot` is the segment that holds `receipt`.
-  void Insert(const pb::Receipt& receipt, const pb::Slot& slot);
+  // `slot` is the segment that holds `receipt`. Both fail with kCorrupt for malformed ids.
+  Status Insert(const pb::Receipt& receipt, const pb::Slot& slot);
   Status InsertRun(pb::ReceiptRun run);
 
-  // A derived id also finds the receipt of any other id with its key.
-  std::optional<pb::Receipt> Find(const OperationId& id) const;
+  // A derived id also finds the receipt of any other id with its key. Fails with kCorrupt if
+  // the run that holds the receipt is malformed; runs are decoded only here.
+  Result<std::optional<pb::Receipt>> Find(const OperationId& id) const;
 
   // Drops receipts whose ids are older than `horizon_ms`. Some of them may remain.
   void DropBefore(uint64_t horizon_ms);
@@ -42,7 +43,7 @@ class ReceiptTable {
   const std::vector<RunPointer>& runs() const { return runs_; }
 
  private:
-  std::optional<pb::Receipt> FindExactId(const OperationId& id) const;
+  Result<std::optional<pb::Receipt>> FindExactId(const OperationId& id) const;
   void AddToKeyIndex(const OperationId& id);
   void RemoveFromKeyIndex(const OperationId& id);
   void CompressOldest();

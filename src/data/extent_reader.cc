@@ -138,7 +138,10 @@ Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
   if (extent.span_index() < static_cast<uint32_t>(spans.size())) {
     const pb::Span& span = spans[static_cast<int>(extent.span_index())];
     std::optional<ObjectId> object = ObjectId::Decode(span.object_id());
-    if (object && extent.offset() + GetStoredSize(extent.size()) <= span.size()) {
+    // The bounds keep the sums from wrapping, and the buffers of a reader within its limit.
+    const bool is_bounded = extent.size() > 0 && extent.size() <= kMaxReadBytes &&
+                            std::max(extent.offset(), span.offset()) <= kMaxPartBytes;
+    if (object && is_bounded && extent.offset() + GetStoredSize(extent.size()) <= span.size()) {
       return LocatedExtent{.object = std::move(*object),
                            .object_offset = span.offset() + extent.offset(),
                            .hash = CopyBytes<32>(extent.hash()),

@@ -63,9 +63,13 @@ ObjectId ObjectId::ForBlob(const Sha256Digest& hash, Epoch generation) {
   return ObjectId(std::move(encoded));
 }
 
+bool ObjectId::IsValid(std::string_view encoded) {
+  return encoded.size() >= 2 &&
+         encoded.size() == 1 + GetFieldSizes(static_cast<Kind>(encoded.front())).second;
+}
+
 std::optional<ObjectId> ObjectId::Decode(std::string_view encoded) {
-  if (encoded.size() < 2 ||
-      encoded.size() != 1 + GetFieldSizes(static_cast<Kind>(encoded.front())).second) {
+  if (!IsValid(encoded)) {
     return std::nullopt;
   }
   return ObjectId(std::string(encoded));

@@ -42,6 +42,9 @@ class ObjectId {
   static ObjectId ForPack(Epoch generation, const AttemptId& attempt);
   static ObjectId ForBlob(const Sha256Digest& hash, Epoch generation);
 
+  // Returns true if Decode accepts `encoded`.
+  static bool IsValid(std::string_view encoded);
+
   // Each returns nullopt for input that encoded() or ToKey() does not produce.
   static std::optional<ObjectId> Decode(std::string_view encoded);
   static std::optional<ObjectId> ParseKey(std::string_view key);

@@ -14,9 +14,10 @@ struct IndexValue {
   bool operator==(const IndexValue&) const = default;
 
   IndexValue& operator+=(const IndexValue& other) {
-    count += other.count;
-    referenced_bytes += other.referenced_bytes;
-    object_size += other.object_size;
+    // A corrupt run may hold any value, so the sums wrap.
+    __builtin_add_overflow(count, other.count, &count);
+    __builtin_add_overflow(referenced_bytes, other.referenced_bytes, &referenced_bytes);
+    __builtin_add_overflow(object_size, other.object_size, &object_size);
     return *this;
   }
   IndexValue operator-(const IndexValue& other) const {

@@ -13,6 +13,17 @@ namespace {
 constexpr std::string_view kKeyPrefix = "gc/";
 constexpr size_t kRoundDigits = 12;
 constexpr size_t kExpectedRootBytes = size_t{256} << 10;
+// The capacity at least doubles with each level.
+constexpr uint32_t kMaxLevel = 63;
+
+// Compaction ends only if each of its steps consumes entries.
+bool IsWellFormed(const pb::Tier& tier) {
+  return tier.level() <= kMaxLevel && !tier.runs().empty() &&
+         std::ranges::all_of(tier.runs(), [](const pb::Run& run) {
+           return run.entry_count() > 0 && run.entry_count() <= run.payload_size() &&
+                  run.payload_size() <= UINT32_MAX;
+         });
+}
 
 }  // namespace
 
@@ -83,6 +94,10 @@ Task<Result<IndexRootPointer>> ReadIndexRoot(PoolAccess& pool, pb::CollectorObje
   if (!object.attempt_id().empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await ReadCollectorMetadata(pool, object, ObjectKind::kIndexRoot,
                                                            kExpectedRootBytes, *root, deadline));
+  }
+  if (!std::ranges::all_of(root->tiers(), IsWellFormed)) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt index root: a tier is malformed",
+                        GetCollectorKey(object));
   }
   co_return IndexRootPointer(std::move(root));
 }

@@ -23,7 +23,7 @@ Task<Result<std::vector<IndexEntry>>> ReadRunEntries(PoolAccess& pool, pb::Run r
   auto decode = [run, payload = std::move(payload)]() -> Result<std::vector<IndexEntry>> {
     std::vector<IndexEntry> entries;
     RunCursor cursor(payload);
-    while (cursor.Advance() && ObjectId::Decode(cursor.entry().object_id)) {
+    while (cursor.Advance()) {
       entries.push_back(cursor.entry());
     }
     if (cursor.is_malformed() || entries.size() != run.entry_count()) {
@@ -119,8 +119,12 @@ Task<Status> IndexScanner::LoadRuns(TimePoint deadline) {
       DEED_CO_ASSIGN_OR_RETURN(input.payload, co_await source.next_payload->Take());
       source.next_payload.reset();
       input.run = source.tier.runs(source.next_run_index++);
+      const std::string last_key = input.cursor.entry().object_id;
       input.cursor = RunCursor(input.payload);
       input.has_entry = input.cursor.Advance();
+      if (input.cursor.entry().object_id <= last_key) {
+        co_return MakeMalformedRunError(input.run);
+      }
       StartRead(source, deadline);
     }
     if (input.cursor.is_malformed()) {

@@ -24,6 +24,10 @@ pb::RunMetadata::Block GetWholeBlock(const pb::Run& run) {
 Task<Result<std::string>> ReadRunBlock(PoolAccess& pool, pb::CollectorObject run,
                                        pb::RunMetadata::Block block, TimePoint deadline) {
   const std::string key = GetCollectorKey(run);
+  if (block.size() == 0) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt run: the block at offset {} is empty",
+                        key, block.offset());
+  }
   const auto verify = [&](const GetReply& reply) {
     if (reply.body.size() == block.size() && ComputeCrc32c(reply.body) == block.crc32c()) {
       return Status();

@@ -162,8 +162,13 @@ bool RunCursor::Advance() {
   if (shared_size > entry_.object_id.size() || value_offset > remaining_.size()) {
     return false;
   }
+  const std::string_view key_suffix = remaining_.substr(2, value_offset - 2);
+  const bool is_rising = key_suffix > std::string_view(entry_.object_id).substr(shared_size);
   entry_.object_id.resize(shared_size);
-  entry_.object_id.append(remaining_.substr(2, value_offset - 2));
+  entry_.object_id.append(key_suffix);
+  if (!is_rising || !ObjectId::IsValid(entry_.object_id)) {
+    return false;
+  }
 
   const std::string_view value_bytes = remaining_.substr(value_offset, 3 * kMaxVarintBytes);
   CodedInputStream input(reinterpret_cast<const uint8_t*>(value_bytes.data()),

@@ -69,7 +69,8 @@ class RunCursor {
   // `bytes` must outlive the cursor.
   explicit RunCursor(std::string_view bytes = {}) : remaining_(bytes) {}
 
-  // Moves to the next entry. Returns false at the end, or at bytes that are not an entry.
+  // Moves to the next entry. Returns false at the end, or at bytes that are not an entry with
+  // a valid, greater key.
   bool Advance();
 
   const IndexEntry& entry() const { return entry_; }

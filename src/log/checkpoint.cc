@@ -206,6 +206,11 @@ Task<Result<pb::Checkpoint>> ReadCheckpoint(PoolAccess& pool, LogId log, uint64_
     co_return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it holds another checkpoint",
                         key);
   }
+  if (std::ranges::any_of(checkpoint.terms(),
+                          [](const TermState& term) { return term.snapshot().empty(); })) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt checkpoint: a term has no snapshot",
+                        key);
+  }
   co_return checkpoint;
 }
 

@@ -11,10 +11,8 @@ namespace deed {
 
 using BindingRevision = Revision<pb::Binding>;
 
-inline Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, const std::string& name,
-                                                 TimePoint deadline) {
-  return ReadRegister<pb::Binding>(pool, GetBindingKey(name), deadline);
-}
+// Fails with kCorrupt if the binding exists and does not list consecutive terms.
+Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, std::string name, TimePoint deadline);
 
 // Returns term 0 for a namespace that was never bound.
 inline const pb::Binding::Term& GetCurrentTerm(const pb::Binding& binding) {

@@ -8,6 +8,7 @@
 #include "catalog/planner.h"
 #include "catalog/queries.h"
 #include "node/inline_limit.h"
+#include "node/operation_encoding.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -137,6 +138,13 @@ Task<pb::Reply> Executor::ServeDecoded(Cord bytes) {
   const std::string& name = request->message.namespace_name();
   if (name.empty()) {
     co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
+  }
+  if (request->message.has_execute()) {
+    const Status status =
+        ValidatePeerOperation(request->message.execute(), name, request->payload.size());
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
   }
   const uint64_t timeout_ms =
       std::min<uint64_t>(request->message.timeout_ms(), kMaxTryDuration / 1ms);

@@ -102,7 +102,7 @@ Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
 void Leader::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
   LedNamespace& led = *namespaces_.at(change.namespace_name());
   DEED_CHECK(led.term == change.term());
-  led.state.Apply(change, slot);
+  DEED_CHECK(led.state.Apply(change, slot).ok());
   led.appended_position = slot.sequence() + 1;
   if (change_observer_) {
     change_observer_(led, change);

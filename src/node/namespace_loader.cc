@@ -166,7 +166,7 @@ Task<Status> NamespaceLoader::LoadTerm(Progress& progress, uint64_t term, const 
     const auto apply = [&](const pb::SegmentList& list) {
       pool_.runtime.Count<"node.checkpoint_deltas_read">();
       for (const pb::Segment& segment : list.segments()) {
-        ApplySegment(progress, segment);
+        DEED_RETURN_IF_ERROR(ApplySegment(progress, segment));
       }
       return Status();
     };
@@ -176,7 +176,7 @@ Task<Status> NamespaceLoader::LoadTerm(Progress& progress, uint64_t term, const 
   }
   progress.position = std::max(progress.position, view.checkpoint->position());
   for (const SegmentPointer& segment : view.segments) {
-    ApplySegment(progress, *segment);
+    DEED_CO_RETURN_IF_ERROR(ApplySegment(progress, *segment));
     if (segment->is_continued()) {
       co_await Sleep(pool_.runtime, Duration::zero());  // Lets the node answer pings.
     }
@@ -184,17 +184,20 @@ Task<Status> NamespaceLoader::LoadTerm(Progress& progress, uint64_t term, const 
   co_return Status();
 }
 
-void NamespaceLoader::ApplySegment(Progress& progress, const pb::Segment& segment) const {
+Status NamespaceLoader::ApplySegment(Progress& progress, const pb::Segment& segment) const {
   if (segment.slot().sequence() < progress.position) {
-    return;
+    return {};
   }
   for (const pb::Change& change : segment.changes()) {
     if (change.term() == progress.term && change.namespace_name() == name_) {
-      progress.state.Apply(change, segment.slot());
+      if (const Status status = progress.state.Apply(change, segment.slot()); !status.ok()) {
+        return AddContext(status, GetSegmentId(segment.slot()).ToKey());
+      }
       progress.is_released = progress.is_released || change.is_release();
     }
   }
   progress.position = segment.slot().sequence() + 1;
+  return {};
 }
 
 }  // namespace deed

@@ -49,7 +49,7 @@ class NamespaceLoader {
   Task<Status> Load(Progress& progress, TimePoint deadline);
   Task<Result<ViewMap>> RefreshViews(uint64_t first_term, TimePoint deadline);
   Task<Status> LoadTerm(Progress& progress, uint64_t term, const LogView& view, TimePoint deadline);
-  void ApplySegment(Progress& progress, const pb::Segment& segment) const;
+  Status ApplySegment(Progress& progress, const pb::Segment& segment) const;
 
   PoolAccess& pool_;
   LogTailCache& tail_cache_;

@@ -179,6 +179,17 @@ Status ValidateMutation(const pb::Mutation& mutation) {
   return ValidateAttributes(mutation);
 }
 
+Status ValidateSpan(const pb::Span& span, size_t payload_size) {
+  const bool is_valid =
+      span.object_id().empty()
+          ? span.size() <= payload_size && span.offset() <= payload_size - span.size()
+          : ObjectId::IsValid(span.object_id()) && span.size() <= kMaxPartBytes;
+  return is_valid ? Status()
+                  : MakeError(StatusCode::kInvalidArgument,
+                              "the span of {} bytes at offset {} has no valid location",
+                              span.size(), span.offset());
+}
+
 size_t CountMutations(const std::vector<Mutation>& mutations) {
   size_t count = 0;
   for (const Mutation& mutation : mutations) {
@@ -240,6 +251,30 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
   }
   encoded.operation.set_mutation_digest(ComputeDigest(encoded.operation.SerializeAsString()));
   return encoded;
+}
+
+Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
+                             size_t payload_size) {
+  if (operation.operation_id().size() != sizeof(OperationId::bytes)) {
+    return MakeError(StatusCode::kInvalidArgument, "the operation id has {} bytes instead of 16",
+                     operation.operation_id().size());
+  }
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (!pb::Mutation::Type_IsValid(mutation.type())) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "mutation type {} is unknown; upgrade deedstore",
+                       std::to_underlying(mutation.type()));
+    }
+    DEED_RETURN_IF_ERROR(ValidateMutation(mutation));
+    for (const pb::Span& span : mutation.content().spans()) {
+      DEED_RETURN_IF_ERROR(ValidateSpan(span, payload_size));
+    }
+  }
+  if (!operation.mutations().empty() && *GetMutatedNamespaces(operation).begin() != home) {
+    return MakeError(StatusCode::kInvalidArgument, "{} is not the home of the operation",
+                     QuoteText(home));
+  }
+  return {};
 }
 
 uint64_t ComputeContentDigest(const pb::Operation& operation) {

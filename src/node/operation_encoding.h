@@ -20,6 +20,10 @@ struct EncodedTransaction {
 // Fails if the mutations are malformed or exceed a limit.
 Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutations);
 
+// Fails unless `operation`, which a peer sent to `home`, is safe to plan and to log.
+Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
+                             size_t payload_size);
+
 // Returns the digest of the manifests of `operation`, or zero if an upload was lost.
 uint64_t ComputeContentDigest(const pb::Operation& operation);
 

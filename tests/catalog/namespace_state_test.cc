@@ -24,7 +24,7 @@ void AddReceipt(NamespaceState& state, const OperationId& id, uint64_t sequence 
   change.mutable_receipt()->set_message(id.ToString());
   pb::Slot slot;
   slot.set_sequence(sequence);
-  state.Apply(change, slot);
+  ASSERT_TRUE(state.Apply(change, slot).ok());
 }
 
 NamespaceState Reload(const NamespaceState& state) {
@@ -42,7 +42,7 @@ void Serve(NamespaceState& state, uint64_t start_ms, uint64_t end_ms) {
     if (const std::optional<pb::Horizon> horizon = AdvanceHorizon(state, now_ms, kRetentionMs)) {
       pb::Change change;
       *change.mutable_horizon() = *horizon;
-      state.Apply(change, {});
+      ASSERT_TRUE(state.Apply(change, {}).ok());
     }
   }
 }
@@ -58,12 +58,12 @@ TEST(NamespaceStateTest, FindsEachReceiptInOverlappingRunsAndAfterASnapshot) {
   ASSERT_GT(state.receipts().runs().size(), 5);
   const NamespaceState loaded = Reload(state);
   for (uint64_t index = 0; index < ids.size(); index += 7) {
-    const std::optional<pb::Receipt> receipt = loaded.receipts().Find(ids[index]);
+    const std::optional<pb::Receipt> receipt = *loaded.receipts().Find(ids[index]);
     ASSERT_TRUE(receipt);
     EXPECT_EQ(receipt->operation_id(), ViewBytes(ids[index].bytes));
     EXPECT_EQ(receipt->message(), ids[index].ToString());
     EXPECT_EQ(receipt->slot().sequence(), index);
-    EXPECT_FALSE(loaded.receipts().Find(CreateId(ids[index].GetTimestampMs(), 1)));
+    EXPECT_FALSE(*loaded.receipts().Find(CreateId(ids[index].GetTimestampMs(), 1)));
   }
 }
 
@@ -76,7 +76,7 @@ TEST(NamespaceStateTest, SnapshotKeepsSmallAndLargeManifestsAcrossPieces) {
     part.mutable_content()->set_files(std::string(index * index, 'x'));
     part.mutable_content()->add_spans()->set_offset(index);
   }
-  state.Apply(change, {});
+  ASSERT_TRUE(state.Apply(change, {}).ok());
   EXPECT_GT(state.TakeSnapshot().Encode().size(), 1);
   const NamespaceState loaded = Reload(state);
   for (const pb::Part& part : change.added()) {
@@ -90,7 +90,7 @@ TEST(HorizonTest, ClockJumpDoesNotShortenRetentionOrPassTheNewestReceipt) {
   AddReceipt(state, CreateId(kStartMs));
   Serve(state, kStartMs, kStartMs + kRetentionMs / 2);
   Serve(state, 2 * kStartMs, 2 * kStartMs + kRetentionMs / 2);
-  EXPECT_TRUE(state.receipts().Find(CreateId(kStartMs)));
+  EXPECT_TRUE(*state.receipts().Find(CreateId(kStartMs)));
   Serve(state, 3 * kStartMs, 3 * kStartMs + 2 * kRetentionMs);
   EXPECT_TRUE(state.receipts().empty());
   EXPECT_EQ(state.horizon().horizon_ms(), kStartMs + 1);

@@ -129,17 +129,17 @@ TEST(ReceiptTableTest, FindsDerivedIdsInRestoredRunsUntilTheyAreDropped) {
     pb::Receipt receipt;
     receipt.set_operation_id(
         std::string(ViewBytes(OperationId::Derive(time_ms, std::to_string(time_ms)).bytes)));
-    table.Insert(receipt, {});
+    ASSERT_TRUE(table.Insert(receipt, {}).ok());
   }
   ReceiptTable restored;
   for (const ReceiptTable::RunPointer& run : table.runs()) {
     ASSERT_TRUE(restored.InsertRun(*run).ok());
   }
   for (ReceiptTable* receipts : {&table, &restored}) {
-    EXPECT_TRUE(receipts->Find(OperationId::Derive(9000, "7")));
+    EXPECT_TRUE(*receipts->Find(OperationId::Derive(9000, "7")));
     receipts->DropBefore(600);
-    EXPECT_FALSE(receipts->Find(OperationId::Derive(9000, "7")));
-    EXPECT_TRUE(receipts->Find(OperationId::Derive(9000, "600")));
+    EXPECT_FALSE(*receipts->Find(OperationId::Derive(9000, "7")));
+    EXPECT_TRUE(*receipts->Find(OperationId::Derive(9000, "600")));
   }
 }
 

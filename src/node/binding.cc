@@ -1,0 +1,23 @@
+#include "node/binding.h"
+
+#include "base/errors.h"
+
+namespace deed {
+
+Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, std::string name, TimePoint deadline) {
+  const std::string key = GetBindingKey(name);
+  DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding,
+                           co_await ReadRegister<pb::Binding>(pool, key, deadline));
+  uint64_t expected_term = GetOldestTermNumber(binding.value);
+  bool is_valid = !binding.exists() || expected_term > 0;
+  for (const pb::Binding::Term& term : binding.value.terms()) {
+    is_valid = is_valid && term.term() == expected_term++ && expected_term > 0;
+  }
+  if (!is_valid) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt binding: its terms are not consecutive",
+                        key);
+  }
+  co_return binding;
+}
+
+}  // namespace deed
