@@ -1,1 +1,1 @@
-deed_add_test(catalog deed_catalog)
+deed_add_test(catalog deed_catalog deed_log)
