@@ -82,11 +82,25 @@ Task<> Client::RunNewOperation(Action action) {
     node_.runtime().Count<"sim.abandoned_uploads">();
     co_return;
   }
+  if (random_.DrawBool(settings_.late_commit_probability)) {
+    co_await Sleep(node_.runtime(), random_.DrawDuration(1s, context_.settings.duration / 2));
+  }
   for (int retry_count = 0; retry_count <= kMaxImmediateRetryCount; ++retry_count) {
     std::ignore = co_await writer_.Submit(operation, uploads, DrawTimeout());
     if (operation.is_final || random_.DrawBool(0.5)) {
       break;
     }
+  }
+  if (operation.is_final && random_.DrawBool(settings_.read_after_commit_probability)) {
+    RequestReadsOfChangedName(operation);
+  }
+}
+
+void Client::RequestReadsOfChangedName(const PlannedOperation& operation) {
+  const history::Mutation& mutation = operation.mutations[0].description;
+  if (!mutation.name.empty()) {
+    context_.changed_names.push_back({mutation.namespace_name, mutation.name, std::nullopt, 5s});
+    context_.changed_name_added.NotifyAll();
   }
 }
 

@@ -21,6 +21,7 @@ class Client {
  private:
   Task<> RunAction(Action action);
   Task<> RunNewOperation(Action action);
+  void RequestReadsOfChangedName(const PlannedOperation& operation);
   Task<> RunOnEarlierOperation(Action action);
   Task<> RunResolve();
   Task<> RunOnEarlierPart(Action action);

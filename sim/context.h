@@ -67,6 +67,9 @@ struct Context {
 
   std::deque<PlannedOperation> operations;
   std::vector<Part> resolved_parts;
+  // Names that every node should resolve now, because a commit has changed them.
+  std::vector<PartRequest> changed_names;
+  Condition changed_name_added;
   std::map<std::string, FileMap> files_by_manifest_id;  // From reads.
   // The most by which any process's wall clock has been ahead of true time.
   Duration max_clock_lead{};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/log_tail.h"
+
 namespace deed::sim {
 
 FaultDriver::FaultDriver(Context& context, std::list<Host>& hosts, TimePoint end_time)
@@ -35,7 +37,7 @@ Task<> FaultDriver::InjectFaults() {
     co_await SleepUntil(context_.GetTime() + interval);
     const auto kind = static_cast<FaultKind>(random_.DrawIndex(mix_.weights));
     Host& host = random_.DrawElement(hosts_);
-    InjectFault(kind, host, random_.DrawDuration(mix_.max_duration / 30, mix_.max_duration));
+    InjectFault(kind, host, random_.DrawDuration(mix_.min_duration, mix_.max_duration));
   }
 }
 
@@ -64,6 +66,9 @@ void FaultDriver::InjectFault(FaultKind kind, Host& host, Duration duration) {
     case FaultKind::kPeerPartition:
       return tasks_.Spawn(PartitionPeers(duration));
     case FaultKind::kIsolation:
+      if (random_.DrawBool(0.5)) {
+        tasks_.Spawn(AddStoreRule(DrawOutage(address), duration));
+      }
       return tasks_.Spawn(IsolateNode(address, duration));
     case FaultKind::kStorePartition:
       return tasks_.Spawn(AddStoreRule(DrawOutage(address), duration));
@@ -78,8 +83,44 @@ void FaultDriver::InjectFault(FaultKind kind, Host& host, Duration duration) {
       return tasks_.Spawn(AddStoreRule(DrawBurst(), duration));
     case FaultKind::kClockJump:
       return host.ShiftWallClock(random_.DrawDuration(10ms, 600min) * random_.DrawOneOf({-1, 1}));
+    case FaultKind::kSlowReplies:
+    case FaultKind::kKeyOutage:
+      return DelayStoreRequests(kind, host, duration);
     case FaultKind::kCount:
       std::unreachable();
+  }
+}
+
+void FaultDriver::DelayStoreRequests(FaultKind kind, Host& host, Duration duration) {
+  StoreDelay delay{.end_time = context_.GetTime() + duration};
+  if (kind == FaultKind::kSlowReplies) {
+    delay.key_fragment = random_.DrawOneOf({"", "namespaces/"});
+    delay.reply_delay = random_.DrawDuration(500ms, 3s);
+  } else if (context_.settings.nodes[host.node_index()].options.mode == NodeMode::kReadOnly) {
+    delay.key_fragment = "/0000";  // Slots and checkpoints.
+  } else {
+    delay.key_fragment = random_.DrawOneOf({"logs/", "/head", "/0000", "members/", "blobs/"});
+    delay.affects_reads = delay.key_fragment != "blobs/";
+  }
+  context_.reporter.Trace("{} has delayed store requests for {} ms on keys with '{}'", host.name(),
+                          duration / 1ms, delay.key_fragment);
+  // A node reaches `members/` only after its log was sealed.
+  if (delay.key_fragment == "members/" ||
+      (kind == FaultKind::kKeyOutage && random_.DrawBool(0.5))) {
+    tasks_.Spawn(SealLog(host.GetLog()));
+  } else if (host.node() != nullptr && random_.DrawBool(0.6)) {
+    tasks_.Spawn(IsolateNode(host.node()->address(), duration));
+  }
+  host.SetStoreDelay(std::move(delay));
+}
+
+// Any process may seal any log at any time, since a suspicion can always be false.
+Task<> FaultDriver::SealLog(std::optional<LogId> log) {
+  if (log) {
+    ModelStore store(context_.cluster.server(), "sealer");
+    PoolAccess pool{context_.cluster.runtime(), store};
+    LogTail tail(pool, *log);
+    std::ignore = co_await tail.Seal(end_time_);
   }
 }
 
@@ -117,9 +158,7 @@ Task<> FaultDriver::PartitionPeers(Duration duration) {
 Task<> FaultDriver::IsolateNode(std::string address, Duration duration) {
   context_.reporter.Trace("{} is cut off from its peers for {} ms", address, duration / 1ms);
   context_.cluster.network().SetAllLinks(address, LinkState::kDropping);
-  if (random_.DrawBool(0.5)) {
-    tasks_.Spawn(AddStoreRule(DrawOutage(address), duration));
-  }
+
   co_await SleepUntil(context_.GetTime() + duration);
   context_.cluster.network().SetAllLinks(address, LinkState::kConnected);
 }

@@ -22,6 +22,8 @@ class FaultDriver {
   Task<> InjectFaults();
   Task<> VaryLateApplyDelay();
   void InjectFault(FaultKind kind, Host& host, Duration duration);
+  void DelayStoreRequests(FaultKind kind, Host& host, Duration duration);
+  Task<> SealLog(std::optional<LogId> log);
   Task<> RunDuplicateServer(size_t node_index, Duration duration);
   Task<> PartitionPeers(Duration duration);
   Task<> IsolateNode(std::string address, Duration duration);

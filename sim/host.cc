@@ -29,6 +29,12 @@ Host::~Host() {
   }
 }
 
+std::optional<LogId> Host::GetLog() const {
+  const std::string text = node_ != nullptr && has_started_ ? node_->core().GetStatus().log_id : "";
+  return text.empty() ? std::nullopt
+                      : std::optional(LogId{ParseBigEndian(DecodeHex(text).value())});
+}
+
 void Host::Crash(Duration downtime) {
   if (node_ != nullptr && !is_ending_) {
     context_.reporter.Trace("{} ends for {} ms", address_, downtime / 1ms);
@@ -96,7 +102,7 @@ void Host::StartProcess() {
   config.address = address_;
   node_ = &context_.cluster.AddNode(std::move(config));
   ++process_number_;
-  is_idle_ = is_close_requested_ = is_ending_ = false;
+  has_started_ = is_idle_ = is_close_requested_ = is_ending_ = false;
   node_->runtime().ShiftWallClock(clock_offset_);
   node_->store().SetInterceptor(
       [this](const StoreEvent& event) { return InterceptStoreEvent(event); });
@@ -112,7 +118,9 @@ Task<> Host::RunProcess() {
     Crash(kFailedStartDowntime);
     co_return;
   }
+  has_started_ = true;
   node_->tasks().Spawn(RunClients());
+  node_->tasks().Spawn(ResolveChangedNames());
   co_await changed_.WaitUntil([this] { return is_close_requested_; });
   context_.reporter.Trace("{} closes", address_);
   co_await node_->core().HandOverNamespaces(context_.GetTime() +
@@ -128,8 +136,8 @@ Task<> Host::RunClients() {
     clients.Spawn(RunClient());
   }
   for (uint64_t count = context_.settings.workload.attempt_writers_per_node; count > 0; --count) {
-    clients.Spawn(context_.attempt_oracle.RunWriter(node_->pool(), context_.settings.duration / 60,
-                                                    end_time_));
+    clients.Spawn(context_.attempt_oracle.RunWriter(
+        node_->pool(), context_.settings.workload.mean_attempt_interval, end_time_));
   }
   co_await clients.Join();
   is_idle_ = true;
@@ -140,11 +148,31 @@ Task<> Host::RunClient() {
   co_await client.Run(end_time_);
 }
 
+// A paused process sends these reads when it resumes, before it can learn what happened.
+Task<> Host::ResolveChangedNames() {
+  for (size_t index = context_.changed_names.size();; ++index) {
+    co_await context_.changed_name_added.WaitUntil(
+        [&] { return index < context_.changed_names.size(); });
+    node_->tasks().Spawn(ResolveName(context_.changed_names[index]));
+  }
+}
+
+Task<> Host::ResolveName(PartRequest request) {
+  CheckedReader reader(context_, *node_);
+  std::ignore = co_await reader.Resolve(std::move(request));
+}
+
 Duration Host::InterceptStoreEvent(const StoreEvent& event) {
   const FaultMix& faults = context_.settings.faults;
   RandomSource& random = context_.random;
   if (context_.GetTime() >= end_time_) {
     return {};
+  }
+  if (context_.GetTime() < store_delay_.end_time && event.key.contains(store_delay_.key_fragment) &&
+      (store_delay_.affects_reads || IsWrite(event.method)) &&
+      event.is_reply == store_delay_.reply_delay.has_value()) {
+    return std::min(store_delay_.reply_delay.value_or(store_delay_.end_time - context_.GetTime()),
+                    end_time_ - context_.GetTime());
   }
   const double factor = IsWrite(event.method) ? kWriteFaultFactor : 1;
   const auto draw_duration = [&] { return random.DrawDuration(10ms, faults.max_duration); };

@@ -2,12 +2,23 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "runtime/condition.h"
 #include "sim/context.h"
 
 namespace deed::sim {
+
+// A delay of the store requests of one machine.
+struct StoreDelay {
+  std::string key_fragment;
+  bool affects_reads = true;
+  // If set, each reply takes this long. Otherwise each request waits until `end_time`.
+  std::optional<Duration> reply_delay;
+  TimePoint end_time;
+};
 
 // A machine that runs one node process with its clients, and restarts it after it has ended.
 class Host {
@@ -23,6 +34,9 @@ class Host {
   const std::string& name() const { return name_; }
   size_t node_index() const { return node_index_; }
 
+  // Returns the log that the process writes, if any.
+  std::optional<LogId> GetLog() const;
+
   // Returns true if the node has started and its clients have ended.
   bool IsIdle() const { return is_idle_ && !is_ending_ && !is_close_requested_; }
 
@@ -35,12 +49,17 @@ class Host {
   void Pause(Duration duration);
   void ShiftWallClock(Duration shift);
 
+  // Replaces the previous delay, and also affects later processes.
+  void SetStoreDelay(StoreDelay delay) { store_delay_ = std::move(delay); }
+
  private:
   Task<> Supervise();
   void StartProcess();
   Task<> RunProcess();
   Task<> RunClients();
   Task<> RunClient();
+  Task<> ResolveChangedNames();
+  Task<> ResolveName(PartRequest request);
   Task<> ResumeLater(uint64_t process_number, TimePoint time);
   Duration InterceptStoreEvent(const StoreEvent& event);
 
@@ -50,9 +69,11 @@ class Host {
   const TimePoint end_time_;
   std::string address_;
   Duration clock_offset_{};
+  StoreDelay store_delay_;
   SimNode* node_ = nullptr;
   uint64_t process_number_ = 0;
   Duration downtime_{};
+  bool has_started_ = false;
   bool is_idle_ = false;
   bool is_close_requested_ = false;
   bool is_ending_ = false;

@@ -183,7 +183,9 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   workload.large_file_probability = DrawProbability(random, 0.7, 0.1, 0.8);
   workload.slow_upload_probability = DrawProbability(random, 0.5, 0.03, 0.3);
   workload.short_timeout_probability = DrawProbability(random, 0.6, 0.05, 0.5);
+  workload.read_after_commit_probability = DrawProbability(random, 0.3, 0.3, 1);
   workload.attempt_writers_per_node = random.DrawBool(0.1) ? random.DrawInteger(1, 3) : 0;
+  workload.mean_attempt_interval = settings.duration / random.DrawSize(30, 500);
   return workload;
 }
 
@@ -193,6 +195,7 @@ FaultMix DrawFaults(RandomSource& random, Duration duration) {
   DrawWeights(random, share, faults.weights);
   faults.mean_interval = random.DrawDuration(duration / 20, duration / 2);
   faults.max_duration = random.DrawDuration(duration / 8, duration);
+  faults.min_duration = faults.max_duration / 30;
   for (const FaultDescription& fault : kFaultDescriptions) {
     if (fault.probability != nullptr) {
       faults.store.*fault.probability = DrawProbability(random, share, 0.003, 0.12);
@@ -250,6 +253,27 @@ void FocusOnCollectorRaces(RandomSource& random, Settings& settings) {
   faults.focus_delay_probability = random.DrawOneOf({0.0, 0.1});
 }
 
+// A node acts on stale knowledge only if one fault outlasts its takeover, or the seal of its log
+// and three rounds, while the other nodes stay healthy.
+void FocusOnDeposedNodes(RandomSource& random, Settings& settings) {
+  settings.faults = {.mean_interval = settings.duration / 3,
+                     .min_duration = settings.duration / 4,
+                     .max_duration = settings.duration * 2 / 3};
+  const FaultKind kind = random.DrawOneOf(
+      {FaultKind::kPause, FaultKind::kSlowReplies, FaultKind::kKeyOutage, FaultKind::kKeyOutage});
+  settings.faults.weights[std::to_underlying(kind)] = 1;
+  settings.workload.read_after_commit_probability = 1;
+  settings.workload.slow_upload_probability = 0;
+  settings.workload.late_commit_probability = random.DrawOneOf({0.0, 0.1, 0.5});
+  settings.workload.action_weights[std::to_underlying(Action::kSnapshot)] +=
+      random.DrawOneOf({0, 10});
+  settings.workload.large_file_probability = 0.8;
+  settings.workload.shared_content_count = random.DrawSize(4, 64);
+  if (settings.nodes.size() > 1 && random.DrawBool(0.3)) {
+    settings.nodes.back().options.mode = NodeMode::kReadOnly;
+  }
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -260,8 +284,9 @@ Settings DrawSettings(RandomSource& random) {
   settings.store_latency =
       random.DrawOneOf({kS3Latency, kExpressLatency, kExpressLatency, kHeavyTailLatency});
   const bool has_collector_focus = random.DrawBool(0.15);
+  const bool has_deposition_focus = random.DrawBool(has_collector_focus ? 0.4 : 0.05);
   if (has_collector_focus) {
-    settings.duration = random.DrawDuration(4s, 8s);
+    settings.duration = has_deposition_focus ? 10s : random.DrawDuration(4s, 8s);
     settings.store_latency = kExpressLatency;
   }
   settings.nodes = DrawNodes(random, settings.duration);
@@ -269,6 +294,9 @@ Settings DrawSettings(RandomSource& random) {
   settings.workload = DrawWorkload(random, settings);
   if (has_collector_focus) {
     FocusOnCollectorRaces(random, settings);
+  }
+  if (has_deposition_focus) {
+    FocusOnDeposedNodes(random, settings);
   }
   return settings;
 }

@@ -57,6 +57,8 @@ enum class FaultKind {
   kBrownout,
   kStoreFaultBurst,
   kClockJump,
+  kSlowReplies,  // A leader acts on replies that describe a time before it was deposed.
+  kKeyOutage,    // One node cannot reach one kind of key.
   kCount,
 };
 
@@ -73,8 +75,12 @@ struct WorkloadSettings {
   uint64_t shared_content_count = 0;
   double large_file_probability = 0;
   double slow_upload_probability = 0;
+  double late_commit_probability = 0;  // That a staged upload waits long for its commit.
   double short_timeout_probability = 0;
+  // That every node resolves the names of an operation as soon as it is acknowledged.
+  double read_after_commit_probability = 0;
   uint64_t attempt_writers_per_node = 0;  // See AttemptOracle.
+  Duration mean_attempt_interval{};
 };
 
 struct FaultMix {
@@ -82,6 +88,7 @@ struct FaultMix {
 
   std::array<uint64_t, std::to_underlying(FaultKind::kCount)> weights{};
   Duration mean_interval{};
+  Duration min_duration{};
   Duration max_duration{};
   // The enabled store faults, and their probabilities outside a burst.
   FaultSettings store;

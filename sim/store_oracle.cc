@@ -41,6 +41,8 @@ void StoreOracle::Observe(const AppliedChange& change) {
     ObserveCheckpoint(DecodeOrAbort<pb::Checkpoint>(change.body));
   } else if (kind == ObjectKind::kRegister) {
     ObserveRegister(change.key, DecodeOrAbort<pb::Register>(change.body));
+  } else if (kind == ObjectKind::kIndexRoot || kind == ObjectKind::kRun) {
+    markers_.ObserveCollectorObject(change);
   }
 }
 
@@ -87,6 +89,7 @@ void StoreOracle::ApplySegment(const pb::Segment& segment) {
         reporter_.Check(IsIntact(object),
                         "promise 4: {}/{} refers to {}, which is missing or was deleted",
                         change.namespace_name(), part.name(), object.ToKey());
+        markers_.ObserveReference(object, segment.slot());
       }
     }
     catalog_.ApplyChange(change, segment.slot());
@@ -125,6 +128,9 @@ void StoreOracle::ObserveCollectorState(pb::CollectorState state) {
   reporter_.Check(state.announced_round() >= collector_state_.announced_round() &&
                       state.committed_round() >= collector_state_.committed_round(),
                   "S21: the collector's round fell to {}", state.committed_round());
+  if (state.committed_round() > collector_state_.committed_round()) {
+    markers_.ObserveCommit(state);
+  }
   collector_state_ = std::move(state);
 }
 

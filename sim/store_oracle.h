@@ -16,6 +16,7 @@
 #include "format/envelope.h"
 #include "format/records.pb.h"
 #include "sim/catalog_oracle.h"
+#include "sim/marker_oracle.h"
 #include "sim/reporter.h"
 
 namespace deed::sim {
@@ -60,6 +61,7 @@ class StoreOracle {
   Reporter& reporter_;
   CatalogOracle& catalog_;
   const Duration retention_;
+  MarkerOracle markers_{reporter_};
   std::map<LogId, LogModel> logs_;
   pb::CollectorState collector_state_;
   std::map<std::string, pb::Binding::Term> current_terms_;
