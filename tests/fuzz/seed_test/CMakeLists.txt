@@ -1,0 +1,1 @@
+deed_add_test(fuzz_seed deed_fuzz_targets)
