@@ -1,0 +1,38 @@
+"""Checks that the mutants still apply. `./run mutants` builds and runs them."""
+
+import re
+
+import pytest
+from mutant_list import REPOSITORY, Edit, Mutant, MutantError, apply_edits, read_mutants
+
+MUTANTS = read_mutants()
+
+
+@pytest.mark.parametrize("mutant", MUTANTS, ids=lambda mutant: mutant.name)
+def test_each_edit_matches_exactly_once(mutant):
+    sources = {edit.file: (REPOSITORY / edit.file).read_text() for edit in mutant.edits}
+    for name, text in apply_edits(mutant, sources).items():
+        assert text != sources[name]
+
+
+def test_each_rule_has_a_mutant_that_must_be_caught():
+    assert {mutant.rule for mutant in MUTANTS if not mutant.is_redundant} == set(range(1, 25))
+    assert len({mutant.name for mutant in MUTANTS}) == len(MUTANTS)
+
+
+def test_each_mutant_of_the_spin_models_has_a_counterpart():
+    models = "".join(path.read_text() for path in REPOSITORY.glob("model/*.pml"))
+    counterparts = {flag for mutant in MUTANTS for flag in mutant.models}
+    assert counterparts == set(re.findall(r"\bMUTANT_([A-Z0-9_]+)", models))
+
+
+def test_the_journal_explains_each_redundant_mutant():
+    journal = (REPOSITORY / "journal/mutation-check.md").read_text()
+    redundant_names = [mutant.name for mutant in MUTANTS if mutant.is_redundant]
+    assert [name for name in redundant_names if f"`{name}`" not in journal] == []
+
+
+@pytest.mark.parametrize("text", ["b();", "a(1, 2); a(1,\n  2);"])
+def test_an_edit_with_no_match_or_two_matches_is_an_error(text):
+    with pytest.raises(MutantError, match="instead of 1"):
+        apply_edits(Mutant("example", 1, [Edit("file.cc", "a(1, 2);", "")]), {"file.cc": text})
