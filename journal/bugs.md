@@ -12,6 +12,20 @@ each bug that matters also has a scenario test.
 | The sweep listed objects that were already waiting in the candidate backlog, and appended them again. | If a sweep added more than the rounds between two sweeps processed, the backlog grew, and deletions came ever later. The default round is far larger than a sweep, so this needs a small `max_round_entry_count`. | Seeds 106416, 233423 and 249289: garbage remained after hundreds of rounds. | No sweep while there is a backlog. It has no scenario test. |
 | An outcome proven by a live part, after its receipt expired, lists the parts that remain, by name. The header promised one entry for each mutation, in order. | A caller that indexed `Outcome::parts` by mutation could take the wrong version. | Seeds 122 and 760: the history checker saw two tries with different versions. | The header states the difference, which an unset `evidence` signals. The behaviour is unchanged, because the order is gone with the receipt. |
 
+## Malformed input that passed its checksums
+
+None of these follows from a correct writer. Most aborted the process instead of returning an error, and stored bytes would have
+done so on every node that took over.
+
+| Input | Found by | Now |
+|---|---|---|
+| A binding without terms: a null dereference in the loader. | Fuzz target `loader`, on the empty input. | `ReadBinding` requires consecutive terms. |
+| An index run whose keys do not rise: a failed check in compaction. | Fuzz target `index`, within 5,000 inputs. | `RunCursor` requires valid, rising keys. |
+| A peer's operation whose id is not 16 bytes: a failed check in the leader. | Fuzz target `peer_request`, within 1,000 inputs. | `ValidatePeerOperation`, which also checks names, the home and spans. |
+| Spans of about 2^62 bytes: a signed overflow in the repacker, under UBSan. | Fuzz target `manifest`, in a 100 s run. | `NamespaceState` bounds the size of a span. |
+| A loaded change that removes an unbound part or binds a bound one. A receipt run that is no zstd frame, or declares a huge size. | Reading the code for the targets. | `kCorrupt`; `MalformedStateTest`. |
+| A checkpoint term without a snapshot, an empty tier or block, an extent whose bounds wrap. | Reading the code for the targets. | `kCorrupt`. Only the fuzz targets test these. |
+
 ## Failures that were not bugs of the product
 
 | Seeds | Cause | Change |

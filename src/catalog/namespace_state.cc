@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "catalog/version.h"
+#include "deed/limits.h"
 #include "format/wire.h"
 
 namespace deed {
@@ -178,6 +179,12 @@ void NamespaceState::DropRemovalsBefore(uint64_t min_time_ms) {
 }
 
 Status NamespaceState::InsertPart(PartPointer part) {
+  // Sums of these sizes must not overflow.
+  if (std::ranges::any_of(part->content().spans(),
+                          [](const pb::Span& span) { return span.size() > kMaxPartBytes; })) {
+    return MakeError(StatusCode::kCorrupt, "corrupt record: a span of part {} exceeds {} bytes",
+                     QuoteText(part->name()), kMaxPartBytes);
+  }
   part_bytes_ += EstimatePartBytes(*part);
   const std::string_view name = part->name();
   if (!parts_.try_emplace(name, std::move(part)).second) {

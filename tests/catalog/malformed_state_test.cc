@@ -21,7 +21,10 @@ TEST(MalformedStateTest, ChangeThatDoesNotFollowFromTheStateIsCorrupt) {
   remove_absent.add_removed()->set_name("b");
   pb::Change short_id;
   short_id.mutable_receipt()->set_operation_id("id");
-  for (const pb::Change& change : {bind, remove_other_version, remove_absent, short_id}) {
+  pb::Change huge_span;
+  huge_span.add_added()->mutable_content()->add_spans()->set_size(uint64_t{1} << 62);
+  for (const pb::Change& change :
+       {bind, remove_other_version, remove_absent, short_id, huge_span}) {
     NamespaceState state;
     ASSERT_TRUE(state.Apply(bind, {}).ok());
     EXPECT_EQ(state.Apply(change, {}).code(), StatusCode::kCorrupt) << change.ShortDebugString();

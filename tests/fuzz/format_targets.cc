@@ -103,10 +103,12 @@ Seeds CreateBlockSeeds() {
 // Fields: a pb::Content, and its pb::FileList.
 Status FuzzManifest(std::string_view input) {
   const std::vector<std::string> fields = SplitFields(input, 2);
-  auto part = std::make_shared<pb::Part>();
-  pb::Content& content = *part->mutable_content();
+  pb::Change change;
+  pb::Content& content = *change.add_added()->mutable_content();
   DEED_RETURN_IF_ERROR(ParseMessage(fields[0], content));
   content.set_files(fields[1]);
+  NamespaceState state;
+  DEED_RETURN_IF_ERROR(state.Apply(change, {}));
   DEED_ASSIGN_OR_RETURN(const pb::FileList files, DecodeFiles(content));
   for (const pb::File& file : files.files()) {
     for (const pb::Extent& extent : file.extents()) {
@@ -116,7 +118,7 @@ Status FuzzManifest(std::string_view input) {
     }
   }
   if (!content.spans().empty()) {
-    MeasureUsage({content.spans(0).object_id()}, {{"namespace", part}});
+    MeasureUsage({content.spans(0).object_id()}, {{"namespace", state.FindPart("")}});
   }
   std::ignore = DeriveContent(content, content, {"a"});
   return ConcatenateContents({&content, &content}).status();
