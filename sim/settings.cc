@@ -274,6 +274,25 @@ void FocusOnDeposedNodes(RandomSource& random, Settings& settings) {
   }
 }
 
+// A copy is delayed between the read of its source and its commit only if another node leads the
+// source. So no operation may move a namespace.
+void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
+  settings.faults = {.mean_interval = settings.duration / 4,
+                     .min_duration = settings.duration / 2,
+                     .max_duration = settings.duration};
+  settings.faults.weights[std::to_underlying(FaultKind::kSlowReplies)] = 1;
+  WorkloadSettings& workload = settings.workload;
+  workload.action_weights = {};
+  for (const Action action :
+       {Action::kOverwrite, Action::kClone, Action::kSnapshot, Action::kDrop}) {
+    workload.action_weights[std::to_underlying(action)] = random.DrawInteger(1, 4);
+  }
+  workload.namespace_names = {"a", "b", "c"};
+  workload.shared_content_probability = 0;
+  workload.short_timeout_probability = 0;
+  workload.late_commit_probability = 0;
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -297,6 +316,9 @@ Settings DrawSettings(RandomSource& random) {
   }
   if (has_deposition_focus) {
     FocusOnDeposedNodes(random, settings);
+  }
+  if (has_collector_focus && random.DrawBool(0.2)) {
+    FocusOnRemoteCopies(random, settings);
   }
   return settings;
 }

@@ -130,7 +130,9 @@ def find_catch(program: Path, seed_count: int, job_count: int) -> Failure | None
 def describe_result(mutant: Mutant, failure: Failure | None, seed_count: int) -> str:
     if failure is None:
         return f"{'redundant' if mutant.is_redundant else 'SURVIVED'}: {seed_count} seeds pass"
-    verdict = "NOT REDUNDANT" if mutant.is_redundant else "crashed" if failure.is_crash else "caught"
+    verdict = (
+        "NOT REDUNDANT" if mutant.is_redundant else "crashed" if failure.is_crash else "caught"
+    )
     return f"{verdict}: seed {failure.seed}: {failure.cause[:150]}"
 
 
@@ -178,7 +180,9 @@ def select_mutants(names: list[str]) -> list[Mutant]:
     known_names = {name for mutant in mutants for name in (mutant.name, f"S{mutant.rule}")}
     if unknown_names := set(names) - known_names:
         raise MutantError(f"no mutant or rule is named {', '.join(sorted(unknown_names))}")
-    return [mutant for mutant in mutants if not names or {mutant.name, f"S{mutant.rule}"} & {*names}]
+    return [
+        mutant for mutant in mutants if not names or {mutant.name, f"S{mutant.rule}"} & {*names}
+    ]
 
 
 def main() -> int:

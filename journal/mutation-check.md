@@ -1,0 +1,29 @@
+# The mutation check
+
+## Problem
+
+A simulator that passes a million seeds proves only what it could have detected. Its counters show that a branch ran, not that
+a mistake in that branch would have mattered. So each rule is broken on purpose, and the simulator must notice.
+
+## Design
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| A mutant is a list of exact snippets, matched without regard to whitespace. | Patch files; `#ifdef` in the sources. | A patch fails when any context line changes, and production code has no test hooks. |
+| Every mutant is written for one rule. | Generated mutants, such as negated conditions. | Most of those break liveness at once and say nothing about a rule. Not tried. |
+| Up to 8 scratch trees build the programs, and then each program runs on all cores. | One tree, and one mutant at a time. | A mutant recompiles one file, which uses one core; a rare mutant needs all cores for its seeds. |
+| After a crash the search continues, for up to 30 crashes. | Any failure is a catch. | A `DEED_CHECK` shows that the product notices, not that the simulator would. |
+
+## First run: 16 of 73 survived 3,000 seeds
+
+All 16 were holes in the simulator. The seed is the first that failed after the change in that row.
+
+| Survivors | Why | Change | Seeds |
+|---|---|---|---|
+| `equal_bytes_win`, `unchanged_register_is_lost`, `later_revision_is_conflict` | The layers above tolerate these verdicts. A segment holds its attempt id, a binding its log id, and `UpdateRegister` rereads after a conflict. | `AttemptOracle`: nodes also compete for keys with equal bodies, and each verdict is compared with the applied writes. | 11, 11, 35 |
+| `history_overflow_is_conflict` | It needs nine revisions between a write and its read-back. It survived 2,500 seeds with 60 attempts per writer. | 30 to 500 attempts per writer. | 309 |
+| `read_during_release`, `earlier_head_read_as_proof`, `earlier_segment_as_proof` | A deposed leader learned of it with its next reply, and a read of the changed name seldom fell in between. | All replies to one node are slow, and every node reads a name as soon as its commit is acknowledged. | 39, 174, 221 |
+| `net_count_condemns` | An unsafe condemnation showed only if the deletion hit a bound part. | `MarkerOracle` checks each marker against all earlier and later references. | 7 |
+| `stale_pin_commits`, `unwritten_blob_trusted`, `hold_carried_into_new_log` | Few faults outlasted three rounds while the collector stayed healthy. | The collector focus of [simulator.md](simulator.md), and seeds with one kind of long fault and no others. Not measured separately. | 724, 92, 571 |
+| `sealed_hold_trusted`, `late_registration` | They survived 2,500 of those seeds too: the collector waits more than a second before it seals, and uploads committed at once. | The fault driver seals a healthy log itself, and staged uploads wait for up to half the run. | 58, 760 |
+| `reader_ignores_floor` | It needs a reader of the store whose slot reads alone are delayed until the slots are deleted. | An outage of only those keys, on a read-only node. | 296 |
