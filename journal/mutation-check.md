@@ -16,7 +16,7 @@ a mistake in that branch would have mattered. So each rule is broken on purpose,
 
 ## First run: 16 of 73 survived 3,000 seeds
 
-All 16 were holes in the simulator. The seed is the first that failed after the change in that row.
+The seed is the first that failed after the change in that row.
 
 | Survivors | Why | Change | Seeds |
 |---|---|---|---|
@@ -27,3 +27,12 @@ All 16 were holes in the simulator. The seed is the first that failed after the 
 | `stale_pin_commits`, `unwritten_blob_trusted`, `hold_carried_into_new_log` | Few faults outlasted three rounds while the collector stayed healthy. | The collector focus of [simulator.md](simulator.md), and seeds with one kind of long fault and no others. Not measured separately. | 724, 92, 571 |
 | `sealed_hold_trusted`, `late_registration` | They survived 2,500 of those seeds too: the collector waits more than a second before it seals, and uploads committed at once. | The fault driver seals a healthy log itself, and staged uploads wait for up to half the run. | 58, 760 |
 | `reader_ignores_floor` | It needs a reader of the store whose slot reads alone are delayed until the slots are deleted. | An outage of only those keys, on a read-only node. | 296 |
+| `stale_relocation` | The mutant applied only to a part that was replaced between two relocation records. It survived 2,500 more seeds. | The mutant now applies to a removed part too. Here the mutant changed, not the simulator. | 1,000 |
+| `copy_without_pin` | Renames soon gather all namespaces under one leader, and a hedged read from the store defeats a delayed reply. | A workload of copies only, with slow binding reads on one node. | 81 |
+
+Two tries at `copy_without_pin` failed: that workload with the usual faults (6,000 seeds), and with all replies slow on
+overlapping nodes (4,000 seeds). Traces of the second showed a few dozen commits per seed and almost no slow copy: the faults had
+stopped the very progress that the race needs. A focus must slow one step and leave everything else fast.
+
+No mutant is declared redundant. The nearest are those of the first two rows, whose wrong verdicts broke no promise in
+the seeds that ran; `AttemptOracle` holds `src/attempt` to S1-S3 regardless of what its callers tolerate today.

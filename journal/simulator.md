@@ -44,7 +44,8 @@ Temporary one-line mutants measured the rest. Each ran on seeds 1 to 4,000, unti
 
 The collector focus is 15% of the seeds: rounds of about 100 ms, no retention, mostly blobs, and long delays of peer messages
 other than pings. Hedged reads defeat the delay of a single GET, and a delayed ping ends the call that it watches, so delays
-alone rarely hold a reference back for three rounds. The four surviving mutants are open: they need more seeds or another focus.
+alone rarely hold a reference back for three rounds. [mutation-check.md](mutation-check.md) has the later faults that catch
+the survivors, except the skipped early check, which has no mutant there.
 
 ## Cost
 

@@ -94,7 +94,7 @@ void FaultDriver::InjectFault(FaultKind kind, Host& host, Duration duration) {
 void FaultDriver::DelayStoreRequests(FaultKind kind, Host& host, Duration duration) {
   StoreDelay delay{.end_time = context_.GetTime() + duration};
   if (kind == FaultKind::kSlowReplies) {
-    delay.key_fragment = random_.DrawOneOf({"", "namespaces/"});
+    delay.key_fragment = mix_.slow_reply_key_fragment;
     delay.reply_delay = random_.DrawDuration(500ms, 3s);
   } else if (context_.settings.nodes[host.node_index()].options.mode == NodeMode::kReadOnly) {
     delay.key_fragment = "/0000";  // Slots and checkpoints.
@@ -108,7 +108,8 @@ void FaultDriver::DelayStoreRequests(FaultKind kind, Host& host, Duration durati
   if (delay.key_fragment == "members/" ||
       (kind == FaultKind::kKeyOutage && random_.DrawBool(0.5))) {
     tasks_.Spawn(SealLog(host.GetLog()));
-  } else if (host.node() != nullptr && random_.DrawBool(0.6)) {
+  } else if (host.node() != nullptr && mix_.slow_reply_key_fragment.empty() &&
+             random_.DrawBool(0.6)) {
     tasks_.Spawn(IsolateNode(host.node()->address(), duration));
   }
   host.SetStoreDelay(std::move(delay));

@@ -275,11 +275,13 @@ void FocusOnDeposedNodes(RandomSource& random, Settings& settings) {
 }
 
 // A copy is delayed between the read of its source and its commit only if another node leads the
-// source. So no operation may move a namespace.
+// source, so no operation may move a namespace. A load from the store ends with a read of the
+// binding, whose slow reply makes the state old without delaying any round.
 void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
-  settings.faults = {.mean_interval = settings.duration / 4,
+  settings.faults = {.mean_interval = settings.duration / 3,
                      .min_duration = settings.duration / 2,
-                     .max_duration = settings.duration};
+                     .max_duration = settings.duration,
+                     .slow_reply_key_fragment = "namespaces/"};
   settings.faults.weights[std::to_underlying(FaultKind::kSlowReplies)] = 1;
   WorkloadSettings& workload = settings.workload;
   workload.action_weights = {};
@@ -288,6 +290,9 @@ void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
     workload.action_weights[std::to_underlying(action)] = random.DrawInteger(1, 4);
   }
   workload.namespace_names = {"a", "b", "c"};
+  workload.clients_per_node = 6;
+  workload.mean_think_time = 300ms;
+  workload.own_namespace_probability = 0.5;
   workload.shared_content_probability = 0;
   workload.short_timeout_probability = 0;
   workload.late_commit_probability = 0;

@@ -90,6 +90,7 @@ struct FaultMix {
   Duration mean_interval{};
   Duration min_duration{};
   Duration max_duration{};
+  std::string slow_reply_key_fragment;  // The keys that kSlowReplies affects; empty for all.
   // The enabled store faults, and their probabilities outside a burst.
   FaultSettings store;
   NetworkOptions network;
