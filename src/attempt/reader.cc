@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "attempt/corruption_detector.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
-
-constexpr int kMaxCorruptReadCount = 6;
 
 // Sends `request`, and a second copy if the first is slow. Returns the first reply.
 Task<Result<GetReply>> SendHedged(PoolAccess& pool, const GetRequest& request, TimePoint deadline) {
@@ -40,8 +39,7 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
                                     std::function<Status(const GetReply&)> verify,
                                     TimePoint deadline) {
   Backoff backoff(pool.runtime, 2ms);
-  int corrupt_read_count = 0;
-  uint32_t corrupt_reply_crc32c = 0;
+  CorruptionDetector corruption;
   while (true) {
     Result<GetReply> reply = co_await SendHedged(pool, request, deadline);
     Status status = reply.ok() ? verify(*reply) : reply.status();
@@ -50,13 +48,9 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
     }
     if (reply.ok()) {
       status = AddContext(status, request.key);
-      // A damaged object gives the same reply each time, and a damaging network does not.
-      const uint32_t crc32c = ComputeCrc32c(reply->body);
-      if (std::exchange(corrupt_reply_crc32c, crc32c) != crc32c) {
-        corrupt_read_count = 0;
-      }
     }
-    if (status.code() == StatusCode::kCorrupt && ++corrupt_read_count < kMaxCorruptReadCount) {
+    if (reply.ok() && status.code() == StatusCode::kCorrupt &&
+        !corruption.RecordCorruptReply(reply->body)) {
       pool.runtime.Count<"attempt.corrupt_reads">();
       status = {StatusCode::kUnavailable, status.message()};
     }

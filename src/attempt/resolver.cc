@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "attempt/corruption_detector.h"
 #include "base/errors.h"
 #include "runtime/backoff.h"
 #include "runtime/condition.h"
@@ -15,8 +16,6 @@ namespace {
 
 // Bounds the extra copies and read-backs in flight for one attempt.
 constexpr size_t kMaxHedgesInFlight = 8;
-// A damaged reply is transient; an object that fails this many reads is damaged itself.
-constexpr int kMaxCorruptReadCount = 5;
 // Without retry budget, transmissions are this many hedge delays apart.
 constexpr int kUnbudgetedDelayFactor = 4;
 constexpr Duration kMaxHedgeDelayGrowth = 1s;
@@ -138,7 +137,9 @@ class Resolution {
       co_return;
     }
     const Result<std::optional<AttemptOutcome>> verdict = JudgeReadBack(attempt_, *object);
-    if (!verdict.ok()) {
+    if (verdict.code() == StatusCode::kCorrupt && !corruption_.RecordCorruptReply(object->body)) {
+      last_error_message_ = verdict.status().message();
+    } else if (!verdict.ok()) {
       RecordError(AddContext(verdict.status(), attempt_.request.key));
     } else if (const std::optional<AttemptOutcome>& outcome = *verdict; outcome && !outcome_) {
       CountVerdict(*outcome);
@@ -159,10 +160,7 @@ class Resolution {
 
   void RecordError(const Status& error) {
     last_error_message_ = error.message();
-    const bool may_pass_later =
-        IsTransient(error.code()) || error.code() == StatusCode::kPreconditionFailed ||
-        (error.code() == StatusCode::kCorrupt && ++corrupt_read_count_ < kMaxCorruptReadCount);
-    if (!may_pass_later) {
+    if (!IsTransient(error.code()) && error.code() != StatusCode::kPreconditionFailed) {
       Finish(Unresolved{error});
     }
   }
@@ -181,7 +179,7 @@ class Resolution {
   const TimePoint deadline_;
   TimePoint last_transmission_time_;
   std::string last_error_message_ = "no reply";
-  int corrupt_read_count_ = 0;
+  CorruptionDetector corruption_;
   bool has_new_failure_ = false;
   std::optional<AttemptOutcome> outcome_;
   Condition changed_;

@@ -100,7 +100,13 @@ TEST_F(ResolverTest, PreconditionFailureWithoutAReadIsUnresolved) {
 TEST_F(ResolverTest, CorruptReadBackOfOwnWriteIsNoConflict) {
   server_.SetFaults({{.drop_reply = 1, .corrupt_read = 1}});
   const AttemptOutcome outcome = Resolve(first_, CreateAttempt(first_));
-  EXPECT_EQ(std::get<Unresolved>(outcome).cause.code(), StatusCode::kCorrupt);
+  EXPECT_EQ(std::get<Unresolved>(outcome).cause.code(), StatusCode::kUnavailable);
+}
+
+TEST_F(ResolverTest, DamagedObjectIsReportedAsCorruptAndIsNoConflict) {
+  const Attempt attempt = CreateAttempt(first_);
+  ASSERT_TRUE(server_.objects().Overwrite(attempt.request.key, Cord("not an object")).ok());
+  EXPECT_EQ(std::get<Unresolved>(Resolve(first_, attempt)).cause.code(), StatusCode::kCorrupt);
 }
 
 TEST_F(ResolverTest, RetryBudgetBoundsTheAddedWritesOfABrownout) {
