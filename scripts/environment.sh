@@ -13,7 +13,7 @@ readonly BUILD_PACKAGES=(
 )
 readonly PACKAGING_PACKAGES=(dpkg-dev file python3-pip python3-setuptools python3-wheel)
 readonly TEST_PACKAGES=(
-  awscli curl g++ gcc iproute2 jq nftables openssl prometheus python3-pytest python3-pytest-xdist
+  awscli curl g++ gcc iproute2 jq nftables openssl python3-pytest python3-pytest-xdist
   spin
   "${PACKAGING_PACKAGES[@]}" git python3-venv systemd
 )
@@ -114,6 +114,17 @@ https://github.com/mamba-org/micromamba-releases, then run:
 
 install_conda_tools() {
   install_conda_packages .tools "${CONDA_TOOLS[@]}"
+}
+
+# Installing Debian's package would start a Prometheus server, so this only unpacks one program.
+install_promtool() {
+  if [[ ! -x .tools/bin/promtool ]]; then
+    print_step "Unpacking promtool into .tools/"
+    (cd .tools && apt-get -q download prometheus)
+    dpkg-deb --fsys-tarfile .tools/prometheus_*.deb |
+      tar --extract --directory .tools --strip-components 2 ./usr/bin/promtool
+    rm .tools/prometheus_*.deb
+  fi
 }
 
 install_engines() {

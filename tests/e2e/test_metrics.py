@@ -14,6 +14,7 @@ from harness import (
     wait_until,
 )
 
+PROMTOOL = REPOSITORY_ROOT / ".tools/bin/promtool"
 ALERT_RULES = REPOSITORY_ROOT / "ops/alerts.yml"
 
 
@@ -24,12 +25,12 @@ def scrape(node):
 
 
 def test_alert_rules_are_valid_documented_and_use_existing_metrics(cluster):
-    subprocess.run(["promtool", "check", "rules", ALERT_RULES], check=True)
+    subprocess.run([PROMTOOL, "check", "rules", ALERT_RULES], check=True)
     subprocess.run(
-        ["promtool", "test", "rules", ALERT_RULES.with_name("alerts_test.yml")], check=True
+        [PROMTOOL, "test", "rules", ALERT_RULES.with_name("alerts_test.yml")], check=True
     )
     text = cluster.nodes[0].request("GET", "/metrics").expect(200).body
-    subprocess.run(["promtool", "check", "metrics"], input=text, check=True)
+    subprocess.run([PROMTOOL, "check", "metrics"], input=text, check=True)
     rules = ALERT_RULES.read_text()
     for name in re.findall(r"\bdeed_\w+(?:\{[^}]*\})?", rules):
         assert re.search(f"^{re.escape(name)}[ {{]", text.decode(), re.MULTILINE), name
