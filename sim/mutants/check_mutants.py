@@ -12,7 +12,8 @@ from pathlib import Path
 
 from mutant_list import REPOSITORY, Mutant, MutantError, apply_edits, read_mutants
 
-SOURCE_PATHS = ("CMake*", "cmake", "include", "src", "emulator", "sim")
+# Decodes any bytes. Only the binary files, which no build reads, have line ends that it changes.
+ENCODING = "latin-1"
 # An edit may leave a variable unused or a statement unreachable, and the build has -Werror.
 IGNORE_WARNINGS = '#pragma clang diagnostic ignored "-Weverything"\n#line 1\n'
 MAX_TREE_COUNT = 8
@@ -47,14 +48,15 @@ class ScratchTree:
 
     def write_sources(self, sources: dict[str, str]) -> None:
         """Writes only the files that differ, so that ninja rebuilds only what depends on them."""
-        for path in self.root.glob("[!b]*/**/*"):
-            if path.is_file() and str(path.relative_to(self.root)) not in sources:
+        for path in self.root.rglob("*.cc"):  # The build compiles every such file that it finds.
+            name = str(path.relative_to(self.root))
+            if not name.startswith("build/") and name not in sources:
                 path.unlink()
         for name, text in sources.items():
             path = self.root / name
-            if not path.exists() or path.read_text() != text:
+            if not path.exists() or path.read_text(ENCODING) != text:
                 path.parent.mkdir(parents=True, exist_ok=True)
-                path.write_text(text)
+                path.write_text(text, ENCODING)
 
     def run_build_step(self, command: list[str]) -> None:
         # These settings let all trees share their ccache entries.
@@ -68,9 +70,9 @@ class ScratchTree:
 
 def read_sources() -> dict[str, str]:
     command = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
-    names = subprocess.check_output([*command, *SOURCE_PATHS], cwd=REPOSITORY, text=True)
+    names = subprocess.check_output(command, cwd=REPOSITORY, text=True)
     paths = {name: REPOSITORY / name for name in names.split("\0")}
-    return {name: path.read_text() for name, path in paths.items() if path.is_file()}
+    return {name: path.read_text(ENCODING) for name, path in paths.items() if path.is_file()}
 
 
 def build_simulators(mutants: list[Mutant], directory: Path, job_count: int) -> dict[str, str]:

@@ -11,7 +11,8 @@ Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, std::string name, Ti
   uint64_t expected_term = GetOldestTermNumber(binding.value);
   bool is_valid = !binding.exists() || expected_term > 0;
   for (const pb::Binding::Term& term : binding.value.terms()) {
-    is_valid = is_valid && term.term() == expected_term++ && expected_term > 0;
+    is_valid = is_valid && term.term() == expected_term && expected_term < UINT64_MAX;
+    ++expected_term;
   }
   if (!is_valid) {
     co_return MakeError(StatusCode::kCorrupt, "{}: corrupt binding: its terms are not consecutive",

@@ -1,4 +1,5 @@
 // Targets that run the production readers and nodes on a simulated store.
+#include <absl/strings/str_cat.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -220,7 +221,8 @@ Seeds CreatePeerRequestSeeds() {
                                      R"(find_operation_id: "0123456789abcdef")"};
   for (const std::string& mutation :
        {target + upload + R"(attributes { key: "k" value: "v" })", "type: REMOVE" + source,
-        "type: CLONE" + source + target + upload + R"(remove_paths: "f" if_version: "1-1")",
+        absl::StrCat("type: CLONE", source, target, upload,
+                     R"(remove_paths: "f" if_version: "1-1")"),
         "type: RENAME" + source + R"(target_namespace: "u" target_name: "b")",
         R"(type: CONCATENATE source_namespace: "t" sources { name: "a" })" + target,
         std::string(R"(type: SNAPSHOT source_namespace: "s" target_namespace: "t")")}) {

@@ -173,8 +173,8 @@ class BodyExchange final : public HttpExchange {
 };
 
 const RequestSignature& GetRequestSignature() {
-  static const RequestSignature signature{.key = SigningKey("secret", {})};
-  return signature;
+  static const RequestSignature kSignature{.key = SigningKey("secret", {})};
+  return kSignature;
 }
 
 Task<Status> ReadAwsChunks(std::string_view body) {
