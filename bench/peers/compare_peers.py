@@ -21,9 +21,11 @@ DRAIN_TIMEOUT_S = 4
 REQUEST_DOLLARS_PER_MILLION = {"PUT": 5, "LIST": 5, "GET": 0.4, "HEAD": 0.4, "DELETE": 0}
 # Flushes as soon as the previous flush ends, and defers all compaction beyond the run.
 SLATEDB_SETTINGS = {"flush_interval": "1ms", "compactor_options": None, "l0_max_ssts": 10000}
+# Small memtables shorten the log's replay when a writer reopens after an error.
+SLATEDB_LATENCY_SETTINGS = SLATEDB_SETTINGS | {"l0_sst_size_bytes": 2 << 20}
 PEERS = [
     Peer("slatedb", "slatedb"),
-    Peer("slatedb-tuned", "slatedb", is_tuned=True, settings=SLATEDB_SETTINGS),
+    Peer("slatedb-tuned", "slatedb", is_tuned=True, settings=SLATEDB_LATENCY_SETTINGS),
     Peer("delta", "delta", is_open_loop=False),
     Peer("delta-tuned", "delta", is_tuned=True),
     Peer("lance", "lance", is_open_loop=False),
