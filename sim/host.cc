@@ -174,6 +174,10 @@ Duration Host::InterceptStoreEvent(const StoreEvent& event) {
     return std::min(store_delay_.reply_delay.value_or(store_delay_.end_time - context_.GetTime()),
                     end_time_ - context_.GetTime());
   }
+  if (event.is_bulk_read && !event.is_reply && faults.bulk_read_period > Duration::zero()) {
+    return faults.bulk_read_period -
+           context_.GetTime().time_since_epoch() % faults.bulk_read_period;
+  }
   const double factor = IsWrite(event.method) ? kWriteFaultFactor : 1;
   const auto draw_duration = [&] { return random.DrawDuration(10ms, faults.max_duration); };
   const double focus_probability =

@@ -298,6 +298,33 @@ void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
   workload.late_commit_probability = 0;
 }
 
+// The repacker and fsck read objects that the collector deletes a few rounds after their removal,
+// and the repacker's pin becomes stale only if its upload and then a segment are slow.
+void FocusOnBackgroundWork(RandomSource& random, Settings& settings) {
+  for (NodeConfig& node : settings.nodes) {
+    node.options.pool_settings.pack_threshold_bytes = 2048;
+    node.tuning.repack.min_delay = 20ms;
+    node.tuning.repack.max_garbage_fraction = 0.001;
+    node.tuning.repack.payback_factor = 0;
+    node.tuning.repack.request_cost_bytes = 1;
+  }
+  WorkloadSettings& workload = settings.workload;
+  workload.action_weights[std::to_underlying(Action::kBatchPut)] += 20;
+  workload.action_weights[std::to_underlying(Action::kRemove)] += 10;
+  workload.action_weights[std::to_underlying(Action::kCheckPool)] = random.DrawInteger(0, 1);
+  workload.cross_namespace_probability = 0.1;
+  workload.large_file_probability = 0;
+  settings.faults = {
+      .mean_interval = settings.duration, .min_duration = 10ms, .max_duration = 600ms};
+  if (random.DrawBool(0.5)) {
+    settings.faults.bulk_read_period = random.DrawDuration(1s, 3s);
+  } else {
+    settings.faults.request_delay_probability = 0.02;
+    settings.faults.focus_key_fragment = "packs/";
+    settings.faults.focus_delay_probability = 0.9;
+  }
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -324,6 +351,8 @@ Settings DrawSettings(RandomSource& random) {
   }
   if (has_collector_focus && random.DrawBool(0.2)) {
     FocusOnRemoteCopies(random, settings);
+  } else if (has_collector_focus && !has_deposition_focus && random.DrawBool(0.25)) {
+    FocusOnBackgroundWork(random, settings);
   }
   return settings;
 }

@@ -91,6 +91,8 @@ struct FaultMix {
   Duration min_duration{};
   Duration max_duration{};
   std::string slow_reply_key_fragment;  // The keys that kSlowReplies affects; empty for all.
+  // Reads of data wait for the next multiple of this time, as in a saturated connection pool.
+  Duration bulk_read_period{};
   // The enabled store faults, and their probabilities outside a burst.
   FaultSettings store;
   NetworkOptions network;

@@ -10,13 +10,15 @@ namespace deed::sim {
 
 template <typename T>
 Task<Result<T>> InterceptedStore::Intercept(StoreMethod method, std::string key,
-                                            Task<Result<T>> request, TimePoint deadline) {
+                                            Task<Result<T>> request, TimePoint deadline,
+                                            bool is_bulk_read) {
   std::optional<Result<T>> reply;
   for (const bool is_reply : {false, true}) {
     if (is_reply) {
       reply = co_await request;
     }
-    const Duration delay = interceptor_ ? interceptor_({method, key, is_reply}) : Duration::zero();
+    const Duration delay =
+        interceptor_ ? interceptor_({method, key, is_reply, is_bulk_read}) : Duration::zero();
     if (delay > Duration::zero()) {
       const TimePoint release_time = runtime_.GetTime() + delay;
       co_await SleepUntil(std::min(release_time, deadline));
@@ -36,8 +38,9 @@ Task<Result<VersionToken>> InterceptedStore::Put(PutRequest request, TimePoint d
 
 Task<Result<GetReply>> InterceptedStore::Get(GetRequest request, TimePoint deadline) {
   std::string key = request.key;
+  const bool is_bulk_read = request.traffic_class == TrafficClass::kBulk;
   return Intercept(StoreMethod::kGet, std::move(key), store_.Get(std::move(request), deadline),
-                   deadline);
+                   deadline, is_bulk_read);
 }
 
 Task<Result<ListReply>> InterceptedStore::List(ListRequest request, TimePoint deadline) {

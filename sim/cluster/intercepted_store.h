@@ -15,6 +15,7 @@ struct StoreEvent {
   StoreMethod method;
   const std::string& key;
   bool is_reply;
+  bool is_bulk_read;
 };
 
 // Lets a test pause or crash a process, or delay one of its Tasks, at a chosen store request.
@@ -39,7 +40,7 @@ class InterceptedStore final : public ObjectStore {
  private:
   template <typename T>
   Task<Result<T>> Intercept(StoreMethod method, std::string key, Task<Result<T>> request,
-                            TimePoint deadline);
+                            TimePoint deadline, bool is_bulk_read = false);
 
   Runtime& runtime_;
   ObjectStore& store_;
