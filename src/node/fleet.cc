@@ -149,7 +149,8 @@ Task<> HandOverToPeers(NodeComponents& node, TimePoint deadline) {
   const auto keys = std::views::keys(leader->namespaces());
   const std::vector<std::string> names(keys.begin(), keys.end());
   std::ignore = co_await RunInParallel(
-      node.context.runtime, names.size(), std::min(loads.size(), kMaxBusyPeerCount) * kMaxHandoversPerPeer,
+      node.context.runtime, names.size(),
+      std::min(loads.size(), kMaxBusyPeerCount) * kMaxHandoversPerPeer,
       [&](size_t index) { return HandOverNamespace(node, names[index], loads, deadline); });
 }
 

@@ -105,12 +105,13 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
 
 Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
   const Duration delay = context_.tuning.ping_delay;
+  TimePoint silence_start_time = context_.runtime.GetTime();
   do {
-    co_await Sleep(context_.runtime, delay);
-    if (peer->last_reply_time <= context_.runtime.GetTime() - delay &&
-        !co_await IsReachable(peer->address)) {
+    co_await SleepUntil(silence_start_time + delay);
+    if (peer->last_reply_time <= silence_start_time && !co_await IsReachable(peer->address)) {
       co_return GetUnreachableError(peer->address);
     }
+    silence_start_time = peer->last_reply_time;
   } while (!peer->is_stalled);
   co_return MakeError(StatusCode::kUnavailable, "the node at {} cannot reach the store",
                       peer->address);

@@ -129,7 +129,14 @@ Task<StepResult> Takeover::Contest(LeaderPointer leader, LeaderHealth health, Ti
   }
   if (!loader_.IsTermEnded()) {
     if (is_own_log || !IsSealDue(health, refresh_start_time)) {
-      co_await Pause(kPollInterval);
+      // A refresh counts towards the seal only if it starts after the grace period.
+      const TimePoint now = context_.runtime.GetTime();
+      const TimePoint seal_time = watch_.progress_time + GetSealGrace();
+      const Duration refresh_duration = now - refresh_start_time;
+      co_await SleepUntil(seal_time > refresh_start_time &&
+                                  seal_time < now + kPollInterval + refresh_duration
+                              ? seal_time
+                              : now + context_.runtime.AddJitter(kPollInterval));
       co_return Continue();
     }
     if (loader_.GetCurrentView().head.state() == pb::Head::OPEN) {
@@ -256,10 +263,13 @@ bool Takeover::IsSealDue(LeaderHealth health, TimePoint refresh_start_time) {
   if (health == LeaderHealth::kStalled) {
     return refresh_start_time >= watch_.progress_time + tuning.stall_grace;
   }
-  const Duration grace =
-      tuning.seal_grace + kGraceRoundTrips * context_.pool.control_writes.latency.median();
-  return refresh_start_time >= watch_.progress_time + grace ||
+  return refresh_start_time >= watch_.progress_time + GetSealGrace() ||
          refresh_start_time >= *watch_.request_time + tuning.max_release_wait;
+}
+
+Duration Takeover::GetSealGrace() const {
+  return context_.tuning.seal_grace +
+         kGraceRoundTrips * context_.pool.control_writes.latency.median();
 }
 
 Task<> Takeover::Pause(Duration interval) {

@@ -60,6 +60,7 @@ class Takeover {
   Task<Status> ReplaceClaim(uint64_t old_log_id, uint64_t new_log_id, TimePoint deadline);
   Task<Status> AskForRelease(LeaderHealth health, TimePoint deadline);
   bool IsSealDue(LeaderHealth health, TimePoint refresh_start_time);
+  Duration GetSealGrace() const;
   Task<> Pause(Duration interval);
 
   NodeContext& context_;
