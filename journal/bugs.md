@@ -25,6 +25,7 @@ done so on every node that took over.
 | Spans of about 2^62 bytes: a signed overflow in the repacker, under UBSan. | Fuzz target `manifest`, in a 100 s run. | `NamespaceState` bounds the size of a span. |
 | A loaded change that removes an unbound part or binds a bound one. A receipt run that is no zstd frame, or declares a huge size. | Reading the code for the targets. | `kCorrupt`; `MalformedStateTest`. |
 | A checkpoint term without a snapshot, an empty tier or block, an extent whose bounds wrap. | Reading the code for the targets. | `kCorrupt`. Only the fuzz targets test these. |
+| A read-back counted any five damaged replies as a damaged object. | Under a network that corrupts replies, a write of an intact object failed with `corrupt` instead of being retried. | Seed 2220 of a focused run: fsck reported an intact `gc/state`. | Reads and read-backs need six identical bad replies. `ResolverTest.CorruptReadBackOfOwnWriteIsNoConflict` |
 
 ## Failures that were not bugs of the product
 

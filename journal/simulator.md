@@ -54,8 +54,10 @@ Without the collector a seed took 16 ms of CPU, and with it 30 ms. `malloc` and 
 goes to the final wait for the collector. With the repacker and fsck, `deed-sim --seeds 500000..535000 --jobs 12` took 27 ms of
 CPU per seed on a shared 32-core machine. Extrapolated, 1,000,000 seeds take 14 minutes on 32 cores.
 
-That run left five counters at zero. `data.missing_objects` and `gc.stops` need a damaged pool, so they must stay at zero.
-`fsck.collected_parts`, `repack.failed_reads` and `repack.stale_pins` are races that it did not reach.
+That run left five counters at zero. `data.missing_objects` and `gc.stops` need a damaged pool, so a seed now fails if they
+are not zero. `fsck.collected_parts`, `repack.failed_reads` and `repack.stale_pins` need a background read or upload that
+spans several rounds. Random delays did not reach them in 8,000 focused seeds, because a hedged read passes a delayed one.
+Stalling all of a node's bulk reads together did: 3, 4 and 1 of 4,000 focused seeds.
 
 ## Not covered
 

@@ -25,13 +25,17 @@ parts/s, 20 seeds. The figure is the longest latency of any operation across the
 | Version | Kill: median, worst | Pause: median, worst | Restart: median, worst |
 |---|---|---|---|
 | First | 1,345 ms, 1,560 ms | 1,790 ms, 2,894 ms | 769 ms, 959 ms |
-| Both changes below | 1,305 ms, 1,495 ms | 1,661 ms, 1,842 ms | 769 ms, 959 ms |
+| The first two changes below | 1,305 ms, 1,495 ms | 1,661 ms, 1,842 ms | 769 ms, 959 ms |
+| Deadlines instead of polls, and a new flush policy | 1,225 ms, 1,473 ms | 1,573 ms, 1,944 ms | 774 ms, 1,022 ms |
 
 - A failed ping was remembered for 500 ms. Loading and sealing take longer, so later steps of the same
   takeover waited for another ping timeout. It is now remembered for 1.5 s, or until any reply arrives.
 - The sealer walked the log again between the fence and the seal. It now tries the last known end first.
 
-The two were measured together only. The kill column does not depend on the first, since a refused
+- The ping and the last look at the log waited for the next poll. They now start at their deadlines. With
+  the new flush policy alone, one pause took 2,125 ms.
+
+The first two were measured together only. The kill column does not depend on the first, since a refused
 connection fails at once.
 
 ## What failed

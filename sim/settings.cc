@@ -351,7 +351,7 @@ Settings DrawSettings(RandomSource& random) {
   }
   if (has_collector_focus && random.DrawBool(0.2)) {
     FocusOnRemoteCopies(random, settings);
-  } else if (has_collector_focus && !has_deposition_focus && random.DrawBool(0.25)) {
+  } else if (has_collector_focus && !has_deposition_focus && random.DrawBool(0.5)) {
     FocusOnBackgroundWork(random, settings);
   }
   return settings;
