@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdio>
 #include <optional>
 
@@ -54,7 +55,7 @@ int RunManySeeds(const std::vector<uint64_t>& seeds, const RunnerOptions& option
   const RunSummary summary =
       RunSeeds(seeds, options, [](uint64_t seed) { return RunSimulation(seed, false); });
   for (const auto& [name, seed_count] : summary.reaching_seed_counts) {
-    if (seed_count == 0) {
+    if (seed_count == 0 && std::ranges::count(kDamageCounters, name) == 0) {
       fmt::print("never reached: {}\n", name);
     } else if (prints_counters) {
       fmt::print("{:10} seeds reached {}\n", seed_count, name);

@@ -46,11 +46,9 @@ SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
   CheckRecovery(context, hosts);
   CheckGarbageIsCollected(context);
   CheckHistory(context);
-  // These counters are no probes: they report damage, and the simulator damages no object.
   std::map<std::string, uint64_t> counters = context.cluster.GetCounters();
-  for (const char* name : {"data.failed_objects", "data.missing_objects", "gc.stops"}) {
+  for (const char* name : kDamageCounters) {
     context.reporter.Check(counters.at(name) == 0, "{} reports damage in an intact pool", name);
-    counters.erase(name);
   }
   return {.violations = context.reporter.violations(),
           .digest = context.reporter.digest(),
