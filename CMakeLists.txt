@@ -15,7 +15,7 @@ include(cmake/targets.cmake)
 # layers before it, which scripts/check_layers.py checks.
 foreach(directory
     src/base src/runtime src/net src/store src/format src/attempt src/log src/catalog src/data
-    src/gc src/node src/library)
+    src/gc src/node src/fsck src/library)
   add_subdirectory(${directory})
 endforeach()
 

@@ -6,7 +6,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 PUBLIC_LAYER = "include/deed"
-PROTOCOL_LAYERS = {f"src/{name}" for name in ("attempt", "log", "catalog", "data", "gc", "node")}
+PROTOCOL_LAYERS = {
+    f"src/{name}" for name in ("attempt", "log", "catalog", "data", "gc", "node", "fsck")
+}
 
 # The simulator cannot control or replay what these patterns match.
 FORBIDDEN_IN_PROTOCOL_CODE = {

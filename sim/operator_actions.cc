@@ -2,9 +2,9 @@
 
 #include <tuple>
 
+#include "fsck/fsck.h"
 #include "gc/collector.h"
 #include "gc/control.h"
-#include "node/fsck.h"
 
 namespace deed::sim {
 

@@ -4,10 +4,10 @@
 #include "base/names.h"
 #include "deed/limits.h"
 #include "format/keys.h"
+#include "fsck/fsck.h"
 #include "gc/control.h"
 #include "library/embedded_node.h"
 #include "library/object_inspection.h"
-#include "node/fsck.h"
 #include "node/node_components.h"
 
 namespace deed {

@@ -1,5 +1,5 @@
 // fsck finds each kind of damage, is silent on an intact pool, and rebuilds the index.
-#include "node/fsck.h"
+#include "fsck/fsck.h"
 
 #include "data/part_locations.h"
 #include "format/keys.h"

@@ -1,6 +1,6 @@
 // The repacker moves the surviving files of sparse objects, and changes nothing else.
 #include "data/part_locations.h"
-#include "node/fsck.h"
+#include "fsck/fsck.h"
 #include "tests/gc/collector_fixture.h"
 
 namespace deed {

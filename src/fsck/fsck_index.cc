@@ -1,4 +1,4 @@
-#include "node/fsck_index.h"
+#include "fsck/fsck_index.h"
 
 #include <ranges>
 #include <utility>

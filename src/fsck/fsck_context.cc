@@ -1,4 +1,4 @@
-#include "node/fsck_context.h"
+#include "fsck/fsck_context.h"
 
 #include <absl/strings/str_split.h>
 

@@ -1,4 +1,4 @@
-#include "node/fsck_data.h"
+#include "fsck/fsck_data.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>

@@ -3,10 +3,10 @@
 
 #include <deque>
 
+#include "fsck/fsck_data.h"
+#include "fsck/fsck_trace.h"
 #include "gc/index_root.h"
 #include "gc/index_scanner.h"
-#include "node/fsck_data.h"
-#include "node/fsck_trace.h"
 
 namespace deed {
 

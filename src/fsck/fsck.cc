@@ -1,12 +1,12 @@
-#include "node/fsck.h"
+#include "fsck/fsck.h"
 
 #include <tuple>
 #include <utility>
 
 #include "attempt/register.h"
 #include "format/keys.h"
+#include "fsck/fsck_index.h"
 #include "gc/control.h"
-#include "node/fsck_index.h"
 
 namespace deed {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/fsck_trace.h"
+#include "fsck/fsck_trace.h"
 
 #include <algorithm>
 #include <set>

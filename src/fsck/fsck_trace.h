@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "format/collector.pb.h"
-#include "node/fsck_context.h"
-#include "node/fsck_counts.h"
+#include "fsck/fsck_context.h"
+#include "fsck/fsck_counts.h"
 
 namespace deed {
 

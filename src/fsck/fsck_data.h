@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "node/fsck_context.h"
-#include "node/fsck_counts.h"
+#include "fsck/fsck_context.h"
+#include "fsck/fsck_counts.h"
 
 namespace deed {
 

@@ -1,0 +1,1 @@
+deed_add_layer(fsck deed_node)
