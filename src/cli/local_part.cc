@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
+#include <iterator>
 #include <system_error>
 
 #include "base/errors.h"
@@ -18,8 +19,9 @@ namespace fs = std::filesystem;
 namespace {
 
 // Throws fs::filesystem_error.
-Result<std::vector<FileInfo>> ListFiles(const fs::path& directory) {
-  std::vector<FileInfo> files;
+Result<LocalPart> ListFiles(const fs::path& directory) {
+  LocalPart part{.directory = directory};
+  std::vector<FileInfo>& files = part.files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
     const fs::file_type type = entry.symlink_status().type();
     if (type == fs::file_type::directory) {
@@ -36,9 +38,22 @@ Result<std::vector<FileInfo>> ListFiles(const fs::path& directory) {
     }
     files.push_back({entry.path().lexically_relative(directory), entry.file_size()});
     DEED_RETURN_IF_ERROR(ValidateFilePath(files.back().path));
+    part.modification_times[files.back().path] = entry.last_write_time();
   }
   std::ranges::sort(files, {}, &FileInfo::path);
-  return files;
+  return part;
+}
+
+Status CheckUnchanged(const LocalPart& part) {
+  DEED_ASSIGN_OR_RETURN(const LocalPart current, ScanDirectory(part.directory));
+  decltype(LocalPart::modification_times) differences;
+  std::ranges::set_symmetric_difference(part.modification_times, current.modification_times,
+                                        std::inserter(differences, differences.end()));
+  if (differences.empty()) {
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument, "{} changed during the upload",
+                   QuoteText((part.directory / differences.begin()->first).native()));
 }
 
 Status CreateParentDirectories(const fs::path& path) {
@@ -56,8 +71,7 @@ Status SyncPath(const fs::path& path, int (*sync_descriptor)(int)) {
 
 Result<LocalPart> ScanDirectory(const fs::path& directory) {
   try {
-    DEED_ASSIGN_OR_RETURN(std::vector<FileInfo> files, ListFiles(directory));
-    return LocalPart{directory, std::move(files)};
+    return ListFiles(directory);
   } catch (const fs::filesystem_error& error) {
     return MakeFileError("read", error.path1().empty() ? directory : error.path1(),
                          error.code().value());
@@ -87,7 +101,7 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
       return describe_change();
     }
   }
-  return {};
+  return CheckUnchanged(part);
 }
 
 DirectoryWriter::~DirectoryWriter() {

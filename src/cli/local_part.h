@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "cli/file_io.h"
@@ -14,13 +16,15 @@ namespace deed {
 
 struct LocalPart {
   std::filesystem::path directory;
-  std::vector<FileInfo> files;  // Sorted by path.
+  std::vector<FileInfo> files;                                                // Sorted by path.
+  std::map<std::string, std::filesystem::file_time_type> modification_times;  // By path.
 };
 
 // Lists the regular files under `directory`. A symbolic link or a special file is an error.
 Result<LocalPart> ScanDirectory(const std::filesystem::path& directory);
 
-// Passes the files to `sink`. Fails if the size of one has changed since the scan.
+// Passes the files to `sink`. Fails if a file was written, added or removed since the scan, because
+// the bytes may then mix two states of the directory.
 Status ReadLocalPart(const LocalPart& part, FileSink& sink);
 
 // Writes files into a hidden temporary directory, which becomes the output directory only in

@@ -1,0 +1,53 @@
+"""`deed publish` of a directory that changes during the upload commits nothing."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import DEED, TIMEOUT_S, create_environment, wait_until, write_directory
+
+
+def rewrite_file(directory):
+    with open(directory / "large", "r+b") as file:
+        file.write(b"new")
+
+
+def replace_with_link(directory):
+    (directory / "small").unlink()
+    (directory.parent / "outside").write_bytes(b"out")
+    (directory / "small").symlink_to(directory.parent / "outside")
+
+
+CHANGES = {
+    "rewritten": (rewrite_file, b"large"),
+    "linked": (replace_with_link, b"small"),
+    "added": (lambda directory: (directory / "added").touch(), b"added"),
+    "removed": (lambda directory: (directory / "small").unlink(), b"small"),
+}
+
+
+def is_open(pid, path):
+    with contextlib.suppress(FileNotFoundError):  # A descriptor may be closed meanwhile.
+        return any(link.readlink() == path for link in Path(f"/proc/{pid}/fd").iterdir())
+    return False
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_changed_directory_is_an_error(start_cluster, tmp_path, change):
+    apply_change, changed_name = CHANGES[change]
+    (node,) = start_cluster(1, "--in-memory").nodes
+    directory = write_directory(tmp_path.resolve() / "part", {"large": b"", "small": b"old"})
+    os.truncate(directory / "large", 64 << 20)
+    # The paused node reads nothing, so the upload blocks inside the large file.
+    node.send_signal(signal.SIGSTOP)
+    command = [DEED, "publish", "table", "part", directory, "--node", node.url]
+    with subprocess.Popen(command, env=create_environment(), stderr=subprocess.PIPE) as process:
+        wait_until(lambda: is_open(process.pid, directory / "large"))
+        apply_change(directory)
+        node.send_signal(signal.SIGCONT)
+        message = process.communicate(timeout=TIMEOUT_S)[1]
+    assert process.returncode == 2 and changed_name in message, message
+    assert node.list_names("table") == []
