@@ -146,8 +146,9 @@ Task<Status> HandleGetObjectTagging(const S3Call& call) {
 }
 
 Task<Status> HandleDeleteObject(const S3Call& call) {
-  if (call.FindHeader("If-Match")) {
-    co_return MakeS3Error(S3ErrorCode::kNotImplemented, "DELETE does not support If-Match");
+  if (call.FindHeader("If-Match") || call.FindHeader("If-None-Match") ||
+      call.FindHeader("If-Unmodified-Since")) {
+    co_return MakeS3Error(S3ErrorCode::kNotImplemented, "DELETE supports no condition header");
   }
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
                            co_await call.backend.DeleteObjects(call.request, {call.request.key}));

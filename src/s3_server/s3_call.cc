@@ -48,7 +48,7 @@ Result<uint64_t> S3Call::ParseNumberParameter(std::string_view name, uint64_t de
 Result<S3WriteCondition> S3Call::ParseWriteCondition() const {
   const std::optional<std::string_view> if_none_match = FindHeader("If-None-Match");
   const std::optional<std::string_view> if_match = FindHeader("If-Match");
-  if (if_none_match.value_or("*") != "*" || if_match == "*") {
+  if (if_none_match.value_or("*") != "*" || if_match == "*" || FindHeader("If-Unmodified-Since")) {
     return MakeS3Error(S3ErrorCode::kNotImplemented,
                        "a write supports only If-None-Match: * and If-Match with one ETag");
   }
@@ -90,8 +90,9 @@ Result<S3CopySource> S3Call::ParseCopySource() const {
       absl::StrSplit(absl::StripPrefix(path, "/"), absl::MaxSplits('/', 1));
   DEED_RETURN_IF_ERROR(ValidateName("the key of x-amz-copy-source", fields.second, kMaxS3KeyBytes));
   DEED_RETURN_IF_ERROR(backend.CheckBucket(fields.first));
+  const std::optional<std::string_view> if_match = FindHeader("x-amz-copy-source-if-match");
   return S3CopySource{fields.first, fields.second,
-                      FindHeader("x-amz-copy-source-if-match").transform(UnquoteEtag)};
+                      if_match == "*" ? std::nullopt : if_match.transform(UnquoteEtag)};
 }
 
 Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyOptions options,

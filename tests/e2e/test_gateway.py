@@ -328,3 +328,22 @@ def test_the_gateway_has_its_own_credentials(cluster, clients, tmp_path):
     path = tmp_path / "credentials"
     path.write_bytes(f"\ufeffid:{cluster.env['AWS_SECRET_ACCESS_KEY']}\r\n".encode())
     assert b"also the store's" in get_start_error(*loopback, "--s3-credentials-file", path)
+
+
+def test_list_buckets_omits_names_that_xml_cannot_hold(cluster, namespace):
+    for suffix in ("", "\x01", "\ufffe"):
+        cluster.nodes[0].publish(namespace + suffix, "part", {"f": b""}).expect(200)
+    response = BucketClient(cluster, cluster.nodes[0], "").request("GET").expect(200)
+    names = find_texts(response, "Buckets/Bucket/Name")
+    assert [name for name in names if name.startswith(namespace)] == [namespace]
+
+
+def test_no_write_condition_is_ignored(cluster, namespace):
+    client = BucketClient(cluster, cluster.nodes[0], namespace)
+    client.put("key", b"old")
+    unmodified = {"If-Unmodified-Since": "Mon, 01 Jan 2001 00:00:00 GMT"}
+    client.request("PUT", "key", b"new", unmodified).expect(501)
+    for condition in (unmodified, {"If-None-Match": "*"}):
+        client.request("DELETE", "key", headers=condition).expect(501)
+    client.copy(f"{namespace}/key", "copy", {"x-amz-copy-source-if-match": "*"}).expect(200)
+    assert client.get("copy") == b"old"
