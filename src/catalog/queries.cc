@@ -77,6 +77,19 @@ pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list)
   return reply;
 }
 
+// Without a receipt there are no digests, so only this detects an id that is reused for another
+// name or content. An operation without mutations is a wait or an abort, which asks about the id
+// alone.
+bool CanBind(const pb::Operation& operation, const pb::Part& part) {
+  const auto can_bind = [&](const pb::Mutation& mutation) {
+    const bool has_other_content = mutation.type() == pb::Mutation::PUT && mutation.has_content() &&
+                                   mutation.content().manifest_id() != part.content().manifest_id();
+    return mutation.type() == pb::Mutation::SNAPSHOT ||
+           (mutation.target_name() == part.name() && !has_other_content);
+  };
+  return operation.mutations().empty() || std::ranges::any_of(operation.mutations(), can_bind);
+}
+
 }  // namespace
 
 pb::Reply MakeReply(pb::Reply::Code code) {
@@ -100,8 +113,14 @@ Status GetReplyError(const pb::Reply& reply) {
   return {code == StatusCode::kOk ? StatusCode::kUnavailable : code, reply.error_message()};
 }
 
-pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id,
-                      std::optional<uint64_t> min_try_time_ms) {
+pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id) {
+  pb::Operation operation;
+  operation.set_operation_id(std::string(operation_id));
+  return FindOutcome(state, operation);
+}
+
+pb::Reply FindOutcome(const NamespaceState& state, const pb::Operation& operation) {
+  const std::string& operation_id = operation.operation_id();
   const OperationId id{CopyBytes<16>(operation_id)};
   pb::Reply reply = MakeReply(pb::Reply::OK);
   Result<std::optional<pb::Receipt>> found = state.receipts().Find(id);
@@ -113,13 +132,14 @@ pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id
     return reply;
   }
   const uint64_t timestamp_ms = id.GetTimestampMs();
-  if (std::min(timestamp_ms, min_try_time_ms.value_or(timestamp_ms)) >=
-      state.horizon().horizon_ms()) {
+  const uint64_t min_try_time_ms =
+      operation.has_min_try_time_ms() ? operation.min_try_time_ms() : timestamp_ms;
+  if (std::min(timestamp_ms, min_try_time_ms) >= state.horizon().horizon_ms()) {
     return MakeReply(pb::Reply::NO_RECEIPT);
   }
   // The receipt may have been dropped. A part that the operation bound still proves its commit.
   for (const auto& [name, part] : state.parts()) {
-    if (part->operation_id() == operation_id) {
+    if (part->operation_id() == operation_id && CanBind(operation, *part)) {
       pb::Receipt::BoundName& bound = *reply.mutable_receipt()->add_bound_names();
       bound.set_name(part->name());
       *bound.mutable_version() = part->version();

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string_view>
 
 #include "catalog/namespace_state.h"
@@ -18,8 +17,11 @@ pb::Reply MakeErrorReply(const Status& error);
 Status GetReplyError(const pb::Reply& reply);
 
 // Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT (S13, S14); FAILED for a corrupt receipt.
-pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id,
-                      std::optional<uint64_t> min_try_time_ms = {});
+pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id);
+
+// The same for a try of `operation`. Below the horizon, a live part proves the commit only if one
+// of the mutations can have bound it.
+pb::Reply FindOutcome(const NamespaceState& state, const pb::Operation& operation);
 
 // Answers a resolve, list or find_operation_id request. Versions that were replaced before
 // `min_removal_time_ms` are expired.

@@ -213,10 +213,7 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
         co_return MakeReply(pb::Reply::NOT_LEADER);
       }
       // S13, S16: the receipt comes first.
-      reply =
-          FindOutcome(home->state, operation.operation_id(),
-                      operation.has_min_try_time_ms() ? std::optional(operation.min_try_time_ms())
-                                                      : std::nullopt);
+      reply = FindOutcome(home->state, operation);
       if (is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
         // On a first try, that reply would mean that the operation was not executed.
         co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));
