@@ -15,6 +15,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxManifestBytesPerChange = size_t{2} << 20;
+constexpr size_t kMaxCopiedManifestBytes = size_t{128} << 20;
 
 struct Refusal {
   pb::Receipt::Refusal reason;
@@ -189,6 +190,12 @@ class Planner {
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
       return refusal;
     }
+    // The size of the request does not bound this: one large part can be cloned many times.
+    if (copied_bytes_ += source.content().ByteSizeLong(); copied_bytes_ > kMaxCopiedManifestBytes) {
+      return Refusal{pb::Receipt::INVALID_MANIFEST,
+                     fmt::format("the renamed and cloned manifests exceed the limit of {} bytes",
+                                 kMaxCopiedManifestBytes)};
+    }
     const AttributeList& attributes =
         mutation.replaces_attributes() ? mutation.attributes() : source.attributes();
     if (!mutation.has_upload() && mutation.remove_paths().empty()) {
@@ -327,6 +334,7 @@ class Planner {
   std::map<std::string, Draft> drafts_;
   pb::Receipt receipt_;
   std::vector<pb::Change> changes_;
+  size_t copied_bytes_ = 0;
 };
 
 }  // namespace

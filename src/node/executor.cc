@@ -1,6 +1,7 @@
 #include "node/executor.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <utility>
@@ -264,11 +265,20 @@ Task<Status> Executor::ReadCopiedParts(Preparation& preparation, const pb::Opera
                                        TimePoint deadline) {
   preparation.UnlockAll();
   std::vector<int> indexes;
+  // Mutations with one source share one read, so that its manifests are in memory only once.
+  std::map<std::pair<std::string_view, std::string_view>, int> first_indexes;
+  std::vector<std::pair<int, int>> repeated_indexes;
   for (int index = 0; index < operation.mutations_size(); ++index) {
     const std::string& source = operation.mutations(index).source_namespace();
     if (IsCopy(operation.mutations(index)) && !preparation.input.copied_parts.contains(index) &&
         !preparation.mutated_names.contains(source) && preparation.leader.Find(source) == nullptr) {
-      indexes.push_back(index);
+      const auto [first, is_new] =
+          first_indexes.try_emplace({source, operation.mutations(index).source_name()}, index);
+      if (is_new) {
+        indexes.push_back(index);
+      } else {
+        repeated_indexes.emplace_back(index, first->second);
+      }
     }
   }
   const auto read = [&](size_t position) -> Task<Status> {
@@ -289,7 +299,11 @@ Task<Status> Executor::ReadCopiedParts(Preparation& preparation, const pb::Opera
     }
     co_return Status();
   };
-  co_return co_await RunInParallel(context_.runtime, indexes.size(), 256, read);
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context_.runtime, indexes.size(), 256, read));
+  for (const auto& [index, first_index] : repeated_indexes) {
+    preparation.input.copied_parts[index] = preparation.input.copied_parts.at(first_index);
+  }
+  co_return Status();
 }
 
 // S12: locking in sorted order keeps two leaders from waiting for each other.

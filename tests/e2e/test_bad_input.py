@@ -147,3 +147,17 @@ def test_bad_transaction(node, namespace, template, status, expected_text):
     response = node.request("POST", "/v1/transactions", body)
     assert expected_text in response.expect(status).json["message"]
     node.request("DELETE", format_path(namespace, "uploads", upload_id)).expect(200)
+
+
+@pytest.mark.parametrize("target_node_index", [0, 1])
+def test_clones_of_a_large_manifest_are_bounded(start_cluster, target_node_index):
+    nodes = start_cluster(2, "--in-memory").nodes
+    nodes[0].publish("source", "large", {f"{i:01000}": b"" for i in range(1000)}).expect(200)
+    clone = {"type": "clone", "namespace": "source", "name": "large", "to_namespace": "target"}
+    clones = [clone | {"to_name": str(index)} for index in range(500)]
+    node = nodes[target_node_index]
+
+    outcome = node.commit(*clones).expect(412).json
+    assert outcome["reason"] == "invalid_manifest" and "134217728" in outcome["message"]
+    node.commit(*clones[: outcome["mutation_index"]]).expect(200)
+    assert 120 < len(node.list_names("target")) < 135
