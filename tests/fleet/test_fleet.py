@@ -13,7 +13,7 @@ from harness import BINARY_DIRECTORY
 
 SCRIPT_DIRECTORY = Path(__file__).parents[2] / "bench" / "fleet"
 HOST_COUNT = 3
-NODE_COUNT = 6
+TOTAL_NODES = 6
 
 
 def find_first_port():
@@ -21,7 +21,7 @@ def find_first_port():
     for _ in range(100):
         first_port = random.randrange(20_000, 30_000)
         try:
-            for port in range(first_port, first_port + 2 * (HOST_COUNT + NODE_COUNT)):
+            for port in range(first_port, first_port + 2 * (HOST_COUNT + TOTAL_NODES)):
                 socket.create_server(("127.0.0.1", port)).close()
         except OSError:
             continue
@@ -37,7 +37,7 @@ def run_fleet(tmp_path, *arguments):
         BINARY_DIRECTORY,
     ]
     command += ["--hosts", ",".join(["127.0.0.1"] * HOST_COUNT), "--run-name", "test"]
-    command += ["--first-port", str(find_first_port()), "--nodes", str(NODE_COUNT)]
+    command += ["--first-port", str(find_first_port()), "--nodes", str(TOTAL_NODES)]
     command += ["--warmup", "1", "--duration", "6", "--event-start", "3", *arguments]
     command += ["--bench-arguments=--rate 120"]
     directories = [tmp_path / str(index) for index in range(HOST_COUNT)]
