@@ -130,10 +130,8 @@ Result<std::optional<pb::Receipt>> ReceiptTable::FindExactId(const OperationId& 
   if (const auto entry = recent_.find(id); entry != recent_.end()) {
     return std::optional(DecodeReceipt(entry->second));
   }
-  if (greatest_run_id_ < id) {
-    return std::optional<pb::Receipt>();
-  }
-  for (const RunPointer& run : runs_) {
+  for (size_t count = runs_.size(); count > 0 && !(greatest_ids_[count - 1] < id); --count) {
+    const RunPointer& run = runs_[count - 1];
     if (GetLastId(*run) < id || id < GetId(*run, 0)) {
       continue;
     }
@@ -160,7 +158,10 @@ void ReceiptTable::DropBefore(uint64_t horizon_ms) {
       RemoveFromKeyIndex(GetId(*run, index));
     }
   }
-  std::erase_if(runs_, is_dropped);
+  // Each remaining run keeps its bound or gets that of a later run.
+  greatest_ids_.erase(
+      greatest_ids_.begin(),
+      greatest_ids_.begin() + static_cast<ptrdiff_t>(std::erase_if(runs_, is_dropped)));
 }
 
 // A key has a second receipt only if it was used again after the horizon had passed the first.
@@ -219,6 +220,7 @@ void ReceiptTable::CompressOldest() {
 
 void ReceiptTable::AddRun(pb::ReceiptRun run) {
   greatest_run_id_ = std::max(greatest_run_id_, GetLastId(run));
+  greatest_ids_.push_back(greatest_run_id_);
   runs_.push_back(std::make_shared<pb::ReceiptRun>(std::move(run)));
 }
 

@@ -51,6 +51,8 @@ class ReceiptTable {
 
   absl::btree_map<OperationId, std::string> recent_;
   std::vector<RunPointer> runs_;
+  // By run: no id in it or in an earlier run is greater. So a recent id needs only the last runs.
+  std::vector<OperationId> greatest_ids_;
   OperationId greatest_run_id_;
   absl::btree_map<uint64_t, OperationId> derived_ids_;  // By the digest of their key.
 };

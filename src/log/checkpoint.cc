@@ -71,7 +71,7 @@ class DeltaWriter {
   Cord list_;
 };
 
-void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
+void AddTerms(CheckpointInput& input, const pb::SegmentList& list, BuiltCheckpoint& checkpoint) {
   std::map<TermKey, TermState> terms;
   for (TermState& term : *input.previous.mutable_terms()) {
     TermKey key(term.namespace_name(), term.term());
@@ -95,18 +95,18 @@ void AddTerms(CheckpointInput& input, BuiltCheckpoint& checkpoint) {
       AddSection(delta.Finish(), *terms[key].mutable_deltas(), checkpoint);
     }
   };
-  for (const SegmentPointer& segment : input.segments) {
-    for (const pb::Change& change : segment->changes()) {
+  for (const pb::Segment& segment : list.segments()) {
+    for (const pb::Change& change : segment.changes()) {
       const TermKey key(change.namespace_name(), change.term());
       DEED_CHECK(terms.contains(key));
       if (change.is_release()) {
         terms[key].set_is_released(true);
       }
       if (!input.snapshots.contains(key)) {
-        deltas[key].AddChange(segment->slot(), change);
+        deltas[key].AddChange(segment.slot(), change);
       }
     }
-    if (segment->is_continued()) {
+    if (segment.is_continued()) {
       add_delta_sections();  // Bounds the size of a section.
     }
   }
@@ -147,14 +147,19 @@ BuiltCheckpoint BuildCheckpoint(CheckpointInput input) {
   checkpoint.metadata.set_log_id(input.log.value);
   checkpoint.metadata.set_number(input.previous.number() + 1);
   checkpoint.metadata.set_position(input.previous.position() + input.segments.size());
-  AddTerms(input, checkpoint);
+  google::protobuf::Arena arena;
+  pb::SegmentList& list = *google::protobuf::Arena::CreateMessage<pb::SegmentList>(&arena);
+  for (const std::string& bytes : input.segments) {
+    DEED_CHECK(list.add_segments()->ParseFromString(bytes));
+  }
+  AddTerms(input, list, checkpoint);
 
   ReferenceDeltas references;
   ReferenceDeltas holds;
   holds.AddAll(input.previous.open_holds());
-  for (const SegmentPointer& segment : input.segments) {
-    references.AddSegment(*segment);
-    holds.AddAll(segment->hold_deltas());
+  for (const pb::Segment& segment : list.segments()) {
+    references.AddSegment(segment);
+    holds.AddAll(segment.hold_deltas());
   }
   AddRetained(input, checkpoint, references);
   for (const auto& [object_id, delta] : references.entries()) {

@@ -25,8 +25,8 @@ using SnapshotEncoder = std::move_only_function<std::vector<Cord>()>;
 struct CheckpointInput {
   LogId log;
   pb::Checkpoint previous;
-  // All segments from the position of `previous` on.
-  std::vector<SegmentPointer> segments;
+  // All segments from the position of `previous` on, serialized.
+  std::vector<std::string> segments;
   // The states after `segments`. Required for each term that `previous` lacks.
   std::map<TermKey, SnapshotEncoder> snapshots;
   // Terms that no binding lists any more (S11).

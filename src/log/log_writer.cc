@@ -1,9 +1,11 @@
 #include "log/log_writer.h"
 
+#include <limits>
 #include <utility>
 
 #include "attempt/resolver.h"
 #include "base/errors.h"
+#include "format/wire.h"
 
 namespace deed {
 
@@ -24,7 +26,7 @@ uint64_t LogWriter::Append(Record record, ChangeVisitor visit) {
 
 void LogWriter::BeginRecord(Cord payload) {
   DEED_CHECK(!is_ended_ && !open_record_);
-  open_record_ = {.payload_object = GetSegmentId(open_batch_.segment->slot()),
+  open_record_ = {.payload_object = GetSegmentId(open_batch_.segment.slot()),
                   .payload_offset = open_batch_.payload.size()};
   open_batch_.total_bytes += payload.size();
   unproven_bytes_ += payload.size();
@@ -41,17 +43,17 @@ void LogWriter::AppendChange(pb::Change change, ChangeVisitor visit) {
     }
   }
   if (std::exchange(open_record_->has_change, true) &&
-      open_batch_.metadata_bytes >= options_.max_segment_metadata_bytes) {
+      open_batch_.metadata.size() >= options_.max_segment_metadata_bytes) {
     pool_.runtime.Count<"log.continued_segments">();
-    open_batch_.segment->set_is_continued(true);
+    open_batch_.segment.set_is_continued(true);
     CloseBatch();
   }
-  visit(change, open_batch_.segment->slot());
-  const size_t change_bytes = change.ByteSizeLong();
-  open_batch_.metadata_bytes += change_bytes;
+  visit(change, open_batch_.segment.slot());
+  const size_t change_offset = open_batch_.metadata.size();
+  AppendField(pb::Segment::kChangesFieldNumber, change, open_batch_.metadata);
+  const size_t change_bytes = open_batch_.metadata.size() - change_offset;
   open_batch_.total_bytes += change_bytes;
   unproven_bytes_ += change_bytes;
-  open_batch_.segment->mutable_changes()->Add(std::move(change));
 }
 
 uint64_t LogWriter::EndRecord() {
@@ -69,22 +71,22 @@ uint64_t LogWriter::EndRecord() {
 }
 
 void LogWriter::AppendHoldDelta(pb::ReferenceDelta delta) {
-  open_batch_.segment->mutable_hold_deltas()->Add(std::move(delta));
+  open_batch_.segment.mutable_hold_deltas()->Add(std::move(delta));
 }
 
 uint64_t LogWriter::GetAppendedPosition() const {
-  return open_batch_.segment->slot().sequence() + (IsOpenBatchEmpty() ? 0 : 1);
+  return open_batch_.segment.slot().sequence() + (IsOpenBatchEmpty() ? 0 : 1);
 }
 
 Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
-  if (position > open_batch_.segment->slot().sequence() && !std::exchange(is_flush_needed_, true)) {
+  if (position > open_batch_.segment.slot().sequence() && !std::exchange(is_flush_needed_, true)) {
     flusher_wakeup_.NotifyAll();
   }
   while (effective_position_ < position) {
     if (is_ended_) {
       co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", log_.ToString());
     }
-    if (!co_await progress_.Wait(deadline)) {
+    if (!co_await waiters_[position].Wait(deadline)) {
       co_return MakeError(StatusCode::kUnavailable, "the write of {} is not proven yet",
                           ObjectId::ForSegment(log_, proven_position_).ToKey());
     }
@@ -92,7 +94,7 @@ Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
   co_return Status();
 }
 
-std::vector<SegmentPointer> LogWriter::TakeSegments() {
+std::vector<std::string> LogWriter::TakeSegments() {
   DEED_CHECK(!open_record_);
   if (!IsOpenBatchEmpty()) {
     CloseBatch();
@@ -104,7 +106,7 @@ std::vector<SegmentPointer> LogWriter::TakeSegments() {
 void LogWriter::End() {
   is_ended_ = true;
   flusher_wakeup_.NotifyAll();
-  progress_.NotifyAll();
+  NotifyWaiters(std::numeric_limits<uint64_t>::max());
   ended_.NotifyAll();
 }
 
@@ -126,25 +128,33 @@ Duration LogWriter::GetStallDuration() const {
 void LogWriter::OpenBatch(uint64_t sequence) {
   open_batch_ = {};
   is_flush_needed_ = false;
-  pb::Slot& slot = *open_batch_.segment->mutable_slot();
+  pb::Slot& slot = *open_batch_.segment.mutable_slot();
   slot.set_log_id(log_.value);
   slot.set_sequence(sequence);
   slot.set_attempt_id(std::string(ViewBytes(pool_.CreateAttemptId().bytes)));
 }
 
 void LogWriter::CloseBatch() {
-  pb::Segment& segment = *open_batch_.segment;
+  pb::Segment& segment = open_batch_.segment;
   segment.set_proven_position(proven_position_);
   segment.set_payload_size(open_batch_.payload.size());
-  untaken_segments_.push_back(open_batch_.segment);
-  untaken_metadata_bytes_ += open_batch_.metadata_bytes;
-  closed_batches_.push_back(std::move(open_batch_));
-  OpenBatch(segment.slot().sequence() + 1);
+  // Concatenated protobuf messages parse as their union.
+  segment.AppendToString(&open_batch_.metadata);
+  untaken_segments_.push_back(open_batch_.metadata);
+  untaken_metadata_bytes_ += open_batch_.metadata.size();
+  OpenBatch(closed_batches_.emplace_back(std::move(open_batch_)).segment.slot().sequence() + 1);
   flusher_wakeup_.NotifyAll();
 }
 
+void LogWriter::NotifyWaiters(uint64_t max_position) {
+  while (!waiters_.empty() && waiters_.begin()->first <= max_position) {
+    waiters_.begin()->second.NotifyAll();
+    waiters_.erase(waiters_.begin());
+  }
+}
+
 bool LogWriter::IsOpenBatchEmpty() const {
-  return open_batch_.segment->changes().empty() && open_batch_.segment->hold_deltas().empty();
+  return open_batch_.metadata.empty() && open_batch_.segment.hold_deltas().empty();
 }
 
 TimePoint LogWriter::GetNextSendTime() const {
@@ -191,11 +201,11 @@ Task<> LogWriter::RunFlusher() {
 }
 
 Task<> LogWriter::WriteBatch(Batch& batch) {
-  const pb::Slot& slot = batch.segment->slot();
-  Attempt attempt = Attempt::Create(
-      GetSegmentId(slot).ToKey(),
-      {ObjectKind::kSegment, batch.segment->SerializeAsString(), std::move(batch.payload)},
-      {CopyBytes<16>(slot.attempt_id())});
+  const pb::Slot& slot = batch.segment.slot();
+  Attempt attempt =
+      Attempt::Create(GetSegmentId(slot).ToKey(),
+                      {ObjectKind::kSegment, std::move(batch.metadata), std::move(batch.payload)},
+                      {CopyBytes<16>(slot.attempt_id())});
   attempt.hedges_early = options_.hedges_early;
   pool_.runtime.Count<"log.segments">();
   if (!co_await ResolveAttemptToEnd(pool_, std::move(attempt))) {
@@ -207,9 +217,9 @@ Task<> LogWriter::WriteBatch(Batch& batch) {
   while (!closed_batches_.empty() && closed_batches_.front().is_proven) {
     unproven_bytes_ -= closed_batches_.front().total_bytes;
     ++proven_position_;
-    if (!closed_batches_.front().segment->is_continued()) {
+    if (!closed_batches_.front().segment.is_continued()) {
       effective_position_ = proven_position_;
-      progress_.NotifyAll();
+      NotifyWaiters(effective_position_);
     }
     closed_batches_.pop_front();
   }

@@ -4,8 +4,9 @@
 
 #include <cstdint>
 #include <deque>
-#include <memory>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "attempt/pool_access.h"
@@ -52,8 +53,8 @@ class LogWriter {
   // about the records in those slots (S9).
   Task<Status> WaitUntilProven(uint64_t position, TimePoint deadline);
 
-  // Closes the open batch, and returns the segments closed since the previous call.
-  std::vector<SegmentPointer> TakeSegments();
+  // Closes the open batch, and returns the serialized segments closed since the previous call.
+  std::vector<std::string> TakeSegments();
 
   // Stops all writes, because the log is fenced or sealed.
   void End();
@@ -73,9 +74,11 @@ class LogWriter {
 
  private:
   struct Batch {
-    std::shared_ptr<pb::Segment> segment = std::make_shared<pb::Segment>();
+    pb::Segment segment;  // Without its changes.
+    // The changes, and once the batch is closed the whole segment. A change is serialized and freed
+    // while it is in the CPU's cache.
+    std::string metadata;
     Cord payload;
-    size_t metadata_bytes = 0;
     size_t total_bytes = 0;
     size_t record_count = 0;
     TimePoint send_time;
@@ -90,6 +93,7 @@ class LogWriter {
 
   void OpenBatch(uint64_t sequence);
   void CloseBatch();
+  void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
   TimePoint GetNextSendTime() const;
   Task<> RunFlusher();
@@ -111,12 +115,12 @@ class LogWriter {
   uint64_t sent_position_ = 0;
   size_t unproven_bytes_ = 0;
   TimePoint last_send_time_;
-  std::vector<SegmentPointer> untaken_segments_;
+  std::vector<std::string> untaken_segments_;
   size_t untaken_metadata_bytes_ = 0;
   bool is_ended_ = false;
 
   Condition flusher_wakeup_;
-  Condition progress_;
+  std::map<uint64_t, Condition> waiters_;  // By the position that they wait for.
   Condition ended_;
   TaskScope tasks_;
 };

@@ -11,6 +11,7 @@ namespace deed {
 namespace {
 
 constexpr Duration kBindingTimeout = 5s;
+constexpr size_t kTypicalChangeBytes = 512;
 
 SnapshotEncoder CaptureSnapshot(const NamespaceState& state) {
   return [snapshot = state.TakeSnapshot()] { return snapshot.Encode(); };
@@ -90,8 +91,8 @@ Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
   for (const auto& [name, led] : leader_.namespaces()) {
     part_count += input.snapshots.contains({name, led->term}) ? led->state.parts().size() : 0;
   }
-  for (const SegmentPointer& segment : input.segments) {
-    part_count += segment->changes_size();
+  for (const std::string& segment : input.segments) {
+    part_count += segment.size() / kTypicalChangeBytes;
   }
   BuiltCheckpoint checkpoint;
   if (part_count < context_.tuning.min_offloaded_part_count) {

@@ -25,7 +25,10 @@ SegmentPointer MakeSegment(uint64_t sequence, const std::string& namespace_name,
 pb::Checkpoint BuildNext(const pb::Checkpoint& previous, std::vector<SegmentPointer> segments,
                          const std::vector<std::string>& snapshot_names,
                          std::set<TermKey> dropped_terms = {}) {
-  CheckpointInput input{kLog, previous, std::move(segments), {}, std::move(dropped_terms)};
+  CheckpointInput input{kLog, previous, {}, {}, std::move(dropped_terms)};
+  for (const SegmentPointer& segment : segments) {
+    input.segments.push_back(segment->SerializeAsString());
+  }
   for (const std::string& name : snapshot_names) {
     input.snapshots[{name, 1}] = [] { return std::vector<Cord>{Cord("state")}; };
   }
