@@ -15,8 +15,6 @@ namespace {
 constexpr Duration kMinReleaseDelay = 5ms;
 constexpr Duration kBindingReadTimeout = 1s;
 
-size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
-
 // Returns the position of the last appended record that changed what `request` reads.
 uint64_t GetLastEditPosition(const LedNamespace& led, const pb::Request& request) {
   if (!request.has_resolve()) {
@@ -102,6 +100,7 @@ Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
 void Leader::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
   LedNamespace& led = *namespaces_.at(change.namespace_name());
   DEED_CHECK(led.term == change.term());
+  led.recent_removals.Add(change, led.state);
   DEED_CHECK(led.state.Apply(change, slot).ok());
   led.appended_position = slot.sequence() + 1;
   if (change_observer_) {
@@ -129,6 +128,14 @@ Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& reques
   pb::Reply reply = AnswerQuery(led->state, request, context_.GetMinRemovalTimeMs());
   if (request.has_find_operation_id()) {
     co_return co_await ProveOutcome(led, std::move(reply), deadline);
+  }
+  if (const PartPointer part =
+          reply.has_removal_slot()
+              ? led->recent_removals.Find(request.resolve().name(), request.resolve().version())
+              : nullptr) {
+    context_.runtime.Count<"node.recent_removals_read">();
+    reply.clear_removal_slot();
+    *reply.add_parts() = *part;
   }
   const uint64_t position = GetLastEditPosition(*led, request);
   Status status = co_await head_.ProveOpen(deadline);

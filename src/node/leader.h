@@ -15,6 +15,7 @@
 #include "log/head_monitor.h"
 #include "log/log_writer.h"
 #include "node/node_context.h"
+#include "node/recent_removals.h"
 
 namespace deed {
 
@@ -31,6 +32,7 @@ struct LedNamespace {
   NamespaceState state;
   std::deque<UnprovenEdit> unproven_edits;
   uint64_t appended_position = 0;
+  RecentRemovals recent_removals;
 
   // Transactions that wait for other namespaces defer a release (S12).
   int lock_count = 0;
