@@ -10,10 +10,21 @@ constexpr size_t kMaxConnectionCount = 16'384;
 constexpr size_t kMaxHandlerCount = 65'536;
 // Requests of one fragment are exempt, so that a busy node still answers pings.
 constexpr size_t kMaxRunningRequestBytes = 4 * kMaxPeerMessageBytes;
+// While the owner's thread is this far behind, requests wait in the senders' queues.
+constexpr size_t kMaxPostedBytes = size_t{32} << 20;
+constexpr size_t kPostOverheadBytes = 4096;
+constexpr Duration kPostedBytesPollInterval = 5ms;
 
 }  // namespace
 
 struct PeerServer::Connection {
+  void SendReply(const PeerMessage& reply) {
+    if (!writer.Enqueue(reply) &&
+        !writer.Enqueue({PeerMessageType::kOverloaded, reply.call_id, {}})) {
+      close_reason.Set({StatusCode::kOverloaded, "the peer does not read its replies"});
+    }
+  }
+
   PeerWriter writer;
   Future<Status> close_reason;
 };
@@ -33,11 +44,12 @@ class PeerServer::PendingReply {
 
   ~PendingReply() {
     server_.running_request_bytes_ -= request_bytes_;
-    const std::shared_ptr<Connection> connection = connection_.lock();
-    if (connection != nullptr && !connection->writer.Enqueue(message_) &&
-        !connection->writer.Enqueue({PeerMessageType::kOverloaded, message_.call_id, {}})) {
-      connection->close_reason.Set({StatusCode::kOverloaded, "the peer does not read its replies"});
-    }
+    server_.io_loop_.Post(
+        [weak_connection = std::move(connection_), message = std::move(message_)] {
+          if (const std::shared_ptr<Connection> connection = weak_connection.lock()) {
+            connection->SendReply(message);
+          }
+        });
   }
 
   void Set(PeerMessageType type, Cord payload = {}) {
@@ -52,9 +64,27 @@ class PeerServer::PendingReply {
   PeerMessage message_;
 };
 
-PeerServer::PeerServer(EventLoop& loop, PeerHandshake& handshake, Listener listener)
-    : loop_(loop), handshake_(handshake), handlers_(loop), connections_(loop) {
-  connections_.Spawn(AcceptConnections(std::move(listener)));
+PeerServer::PeerServer(EventLoop& owner_loop, std::string secret)
+    : owner_loop_(owner_loop),
+      handlers_(owner_loop),
+      handshake_(io_loop_, std::move(secret)),
+      connections_(io_loop_) {}
+
+void PeerServer::Close() {
+  io_loop_.RunBlocking([this]() -> Task<> {
+    connections_.CancelAll();
+    co_return;
+  });
+  SetHandler(nullptr);
+}
+
+Result<PeerServer::BoundAddress> PeerServer::Listen(const std::string& listen_address) {
+  return io_loop_.RunBlocking([&]() -> Task<Result<BoundAddress>> {
+    DEED_CO_ASSIGN_OR_RETURN(Listener listener, Listener::Bind(io_loop_, listen_address));
+    const BoundAddress bound{listener.GetAddress(), listener.IsWildcard()};
+    connections_.Spawn(AcceptConnections(std::move(listener)));
+    co_return bound;
+  });
 }
 
 void PeerServer::SetHandler(PeerTransport::Handler handler) {
@@ -64,17 +94,18 @@ void PeerServer::SetHandler(PeerTransport::Handler handler) {
 
 Task<> PeerServer::AcceptConnections(Listener listener) {
   while (co_await connections_.Join(kMaxConnectionCount)) {
-    connections_.Spawn(ServeConnection(co_await listener.Accept(loop_)));
+    connections_.Spawn(ServeConnection(co_await listener.Accept(io_loop_)));
   }
 }
 
 Task<> PeerServer::ServeConnection(Tcp::socket socket) {
-  Stream stream(loop_, std::move(socket));
+  Stream stream(io_loop_, std::move(socket));
   if (!(co_await handshake_.Run(stream, TlsRole::kServer)).ok()) {
+    owner_loop_.Post([&loop = owner_loop_] { loop.Count<"net.peer_handshake_failed">(); });
     co_return;
   }
   const auto connection = std::make_shared<Connection>();
-  TaskScope scope(loop_);
+  TaskScope scope(io_loop_);
   scope.Spawn(SetFuture(connection->writer.Run(stream), connection->close_reason));
   scope.Spawn(SetFuture(ReadRequests(stream, connection), connection->close_reason));
   co_await connection->close_reason.Wait();
@@ -87,15 +118,30 @@ Task<Status> PeerServer::ReadRequests(Stream& stream, std::shared_ptr<Connection
     if (request.type != PeerMessageType::kRequest) {
       co_return MakeError(StatusCode::kUnavailable, "peer message is not a request");
     }
-    auto reply = std::make_unique<PendingReply>(*this, connection, request);
-    const bool is_large = request.payload.size() > kPeerFragmentBytes;
-    if (handlers_.size() >= kMaxHandlerCount ||
-        (is_large && running_request_bytes_ > kMaxRunningRequestBytes)) {
-      loop_.Count<"net.peer_request_rejected">();
-      reply->Set(PeerMessageType::kOverloaded);
-    } else if (handler_) {
-      handlers_.Spawn(RunHandler(std::move(request.payload), std::move(reply)));
+    posted_bytes_ += request.payload.size() + kPostOverheadBytes;
+    owner_loop_.Post([this, lifetime = std::weak_ptr(lifetime_),
+                      weak_connection = std::weak_ptr(connection),
+                      request = std::move(request)]() mutable {
+      if (!lifetime.expired()) {
+        StartHandler(std::move(weak_connection), std::move(request));
+      }
+    });
+    while (posted_bytes_ > kMaxPostedBytes) {
+      co_await Sleep(io_loop_, kPostedBytesPollInterval);
     }
+  }
+}
+
+void PeerServer::StartHandler(std::weak_ptr<Connection> connection, PeerMessage request) {
+  posted_bytes_ -= request.payload.size() + kPostOverheadBytes;
+  auto reply = std::make_unique<PendingReply>(*this, std::move(connection), request);
+  const bool is_large = request.payload.size() > kPeerFragmentBytes;
+  if (handlers_.size() >= kMaxHandlerCount ||
+      (is_large && running_request_bytes_ > kMaxRunningRequestBytes)) {
+    owner_loop_.Count<"net.peer_request_rejected">();
+    reply->Set(PeerMessageType::kOverloaded);
+  } else if (handler_) {
+    handlers_.Spawn(RunHandler(std::move(request.payload), std::move(reply)));
   }
 }
 

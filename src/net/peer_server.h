@@ -1,7 +1,9 @@
 // Internal to the net layer: the side of the peer transport that serves calls.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <string>
 
 #include "net/listener.h"
 #include "net/peer_channel.h"
@@ -11,9 +13,24 @@
 
 namespace deed {
 
+// Handlers run on the owner's loop. The connections have a thread of their own, because their TLS
+// and system calls would take a large share of a busy leader's thread (journal/fleet-scale.md).
+// Create, use and destroy the server on the owner's thread.
 class PeerServer {
  public:
-  PeerServer(EventLoop& loop, PeerHandshake& handshake, Listener listener);
+  PeerServer(EventLoop& owner_loop, std::string secret);
+  ~PeerServer() { Close(); }
+
+  struct BoundAddress {
+    HostPort address;
+    bool is_wildcard = false;
+  };
+
+  // Call it once.
+  Result<BoundAddress> Listen(const std::string& listen_address);
+
+  // Closes the listener and the connections, and cancels the handlers.
+  void Close();
 
   // See PeerTransport::SetHandler.
   void SetHandler(PeerTransport::Handler handler);
@@ -22,17 +39,26 @@ class PeerServer {
   struct Connection;
   class PendingReply;
 
+  // On the I/O thread.
   Task<> AcceptConnections(Listener listener);
   Task<> ServeConnection(Tcp::socket socket);
   Task<Status> ReadRequests(Stream& stream, std::shared_ptr<Connection> connection);
+
+  // On the owner's thread.
+  void StartHandler(std::weak_ptr<Connection> connection, PeerMessage request);
   Task<> RunHandler(Cord request, std::unique_ptr<PendingReply> reply);
 
-  EventLoop& loop_;
-  PeerHandshake& handshake_;
+  EventLoop& owner_loop_;
+  // Expires with the server, for the functions that are still posted to `owner_loop_`.
+  const std::shared_ptr<const bool> lifetime_ = std::make_shared<bool>();
   PeerTransport::Handler handler_;
   size_t running_request_bytes_ = 0;
   // Apart from the connections, because a handler outlives a closed connection.
   TaskScope handlers_;
+  std::atomic<size_t> posted_bytes_ = 0;
+
+  EventLoop io_loop_;
+  PeerHandshake handshake_;
   TaskScope connections_;
 };
 

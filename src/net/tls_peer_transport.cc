@@ -48,20 +48,35 @@ Task<Status> ReadReplies(Stream& stream, OutgoingCalls& calls) {
   }
 }
 
+Result<std::string> GetAdvertiseAddress(const std::string& option,
+                                        const PeerServer::BoundAddress& bound) {
+  HostPort address = bound.address;
+  if (!option.empty()) {
+    DEED_ASSIGN_OR_RETURN(const HostPort advertised, ParseHostPort(option, 0));
+    address = {advertised.host, advertised.port != 0 ? advertised.port : address.port};
+  } else if (bound.is_wildcard) {
+    address.host = boost::asio::ip::host_name();
+  }
+  return FormatHostPort(address);
+}
+
 class TlsPeerTransport final : public PeerTransport {
  public:
-  TlsPeerTransport(EventLoop& loop, std::string secret, std::string address, Listener listener)
-      : loop_(loop),
-        address_(std::move(address)),
-        handshake_(loop, std::move(secret)),
-        server_(loop, handshake_, std::move(listener)),
-        connections_(loop) {}
+  TlsPeerTransport(EventLoop& loop, const std::string& secret)
+      : loop_(loop), handshake_(loop, secret), server_(loop, secret), connections_(loop) {}
 
   ~TlsPeerTransport() override {
-    server_.SetHandler(nullptr);  // Handlers may have calls in flight.
+    server_.Close();  // Handlers may have calls in flight.
     for (const auto& [address, calls] : calls_by_address_) {
       calls->FailAll({StatusCode::kUnavailable, "the transport was destroyed"});
     }
+  }
+
+  Status Listen(const TlsPeerOptions& options) {
+    DEED_ASSIGN_OR_RETURN(const PeerServer::BoundAddress bound,
+                          server_.Listen(options.listen_address));
+    DEED_ASSIGN_OR_RETURN(address_, GetAdvertiseAddress(options.advertise_address, bound));
+    return {};
   }
 
   const std::string& GetAddress() const override { return address_; }
@@ -133,30 +148,17 @@ class TlsPeerTransport final : public PeerTransport {
   TaskScope connections_;
 };
 
-Result<std::string> GetAdvertiseAddress(const std::string& option, const Listener& listener) {
-  HostPort address = listener.GetAddress();
-  if (!option.empty()) {
-    DEED_ASSIGN_OR_RETURN(const HostPort advertised, ParseHostPort(option, 0));
-    address = {advertised.host, advertised.port != 0 ? advertised.port : address.port};
-  } else if (listener.IsWildcard()) {
-    address.host = boost::asio::ip::host_name();
-  }
-  return FormatHostPort(address);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<PeerTransport>> CreateTlsPeerTransport(EventLoop& loop,
-                                                              TlsPeerOptions options) {
+                                                              const TlsPeerOptions& options) {
   if (options.secret.size() != kPeerSecretBytes) {
     return MakeError(StatusCode::kInvalidArgument, "peer secret has {} bytes, expected {}",
                      options.secret.size(), kPeerSecretBytes);
   }
-  DEED_ASSIGN_OR_RETURN(Listener listener, Listener::Bind(loop, options.listen_address));
-  DEED_ASSIGN_OR_RETURN(std::string address,
-                        GetAdvertiseAddress(options.advertise_address, listener));
-  return std::unique_ptr<PeerTransport>(std::make_unique<TlsPeerTransport>(
-      loop, std::move(options.secret), std::move(address), std::move(listener)));
+  auto transport = std::make_unique<TlsPeerTransport>(loop, options.secret);
+  DEED_RETURN_IF_ERROR(transport->Listen(options));
+  return std::unique_ptr<PeerTransport>(std::move(transport));
 }
 
 }  // namespace deed

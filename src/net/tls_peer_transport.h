@@ -18,6 +18,6 @@ struct TlsPeerOptions {
 // Returns a transport that multiplexes calls over one TLS 1.3 connection per peer. Both sides
 // authenticate with the pre-shared key. Create, use and destroy it on the thread of `loop`.
 Result<std::unique_ptr<PeerTransport>> CreateTlsPeerTransport(EventLoop& loop,
-                                                              TlsPeerOptions options);
+                                                              const TlsPeerOptions& options);
 
 }  // namespace deed
