@@ -13,6 +13,7 @@ endfunction()
 function(deed_link_allocator target)
   if(NOT DEED_SANITIZERS)
     target_link_libraries(${target} PRIVATE mimalloc)
+    target_sources(${target} PRIVATE ${PROJECT_SOURCE_DIR}/cmake/allocator_options.cc)
   endif()
 endfunction()
 
