@@ -12,6 +12,20 @@ TEST(InlineLimitTest, FallsWithTheSquareOfTheBacklog) {
   EXPECT_EQ(GetInlineLimit(tuning, 256 << 20), tuning.min_inline_limit_bytes);
 }
 
+TEST(RecentRemovalsTest, ReadOfAJustReplacedVersionReadsNoSegment) {
+  sim::Cluster cluster;
+  sim::SimNode& node = cluster.StartNode("leader");
+  const std::string version = Publish(node, "table", "part", "old").parts.at(0).version;
+  EXPECT_THAT(Commit(node, {{Remove{"table", "part"}}}), IsCommitted());
+  EXPECT_EQ(node.Run(node.Fetch({"table", "part", version}))->at("data.bin"), "old");
+  EXPECT_EQ(cluster.GetCounters()["node.replaced_versions_read"], 0);
+
+  cluster.scheduler().RunFor(10s);
+  EXPECT_THAT(Publish(node, "table", "other"), IsCommitted());
+  EXPECT_EQ(node.Run(node.Fetch({"table", "part", version}))->at("data.bin"), "old");
+  EXPECT_EQ(cluster.GetCounters()["node.replaced_versions_read"], 1);
+}
+
 // Any unproven record counts as a backlog, and the leader always has one.
 class BacklogTest : public ::testing::Test {
  public:
