@@ -57,12 +57,11 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
       !status.ok()) {
     co_return MakeUnresolvedOutcome(id, home, status);
   }
-  if (const size_t size = operation.ByteSizeLong() + submission.request.payload.size();
-      size > kMaxRequestBytes) {
-    co_return MakeError(StatusCode::kTooLarge,
-                        "the manifests and small files of the transaction have {} bytes; the limit "
-                        "is {}",
-                        size, kMaxRequestBytes);
+  if (operation.ByteSizeLong() + submission.request.payload.size() > kMaxRequestBytes) {
+    co_return MakeError(
+        StatusCode::kTooLarge,
+        "the manifests and small files of the transaction exceed the limit of {} bytes",
+        kMaxRequestBytes);
   }
   while (true) {
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
@@ -94,7 +93,10 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
 Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
                                       TimePoint deadline) {
   pb::Operation& operation = *submission.request.message.mutable_execute();
-  for (int index = 0; index < operation.mutations_size(); ++index) {
+  // One upload can be named many times, so stop copying once Submit is certain to reject the size.
+  size_t manifest_bytes = 0;
+  for (int index = 0; index < operation.mutations_size() && manifest_bytes <= kMaxRequestBytes;
+       ++index) {
     if (uploads[index] == nullptr) {
       continue;
     }
@@ -102,6 +104,7 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
     DEED_CO_ASSIGN_OR_RETURN(const StagedContent* staged,
                              co_await uploads[index]->WaitForContent(deadline));
     AttachContent(*staged, *operation.mutable_mutations(index), submission.request.payload);
+    manifest_bytes += operation.mutations(index).content().ByteSizeLong();
     for (const std::unique_ptr<Hold>& hold : staged->holds) {
       submission.holds.push_back(hold.get());
     }

@@ -6,6 +6,7 @@ import io
 import json
 import socket
 import tarfile
+from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_S, create_tar, format_path
@@ -161,3 +162,14 @@ def test_clones_of_a_large_manifest_are_bounded(start_cluster, target_node_index
     assert outcome["reason"] == "invalid_manifest" and "134217728" in outcome["message"]
     node.commit(*clones[: outcome["mutation_index"]]).expect(200)
     assert 120 < len(node.list_names("target")) < 135
+
+
+def test_repeated_upload_is_rejected_before_it_is_copied(start_cluster):
+    (node,) = start_cluster(1, "--in-memory").nodes
+    upload_id = node.stage("table", {f"{i:01000}": b"" for i in range(1000)})
+    put = {"type": "put", "namespace": "table", "upload_id": upload_id}
+    error = node.commit(*(put | {"name": str(index)} for index in range(2000))).expect(413).json
+    assert "134217728" in error["message"]
+    status = Path(f"/proc/{node.description['pid']}/status").read_text()
+    peak_kib = int(status.partition("VmHWM:")[2].split()[0])
+    assert peak_kib < 1500 << 10  # All 2,000 copies would take 2 GB.
