@@ -19,6 +19,8 @@ inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;
 inline constexpr size_t kMaxExtentsPerPart = 500'000;
 // Each source of a Concatenate counts as one mutation.
 inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
+// Drops and snapshots, each of which may visit every part of a namespace.
+inline constexpr size_t kMaxBulkMutationsPerTransaction = 100;
 inline constexpr size_t kMaxNamespacesPerTransaction = 16;
 inline constexpr size_t kMaxListLimit = 10'000;
 // Total size of the ranges of one Node::Read call. Node::ReadStream has no limit.

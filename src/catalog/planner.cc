@@ -190,11 +190,8 @@ class Planner {
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
       return refusal;
     }
-    // The size of the request does not bound this: one large part can be cloned many times.
-    if (copied_bytes_ += source.content().ByteSizeLong(); copied_bytes_ > kMaxCopiedManifestBytes) {
-      return Refusal{pb::Receipt::INVALID_MANIFEST,
-                     fmt::format("the renamed and cloned manifests exceed the limit of {} bytes",
-                                 kMaxCopiedManifestBytes)};
+    if (MaybeRefusal refusal = CountCopiedBytes(source)) {
+      return refusal;
     }
     const AttributeList& attributes =
         mutation.replaces_attributes() ? mutation.attributes() : source.attributes();
@@ -222,6 +219,9 @@ class Planner {
       const PartPointer& part = parts.emplace_back(draft.FindPart(source.name()));
       if (MaybeRefusal refusal =
               CheckPresent(part, source, mutation.source_namespace(), source.name())) {
+        return refusal;
+      }
+      if (MaybeRefusal refusal = CountCopiedBytes(*part)) {
         return refusal;
       }
       contents.push_back(&part->content());
@@ -260,6 +260,17 @@ class Planner {
       Bind(target, part->name(), part->content(), part->attributes());
     }
     return std::nullopt;
+  }
+
+  // The size of the request does not bound these: one large part can be copied many times.
+  MaybeRefusal CountCopiedBytes(const pb::Part& source) {
+    copied_bytes_ += source.content().ByteSizeLong();
+    if (copied_bytes_ <= kMaxCopiedManifestBytes) {
+      return std::nullopt;
+    }
+    return Refusal{
+        pb::Receipt::INVALID_MANIFEST,
+        fmt::format("the copied manifests exceed the limit of {} bytes", kMaxCopiedManifestBytes)};
   }
 
   MaybeRefusal CheckTargetAbsent(const pb::Mutation& mutation) const {

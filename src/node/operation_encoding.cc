@@ -1,5 +1,6 @@
 #include "node/operation_encoding.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -190,6 +191,10 @@ Status ValidateSpan(const pb::Span& span, size_t payload_size) {
                               span.size(), span.offset());
 }
 
+bool IsBulkMutation(const Mutation& mutation) {
+  return std::holds_alternative<Drop>(mutation) || std::holds_alternative<Snapshot>(mutation);
+}
+
 size_t CountMutations(const std::vector<Mutation>& mutations) {
   size_t count = 0;
   for (const Mutation& mutation : mutations) {
@@ -236,6 +241,12 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
   if (const size_t count = CountMutations(mutations); count > kMaxMutationsPerTransaction) {
     return MakeError(StatusCode::kTooLarge, "the transaction has {} mutations; the limit is {}",
                      count, kMaxMutationsPerTransaction);
+  }
+  if (const size_t count = std::ranges::count_if(mutations, IsBulkMutation);
+      count > kMaxBulkMutationsPerTransaction) {
+    return MakeError(StatusCode::kTooLarge,
+                     "the transaction has {} drops and snapshots; the limit is {}", count,
+                     kMaxBulkMutationsPerTransaction);
   }
   EncodedTransaction encoded = EncodeUnchecked(mutations);
   for (int index = 0; index < encoded.operation.mutations_size(); ++index) {

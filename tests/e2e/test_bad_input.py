@@ -173,3 +173,15 @@ def test_repeated_upload_is_rejected_before_it_is_copied(start_cluster):
     status = Path(f"/proc/{node.description['pid']}/status").read_text()
     peak_kib = int(status.partition("VmHWM:")[2].split()[0])
     assert peak_kib < 1500 << 10  # All 2,000 copies would take 2 GB.
+
+
+def test_repeated_work_on_existing_parts_is_bounded(cluster, namespace):
+    node = cluster.nodes[0]
+    node.publish(namespace, "large", {f"{i:01000}": b"" for i in range(1000)}).expect(200)
+    join = {"type": "concatenate", "namespace": namespace, "to_name": "large"}
+    outcome = node.commit(*[join | {"sources": [{"name": "large"}]}] * 200).expect(412).json
+    assert outcome["reason"] == "invalid_manifest"
+
+    drop = {"type": "drop", "namespace": namespace}
+    assert "limit is 100" in node.commit(*[drop] * 101).expect(413).json["message"]
+    node.commit(*[drop] * 100).expect(200)
