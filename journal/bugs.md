@@ -11,6 +11,9 @@ each bug that matters also has a scenario test.
 | A leader logged service intervals while it had any receipt. | One id from a clock that was hours ahead kept an idle namespace writing segments for those hours. | Seeds 9958, 16213 and 18012: the writes kept a collector with tiny rounds from catching up. | Only receipts that are not from the future count. `RegressionTest.IdFromTheFutureDoesNotKeepAnIdleNamespaceWriting` |
 | The sweep listed objects that were already waiting in the candidate backlog, and appended them again. | If a sweep added more than the rounds between two sweeps processed, the backlog grew, and deletions came ever later. The default round is far larger than a sweep, so this needs a small `max_round_entry_count`. | Seeds 106416, 233423 and 249289: garbage remained after hundreds of rounds. | No sweep while there is a backlog. It has no scenario test. |
 | An outcome proven by a live part, after its receipt expired, lists the parts that remain, by name. The header promised one entry for each mutation, in order. | A caller that indexed `Outcome::parts` by mutation could take the wrong version. | Seeds 122 and 760: the history checker saw two tries with different versions. | The header states the difference, which an unset `evidence` signals. The behaviour is unchanged, because the order is gone with the receipt. |
+| A starting node gave up if the store did not answer for 3 s, whatever its timeout. | A node that was restarted during an outage or a partition exited, and an embedded node failed to open. | The first `partitions` run on real processes. | A server logs the cause and tries until its timeout. `OpenPoolTest.ServerWaitsForAnOutageUntilTheDeadline` |
+| A command's embedded node followed announcements at the default interval. | While `deed gc run` or another command had a log, each round waited up to 10 s for it, and 15 s after it was killed. | The `every-fault` run with competing actors committed only 6 rounds. | A command polls every 250 ms. `SealingTest.CommandWithTheDefaultIntervalDelaysNoRound` |
+| The emulator answered a repeated CompleteMultipartUpload with 404. | A client that lost the first reply reported a failure for a stored object. | ceph/s3-tests. | It succeeds while that object is current. `MultipartTest.RepeatsACompletionWhileItsObjectIsCurrent` |
 
 ## Malformed input that passed its checksums
 

@@ -63,6 +63,14 @@ class CollectorActor:
         with self._lock:
             self._process.send_signal(signal_number)
 
+    def finish_run(self) -> None:
+        """Waits for the current run, so that its report counts, and starts no other."""
+        with self._lock:
+            self._is_stopping = True
+        self._thread.join(TIMEOUT_S)
+        if self._thread.is_alive():
+            self.failures.append(f"deed gc run still runs {TIMEOUT_S} s after the last fault")
+
     def stop(self) -> None:
         with self._lock:
             self._is_stopping = True

@@ -128,6 +128,8 @@ def run_load(
         injector = FaultInjector(cluster, scenario, actors)
         result["measurements"] = injector.measurements
         result["report"] = run_bench(cluster, injector, options)
+        for actor in actors:
+            actor.finish_run()
     result["deleted_object_count_under_faults"] = injector.deleted_object_count
     result["actors"] = sum((actor.counts for actor in actors), collections.Counter[str]())
     for actor in actors:
