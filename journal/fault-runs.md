@@ -78,7 +78,7 @@ fold alone, on far larger indexes.
 **Node memory** rose by about 0.7 MiB per minute, so it is not strictly flat. LONGER
 
 - It is no leak per part. Two nodes at 3,000 parts/s of 1 KiB, with receipts kept for 8 s and mimalloc's
-  decommit delays at 0, went from 61 to 65 MiB over 130,000 parts each.
+  decommit delays at 0, went from 61 to 63 MiB over 170,000 parts each.
 - Receipts are a small part. With the default of 15 minutes, 4 nodes at 400 parts/s went from 37 to 49 MiB
   in 4 minutes.
 - Large parts matter. With `file_size_spread.json`, nodes grew for two minutes and stayed near 440 MiB,
