@@ -49,7 +49,48 @@ slowest took 44 to 50 s in two runs, and 101 s in one in which the machine was s
 on 24 nodes and 72 tables, 11 per second had a p99 of 1.2 s, and 40 per second one of 6.2 s, while
 publishes had 0.5 and 1.1 s. This is not fixed. A rename within a namespace moves nothing.
 
-MACHINES
+Seven more seeds each had an idle machine with 8 cores, at 240 parts/s: 15 to 26 rounds, 9,400 to 14,400
+deletions under faults, at least 20 contested markers, and a drain within 5.1 s. `partitions` passed there
+with four seeds, and `store` with one.
+
+## Failover
+
+`fault_runner.py failover --nodes 8 --duration 90`, on an idle 8-core machine, under 240 parts/s. Each row
+has 10 trials, from the signal until a publish to the leader's namespace is answered.
+
+| Leader | Writer | Least | Median | Most |
+|---|---|---|---|---|
+| Killed and restarted at once | The new process | 0.57 s | 0.83 s | 1.08 s |
+| Killed | A peer | 1.15 s | 1.29 s | 1.47 s |
+| Paused | A peer | 1.43 s | 1.70 s | 1.89 s |
+
+A killed leader's port refuses connections at once. A machine that loses power is silent, like a paused
+leader.
+
+## Separate machines
+
+Eight nodes on 2-core virtual machines, the disk-backed emulator on a ninth, and the clients on a tenth,
+connected by tunnels with a round trip of 2 ms or more. The cuts were outside the machines. A power loss
+killed the processes without closing their connections, and dropped the emulator's unsynced writes. Three
+runs shared one pool, with one-second rounds and no retention. Every offered part committed.
+
+| Run | Parts | Faults | Result |
+|---|---|---|---|
+| 50 s | 12,006 | Two power losses of the store, and 10 s without a route to it | No seal |
+| 45 s | 18,003 | The peers cut in half for 28 s | No seal; see below |
+| 95 s | 22,838 | Power losses of two nodes and the store, one-way cuts from peers and from the store, an isolated node, a pause; then a power loss of the store and all nodes at once, with the nodes back first | Commits resumed about 2 s after the store's start |
+
+Afterwards `fsck --verify-data` found nothing in 5,007 parts, and the pool drained in 3.9 s.
+
+| One writer, publishing in sequence | Before the cut: p50, most | During it: p50, most | Terms during it |
+|---|---|---|---|
+| Namespace of the first half | 112, 248 ms | 114, 273 ms | 1 |
+| Namespace of the second half | 109, 446 ms | 111, 247 ms | 1 |
+| Namespace of both, from either half | 117, 471 ms | 125, 3,124 ms | 10 in 22 s |
+
+The halves take turns at a namespace that both write. The benchmark's tables have writers in both halves,
+and its publish p99 was 9.7 s in that run. On the shared machine, one of the first runs sealed a healthy
+leader across such a cut, presumably because a write to the overloaded disk outlasted the grace period.
 
 ## Steady churn
 
@@ -75,9 +116,11 @@ These ran with `--rate 400 --warmup 60 --duration 90 --gc-retention 20` and `ben
 Up to 2 s of a round is the wait for the writers. [collector.md](../docs/collector.md#performance) has the
 fold alone, on far larger indexes.
 
-**Node memory** rose by about 0.7 MiB per minute, so it is not strictly flat. LONGER
+**Node memory is not flat.** It rose by 0.7 MiB per minute here. In a second run, of 15 minutes, whose other
+figures were the same, it rose steadily from 41 to 61 MiB. Receipts expired after 60 s in both. The cause
+was not found.
 
-- It is no leak per part. Two nodes at 3,000 parts/s of 1 KiB, with receipts kept for 8 s and mimalloc's
+- It does not follow the number of parts. Two nodes at 3,000 parts/s of 1 KiB, with receipts kept for 8 s and mimalloc's
   decommit delays at 0, went from 61 to 63 MiB over 170,000 parts each.
 - Receipts are a small part. With the default of 15 minutes, 4 nodes at 400 parts/s went from 37 to 49 MiB
   in 4 minutes.
