@@ -36,3 +36,19 @@ stopped the very progress that the race needs. A focus must slow one step and le
 
 No mutant is declared redundant. The nearest are those of the first two rows, whose wrong verdicts broke no promise in
 the seeds that ran; `AttemptOracle` holds `src/attempt` to S1-S3 regardless of what its callers tolerate today.
+
+## Result
+
+`./run mutants` at commit 0a1a45b caught all 74 mutants, none of them by a crash: 52 by a promise check or the history checker, 17 by a
+check of a rule, and 5 because something never settled or was never collected. It took 31 minutes of CPU time on a shared 32-core
+machine, with a warm ccache for the unpatched sources. The median first seed was 17, and 56 mutants failed within 100 seeds.
+
+The seed numbers move with every change to the code or to the draws, and a single seed is a poor estimate of a rate.
+`read_during_release` first failed at seed 39 in one run and at 6,603 in this one, and `stale_pin_held` at 1,028 and 6,582. These
+two are the thinnest coverage: the 4,000 seeds of `./run test` can miss them. The default limit is therefore 100,000 seeds.
+
+A catch can come from a side effect. The first `replaced_version_referenced` was caught because it leaked an `expired` error, and
+was rewritten. `delete_from_unnamed_marker` also skips the retention period, which is what the oracle reports.
+
+## Fuzzing
+
