@@ -293,6 +293,11 @@ void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
   workload.clients_per_node = 6;
   workload.mean_think_time = 300ms;
   workload.own_namespace_probability = 0.5;
+  // A clone can find a replaced version only while that is retained.
+  const auto retention = random.DrawOneOf<std::chrono::milliseconds>({1ms, 1ms, 3s});
+  for (NodeConfig& node : settings.nodes) {
+    node.options.collector.retention = retention;
+  }
   workload.shared_content_probability = 0;
   workload.short_timeout_probability = 0;
   workload.late_commit_probability = 0;
