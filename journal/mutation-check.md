@@ -48,7 +48,35 @@ The seed numbers move with every change to the code or to the draws, and a singl
 two are the thinnest coverage: the 4,000 seeds of `./run test` can miss them. The default limit is therefore 100,000 seeds.
 
 A catch can come from a side effect. The first `replaced_version_referenced` was caught because it leaked an `expired` error, and
-was rewritten. `delete_from_unnamed_marker` also skips the retention period, which is what the oracle reports.
+was rewritten. It then survived 3,000 seeds, until some seeds with remote copies retained replaced versions for 3 s (seed 176).
+`delete_from_unnamed_marker` also skips the retention period, which is what the oracle reports.
 
 ## Fuzzing
 
+The fuzz targets check the parsers in the same spirit; [bugs.md](bugs.md) has what they found. After those fixes,
+`./run fuzz --duration-s 80` ran 15,567,352 inputs under ASan and UBSan on the same shared machine, with no finding.
+
+| Target | Inputs | Edges |
+|---|---|---|
+| `aws_chunked` | 664,545 | 971 |
+| `blocks` | 408,888 | 340 |
+| `envelope` | 1,659,080 | 389 |
+| `history` | 630,852 | 3779 |
+| `http_message` | 728,025 | 1985 |
+| `index` | 395,023 | 6386 |
+| `keys` | 1,020,058 | 369 |
+| `loader` | 24,072 | 6152 |
+| `manifest` | 1,387,700 | 2238 |
+| `operation_id` | 2,719,513 | 142 |
+| `peer_frames` | 440,270 | 870 |
+| `peer_request` | 7,665 | 14081 |
+| `range_header` | 1,189,050 | 244 |
+| `s3_response` | 517,694 | 815 |
+| `signature` | 36,601 | 1807 |
+| `snapshot` | 1,050,833 | 3733 |
+| `tar` | 1,076,680 | 355 |
+| `transaction_json` | 986,750 | 2557 |
+| `url` | 624,053 | 453 |
+
+`loader` and `peer_request` build a simulated store or cluster for each input, and `signature` an emulator backend, so their
+counts are low. The fixed run of `.ci/run` takes 79 s of CPU time, not counting its build.
