@@ -41,10 +41,14 @@ does not wait. A batch of n records is sent K / n after the previous one.
 |---|---|---|---|
 | K = 2.5, at most 1 | 88.5 | 197 | 0.246 |
 | K = 3, at most 1 | 88.8 | 197 | 0.227 |
-| K = 4, from 0.25 to 0.9 (chosen) | 91.1 | 200 | 0.192 |
+| K = 4, from 0.25 to 0.9 | 91.1 | 200 | 0.192 |
 | 13 / n², at most 1 | 88.6 | 193 | 0.237 |
 
-At equal cost it gains about 2 ms. It also moves PUTs from quiet logs to busy ones, where more records
+The default is K = 3, from 0.25 to 0.9. The fleet had cost $1.27 per million parts with K = 4, and its p50
+was just above 100 ms. With the early hedge, at 100 parts/s and 120,000 parts, K = 4 gives 89.8 / 185 ms and
+0.267 PUTs per part, and K = 3 gives 87.8 / 182 ms and 0.289.
+
+At equal cost the policy gains about 2 ms. It also moves PUTs from quiet logs to busy ones, where more records
 share them. The price is at low load: with K = 3.5 at 33 parts/s, p50 rises from 84 to 90 ms while PUTs fall
 from 0.87 to 0.59 per part. A log with nothing in flight still sends at once.
 

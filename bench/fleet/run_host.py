@@ -23,7 +23,8 @@ from layout import create_layout
 
 ACCESS_KEY_ID = "deed-access-key"
 # Lets every host leave the barrier, and every generator query all nodes.
-START_DELAY_S = 4
+START_DELAY_S = 3
+START_DELAY_PER_HOST_S = 0.08
 END_TIMEOUT_S = 600
 # The emulator's share of a host's memory, above which it spreads new keys over all hosts.
 LOCAL_MEMORY_FRACTION = 0.7
@@ -133,7 +134,8 @@ class HostRun:
             drop = {"type": "drop", "namespace": f"{self.arguments.run_name}.shared"}
             url = f"{self.host.get_node_urls()[-1]}/v1/transactions"
             request_json(url, self.token, "POST", json.dumps({"mutations": [drop]}).encode())
-        return self.coordinator.pass_barrier("nodes", self.hosts) + START_DELAY_S
+        delay_s = START_DELAY_S + START_DELAY_PER_HOST_S * len(self.hosts)
+        return self.coordinator.pass_barrier("nodes", self.hosts) + delay_s
 
     def start_generator(self, start_time: float) -> None:
         command = [str(self.arguments.bin_directory / "deed"), "bench", "--json", "--histograms"]

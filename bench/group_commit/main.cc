@@ -119,7 +119,7 @@ int main(int argc, char** argv) {
   deed::Options options;
   CLI::App app("Group commit of one log in virtual time.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--rate", options.parts_per_second)->check(CLI::Range(1, 100'000));
+  app.add_option("--rate", options.parts_per_second)->check(CLI::Range(1.0, 1e5));
   app.add_option("--parts", options.part_count)->check(CLI::Range(1, 10'000'000));
   app.add_option("--median-bytes", options.median_bytes)->check(CLI::PositiveNumber);
   app.add_option("--p99-bytes", options.p99_bytes)->check(CLI::PositiveNumber);

@@ -95,7 +95,7 @@ GeneratorOptions CreateGeneratorOptions(const BenchOptions& options, const Shard
 
 Result<std::vector<std::string>> GetServerIds(const BenchOptions& options, Monitor& monitor) {
   std::vector<std::string> server_ids;
-  for (const Result<NodeSample>& sample : monitor.SampleNodes()) {
+  for (const Result<NodeSample>& sample : monitor.SampleNodes(0, options.node_urls.size())) {
     if (!sample.ok()) {
       return AddContext(sample.status(),
                         "cannot get the status of " + options.node_urls[server_ids.size()]);
@@ -149,6 +149,10 @@ class Run {
     return {};
   }
 
+  std::vector<Result<NodeSample>> SampleLoadedNodes() {
+    return monitor_.SampleNodes(plan_.client.shard.first_node, plan_.client.shard.node_count);
+  }
+
   Status ObserveLoad(BenchResult& result) {
     const Schedule& schedule = plan_.client.schedule;
     const size_t warmup_count = result.statistics.GetWarmupSecondCount();
@@ -162,15 +166,14 @@ class Run {
       if (second == warmup_count) {
         result.generator_cpu_s = -GetCpuSeconds();
         // A paused node must not delay the next sample of the store.
-        first_samples = std::async(std::launch::async, [this] { return monitor_.SampleNodes(); });
+        first_samples = std::async(std::launch::async, [this] { return SampleLoadedNodes(); });
       }
     }
     result.generator_cpu_s += GetCpuSeconds();
     DEED_RETURN_IF_ERROR(monitor_.ClearFaults());
-    const std::vector<Result<NodeSample>> after = monitor_.SampleNodes();
+    const std::vector<Result<NodeSample>> after = SampleLoadedNodes();
     const std::vector<Result<NodeSample>> before = first_samples.get();
-    const Shard& shard = plan_.client.shard;
-    for (size_t node = shard.first_node; node < shard.first_node + shard.node_count; ++node) {
+    for (size_t node = 0; node < after.size(); ++node) {
       if (after[node].ok()) {
         AddIncrease(before[node].ok() ? before[node]->counters : Counts(), after[node]->counters,
                     result.node_counters);

@@ -12,6 +12,7 @@ namespace deed::bench {
 namespace {
 
 constexpr Duration kTimeout = 5s;
+constexpr size_t kSampleConcurrency = 32;
 
 // Returns the non-negative integers among the fields of `object`.
 Counts DecodeCounts(const Json& object) {
@@ -59,7 +60,6 @@ Result<std::unique_ptr<Monitor>> Monitor::Create(const std::vector<std::string>&
   if (!emulator_token.empty()) {
     monitor->emulator_headers_ = {{"Authorization", "Bearer " + emulator_token}};
   }
-  monitor->node_count_ = node_urls.size();
   DEED_RETURN_IF_ERROR(monitor->loop_.RunBlocking([&]() -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(
         monitor->nodes_, NodePool::Create(monitor->loop_, node_urls, token, 1, node_urls.size()));
@@ -86,14 +86,15 @@ Monitor::~Monitor() {
   });
 }
 
-std::vector<Result<NodeSample>> Monitor::SampleNodes() {
-  std::vector<Result<NodeSample>> samples(node_count_, NodeSample());
+std::vector<Result<NodeSample>> Monitor::SampleNodes(size_t first, size_t count) {
+  std::vector<Result<NodeSample>> samples(count, NodeSample());
   const auto sample_node = [&](size_t index) -> Task<Status> {
-    samples[index] = co_await SampleNode(*nodes_, NodeIndex{index});
+    samples[index] = co_await SampleNode(*nodes_, NodeIndex{first + index});
     co_return Status();
   };
   DEED_CHECK(
-      loop_.RunBlocking([&] { return RunInParallel(loop_, node_count_, node_count_, sample_node); })
+      loop_
+          .RunBlocking([&] { return RunInParallel(loop_, count, kSampleConcurrency, sample_node); })
           .ok());
   return samples;
 }

@@ -40,8 +40,8 @@ class Monitor {
   // Clears the faults that SetFaults set.
   ~Monitor();
 
-  // Returns the result of each node.
-  std::vector<Result<NodeSample>> SampleNodes();
+  // Returns the results of `count` nodes from the index `first` on.
+  std::vector<Result<NodeSample>> SampleNodes(size_t first, size_t count);
 
   // Returns nullopt unless the store is the emulator and answers.
   std::optional<StoreSample> SampleStore();
@@ -53,7 +53,6 @@ class Monitor {
   Task<Result<HttpResponse>> CallEmulator(std::string method, std::string target, std::string body);
 
   EventLoop loop_;
-  size_t node_count_ = 0;
   std::unique_ptr<NodePool> nodes_;
   std::unique_ptr<HttpClient> emulator_;
   HttpHeaders emulator_headers_;

@@ -19,7 +19,7 @@ struct LogOptions {
   // median write latencies, within the two limits. The request rate then grows with the square
   // root of the load, which minimizes the fleet's latency at a given cost, and a slow store gets
   // larger batches. See journal/group-commit.md.
-  double flush_wait_factor = 4;
+  double flush_wait_factor = 3;
   double min_flush_interval_fraction = 0.25;
   double max_flush_interval_fraction = 0.9;
   // A segment is sent again at the 80th percentile of the write latency instead of the 95th.
