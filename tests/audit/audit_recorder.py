@@ -9,6 +9,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import audit_clients as clients
 import harness
@@ -68,9 +69,12 @@ class Recorder:
             call, files = self.create_call(interface, generator)
             self.execute_call(call, files, generator)
 
+    def list_active_groups(self) -> range:
+        first_group = int((time.monotonic() - self.start_s) / GROUP_DURATION_S)
+        return range(first_group, first_group + ACTIVE_GROUP_COUNT)
+
     def create_call(self, interface: str, generator: random.Random) -> tuple[Call, Files]:
-        newest_group = int((time.monotonic() - self.start_s) / GROUP_DURATION_S)
-        group = newest_group + generator.randrange(ACTIVE_GROUP_COUNT)
+        group = generator.choice(self.list_active_groups())
         kinds = ["put", "put", "put", "remove", "read", "read", "read", "list"]
         kind = generator.choice(kinds + ["rename", "merge", "clone"] * (interface != "s3"))
         if kind == "read" and generator.random() < 0.2:
@@ -106,8 +110,10 @@ class Recorder:
         if is_repeatable and generator.random() < 0.2:
             self.record_try(call, files, generator)
 
-    def record_try(self, call: Call, files: Files, generator: random.Random) -> None:
-        node = generator.choice(self.cluster.nodes)
+    def record_try(
+        self, call: Call, files: Files, generator: random.Random, node: harness.Node | None = None
+    ) -> None:
+        node = node or generator.choice(self.cluster.nodes)
         try:
             answer = self.send_try(node, call, files, generator)
         except (OSError, http.client.HTTPException) as error:
@@ -129,6 +135,14 @@ class Recorder:
             return clients.mutate_over_http(node, call, files)
         return clients.read_over_http(node, call)
 
+    def start_listings(self, node: harness.Node, executor: ThreadPoolExecutor) -> None:
+        """Asks `node` for the state of every active group, without waiting for the answers."""
+        for group in self.list_active_groups():
+            for namespace in dict(list_keys(group)):
+                call = Call(group, "list", "http", time.monotonic(), (namespace, f"{group}/"))
+                self.calls.append(call)
+                executor.submit(self.record_try, call, {}, random.Random(), node)
+
     def read_key(self, group: int, key: Key) -> None:
         """Records reads of `key` until one succeeds. An expired current version is an error."""
         call = Call(group, "read", "http", time.monotonic(), source=key)
@@ -139,11 +153,16 @@ class Recorder:
             call.answers.append(Answer("error", "the final read failed"))
 
 
+def count_led_namespaces(node: harness.Node) -> int:
+    return len(node.get_status()["led_namespaces"])
+
+
 class FaultInjector:
     """Applies overlapping node faults, under a brownout in two of every three periods."""
 
-    def __init__(self, cluster: harness.Cluster, seed: int) -> None:
-        self.cluster = cluster
+    def __init__(self, recorder: Recorder, seed: int) -> None:
+        self.recorder = recorder
+        self.cluster = recorder.cluster
         self.seed = seed
         self.counts: collections.Counter[str] = collections.Counter()
         self.store_rules: dict[str, dict[str, object]] = {}
@@ -164,15 +183,20 @@ class FaultInjector:
             self.set_store_rule("brownout", None)
 
     def run_node_faults(self, nodes: list[harness.Node], stop: threading.Event) -> None:
-        """Cycles through every kind of fault, on one of `nodes` at a time."""
+        """Cycles through every kind of fault, each on the one of `nodes` that leads the most."""
         generator = random.Random(f"{self.seed} {nodes[0].server_id}")
         kinds = generator.sample(("kill", "terminate", "pause", "cut_off", "lose_replies"), 5)
         while not stop.wait(generator.uniform(0.5, 2)):
             kinds.append(kinds.pop(0))
-            undo = self.start_fault(kinds[0], generator.choice(nodes))
+            node = max(generator.sample(nodes, len(nodes)), key=count_led_namespaces)
+            undo = self.start_fault(kinds[0], node)
             self.counts[kinds[0]] += 1
-            stop.wait(generator.uniform(1, 6))
-            undo()
+            stop.wait(generator.uniform(1, 7))
+            # A leader that was replaced meanwhile finds these reads waiting when it recovers.
+            with ThreadPoolExecutor(2 * ACTIVE_GROUP_COUNT) as executor:
+                self.recorder.start_listings(node, executor)
+                time.sleep(0.1)
+                undo()
 
     def start_fault(self, kind: str, node: harness.Node) -> Callable[[], None]:
         """Returns the function that ends the fault."""

@@ -115,7 +115,8 @@ def main() -> int:
     print(f"seed {options.seed}; a failed run keeps its record in {directory}", flush=True)
     cluster = harness.Cluster(directory, options.nodes, *CLUSTER_OPTIONS)
     try:
-        recorder, injector = Recorder(cluster), FaultInjector(cluster, options.seed)
+        recorder = Recorder(cluster)
+        injector = FaultInjector(recorder, options.seed)
         run_load(recorder, injector, options.duration)
         read_after_restart(recorder, injector)
         summary = summarize_run(recorder.calls, injector)
