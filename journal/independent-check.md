@@ -1,0 +1,96 @@
+# An independent check of the promises
+
+The simulator, the history checker and the product can share a misunderstanding. `tests/audit` was
+written from the README and the user documentation, without reading `src/history` or the generator.
+
+## What is promised
+
+"Audit" is `tests/audit/run_audit.py`. "By hand" is one try on a local cluster.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| 1 | An acknowledged part survives kills, pauses and a lost store connection | Audit: every name is read after all nodes were killed |
+| 2 | A name has one owner; a version is never reused | Audit |
+| 2 | A rename, also across namespaces, happens once or leaves its source | Audit |
+| 3 | `committed` takes effect; `refused`, 412 and 404 never do, and their reason is true | Audit |
+| 3 | A retry, wait or abort on any node gives the first outcome; every operation settles | Audit |
+| 4 | Each live part stays readable, with its own bytes, while the collector deletes | Audit |
+| 5 | Reads and each page of a listing are linearizable, across all three interfaces | Audit |
+| API | A transaction is atomic; a clone binds a version that was current during the call | Audit |
+| API | `If-Match`, `If-None-Match` and `if_version` hold | Audit |
+| API | A damaged reply of the store is never served | Audit |
+| Gateway | Tries with one invocation id execute once; 503 is the only ambiguous status | Audit |
+| CLI | After exit code 1, the run has changed nothing | Audit, if a first try exits so |
+| API | An expired id is `below_horizon`; a reused key is never `committed` | By hand: finding 2 |
+| API | A replaced version is readable for the servers' greatest retention, then 410 | By hand, restarting a node with 600 s and then 0 s |
+| All | Pool settings are fixed at creation | By hand, restarting a node with another `receipt-retention` |
+| All | Names are compared by byte, and stay text | By hand: finding 6 |
+| All | Input above a limit gets a quick error and commits nothing | By hand: findings 3 to 5 |
+| API, gateway | No condition header is silently ignored | By hand: finding 7 |
+| CLI | A published directory is stored whole or not at all | By hand: finding 1 |
+| Operations | Nodes that cannot reach each other stay correct | By hand: see "Not fixed" |
+| Gateway | An acknowledged UploadPart survives a crash; DeleteObjects and copies are atomic | Not under faults |
+| API | Snapshots, drops, concatenations and derived clones are atomic | Not under faults |
+| Others | Tokens, TLS, the probe, `fsck`, shutdown callbacks, memory bounds under concurrency | Not checked here |
+
+## The audit
+
+24 clients use 5 nodes for 45 s. Two of the nodes at a time are killed, terminated, paused, cut off from
+the store, or lose all its replies. For 8 s of every 12, each of 14 store faults has a probability of 1.5%.
+The collector runs every second with no retention. Names form groups of four in two namespaces, and a
+depth-first search must find a linearization of each group. A run also fails if a kind of fault, outcome
+or deletion never occurred, or if the checker misses one of four falsifications of the run's own record.
+
+Eight complete runs (2,400 to 9,000 calls each, about 55 s) found no violation. They ran on one machine, and cut
+no connection between nodes. Another run ended without a check: the recorder restarted nodes in parallel,
+which lost a pid in `cluster.json`.
+
+To test the whole chain, `deed` was built with mutants from `sim/mutants`:
+
+| Mutant | Failures in one run |
+|---|---|
+| `receipt_not_consulted` | 354 |
+| `rename_overwrites_target` | 24 |
+| `answer_before_proof` | 5 |
+| `precondition_failure_is_conflict` | 4 |
+| `read_without_proof` | 0 at first; then 0 and 1 in two runs |
+| `unwritten_blob_trusted` | 0 |
+
+Faults on random nodes missed the stale leader, because the few clients were blocked while it recovered.
+They now hit the node that leads most, and listings wait at it when it recovers. Narrow races remain the
+simulator's job.
+
+## Findings
+
+All came from trying limits and odd input, with 4 or 8 GiB of memory per process. Each has a test.
+
+| | Finding | Fix |
+|---|---|---|
+| 1 | `deed publish` committed a mix of old and new bytes of a file that was rewritten with the same size. It followed a file that became a link, and left out an added file. | A second scan after the last byte compares paths and modification times. |
+| 2 | After its receipt expired, a key that was reused for another name or content got `committed`, and nothing was saved. The documentation did not mention proofs by a live part. | A live part proves only a request that binds its name and content. |
+| 3 | 2,000 clones of a part with 100,000 files, a request of about 200 KB, ended the node. The 128 MiB limit counted only the request. | The planner counts copied manifests, and a remote source is read once. |
+| 4 | 20,000 puts of one upload with a manifest of 1 MB ended the node. | Copying stops at the limit. |
+| 5 | 20,000 drops of 10,000 parts kept the leader's log from appending for more than 30 s. | At most 100 drops and snapshots per transaction. |
+| 6 | One namespace with a control character made ListBuckets unparsable. | It omits such names. |
+| 7 | The gateway ignored `If-Unmodified-Since` on a write and `If-None-Match` on a DELETE. It refused a copy with a source `If-Match` of `*`. | 501, and a copy. |
+
+These limits held on both sides: namespace, name, path, version, attributes, files, extents, 5 TiB,
+mutations, namespaces per transaction, JSON body, headers, listing page, `timeout_ms`, staged uploads, and
+the gateway's bucket, key, metadata, DeleteObjects, part number and least part size. An upload of 10,000
+parts completes. A PUT above 5 GiB is rejected at once; one of 5 GiB was not sent. 27 odd names, such as
+`..`, CRLF, `%41` and both forms of `é`, pass through the API, the CLI and the gateway. The README's first
+commands work as written.
+
+Reading the S3 client and the credential code found no other mismatch. That reading relied on knowledge
+of the S3 API, and was not a comparison with the text of its reference.
+
+## Not fixed
+
+- A checkpoint is one PUT, and S3 accepts 5 GB. A node that leads more manifests than that cannot write a
+  full checkpoint. This follows from the code and was not run; `docs/operations.md` states the limit.
+- Two machines with the default loopback peer address were imitated by advertising a closed port, and
+  the other node's port. All 290 publishes to one namespace committed and both nodes listed them, but the
+  slowest took 3.3 s, and no node logged the cause. `deed status` shows the nodes as unreachable.
+- A key with a character that XML 1.0 lacks makes the replies of multipart requests unparsable.
+- The gateway ignores `If-Range`, and answers `response-content-type` and its like with 501.
+- `deed fetch` cannot write a path component above the file system's 255 bytes. It fails with that cause.
