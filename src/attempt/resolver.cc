@@ -1,12 +1,11 @@
 #include "attempt/resolver.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "attempt/corruption_detector.h"
 #include "base/errors.h"
+#include "base/logging.h"
 #include "runtime/backoff.h"
 #include "runtime/condition.h"
 #include "runtime/task_scope.h"
@@ -209,7 +208,8 @@ Task<bool> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt) {
     if (unresolved == nullptr) {
       co_return std::holds_alternative<Committed>(outcome);
     }
-    spdlog::warn("retrying the write of {}: {}", attempt.request.key, unresolved->cause.message());
+    GetLogger().warn("retrying the write of {}: {}", attempt.request.key,
+                     unresolved->cause.message());
     co_await backoff.Wait();
   }
 }

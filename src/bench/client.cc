@@ -1,10 +1,9 @@
 #include "bench/client.h"
 
-#include <spdlog/spdlog.h>
-
 #include <bit>
 #include <utility>
 
+#include "base/logging.h"
 #include "base/names.h"
 #include "history/spelling.h"
 #include "net/url.h"
@@ -228,7 +227,7 @@ Task<Result<HttpResponse>> Client::Send(NodeIndex node, HttpRequestHead head, Co
 void Client::ReportError(std::string_view message) {
   statistics_.Count(Counter::kError);
   if (++error_count_ <= kMaxLoggedErrors) {
-    spdlog::error("{}", message);
+    GetLogger().error("{}", message);
   }
 }
 

@@ -1,10 +1,9 @@
 #include "bench/monitor.h"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "base/names.h"
 #include "runtime/combinators.h"
 
@@ -77,7 +76,7 @@ Result<std::unique_ptr<Monitor>> Monitor::Create(const std::vector<std::string>&
 
 Monitor::~Monitor() {
   if (const Status status = ClearFaults(); !status.ok()) {
-    spdlog::error("{}", status.message());
+    GetLogger().error("{}", status.message());
   }
   loop_.RunBlocking([this]() -> Task<> {
     nodes_.reset();

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "base/logging.h"
 #include "server/json.h"
 
 namespace deed {
@@ -31,7 +32,7 @@ void InstallLogger() {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<QuotedMessageFlag>('*').set_pattern(
       "time=%Y-%m-%dT%H:%M:%S.%eZ level=%l message=%*");
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("deed"));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(kLoggerName));
   spdlog::set_formatter(std::move(formatter));
 }
 

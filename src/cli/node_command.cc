@@ -1,4 +1,3 @@
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <future>
@@ -6,6 +5,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/gateway_arguments.h"
 #include "cli/node_settings.h"
@@ -86,8 +86,8 @@ void DrainServers(ApiServer& server, Gateway* gateway, std::chrono::milliseconds
   auto is_gateway_drained = std::async(
       std::launch::async, [&] { return gateway == nullptr || gateway->Drain(kDrainTimeout); });
   if (!server.Drain(kDrainTimeout) || !is_gateway_drained.get()) {
-    spdlog::warn("cancelling the requests that are still running after {} s",
-                 kDrainTimeout.count());
+    GetLogger().warn("cancelling the requests that are still running after {} s",
+                     kDrainTimeout.count());
   }
 }
 

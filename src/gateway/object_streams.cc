@@ -1,9 +1,8 @@
 #include "gateway/object_streams.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/logging.h"
 #include "base/names.h"
 
 namespace deed {
@@ -70,8 +69,8 @@ Task<Result<Cord>> ObjectStream::ReadPiece() {
   }
   Result<Cord> piece = co_await reader_.ReadNext(JoinBatchContents);
   if (!piece.ok() && !is_first) {
-    spdlog::warn("interrupting a read of object {}: {}", QuoteText(part_.info.name),
-                 piece.status().message());
+    GetLogger().warn("interrupting a read of object {}: {}", QuoteText(part_.info.name),
+                     piece.status().message());
   }
   if (piece.code() == StatusCode::kExpired) {  // A retry reads the current version.
     co_return Status(StatusCode::kUnavailable, piece.status().message());

@@ -1,8 +1,8 @@
 #include "gc/actor_context.h"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
+
+#include "base/logging.h"
 
 namespace deed {
 
@@ -29,7 +29,7 @@ Task<Status> ActorContext::RecordError(Status error, TimePoint deadline) {
   if (state.value().last_error() == message) {
     co_return Status();
   }
-  spdlog::warn("collector: {}", message);
+  GetLogger().warn("collector: {}", message);
   pool.runtime.Count<"gc.recorded_errors">();
   const auto record = [&](pb::CollectorState& value) {
     value.set_last_error(message);

@@ -1,12 +1,11 @@
 #include "gc/cut_waiter.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <map>
 #include <memory>
 #include <utility>
 
+#include "base/logging.h"
 #include "base/names.h"
 #include "format/keys.h"
 #include "log/log_tail.h"
@@ -160,9 +159,9 @@ class CutWaiter {
     if (log.is_cut || !has_reached(1)) {
       co_return Status();
     }
-    spdlog::warn("collector: sealing log {} of server {} after {} ms without progress",
-                 log.status->log().ToString(), QuoteText(log.status->member.server_id()),
-                 ToMilliseconds(log.silence));
+    GetLogger().warn("collector: sealing log {} of server {} after {} ms without progress",
+                     log.status->log().ToString(), QuoteText(log.status->member.server_id()),
+                     ToMilliseconds(log.silence));
     runtime_.Count<"gc.seals">();
     DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await log.tail->Seal(deadline_));
     log.status->head = view->head;

@@ -1,11 +1,10 @@
 #include "gc/round.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <set>
 #include <utility>
 
+#include "base/logging.h"
 #include "gc/compaction.h"
 #include "gc/deletion.h"
 #include "gc/log_fold.h"
@@ -206,7 +205,7 @@ class Round {
     DEED_CO_ASSIGN_OR_RETURN(const bool is_stopped, co_await actor_.state.Update(stop, deadline_));
     if (is_stopped) {
       runtime_.Count<"gc.stops">();
-      spdlog::error("collector: stopped until the index is rebuilt: {}", reason);
+      GetLogger().error("collector: stopped until the index is rebuilt: {}", reason);
     }
     co_return Status(StatusCode::kCorrupt, std::move(reason));
   }
@@ -261,7 +260,7 @@ Task<Result<RoundOutcome>> RunRound(ActorContext& actor, TimePoint deadline) {
   }
   actor.pool.runtime.Count<"gc.failed_rounds">();
   if (!is_known && !IsTransient(outcome.code())) {
-    spdlog::error("collector: round {} cannot commit: {}", announced.announced_round(), reason);
+    GetLogger().error("collector: round {} cannot commit: {}", announced.announced_round(), reason);
   }
   co_return outcome;
 }

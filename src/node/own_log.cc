@@ -1,11 +1,10 @@
 #include "node/own_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <limits>
 #include <tuple>
 #include <utility>
 
+#include "base/logging.h"
 #include "catalog/horizon.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
@@ -72,7 +71,7 @@ Task<> OwnLog::Run() {
     open_error_ = co_await OpenLog();
     changed_.NotifyAll();
     if (!open_error_.ok()) {
-      spdlog::warn("cannot open a log: {}", open_error_.message());
+      GetLogger().warn("cannot open a log: {}", open_error_.message());
       co_await backoff.Wait();
       continue;
     }
@@ -82,8 +81,8 @@ Task<> OwnLog::Run() {
       co_await leader_->writer().WaitUntilEnded();
     }
     if (!is_closed_) {
-      spdlog::warn("log {} was sealed by another node; opening a new log",
-                   leader_->log().ToString());
+      GetLogger().warn("log {} was sealed by another node; opening a new log",
+                       leader_->log().ToString());
     }
     holds_.SetLeader(nullptr);
     checkpointer_ = nullptr;
@@ -149,7 +148,8 @@ Task<> OwnLog::Maintain() {
     if (checkpointer_->IsCheckpointDue()) {
       const Status status = co_await checkpointer_->Checkpoint(kNoDeadline);
       if (!status.ok() && !IsTransient(status.code())) {
-        spdlog::warn("cannot checkpoint log {}: {}", leader_->log().ToString(), status.message());
+        GetLogger().warn("cannot checkpoint log {}: {}", leader_->log().ToString(),
+                         status.message());
         co_await Sleep(context_.runtime, 1s);
       }
     }

@@ -1,7 +1,5 @@
 #include "node/pool_setup.h"
 
-#include <spdlog/spdlog.h>
-
 #include <string_view>
 #include <utility>
 #include <variant>
@@ -9,6 +7,7 @@
 #include "attempt/reader.h"
 #include "attempt/resolver.h"
 #include "base/errors.h"
+#include "base/logging.h"
 #include "format/keys.h"
 #include "node/store_probe.h"
 #include "runtime/combinators.h"
@@ -73,7 +72,7 @@ Task<Result<Message>> CreateOrAdopt(PoolAccess& pool, std::string key, ObjectKin
 Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report, co_await RunStoreProbe(pool, deadline));
   for (const std::string& warning : report.warnings) {
-    spdlog::warn("{}", warning);
+    GetLogger().warn("{}", warning);
   }
   pb::PeerSecret secret;
   secret.set_secret(std::string(ViewBytes(pool.runtime.GenerateBytes<kSecretBytes>())));

@@ -1,12 +1,11 @@
 #include "node/span_copier.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <iterator>
 #include <utility>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -49,7 +48,8 @@ Task<Result<CopiedSpans>> SpanCopier::CopySpans(const UsageMap& usages, TimePoin
       // An object is also missing if its parts were removed meanwhile.
       runtime.Count<"repack.failed_reads">();
       if (spans.code() == StatusCode::kCorrupt) {
-        spdlog::warn("cannot repack: {}; run `deed fsck --verify-data`", spans.status().message());
+        GetLogger().warn("cannot repack: {}; run `deed fsck --verify-data`",
+                         spans.status().message());
       }
     }
     co_return Status();

@@ -1,7 +1,5 @@
 #include "node/store_probe.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <array>
 #include <optional>
@@ -11,6 +9,7 @@
 #include "attempt/reader.h"
 #include "attempt/register.h"
 #include "base/errors.h"
+#include "base/logging.h"
 #include "format/keys.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
@@ -256,7 +255,7 @@ Task<Status> CheckStoreIsReachable(PoolAccess& pool, OutagePolicy policy, TimePo
     if (!may_wait || pool.runtime.GetTime() >= deadline) {
       co_return AddContext(reply.status(), "cannot read from the store");
     }
-    spdlog::warn("waiting for the store: {}", reply.status().message());
+    GetLogger().warn("waiting for the store: {}", reply.status().message());
   }
 }
 

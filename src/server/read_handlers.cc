@@ -1,9 +1,8 @@
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <memory>
 #include <utility>
 
+#include "base/logging.h"
 #include "base/names.h"
 #include "s3_server/object_headers.h"
 #include "server/batch_reader.h"
@@ -30,8 +29,8 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
   while (has_body && !reader.IsDone()) {
     Result<Cord> bytes = co_await reader.ReadNext(encode);
     if (!bytes.ok()) {
-      spdlog::warn("resetting a response for part {}: {}", QuoteText(part.info.name),
-                   bytes.status().message());
+      GetLogger().warn("resetting a response for part {}: {}", QuoteText(part.info.name),
+                       bytes.status().message());
       co_return bytes.status();
     }
     DEED_CO_RETURN_IF_ERROR(co_await request.exchange.WriteBody(*std::move(bytes)));

@@ -1,12 +1,11 @@
 #include "store/refreshing_credentials.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "runtime/backoff.h"
 #include "store/credential_fetcher.h"
 
@@ -58,7 +57,7 @@ class RefreshingCredentials final : public CredentialsProvider {
       }
       loop_.Count<"store.credential_refresh_failures">();
       if (credentials_) {  // Otherwise the callers report the error.
-        spdlog::warn("cannot refresh the store credentials: {}", last_error_.message());
+        GetLogger().warn("cannot refresh the store credentials: {}", last_error_.message());
       }
       fetch_ended_.NotifyAll();
       co_await backoff.Wait();
