@@ -45,9 +45,9 @@ ReferenceDeltas SumTail(LogId log, const LogView& view) {
   return references;
 }
 
-class LogFolder {
+class LogFold {
  public:
-  LogFolder(ActorContext& actor, bool is_preview, TimePoint deadline)
+  LogFold(ActorContext& actor, bool is_preview, TimePoint deadline)
       : actor_(actor), is_preview_(is_preview), deadline_(deadline) {
     fold_.is_complete = !is_preview;
   }
@@ -64,12 +64,12 @@ class LogFolder {
             .push_back(&log);
       }
     }
-    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs(open_logs, kMaxLogsInFlight, &LogFolder::FoldOpen));
+    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs(open_logs, kMaxLogsInFlight, &LogFold::FoldOpen));
     DEED_CO_RETURN_IF_ERROR(
-        co_await VisitLogs(ended_logs, kMaxTailsInFlight, &LogFolder::FoldWithTail));
+        co_await VisitLogs(ended_logs, kMaxTailsInFlight, &LogFold::FoldWithTail));
     if (!is_preview_) {
       DEED_CO_RETURN_IF_ERROR(
-          co_await VisitLogs(folded_logs, kMaxLogsInFlight, &LogFolder::RetireIfUnused));
+          co_await VisitLogs(folded_logs, kMaxLogsInFlight, &LogFold::RetireIfUnused));
       StartAdoptions(actor_, fold_.cut);
     }
     std::ranges::sort(fold_.cut, {}, &pb::LogCut::log_id);
@@ -78,7 +78,7 @@ class LogFolder {
 
  private:
   Task<Status> VisitLogs(const std::vector<const LogStatus*>& logs, size_t concurrency,
-                         Task<Status> (LogFolder::*visit)(const LogStatus&)) {
+                         Task<Status> (LogFold::*visit)(const LogStatus&)) {
     return RunInParallel(
         actor_.pool.runtime, logs.size(), concurrency,
         [this, &logs, visit](size_t index) { return (this->*visit)(*logs[index]); });
@@ -197,8 +197,8 @@ class LogFolder {
 
 Task<Result<Fold>> RunFolder(ActorContext& actor, const std::vector<LogStatus>& logs,
                              bool is_preview, TimePoint deadline) {
-  LogFolder folder(actor, is_preview, deadline);
-  co_return co_await folder.Run(logs);
+  LogFold log_fold(actor, is_preview, deadline);
+  co_return co_await log_fold.Run(logs);
 }
 
 }  // namespace
