@@ -1,7 +1,6 @@
 #include <fmt/core.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -13,6 +12,8 @@
 #include <thread>
 
 #include "emulator/emulator.h"
+#include "runtime/file_limit.h"
+#include "runtime/termination_signals.h"
 
 namespace deed {
 namespace {
@@ -68,24 +69,11 @@ void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
                "Defect: report that versioning is enabled");
 }
 
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
-}
-
 int RunEmulator(const EmulatorOptions& options) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("deed-emulator"));
   RaiseOpenFileLimit();
   std::signal(SIGPIPE, SIG_IGN);
-  // Blocked before any thread starts, so that only sigwait receives them.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGTERM);
-  sigaddset(&stop_signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  const TerminationSignals termination_signals;
 
   const Result<std::unique_ptr<Emulator>> emulator = Emulator::Start(options);
   if (!emulator.ok()) {
@@ -94,8 +82,7 @@ int RunEmulator(const EmulatorOptions& options) {
   }
   fmt::print("{{\"endpoint\": \"{}\"}}\n", (*emulator)->GetEndpoint());
   std::fflush(stdout);
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  termination_signals.Wait();
   // Every acknowledged write is already durable, and freeing millions of objects takes seconds.
   std::_Exit(EXIT_SUCCESS);
 }

@@ -7,7 +7,7 @@
 
 #include "cli/cluster_file.h"
 #include "cli/common_options.h"
-#include "cli/termination_signals.h"
+#include "runtime/termination_signals.h"
 #include "server/json.h"
 
 namespace deed {

@@ -1,25 +1,11 @@
-#include <sys/resource.h>
-
 #include "cli/commands.h"
 #include "cli/logging.h"
 #include "cli/program.h"
-
-namespace {
-
-// A node holds a connection per client and per peer, which exceeds the usual soft limit of 1,024.
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
-}
-
-}  // namespace
+#include "runtime/file_limit.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::InstallLogger();
-  RaiseOpenFileLimit();
+  deed::RaiseOpenFileLimit();
 
   deed::Program program;
   deed::AddNodeCommand(program);

@@ -9,7 +9,7 @@
 #include "cli/commands.h"
 #include "cli/gateway_arguments.h"
 #include "cli/node_settings.h"
-#include "cli/termination_signals.h"
+#include "runtime/termination_signals.h"
 #include "server/api_server.h"
 
 namespace deed {

@@ -1,10 +1,10 @@
 // Conventions of the threads on which nodes run.
 #pragma once
 
-#include <algorithm>
 #include <chrono>
 
 #include "deed/status.h"
+#include "runtime/timeout.h"
 
 namespace deed {
 
@@ -18,11 +18,6 @@ inline Status CheckThreadMayBlock() {
   return is_node_thread ? Status(StatusCode::kInvalidArgument,
                                  "a callback must not make a blocking call; use the Async method")
                         : Status();
-}
-
-// Keeps deadline arithmetic from overflowing, for example with milliseconds::max().
-inline std::chrono::milliseconds ClampTimeout(std::chrono::milliseconds timeout) {
-  return std::clamp<std::chrono::milliseconds>(timeout, {}, std::chrono::days(365));
 }
 
 inline std::chrono::steady_clock::time_point GetDeadlineAfter(std::chrono::milliseconds timeout) {

@@ -16,12 +16,12 @@
 #include "node/node_components.h"
 #include "node/repacker.h"
 #include "runtime/combinators.h"
+#include "runtime/timeout.h"
 
 namespace deed {
 namespace {
 
 constexpr uint64_t kMaxPendingOperationCount = 65'536;
-constexpr std::chrono::milliseconds kMaxTimeout = std::chrono::days(365);
 
 PartInfo GetPartInfo(const pb::Part& part) {
   return {.name = part.name(),
@@ -280,7 +280,7 @@ Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) 
 }
 
 TimePoint NodeCore::GetDeadline(std::chrono::milliseconds timeout) const {
-  return components_->context.runtime.GetTime() + std::clamp(timeout, 0ms, kMaxTimeout);
+  return components_->context.runtime.GetTime() + ClampTimeout(timeout);
 }
 
 }  // namespace deed
