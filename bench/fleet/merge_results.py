@@ -154,7 +154,12 @@ def compute_failover(directories: list[Path], summaries: list[Json]) -> Json:
     }
 
 
-def merge_directories(directories: list[Path]) -> Json:
+def read_timeline(directory: Path) -> list[Json]:
+    with gzip.open(directory / "timeline.jsonl.gz") as file:
+        return [json.loads(line) for line in file]
+
+
+def merge_directories(directories: list[Path], windows: list[list[int]]) -> Json:
     summaries = [json.loads((directory / "summary.json").read_text()) for directory in directories]
     reports = [
         json.loads((directory / "bench.log").read_text().splitlines()[-1])
@@ -173,20 +178,30 @@ def merge_directories(directories: list[Path]) -> Json:
         merged["restart_s"] = round(max(summary["restart_s"] for summary in summaries), 2)
     if "killed_nodes" in summaries[0]:
         merged["failover"] = compute_failover(directories, summaries)
-    timelines = [
-        map(
-            json.loads, gzip.decompress((directory / "timeline.jsonl.gz").read_bytes()).splitlines()
-        )
-        for directory in directories
-    ]
+    timelines = [read_timeline(directory) for directory in directories]
     merged["timeline"] = [merge_records(list(second)) for second in zip(*timelines, strict=True)]
+    records = [record for timeline in timelines for record in timeline]
+    merged["windows"] = [
+        merge_records([record for record in records if start <= record["second"] < end])
+        for start, end in windows
+    ]
     return merged
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", type=Path, nargs="+", help="one for each host")
-    print(json.dumps(merge_directories(parser.parse_args().directories)))
+    parser.add_argument(
+        "--window",
+        type=int,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("START_S", "END_S"),
+        help="also merges these seconds of the timeline; repeatable",
+    )
+    arguments = parser.parse_args()
+    print(json.dumps(merge_directories(arguments.directories, arguments.window)))
 
 
 if __name__ == "__main__":
