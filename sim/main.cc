@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -9,6 +10,7 @@
 #include <cstdio>
 #include <optional>
 
+#include "base/logging.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
 
@@ -90,6 +92,7 @@ int RunProgram(int argc, char** argv) {
       ->capture_default_str();
   CLI11_PARSE(app, argc, argv);
 
+  spdlog::stdout_logger_mt(kLoggerName);  // Keeps the warnings in order with the trace.
   spdlog::set_level(is_tracing ? spdlog::level::trace : spdlog::level::off);
   spdlog::set_pattern("            %l: %v");
   return seed ? ReplaySeed(*seed, is_tracing, prints_counters)

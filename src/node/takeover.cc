@@ -1,11 +1,10 @@
 #include "node/takeover.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <tuple>
 #include <utility>
 
+#include "base/logging.h"
 #include "base/names.h"
 #include "runtime/combinators.h"
 
@@ -141,8 +140,8 @@ Task<StepResult> Takeover::Contest(LeaderPointer leader, LeaderHealth health, Ti
     }
     if (loader_.GetCurrentView().head.state() == pb::Head::OPEN) {
       context_.runtime.Count<"node.leaders_fenced">();
-      spdlog::warn("sealing log {} of the node at {} to take over namespace {}",
-                   current_log.ToString(), binding_->value.peer_address(), QuoteText(name_));
+      GetLogger().warn("sealing log {} of the node at {} to take over namespace {}",
+                       current_log.ToString(), binding_->value.peer_address(), QuoteText(name_));
     }
     const std::shared_ptr<LogTail> tail = loader_.GetCurrentTail();
     DEED_CO_RETURN_IF_ERROR((co_await tail->Seal(deadline)).status());
