@@ -41,10 +41,7 @@ class ModelServer {
     return model_.statistics().GetTotal(prefix);
   }
 
-  // Returns the number of requests that have not ended, late writes included.
-  size_t GetPendingRequestCount() const { return requests_.size(); }
-
-  // Waits until no request is pending. Returns false if `deadline` passes first.
+  // Waits until no request or late write is pending. Returns false if `deadline` passes first.
   Task<bool> WaitUntilIdle(TimePoint deadline = kNoDeadline) { return requests_.Join(0, deadline); }
 
   const StoreModelOptions& options() const { return model_.options(); }

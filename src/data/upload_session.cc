@@ -74,20 +74,4 @@ void UploadSession::CompleteIfDurable() {
   result_.Set(std::move(staged));
 }
 
-Result<Upload> StageFiles(Uploader& uploader, const EncoderOptions& options,
-                          const std::vector<std::pair<std::string, std::string>>& files) {
-  PartEncoder encoder(options);
-  for (const auto& [path, content] : files) {
-    DEED_RETURN_IF_ERROR(encoder.BeginFile(path));
-    DEED_RETURN_IF_ERROR(encoder.Append(content));
-  }
-  DEED_ASSIGN_OR_RETURN(EncodedPart part, encoder.Finish());
-  auto session = std::make_shared<UploadSession>(uploader);
-  for (EncodedObject& object : encoder.TakeObjects()) {
-    session->AddObject(std::move(object));
-  }
-  session->SetPart(std::move(part));
-  return Upload(std::move(session));
-}
-
 }  // namespace deed

@@ -51,9 +51,4 @@ class UploadSession final : public StagedUpload {
   TaskScope transfers_;
 };
 
-// Encodes `files`, which are (path, content) pairs, and starts their transfers. For callers on the
-// node's thread that have the whole part in memory.
-Result<Upload> StageFiles(Uploader& uploader, const EncoderOptions& options,
-                          const std::vector<std::pair<std::string, std::string>>& files);
-
 }  // namespace deed

@@ -17,6 +17,23 @@
 
 namespace deed {
 
+// Encodes `files` and starts their transfers.
+inline Result<Upload> StageFiles(Uploader& uploader, const EncoderOptions& options,
+                                 const TestFiles& files) {
+  PartEncoder encoder(options);
+  for (const auto& [path, content] : files) {
+    DEED_RETURN_IF_ERROR(encoder.BeginFile(path));
+    DEED_RETURN_IF_ERROR(encoder.Append(content));
+  }
+  DEED_ASSIGN_OR_RETURN(EncodedPart part, encoder.Finish());
+  auto session = std::make_shared<UploadSession>(uploader);
+  for (EncodedObject& object : encoder.TakeObjects()) {
+    session->AddObject(std::move(object));
+  }
+  session->SetPart(std::move(part));
+  return Upload(std::move(session));
+}
+
 // A pin is stale as soon as the epoch is higher.
 class FakeReferenceSource final : public ReferenceSource {
  public:
