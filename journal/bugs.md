@@ -14,6 +14,7 @@ each bug that matters also has a scenario test.
 | A starting node gave up if the store did not answer for 3 s, whatever its timeout. | A node that was restarted during an outage or a partition exited, and an embedded node failed to open. | The first `partitions` run on real processes. | A server logs the cause and tries until its timeout. `OpenPoolTest.ServerWaitsForAnOutageUntilTheDeadline` |
 | A command's embedded node followed announcements at the default interval. | While `deed gc run` or another command had a log, each round waited up to 10 s for it, and 15 s after it was killed. | The `every-fault` run with competing actors committed only 6 rounds. | A command polls every 250 ms. `SealingTest.CommandWithTheDefaultIntervalDelaysNoRound` |
 | The emulator answered a repeated CompleteMultipartUpload with 404. | A client that lost the first reply reported a failure for a stored object. | ceph/s3-tests. | It succeeds while that object is current. `MultipartTest.RepeatsACompletionWhileItsObjectIsCurrent` |
+| A read-back counted any five damaged replies as a damaged object. | Under a network that corrupts replies, a write of an intact object failed with `corrupt` instead of being retried. | Seed 2220 of a focused run: fsck reported an intact `gc/state`. | Reads and read-backs need six identical bad replies. `ResolverTest.CorruptReadBackOfOwnWriteIsNoConflict` |
 
 ## Malformed input that passed its checksums
 
@@ -28,7 +29,6 @@ done so on every node that took over.
 | Spans of about 2^62 bytes: a signed overflow in the repacker, under UBSan. | Fuzz target `manifest`, in a 100 s run. | `NamespaceState` bounds the size of a span. |
 | A loaded change that removes an unbound part or binds a bound one. A receipt run that is no zstd frame, or declares a huge size. | Reading the code for the targets. | `kCorrupt`; `MalformedStateTest`. |
 | A checkpoint term without a snapshot, an empty tier or block, an extent whose bounds wrap. | Reading the code for the targets. | `kCorrupt`. Only the fuzz targets test these. |
-| A read-back counted any five damaged replies as a damaged object. | Under a network that corrupts replies, a write of an intact object failed with `corrupt` instead of being retried. | Seed 2220 of a focused run: fsck reported an intact `gc/state`. | Reads and read-backs need six identical bad replies. `ResolverTest.CorruptReadBackOfOwnWriteIsNoConflict` |
 
 ## Failures that were not bugs of the product
 

@@ -48,8 +48,8 @@ of store time and 1,300 ms of CPU.
 
 ## Actors
 
-**Chosen: one actor folds a whole round, and one overwrite commits the cut, the runs and the marker.** The starting
-design fixed the cut in `gc/state` first, so that several actors could fold shards of it. A round at full load needs about
+**Chosen: one actor folds a whole round, and one overwrite commits the cut, the runs and the marker.** The
+alternative fixes the cut in `gc/state` first, so that several actors can fold shards of it. A round at full load needs about
 1 s of CPU and 2 s of store time in 30 s, so that parallelism would gain nothing. It would cost a phase, and a read of
 every checkpoint by every actor or a shuffle. The claim is a hint, and `deed gc run` ignores it.
 

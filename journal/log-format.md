@@ -1,7 +1,7 @@
 # Segments, checkpoints and receipts
 
-The starting design left the encodings open. These are the choices that differ from it or were not
-obvious. None of them was measured against its alternative; the reasons are structural.
+These are the choices of encoding that were not obvious. None of them was measured against its
+alternative; the reasons are structural.
 
 ## Metadata at the end of an object
 
@@ -20,7 +20,7 @@ are proven. Reads do the same: they take their answer on arrival, and return it 
 
 ## The collector's summary is in the checkpoint
 
-The design had the collector wait for a segment with `min_epoch >= r` and fold segments. At about 0.25
+The alternative has the collector wait for a segment with `min_epoch >= r` and fold segments. At about 0.25
 segments per part, reading each once already breaks the budget of 0.1 collector requests per part. The
 writer has all of them in memory, so each checkpoint carries the summed reference changes since the
 previous one, and the head carries `min_epoch`. The cut is the checkpoint. An idle log answers a round
@@ -29,7 +29,7 @@ no separate mechanism deletes them.
 
 ## Large records continue in the next slot
 
-The design staged a large drop or snapshot over several records under a hold. That needs staged state
+The alternative stages a large drop or snapshot over several records under a hold. That needs staged state
 in snapshots, a hold, and a lock against other writes. Here a record simply continues in the following
 slots and takes effect with the last. It is appended without suspension, so no checkpoint, and hence no
 cut, falls inside it, and it needs no hold. The cost is that other namespaces of that leader wait behind
