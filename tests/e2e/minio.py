@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import os
+import random
 import socket
 import subprocess
 from pathlib import Path
@@ -50,11 +51,14 @@ class LocalStore:
 
 
 def find_free_ports(count):
-    with contextlib.ExitStack() as cleanup:
-        listeners = [
-            cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [listener.getsockname()[1] for listener in listeners]
+    """Avoids Linux's ephemeral range, where any outgoing connection could take a port first."""
+    ports = []
+    for port in random.sample(range(10_000, 32_768), 1000):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            ports.append(port)
+        if len(ports) == count:
+            return ports
+    raise AssertionError(f"found {len(ports)} of {count} free ports")
 
 
 def create_certificate(directory):
