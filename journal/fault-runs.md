@@ -122,6 +122,8 @@ was not found.
 
 - It does not follow the number of parts. Two nodes at 3,000 parts/s of 1 KiB, with receipts kept for 8 s and mimalloc's
   decommit delays at 0, went from 61 to 63 MiB over 170,000 parts each.
+- It is not memory that mimalloc has yet to return: with those delays at 0, 8 nodes at 800 parts/s still
+  went from 34 to 39 MiB in 4 minutes. A leak per segment or per unit of time, or fragmentation, remains.
 - Receipts are a small part. With the default of 15 minutes, 4 nodes at 400 parts/s went from 37 to 49 MiB
   in 4 minutes.
 - Large parts matter. With `file_size_spread.json`, nodes grew for two minutes and stayed near 440 MiB,
