@@ -77,3 +77,60 @@ thread was close to saturation, and the profile was flat, mostly cache misses an
 | Serve peer connections on a second thread | On one loaded machine, with 16 nodes and the shared table's 4,000 parts/s: the busiest thread fell from 0.50 to 0.32 cores, and the second rose to 0.27. |
 | Return freed memory to the kernel after 1 s instead of 25 ms | Zeroing new pages had been 14% of the profile. Same test: 31,000 page faults instead of 114,000 on the three busiest threads, and 263 MiB instead of 201. |
 | tcmalloc, or huge pages, instead of mimalloc's defaults | No gain at saturation: 7,600 and 6,900 against 7,200 parts/s, and later 9,600 (tcmalloc) against 11,500. The reads above disturbed these runs. Not adopted. |
+
+## Results
+
+Commit `a3a2d9b`, 300 nodes on 30 machines, `s3` latency with prefix rates, the collector on with 20 s of
+retention. Each row is one run, while other fleets ran beside it: the median machine had 0.15 to 0.4 cores
+stolen, and the worst up to 3.8. Every host ran
+
+```sh
+bench/fleet/run_host.py --hosts ... --nodes 300 --warmup 5 --first-host-nodes 1 --pin-shared-table \
+    --node-arguments='--gc-retention 20' --bench-arguments='--verify-parts 200 --settle-timeout 20' OPTIONS
+```
+
+No run that produced a report had a violation. Latencies are publish p50 / p99 / p99.9 in ms, and cost is in
+dollars per million parts without clients' reads.
+
+| Parts/s (`--rate`), 18 s | All tables | Shared table | Cost |
+|---|---|---|---|
+| 5,000 | 90 / 193 / 258 | 98 / 193 / 255 | 5.12 |
+| 10,000 | 95 / 195 / 245 | 110 / 209 / 255 | 3.48 |
+| 20,000 | 97 / 191 / 238 | 121 / 193 / 216 | 2.13 |
+| 30,000 | 98 / 203 / 258 | 130 / 243 / 290 | 1.61 |
+| 40,000 | 101 / 209 / 276 | 134 / 268 / 358 | 1.36 |
+| 50,000 | 106 / 245 / 450 | 138 / 285 / 492 | 1.20 |
+
+At 40,000 the median machine used 4.9 of 8 cores: 0.2 per node, 0.8 for the emulator and 0.4 for the
+generator, whose lag had a p99 of 5 ms.
+
+| Case | Result |
+|---|---|
+@LONG@
+| Brownout of 30 s | Full rate, 205 / 492 / 670 (shared table 271 / 595 / 786), 0.89 times the store requests per part, no seal. |
+| Every tenth node killed | Their 300 tables committed again after 1.4 s (median), 2.4 s (p99) and 2.7 s (worst); an earlier build on quieter machines took 1.4, 1.7 and 2.1 s. The others' p99 was 353 ms before and 305 ms after (earlier: 228 and 227). |
+| All nodes restarted | More than the full rate from the second second on; p99 back at its previous level after 7 s (earlier build: 4 s). |
+| 1% large parts, 22,000 parts/s (4.5 GB/s) | Parts up to 1 MiB: 112 / 290 / 912. At 15,000 parts/s: 102 / 213 / 279. At 40,000 the machines' cores were saturated. 31% of the blobs were deduplicated; 269 more, duplicates in flight together, were uploaded twice. A duplicate's files below 1 MiB are uploaded again. |
+| One namespace, 1 KiB parts, with merges and reads | 12,000 parts/s at 114 / 218 / 250. Offered 18,000, it committed 17,100 at 205 / 959 / 988. It had saturated at 10,900 before the changes to the leader's thread. |
+| One namespace, publishes only | Offered 40,000, it committed 33,500 at 441 / 711 / 786. |
+@HEADROOM@
+
+## What still fails
+
+- **Five minutes at 40,000 parts/s.** The one attempt ran at full traffic for 168 s. Then the emulator shard
+  of the shared table's leader reached its memory limit and spread that log over the tunnels, where it got
+  less than 100 MB/s. The shared table changed leaders several times and did not recover, and the run
+  produced no report. The trigger belongs to the test bed; the lack of recovery belongs to the product.
+- **A takeover of the shared table under full load.** With its leader among the killed nodes, the table moved
+  three times and had not recovered after 15 s: fleet-wide p99 25 s, and 16,476 operations unresolved after
+  20 s of settling. A new leader must load the table and work off the backlog on a machine that is already
+  busy, and clients' retries add to that backlog.
+- **A shared table's leader without a machine of its own.** Such a run of 180 s lost its leader after about
+  110 s in the same way, and produced no report.
+- **40,000 parts/s in one namespace,** and the reference shared table at 200,000 parts/s, which would get
+  20,000 parts/s. The leader's thread takes about 30 µs for a publish. Its profile is flat; the largest entry
+  is cache misses in the allocator (15%).
+
+Not tried: admission control that drops expired and repeated operations before they cost the leader
+anything, choosing an idle node as the successor of a busy table, arenas for the leader's messages, and
+packing several forwarded operations into one message or one pack.

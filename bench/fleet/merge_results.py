@@ -41,6 +41,8 @@ def sum_counts(counts: Iterable[Any]) -> Counter[Any]:
 
 def merge_records(records: list[Json]) -> Json:
     """Merges reports or timeline seconds. A quantile is its bucket's upper bound."""
+    if not records:
+        raise ValueError("a --window contains no second of the timeline")
     merged: Json = {}
     for key in records[0]:
         values = [record[key] for record in records]
