@@ -106,14 +106,14 @@ generator, whose lag had a p99 of 5 ms.
 
 | Case | Result |
 |---|---|
-@LONG@
+| 40,000 parts/s for 100 s | 105 / 260 / 638, shared table 160 / 544 / 1,456, cost 1.34, 3 collector rounds. The first 3 s still had a p99 of about 1 s from the cold start. |
 | Brownout of 30 s | Full rate, 205 / 492 / 670 (shared table 271 / 595 / 786), 0.89 times the store requests per part, no seal. |
-| Every tenth node killed | Their 300 tables committed again after 1.4 s (median), 2.4 s (p99) and 2.7 s (worst); an earlier build on quieter machines took 1.4, 1.7 and 2.1 s. The others' p99 was 353 ms before and 305 ms after (earlier: 228 and 227). |
+| Every tenth node killed, not the shared table's leader | Their 300 tables committed again after 1.4 s (median), 2.4 s (p99) and 2.7 s (worst); an earlier build on quieter machines took 1.4, 1.7 and 2.1 s. The others' p99 was 353 ms before and 305 ms after (earlier: 228 and 227). |
 | All nodes restarted | More than the full rate from the second second on; p99 back at its previous level after 7 s (earlier build: 4 s). |
 | 1% large parts, 22,000 parts/s (4.5 GB/s) | Parts up to 1 MiB: 112 / 290 / 912. At 15,000 parts/s: 102 / 213 / 279. At 40,000 the machines' cores were saturated. 31% of the blobs were deduplicated; 269 more, duplicates in flight together, were uploaded twice. A duplicate's files below 1 MiB are uploaded again. |
 | One namespace, 1 KiB parts, with merges and reads | 12,000 parts/s at 114 / 218 / 250. Offered 18,000, it committed 17,100 at 205 / 959 / 988. It had saturated at 10,900 before the changes to the leader's thread. |
 | One namespace, publishes only | Offered 40,000, it committed 33,500 at 441 / 711 / 786. |
-@HEADROOM@
+| 1,000 nodes on 124 machines, `headroom.json` (2% in the shared table), 25 s after 12 s of warm-up | 199,800 parts/s at 112 / 271 / 549, shared table 149 / 285 / 583, cost 1.08. In the first attempt one machine lost up to 3.4 cores and fell behind: 105 of 125 generators reported, with p99 755 ms and 9,893 unresolved operations. The second attempt left that machine out. |
 
 ## What still fails
 
@@ -121,8 +121,8 @@ generator, whose lag had a p99 of 5 ms.
   of the shared table's leader reached its memory limit and spread that log over the tunnels, where it got
   less than 100 MB/s. The shared table changed leaders several times and did not recover, and the run
   produced no report. The trigger belongs to the test bed; the lack of recovery belongs to the product.
-- **A takeover of the shared table under full load.** With its leader among the killed nodes, the table moved
-  three times and had not recovered after 15 s: fleet-wide p99 25 s, and 16,476 operations unresolved after
+- **A takeover of the shared table under full load.** With its leader among the killed nodes, the table
+  had not recovered after 15 s: fleet-wide p99 25 s, and 16,476 operations unresolved after
   20 s of settling. A new leader must load the table and work off the backlog on a machine that is already
   busy, and clients' retries add to that backlog.
 - **A shared table's leader without a machine of its own.** Such a run of 180 s lost its leader after about
