@@ -131,6 +131,11 @@ was not found.
   each large upload they stay near 250 MiB, and with the decommit delays at 0 as well, near 55 MiB. The
   cost of that setting in page faults was not measured.
 
+It is no leak. With jemalloc's sampling profiler preloaded, two nodes under the same churn for 7 minutes (300
+parts/s, receipts kept for 15 s) held 5.5 to 9.5 MB and 3.9 to 6.9 MB of live heap in 18 and 20 dumps, with no
+trend beyond that scatter. So the resident growth is the allocator's high-water mark. An earlier try with
+tcmalloc's exact profiler showed steady growth, but its slowness had built up a backlog of merges.
+
 ## Real stores
 
 MinIO 2025-01-20 and SeaweedFS 4.18 passed the `processes` scenario at once, behind a proxy that answers 10%

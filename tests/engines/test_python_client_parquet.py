@@ -17,9 +17,10 @@ pyarrow.parquet.write_table(expected, sink, row_group_size=20_000)
 assert isinstance(client.publish("t", "p", {"f": memoryview(sink.getvalue())}), Committed)
 with client.open_file(client.resolve("t", "p"), "f") as file:
     assert isinstance(client.publish("t", "p", {"f": b"replaced"}, overwrite=True), Committed)
-    assert pyarrow.parquet.read_table(file).equals(expected)
-    selected = pyarrow.parquet.read_table(file, columns=["id"], filters=[("id", "==", 123_456)])
-    assert selected.to_pydict() == {"id": [123_456]}
+    reader = pyarrow.parquet.ParquetFile(file, pre_buffer=False)
+    assert reader.read(use_threads=False).equals(expected)
+    selected = reader.read_row_group(6, columns=["id"], use_threads=False)
+    assert selected.to_pydict() == {"id": list(range(120_000, 140_000))}
 """
 
 
