@@ -84,6 +84,12 @@ commands work as written.
 Reading the S3 client and the credential code found no other mismatch. That reading relied on knowledge
 of the S3 API, and was not a comparison with the text of its reference.
 
+## Repeated on the final code
+
+Commit `6b5cc79`, seeds 100 to 119, one per machine: 17 runs passed. Three reported one failed call each,
+and no broken promise: the harness rewrote `cluster.json` in place while a `deed` command read it. With an
+atomic rewrite those three seeds pass. Each run still has all its nodes on one machine.
+
 ## Not fixed
 
 - A checkpoint is one PUT, and S3 accepts 5 GB. A node that leads more manifests than that cannot write a

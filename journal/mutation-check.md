@@ -80,3 +80,10 @@ The fuzz targets check the parsers in the same spirit; [bugs.md](bugs.md) has wh
 
 `loader` and `peer_request` build a simulated store or cluster for each input, and `signature` an emulator backend, so their
 counts are low. The fixed run of `.ci/run` takes 79 s of CPU time, not counting its build.
+
+## Second full run
+
+At commit dd53785, with two more mutants for records that span segments, 75 of 76 were caught within 4,683 seeds.
+`checkpoint_within_record` survived 100,000: a step of a large append takes no virtual time, so no checkpoint fell between two
+steps. The simulator was not changed. The mutant now also makes each step take 20 ms, and is caught at seed 192. That blind
+spot remains for any other race with those steps.

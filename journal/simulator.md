@@ -59,6 +59,12 @@ are not zero. `fsck.collected_parts`, `repack.failed_reads` and `repack.stale_pi
 spans several rounds. Random delays did not reach them in 8,000 focused seeds, because a hedged read passes a delayed one.
 Stalling all of a node's bulk reads together did: 3, 4 and 1 of 4,000 focused seeds.
 
+## A million seeds
+
+Commit `6b5cc79`, seeds 10,000,001 to 11,000,000, on 40 machines of 8 cores in under 4 minutes: no failure in 7,702 virtual
+hours. All 107 probes were reached. The rarest were `repack.stale_pins` (8 seeds), `fsck.collected_parts` (17),
+`repack.failed_reads` (20) and `node.late_bindings_adopted` (31).
+
 ## Not covered
 
 Damaged or lost objects, permanent store errors, commits without a caller's operation id, `Require` and the optional flags that

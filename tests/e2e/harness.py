@@ -254,7 +254,10 @@ class Cluster:
             )
         self.restarted_processes.append(process)
         node.description["pid"] = process.pid
-        (self.directory / "cluster.json").write_text(json.dumps(self.description))
+        # A concurrent `deed --dir` must not read a partly written file.
+        staged_path = self.directory / f"cluster.json.{node.server_id}"
+        staged_path.write_text(json.dumps(self.description))
+        staged_path.replace(self.directory / "cluster.json")
         wait_until(lambda: process.poll() is not None or node.is_ready())
         assert process.poll() is None, self.read_log(node)
 
