@@ -53,3 +53,7 @@ A leader of 100,000 parts with 3 million files holds about 320 MiB of state, but
 | Snapshots share large manifests instead of copying them | 543 to 549 MiB, against 536 to 558: no gain, because a growing namespace writes deltas. It matters when a snapshot is due. |
 | Deltas are serialized without a copy of their changes | 427 MiB. Each of the 8 worker threads had kept its freed copy. |
 | A checkpoint after 8 MiB of records instead of 16 | 372 MiB |
+
+Those runs had 300 operations in flight. With 2,000 in flight, and after mimalloc was told to keep freed memory
+for 1 s ([fleet-scale.md](fleet-scale.md)), the leader is back at 548 to 588 MiB while it publishes at full rate.
+The two causes were not separated.
