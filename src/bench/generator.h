@@ -57,17 +57,19 @@ class Generator {
   Task<bool> Commit(Operation operation, Part& bound_part, std::optional<Latency> latency);
   void SampleReadBack(const Part& part);
   Task<> ReadBack(Part part);
-  void QueueForMerge(Part part);
-  Task<> Merge(std::vector<Part> sources);
-  void QueueForExpiry(Part part);
-  Task<> RemoveExpiredParts();
-  Task<> Remove(Part part);
   PartSpec DrawSmallSpec();
   PartSpec DrawLargeSpec();
   std::string CreateName(std::string_view prefix);
   history::Mutation CreateMutation(history::MutationType type, const Part& part) const;
   history::Mutation CreateTransfer(history::MutationType type, const Part& source,
                                    const Part& destination) const;
+
+  // part_removal.cc: merges and expiry.
+  void QueueForMerge(Part part);
+  Task<> Merge(std::vector<Part> sources);
+  void QueueForExpiry(Part part);
+  Task<> RemoveExpiredParts();
+  Task<> Remove(Part part);
 
   // optional_traffic.cc: the operations that the reference workload does not have.
   Task<> ApplyOptionalOperations(Part& part);
