@@ -1,9 +1,11 @@
 #pragma once
 
-#include "node/epoch_tracker.h"
-#include "node/namespace_reader.h"
+#include "node/operation_preparation.h"
 
 namespace deed {
+
+// Bounds the time for which one try can defer a release or hold back the collector.
+constexpr Duration kMaxTryDuration = 20s;
 
 // The leader's side of requests, from this node's callers and from peers alike.
 class Executor {
@@ -14,26 +16,13 @@ class Executor {
   // Answers NOT_LEADER unless this node leads the request's namespace.
   Task<pb::Reply> Serve(const PeerRequest& request, TimePoint deadline);
 
-  // The handler of the PeerTransport.
-  Task<Cord> ServePeer(Cord bytes);
-
  private:
-  class Preparation;
-
   Task<pb::Reply> Execute(LeaderPointer leader, const PeerRequest& request, TimePoint deadline);
-  Task<Status> ReadCopiedParts(Preparation& preparation, const pb::Operation& operation,
-                               TimePoint deadline);
-  Task<Status> GatherNamespaces(Preparation& preparation, TimePoint deadline);
   void AppendOperation(Preparation& preparation, const PeerRequest& request);
-  Task<pb::Reply> ServeDecoded(Cord bytes);
-  bool IsPayloadRejected(size_t payload_bytes) const;
-  pb::Reply DescribeNode() const;
 
   NodeContext& context_;
   OwnLog& own_log_;
-  EpochTracker& epochs_;
-  LeaderDirectory& directory_;
-  NamespaceReader& reader_;
+  OperationPreparer preparer_;
 };
 
 }  // namespace deed

@@ -5,6 +5,7 @@
 #include "node/collector_host.h"
 #include "node/executor.h"
 #include "node/node_references.h"
+#include "node/peer_service.h"
 #include "node/submitter.h"
 
 namespace deed {
@@ -21,6 +22,7 @@ struct NodeComponents {
   LeaderDirectory directory{context, own_log, peers, tails};
   NamespaceReader reader{context, own_log, peers, tails, directory};
   Executor executor{context, own_log, epochs, directory, reader};
+  PeerService peer_service{context, own_log, epochs, directory, executor};
   NodeReferences references{context.pool, own_log, epochs, holds};
   Submitter submitter{context, own_log, epochs, holds, peers, directory, executor, references};
   NodeCollectorHost collector_host{context, peers, directory};

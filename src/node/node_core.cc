@@ -69,7 +69,7 @@ NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings
           .transport = transport}) {
   if (transport != nullptr) {
     transport->SetHandler(
-        [this](Cord request) { return components_->executor.ServePeer(std::move(request)); });
+        [this](Cord request) { return components_->peer_service.ServePeer(std::move(request)); });
   }
 }
 

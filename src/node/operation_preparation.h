@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/planner.h"
+#include "node/epoch_tracker.h"
+#include "node/namespace_reader.h"
+
+namespace deed {
+
+// What an operation acquires before it can be planned: the parts that it copies from other leaders
+// under an epoch pin, and locks on the namespaces that it mutates.
+class Preparation {
+ public:
+  Preparation(Leader& leader, const pb::Operation& operation);
+  Preparation(const Preparation&) = delete;
+  Preparation& operator=(const Preparation&) = delete;
+  ~Preparation();
+
+  // Keeps the log's min_epoch at or below `epoch` (S16).
+  void Pin(Epoch epoch);
+
+  void Lock(LedNamespacePointer led);
+  void UnlockAll();
+
+  // Adds the namespaces that planning reads to `input`. Returns false if one is not led here.
+  bool CollectNamespaces(const pb::Operation& operation);
+
+  Leader& leader;
+  const std::set<std::string> mutated_names;
+  PlannerInput input;
+
+ private:
+  std::optional<std::multiset<Epoch>::iterator> pin_;
+  std::vector<LedNamespacePointer> locks_;
+};
+
+// The steps of a Preparation that involve other nodes.
+class OperationPreparer {
+ public:
+  OperationPreparer(NodeContext& context, EpochTracker& epochs, LeaderDirectory& directory,
+                    NamespaceReader& reader);
+
+  // Reads the copy sources that this node does not lead into `preparation.input`.
+  Task<Status> ReadCopiedParts(Preparation& preparation, const pb::Operation& operation,
+                               TimePoint deadline);
+
+  // Takes over and locks the namespaces that the operation mutates.
+  Task<Status> GatherNamespaces(Preparation& preparation, TimePoint deadline);
+
+ private:
+  NodeContext& context_;
+  EpochTracker& epochs_;
+  LeaderDirectory& directory_;
+  NamespaceReader& reader_;
+};
+
+}  // namespace deed

@@ -1,0 +1,92 @@
+#include "node/peer_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/queries.h"
+#include "node/inline_limit.h"
+#include "node/operation_encoding.h"
+
+namespace deed {
+
+PeerService::PeerService(NodeContext& context, OwnLog& own_log, EpochTracker& epochs,
+                         LeaderDirectory& directory, Executor& executor)
+    : context_(context),
+      own_log_(own_log),
+      epochs_(epochs),
+      directory_(directory),
+      executor_(executor) {}
+
+Task<Cord> PeerService::ServePeer(Cord bytes) {
+  pb::Reply reply = co_await ServeDecoded(std::move(bytes));
+  const LeaderPointer leader = own_log_.GetLeader();
+  reply.set_is_stalled(leader && leader->GetStallDuration() > context_.tuning.stall_threshold);
+  if (const auto limit =
+          GetInlineLimit(context_.tuning, leader ? leader->writer().unproven_bytes() : 0)) {
+    reply.set_inline_limit_bytes(*limit);
+  }
+  co_return Cord(reply.SerializeAsString());
+}
+
+Task<pb::Reply> PeerService::ServeDecoded(Cord bytes) {
+  const Result<PeerRequest> request = DecodePeerRequest(bytes);
+  if (!request.ok()) {
+    co_return MakeErrorReply(request.status());
+  }
+  const std::string& name = request->message.namespace_name();
+  if (name.empty()) {
+    co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
+  }
+  if (request->message.has_execute()) {
+    const Status status =
+        ValidatePeerOperation(request->message.execute(), name, request->payload.size());
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
+  const uint64_t timeout_ms =
+      std::min<uint64_t>(request->message.timeout_ms(), kMaxTryDuration / 1ms);
+  const TimePoint deadline = context_.runtime.GetTime() + std::chrono::milliseconds(timeout_ms);
+  if (request->message.adopt() && context_.is_leaving) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
+  if (own_log_.Find(name) == nullptr) {
+    const Status status =
+        co_await (request->message.adopt()
+                      ? directory_.Establish(name, LeaderDirectory::Goal::kSuccessor, deadline)
+                      : directory_.AdoptIfBoundHere(name, deadline));
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
+  if (const LedNamespacePointer led = own_log_.Find(name)) {
+    led->last_peer_request_time = context_.runtime.GetTime();
+    if (IsPayloadRejected(request->payload.size())) {
+      context_.runtime.Count<"node.payloads_rejected">();
+      co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader has a backlog"));
+    }
+  }
+  co_return co_await executor_.Serve(*request, deadline);
+}
+
+// Keeps the second half of the log's capacity for the requests that obey the inline limit.
+bool PeerService::IsPayloadRejected(size_t payload_bytes) const {
+  const size_t unproven_bytes = own_log_.GetLeader()->writer().unproven_bytes();
+  return unproven_bytes > context_.tuning.log.max_unproven_bytes / 2 &&
+         payload_bytes > GetInlineLimit(context_.tuning, unproven_bytes).value_or(payload_bytes);
+}
+
+pb::Reply PeerService::DescribeNode() const {
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  pb::NodeReport& report = *reply.mutable_report();
+  report.set_epoch(epochs_.epoch());
+  report.set_pending_operation_count(context_.pending_start_times.size());
+  report.set_is_leaving(context_.is_leaving);
+  if (const LeaderPointer leader = own_log_.GetLeader()) {
+    report.set_log_id(leader->log().value);
+    report.set_led_namespace_count(leader->namespaces().size());
+  }
+  return reply;
+}
+
+}  // namespace deed

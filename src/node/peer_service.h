@@ -1,0 +1,28 @@
+#pragma once
+
+#include "node/executor.h"
+
+namespace deed {
+
+// Decodes, validates and admits the requests of other nodes, and passes them to the Executor.
+class PeerService {
+ public:
+  PeerService(NodeContext& context, OwnLog& own_log, EpochTracker& epochs,
+              LeaderDirectory& directory, Executor& executor);
+
+  // The handler of the PeerTransport.
+  Task<Cord> ServePeer(Cord bytes);
+
+ private:
+  Task<pb::Reply> ServeDecoded(Cord bytes);
+  bool IsPayloadRejected(size_t payload_bytes) const;
+  pb::Reply DescribeNode() const;
+
+  NodeContext& context_;
+  OwnLog& own_log_;
+  EpochTracker& epochs_;
+  LeaderDirectory& directory_;
+  Executor& executor_;
+};
+
+}  // namespace deed
