@@ -22,6 +22,8 @@ struct Settings {
   // Zero draws the sizes of the reference workload: lognormal, median 10 KiB, p99 256 KiB.
   size_t part_bytes = 0;
   size_t concurrency = 1000;
+  size_t writer_count = 6;
+  size_t merge_source_count = 8;  // Zero also disables resolves.
 };
 
 // Produces parts whose files all differ.
@@ -53,6 +55,10 @@ inline double GetElapsedMs(Clock::time_point start_time) {
 // Publishes parts as fast as the node takes them. Reports the rate, the CPU time and the memory.
 // The node is not closed, so that MeasureTakeover can follow.
 Result<Report> MeasurePublishRate(const Settings& settings);
+
+// Writes to one namespace from `writer_count` other nodes, with merges and resolves. Reports the
+// CPU time of the leader's thread, which limits the rate of a namespace.
+Result<Report> MeasureForwarding(const Settings& settings);
 
 // Times the first commit in a namespace whose leader has exited, and a listing and a snapshot.
 Result<Report> MeasureTakeover(const Settings& settings);

@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   namespace bench = deed::library_bench;
   const std::map<std::string, deed::Result<bench::Report> (*)(const bench::Settings&)> cases = {
       {"publish", bench::MeasurePublishRate},
+      {"forward", bench::MeasureForwarding},
       {"takeover", bench::MeasureTakeover},
       {"idle", bench::MeasureIdleLatency}};
   std::string case_name;
@@ -24,6 +25,8 @@ int main(int argc, char** argv) {
   app.add_option("--files", settings.file_count)->check(CLI::PositiveNumber);
   app.add_option("--part-bytes", settings.part_bytes, "0 draws the reference workload's sizes");
   app.add_option("--concurrency", settings.concurrency)->check(CLI::PositiveNumber);
+  app.add_option("--writers", settings.writer_count)->check(CLI::PositiveNumber);
+  app.add_option("--merge-sources", settings.merge_source_count, "0 only publishes");
   CLI11_PARSE(app, argc, argv);
 
   const deed::Result<bench::Report> report = cases.at(case_name)(settings);
