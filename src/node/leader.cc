@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/logging.h"
+#include "base/names.h"
 #include "catalog/queries.h"
 #include "node/binding.h"
 #include "runtime/combinators.h"
@@ -226,7 +228,12 @@ Task<> Leader::ReleaseIfStillClaimed(LedNamespacePointer led) {
   led->is_release_deferred = false;
   if (binding.ok() && binding->value.claimant_log_id() == 0) {
     runtime.Count<"node.release_requests_dismissed">();
-  } else {
+  } else if (!led->is_released && !led->is_release_requested) {
+    GetLogger().warn(
+        "releasing namespace {} to a node that got no answer from this node at {}; if this "
+        "repeats, "
+        "check peer-listen, peer-advertise and the firewall",
+        QuoteText(led->name), context_.peer_address);
     RequestRelease(led->name, led->term);
   }
 }
