@@ -60,8 +60,10 @@ struct NodeOptions {
   // The owner of the parts that this node binds. A server that starts takes over from earlier
   // processes with the same id. Required except in kReadOnly mode.
   std::string server_id;
-  // HOST:PORT on which other nodes forward operations. Port 0 selects a free port.
-  std::string peer_listen = "127.0.0.1:0";
+  // HOST:PORT on which other nodes forward operations. Port 0 selects a free port. Default: a free
+  // port on the address through which this machine reaches the store if that address is private,
+  // and otherwise on loopback.
+  std::string peer_listen;
   // HOST[:PORT] that other nodes dial. Default: `peer_listen`, or the host name if that is a
   // wildcard address.
   std::string peer_advertise;

@@ -21,7 +21,7 @@ constexpr std::chrono::seconds kShutdownTimeout{30};
 
 struct NodeArguments {
   std::string listen_address = "127.0.0.1:9100";
-  std::string peer_listen = NodeOptions().peer_listen;
+  std::string peer_listen;
   std::string peer_advertise;
   TlsFiles tls;
   std::string read_token_file;
@@ -137,9 +137,11 @@ void AddNodeCommand(Program& program) {
   command.add_option("--listen", arguments->listen_address, "API address; port 0 is any free port")
       ->type_name("HOST:PORT")
       ->capture_default_str();
-  command.add_option("--peer-listen", arguments->peer_listen, "Address for other nodes")
-      ->type_name("HOST:PORT")
-      ->capture_default_str();
+  command
+      .add_option("--peer-listen", arguments->peer_listen,
+                  "Address for other nodes (default: the private address that leads to the store, "
+                  "else loopback)")
+      ->type_name("HOST:PORT");
   command
       .add_option("--peer-advertise", arguments->peer_advertise, "Address that other nodes dial")
       ->type_name("HOST[:PORT]");

@@ -6,6 +6,7 @@
 #include "deed/limits.h"
 #include "gc/control.h"
 #include "library/buffered_part_writer.h"
+#include "net/local_address.h"
 #include "net/tls_peer_transport.h"
 #include "node/pool_setup.h"
 #include "store/s3_store.h"
@@ -24,6 +25,21 @@ Status ValidateOptions(const NodeOptions& options) {
     return MakeError(StatusCode::kInvalidArgument, "buffer_limit_bytes must be positive");
   }
   return {};
+}
+
+// Machines that share a store usually share the network that leads to it. Peers authenticate with
+// the pool's secret, but a port is still not opened to the Internet unless the user asks for that.
+Result<std::string> GetPeerListenAddress(const NodeOptions& options) {
+  if (!options.peer_listen.empty()) {
+    return options.peer_listen;
+  }
+  if (const Result<HostPort> advertised = ParseHostPort(options.peer_advertise, 0);
+      advertised.ok() && IsLoopbackHost(advertised->host)) {
+    return FormatHostPort({.host = advertised->host, .port = 0});
+  }
+  DEED_ASSIGN_OR_RETURN(const StoreConfig config, ResolveStoreConfig(options.store));
+  DEED_ASSIGN_OR_RETURN(const OriginUrl store_url, ParseOriginUrl(config.GetBaseUrl()));
+  return FormatHostPort({.host = FindPrivateSourceAddress(store_url.address), .port = 0});
 }
 
 }  // namespace
@@ -53,6 +69,7 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
   LibraryComponents& node = *components_;
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
   if (mode_ != NodeMode::kReadOnly) {
+    DEED_CO_ASSIGN_OR_RETURN(options.peer_listen, GetPeerListenAddress(options));
     DEED_CO_ASSIGN_OR_RETURN(
         node.transport, CreateTlsPeerTransport(loop_, {.listen_address = options.peer_listen,
                                                        .advertise_address = options.peer_advertise,

@@ -18,8 +18,8 @@ from processes import JsonObject, NodeProcess, Process, wait_until
 
 CLONE_NEWNET = 0x40000000
 MAX_NODE_COUNT = 250
-# Of the range that RFC 5737 reserves for documentation.
-BRIDGE_ADDRESS = "192.0.2.254"
+# A /24 network that RFC 5737 reserves for documentation.
+DEFAULT_SUBNET = "192.0.2"
 STORE_PORT, API_PORT, PEER_PORT = 9000, 9100, 9101
 POOL_URL = "s3://deed/pool"
 
@@ -57,21 +57,21 @@ def run_script(command: list[str], lines: list[str]) -> None:
     subprocess.run(command, input="\n".join([*lines, ""]), text=True, env=environment, check=True)
 
 
-def get_address(node_index: int) -> str:
-    return f"192.0.2.{node_index + 1}"
+def get_address(subnet: str, node_index: int) -> str:
+    return f"{subnet}.{node_index + 1}"
 
 
-def format_rules(partition: Partition, node_index: int) -> list[str]:
+def format_rules(partition: Partition, subnet: str, node_index: int) -> list[str]:
     """Returns the nftables script that replaces the rules of one node."""
     lines = ["flush ruleset", "add table ip faults"]
     for hook in ("input", "output"):
         lines.append(f"add chain ip faults {hook} {{ type filter hook {hook} priority 0; }}")
     for source, target in partition.blocked_peers:
         if target == node_index:
-            match = f"ip saddr {get_address(source)} tcp dport {PEER_PORT}"
+            match = f"ip saddr {get_address(subnet, source)} tcp dport {PEER_PORT}"
             lines.append(f"add rule ip faults input {match} drop")
         if source == node_index:
-            match = f"ip saddr {get_address(target)} tcp sport {PEER_PORT}"
+            match = f"ip saddr {get_address(subnet, target)} tcp sport {PEER_PORT}"
             lines.append(f"add rule ip faults input {match} drop")
     if node_index in partition.nodes_without_store_requests:
         lines.append(f"add rule ip faults output tcp dport {STORE_PORT} drop")
@@ -83,12 +83,23 @@ def format_rules(partition: Partition, node_index: int) -> list[str]:
 class NetworkCluster(LocalCluster):
     """Its emulator keeps the pool on disk."""
 
-    def __init__(self, deed_path: Path, directory: Path) -> None:
+    def __init__(
+        self,
+        deed_path: Path,
+        directory: Path,
+        subnet: str = DEFAULT_SUBNET,
+        sets_peer_listen: bool = True,
+    ) -> None:
+        """`set_partition` needs `sets_peer_listen`, because its rules match PEER_PORT."""
         super().__init__(deed_path, directory)
+        self._subnet = subnet
+        self._bridge_address = f"{subnet}.254"
+        self._sets_peer_listen = sets_peer_listen
         self._command_prefixes: list[list[str]] = []
         enter_new_network_namespace()
         lines = ["link set lo up", "link add bridge0 up type bridge"]
-        run_script(["ip", "-batch", "-"], [*lines, f"address add {BRIDGE_ADDRESS}/24 dev bridge0"])
+        lines.append(f"address add {self._bridge_address}/24 dev bridge0")
+        run_script(["ip", "-batch", "-"], lines)
 
     def start_in_namespaces(self, node_count: int, node_arguments: list[str]) -> None:
         if node_count > MAX_NODE_COUNT:
@@ -108,7 +119,7 @@ class NetworkCluster(LocalCluster):
     def _start_emulator(self) -> None:
         # The emulator's control endpoints and the nodes' API take the same bearer token.
         secret = self.environment["DEED_TOKEN"] = secrets.token_hex(16)
-        endpoint = f"http://{BRIDGE_ADDRESS}:{STORE_PORT}"
+        endpoint = f"http://{self._bridge_address}:{STORE_PORT}"
         env = {
             "DEED_CLUSTER_ID": secrets.token_hex(8),
             "DEED_POOL": POOL_URL,
@@ -118,7 +129,7 @@ class NetworkCluster(LocalCluster):
             "AWS_ACCESS_KEY_ID": "deed",
             "AWS_SECRET_ACCESS_KEY": secret,
         }
-        command = [f"{self.deed_path}-emulator", f"--listen={BRIDGE_ADDRESS}:{STORE_PORT}"]
+        command = [f"{self.deed_path}-emulator", f"--listen={self._bridge_address}:{STORE_PORT}"]
         command += ["--access-key-id=deed", f"--secret-access-key={secret}"]
         command += [f"--data-dir={self.directory / 'store'}"]
         self.description = {"pool": POOL_URL, "endpoint": endpoint, "env": env}
@@ -133,14 +144,15 @@ class NetworkCluster(LocalCluster):
         link = f"link add veth{index} up master bridge0 type veth peer name eth0 netns {path}"
         run_script(["ip", "-batch", "-"], [link])
         lines = ["link set lo up", "link set eth0 up"]
-        lines.append(f"address add {get_address(index)}/24 dev eth0")
+        lines.append(f"address add {get_address(self._subnet, index)}/24 dev eth0")
         run_script([*self._command_prefixes[index], "ip", "-batch", "-"], lines)
 
     def _describe_node(self, index: int, node_arguments: list[str]) -> JsonObject:
-        address, server_id = get_address(index), f"server-{index}"
+        address, server_id = get_address(self._subnet, index), f"server-{index}"
         command = [*self._command_prefixes[index], str(self.deed_path), "node", *node_arguments]
         command += [f"--server-id={server_id}", f"--listen={address}:{API_PORT}"]
-        command += [f"--peer-listen={address}:{PEER_PORT}"]
+        if self._sets_peer_listen:
+            command += [f"--peer-listen={address}:{PEER_PORT}"]
         return {
             "server_id": server_id,
             "url": f"http://{address}:{API_PORT}",
@@ -150,4 +162,6 @@ class NetworkCluster(LocalCluster):
 
     def set_partition(self, partition: Partition) -> None:
         for index, prefix in enumerate(self._command_prefixes):
-            run_script([*prefix, "nft", "--file", "-"], format_rules(partition, index))
+            run_script(
+                [*prefix, "nft", "--file", "-"], format_rules(partition, self._subnet, index)
+            )

@@ -1,0 +1,54 @@
+#include "net/local_address.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/asio/ip/network_v4.hpp>
+#include <boost/asio/ip/udp.hpp>
+#include <tuple>
+
+#include "net/listener.h"
+
+namespace deed {
+namespace {
+
+namespace ip = boost::asio::ip;
+using boost::system::error_code;
+
+constexpr std::array kPrivateIpv4Networks = {"10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16",
+                                             "100.64.0.0/10"};
+
+}  // namespace
+
+bool IsPrivateAddress(const std::string& ip_address) {
+  error_code error;
+  const ip::address address = ip::make_address(ip_address, error);
+  if (error) {
+    return false;
+  }
+  if (address.is_v6()) {
+    return (address.to_v6().to_bytes()[0] & 0xfe) == 0xfc;  // fc00::/7
+  }
+  return std::ranges::any_of(kPrivateIpv4Networks, [&](const char* network) {
+    return ip::network_v4(address.to_v4(), 32).is_subnet_of(ip::make_network_v4(network));
+  });
+}
+
+std::string FindPrivateSourceAddress(const HostPort& destination) {
+  const Result<std::vector<Tcp::endpoint>> resolved = ResolveListenAddress(destination);
+  std::vector<Tcp::endpoint> endpoints = resolved.ok() ? *resolved : std::vector<Tcp::endpoint>();
+  std::ranges::sort(endpoints);  // IPv4 sorts first.
+  boost::asio::io_context io_context;
+  for (const Tcp::endpoint& endpoint : endpoints) {
+    // Connecting a UDP socket only selects a route.
+    ip::udp::socket socket(io_context);
+    error_code error;
+    std::ignore = socket.connect({endpoint.address(), endpoint.port()}, error);
+    const std::string source = error ? "" : socket.local_endpoint(error).address().to_string();
+    if (IsPrivateAddress(source)) {
+      return source;
+    }
+  }
+  return "127.0.0.1";
+}
+
+}  // namespace deed
