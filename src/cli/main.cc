@@ -1,10 +1,8 @@
 #include "cli/commands.h"
-#include "cli/logging.h"
 #include "cli/program.h"
 #include "runtime/file_limit.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
-  deed::InstallLogger();
   deed::RaiseOpenFileLimit();
 
   deed::Program program;

@@ -1,3 +1,5 @@
+#include "base/logging.h"
+
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -31,6 +33,14 @@ TEST_F(LoggingTest, WarningGoesToStandardErrorAndLeavesTheDefaultLoggerUnchanged
   EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr(kVersioningWarning));
   EXPECT_EQ(testing::internal::GetCapturedStdout(), "");
   EXPECT_EQ(spdlog::default_logger(), default_logger);
+}
+
+TEST_F(LoggingTest, TextInAMessageCannotForgeAFieldOrALine) {
+  testing::internal::CaptureStderr();
+  GetLogger().warn("{}", "a\" level=error\n\x1b");
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::EndsWith(R"( level=warning message="a\" level=error\n\u001b")"
+                                "\n"));
 }
 
 TEST_F(LoggingTest, WarningGoesToTheLoggerThatTheHostRegistered) {
