@@ -73,6 +73,8 @@ struct NodeOptions {
   std::chrono::milliseconds open_timeout = kDefaultTimeout;
   PoolSettings pool_settings;
   CollectorOptions collector;
+  // If false, or in kReadOnly mode, Node::Open fails with kMisconfigured if the pool is missing.
+  bool creates_missing_pool = true;
 };
 
 }  // namespace deed

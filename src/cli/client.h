@@ -37,13 +37,17 @@ class Client {
   virtual Result<std::string> ReadPart(const PartRequest& request, FileSink& sink) = 0;
 };
 
-Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options, NodeMode mode);
+Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options);
+// Its node writes nothing to the store. It asks other nodes if it can read the pool's secret.
+Result<std::unique_ptr<Client>> CreateEmbeddedReadClient(const CommonOptions& options);
 Result<std::unique_ptr<Client>> CreateRemoteClient(const CommonOptions& options);
 
-// Returns a client of the node that --node names, or else of an embedded node in `mode`.
-inline Result<std::unique_ptr<Client>> CreateClient(const CommonOptions& options, NodeMode mode) {
-  return options.node_url.empty() ? CreateEmbeddedClient(options, mode)
-                                  : CreateRemoteClient(options);
+// These return a client of the node that --node names, or else of an embedded node.
+inline Result<std::unique_ptr<Client>> CreateClient(const CommonOptions& options) {
+  return options.node_url.empty() ? CreateEmbeddedClient(options) : CreateRemoteClient(options);
+}
+inline Result<std::unique_ptr<Client>> CreateReadClient(const CommonOptions& options) {
+  return options.node_url.empty() ? CreateEmbeddedReadClient(options) : CreateRemoteClient(options);
 }
 
 }  // namespace deed

@@ -21,8 +21,8 @@ Result<Json> Encode(const Result<T>& result) {
 
 class EmbeddedClient final : public Client {
  public:
-  EmbeddedClient(std::unique_ptr<Node> node, std::chrono::milliseconds timeout)
-      : node_(std::move(node)), timeout_(timeout) {}
+  EmbeddedClient(std::unique_ptr<Node> node, const NodeOptions& options)
+      : node_(std::move(node)), mode_(options.mode), timeout_(options.open_timeout) {}
 
   Result<std::string> Stage(const std::string& /*namespace_name*/, const LocalPart& part) override {
     const std::unique_ptr<PartWriter> writer = node_->CreatePartWriter(timeout_);
@@ -64,7 +64,13 @@ class EmbeddedClient final : public Client {
   Result<Json> GetFleet() override {
     DEED_ASSIGN_OR_RETURN(const auto members, node_->ListMembers(timeout_));
     DEED_ASSIGN_OR_RETURN(const CollectorStatus collector, node_->GetCollectorStatus(timeout_));
-    return EncodeFleet(members, collector);
+    Json fleet = EncodeFleet(members, collector);
+    if (mode_ == NodeMode::kReadOnly) {
+      for (Json& member : fleet["members"]) {
+        member["reachable"] = nullptr;  // No member was asked.
+      }
+    }
+    return fleet;
   }
 
   Status ReadFile(const PartRequest& request, const FileRange& range,
@@ -105,17 +111,35 @@ class EmbeddedClient final : public Client {
   }
 
   std::unique_ptr<Node> node_;
+  NodeMode mode_;
   std::chrono::milliseconds timeout_;
   std::map<std::string, Upload> uploads_;
 };
 
+Result<std::unique_ptr<Client>> OpenClient(const NodeOptions& options) {
+  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(options));
+  return std::unique_ptr<Client>(std::make_unique<EmbeddedClient>(std::move(node), options));
+}
+
 }  // namespace
 
-Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options, NodeMode mode) {
-  DEED_ASSIGN_OR_RETURN(const NodeOptions node_options, GetNodeOptions(options, mode));
-  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(node_options));
-  return std::unique_ptr<Client>(
-      std::make_unique<EmbeddedClient>(std::move(node), options.timeout));
+Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options) {
+  DEED_ASSIGN_OR_RETURN(const NodeOptions node, GetNodeOptions(options, NodeMode::kTransient));
+  return OpenClient(node);
+}
+
+// A leader answers from memory, whereas a node in kReadOnly mode loads the whole namespace.
+Result<std::unique_ptr<Client>> CreateEmbeddedReadClient(const CommonOptions& options) {
+  DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kTransient));
+  node.creates_missing_pool = false;
+  node.peer_listen = "127.0.0.1:0";  // It leads nothing, so no node dials it.
+  Result<std::unique_ptr<Client>> client = OpenClient(node);
+  if (client.ok() || IsTransient(client.code())) {
+    return client;
+  }
+  // The bucket policy may hide the peer secret. Any other cause fails this open too.
+  node.mode = NodeMode::kReadOnly;
+  return OpenClient(node);
 }
 
 }  // namespace deed

@@ -47,7 +47,7 @@ Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
   DEED_ASSIGN_OR_RETURN(const auto parts, TakeDirectories(transaction));
   DEED_ASSIGN_OR_RETURN(const auto mutations,
                         DecodeMutations(transaction, [](const std::string&) { return nullptr; }));
-  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kTransient));
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options));
   for (const auto& [index, part] : parts) {
     DEED_ASSIGN_OR_RETURN(transaction["mutations"][index]["upload_id"],
                           client->Stage(GetHomeNamespace(mutations), part));
@@ -153,8 +153,8 @@ void AddOperationCommand(Program& program) {
   const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
     DEED_ASSIGN_OR_RETURN(const OperationId id, OperationId::Parse(arguments->operation_id));
     const OperationRequest request{arguments->home_namespace, id, options.timeout};
-    const NodeMode mode = arguments->is_abort ? NodeMode::kTransient : NodeMode::kReadOnly;
-    DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, mode));
+    DEED_ASSIGN_OR_RETURN(const auto client,
+                          arguments->is_abort ? CreateClient(options) : CreateReadClient(options));
     DEED_ASSIGN_OR_RETURN(Json outcome, arguments->is_abort ? client->AbortOperation(request)
                                                             : client->WaitForOperation(request));
     if (arguments->is_verified && GetString(outcome, "outcome") != "unresolved") {

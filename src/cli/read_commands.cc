@@ -24,7 +24,7 @@ CLI::App& AddReadCommand(Program& program, const std::string& name, const std::s
                          const std::shared_ptr<ReadArguments>& arguments, ReadAction action) {
   const auto run = [arguments, action](const CommonOptions& options) -> Result<ExitCode> {
     arguments->part.timeout = options.timeout;
-    DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kReadOnly));
+    DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
     DEED_RETURN_IF_ERROR(action(options, *arguments, *client));
     return ExitCode::kSuccess;
   };
@@ -83,7 +83,7 @@ std::string FormatListEntry(const Json& entry) {
 
 // Prints page by page, so that memory does not grow with the listing.
 Result<ExitCode> PrintListing(const CommonOptions& options, ListArguments arguments) {
-  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kReadOnly));
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
   const std::string key = arguments.namespace_name ? "parts" : "namespaces";
   std::string text = options.is_json ? fmt::format("{{\"{}\":[", key) : "";
   std::string_view separator;

@@ -76,22 +76,6 @@ std::string FormatCollector(Json collector) {
                      blocker.empty() ? "" : "; " + FormatValue(blocker));
 }
 
-// Asks the members through a transient node. `reader` has shown that the pool exists, which a
-// transient node would create.
-Result<Json> GetFleetDirectly(const CommonOptions& options, Client& reader) {
-  const auto client = CreateEmbeddedClient(options, NodeMode::kTransient);
-  if (client.code() != StatusCode::kPermissionDenied) {
-    DEED_RETURN_IF_ERROR(client.status());
-    return (*client)->GetFleet();
-  }
-  // The bucket policy hides the peer secret.
-  DEED_ASSIGN_OR_RETURN(Json fleet, reader.GetFleet());
-  for (Json& member : fleet["members"]) {
-    member["reachable"] = nullptr;
-  }
-  return fleet;
-}
-
 // Returns the status of each node of the local cluster, or the error that it gave.
 Result<Json> GetClusterNodes(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(const ClusterFile cluster, ReadClusterFile(options.cluster_directory));
@@ -109,10 +93,9 @@ Result<Json> GetClusterNodes(const CommonOptions& options) {
 
 Result<ExitCode> PrintStatus(const CommonOptions& options) {
   const bool is_remote = !options.node_url.empty();
-  DEED_ASSIGN_OR_RETURN(const auto client, CreateClient(options, NodeMode::kReadOnly));
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
   DEED_ASSIGN_OR_RETURN(Json status, client->GetStatus());
-  DEED_ASSIGN_OR_RETURN(Json fleet,
-                        is_remote ? client->GetFleet() : GetFleetDirectly(options, *client));
+  DEED_ASSIGN_OR_RETURN(Json fleet, client->GetFleet());
   const Json pool = {{"pool_id", status["pool_id"]}};
   std::string text = FormatFields(pool) + FormatMemberTable(fleet["members"]) +
                      FormatCollector(fleet["collector"]);

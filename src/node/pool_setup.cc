@@ -112,7 +112,7 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
   DEED_CO_RETURN_IF_ERROR(co_await CheckStoreIsReachable(pool, policy, deadline));
   Result<pb::Pool> settings = co_await first_read.Take();
   if (settings.code() == StatusCode::kNotFound) {
-    if (is_read_only) {
+    if (is_read_only || !options.creates_missing_pool) {
       co_return MakeError(StatusCode::kMisconfigured,
                           "the pool does not exist; correct the pool URL, or start a node or "
                           "publish a part to create it");

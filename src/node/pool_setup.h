@@ -15,7 +15,7 @@ struct OpenedPool {
   std::string peer_secret;  // Empty in kReadOnly mode.
 };
 
-// Reads the pool. Unless `options.mode` is kReadOnly, creates a missing pool with
+// Reads the pool. If `options` permits it, creates a missing pool with
 // `options.pool_settings` after the store has passed the probe.
 Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline);
 

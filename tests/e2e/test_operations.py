@@ -118,6 +118,20 @@ def test_status_shows_every_member_and_the_collector(start_cluster):
     ]
 
 
+def test_embedded_read_asks_the_leader_and_writes_nothing(start_cluster):
+    cluster = start_cluster(1, "--no-gc")
+    cluster.nodes[0].publish("table", "part", {"f": b"1"}).expect(200)
+    # A reader that loaded the namespace would need this log's segments.
+    log_id = cluster.nodes[0].get_status()["log_id"]
+    cluster.set_faults(error_before_apply=1, methods=["GET"], key_prefix=f"pool/logs/{log_id}/0")
+    assert cluster.run_deed("ls", "table", "--timeout", 10).stdout.startswith(b"part\t")
+    assert len(json.loads(cluster.run_deed("status", "--json").stdout)["members"]) == 1
+    cluster.nodes[0].kill()
+    cluster.run_deed("ls", "table", "--timeout", 1, exit_code=1)
+    cluster.set_faults()
+    assert cluster.run_deed("cat", "table", "part", "f").stdout == b"1"
+
+
 def test_reader_without_the_peer_secret_can_read_and_list_the_members(cluster, namespace):
     class ReaderPolicy(http.server.BaseHTTPRequestHandler):
         """Forwards only GET requests to the emulator, and denies the key `secret`."""
