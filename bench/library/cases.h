@@ -24,6 +24,8 @@ struct Settings {
   size_t concurrency = 1000;
   size_t writer_count = 6;
   size_t merge_source_count = 8;  // Zero also disables resolves.
+  uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
+  uint64_t chunk_bytes = PoolSettings().chunk_bytes;
 };
 
 // Produces parts whose files all differ.
@@ -42,6 +44,11 @@ class PartSource {
   std::vector<std::string> paths_;
   uint64_t total_bytes_ = 0;
 };
+
+std::string GenerateRandomBytes(size_t size);
+
+// Adds the present and the peak resident memory of the process to `report`.
+void AddMemory(Report& report);
 
 Result<std::unique_ptr<Node>> OpenNode(std::string server_id);
 
@@ -65,5 +72,12 @@ Result<Report> MeasureTakeover(const Settings& settings);
 
 // Times single calls on idle nodes, interleaved with bare store requests.
 Result<Report> MeasureIdleLatency(const Settings& settings);
+
+// Publishes large parts from one thread, then reads and compares them. Reports both rates beside
+// that of SHA-256 on one core.
+Result<Report> MeasureLargeParts(const Settings& settings);
+
+// Times the encoding of a part on one core, without I/O, beside the SHA-256 of its files.
+Result<Report> MeasureEncoder(const Settings& settings);
 
 }  // namespace deed::library_bench

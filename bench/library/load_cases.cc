@@ -22,6 +22,15 @@ double GetCpuSeconds() {
          static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
 
+}  // namespace
+
+std::string GenerateRandomBytes(size_t size) {
+  std::mt19937_64 random{std::random_device()()};
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, [&random] { return static_cast<char>(random()); });
+  return bytes;
+}
+
 void AddMemory(Report& report) {
   size_t total_pages = 0;
   size_t resident_pages = 0;
@@ -32,11 +41,8 @@ void AddMemory(Report& report) {
   report["peak_resident_mib"] = usage.ru_maxrss >> 10;
 }
 
-}  // namespace
-
 PartSource::PartSource(const Settings& settings)
-    : settings_(settings), random_bytes_(kRandomBytes, '\0') {
-  std::ranges::generate(random_bytes_, [this] { return static_cast<char>(random_()); });
+    : settings_(settings), random_bytes_(GenerateRandomBytes(kRandomBytes)) {
   for (size_t index = 0; index < settings.file_count; ++index) {
     paths_.push_back(fmt::format("column_{:03}.bin", index));
   }

@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
       {"publish", bench::MeasurePublishRate},
       {"forward", bench::MeasureForwarding},
       {"takeover", bench::MeasureTakeover},
+      {"large", bench::MeasureLargeParts},
+      {"encode", bench::MeasureEncoder},
       {"idle", bench::MeasureIdleLatency}};
   std::string case_name;
   bench::Settings settings;
@@ -23,7 +25,13 @@ int main(int argc, char** argv) {
   app.add_option("--namespace", settings.namespace_name);
   app.add_option("--parts", settings.part_count)->check(CLI::PositiveNumber);
   app.add_option("--files", settings.file_count)->check(CLI::PositiveNumber);
-  app.add_option("--part-bytes", settings.part_bytes, "0 draws the reference workload's sizes");
+  app.add_option("--part-bytes", settings.part_bytes, "0 draws the reference workload's sizes")
+      ->transform(CLI::AsSizeValue(false));
+  app.add_option("--buffer-limit", settings.buffer_limit_bytes, "For the case `large`")
+      ->transform(CLI::AsSizeValue(false));
+  app.add_option("--chunk-size", settings.chunk_bytes, "For `large` on a new pool, and `encode`")
+      ->transform(CLI::AsSizeValue(false))
+      ->check(CLI::PositiveNumber);
   app.add_option("--concurrency", settings.concurrency)->check(CLI::PositiveNumber);
   app.add_option("--writers", settings.writer_count)->check(CLI::PositiveNumber);
   app.add_option("--merge-sources", settings.merge_source_count, "0 only publishes");
