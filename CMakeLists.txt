@@ -34,8 +34,8 @@ if(DEED_BUILD_TESTS)
     add_subdirectory(${directory})
   endforeach()
   foreach(test_name
-      attempt bench catalog data emulator fuzz gateway gc history library log net node runtime
-      s3_server server sim store)
+      attempt audit bench catalog data emulator fuzz gateway gc history library log net node
+      runtime s3_server server sim store)
     add_subdirectory(tests/${test_name})
   endforeach()
 endif()

@@ -1,195 +1,213 @@
-"""Sends one try of a call through the HTTP API, the S3 gateway or a `deed` with an embedded node.
+"""Sends one try of a call through the HTTP API, an embedded node or the `deed` command.
 
 Each client maps the reply to an Answer as the user documentation specifies. A reply that the
 documentation does not allow becomes an "error".
 """
 
+import base64
 import contextlib
-import hashlib
 import http.client
 import json
+import socket
 import tempfile
 import urllib.parse
 from pathlib import Path
-from typing import Any
 
 import harness
-from audit_checker import Answer, Call
-from gateway_client import find_texts, get_gateway_env
-from signed_request import sign_request
+from audit_deployment import Deployment, Server
+from audit_record import TAG_ATTRIBUTE, Answer, Call, Files, Json, ObservedPart, hash_files
 
-Files = dict[str, bytes]
-Json = dict[str, Any]
-
-NODE_TIMEOUT_MS = 1500
+NODE_TIMEOUT_MS = 2000
 # Shorter than a pause, so that a try is repeated elsewhere while a paused node still holds it.
-SOCKET_TIMEOUT_S = 2.5
-TRANSIENT_ERRORS = ("overloaded", "unavailable", "expired")
-
-
-def hash_files(files: Files) -> str:
-    digests = sorted((path, hashlib.sha256(data).digest()) for path, data in files.items())
-    return hashlib.sha256(repr(digests).encode()).hexdigest()[:16]
+SOCKET_TIMEOUT_S = 3.0
+COMMAND_TIMEOUT_S = 30
+TRANSIENT_ERRORS = ("overloaded", "unavailable")
+OPTIONAL_PART_FIELDS = ("size", "owner", "operation_id", "manifest_id")
 
 
 def send_request(
-    url: str, method: str, target: str, body: bytes = b"", headers: dict[str, str] | None = None
+    url: str, method: str, target: str, body: bytes, headers: dict[str, str], timeout_s: float
 ) -> harness.Response:
-    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=SOCKET_TIMEOUT_S)
+    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=timeout_s)
     with contextlib.closing(connection):
-        connection.request(method, target, body, headers or {})
+        connection.request(method, target, body, headers)
         response = connection.getresponse()
         return harness.Response(response.status, response.headers, response.read())
 
 
-def parse_result(result: Json) -> Answer:
+def parse_part(part: Json, files: Files | None = None) -> ObservedPart:
+    fields = {name: part.get(name) for name in OPTIONAL_PART_FIELDS}
+    if files is not None:
+        fields["content"] = hash_files(files)
+        if "owner" in part:  # The result of `deed fetch` has no attributes.
+            fields["tag"] = part.get("attributes", {}).get(TAG_ATTRIBUTE, "")
+    return ObservedPart(part["name"], part["version"], **fields)
+
+
+def parse_result(result: Json, action: str) -> Answer:
     """Converts a JSON outcome, listing or error."""
     if "outcome" in result:
-        version = result["parts"][0]["version"] if result.get("parts") else ""
-        return Answer(result["outcome"], result.get("reason", ""), version)
-    if "truncated" in result:
-        return Answer("ok", listing={part["name"]: part["version"] for part in result["parts"]})
-    if result["error"] in TRANSIENT_ERRORS:
-        return Answer("unresolved", result["error"])
+        versions = [part["version"] for part in result.get("parts", ())]
+        evidence = result.get("evidence", {}).get("attempt_id", "")
+        reason, index = result.get("reason", ""), result.get("mutation_index")
+        return Answer(result["outcome"], reason, index, versions, evidence)
+    if result.get("truncated") is False:
+        namespaces = [ObservedPart(name, "") for name in result.get("namespaces", ())]
+        return Answer("ok", parts=[*map(parse_part, result.get("parts", ())), *namespaces])
+    code = result.get("error")
+    if code in TRANSIENT_ERRORS or (action, code) == ("reuse", "operation_id_reused"):
+        return Answer("unresolved", str(code))
+    if action == "read" and code in ("not_found", "expired"):
+        return Answer("ok" if code == "not_found" else "expired")
     return Answer("error", json.dumps(result))
 
 
-def build_transaction(call: Call, content_field: Json) -> bytes:
-    source: Json = dict(zip(("namespace", "name"), call.source or (), strict=False))
-    target: Json = dict(zip(("namespace", "name"), call.target or (), strict=False))
-    condition = {"if_version": call.if_version} if call.if_version else {}
-    put = {"type": "put"} | target | content_field
-    if call.kind == "put":
-        mutations = [put | condition | ({"overwrite": True} if call.overwrite else {})]
-    elif call.kind == "merge":
-        mutations = [put, {"type": "remove"} | source | condition]
-    else:
-        destination = {f"to_{field}": value for field, value in target.items()}
-        mutations = [{"type": call.kind} | source | destination | condition]
+def get_home_namespace(call: Call) -> str:
+    namespaces = [m["to_namespace"] for m in call.mutations if "to_namespace" in m]
+    namespaces += (m["namespace"] for m in call.mutations if m["type"] not in ("clone", "snapshot"))
+    return str(min(namespaces))
+
+
+def format_transaction(call: Call, upload_field: Json) -> bytes:
+    """Replaces the placeholder `upload_id` of a mutation with `upload_field`."""
+    mutations = [
+        {name: value for name, value in mutation.items() if name != "upload_id"}
+        | (upload_field if "upload_id" in mutation else {})
+        for mutation in call.mutations
+    ]
     return json.dumps({"mutations": mutations}).encode()
 
 
-def get_home_namespace(call: Call) -> str:
-    mutated_keys = (call.target,) if call.kind == "clone" else (call.source, call.target)
-    return min(key[0] for key in mutated_keys if key)
+class HttpClient:
+    interface = "http"
 
+    def __init__(self, server: Server, token: str, timeout_s: float = SOCKET_TIMEOUT_S) -> None:
+        self.server_id, self.url = server.server_id, server.api_url
+        self.headers = {"Authorization": f"Bearer {token}"}
+        self.timeout_s = timeout_s
 
-def send_api_request(
-    node: harness.Node, method: str, path: str, body: bytes = b"", query: str = "", **headers: str
-) -> harness.Response:
-    fields = {name.replace("_", "-"): value for name, value in headers.items()}
-    target = f"{path}?timeout_ms={NODE_TIMEOUT_MS}{query}"
-    return send_request(node.url, method, target, body, fields)
+    def send_request(
+        self, method: str, path: str, body: bytes = b"", headers: Json | None = None, **query: str
+    ) -> harness.Response:
+        target = f"{path}?{urllib.parse.urlencode(query | {'timeout_ms': NODE_TIMEOUT_MS})}"
+        headers = self.headers | (headers or {})
+        return send_request(self.url, method, target, body, headers, self.timeout_s)
 
-
-def read_over_http(node: harness.Node, call: Call) -> Answer:
-    assert call.source
-    namespace, name = call.source
-    if call.kind == "list":
-        path, query = harness.format_path(namespace, "parts"), urllib.parse.quote(name)
-        return parse_result(send_api_request(node, "GET", path, query=f"&prefix={query}").json)
-    path = harness.format_path(namespace, "parts", name, "archive")
-    response = send_api_request(node, "GET", path)
-    if response.status == 200:
-        content = hash_files(harness.extract_tar(response.body))
-        return Answer("ok", version=response.headers["ETag"].strip('"'), content=content)
-    return Answer("ok") if response.status == 404 else parse_result(response.json)
-
-
-def mutate_over_http(node: harness.Node, call: Call, files: Files) -> Answer:
-    headers = {"Idempotency_Key": call.operation_id}
-    content_field = {}
-    if call.kind == "put" and call.target:
-        headers |= {"If_Match": f'"{call.if_version}"'} if call.if_version else {}
-        path = harness.format_path(call.target[0], "parts", call.target[1])
-        query = "&overwrite=true" if call.overwrite else ""
-        body = harness.create_tar(files)
-        return parse_result(send_api_request(node, "PUT", path, body, query, **headers).json)
-    if files:
-        path = harness.format_path(get_home_namespace(call), "uploads")
-        content_field = send_api_request(node, "POST", path, harness.create_tar(files)).json
-        if "upload_id" not in content_field:
-            return parse_result(content_field)
-    body = build_transaction(call, content_field)
-    return parse_result(send_api_request(node, "POST", "/v1/transactions", body, **headers).json)
-
-
-def settle_over_http(node: harness.Node, call: Call, method: str) -> Answer:
-    """Waits for the operation with GET, or aborts it with DELETE."""
-    path = harness.format_path(get_home_namespace(call), "operations", call.operation_id)
-    return parse_result(send_api_request(node, method, path).json)
-
-
-def parse_etag(etag: str) -> str:
-    return etag.strip('"').partition("-")[2]
-
-
-def send_over_s3(
-    cluster: harness.Cluster, node: harness.Node, call: Call, files: Files, etag_prefix: str
-) -> Answer:
-    """`etag_prefix` is what precedes the version in the ETags of the call's bucket."""
-    bucket, key = call.target or call.source or ("", "")
-    method = {"put": "PUT", "remove": "DELETE"}.get(call.kind, "GET")
-    target = urllib.parse.quote(f"/{bucket}/{key}")
-    if call.kind == "list":
-        target = f"/{bucket}?list-type=2&prefix={urllib.parse.quote(key, safe='')}"
-    headers = {}
-    if call.operation_id:
-        headers["amz-sdk-invocation-id"] = call.operation_id
-        headers["amz-sdk-request"] = f"attempt={len(call.answers) + 1}"
-    if call.if_version:
-        headers["If-Match"] = f'"{etag_prefix}-{call.if_version}"'
-    elif call.kind == "put" and not call.overwrite:
-        headers["If-None-Match"] = "*"
-    body, env = files.get("data", b""), get_gateway_env(cluster, node)
-    headers = sign_request(env, method, target, body, headers, None)
-    return parse_s3_response(
-        call, send_request(env["AWS_ENDPOINT_URL"], method, target, body, headers)
-    )
-
-
-def parse_s3_response(call: Call, response: harness.Response) -> Answer:
-    version = parse_etag(response.headers.get("ETag", ""))
-    if response.status == 503 or (response.status == 400 and b"native API" in response.body):
-        return Answer("unresolved", str(response.status))
-    if call.operation_id and response.status in (200, 204):
-        return Answer("committed", version=version)
-    if call.operation_id and response.status in (404, 412):
-        return Answer("refused", "not_found" if response.status == 404 else "")
-    if call.kind == "list" and response.status == 200:
-        versions = map(parse_etag, find_texts(response, "Contents/ETag"))
-        keys = find_texts(response, "Contents/Key")
-        return Answer("ok", listing=dict(zip(keys, versions, strict=True)))
-    if response.status == 200:
-        return Answer("ok", version=version, content=hash_files({"data": response.body}))
-    return Answer("ok") if response.status == 404 else Answer("error", repr(response.body))
-
-
-def send_over_library(cluster: harness.Cluster, call: Call, files: Files) -> Answer:
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        directory = Path(temporary_directory) / "part"
-        stdin = b""
-        if call.operation_id:
-            harness.write_directory(directory, files)
-            stdin = build_transaction(call, {"directory": str(directory)})
-            arguments = ["transaction", "-", "--operation-id", call.operation_id]
-        elif call.source and call.kind == "list":
-            arguments = ["ls", call.source[0], "--prefix", call.source[1]]
+    def send_try(self, call: Call, files: Files, action: str) -> Answer:
+        namespace, name = call.key
+        if action == "read":
+            return self.read_part(call)
+        if call.kind == "list_namespaces":
+            response = self.send_request("GET", "/v1/namespaces", limit="10000")
+        elif action == "list":
+            response = self.send_request(
+                "GET", harness.format_path(namespace, "parts"), prefix=name
+            )
+        elif action in ("wait", "abort"):
+            path = harness.format_path(get_home_namespace(call), "operations", call.operation_id)
+            response = self.send_request("GET" if action == "wait" else "DELETE", path)
         else:
-            arguments = ["fetch", *(call.source or ()), str(directory)]
-        process = cluster.run_deed(
-            *arguments, "--json", "--timeout", 3, stdin=stdin, exit_code=None
-        )
-        if not process.stdout:
-            return Answer("error", repr(process))
-        result = json.loads(process.stdout)
-        if call.kind == "read" and process.returncode == 0:
-            content = hash_files(harness.read_directory(directory))
-            return Answer("ok", version=result["version"], content=content)
-    if call.kind == "read" and result["error"] == "not_found":
-        return Answer("ok")
-    answer = parse_result(result)
-    is_first_mutation_try = call.operation_id and not call.answers
-    if is_first_mutation_try and process.returncode == 1 and answer.result == "unresolved":
-        return Answer("refused", "unchanged")
-    return answer
+            response = self.submit_operation(call, files)
+        return parse_result(response.json, action)
+
+    def read_part(self, call: Call) -> Answer:
+        path = harness.format_path(call.key[0], "parts", call.key[1])
+        query: Json = {"version": call.version} if call.version else {}
+        response = self.send_request("GET", path, **query)
+        if response.status != 200:
+            return parse_result(response.json, "read")
+        archive = self.send_request("GET", f"{path}/archive", version=response.json["version"])
+        if archive.status != 200:
+            # A version that was just resolved may be expired, but not absent.
+            return parse_result(archive.json, "read" if archive.status == 410 else "archive")
+        return Answer("ok", parts=[parse_part(response.json, harness.extract_tar(archive.body))])
+
+    def submit_operation(self, call: Call, files: Files) -> harness.Response:
+        headers, put = {"Idempotency-Key": call.operation_id}, call.mutations[0]
+        archive = harness.create_tar(files)
+        if call.kind == "put" and "attributes" not in put:
+            headers |= {"If-Match": f'"{put["if_version"]}"'} if "if_version" in put else {}
+            query = {"overwrite": "true"} if "overwrite" in put else {}
+            path = harness.format_path(put["namespace"], "parts", put["name"])
+            return self.send_request("PUT", path, archive, headers, **query)
+        upload_field = {}
+        if files:
+            path = harness.format_path(get_home_namespace(call), "uploads")
+            if (response := self.send_request("POST", path, archive)).status != 200:
+                return response
+            upload_field = response.json
+        body = format_transaction(call, upload_field)
+        return self.send_request("POST", "/v1/transactions", body, headers)
+
+
+class LibraryClient:
+    """Calls the node that embedded_node.cc embeds, on the same machine."""
+
+    interface = "library"
+
+    def __init__(self, server_id: str, path: Path, timeout_s: float = SOCKET_TIMEOUT_S) -> None:
+        self.server_id, self.socket_path, self.timeout_s = server_id, path, timeout_s
+
+    def send_try(self, call: Call, files: Files, action: str) -> Answer:
+        request: Json = {
+            "action": action,
+            "timeout_ms": NODE_TIMEOUT_MS,
+            "operation_id": call.operation_id,
+            "mutations": call.mutations,
+            "files": {path: base64.b64encode(data).decode() for path, data in files.items()},
+            "namespace": get_home_namespace(call) if call.mutations else call.key[0],
+            "name": call.key[1],
+        }
+        request |= {"version": call.version} if call.version else {}
+        with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as replies:
+            connection.settimeout(self.timeout_s)
+            connection.connect(str(self.socket_path))
+            connection.sendall(json.dumps(request).encode() + b"\n")
+            line = replies.readline()
+        if not line.endswith(b"\n"):
+            raise ConnectionResetError
+        result = json.loads(line)
+        if "files" not in result:
+            return parse_result(result, action)
+        files = {path: base64.b64decode(text) for path, text in result["files"].items()}
+        return Answer("ok", parts=[parse_part(result, files)])
+
+
+class CommandClient:
+    """Runs `deed`, which embeds a transient node for a mutation and a read-only one for a read."""
+
+    interface = "cli"
+
+    def __init__(self, deployment: Deployment) -> None:
+        self.server_id = f"cli-{harness.create_operation_id()}"
+        self.environment = deployment.get_environment("cli")
+
+    def send_try(self, call: Call, files: Files, action: str) -> Answer:
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            directory, stdin = Path(temporary_directory) / "part", b""
+            if action == "submit":
+                harness.write_directory(directory, files)
+                stdin = format_transaction(call, {"directory": str(directory)})
+                arguments = ["transaction", "-", "--operation-id", call.operation_id]
+                arguments += ["--server-id", self.server_id]
+            elif action == "list":
+                arguments = ["ls", call.key[0], "--prefix", call.key[1]]
+            else:
+                arguments = ["fetch", *call.key, str(directory)]
+                arguments += ["--version", call.version] if call.version else []
+            process = harness.run_deed(
+                *(*arguments, "--json", "--timeout", 3),
+                env=self.environment,
+                stdin=stdin,
+                exit_code=None,
+                timeout_s=COMMAND_TIMEOUT_S,
+            )
+            if not process.stdout or process.returncode < 0:
+                return Answer("error", repr(process))
+            result = json.loads(process.stdout)
+            if action == "read" and process.returncode == 0:
+                return Answer("ok", parts=[parse_part(result, harness.read_directory(directory))])
+        answer = parse_result(result, action)
+        if (action, process.returncode, answer.result) == ("submit", 1, "unresolved"):
+            answer.reason = "unchanged"
+        return answer

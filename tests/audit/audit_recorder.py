@@ -1,226 +1,217 @@
-"""Concurrent clients that record their calls, and the faults that run beside them."""
+"""Concurrent clients of one process, which record their calls."""
 
 import collections
-import functools
+import dataclasses
 import http.client
-import json
 import random
-import signal
+import subprocess
 import threading
 import time
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 
-import audit_clients as clients
-import harness
-from audit_checker import Answer, Call, Key
-from audit_clients import Files
-from gateway_client import BucketClient
+import audit_workload as workload
+from audit_clients import CommandClient, HttpClient, LibraryClient
+from audit_deployment import CHUNK_BYTES, SETTLE_TIMEOUT_S, Deployment, Server
+from audit_record import TAG_ATTRIBUTE, Answer, Call, Files, Json, Key, get_target
+from audit_s3_client import UPLOAD_NAME, S3Client, S3Session
 
-CHUNK_BYTES = 32 << 10
-NAMESPACES = ("audit-a", "audit-b", "audit-c", "audit-d", "audit-e")
-NAME_SUFFIXES = ("all_1_1_0", "größe 日本+%2F&<x>")
-GROUP_DURATION_S = 2
-ACTIVE_GROUP_COUNT = 4
-SETTLE_TIMEOUT_S = 180
-WRITE_FAULTS = (
-    "drop_reply",
-    "reset_after_apply",
-    "error_after_apply",
-    "error_before_apply",
-    "late_apply",
-    "duplicate_apply",
-    "spurious_412",
-)
-READ_FAULTS = ("read_error", "corrupt_read", "truncated_read", "short_list", "incomplete_list")
-BROWNOUT = dict.fromkeys((*WRITE_FAULTS, *READ_FAULTS, "throttle", "delete_key_error"), 0.015)
+Client = HttpClient | LibraryClient | CommandClient | S3Client
 
-
-def list_keys(group: int) -> list[Key]:
-    """Returns the names of a group, in two namespaces."""
-    namespaces = (NAMESPACES[(group + offset) % len(NAMESPACES)] for offset in (0, 1))
-    return [(space, f"{group}/{suffix}") for space in namespaces for suffix in NAME_SUFFIXES]
-
-
-def create_files(generator: random.Random, is_object: bool) -> Files:
-    """Returns unique content. Its leading chunks recur, so deleted blobs are needed again."""
-    chunk_seeds = [generator.randrange(300) for _ in range(generator.choice((0, 0, 1, 3)))]
-    chunks = [random.Random(seed).randbytes(CHUNK_BYTES) for seed in chunk_seeds]
-    files = {"data": b"".join(chunks) + generator.randbytes(generator.randint(16, 4000))}
-    if not is_object and generator.random() < 0.3:
-        files |= {"empty": b"", "spalte/ü.bin": generator.randbytes(8000)}
-    return files
+MAX_PENDING_OPERATION_COUNT = 3  # For each group and process. It bounds the checker's search.
+RETRY_DELAY_S = 0.05
+AVOIDANCE_DURATION_S = 1  # A server whose connection failed gets fewer tries for this long.
+PROBE_INTERVAL_S = 0.1
+PROBE_TIMEOUT_S = 0.7
 
 
 class Recorder:
-    def __init__(self, cluster: harness.Cluster) -> None:
-        self.cluster = cluster
+    def __init__(self, deployment: Deployment, library: LibraryClient | None) -> None:
+        self.deployment, self.library = deployment, library
+        self.servers = deployment.list_servers()
         self.calls: list[Call] = []
-        self.last_versions: dict[Key, str] = {}
-        self.etag_prefixes = {
-            bucket: BucketClient(cluster, cluster.nodes[0], bucket).put("etag")[1:].split("-")[0]
-            for bucket in NAMESPACES
-        }
-        self.start_s = time.monotonic()
+        self.versions: dict[Key, str] = {}
+        self.recent_reads: collections.deque[Call] = collections.deque(maxlen=300)
+        self.failure_times_s: dict[str, float] = {}
+        self.session = S3Session()
+        self.group_semaphores = [
+            threading.Semaphore(MAX_PENDING_OPERATION_COUNT)
+            for _ in range(workload.list_active_groups(deployment.duration_s).stop)
+        ]
 
-    def run_client(self, interface: str, seed: str, stop: threading.Event) -> None:
-        generator = random.Random(seed)
-        while not stop.is_set():
-            call, files = self.create_call(interface, generator)
-            self.execute_call(call, files, generator)
+    def choose_server(self, generator: random.Random) -> Server:
+        min_time_s = time.monotonic() - AVOIDANCE_DURATION_S
+        times_s = (self.failure_times_s.get(server.server_id, 0) for server in self.servers)
+        return generator.choices(self.servers, [1 if t > min_time_s else 20 for t in times_s])[0]
 
-    def list_active_groups(self) -> range:
-        first_group = int((time.monotonic() - self.start_s) / GROUP_DURATION_S)
-        return range(first_group, first_group + ACTIVE_GROUP_COUNT)
+    def create_client(self, interface: str, generator: random.Random) -> Client:
+        if interface == "cli":
+            return CommandClient(self.deployment)
+        if interface == "library" and self.library:
+            return self.library
+        if interface == "s3":
+            return S3Client(self.choose_server(generator), self.deployment.secret, self.session)
+        return HttpClient(self.choose_server(generator), self.deployment.secret)
 
-    def create_call(self, interface: str, generator: random.Random) -> tuple[Call, Files]:
-        group = generator.choice(self.list_active_groups())
-        kinds = ["put", "put", "put", "remove", "read", "read", "read", "list"]
-        kind = generator.choice(kinds + ["rename", "merge", "clone"] * (interface != "s3"))
-        if kind == "read" and generator.random() < 0.2:
-            group = generator.randrange(group + 1)  # Older parts have outlived collector rounds.
-        source, target = generator.sample(list_keys(group), 2)
-        call = Call(group, kind, interface, time.monotonic())
-        call.source = {"put": None, "list": (source[0], f"{group}/")}.get(kind, source)
-        if kind in ("read", "list"):
-            return call, {}
-        call.operation_id = harness.create_operation_id()
-        call.target = None if kind == "remove" else target
-        is_s3_delete = (interface, kind) == ("s3", "remove")
-        if generator.random() < 0.4 and kind != "clone" and not is_s3_delete:
-            call.if_version = self.last_versions.get(call.source or target, "")
-        call.overwrite = kind == "put" and not call.if_version and generator.random() < 0.4
-        files = create_files(generator, interface == "s3") if kind in ("put", "merge") else {}
-        call.content = clients.hash_files(files) if files else ""
-        return call, files
-
-    def execute_call(self, call: Call, files: Files, generator: random.Random) -> None:
-        """Tries a read once, and a mutation until it has an outcome and sometimes once more."""
-        self.calls.append(call)
-        self.record_try(call, files, generator)
-        while call.operation_id and not call.find_final_answer():
-            if time.monotonic() > call.start_s + SETTLE_TIMEOUT_S:
-                return
-            time.sleep(0.05)
-            self.record_try(call, files, generator)
-        answer = call.find_final_answer()
-        if answer and answer.version and (key := call.target or call.source):
-            self.last_versions[key] = answer.version
-        is_repeatable = call.operation_id and answer and answer.reason != "unchanged"
-        if is_repeatable and generator.random() < 0.2:
-            self.record_try(call, files, generator)
-
-    def record_try(
-        self, call: Call, files: Files, generator: random.Random, node: harness.Node | None = None
-    ) -> None:
-        node = node or generator.choice(self.cluster.nodes)
+    def send_try(self, client: Client, call: Call, files: Files, action: str) -> Answer:
         try:
-            answer = self.send_try(node, call, files, generator)
-        except (OSError, http.client.HTTPException) as error:
+            answer = client.send_try(call, files, action)
+        except (OSError, http.client.HTTPException, subprocess.TimeoutExpired) as error:
             answer = Answer("unresolved", type(error).__name__)
-        answer.end_s = time.monotonic()
+            self.failure_times_s[client.server_id] = time.monotonic()
+        answer.action, answer.interface = action, client.interface
+        answer.server_id, answer.end_s = client.server_id, self.deployment.get_time_s()
+        if answer.result == "unresolved":
+            time.sleep(RETRY_DELAY_S)
+        return answer
+
+    def execute_read(self, client: Client, call: Call) -> Answer:
+        call.start_s = self.deployment.get_time_s()
+        answer = self.send_try(client, call, {}, "list" if "list" in call.kind else "read")
         call.answers.append(answer)
-
-    def send_try(
-        self, node: harness.Node, call: Call, files: Files, generator: random.Random
-    ) -> Answer:
-        if call.interface == "s3":
-            etag_prefix = self.etag_prefixes[call.target[0]] if call.target else ""
-            return clients.send_over_s3(self.cluster, node, call, files, etag_prefix)
-        if call.operation_id and call.answers and generator.random() < 0.4:
-            return clients.settle_over_http(node, call, generator.choice(("GET", "DELETE")))
-        if call.interface == "library":
-            return clients.send_over_library(self.cluster, call, files)
-        if call.operation_id:
-            return clients.mutate_over_http(node, call, files)
-        return clients.read_over_http(node, call)
-
-    def start_listings(self, node: harness.Node, executor: ThreadPoolExecutor) -> None:
-        """Asks `node` for the state of every active group, without waiting for the answers."""
-        for group in self.list_active_groups():
-            for namespace in dict(list_keys(group)):
-                call = Call(group, "list", "http", time.monotonic(), (namespace, f"{group}/"))
-                self.calls.append(call)
-                executor.submit(self.record_try, call, {}, random.Random(), node)
-
-    def read_key(self, group: int, key: Key) -> None:
-        """Records reads of `key` until one succeeds. An expired current version is an error."""
-        call = Call(group, "read", "http", time.monotonic(), source=key)
         self.calls.append(call)
-        while not call.find_final_answer() and time.monotonic() < call.start_s + 60:
-            self.record_try(call, {}, random.Random())
-        if not call.find_final_answer() or any(a.reason == "expired" for a in call.answers):
-            call.answers.append(Answer("error", "the final read failed"))
+        if answer.result == "ok" and call.kind == "read" and not call.version:
+            self.versions.pop(call.key, None)
+            self.recent_reads += [call] if answer.parts else []
+        if not call.version:
+            self.versions |= {(call.key[0], part.name): part.version for part in answer.parts}
+        return answer
 
+    def retry_operation(self, call: Call, files: Files, generator: random.Random) -> None:
+        """Repeats, awaits or aborts the operation on a random node and interface."""
+        interface, action = "s3", "submit"
+        if call.interface != "s3":
+            interface = generator.choice(("http", "http", "library"))
+            action = generator.choices(("submit", "wait", "abort"), (6, 2, 2))[0]
+            if any(answer.reason == "unchanged" for answer in call.answers):
+                action = "abort"  # Tests the promise of exit code 1.
+        client = self.create_client(interface, generator)
+        call.answers.append(self.send_try(client, call, files, action))
 
-def count_led_namespaces(node: harness.Node) -> int:
-    return len(node.get_status()["led_namespaces"])
+    def execute_operation(
+        self, call: Call, files: Files, generator: random.Random
+    ) -> Answer | None:
+        """Tries until there is an outcome. Sometimes a retry races the first try, or follows it."""
+        call.start_s = self.deployment.get_time_s()
+        self.calls.append(call)
+        arguments = (call, files, random.Random(generator.random()))
+        racer = threading.Timer(generator.uniform(0, 0.02), self.retry_operation, arguments)
+        if generator.random() < 0.1:
+            racer.start()
+        client = self.create_client(call.interface, generator)
+        call.answers.append(self.send_try(client, call, files, "submit"))
+        while not (answer := call.find_final_answer()):
+            if call.answers[-1].end_s > self.deployment.duration_s + SETTLE_TIMEOUT_S:
+                return None
+            self.retry_operation(call, files, generator)
+        if racer.is_alive():
+            racer.join()
+        targets = filter(None, map(get_target, call.mutations))
+        self.versions.update(zip(targets, answer.versions, strict=False))
+        if generator.random() < 0.15:
+            self.retry_operation(call, files, generator)
+        if answer.result == "committed" and call.kind == "put" and generator.random() < 0.1:
+            client = self.create_client(call.interface.replace("cli", "http"), generator)
+            call.answers.append(self.send_try(client, call, {"data": b"other"}, "reuse"))
+        return answer
 
-
-class FaultInjector:
-    """Applies overlapping node faults, under a brownout in two of every three periods."""
-
-    def __init__(self, recorder: Recorder, seed: int) -> None:
-        self.recorder = recorder
-        self.cluster = recorder.cluster
-        self.seed = seed
-        self.counts: collections.Counter[str] = collections.Counter()
-        self.store_rules: dict[str, dict[str, object]] = {}
-        self.rules_lock = threading.Lock()
-        self.restart_lock = threading.Lock()
-
-    def set_store_rule(self, name: str, rule: dict[str, object] | None) -> None:
-        with self.rules_lock:
-            self.store_rules.pop(name, None)
-            self.store_rules |= {name: rule} if rule else {}
-            body = json.dumps(list(self.store_rules.values())).encode()
-            harness.send_request(self.cluster.endpoint, "PUT", "/_emulator/faults", body)
-
-    def run_brownouts(self, stop: threading.Event) -> None:
-        while not stop.wait(4):
-            self.set_store_rule("brownout", {**BROWNOUT, "latency_multiplier": 2})
-            stop.wait(8)
-            self.set_store_rule("brownout", None)
-
-    def run_node_faults(self, nodes: list[harness.Node], stop: threading.Event) -> None:
-        """Cycles through every kind of fault, each on the one of `nodes` that leads the most."""
-        generator = random.Random(f"{self.seed} {nodes[0].server_id}")
-        kinds = generator.sample(("kill", "terminate", "pause", "cut_off", "lose_replies"), 5)
-        while not stop.wait(generator.uniform(0.5, 2)):
-            kinds.append(kinds.pop(0))
-            node = max(generator.sample(nodes, len(nodes)), key=count_led_namespaces)
-            undo = self.start_fault(kinds[0], node)
-            self.counts[kinds[0]] += 1
-            stop.wait(generator.uniform(1, 7))
-            # A leader that was replaced meanwhile finds these reads waiting when it recovers.
-            with ThreadPoolExecutor(2 * ACTIVE_GROUP_COUNT) as executor:
-                self.recorder.start_listings(node, executor)
-                time.sleep(0.1)
-                undo()
-
-    def start_fault(self, kind: str, node: harness.Node) -> Callable[[], None]:
-        """Returns the function that ends the fault."""
-        if kind == "pause":
-            node.send_signal(signal.SIGSTOP)
-            return functools.partial(node.send_signal, signal.SIGCONT)
-        if kind in ("kill", "terminate"):
-            node.kill(signal.SIGKILL if kind == "kill" else signal.SIGTERM)
-            return functools.partial(self.restart_node, node)
-        write_fault = "error_before_apply" if kind == "cut_off" else "error_after_apply"
-        self.set_store_rule(
-            node.server_id, {"client": node.server_id, write_fault: 1, "read_error": 1}
+    def create_read(self, kind: str, interface: str, group: int, generator: random.Random) -> Call:
+        if kind == "read" and interface != "s3" and self.recent_reads and generator.random() < 0.2:
+            earlier = generator.choice(self.recent_reads)
+            fields: Json = {"version": earlier.answers[0].parts[0].version, "answers": []}
+            fields |= {"interface": interface, "resolved_s": earlier.start_s}
+            return dataclasses.replace(earlier, **fields)
+        if generator.random() < 0.15:
+            group = generator.randrange(0, group + 1, 2)  # These have outlived collector rounds.
+        namespace, name = generator.choice(workload.list_keys(group))
+        return Call(
+            group, kind, interface, key=(namespace, name if kind == "read" else f"{group}/")
         )
-        return functools.partial(self.set_store_rule, node.server_id, None)
 
-    def restart_node(self, node: harness.Node) -> None:
-        """Repeats a start that failed because a client's connection held the ephemeral port."""
-        for _ in range(100):
-            try:
-                with self.restart_lock:  # A restart rewrites cluster.json.
-                    self.cluster.restart_node(node)
-                return
-            except AssertionError:
-                if "Address already in use" not in self.cluster.read_log(node).splitlines()[-1]:
-                    raise
-                time.sleep(1)
-        raise TimeoutError(f"the ports of {node.server_id} stayed in use")
+    def run_client(self, interface: str, generator: random.Random) -> None:
+        while (time_s := self.deployment.get_time_s()) < self.deployment.duration_s:
+            groups = workload.list_active_groups(time_s)
+            group = generator.choice([g for g in groups if interface != "s3" or g % 2 == 0])
+            kind = workload.choose_kind(generator, group, interface)
+            if kind in workload.READ_WEIGHTS:
+                call = self.create_read(kind, interface, group, generator)
+                self.execute_read(self.create_client(interface, generator), call)
+            elif self.group_semaphores[group].acquire(timeout=RETRY_DELAY_S):
+                buckets = self.session.etag_prefixes if interface == "s3" else None
+                builder = workload.MutationBuilder(generator, group, self.versions, buckets)
+                mutations = getattr(builder, f"build_{kind}")()
+                has_upload = any("upload_id" in mutation for mutation in mutations)
+                files = workload.create_files(generator, group) if has_upload else {}
+                call = workload.create_operation(group, kind, interface, mutations, files)
+                self.execute_operation(call, files, generator)
+                self.group_semaphores[group].release()
+
+    def run_probe(self, server: Server | None, generator: random.Random) -> None:
+        """Keeps a recent listing pending at one node, by default the embedded one. A leader that
+        was replaced during a pause or a partition must not answer it from its own state."""
+        client: Client
+        if server:
+            client = HttpClient(server, self.deployment.secret, PROBE_TIMEOUT_S)
+        else:
+            assert self.library
+            client = LibraryClient(
+                self.library.server_id, self.library.socket_path, PROBE_TIMEOUT_S
+            )
+        while (time_s := self.deployment.get_time_s()) < self.deployment.duration_s:
+            group = generator.choice(workload.list_active_groups(time_s))
+            self.execute_read(client, self.create_read("list", client.interface, group, generator))
+            time.sleep(PROBE_INTERVAL_S)
+
+    def run_multipart_client(self, generator: random.Random) -> None:
+        while (time_s := self.deployment.get_time_s()) < self.deployment.duration_s:
+            group = generator.choice([g for g in workload.list_active_groups(time_s) if g % 2 == 0])
+            MultipartUpload(self, group, generator).run_upload()
+
+
+class MultipartUpload:
+    """One upload, whose requests go to random nodes. See audit_s3_client.py for its model."""
+
+    def __init__(self, recorder: Recorder, group: int, generator: random.Random) -> None:
+        self.recorder, self.group, self.generator = recorder, group, generator
+        self.bucket, self.key = generator.choice(workload.list_keys(group))
+        self.namespace = f"{self.bucket}/{generator.randbytes(8).hex()}/{self.key}"
+        self.requirement = {"type": "require", "namespace": self.namespace, "name": UPLOAD_NAME}
+
+    def execute_operation(self, kind: str, mutations: list[Json], data: bytes = b"") -> str:
+        """Returns the version that the operation bound, or an empty string."""
+        files = {"data": data} if data else {}
+        call = workload.create_operation(self.group, kind, "s3", mutations, files)
+        answer = self.recorder.execute_operation(call, files, self.generator)
+        return "".join(answer.versions) if answer else ""
+
+    def list_parts(self) -> None:
+        call = Call(self.group, "list_upload", "s3", key=(self.namespace, ""))
+        self.recorder.execute_read(self.recorder.create_client("s3", self.generator), call)
+
+    def upload_part(self, number: int, size: int) -> Json:
+        data = workload.create_data(self.generator, size // CHUNK_BYTES)
+        put = {"type": "put", "namespace": self.namespace, "name": str(number), "overwrite": True}
+        version = self.execute_operation("upload_part", [self.requirement, put], data)
+        return {"name": str(number), "if_version": version}
+
+    def run_upload(self) -> None:
+        attributes = {TAG_ATTRIBUTE: self.generator.randbytes(4).hex()}
+        creation = self.requirement | {"type": "put", "attributes": attributes}
+        if not self.execute_operation("create_upload", [creation]):
+            return
+        self.upload_part(self.generator.choice((1, 3)), 0)  # To be replaced, or left out.
+        parts = [self.upload_part(1, workload.LARGE_FILE_BYTES), self.upload_part(2, 0)]
+        self.list_parts()
+        drop = {"type": "drop", "namespace": self.namespace}
+        join: Json = drop | {"type": "concatenate", "sources": [{"name": UPLOAD_NAME}, *parts]}
+        join |= {"to_namespace": self.bucket, "to_name": self.key}
+        join |= {"overwrite": True} if self.generator.random() < 0.6 else {}
+        abort = threading.Thread(
+            target=self.execute_operation, args=("abort_upload", [self.requirement, drop])
+        )
+        is_racing = self.generator.random() < 0.3
+        if is_racing:
+            abort.start()
+        self.execute_operation("complete_upload", [self.requirement, join, drop])
+        self.list_parts()
+        if not is_racing:
+            abort.start()
+        abort.join()

@@ -1,141 +1,106 @@
 #!/usr/bin/python3
-"""Records clients of a local cluster under faults, and checks the record against the promises."""
+"""Records clients under faults, and checks the record against the promises.
+
+The default role, `local`, runs all the others on this machine. docs/testing.md shows how to spread
+them over several machines. The exit code is 1 for a violation, and 3 for a gap in the coverage.
+"""
 
 import argparse
-import collections
-import copy
-import dataclasses
 import json
 import random
 import shutil
 import sys
 import tempfile
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 sys.path += [str(ROOT / "tests/e2e"), str(ROOT / "scripts")]
 
-import harness  # noqa: E402
-from audit_checker import Answer, Call, check_record  # noqa: E402
-from audit_recorder import (  # noqa: E402
-    CHUNK_BYTES,
-    WRITE_FAULTS,
-    FaultInjector,
-    Recorder,
-    list_keys,
-)
+import audit_roles as roles  # noqa: E402
+from audit_deployment import Address, Deployment  # noqa: E402
+from audit_local_run import record_locally  # noqa: E402
+from audit_report import check_run  # noqa: E402
 
-CLIENT_COUNTS = {"http": 14, "s3": 7, "library": 3}
-CLUSTER_OPTIONS = (
-    *("--in-memory", "--latency", "express", "--emulator-threads", 2),
-    *("--gc-interval", 1, "--gc-retention", 0),
-    *("--pack-threshold", CHUNK_BYTES // 2, "--chunk-size", CHUNK_BYTES),
-)
+ROLES = ("local", "store", "coordinator", "server", "client", "final-reads", "check")
+SHARED_OPTIONS = ("store", "clock", "servers", "clients", "secret", "seed", "directory")
+MAX_PRINTED_VIOLATION_COUNT = 20
+MAX_PRINTED_CHARACTER_COUNT = 3000
 
 
-def run_load(recorder: Recorder, injector: FaultInjector, duration_s: float) -> None:
-    stop, nodes = threading.Event(), recorder.cluster.nodes
-    with ThreadPoolExecutor(sum(CLIENT_COUNTS.values()) + 3) as executor:
-        futures = [executor.submit(injector.run_brownouts, stop)]
-        futures += [executor.submit(injector.run_node_faults, nodes[i::2], stop) for i in (0, 1)]
-        for interface, count in CLIENT_COUNTS.items():
-            seeds = (f"{injector.seed} {interface} {index}" for index in range(count))
-            futures += [executor.submit(recorder.run_client, interface, s, stop) for s in seeds]
-        try:
-            time.sleep(duration_s)
-        finally:
-            stop.set()
-    for future in futures:
-        future.result()
+def parse_address(text: str) -> Address:
+    host, _, port = text.rpartition(":")
+    return Address(host, int(port))
 
 
-def read_after_restart(recorder: Recorder, injector: FaultInjector) -> None:
-    """Kills every node, collects all garbage, and reads every name from new processes."""
-    cluster = recorder.cluster
-    for node in cluster.nodes:
-        node.kill()
-    for node in cluster.nodes:
-        injector.restart_node(node)
-    cluster.run_deed("gc", "run", "--rounds", 4)
-    with ThreadPoolExecutor(16) as executor:
-        groups = {call.group for call in recorder.calls}
-        futures = [executor.submit(recorder.read_key, g, k) for g in groups for k in list_keys(g)]
-    for future in futures:
-        future.result()
+def parse_addresses(text: str) -> list[Address]:
+    return [parse_address(address) for address in text.split(",")]
 
 
-def plant_violations(calls: list[Call]) -> dict[str, list[Call]]:
-    """Returns copies of one group's real record, each falsified in one way."""
-    read = next(c for c in reversed(calls) if c.kind == "read" and c.answers[-1].content)
-    group = [call for call in calls if call.group == read.group]
-    value, end_s = read.answers[-1], time.monotonic()
-    writer = next(c for c in group if c.content == value.content)
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_option = parser.add_argument
+    add_option("role", nargs="?", default="local", choices=ROLES)
+    add_option("--seed", type=int, help="selects the calls and the faults; local default: random")
+    add_option("--duration", type=float, default=60, help="seconds of load")
+    add_option("--directory", type=Path, help="for the records and the logs")
+    add_option("--nodes", type=int, default=4, help="local: the number of `deed node` servers")
+    add_option("--store", type=parse_address, help="HOST:PORT of the emulator")
+    add_option("--clock", type=parse_address, help="HOST:PORT of the coordinator, UDP")
+    add_option("--servers", type=parse_addresses, help="HOST:PORT,...; each uses three ports")
+    add_option("--clients", type=parse_addresses, help="HOST:PORT,... of the embedded nodes")
+    add_option("--listen-host", default="127.0.0.1", help="the address that listeners bind")
+    add_option("--secret", help="the token of the API, and the secret of the gateway and the store")
+    add_option("--index", type=int, default=0, help="this process in --servers or --clients")
+    add_option("--emulator-arguments", default="", help="store: further arguments of the emulator")
+    options = parser.parse_args()
+    required = {"local": (), "check": ("directory",)}.get(options.role, SHARED_OPTIONS)
+    if missing := [f"--{name}" for name in required if getattr(options, name) is None]:
+        parser.error(f"the role {options.role} requires {', '.join(missing)}")
+    return options
 
-    def append_call(answer: Answer, **fields: object) -> list[Call]:
-        answers = [dataclasses.replace(answer, end_s=end_s + 1)]
-        return [*group, dataclasses.replace(read, start_s=end_s, answers=answers, **fields)]
 
-    misreported = copy.deepcopy(group)
-    misreported[group.index(writer)].answers = [Answer("refused", "aborted", end_s=end_s)]
-    second_owner = Answer("committed", version="planted")
-    return {
-        "lost part": append_call(Answer("ok")),
-        "wrong bytes": append_call(dataclasses.replace(value, content="planted")),
-        "second owner": append_call(second_owner, kind="put", source=None, target=read.source),
-        "commit reported as refused": misreported,
-    }
+def print_report(directory: Path) -> int:
+    report = check_run(directory)
+    print(json.dumps(report.counts))
+    for violation in report.violations[:MAX_PRINTED_VIOLATION_COUNT]:
+        print(violation[:MAX_PRINTED_CHARACTER_COUNT])
+    for name in report.coverage_gaps:
+        print(f"the run never reached {name}")
+    print(f"{report.call_count} calls, {len(report.violations)} violations")
+    return 1 if report.violations else 3 if report.coverage_gaps else 0
 
 
-def summarize_run(calls: list[Call], injector: FaultInjector) -> dict[str, int]:
-    counts: collections.Counter[str] = collections.Counter()
-    for call in calls:
-        answer = call.find_final_answer()
-        counts[f"{call.interface}.{answer.result if answer else 'unanswered'}"] += 1
-        if answer and call.operation_id and answer is not call.answers[0]:
-            counts[f"unresolved_then.{answer.result}"] += 1
-    statistics = injector.cluster.get_store_statistics()
-    counts.update({f"store.{name}": statistics["faults"].get(name, 0) for name in WRITE_FAULTS})
-    counts.update({f"node.{name}": count for name, count in injector.counts.items()})
-    for kind in ("blobs", "logs"):
-        prefix_statistics = statistics["prefixes"].get(f"pool/{kind}/", {})
-        counts[f"deleted.{kind}"] = prefix_statistics.get("deleted_object_count", 0)
-    return dict(sorted(counts.items()))
+def run_locally(options: argparse.Namespace) -> int:
+    seed = random.randrange(10**6) if options.seed is None else options.seed
+    directory = Path(tempfile.mkdtemp(prefix="deed-audit-", dir=options.directory))
+    print(f"seed {seed}; a failed run keeps its record in {directory}", flush=True)
+    record_locally(directory, seed, options.duration, options.nodes)
+    exit_code = print_report(directory)
+    if not exit_code and not options.directory:
+        shutil.rmtree(directory)
+    return exit_code
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
-    parser.add_argument("--duration", type=float, default=45, help="seconds of load")
-    parser.add_argument("--nodes", type=int, default=5, choices=range(3, 65), metavar="3..64")
-    options = parser.parse_args()
-    directory = Path(tempfile.mkdtemp(prefix="deed-audit-"))
-    print(f"seed {options.seed}; a failed run keeps its record in {directory}", flush=True)
-    cluster = harness.Cluster(directory, options.nodes, *CLUSTER_OPTIONS)
-    try:
-        recorder = Recorder(cluster)
-        injector = FaultInjector(recorder, options.seed)
-        run_load(recorder, injector, options.duration)
-        read_after_restart(recorder, injector)
-        summary = summarize_run(recorder.calls, injector)
-    finally:
-        cluster.stop()
-    lines = (json.dumps(dataclasses.asdict(call)) + "\n" for call in recorder.calls)
-    (directory / "record.jsonl").write_text("".join(lines))
-    print(json.dumps(summary))
-    failures = check_record(recorder.calls)
-    failures += [f"the run never reached {name}" for name, count in summary.items() if not count]
-    if not failures:
-        planted = plant_violations(recorder.calls)
-        failures = [
-            f"missed the planted {name}" for name in planted if not check_record(planted[name])
-        ]
-    print(*failures[:20], f"{len(recorder.calls)} calls, {len(failures)} failures", sep="\n")
-    if not failures:
-        shutil.rmtree(directory)
-    return int(bool(failures))
+    options = parse_options()
+    if options.role == "local":
+        return run_locally(options)
+    if options.role == "check":
+        return print_report(options.directory)
+    addresses = (options.store, options.clock, options.servers, options.clients)
+    settings = (options.secret, options.seed, options.duration, options.directory)
+    deployment = Deployment(*addresses, options.listen_host, *settings)
+    if options.role == "store":
+        roles.run_store(deployment, options.emulator_arguments.split())
+    elif options.role == "coordinator":
+        roles.run_coordinator(deployment)
+    elif options.role == "server":
+        roles.run_server(deployment, options.index)
+    elif options.role == "client":
+        roles.run_client(deployment, options.index)
+    else:
+        roles.run_final_reads(deployment)
+    return 0
 
 
 if __name__ == "__main__":

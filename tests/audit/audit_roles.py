@@ -1,0 +1,117 @@
+"""The processes of an audit. Each follows its own schedule, and writes its record to a file."""
+
+import json
+import os
+import random
+import signal
+import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import audit_workload as workload
+import harness
+from audit_clients import LibraryClient
+from audit_deployment import ACCESS_KEY_ID, SETTLE_TIMEOUT_S, Deployment
+from audit_faults import Supervisor, run_store_faults
+from audit_record import Call, append_event, write_calls
+from audit_recorder import Recorder
+
+THREAD_COUNTS = {"http": 8, "s3": 5, "library": 6, "cli": 1}
+
+
+def set_on_sigterm(stop: threading.Event) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+
+
+def run_store(deployment: Deployment, emulator_arguments: list[str]) -> None:
+    secret = deployment.get_environment("")["AWS_SECRET_ACCESS_KEY"]
+    command = [str(harness.BINARY_DIRECTORY / "deed-emulator"), *emulator_arguments]
+    command += ["--listen", deployment.get_listen_address(deployment.store).format_endpoint()]
+    command += ["--access-key-id", ACCESS_KEY_ID, "--secret-access-key", secret]
+    os.execv(command[0], [*command, "--seed", str(deployment.seed)])
+
+
+def run_coordinator(deployment: Deployment) -> None:
+    """Serves the reference clock until SIGTERM, and sets the store's faults during the load."""
+    stop = threading.Event()
+    set_on_sigterm(stop)
+    threading.Thread(target=deployment.serve_clock, daemon=True).start()
+    server_ids = deployment.list_server_ids()
+    append_event(deployment.output_directory, "store", "deployment", server_ids=server_ids)
+    run_store_faults(deployment, stop)
+    stop.wait()
+
+
+def run_server(deployment: Deployment, index: int) -> None:
+    """Supervises a `deed node` until SIGTERM, and then kills it."""
+    server_id, address = f"server-{index}", deployment.servers[index]
+    settings = deployment.get_node_settings(server_id, address._replace(port=address.port + 2))
+    listen_address = deployment.get_listen_address(address)
+    settings["listen"], settings["s3-listen"] = map(listen_address.format_endpoint, (0, 1))
+    command = [harness.DEED, "node", *(f"--{name}={value}" for name, value in settings.items())]
+    supervisor = Supervisor(deployment, server_id, command)
+    set_on_sigterm(supervisor.stop)
+    supervisor.run_schedule()
+
+
+def run_load(recorder: Recorder, seed: str) -> None:
+    generators = (random.Random(f"{seed} {index}") for index in range(1000))
+    interfaces = [name for name, count in THREAD_COUNTS.items() for _ in range(count)]
+    probed_servers = [*recorder.servers, None]
+    with ThreadPoolExecutor(len(interfaces) + len(probed_servers) + 1) as executor:
+        futures = [executor.submit(recorder.run_multipart_client, next(generators))]
+        futures += [executor.submit(recorder.run_client, i, next(generators)) for i in interfaces]
+        futures += [
+            executor.submit(recorder.run_probe, s, next(generators)) for s in probed_servers
+        ]
+    for future in futures:
+        future.result()
+
+
+def run_client(deployment: Deployment, index: int) -> None:
+    """Supervises an embedded node, and records calls until the load ends and all have settled."""
+    server_id = f"embedded-{index}"
+    settings = json.dumps(deployment.get_node_settings(server_id, deployment.clients[index]))
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(1) as executor:
+        socket_path = Path(directory) / "socket"
+        command = [str(harness.BINARY_DIRECTORY / "deed-audit-node"), str(socket_path), settings]
+        supervisor = Supervisor(deployment, server_id, command)
+        schedule = executor.submit(supervisor.run_schedule)
+        recorder = Recorder(deployment, LibraryClient(server_id, socket_path))
+        try:
+            # Otherwise a `deed` command could create the pool, with the default settings.
+            harness.wait_until(socket_path.exists)
+            run_load(recorder, f"{deployment.seed} {server_id}")
+            write_calls(deployment.output_directory / f"{server_id}.calls.gz", recorder.calls)
+        finally:
+            supervisor.stop.set()
+        schedule.result()
+    supervisor.record_event("finished")
+
+
+def run_final_reads(deployment: Deployment) -> None:
+    """Collects garbage, then reads every name. Run it after killing and restarting all nodes."""
+    environment = deployment.get_environment("collector")
+    harness.run_deed("gc", "run", "--rounds", 4, "--max-duration", 20, env=environment)
+    recorder, generator = Recorder(deployment, None), random.Random(deployment.seed)
+    deadline_s = deployment.get_time_s() + SETTLE_TIMEOUT_S
+
+    def read_until_answered(group: int, kind: str, key: tuple[str, str]) -> None:
+        call = Call(group, kind, "http", deployment.get_time_s(), key=key)
+        action = "list" if "list" in kind else "read"
+        while not call.find_final_answer():
+            client = recorder.create_client("http", generator)
+            call.answers.append(recorder.send_try(client, call, {}, action))
+            if call.answers[-1].end_s > deadline_s or call.answers[-1].result == "error":
+                break
+        recorder.calls.append(call)
+
+    reads = [(0, "list_namespaces", ("", ""))]
+    for group in range(len(recorder.group_semaphores)):
+        reads += [(group, "final_read", key) for key in workload.list_keys(group)]
+        reads += [(group, "final_list", (n, f"{group}/")) for n in workload.list_namespaces(group)]
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda read: read_until_answered(*read), reads))
+    write_calls(deployment.output_directory / "final.calls.gz", recorder.calls)
+    append_event(deployment.output_directory, "final", "finished")
