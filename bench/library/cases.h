@@ -67,6 +67,9 @@ Result<Report> MeasurePublishRate(const Settings& settings);
 // CPU time of the leader's thread, which limits the rate of a namespace.
 Result<Report> MeasureForwarding(const Settings& settings);
 
+// Times the first read of a read-only node, which loads the namespace from the store.
+Result<Report> MeasureLoad(const Settings& settings);
+
 // Times the first commit in a namespace whose leader has exited, and a listing and a snapshot.
 Result<Report> MeasureTakeover(const Settings& settings);
 

@@ -112,6 +112,21 @@ Result<Report> MeasurePublishRate(const Settings& settings) {
   return report;
 }
 
+Result<Report> MeasureLoad(const Settings& settings) {
+  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> opened_node,
+                        Node::Open({.mode = NodeMode::kReadOnly}));
+  Node& node = *opened_node.release();
+  const double start_cpu_seconds = GetCpuSeconds();
+  const Clock::time_point start_time = Clock::now();
+  DEED_RETURN_IF_ERROR(node.ListParts(settings.namespace_name, {.limit = 1}).status());
+  Report report{{"load_ms", GetElapsedMs(start_time)},
+                {"cpu_ms", (GetCpuSeconds() - start_cpu_seconds) * 1000}};
+  DEED_ASSIGN_OR_RETURN(NodeStatus status, node.GetStatus());
+  report["get_requests"] = status.counters["store.get_requests"];
+  AddMemory(report);
+  return report;
+}
+
 Result<Report> MeasureTakeover(const Settings& settings) {
   PartSource source(settings);
   Report report;

@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, deed::Result<bench::Report> (*)(const bench::Settings&)> cases = {
       {"publish", bench::MeasurePublishRate},
       {"forward", bench::MeasureForwarding},
+      {"load", bench::MeasureLoad},
       {"takeover", bench::MeasureTakeover},
       {"large", bench::MeasureLargeParts},
       {"encode", bench::MeasureEncoder},

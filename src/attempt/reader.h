@@ -25,10 +25,12 @@ struct ObjectMetadata {
   uint64_t payload_size = 0;
 };
 
+inline constexpr size_t kDefaultMetadataBytes = size_t{32} << 10;
+
 // Reads the trailer and the metadata of an object, with one request if they fit in
 // `expected_bytes`.
 Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, TimePoint deadline,
-                                          size_t expected_bytes = size_t{32} << 10);
+                                          size_t expected_bytes = kDefaultMetadataBytes);
 
 // Fails with kCorrupt unless `object` has `kind` and its metadata parses as `message`.
 Status ParseMetadata(const std::string& key, const ObjectMetadata& object, ObjectKind kind,
@@ -37,8 +39,10 @@ Status ParseMetadata(const std::string& key, const ObjectMetadata& object, Objec
 // Reads the metadata of a write-once object of `kind`.
 template <typename Message>
 Task<Result<Message>> ReadMessage(PoolAccess& pool, std::string key, ObjectKind kind,
-                                  TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await ReadMetadata(pool, key, deadline));
+                                  TimePoint deadline,
+                                  size_t expected_bytes = kDefaultMetadataBytes) {
+  DEED_CO_ASSIGN_OR_RETURN(const ObjectMetadata object,
+                           co_await ReadMetadata(pool, key, deadline, expected_bytes));
   Message message;
   DEED_CO_RETURN_IF_ERROR(ParseMetadata(key, object, kind, message));
   co_return message;

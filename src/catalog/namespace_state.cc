@@ -8,99 +8,30 @@
 #include "base/names.h"
 #include "catalog/version.h"
 #include "deed/limits.h"
-#include "format/wire.h"
 
 namespace deed {
 namespace {
-
-constexpr size_t kPieceBytes = size_t{2} << 20;
-// Sharing a smaller manifest takes about as much memory as copying it.
-constexpr size_t kMinSharedManifestBytes = 1024;
 
 size_t EstimatePartBytes(const pb::Part& part) {
   return 100 + part.name().size() + part.owner().size() + part.content().files().size() +
          50 * part.content().spans().size();
 }
 
-// Collects fields of pb::SnapshotPiece into pieces of about kPieceBytes. Concatenated protobuf
-// messages parse as their union.
-class PieceWriter {
- public:
-  void AddMessage(const google::protobuf::MessageLite& piece) {
-    GetPiece().Append(piece.SerializeAsString());
-  }
-
-  void AddField(int field_number, std::string_view bytes) {
-    Cord& piece = GetPiece();
-    piece.Append(EncodeFieldHeader(field_number, bytes.size()));
-    piece.Append(ToAbslView(bytes));
-  }
-
-  // Copying the manifests would double the memory of a leader during each checkpoint.
-  void AddPart(const PartPointer& part) {
-    const std::string& files = part->content().files();
-    if (files.size() < kMinSharedManifestBytes) {
-      AddField(pb::SnapshotPiece::kPartsFieldNumber, part->SerializeAsString());
-      return;
-    }
-    pb::Part other_fields = *part;
-    other_fields.mutable_content()->clear_files();
-    const std::string files_header =
-        EncodeFieldHeader(pb::Content::kFilesFieldNumber, files.size());
-    const std::string head =
-        other_fields.SerializeAsString() +
-        EncodeFieldHeader(pb::Part::kContentFieldNumber, files_header.size() + files.size()) +
-        files_header;
-    Cord& piece = GetPiece();
-    piece.Append(
-        EncodeFieldHeader(pb::SnapshotPiece::kPartsFieldNumber, head.size() + files.size()) + head);
-    piece.Append(absl::MakeCordFromExternal(files, [part] {}));
-  }
-
-  std::vector<Cord> TakePieces() { return std::move(pieces_); }
-
- private:
-  Cord& GetPiece() {
-    return pieces_.empty() || pieces_.back().size() >= kPieceBytes ? pieces_.emplace_back()
-                                                                   : pieces_.back();
-  }
-
-  std::vector<Cord> pieces_;
-};
-
 }  // namespace
 
-std::vector<Cord> NamespaceSnapshot::Encode() const {
-  PieceWriter writer;
-  pb::SnapshotPiece header;
-  header.set_last_index(last_index);
-  *header.mutable_horizon() = horizon;
-  writer.AddMessage(header);
-  for (const PartPointer& part : parts) {
-    writer.AddPart(part);
-  }
-  for (const ReceiptTable::RunPointer& run : receipts.runs()) {
-    writer.AddField(pb::SnapshotPiece::kReceiptRunsFieldNumber, run->SerializeAsString());
-  }
-  for (const auto& [id, bytes] : receipts.recent()) {
-    writer.AddField(pb::SnapshotPiece::kReceiptsFieldNumber, bytes);
-  }
-  for (const pb::ReplacedVersions& versions : replaced_versions) {
-    writer.AddField(pb::SnapshotPiece::kReplacedVersionsFieldNumber, versions.SerializeAsString());
-  }
-  return writer.TakePieces();
-}
-
-Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
+Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
+                             std::vector<std::string>* unbound_names) {
   for (const pb::Part& part : change.removed()) {
     const auto entry = parts_.find(part.name());
-    if (entry == parts_.end() || entry->second->version().index() != part.version().index()) {
+    if (entry != parts_.end() && entry->second->version().index() == part.version().index()) {
+      ErasePart(entry);
+    } else if (entry == parts_.end() && unbound_names != nullptr) {
+      unbound_names->push_back(part.name());
+    } else {
       return MakeError(StatusCode::kCorrupt,
                        "corrupt record: it removes version {} of part {}, which is not bound",
                        FormatVersion(part.version()), QuoteText(part.name()));
     }
-    part_bytes_ -= EstimatePartBytes(*entry->second);
-    parts_.erase(entry);
     if (!change.is_relocation()) {
       RecordRemoval(part, change.time_ms(), slot);
     }
@@ -113,8 +44,7 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
     DEED_RETURN_IF_ERROR(receipts_.Insert(change.receipt(), slot));
   }
   if (change.has_horizon()) {
-    horizon_ = change.horizon();
-    receipts_.DropBefore(horizon_.horizon_ms());
+    SetHorizon(change.horizon());
   }
   return {};
 }
@@ -122,7 +52,12 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot) {
 Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
   last_index_ = std::max(last_index_, piece.last_index());
   if (piece.has_horizon()) {
-    horizon_ = piece.horizon();
+    SetHorizon(piece.horizon());
+  }
+  for (const std::string& name : piece.removed_names()) {
+    if (const auto entry = parts_.find(name); entry != parts_.end()) {
+      ErasePart(entry);
+    }
   }
   for (pb::Part& part : *piece.mutable_parts()) {
     DEED_RETURN_IF_ERROR(InsertPart(std::make_shared<pb::Part>(std::move(part))));
@@ -139,10 +74,12 @@ Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
 
 NamespaceSnapshot NamespaceState::TakeSnapshot() const {
   const auto parts = std::views::values(parts_);
+  const auto receipts = std::views::values(receipts_.recent());
   return {.last_index = last_index_,
           .horizon = horizon_,
           .parts = {parts.begin(), parts.end()},
-          .receipts = receipts_,
+          .receipt_runs = receipts_.runs(),
+          .receipts = {receipts.begin(), receipts.end()},
           .replaced_versions = {replaced_versions_.begin(), replaced_versions_.end()}};
 }
 
@@ -192,6 +129,16 @@ Status NamespaceState::InsertPart(PartPointer part) {
                      QuoteText(name));
   }
   return {};
+}
+
+void NamespaceState::ErasePart(PartMap::iterator entry) {
+  part_bytes_ -= EstimatePartBytes(*entry->second);
+  parts_.erase(entry);
+}
+
+void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
+  horizon_ = horizon;
+  receipts_.DropBefore(horizon_.horizon_ms());
 }
 
 void NamespaceState::RecordRemoval(const pb::Part& part, uint64_t time_ms, const pb::Slot& slot) {

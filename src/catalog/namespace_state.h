@@ -19,16 +19,15 @@ namespace deed {
 
 using PartPointer = std::shared_ptr<const pb::Part>;
 
-// A copy of a NamespaceState that shares its immutable parts, for encoding on any thread.
+// A copy of a NamespaceState that shares its immutable parts, for encoding on any thread, or a net
+// change to one. The fields are those of pb::SnapshotPiece.
 struct NamespaceSnapshot {
-  // Returns serialized pb::SnapshotPiece messages of a few MiB each; at least one.
-  // They share the memory of large manifests with the parts.
-  std::vector<Cord> Encode() const;
-
   uint64_t last_index = 0;
-  pb::Horizon horizon;
+  std::optional<pb::Horizon> horizon;
+  std::vector<std::string> removed_names;
   std::vector<PartPointer> parts;
-  ReceiptTable receipts;
+  std::vector<ReceiptTable::RunPointer> receipt_runs;
+  std::vector<std::string> receipts;  // Serialized.
   std::vector<pb::ReplacedVersions> replaced_versions;
 };
 
@@ -40,12 +39,16 @@ class NamespaceState {
 
   // `slot` is the segment that holds `change`. Fails with kCorrupt if `change` does not follow from
   // this state. After an error here or in LoadPiece, the state must be discarded.
-  Status Apply(const pb::Change& change, const pb::Slot& slot);
+  // If `unbound_names` is not null, it receives the removed names that are not bound.
+  Status Apply(const pb::Change& change, const pb::Slot& slot,
+               std::vector<std::string>* unbound_names = nullptr);
 
-  // Adds a piece of an encoded snapshot. Pieces are loaded in order.
+  // Applies a piece of an encoded snapshot or net change. Pieces are loaded in order.
   Status LoadPiece(pb::SnapshotPiece piece);
 
   NamespaceSnapshot TakeSnapshot() const;
+
+  void CompressReceipts() { receipts_.CompressRecent(); }
 
   // Returns about the size of the encoded snapshot.
   size_t EstimateEncodedBytes() const;
@@ -67,6 +70,8 @@ class NamespaceState {
 
  private:
   Status InsertPart(PartPointer part);
+  void ErasePart(PartMap::iterator entry);
+  void SetHorizon(const pb::Horizon& horizon);
   void RecordRemoval(const pb::Part& part, uint64_t time_ms, const pb::Slot& slot);
 
   PartMap parts_;

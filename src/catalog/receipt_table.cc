@@ -19,6 +19,7 @@ constexpr size_t kIdBytes = sizeof(OperationId::bytes);
 constexpr size_t kIdFieldBytes = 2 + kIdBytes;
 constexpr size_t kMaxSlotFieldBytes = 40;
 constexpr size_t kReceiptsPerRun = 512;
+constexpr size_t kMinReceiptsPerRun = 64;
 // Bounds the memory of the decoder. Compress uses at most 19 bits.
 constexpr int kMaxWindowBits = 23;
 
@@ -117,6 +118,12 @@ Status ReceiptTable::InsertRun(pb::ReceiptRun run) {
   return {};
 }
 
+void ReceiptTable::CompressRecent() {
+  while (recent_.size() >= kMinReceiptsPerRun) {
+    CompressOldest();
+  }
+}
+
 Result<std::optional<pb::Receipt>> ReceiptTable::Find(const OperationId& id) const {
   const std::optional<uint64_t> digest = id.GetKeyDigest();
   if (!digest) {
@@ -206,7 +213,7 @@ void ReceiptTable::CompressOldest() {
   pb::ReceiptRun run;
   std::string list;
   auto entry = recent_.begin();
-  for (size_t count = 0; count < kReceiptsPerRun; ++count, ++entry) {
+  for (size_t count = 0; count < kReceiptsPerRun && entry != recent_.end(); ++count, ++entry) {
     run.mutable_operation_ids()->append(ViewBytes(entry->first.bytes));
     // The id is field 1, which is serialized first.
     const std::string_view receipt = std::string_view(entry->second).substr(kIdFieldBytes);

@@ -24,6 +24,9 @@ class ReceiptTable {
   Status Insert(const pb::Receipt& receipt, const pb::Slot& slot);
   Status InsertRun(pb::ReceiptRun run);
 
+  // Moves the recent receipts into runs, unless they are too few to gain from that.
+  void CompressRecent();
+
   // A derived id also finds the receipt of any other id with its key. Fails with kCorrupt if
   // the run that holds the receipt is malformed; runs are decoded only here.
   Result<std::optional<pb::Receipt>> Find(const OperationId& id) const;

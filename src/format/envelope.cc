@@ -13,6 +13,10 @@ namespace {
 constexpr std::string_view kMagic = "DEED";
 constexpr size_t kChecksummedBytes = 28;
 
+// Returns the version in which objects of `kind` last changed, so that older builds refuse only
+// what they would misread.
+uint16_t GetWrittenVersion(ObjectKind kind) { return kind == ObjectKind::kCheckpoint ? 2 : 1; }
+
 }  // namespace
 
 Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
@@ -22,7 +26,7 @@ Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
   AppendBigEndian(ComputeCrc32c(body.metadata), 4, trailer);
   trailer += ViewBytes(attempt_id.bytes);
   AppendBigEndian(std::to_underlying(body.kind), 2, trailer);
-  AppendBigEndian(kFormatVersion, 2, trailer);
+  AppendBigEndian(GetWrittenVersion(body.kind), 2, trailer);
   AppendBigEndian(ComputeCrc32c(trailer), 4, trailer);
   trailer += kMagic;
 
@@ -43,16 +47,18 @@ Result<Trailer> DecodeTrailer(const Cord& suffix) {
                                      ComputeCrc32c(view.substr(0, kChecksummedBytes))) {
     return MakeError(StatusCode::kCorrupt, "corrupt object: the trailer fails its checksum");
   }
-  if (const uint64_t version = ParseBigEndian(view.substr(26, 2)); version != kFormatVersion) {
+  const auto version = static_cast<uint16_t>(ParseBigEndian(view.substr(26, 2)));
+  if (version == 0 || version > kFormatVersion) {
     return MakeError(StatusCode::kUnsupportedFormat,
-                     "the object has format version {}, and this build reads version {}; upgrade "
-                     "deedstore",
+                     "the object has format version {}, and this build reads versions 1 to {}; "
+                     "upgrade deedstore",
                      version, kFormatVersion);
   }
   return Trailer{.metadata_size = static_cast<uint32_t>(ParseBigEndian(view.substr(0, 4))),
                  .metadata_crc32c = static_cast<uint32_t>(ParseBigEndian(view.substr(4, 4))),
                  .attempt_id = {CopyBytes<16>(view.substr(8))},
-                 .kind = static_cast<ObjectKind>(ParseBigEndian(view.substr(24, 2)))};
+                 .kind = static_cast<ObjectKind>(ParseBigEndian(view.substr(24, 2))),
+                 .format_version = version};
 }
 
 Result<std::string> DecodeMetadata(const Cord& suffix, const Trailer& trailer) {

@@ -19,7 +19,8 @@
 
 namespace deed {
 
-inline constexpr uint16_t kFormatVersion = 1;
+// The newest version that this build reads.
+inline constexpr uint16_t kFormatVersion = 2;
 inline constexpr size_t kTrailerBytes = 36;
 
 // Stored values: never renumber them.
@@ -42,6 +43,7 @@ struct Trailer {
   uint32_t metadata_crc32c = 0;
   AttemptId attempt_id;
   ObjectKind kind{};
+  uint16_t format_version = 0;
 };
 
 // The parts of an object other than its trailer.

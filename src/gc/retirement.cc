@@ -148,8 +148,10 @@ void AppendRetirementChanges(const pb::LogCut& cut, std::vector<ObjectChange>& c
   for (uint64_t offset = 1; offset <= kMaxPipelineDepth; ++offset) {
     changes.push_back({.object_id = ObjectId::ForSegment(log, seal_position + offset).encoded()});
   }
-  changes.push_back(
-      {.object_id = ObjectId::ForCheckpoint(log, cut.checkpoint_number() + 1).encoded()});
+  for (uint64_t offset = 1; offset <= kMaxUnnamedCheckpointCount; ++offset) {
+    changes.push_back(
+        {.object_id = ObjectId::ForCheckpoint(log, cut.checkpoint_number() + offset).encoded()});
+  }
 }
 
 }  // namespace deed

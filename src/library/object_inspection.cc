@@ -125,8 +125,9 @@ Result<Json> DecodeSections(std::string_view metadata, std::string_view payload)
                            "corrupt object: the section at offset {} fails its checksum",
                            section.offset());
         }
-        DEED_ASSIGN_OR_RETURN(Json contents, is_snapshot ? DecodeAsJson<pb::SnapshotPiece>(bytes)
-                                                         : DecodeAsJson<pb::SegmentList>(bytes));
+        DEED_ASSIGN_OR_RETURN(Json contents, is_snapshot || term.has_net_deltas()
+                                                 ? DecodeAsJson<pb::SnapshotPiece>(bytes)
+                                                 : DecodeAsJson<pb::SegmentList>(bytes));
         sections.push_back({{"namespace_name", term.namespace_name()},
                             {"term", term.term()},
                             {is_snapshot ? "snapshot" : "delta", std::move(contents)}});
@@ -173,7 +174,7 @@ Task<Result<std::string>> DescribeObject(std::string key, PoolAccess& pool, Time
   Json json = {{"key", key},
                {"kind", GetKindName(trailer.kind)},
                {"attempt_id", EncodeHex(ViewBytes(trailer.attempt_id.bytes))},
-               {"format_version", kFormatVersion},
+               {"format_version", trailer.format_version},
                {"payload_size", object->payload_size},
                {"metadata_size", trailer.metadata_size}};
   if (const std::optional<std::string> name = ParseBindingKey(key)) {

@@ -1,1 +1,1 @@
-deed_add_layer(log deed_attempt)
+deed_add_layer(log deed_attempt deed_catalog)

@@ -9,6 +9,8 @@ namespace deed {
 
 // No writer has more unproven segments, so no segment lies further than this after a seal.
 inline constexpr uint64_t kMaxPipelineDepth = 64;
+// A writer names a checkpoint in its head before it has written more than this many later ones.
+inline constexpr uint64_t kMaxUnnamedCheckpointCount = 4;
 
 struct LogOptions {
   // A batch of this size is sent without waiting for the flush interval.
@@ -31,6 +33,10 @@ struct LogOptions {
   // A checkpoint bounds the tail that a takeover reads, by count and by size.
   size_t checkpoint_segment_count = 96;
   size_t checkpoint_metadata_bytes = size_t{8} << 20;
+  // The payload at which a checkpoint continues in the next object, and the size of its sections.
+  // The entry that reaches either size is not split.
+  size_t checkpoint_object_bytes = size_t{16} << 20;
+  size_t section_bytes = size_t{1} << 20;
   // The bytes that the request for one more section is worth when a state is loaded.
   uint64_t section_cost_bytes = uint64_t{128} << 10;
 

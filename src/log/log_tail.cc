@@ -18,18 +18,29 @@ constexpr size_t kFirstWalkWindow = 16;
 constexpr size_t kLaterWalkWindow = 2;
 constexpr size_t kWindowGrowth = 3;
 constexpr size_t kMaxWindow = 64;
+// Reading too much of a suffix costs less than a second round trip.
+constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
+constexpr size_t kMaxExpectedSegmentBytes = size_t{512} << 10;
 
 }  // namespace
 
 LogTail::LogTail(PoolAccess& pool, LogId log)
     : pool_(pool),
       log_(log),
+      first_head_reader_(pool.runtime, [this] { return ReadFirstHead(); }),
       refresher_(pool.runtime, [this] { return ReadView(); }),
       sealer_(pool.runtime, [this] { return CreateSeal(); }) {}
 
 Task<Result<std::shared_ptr<const LogView>>> LogTail::Refresh(TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   co_return view_;
+}
+
+Task<Result<std::shared_ptr<const pb::Checkpoint>>> LogTail::GetCheckpoint(TimePoint deadline) {
+  if (!has_head_) {
+    DEED_CO_RETURN_IF_ERROR(co_await first_head_reader_.Run(deadline));
+  }
+  co_return checkpoint_;
 }
 
 Task<Result<std::shared_ptr<const LogView>>> LogTail::Seal(TimePoint deadline) {
@@ -67,11 +78,13 @@ Task<Status> LogTail::CreateSeal() {
   co_return Status();
 }
 
+Task<Status> LogTail::ReadFirstHead() {
+  co_return has_head_ ? Status() : co_await FollowHead(pool_.runtime.GetTime() + kRunTimeout);
+}
+
 Task<Status> LogTail::ReadView() {
   const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
-  if (!view_) {
-    DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
-  }
+  DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
   while (head_.state() != pb::Head::RETIRED) {
     const uint64_t required_position = reported_position_;
     DEED_CO_RETURN_IF_ERROR(co_await Walk(deadline));
@@ -99,7 +112,8 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
                              co_await ReadRegister<pb::Head>(pool_, GetHeadKey(log_), deadline));
     const uint64_t number = head.value.checkpoint_number();
     if (head.value.state() != pb::Head::RETIRED && number != checkpoint_->number()) {
-      Result<pb::Checkpoint> checkpoint = co_await ReadCheckpoint(pool_, log_, number, deadline);
+      Result<pb::Checkpoint> checkpoint =
+          co_await ReadCheckpoint(pool_, log_, number, deadline, kExpectedCheckpointBytes);
       if (checkpoint.code() == StatusCode::kNotFound) {
         if (std::exchange(missing_number, number) == number) {
           co_return MakeError(StatusCode::kCorrupt, "{}: the checkpoint is missing from the store",
@@ -115,6 +129,7 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
       checkpoint_ = std::make_shared<pb::Checkpoint>(*std::move(checkpoint));
     }
     head_ = std::move(head.value);
+    has_head_ = true;
     co_return Status();
   }
 }
@@ -124,10 +139,12 @@ Task<Status> LogTail::Walk(TimePoint deadline) {
   std::deque<Future<Result<SegmentPointer>>> reads;
   TaskScope scope(pool_.runtime);
   size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
+  const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
+                                           kDefaultMetadataBytes, kMaxExpectedSegmentBytes);
   while (true) {
     while (reads.size() < window) {
-      reads.push_back(
-          SpawnFuture(scope, ReadSlot(pool_, log_, GetEndPosition() + reads.size(), deadline)));
+      reads.push_back(SpawnFuture(
+          scope, ReadSlot(pool_, log_, GetEndPosition() + reads.size(), deadline, expected_bytes)));
     }
     Result<SegmentPointer> slot = co_await reads.front().Take();
     reads.pop_front();

@@ -34,6 +34,9 @@ class LogTail {
   // kCorrupt if a segment or the checkpoint is damaged or lost.
   Task<Result<std::shared_ptr<const LogView>>> Refresh(TimePoint deadline);
 
+  // Returns a checkpoint that the head has named, without waiting for the first walk.
+  Task<Result<std::shared_ptr<const pb::Checkpoint>>> GetCheckpoint(TimePoint deadline);
+
   // Fences the head, creates the seal unless one exists, and returns the final view.
   Task<Result<std::shared_ptr<const LogView>>> Seal(TimePoint deadline);
 
@@ -41,6 +44,7 @@ class LogTail {
   const std::shared_ptr<const LogView>& view() const { return view_; }
 
  private:
+  Task<Status> ReadFirstHead();
   Task<Status> ReadView();
   Task<Status> CreateSeal();
   Task<Status> FollowHead(TimePoint deadline);
@@ -53,10 +57,12 @@ class LogTail {
   pb::Head head_;
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;
+  bool has_head_ = false;
   bool is_at_seal_ = false;
   // The greatest position that any segment reports as proven.
   uint64_t reported_position_ = 0;
   std::shared_ptr<const LogView> view_;
+  Coalescer first_head_reader_;
   Coalescer refresher_;
   Coalescer sealer_;
 };

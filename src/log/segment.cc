@@ -1,14 +1,13 @@
 #include "log/segment.h"
 
-#include "attempt/reader.h"
-
 namespace deed {
 
 Task<Result<SegmentPointer>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
-                                      TimePoint deadline) {
+                                      TimePoint deadline, size_t expected_bytes) {
   const ObjectId id = ObjectId::ForSegment(log, sequence);
   const std::string key = id.ToKey();
-  DEED_CO_ASSIGN_OR_RETURN(const ObjectMetadata object, co_await ReadMetadata(pool, key, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const ObjectMetadata object,
+                           co_await ReadMetadata(pool, key, deadline, expected_bytes));
   if (object.trailer.kind == ObjectKind::kSeal) {
     co_return SegmentPointer();
   }

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "attempt/pool_access.h"
+#include "attempt/reader.h"
 #include "format/ids.h"
 #include "format/records.pb.h"
 #include "runtime/task.h"
@@ -19,6 +19,7 @@ inline ObjectId GetSegmentId(const pb::Slot& slot) {
 // Returns the records of the segment in a slot, or null for a seal. Fails with kNotFound for an
 // empty slot.
 Task<Result<SegmentPointer>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
-                                      TimePoint deadline);
+                                      TimePoint deadline,
+                                      size_t expected_bytes = kDefaultMetadataBytes);
 
 }  // namespace deed

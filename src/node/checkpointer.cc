@@ -1,6 +1,7 @@
 #include "node/checkpointer.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -12,9 +13,11 @@ namespace {
 
 constexpr Duration kBindingTimeout = 5s;
 constexpr size_t kTypicalChangeBytes = 512;
+// Encoding a run of receipts takes as long as encoding this many parts.
+constexpr size_t kPartsPerReceiptRun = 8;
 
-SnapshotEncoder CaptureSnapshot(const NamespaceState& state) {
-  return [snapshot = state.TakeSnapshot()] { return snapshot.Encode(); };
+Status MakeSealedError(LogId log) {
+  return MakeError(StatusCode::kUnavailable, "log {} is sealed", log.ToString());
 }
 
 }  // namespace
@@ -38,7 +41,7 @@ bool Checkpointer::IsCheckpointDue() const {
 Task<Status> Checkpointer::RunCheckpoint() {
   DEED_CO_RETURN_IF_ERROR(co_await leader_.WaitUntilIdle(kNoDeadline));
   if (leader_.writer().is_ended()) {
-    co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", leader_.log().ToString());
+    co_return MakeSealedError(leader_.log());
   }
   // Nothing suspends between the raise and the capture, so every later record obeys the new epoch.
   const Epoch epoch = std::max(leader_.min_epoch(), leader_.LimitEpoch(epochs_.GetSettledEpoch()));
@@ -48,13 +51,18 @@ Task<Status> Checkpointer::RunCheckpoint() {
   if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
+  DEED_CO_RETURN_IF_ERROR(co_await NameLatest(epoch));
+  co_return co_await UpdateBindings();
+}
+
+Task<Status> Checkpointer::NameLatest(Epoch epoch) {
   // The capture included unproven records. It is the fold of proven slots only from here on (S8).
   DEED_CO_RETURN_IF_ERROR(
       co_await leader_.writer().WaitUntilProven(latest_.position(), kNoDeadline));
   DEED_CO_RETURN_IF_ERROR(
       co_await leader_.head().NameCheckpoint(latest_.number(), latest_.position(), epoch));
   named_epoch_ = epoch;
-  co_return co_await UpdateBindings();
+  co_return Status();
 }
 
 CheckpointInput Checkpointer::CaptureInput() {
@@ -63,7 +71,7 @@ CheckpointInput Checkpointer::CaptureInput() {
                         .segments = leader_.writer().TakeSegments(),
                         .dropped_terms = std::exchange(unlisted_terms_, {})};
   for (const LedNamespacePointer& led : leader_.TakeAdoptedTerms()) {
-    input.snapshots.emplace(TermKey(led->name, led->term), CaptureSnapshot(led->state));
+    input.snapshots.emplace(TermKey(led->name, led->term), led->state.TakeSnapshot());
     if (led->term > 1) {
       unpruned_terms_.emplace(led->name, led->term);
     }
@@ -71,7 +79,7 @@ CheckpointInput Checkpointer::CaptureInput() {
   const bool is_full = IsFullCheckpointDue(latest_);
   for (const auto& [name, led] : leader_.namespaces()) {
     if (NeedsSnapshot(*led, is_full)) {
-      input.snapshots.emplace(TermKey(name, led->term), CaptureSnapshot(led->state));
+      input.snapshots.emplace(TermKey(name, led->term), led->state.TakeSnapshot());
     }
   }
   return input;
@@ -88,31 +96,64 @@ bool Checkpointer::NeedsSnapshot(const LedNamespace& led, bool is_full) const {
 
 Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
   size_t part_count = 0;
-  for (const auto& [name, led] : leader_.namespaces()) {
-    part_count += input.snapshots.contains({name, led->term}) ? led->state.parts().size() : 0;
+  for (const auto& [key, snapshot] : input.snapshots) {
+    part_count += snapshot.parts.size() + snapshot.receipt_runs.size() * kPartsPerReceiptRun;
   }
   for (const std::string& segment : input.segments) {
     part_count += segment.size() / kTypicalChangeBytes;
   }
-  BuiltCheckpoint checkpoint;
-  if (part_count < context_.tuning.min_offloaded_part_count) {
-    checkpoint = BuildCheckpoint(std::move(input));
-  } else {
-    checkpoint = co_await RunOnWorker(context_.runtime, [input = std::move(input)]() mutable {
-      return BuildCheckpoint(std::move(input));
-    });
+  const auto builder = std::make_shared<CheckpointBuilder>(std::move(input), context_.tuning.log);
+  while (true) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await WriteObjects(builder, part_count >= context_.tuning.min_offloaded_part_count));
+    if (builder->is_finished()) {
+      context_.runtime.Count<"node.checkpoints">();
+      co_return Status();
+    }
+    // This only tells the collector about the objects. While the log is open, the builder must
+    // finish whatever the result, because it holds the only copy of its input.
+    context_.runtime.Count<"node.overflow_checkpoints_named">();
+    std::ignore = co_await NameLatest(named_epoch_);
+    if (leader_.writer().is_ended()) {
+      co_return MakeSealedError(leader_.log());
+    }
   }
-  latest_ = std::move(checkpoint.metadata);
-  const std::string key = ObjectId::ForCheckpoint(leader_.log(), latest_.number()).ToKey();
-  Attempt attempt = Attempt::Create(
-      key, {ObjectKind::kCheckpoint, latest_.SerializeAsString(), std::move(checkpoint.payload)},
-      context_.pool.CreateAttemptId(), TrafficClass::kBulk);
+}
+
+// Writes the next few objects in parallel, which bounds the memory of a checkpoint of any size.
+Task<Status> Checkpointer::WriteObjects(std::shared_ptr<CheckpointBuilder> builder,
+                                        bool is_offloaded) {
+  const auto build = [builder] {
+    BuiltCheckpoint checkpoint = builder->BuildNext();
+    ObjectBody body{ObjectKind::kCheckpoint, checkpoint.metadata.SerializeAsString(),
+                    std::move(checkpoint.payload)};
+    // Only the collector reads them, and a large record has millions.
+    ReferenceDeltaList().Swap(checkpoint.metadata.mutable_reference_deltas());
+    return std::pair(std::move(checkpoint.metadata), std::move(body));
+  };
+  Status error;
+  TaskScope writes(context_.runtime);
+  for (uint64_t count = 0; count < kMaxUnnamedCheckpointCount && !builder->is_finished(); ++count) {
+    ObjectBody body;
+    if (is_offloaded) {
+      std::tie(latest_, body) = co_await RunOnWorker(context_.runtime, build);
+    } else {
+      std::tie(latest_, body) = build();
+    }
+    writes.Spawn(WriteObject(latest_.number(), std::move(body), error));
+  }
+  co_await writes.Join();
+  co_return error;
+}
+
+Task<> Checkpointer::WriteObject(uint64_t number, ObjectBody body, Status& error) {
+  const std::string key = ObjectId::ForCheckpoint(leader_.log(), number).ToKey();
+  Attempt attempt =
+      Attempt::Create(key, std::move(body), context_.pool.CreateAttemptId(), TrafficClass::kBulk);
   if (!co_await ResolveAttemptToEnd(context_.pool, std::move(attempt))) {
     leader_.writer().End();
-    co_return MakeError(StatusCode::kCorrupt, "{} holds a foreign object", key);
+    error = MakeError(StatusCode::kCorrupt, "{} holds a foreign object", key);
   }
-  context_.runtime.Count<"node.checkpoints">();
-  co_return Status();
 }
 
 Task<Status> Checkpointer::UpdateBindings() {

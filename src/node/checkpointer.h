@@ -1,8 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <set>
 
-#include "log/checkpoint.h"
+#include "log/checkpoint_builder.h"
 #include "node/epoch_tracker.h"
 #include "node/hold_table.h"
 #include "node/leader.h"
@@ -26,6 +27,9 @@ class Checkpointer {
   CheckpointInput CaptureInput();
   bool NeedsSnapshot(const LedNamespace& led, bool is_full) const;
   Task<Status> WriteCheckpoint(CheckpointInput input);
+  Task<Status> WriteObjects(std::shared_ptr<CheckpointBuilder> builder, bool is_offloaded);
+  Task<> WriteObject(uint64_t number, ObjectBody body, Status& error);
+  Task<Status> NameLatest(Epoch epoch);
   Task<Status> UpdateBindings();
   Task<Status> UpdateBinding(TermKey key);
 

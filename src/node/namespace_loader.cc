@@ -1,7 +1,6 @@
 #include "node/namespace_loader.h"
 
 #include <algorithm>
-#include <deque>
 #include <utility>
 #include <vector>
 
@@ -12,31 +11,7 @@
 namespace deed {
 namespace {
 
-using Section = pb::Checkpoint::Section;
-
 constexpr Duration kLoadTimeout = 120s;
-constexpr size_t kSectionReadAhead = 32;
-
-// Reads `sections` in parallel, and passes each to `apply` in order.
-template <typename Message>
-Task<Status> ReadSections(PoolAccess& pool, LogId log, std::vector<Section> sections,
-                          std::function<Status(Message)> apply, TimePoint deadline) {
-  std::deque<Future<Result<Cord>>> reads;
-  TaskScope scope(pool.runtime);
-  for (size_t index = 0; index < sections.size(); ++index) {
-    while (reads.size() < kSectionReadAhead && index + reads.size() < sections.size()) {
-      reads.push_back(
-          SpawnFuture(scope, ReadSection(pool, log, sections[index + reads.size()], deadline)));
-    }
-    DEED_CO_ASSIGN_OR_RETURN(Cord bytes, co_await reads.front().Take());
-    reads.pop_front();
-    Message message;
-    DEED_CO_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes.Flatten()), message));
-    DEED_CO_RETURN_IF_ERROR(apply(std::move(message)));
-    co_await Sleep(pool.runtime, Duration::zero());  // Lets the node answer pings.
-  }
-  co_return Status();
-}
 
 }  // namespace
 
@@ -58,7 +33,7 @@ Task<Status> NamespaceLoader::LoadUntilStable() {
   const TimePoint deadline = pool_.runtime.GetTime() + kLoadTimeout;
   std::string missed_section_error;
   while (true) {
-    Progress progress = std::exchange(progress_, {});
+    LoadProgress progress = std::exchange(progress_, {});
     const Status status = binding_.exists() ? co_await Load(progress, deadline) : Status();
     // S11: the load counts only if the binding still lists the same terms.
     DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding, co_await ReadBinding(pool_, name_, deadline));
@@ -86,11 +61,15 @@ Task<Status> NamespaceLoader::LoadUntilStable() {
   }
 }
 
-Task<Status> NamespaceLoader::Load(Progress& progress, TimePoint deadline) {
+Task<Status> NamespaceLoader::Load(LoadProgress& progress, TimePoint deadline) {
   if (progress.term < GetOldestTermNumber(binding_.value)) {
     progress = {};
   }
-  DEED_CO_ASSIGN_OR_RETURN(const ViewMap views, co_await RefreshViews(progress.term, deadline));
+  TaskScope scope(pool_.runtime);
+  const auto refresh = SpawnFuture(scope, RefreshViews(progress.term, deadline));
+  const Status preload_status = co_await PreloadCurrentTerm(progress, deadline);
+  DEED_CO_ASSIGN_OR_RETURN(const ViewMap views, co_await refresh.Take());
+  DEED_CO_RETURN_IF_ERROR(preload_status);
   current_view_ = views.rbegin()->second;
   // A log forgets a term once the binding drops it. The changes of later terms must not be applied
   // to a state that lacks it.
@@ -111,6 +90,20 @@ Task<Status> NamespaceLoader::Load(Progress& progress, TimePoint deadline) {
     DEED_CO_RETURN_IF_ERROR(co_await LoadTerm(progress, view->first, *view->second, deadline));
   }
   co_return Status();
+}
+
+// Loads the checkpoint of a log while its first walk is still reading the segments.
+Task<Status> NamespaceLoader::PreloadCurrentTerm(LoadProgress& progress, TimePoint deadline) {
+  const pb::Binding::Term term = GetCurrentTerm(binding_.value);
+  const std::shared_ptr<LogTail> tail = tail_cache_.Get({term.log_id()});
+  if (progress.term != 0 || tail->view() != nullptr) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await tail->GetCheckpoint(deadline));
+  const pb::Checkpoint::TermState* entry = FindTerm(*checkpoint, {name_, term.term()});
+  co_return entry == nullptr
+      ? Status()
+      : co_await LoadCheckpoint(pool_, *checkpoint, *entry, progress, deadline);
 }
 
 Task<Result<NamespaceLoader::ViewMap>> NamespaceLoader::RefreshViews(uint64_t first_term,
@@ -142,62 +135,18 @@ Task<Result<NamespaceLoader::ViewMap>> NamespaceLoader::RefreshViews(uint64_t fi
   co_return views;
 }
 
-Task<Status> NamespaceLoader::LoadTerm(Progress& progress, uint64_t term, const LogView& view,
+Task<Status> NamespaceLoader::LoadTerm(LoadProgress& progress, uint64_t term, const LogView& view,
                                        TimePoint deadline) {
-  const pb::Checkpoint::TermState* entry = FindTerm(*view.checkpoint, {name_, term});
-  const LogId log{view.checkpoint->log_id()};
-  if (entry != nullptr &&
-      (progress.term != term || progress.position < entry->snapshot(0).position())) {
-    progress = {.term = term, .position = entry->snapshot(0).position()};
-    DEED_CO_RETURN_IF_ERROR(co_await ReadSections<pb::SnapshotPiece>(
-        pool_, log, {entry->snapshot().begin(), entry->snapshot().end()},
-        [&](pb::SnapshotPiece piece) { return progress.state.LoadPiece(std::move(piece)); },
-        deadline));
+  if (const pb::Checkpoint::TermState* entry = FindTerm(*view.checkpoint, {name_, term})) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await LoadCheckpoint(pool_, *view.checkpoint, *entry, progress, deadline));
   } else if (progress.term + 1 == term) {
     progress = {.state = std::move(progress.state), .term = term};
   } else if (progress.term != term) {
     co_return MakeError(StatusCode::kCorrupt, "no checkpoint holds the state before term {}", term);
   }
-  if (entry != nullptr) {
-    std::vector<Section> deltas;
-    std::ranges::copy_if(entry->deltas(), std::back_inserter(deltas), [&](const Section& delta) {
-      return delta.position() > progress.position;
-    });
-    const auto apply = [&](const pb::SegmentList& list) {
-      pool_.runtime.Count<"node.checkpoint_deltas_read">();
-      for (const pb::Segment& segment : list.segments()) {
-        DEED_RETURN_IF_ERROR(ApplySegment(progress, segment));
-      }
-      return Status();
-    };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await ReadSections<pb::SegmentList>(pool_, log, std::move(deltas), apply, deadline));
-    progress.is_released = progress.is_released || entry->is_released();
-  }
   progress.position = std::max(progress.position, view.checkpoint->position());
-  for (const SegmentPointer& segment : view.segments) {
-    DEED_CO_RETURN_IF_ERROR(ApplySegment(progress, *segment));
-    if (segment->is_continued()) {
-      co_await Sleep(pool_.runtime, Duration::zero());  // Lets the node answer pings.
-    }
-  }
-  co_return Status();
-}
-
-Status NamespaceLoader::ApplySegment(Progress& progress, const pb::Segment& segment) const {
-  if (segment.slot().sequence() < progress.position) {
-    return {};
-  }
-  for (const pb::Change& change : segment.changes()) {
-    if (change.term() == progress.term && change.namespace_name() == name_) {
-      if (const Status status = progress.state.Apply(change, segment.slot()); !status.ok()) {
-        return AddContext(status, GetSegmentId(segment.slot()).ToKey());
-      }
-      progress.is_released = progress.is_released || change.is_release();
-    }
-  }
-  progress.position = segment.slot().sequence() + 1;
-  return {};
+  co_return co_await LoadSegments(pool_.runtime, name_, view.segments, progress);
 }
 
 }  // namespace deed

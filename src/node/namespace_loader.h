@@ -7,6 +7,7 @@
 
 #include "catalog/namespace_state.h"
 #include "node/binding.h"
+#include "node/load_progress.h"
 #include "node/log_tail_cache.h"
 #include "runtime/coalescer.h"
 
@@ -36,20 +37,14 @@ class NamespaceLoader {
   NamespaceState TakeState() { return std::exchange(progress_, {}).state; }
 
  private:
-  // `state` is the fold of all terms before `term`, and of `term`'s changes below `position`.
-  struct Progress {
-    NamespaceState state;
-    uint64_t term = 0;
-    uint64_t position = 0;
-    bool is_released = false;
-  };
   using ViewMap = std::map<uint64_t, std::shared_ptr<const LogView>>;  // By term.
 
   Task<Status> LoadUntilStable();
-  Task<Status> Load(Progress& progress, TimePoint deadline);
+  Task<Status> Load(LoadProgress& progress, TimePoint deadline);
+  Task<Status> PreloadCurrentTerm(LoadProgress& progress, TimePoint deadline);
   Task<Result<ViewMap>> RefreshViews(uint64_t first_term, TimePoint deadline);
-  Task<Status> LoadTerm(Progress& progress, uint64_t term, const LogView& view, TimePoint deadline);
-  Status ApplySegment(Progress& progress, const pb::Segment& segment) const;
+  Task<Status> LoadTerm(LoadProgress& progress, uint64_t term, const LogView& view,
+                        TimePoint deadline);
 
   PoolAccess& pool_;
   LogTailCache& tail_cache_;
@@ -57,7 +52,7 @@ class NamespaceLoader {
   BindingRevision binding_;
   std::map<LogId, std::shared_ptr<LogTail>> tails_;
   std::shared_ptr<const LogView> current_view_;
-  Progress progress_;
+  LoadProgress progress_;
   Coalescer refresher_;
 };
 

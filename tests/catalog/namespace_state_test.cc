@@ -6,6 +6,7 @@
 
 #include "catalog/horizon.h"
 #include "catalog/manifest.h"
+#include "tests/catalog/snapshot_pieces.h"
 
 namespace deed {
 namespace {
@@ -29,9 +30,9 @@ void AddReceipt(NamespaceState& state, const OperationId& id, uint64_t sequence 
 
 NamespaceState Reload(const NamespaceState& state) {
   NamespaceState loaded;
-  for (const Cord& bytes : state.TakeSnapshot().Encode()) {
+  for (const std::string& bytes : EncodePieces(state.TakeSnapshot())) {
     pb::SnapshotPiece piece;
-    EXPECT_TRUE(piece.ParseFromString(std::string(bytes)));
+    EXPECT_TRUE(piece.ParseFromString(bytes));
     EXPECT_TRUE(loaded.LoadPiece(std::move(piece)).ok());
   }
   return loaded;
@@ -77,7 +78,7 @@ TEST(NamespaceStateTest, SnapshotKeepsSmallAndLargeManifestsAcrossPieces) {
     part.mutable_content()->add_spans()->set_offset(index);
   }
   ASSERT_TRUE(state.Apply(change, {}).ok());
-  EXPECT_GT(state.TakeSnapshot().Encode().size(), 1);
+  EXPECT_GT(EncodePieces(state.TakeSnapshot()).size(), 1);
   const NamespaceState loaded = Reload(state);
   for (const pb::Part& part : change.added()) {
     EXPECT_EQ(loaded.FindPart(part.name())->SerializeAsString(), part.SerializeAsString());

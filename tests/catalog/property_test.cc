@@ -11,6 +11,7 @@
 #include "catalog/version.h"
 #include "log/reference_deltas.h"
 #include "tests/catalog/catalog_model.h"
+#include "tests/catalog/snapshot_pieces.h"
 
 namespace deed {
 namespace {
@@ -163,9 +164,9 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
 
   void ReloadFromSnapshot(const std::string& namespace_name) {
     auto loaded = std::make_shared<NamespaceState>();
-    for (const Cord& bytes : states_[namespace_name]->TakeSnapshot().Encode()) {
+    for (const std::string& bytes : EncodePieces(states_[namespace_name]->TakeSnapshot())) {
       pb::SnapshotPiece piece;
-      ASSERT_TRUE(piece.ParseFromString(std::string(bytes)));
+      ASSERT_TRUE(piece.ParseFromString(bytes));
       ASSERT_TRUE(loaded->LoadPiece(std::move(piece)).ok());
     }
     states_[namespace_name] = std::move(loaded);

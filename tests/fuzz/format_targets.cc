@@ -14,6 +14,7 @@
 #include "format/keys.h"
 #include "gc/index_root.h"
 #include "node/span_relocation.h"
+#include "tests/catalog/snapshot_pieces.h"
 #include "tests/fuzz/fuzz_target.h"
 
 namespace deed::fuzz {
@@ -145,9 +146,9 @@ Status FuzzSnapshot(std::string_view input) {
   DEED_RETURN_IF_ERROR(state.LoadPiece(piece));
   DEED_RETURN_IF_ERROR(state.Apply(change, {}));
   NamespaceState reloaded;
-  for (const Cord& bytes : state.TakeSnapshot().Encode()) {
+  for (const std::string& bytes : EncodePieces(state.TakeSnapshot())) {
     pb::SnapshotPiece encoded;
-    DEED_CHECK(encoded.ParseFromString(std::string(bytes)) && reloaded.LoadPiece(encoded).ok());
+    DEED_CHECK(encoded.ParseFromString(bytes) && reloaded.LoadPiece(encoded).ok());
   }
   for (const pb::ReceiptRun& run : piece.receipt_runs()) {
     const std::string_view ids = run.operation_ids();

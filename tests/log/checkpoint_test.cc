@@ -1,6 +1,6 @@
-#include "log/checkpoint.h"
-
 #include <gtest/gtest.h>
+
+#include "log/checkpoint_builder.h"
 
 namespace deed {
 namespace {
@@ -30,9 +30,9 @@ pb::Checkpoint BuildNext(const pb::Checkpoint& previous, std::vector<SegmentPoin
     input.segments.push_back(segment->SerializeAsString());
   }
   for (const std::string& name : snapshot_names) {
-    input.snapshots[{name, 1}] = [] { return std::vector<Cord>{Cord("state")}; };
+    input.snapshots[{name, 1}] = {.last_index = 1};
   }
-  return BuildCheckpoint(std::move(input)).metadata;
+  return CheckpointBuilder(std::move(input), {}).BuildNext().metadata;
 }
 
 int64_t GetCountChange(const pb::Checkpoint& checkpoint, uint64_t referenced_number) {
@@ -67,6 +67,54 @@ TEST(CheckpointTest, EarlierCheckpointIsReferencedUntilNoTermNamesIt) {
   EXPECT_EQ(GetCountChange(third, 1), -1);
   EXPECT_EQ(GetCountChange(third, 2), 0);
   EXPECT_EQ(third.retained_size(), 2);
+}
+
+TEST(CheckpointTest, DeltaOmitsAPartThatItsSegmentsAddAndRemove) {
+  pb::Segment segment = *MakeSegment(1, "table");
+  pb::Change first = segment.changes(0);
+  pb::Change second = first;
+  first.add_added()->set_name("transient");
+  second.add_removed()->set_name("transient");
+  second.add_removed()->set_name("old");
+  second.add_added()->set_name("merged");
+  *segment.add_changes() = first;
+  *segment.add_changes() = second;
+  const BuiltCheckpoint built =
+      CheckpointBuilder({kLog, BuildNext({}, {}, {"table"}), {segment.SerializeAsString()}, {}, {}},
+                        {})
+          .BuildNext();
+  pb::SnapshotPiece delta;
+  ASSERT_TRUE(delta.ParseFromString(std::string(built.payload)));
+  ASSERT_EQ(delta.parts_size(), 1);
+  EXPECT_EQ(delta.parts(0).name(), "merged");
+  ASSERT_EQ(delta.removed_names_size(), 1);
+  EXPECT_EQ(delta.removed_names(0), "old");
+  EXPECT_EQ(delta.replaced_versions(0).indexes_size(), 2);
+  EXPECT_FALSE(delta.has_horizon());
+}
+
+TEST(CheckpointTest, OverflowCheckpointRepeatsItsPredecessorAndStaysReferenced) {
+  const pb::Checkpoint first = BuildNext({}, {MakeSegment(0, "a", 1)}, {"a"});
+  CheckpointInput input{kLog, first, {MakeSegment(1, "a")->SerializeAsString()}, {}, {}};
+  input.snapshots[{"a", 1}] = {.last_index = 1};
+  input.snapshots[{"b", 1}] = {.last_index = 1};
+  CheckpointBuilder builder(std::move(input), {.checkpoint_object_bytes = 1});
+  const pb::Checkpoint overflow = builder.BuildNext().metadata;
+  ASSERT_FALSE(builder.is_finished());
+  EXPECT_EQ(overflow.position(), first.position());
+  ASSERT_EQ(overflow.terms_size(), 1);
+  EXPECT_EQ(overflow.terms(0).SerializeAsString(), first.terms(0).SerializeAsString());
+  EXPECT_EQ(overflow.open_holds_size(), 1);
+  EXPECT_EQ(overflow.reference_deltas_size(), 1);
+  EXPECT_EQ(GetCountChange(overflow, 2), 1);
+
+  const pb::Checkpoint last = builder.BuildNext().metadata;
+  ASSERT_TRUE(builder.is_finished());
+  EXPECT_EQ(last.position(), 2);
+  EXPECT_EQ(FindTerm(last, {"a", 1})->snapshot(0).checkpoint_number(), 2);
+  EXPECT_EQ(GetCountChange(last, 1), -1);
+  EXPECT_EQ(GetCountChange(last, 2), 0);
+  EXPECT_EQ(last.open_holds_size(), 1);
 }
 
 TEST(CheckpointTest, HoldStaysOpenUntilItIsReleased) {

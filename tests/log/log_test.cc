@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "format/keys.h"
-#include "log/checkpoint.h"
+#include "log/checkpoint_builder.h"
 #include "log/head_monitor.h"
 #include "log/log_tail.h"
 #include "log/log_writer.h"
@@ -46,8 +46,8 @@ class LogTest : public StoreFixture {
   // Stores and names a checkpoint of all segments, and deletes the slots below it.
   void CheckpointAndTrim() {
     CheckpointInput input{kLog, checkpoint_, writer_->TakeSegments(), {}, {}};
-    input.snapshots[{"table", 1}] = [] { return std::vector<Cord>{Cord("state")}; };
-    BuiltCheckpoint built = BuildCheckpoint(std::move(input));
+    input.snapshots[{"table", 1}] = {.last_index = 1};
+    BuiltCheckpoint built = CheckpointBuilder(std::move(input), {}).BuildNext();
     checkpoint_ = built.metadata;
     const Cord object =
         EncodeObject({ObjectKind::kCheckpoint, checkpoint_.SerializeAsString(), built.payload}, {});

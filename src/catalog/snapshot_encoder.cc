@@ -1,0 +1,59 @@
+#include "catalog/snapshot_encoder.h"
+
+#include <string>
+#include <string_view>
+
+#include "format/wire.h"
+
+namespace deed {
+namespace {
+
+using Piece = pb::SnapshotPiece;
+
+// Concatenated protobuf messages parse as their union, so each entry is appended as one field.
+void AppendEntry(int field_number, const std::string& bytes, std::string& piece) {
+  piece += EncodeFieldHeader(field_number, bytes.size());
+  piece += bytes;
+}
+
+void AppendEntry(int field_number, const pb::ReplacedVersions& versions, std::string& piece) {
+  AppendField(field_number, versions, piece);
+}
+
+template <typename Message>
+void AppendEntry(int field_number, const std::shared_ptr<const Message>& message,
+                 std::string& piece) {
+  AppendField(field_number, *message, piece);
+}
+
+}  // namespace
+
+std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
+  std::string piece;
+  if (entry_index_ == 0) {
+    Piece header;
+    header.set_last_index(snapshot_.last_index);
+    if (snapshot_.horizon) {
+      *header.mutable_horizon() = *snapshot_.horizon;
+    }
+    piece = header.SerializeAsString();
+  }
+  const size_t first_index = entry_index_;
+  size_t list_end = 0;
+  const auto append_list = [&](int field_number, const auto& list) {
+    const size_t list_begin = std::exchange(list_end, list_end + list.size());
+    while (entry_index_ < list_end &&
+           (entry_index_ == first_index || piece.size() < target_bytes)) {
+      AppendEntry(field_number, list[entry_index_++ - list_begin], piece);
+    }
+  };
+  append_list(Piece::kRemovedNamesFieldNumber, snapshot_.removed_names);
+  append_list(Piece::kPartsFieldNumber, snapshot_.parts);
+  append_list(Piece::kReceiptRunsFieldNumber, snapshot_.receipt_runs);
+  append_list(Piece::kReceiptsFieldNumber, snapshot_.receipts);
+  append_list(Piece::kReplacedVersionsFieldNumber, snapshot_.replaced_versions);
+  is_finished_ = entry_index_ == list_end;
+  return piece;
+}
+
+}  // namespace deed

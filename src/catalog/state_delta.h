@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/namespace_state.h"
+
+namespace deed {
+
+// Folds consecutive changes of one namespace into their net change. A part that they add and remove
+// leaves only its receipts and its version index.
+class StateDelta {
+ public:
+  // `change` must follow from the changes before it.
+  void AddChange(const pb::Change& change, const pb::Slot& slot);
+
+  NamespaceSnapshot Finish() &&;
+
+ private:
+  NamespaceState additions_;
+  std::vector<std::string> removed_names_;
+  bool has_horizon_ = false;
+};
+
+}  // namespace deed

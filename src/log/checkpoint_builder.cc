@@ -1,0 +1,160 @@
+#include "log/checkpoint_builder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace deed {
+
+using Section = pb::Checkpoint::Section;
+using TermState = pb::Checkpoint::TermState;
+
+CheckpointBuilder::CheckpointBuilder(CheckpointInput input, const LogOptions& options)
+    : input_(std::move(input)),
+      options_(options),
+      position_(input_.previous.position() + input_.segments.size()) {}
+
+BuiltCheckpoint CheckpointBuilder::BuildNext() {
+  if (!std::exchange(is_started_, true)) {
+    StartTerms();
+  }
+  BuiltCheckpoint checkpoint;
+  pb::Checkpoint& metadata = checkpoint.metadata;
+  metadata.set_log_id(input_.log.value);
+  metadata.set_number(input_.previous.number() + 1);
+  while (FindPendingSections() && checkpoint.payload.size() < options_.checkpoint_object_bytes) {
+    AddSection(checkpoint);
+  }
+  is_finished_ = pending_.empty();
+  if (is_finished_) {
+    AddFinalMetadata(metadata);
+    AddRetained(checkpoint, references_);
+    // The caller's thread would otherwise free them.
+    input_ = {};
+    references_ = {};
+    return checkpoint;
+  }
+  metadata.set_position(input_.previous.position());
+  *metadata.mutable_terms() = input_.previous.terms();
+  *metadata.mutable_open_holds() = input_.previous.open_holds();
+  ReferenceDeltas references;
+  AddRetained(checkpoint, references);
+  input_.previous = metadata;
+  return checkpoint;
+}
+
+void CheckpointBuilder::StartTerms() {
+  for (const TermState& term : input_.previous.terms()) {
+    TermKey key(term.namespace_name(), term.term());
+    if (!input_.dropped_terms.contains(key)) {
+      terms_.emplace(std::move(key), term);
+    }
+  }
+  for (auto& [key, snapshot] : input_.snapshots) {
+    TermState& term = terms_[key];
+    term.set_namespace_name(key.first);
+    term.set_term(key.second);
+    term.set_has_net_deltas(true);
+    term.clear_snapshot();
+    term.clear_deltas();
+    pending_.push_back({SnapshotEncoder(std::move(snapshot)), term.mutable_snapshot()});
+  }
+  holds_.AddAll(input_.previous.open_holds());
+}
+
+bool CheckpointBuilder::FindPendingSections() {
+  while (pending_.empty() && folded_segment_count_ < input_.segments.size()) {
+    FoldSegment(std::move(input_.segments[folded_segment_count_++]));
+  }
+  if (pending_.empty()) {
+    FinishDeltas();
+  }
+  return !pending_.empty();
+}
+
+void CheckpointBuilder::FoldSegment(std::string bytes) {
+  google::protobuf::Arena arena;
+  pb::Segment& segment = *google::protobuf::Arena::CreateMessage<pb::Segment>(&arena);
+  DEED_CHECK(segment.ParseFromString(bytes));
+  folded_bytes_ += bytes.size();
+  references_.AddSegment(segment);
+  holds_.AddAll(segment.hold_deltas());
+  for (const pb::Change& change : segment.changes()) {
+    const TermKey key(change.namespace_name(), change.term());
+    DEED_CHECK(terms_.contains(key));
+    if (change.is_release()) {
+      terms_[key].set_is_released(true);
+    }
+    if (!input_.snapshots.contains(key)) {
+      deltas_[key].AddChange(change, segment.slot());
+    }
+  }
+  if (segment.is_continued()) {
+    FinishDeltas();  // Bounds the memory for a large record.
+  }
+}
+
+void CheckpointBuilder::FinishDeltas() {
+  for (auto& [key, delta] : std::exchange(deltas_, {})) {
+    pending_.push_back({SnapshotEncoder(std::move(delta).Finish()), terms_[key].mutable_deltas()});
+  }
+}
+
+void CheckpointBuilder::AddSection(BuiltCheckpoint& checkpoint) {
+  auto& [encoder, destination] = pending_.front();
+  std::string bytes = encoder.EncodePiece(options_.section_bytes);
+  bytes.shrink_to_fit();
+  Section& section = *destination->Add();
+  section.set_checkpoint_number(checkpoint.metadata.number());
+  section.set_position(position_);
+  section.set_offset(checkpoint.payload.size());
+  section.set_size(bytes.size());
+  section.set_crc32c(ComputeCrc32c(bytes));
+  checkpoint.payload.Append(std::move(bytes));
+  if (encoder.is_finished()) {
+    pending_.pop_front();
+  }
+}
+
+void CheckpointBuilder::AddFinalMetadata(pb::Checkpoint& metadata) {
+  metadata.set_position(position_);
+  metadata.set_mean_segment_metadata_bytes(folded_bytes_ /
+                                           std::max<size_t>(folded_segment_count_, 1));
+  for (auto& [key, term] : std::exchange(terms_, {})) {
+    *metadata.add_terms() = std::move(term);
+  }
+  for (const auto& [object_id, hold] : holds_.entries()) {
+    if (hold.count() != 0) {
+      *metadata.add_open_holds() = hold;
+    }
+  }
+}
+
+// Also stores `references`, with the changes to the retained checkpoints.
+void CheckpointBuilder::AddRetained(BuiltCheckpoint& checkpoint, ReferenceDeltas& references) {
+  pb::Checkpoint& metadata = checkpoint.metadata;
+  std::set<uint64_t> named_numbers;
+  for (const TermState& term : metadata.terms()) {
+    for (const SectionList* sections : {&term.snapshot(), &term.deltas()}) {
+      for (const Section& section : *sections) {
+        named_numbers.insert(section.checkpoint_number());
+      }
+    }
+  }
+  for (const pb::Checkpoint::Retained& retained : input_.previous.retained()) {
+    if (!is_finished_ || named_numbers.contains(retained.number())) {
+      *metadata.add_retained() = retained;
+    } else {
+      references.Add(ObjectId::ForCheckpoint(input_.log, retained.number()), -1,
+                     retained.payload_size());
+    }
+  }
+  pb::Checkpoint::Retained& own = *metadata.add_retained();
+  own.set_number(metadata.number());
+  own.set_payload_size(checkpoint.payload.size());
+  references.Add(ObjectId::ForCheckpoint(input_.log, own.number()), 1, own.payload_size());
+  for (const auto& [object_id, delta] : references.entries()) {
+    *metadata.add_reference_deltas() = delta;
+  }
+}
+
+}  // namespace deed
