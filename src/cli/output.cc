@@ -71,6 +71,11 @@ std::string FormatBytes(uint64_t byte_count) {
 
 ExitCode PrintOutcome(const CommonOptions& options, const Json& outcome) {
   PrintResult(options, outcome, FormatFields(outcome));
+  // The exit code must remain the outcome's, because kFailure would claim that nothing has changed.
+  if (std::ferror(stdout) != 0) {
+    std::clearerr(stdout);
+    WriteText(stderr, "deed: cannot write standard output; the outcome is " + FormatJson(outcome));
+  }
   const std::string kind = GetString(outcome, "outcome");
   if (kind == "committed") {
     return ExitCode::kSuccess;

@@ -2,9 +2,18 @@
 
 import json
 import os
+import subprocess
 
 import pytest
-from harness import create_files, create_operation_id, read_directory, run_deed, write_directory
+from harness import (
+    DEED,
+    create_environment,
+    create_files,
+    create_operation_id,
+    read_directory,
+    run_deed,
+    write_directory,
+)
 
 
 class CommandLine:
@@ -159,3 +168,17 @@ def test_status_and_probe(cluster, node):
     fleet = json.loads(cluster.run_deed("status", "--json").stdout)
     assert [entry["url"] for entry in fleet["nodes"]] == [entry.url for entry in cluster.nodes]
     assert json.loads(cluster.run_deed("probe", "--json").stdout)["passed"]
+
+
+def test_exit_code_is_the_outcome_if_standard_output_is_full(deed, namespace, small_directory):
+    def run_with_full_output(*arguments):
+        with open("/dev/full", "wb") as output:
+            command = [DEED, *arguments, *deed.route]
+            return subprocess.run(
+                command, env=create_environment(), stdout=output, stderr=subprocess.PIPE
+            )
+
+    for exit_code, outcome in ((0, b"committed"), (3, b"refused")):
+        result = run_with_full_output("publish", namespace, "part", small_directory)
+        assert result.returncode == exit_code and outcome in result.stderr, result
+    assert run_with_full_output("resolve", namespace, "part").returncode == 1
