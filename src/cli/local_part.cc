@@ -1,15 +1,13 @@
 #include "cli/local_part.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <cerrno>
-#include <cstdlib>
 #include <iterator>
 #include <system_error>
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "cli/file_io.h"
+#include "cli/progress.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -56,17 +54,6 @@ Status CheckUnchanged(const LocalPart& part) {
                    QuoteText((part.directory / differences.begin()->first).native()));
 }
 
-Status CreateParentDirectories(const fs::path& path) {
-  std::error_code error;
-  fs::create_directories(path.parent_path(), error);
-  return error ? MakeFileError("create", path.parent_path(), error.value()) : Status();
-}
-
-Status SyncPath(const fs::path& path, int (*sync_descriptor)(int)) {
-  DEED_ASSIGN_OR_RETURN(const FileHandle file, OpenFile(path, "re"));
-  return sync_descriptor(fileno(file.get())) == 0 ? Status() : MakeFileError("sync", path, errno);
-}
-
 }  // namespace
 
 Result<LocalPart> ScanDirectory(const fs::path& directory) {
@@ -102,90 +89,6 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
     }
   }
   return CheckUnchanged(part);
-}
-
-DirectoryWriter::~DirectoryWriter() {
-  if (!temporary_directory_.empty()) {
-    std::error_code ignored;
-    fs::remove_all(temporary_directory_, ignored);
-  }
-}
-
-Status DirectoryWriter::Open(const fs::path& output_directory) {
-  std::error_code error;
-  output_directory_ = fs::weakly_canonical(fs::absolute(output_directory, error), error);
-  if (error || output_directory.empty()) {
-    return MakeFileError("create", output_directory, error ? error.value() : ENOENT);
-  }
-  if (!output_directory_.has_filename()) {
-    output_directory_ = output_directory_.parent_path();
-  }
-  if (fs::exists(output_directory_, error) &&
-      !(fs::is_directory(output_directory_, error) && fs::is_empty(output_directory_, error))) {
-    return MakeError(StatusCode::kInvalidArgument, "output directory {} must be absent or empty",
-                     QuoteText(output_directory.native()));
-  }
-  // Replacing it would leave the caller's shell in a deleted directory.
-  if (fs::equivalent(output_directory_, ".", error)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the output directory must not be the current directory");
-  }
-  DEED_RETURN_IF_ERROR(CreateParentDirectories(output_directory_));
-  std::string name_template = output_directory_.parent_path() / ".deed-incomplete-XXXXXX";
-  if (mkdtemp(name_template.data()) == nullptr) {
-    return MakeFileError("create", name_template, errno);
-  }
-  temporary_directory_ = name_template;
-  // A subdirectory gets the usual permissions, which mkdtemp withholds.
-  content_directory_ = temporary_directory_ / "part";
-  return CreateParentDirectories(content_directory_ / "");
-}
-
-Status DirectoryWriter::BeginFile(std::string_view path, uint64_t /*size*/) {
-  DEED_RETURN_IF_ERROR(CloseFile());
-  // The directory is private and holds no link, so a valid path stays inside it.
-  DEED_RETURN_IF_ERROR(ValidateFilePath(path));
-  ++file_count_;
-  file_path_ = content_directory_ / path;
-  DEED_RETURN_IF_ERROR(CreateParentDirectories(file_path_));
-  DEED_ASSIGN_OR_RETURN(file_, OpenFile(file_path_, "wbxe"));
-  return {};
-}
-
-Status DirectoryWriter::Append(std::string_view bytes) {
-  progress_.AddBytes(bytes.size());
-  return WriteBytes(file_.get(), file_path_, bytes);
-}
-
-Status DirectoryWriter::Finish() {
-  progress_.Erase();
-  DEED_RETURN_IF_ERROR(CloseFile());
-  DEED_RETURN_IF_ERROR(SyncContent());
-  std::error_code error;
-  fs::rename(content_directory_, output_directory_, error);
-  return error ? MakeFileError("create", output_directory_, error.value()) : Status();
-}
-
-Status DirectoryWriter::SyncContent() const {
-  // Each fsync flushes the device; syncfs does so once, but also waits for other programs' writes.
-  constexpr size_t kMaxSeparateSyncCount = 1000;
-  if (file_count_ > kMaxSeparateSyncCount) {
-    return SyncPath(content_directory_, syncfs);
-  }
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(content_directory_, error);
-       !error && entry != fs::end(entry); entry.increment(error)) {
-    DEED_RETURN_IF_ERROR(SyncPath(entry->path(), fsync));
-  }
-  return error ? MakeFileError("read", content_directory_, error.value())
-               : SyncPath(content_directory_, fsync);
-}
-
-Status DirectoryWriter::CloseFile() {
-  if (file_ != nullptr && std::fclose(file_.release()) != 0) {
-    return MakeFileError("write", file_path_, errno);
-  }
-  return {};
 }
 
 }  // namespace deed

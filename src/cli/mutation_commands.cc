@@ -9,6 +9,7 @@
 #include "cli/client.h"
 #include "cli/commands.h"
 #include "cli/evidence_check.h"
+#include "cli/file_io.h"
 #include "server/transaction_json.h"
 
 namespace deed {

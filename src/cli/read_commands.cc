@@ -1,13 +1,16 @@
 // fetch, cat, resolve and ls.
 #include <fmt/core.h>
 
+#include <future>
 #include <memory>
 #include <utility>
 
 #include "base/errors.h"
 #include "cli/client.h"
 #include "cli/commands.h"
+#include "cli/directory_writer.h"
 #include "deed/limits.h"
+#include "runtime/termination_signals.h"
 
 namespace deed {
 namespace {
@@ -18,14 +21,13 @@ struct ReadArguments {
   FileRange range;
 };
 
-using ReadAction = Status (*)(const CommonOptions&, const ReadArguments&, Client&);
+using ReadAction = Status (*)(const CommonOptions&, const ReadArguments&);
 
 CLI::App& AddReadCommand(Program& program, const std::string& name, const std::string& description,
                          const std::shared_ptr<ReadArguments>& arguments, ReadAction action) {
   const auto run = [arguments, action](const CommonOptions& options) -> Result<ExitCode> {
     arguments->part.timeout = options.timeout;
-    DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
-    DEED_RETURN_IF_ERROR(action(options, *arguments, *client));
+    DEED_RETURN_IF_ERROR(action(options, *arguments));
     return ExitCode::kSuccess;
   };
   CLI::App& command = program.AddCommand(name, description, run);
@@ -35,11 +37,30 @@ CLI::App& AddReadCommand(Program& program, const std::string& name, const std::s
   return command;
 }
 
-Status FetchPart(const CommonOptions& options, const ReadArguments& arguments, Client& client) {
-  DirectoryWriter writer;
+// Returns the version.
+Result<std::string> DownloadPart(const CommonOptions& options, const ReadArguments& arguments,
+                                 DirectoryWriter& writer) {
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
   DEED_RETURN_IF_ERROR(writer.Open(arguments.output_directory));
-  DEED_ASSIGN_OR_RETURN(const std::string version, client.ReadPart(arguments.part, writer));
+  DEED_ASSIGN_OR_RETURN(std::string version, client->ReadPart(arguments.part, writer));
   DEED_RETURN_IF_ERROR(writer.Finish());
+  return version;
+}
+
+// SIGINT and SIGTERM end the process only after the incomplete files are removed.
+Status FetchPart(const CommonOptions& options, const ReadArguments& arguments) {
+  constexpr std::chrono::milliseconds kSignalPollInterval{50};
+  const TerminationSignals signals;
+  DirectoryWriter writer;
+  auto download =
+      std::async(std::launch::async, [&] { return DownloadPart(options, arguments, writer); });
+  while (download.wait_for(kSignalPollInterval) != std::future_status::ready) {
+    if (TerminationSignals::IsPending()) {
+      writer.Discard();
+      signals.Unblock();
+    }
+  }
+  DEED_ASSIGN_OR_RETURN(const std::string version, download.get());
   const Json result = {{"namespace", arguments.part.namespace_name},
                        {"name", arguments.part.name},
                        {"version", version},
@@ -48,12 +69,13 @@ Status FetchPart(const CommonOptions& options, const ReadArguments& arguments, C
   return {};
 }
 
-Status PrintFile(const CommonOptions& /*options*/, const ReadArguments& arguments, Client& client) {
+Status PrintFile(const CommonOptions& options, const ReadArguments& arguments) {
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
   TransferProgress progress("downloading");
   // A program that reads a pipe may write to the same terminal.
   std::error_code ignored;
   const bool shows_progress = std::filesystem::is_regular_file("/dev/stdout", ignored);
-  return client.ReadFile(arguments.part, arguments.range, [&](std::string_view bytes) {
+  return client->ReadFile(arguments.part, arguments.range, [&](std::string_view bytes) {
     if (shows_progress) {
       progress.AddBytes(bytes.size());
     }
@@ -61,8 +83,9 @@ Status PrintFile(const CommonOptions& /*options*/, const ReadArguments& argument
   });
 }
 
-Status PrintPart(const CommonOptions& options, const ReadArguments& arguments, Client& client) {
-  DEED_ASSIGN_OR_RETURN(const Json part, client.Resolve(arguments.part));
+Status PrintPart(const CommonOptions& options, const ReadArguments& arguments) {
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
+  DEED_ASSIGN_OR_RETURN(const Json part, client->Resolve(arguments.part));
   PrintResult(options, part, FormatFields(part));
   return {};
 }

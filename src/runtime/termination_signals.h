@@ -28,6 +28,13 @@ class TerminationSignals {
     return sigtimedwait(&signals_, nullptr, &interval) > 0;
   }
 
+  // Returns true if a signal has arrived, and leaves it pending.
+  static bool IsPending() {
+    sigset_t pending{};
+    sigpending(&pending);
+    return sigismember(&pending, SIGINT) == 1 || sigismember(&pending, SIGTERM) == 1;
+  }
+
   // Lets the signals end the process at once, by delivery to the calling thread.
   void Unblock() const { pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr); }
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import stat
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +18,19 @@ def _sync_path(path: str | Path) -> None:
         os.close(descriptor)
 
 
+def _copy_permissions(source: Path, target: Path) -> None:
+    """A user who may not assign the group keeps their own, which then gets no access."""
+    status = source.stat()
+    mode = stat.S_IMODE(status.st_mode)
+    try:
+        os.chown(target, -1, status.st_gid)
+    except OSError:
+        mode &= ~stat.S_IRWXG
+    with contextlib.suppress(OSError):  # Only root may.
+        os.chown(target, status.st_uid, -1)
+    target.chmod(mode)
+
+
 @contextlib.contextmanager
 def create_directory_atomically(directory: Path) -> Iterator[Path]:
     """Yields a hidden directory beside `directory`, then syncs it and renames it."""
@@ -25,6 +39,8 @@ def create_directory_atomically(directory: Path) -> Iterator[Path]:
     incomplete = directory.parent / f".deed-incomplete-{uuid.uuid4().hex}"
     incomplete.mkdir(parents=True)
     try:
+        if directory.exists():
+            _copy_permissions(directory, incomplete)
         yield incomplete
         for path in (*incomplete.rglob("*"), incomplete):
             _sync_path(path)

@@ -1,0 +1,145 @@
+#include "cli/directory_writer.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+#include <tuple>
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+
+namespace fs = std::filesystem;
+
+namespace {
+
+Status CreateParentDirectories(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path.parent_path(), error);
+  return error ? MakeFileError("create", path.parent_path(), error.value()) : Status();
+}
+
+Status SyncPath(const fs::path& path, int (*sync_descriptor)(int)) {
+  DEED_ASSIGN_OR_RETURN(const FileHandle file, OpenFile(path, "re"));
+  return sync_descriptor(fileno(file.get())) == 0 ? Status() : MakeFileError("sync", path, errno);
+}
+
+// Gives `target` the owner, group and mode of `source` if that exists. A user who may not assign
+// the group keeps their own, which then gets no access.
+Status CopyPermissions(const fs::path& source, const fs::path& target) {
+  struct stat status{};
+  if (stat(source.c_str(), &status) != 0) {
+    return errno == ENOENT ? Status() : MakeFileError("read", source, errno);
+  }
+  const bool has_group = chown(target.c_str(), static_cast<uid_t>(-1), status.st_gid) == 0;
+  std::ignore = chown(target.c_str(), status.st_uid, static_cast<gid_t>(-1));  // Only root may.
+  const mode_t mode = status.st_mode & (has_group ? ALLPERMS : ALLPERMS & ~S_IRWXG);
+  return chmod(target.c_str(), mode) == 0 ? Status() : MakeFileError("create", target, errno);
+}
+
+}  // namespace
+
+void DirectoryWriter::Discard() {
+  const std::scoped_lock lock(mutex_);
+  is_discarded_ = true;
+  if (!temporary_directory_.empty()) {
+    std::error_code ignored;
+    fs::remove_all(temporary_directory_, ignored);
+  }
+}
+
+Status DirectoryWriter::Open(const fs::path& output_directory) {
+  const std::scoped_lock lock(mutex_);
+  DEED_RETURN_IF_ERROR(CheckNotDiscarded());
+  std::error_code error;
+  output_directory_ = fs::weakly_canonical(fs::absolute(output_directory, error), error);
+  if (error || output_directory.empty()) {
+    return MakeFileError("create", output_directory, error ? error.value() : ENOENT);
+  }
+  if (!output_directory_.has_filename()) {
+    output_directory_ = output_directory_.parent_path();
+  }
+  if (fs::exists(output_directory_, error) &&
+      !(fs::is_directory(output_directory_, error) && fs::is_empty(output_directory_, error))) {
+    return MakeError(StatusCode::kInvalidArgument, "output directory {} must be absent or empty",
+                     QuoteText(output_directory.native()));
+  }
+  // Replacing it would leave the caller's shell in a deleted directory.
+  if (fs::equivalent(output_directory_, ".", error)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the output directory must not be the current directory");
+  }
+  DEED_RETURN_IF_ERROR(CreateParentDirectories(output_directory_));
+  std::string name_template = output_directory_.parent_path() / ".deed-incomplete-XXXXXX";
+  if (mkdtemp(name_template.data()) == nullptr) {
+    return MakeFileError("create", name_template, errno);
+  }
+  temporary_directory_ = name_template;
+  // A subdirectory gets the usual permissions, which mkdtemp withholds.
+  content_directory_ = temporary_directory_ / "part";
+  DEED_RETURN_IF_ERROR(CreateParentDirectories(content_directory_ / ""));
+  return CopyPermissions(output_directory_, content_directory_);
+}
+
+Status DirectoryWriter::BeginFile(std::string_view path, uint64_t /*size*/) {
+  const std::scoped_lock lock(mutex_);
+  DEED_RETURN_IF_ERROR(CheckNotDiscarded());
+  DEED_RETURN_IF_ERROR(CloseFile());
+  // The directory is private and holds no link, so a valid path stays inside it.
+  DEED_RETURN_IF_ERROR(ValidateFilePath(path));
+  ++file_count_;
+  file_path_ = content_directory_ / path;
+  DEED_RETURN_IF_ERROR(CreateParentDirectories(file_path_));
+  DEED_ASSIGN_OR_RETURN(file_, OpenFile(file_path_, "wbxe"));
+  return {};
+}
+
+Status DirectoryWriter::Append(std::string_view bytes) {
+  progress_.AddBytes(bytes.size());
+  return WriteBytes(file_.get(), file_path_, bytes);
+}
+
+Status DirectoryWriter::Finish() {
+  progress_.Erase();
+  DEED_RETURN_IF_ERROR(CloseFile());
+  DEED_RETURN_IF_ERROR(SyncContent());
+  const std::scoped_lock lock(mutex_);
+  DEED_RETURN_IF_ERROR(CheckNotDiscarded());
+  std::error_code error;
+  fs::rename(content_directory_, output_directory_, error);
+  return error ? MakeFileError("create", output_directory_, error.value())
+               : SyncPath(output_directory_.parent_path(), fsync);
+}
+
+Status DirectoryWriter::CheckNotDiscarded() const {
+  return is_discarded_ ? Status(StatusCode::kUnavailable, "the download was interrupted")
+                       : Status();
+}
+
+Status DirectoryWriter::SyncContent() const {
+  // Each fsync flushes the device; syncfs does so once, but also waits for other programs' writes.
+  constexpr size_t kMaxSeparateSyncCount = 1000;
+  if (file_count_ > kMaxSeparateSyncCount) {
+    return SyncPath(content_directory_, syncfs);
+  }
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(content_directory_, error);
+       !error && entry != fs::end(entry); entry.increment(error)) {
+    DEED_RETURN_IF_ERROR(SyncPath(entry->path(), fsync));
+  }
+  return error ? MakeFileError("read", content_directory_, error.value())
+               : SyncPath(content_directory_, fsync);
+}
+
+Status DirectoryWriter::CloseFile() {
+  if (file_ != nullptr && std::fclose(file_.release()) != 0) {
+    return MakeFileError("write", file_path_, errno);
+  }
+  return {};
+}
+
+}  // namespace deed
