@@ -199,6 +199,20 @@ def test_invalid_sources_commit_nothing(client, namespace, tmp_path):
     assert list_names(client, namespace) == []
 
 
+@pytest.mark.parametrize("changed_path", ["existing", "added"])
+def test_directory_that_changes_before_a_try_commits_nothing(
+    client, namespace, tmp_path, changed_path
+):
+    directory = write_directory(tmp_path / "part", {"existing": b"old"})
+    os.utime(directory / "existing", (0, 0))
+    upload = client.stage(directory)
+    client.release(upload)  # The commit sends the files again.
+    (directory / changed_path).write_bytes(b"new")
+    with pytest.raises(deed.InvalidRequestError, match=f"'{changed_path}' changed during"):
+        client.commit([deed.Put(namespace, "part", upload)])
+    assert list(client.list_parts(namespace)) == []
+
+
 def test_status_calls(client, cluster):
     assert client.get_status()["server_id"] == "server-0"
     assert "server-2" in {member["server_id"] for member in client.get_fleet()["members"]}

@@ -98,13 +98,24 @@ def _read_file(local_path: os.PathLike[str], size: int) -> Iterator[bytes]:
             raise create_error("invalid_argument", message)
 
 
+def _get_modification_times(contents: Iterable[tuple[str, Content]]) -> set[tuple[str, int]]:
+    """Returns the path within the part, and the time in nanoseconds, of each local file."""
+    return {
+        (path, os.stat(content).st_mtime_ns)
+        for path, content in contents
+        if isinstance(content, os.PathLike)
+    }
+
+
 class Archive:
     """A tar archive that is generated again for each try, in pieces of bounded size."""
 
     def __init__(self, files: Files) -> None:
+        self._files = dict(files) if isinstance(files, Mapping) else files
         self._entries: list[tuple[bytes, Content, int]] = []
         self._size = len(_END_MARKER)
-        contents = files.items() if isinstance(files, Mapping) else _list_directory(files, "")
+        contents = self._list_contents()
+        self._modification_times = _get_modification_times(contents)
         for path, content in contents:
             check_path(path)
             size = _get_size(path, content)
@@ -130,7 +141,19 @@ class Archive:
             if len(pending) >= _PIECE_BYTES:
                 yield bytes(pending)
                 pending.clear()
+        self._check_unchanged()  # The node commits nothing without the end marker.
         yield bytes(pending) + _END_MARKER
+
+    def _list_contents(self) -> list[tuple[str, Content]]:
+        files = self._files
+        return list(files.items() if isinstance(files, Mapping) else _list_directory(files, ""))
+
+    def _check_unchanged(self) -> None:
+        """Otherwise the bytes may mix two states of the local files."""
+        differences = self._modification_times ^ _get_modification_times(self._list_contents())
+        if differences:
+            path, _ = min(differences)
+            raise create_error("invalid_argument", f"{path!r} changed during the upload")
 
 
 def extract_archive(
