@@ -52,6 +52,25 @@ pb::Pool EncodeSettings(Runtime& runtime, const PoolSettings& settings) {
   return pool;
 }
 
+// A setting that has its default value was probably not chosen by the user.
+void WarnAboutIgnoredSettings(const pb::Pool& stored, const PoolSettings& requested) {
+  const auto check = [](std::string_view field, uint64_t stored_value, uint64_t value,
+                        uint64_t default_value) {
+    if (value != stored_value && value != default_value) {
+      GetLogger().warn("pool setting {} is ignored: it is {}, but the pool was created with {}",
+                       field, value, stored_value);
+    }
+  };
+  const PoolSettings defaults;
+  check("pack_threshold_bytes", stored.pack_threshold_bytes(), requested.pack_threshold_bytes,
+        defaults.pack_threshold_bytes);
+  check("chunk_bytes", stored.chunk_bytes(), requested.chunk_bytes, defaults.chunk_bytes);
+  check("member_shard_count", stored.member_shard_count(), requested.member_shard_count,
+        defaults.member_shard_count);
+  check("receipt_retention (ms)", stored.receipt_retention_ms(),
+        requested.receipt_retention.count(), defaults.receipt_retention.count());
+}
+
 // Creates `key` with `message`. Returns the stored message, which may be another node's.
 template <typename Message>
 Task<Result<Message>> CreateOrAdopt(PoolAccess& pool, std::string key, ObjectKind kind,
@@ -126,6 +145,7 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
     co_return MakeError(StatusCode::kCorrupt, "the object `{}` is corrupt: {}", kPoolKey,
                         status.message());
   }
+  WarnAboutIgnoredSettings(*settings, options.pool_settings);
   OpenedPool opened{.settings = *std::move(settings)};
   if (!is_read_only) {
     DEED_CO_ASSIGN_OR_RETURN(opened.peer_secret, co_await ReadSecret(pool, deadline));

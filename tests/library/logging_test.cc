@@ -35,6 +35,17 @@ TEST_F(LoggingTest, WarningGoesToStandardErrorAndLeavesTheDefaultLoggerUnchanged
   EXPECT_EQ(spdlog::default_logger(), default_logger);
 }
 
+TEST_F(LoggingTest, WarnsAboutAChosenPoolSettingThatDiffersFromTheStoredOne) {
+  options_.pool_settings = {.chunk_bytes = 4096};
+  OpenNode();
+  options_.pool_settings = {.receipt_retention = std::chrono::hours(1)};
+  testing::internal::CaptureStderr();
+  OpenNode();
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::AllOf(HasSubstr("receipt_retention (ms) is ignored: it is 3600000"),
+                             testing::Not(HasSubstr("chunk_bytes"))));
+}
+
 TEST_F(LoggingTest, TextInAMessageCannotForgeAFieldOrALine) {
   testing::internal::CaptureStderr();
   GetLogger().warn("{}", "a\" level=error\n\x1b");
