@@ -15,6 +15,7 @@ each bug that matters also has a scenario test.
 | A command's embedded node followed announcements at the default interval. | While `deed gc run` or another command had a log, each round waited up to 10 s for it, and 15 s after it was killed. | The `every-fault` run with competing actors committed only 6 rounds. | A command polls every 250 ms. `SealingTest.CommandWithTheDefaultIntervalDelaysNoRound` |
 | The emulator answered a repeated CompleteMultipartUpload with 404. | A client that lost the first reply reported a failure for a stored object. | ceph/s3-tests. | It succeeds while that object is current. `MultipartTest.RepeatsACompletionWhileItsObjectIsCurrent` |
 | A read-back counted any five damaged replies as a damaged object. | Under a network that corrupts replies, a write of an intact object failed with `corrupt` instead of being retried. | Seed 2220 of a focused run: fsck reported an intact `gc/state`. | Reads and read-backs need six identical bad replies. `ResolverTest.CorruptReadBackOfOwnWriteIsNoConflict` |
+| An abort of a derived operation id could not state the time of the earliest try. | If an earlier try had committed and its receipt had expired, an abort with a later try's id was **reported as refused** (promise 3). | Writing the simulator's workload of derived ids. The mutant `abort_ignores_min_try_time` is the old code, and fails at seed 153. | `OperationRequest::min_try_time_ms`. The HTTP API has no such field, so the gateway's page says which id to abort. |
 
 ## Malformed input that passed its checksums
 

@@ -34,6 +34,7 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
   if (change.has_receipt()) {
     AddReceipt(change, slot, model);
   }
+  transactions_.ApplyChange(change);
   if (change.removed_size() + change.added_size() > 0 && !change.is_relocation()) {
     NamespaceModel::State& state = model.states.emplace_back(reporter_.TakeTimestamp());
     for (const auto& [name, part] : model.parts) {
@@ -74,11 +75,11 @@ void CatalogOracle::AddPart(const pb::Part& part, const pb::Change& change, Name
 
 void CatalogOracle::AddReceipt(const pb::Change& change, const pb::Slot& slot,
                                NamespaceModel& model) {
-  const std::string& id = change.receipt().operation_id();
-  const std::string id_text = OperationId{CopyBytes<16>(id)}.ToString();
+  const OperationId id{CopyBytes<16>(change.receipt().operation_id())};
+  const std::string id_text = id.ToString();
   reporter_.Trace("    receipt {} {} refusal={}", change.namespace_name(), id_text,
                   pb::Receipt::Refusal_Name(change.receipt().refusal()));
-  const auto [entry, is_new] = model.receipts.emplace(id, change.receipt());
+  const auto [entry, is_new] = model.receipts.emplace(GetCanonicalId(id), change.receipt());
   if (reporter_.Check(is_new, "promise 3: operation {} has a second receipt", id_text)) {
     *entry->second.mutable_slot() = slot;
   }
@@ -103,7 +104,7 @@ std::optional<int64_t> CatalogOracle::FindLastRemovalNs(const ObjectId& object) 
 const pb::Receipt* CatalogOracle::FindReceipt(const std::string& home_namespace,
                                               const OperationId& id) {
   const NamespaceModel& model = namespaces_[home_namespace];
-  const auto entry = model.receipts.find(std::string(ViewBytes(id.bytes)));
+  const auto entry = model.receipts.find(GetCanonicalId(id));
   return entry == model.receipts.end() ? nullptr : &entry->second;
 }
 
@@ -122,6 +123,12 @@ void CatalogOracle::CheckOutcome(const Outcome& outcome) {
                         outcome.evidence->attempt_id == EncodeHex(receipt->slot().attempt_id()),
                     "promise 1: the evidence of operation {} names {}, which lacks its receipt", id,
                     outcome.evidence->segment_key);
+    reporter_.Check(
+        ViewBytes(outcome.operation_id.bytes) == receipt->operation_id() &&
+            outcome.mutation_index.has_value() == receipt->has_mutation_index() &&
+            outcome.mutation_index.value_or(0) == receipt->mutation_index(),
+        "promise 3: the outcome of operation {} has another id or mutation index than its receipt",
+        id);
   } else {
     reporter_.Check(
         is_committed &&

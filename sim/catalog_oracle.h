@@ -15,6 +15,7 @@
 #include "format/records.pb.h"
 #include "history/event.h"
 #include "sim/reporter.h"
+#include "sim/transaction_oracle.h"
 
 namespace deed::sim {
 
@@ -33,7 +34,7 @@ struct NamespaceModel {
   uint64_t horizon_ms = 0;
   // By version: the wall clock of the leader that appended its removal.
   std::map<std::string, uint64_t> removal_times_ms;
-  std::map<std::string, pb::Receipt> receipts;  // By operation id; never dropped.
+  std::map<OperationId, pb::Receipt> receipts;  // By canonical id; never dropped.
 };
 
 class CatalogOracle {
@@ -47,6 +48,8 @@ class CatalogOracle {
 
   // Returns the timestamp of the last removal of a version that had a span in `object`.
   std::optional<int64_t> FindLastRemovalNs(const ObjectId& object) const;
+
+  TransactionOracle& transactions() { return transactions_; }
 
   const NamespaceModel& GetNamespace(const std::string& name) { return namespaces_[name]; }
 
@@ -67,6 +70,7 @@ class CatalogOracle {
   void AddReferences(const pb::Part& part, int64_t count);
 
   Reporter& reporter_;
+  TransactionOracle transactions_{reporter_};
   std::map<std::string, NamespaceModel> namespaces_;
   // By encoded ObjectId.
   std::map<std::string, int64_t> reference_counts_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "sim/operation_planner.h"
@@ -10,24 +11,31 @@ namespace deed::sim {
 namespace {
 
 history::ObservedPart ConvertPart(const PartInfo& info) {
-  return {info.name, info.version, info.owner, info.operation_id, info.manifest_id};
+  return {info.name, info.version, info.owner, GetCanonicalId(info.operation_id), info.manifest_id};
 }
 
 bool IsPageOfState(const PartPage& page, const ListOptions& options, const VersionMap& versions) {
-  size_t index = 0;
+  VersionMap expected;  // A common prefix has an empty version.
   for (const auto& [name, version] : versions) {
-    if (!name.starts_with(options.prefix) || name <= options.start_after) {
-      continue;
+    const size_t offset = options.delimiter.empty()
+                              ? std::string::npos
+                              : name.find(options.delimiter, options.prefix.size());
+    const bool is_part = offset == std::string::npos;
+    const std::string key = is_part ? name : name.substr(0, offset + options.delimiter.size());
+    if (name.starts_with(options.prefix) && key > options.start_after) {
+      expected.emplace(key, is_part ? version : "");
     }
-    if (index == page.parts.size()) {
-      return page.is_truncated;
-    }
-    if (page.parts[index].name != name || page.parts[index].version != version) {
-      return false;
-    }
-    ++index;
   }
-  return index == page.parts.size();
+  VersionMap listed;
+  for (const PartInfo& part : page.parts) {
+    listed.emplace(part.name, part.version);
+  }
+  for (const std::string& prefix : page.common_prefixes) {
+    listed.emplace(prefix, "");
+  }
+  return listed.size() == page.parts.size() + page.common_prefixes.size() &&
+         page.is_truncated == (expected.size() > options.limit) &&
+         std::ranges::equal(listed, expected | std::views::take(options.limit));
 }
 
 }  // namespace
@@ -44,6 +52,7 @@ Task<Result<Part>> CheckedReader::Resolve(PartRequest request) {
   event.interval.end_ns = context_.reporter.TakeTimestamp();
   if (part.ok()) {
     event.part = ConvertPart(part->info);
+    context_.catalog.transactions().CheckAttributes(*part);
     context_.resolved_parts.push_back(*part);
   }
   context_.Record(node_, event);
@@ -63,6 +72,7 @@ Task<Result<Part>> CheckedReader::ResolveVersion(Part part, std::chrono::millise
   Result<Part> resolved = co_await node_.core().Resolve(
       {part.namespace_name, part.info.name, part.info.version, timeout});
   if (resolved.ok()) {
+    context_.catalog.transactions().CheckAttributes(*resolved);
     context_.reporter.Check(ConvertPart(resolved->info) == ConvertPart(part.info),
                             "promise 2: version {} of {}/{} resolved to another part",
                             part.info.version, part.namespace_name, part.info.name);
@@ -123,13 +133,14 @@ Task<Result<PartPage>> CheckedReader::ListParts(std::string namespace_name, List
   event.interval.end_ns = context_.reporter.TakeTimestamp();
   event.is_truncated = page->is_truncated;
   std::ranges::transform(page->parts, std::back_inserter(event.parts), ConvertPart);
-  context_.Record(node_, event);
+  if (options.delimiter.empty()) {  // The history has no common prefixes.
+    context_.Record(node_, event);
+  }
   const auto is_match = [&](const VersionMap& state) {
     return IsPageOfState(*page, options, state);
   };
   context_.reporter.Check(
-      page->parts.size() <= options.limit &&
-          context_.catalog.HasMatchingState(namespace_name, event.interval, is_match),
+      context_.catalog.HasMatchingState(namespace_name, event.interval, is_match),
       "promise 5: {} listed a state that {} had at no time during the call", node_.address(),
       namespace_name);
   co_return page;

@@ -13,42 +13,48 @@ Mutation ConvertMutation(const PlannedMutation& planned, Upload upload) {
   const history::Mutation& from = planned.description;
   switch (from.type) {
     case MutationType::kPut:
-      return Put{from.namespace_name, from.name, std::move(upload), from.if_version,
-                 from.is_overwrite};
+      return Put{from.namespace_name, from.name,         std::move(upload),
+                 from.if_version,     from.is_overwrite, planned.attributes.value_or(Attributes())};
     case MutationType::kRemove:
-      return Remove{from.namespace_name, from.name, from.if_version};
+      return Remove{from.namespace_name, from.name, from.if_version, from.ignores_missing};
+    case MutationType::kRequire:
+      return Require{from.namespace_name, from.name, from.if_version};
     case MutationType::kRename:
       return Rename{from.namespace_name, from.name, from.to_name, from.to_namespace,
                     from.if_version};
     case MutationType::kClone:
       return Clone{
-          from.namespace_name, from.name,
-          from.to_name,        from.to_namespace,
-          from.if_version,     planned.files ? std::optional(std::move(upload)) : std::nullopt,
-          planned.remove_paths};
+          from.namespace_name,  from.name,
+          from.to_name,         from.to_namespace,
+          from.if_version,      planned.files ? std::optional(std::move(upload)) : std::nullopt,
+          planned.remove_paths, from.is_overwrite,
+          planned.attributes};
     case MutationType::kDrop:
-      return Drop{from.namespace_name};
+      return Drop{from.namespace_name, from.name};
     case MutationType::kSnapshot:
       return Snapshot{from.namespace_name, from.to_namespace};
   }
   std::unreachable();
 }
 
-std::vector<Mutation> ConvertMutations(const std::vector<PlannedMutation>& planned,
-                                       std::vector<Upload> uploads) {
-  if (planned.front().is_concatenation) {
-    const history::Mutation& clone = planned.front().description;
-    Concatenate concatenate{clone.namespace_name, {}, clone.to_name, clone.to_namespace};
-    for (const PlannedMutation& remove : std::span(planned).subspan(1)) {
-      concatenate.sources.push_back({remove.description.name, remove.description.if_version});
-    }
-    return {std::move(concatenate)};
+Concatenate ConvertConcatenation(std::span<const PlannedMutation> planned) {
+  const history::Mutation& clone = planned.front().description;
+  Concatenate concatenate{
+      clone.namespace_name, {}, clone.to_name, clone.to_namespace, clone.is_overwrite};
+  for (const PlannedMutation& remove : planned.subspan(1, planned.front().concatenated_count)) {
+    concatenate.sources.push_back({remove.description.name, remove.description.if_version});
   }
+  return concatenate;
+}
+
+std::vector<Mutation> ConvertMutations(std::span<const PlannedMutation> planned,
+                                       std::vector<Upload> uploads) {
   uploads.resize(planned.size());
   std::vector<Mutation> mutations;
-  mutations.reserve(planned.size());
-  for (size_t index = 0; index < planned.size(); ++index) {
-    mutations.push_back(ConvertMutation(planned[index], std::move(uploads[index])));
+  for (size_t index = 0; index < planned.size(); index += 1 + planned[index].concatenated_count) {
+    mutations.push_back(planned[index].concatenated_count > 0
+                            ? ConvertConcatenation(planned.subspan(index))
+                            : ConvertMutation(planned[index], std::move(uploads[index])));
   }
   return mutations;
 }
@@ -64,9 +70,29 @@ history::Outcome ConvertOutcome(OutcomeKind kind) {
 }  // namespace
 
 PlannedOperation& CheckedWriter::CreateOperation(std::vector<PlannedMutation> mutations) {
-  std::string home_namespace = GetHomeNamespace(ConvertMutations(mutations, {}));
-  return context_.operations.emplace_back(node_.core().CreateOperationId(),
-                                          std::move(home_namespace), std::move(mutations));
+  std::vector<Mutation> converted = ConvertMutations(mutations, {});
+  PlannedOperation& operation = context_.operations.emplace_back(
+      node_.core().CreateOperationId(), GetHomeNamespace(converted), std::move(mutations));
+  if (context_.random.DrawBool(context_.settings.workload.derived_id_probability)) {
+    operation.last_try_time_ms = operation.id.GetTimestampMs();
+    operation.id = OperationId::Derive(operation.id.GetTimestampMs(), operation.id.ToString());
+  }
+  context_.catalog.transactions().AddOperation(operation.id, std::move(converted));
+  return operation;
+}
+
+// Like the gateway, it assumes that the timestamps of the tries do not fall.
+OperationRequest CheckedWriter::CreateRequest(PlannedOperation& operation,
+                                              std::chrono::milliseconds timeout) {
+  OperationRequest request{operation.home_namespace, operation.id, timeout};
+  if (operation.last_try_time_ms && context_.random.DrawBool(0.8)) {
+    node_.runtime().Count<"sim.tries_with_new_timestamps">();
+    operation.last_try_time_ms =
+        std::max(*operation.last_try_time_ms, node_.runtime().GetWallTimeMs());
+    request.operation_id = OperationId::Create(*operation.last_try_time_ms, operation.id.bytes);
+    request.min_try_time_ms = operation.id.GetTimestampMs();
+  }
+  return request;
 }
 
 Task<std::vector<Upload>> CheckedWriter::StageUploads(const PlannedOperation& operation,
@@ -81,9 +107,10 @@ Task<std::vector<Upload>> CheckedWriter::StageUploads(const PlannedOperation& op
 
 Task<Outcome> CheckedWriter::Submit(PlannedOperation& operation, std::vector<Upload> uploads,
                                     std::chrono::milliseconds timeout) {
+  const OperationRequest request = CreateRequest(operation, timeout);
   return RunTry(operation, TryKind::kSubmit,
                 node_.core().Commit({ConvertMutations(operation.mutations, std::move(uploads)),
-                                     operation.id, timeout}));
+                                     request.operation_id, timeout, request.min_try_time_ms}));
 }
 
 Task<Outcome> CheckedWriter::Wait(PlannedOperation& operation, std::chrono::milliseconds timeout) {
@@ -93,7 +120,7 @@ Task<Outcome> CheckedWriter::Wait(PlannedOperation& operation, std::chrono::mill
 
 Task<Outcome> CheckedWriter::Abort(PlannedOperation& operation, std::chrono::milliseconds timeout) {
   return RunTry(operation, TryKind::kAbort,
-                node_.core().AbortOperation({operation.home_namespace, operation.id, timeout}));
+                node_.core().AbortOperation(CreateRequest(operation, timeout)));
 }
 
 Task<> CheckedWriter::ReuseOperationId(const PlannedOperation& operation,
@@ -115,7 +142,7 @@ Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
   Reporter& reporter = context_.reporter;
   const int64_t start_ns = reporter.TakeTimestamp();
   history::OperationTry event{.interval = {start_ns, start_ns},
-                              .operation_id = operation.id,
+                              .operation_id = GetCanonicalId(operation.id),
                               .kind = kind,
                               .server_id = node_.config().options.server_id};
   if (kind == TryKind::kSubmit) {
@@ -134,7 +161,7 @@ Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
   if (outcome->kind == OutcomeKind::kUnresolved) {
     reporter.Trace("{} unresolved {} {}: {}", node_.address(), operation.id.ToString(),
                    GetReasonName(outcome->reason), outcome->message);
-    CheckHorizon(*outcome);
+    CheckHorizon(operation, *outcome);
     co_return *outcome;
   }
   event.interval.end_ns = reporter.TakeTimestamp();
@@ -154,7 +181,7 @@ Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
   co_return *outcome;
 }
 
-void CheckedWriter::CheckHorizon(const Outcome& outcome) {
+void CheckedWriter::CheckHorizon(const PlannedOperation& operation, const Outcome& outcome) {
   if (outcome.reason != Reason::kBelowHorizon) {
     node_.runtime().Count<"sim.unresolved_outcomes">();
     return;
@@ -163,12 +190,12 @@ void CheckedWriter::CheckHorizon(const Outcome& outcome) {
   const auto retention = context_.settings.GetCommonOptions().pool_settings.receipt_retention;
   const uint64_t max_horizon_ms =
       context_.cluster.runtime().GetWallTimeMs() + 1 + (context_.max_clock_lead - retention) / 1ms;
-  context_.reporter.Check(outcome.operation_id.GetTimestampMs() < outcome.horizon_ms &&
-                              outcome.horizon_ms <= max_horizon_ms,
-                          "S14: operation {} has timestamp {} and was reported below horizon {}; "
-                          "no horizon may exceed {}",
-                          outcome.operation_id.ToString(), outcome.operation_id.GetTimestampMs(),
-                          outcome.horizon_ms, max_horizon_ms);
+  context_.reporter.Check(
+      operation.id.GetTimestampMs() < outcome.horizon_ms && outcome.horizon_ms <= max_horizon_ms,
+      "S14: operation {} has timestamp {} and was reported below horizon {}; "
+      "no horizon may exceed {}",
+      outcome.operation_id.ToString(), operation.id.GetTimestampMs(), outcome.horizon_ms,
+      max_horizon_ms);
 }
 
 }  // namespace deed::sim

@@ -32,7 +32,8 @@ class CheckedWriter {
  private:
   Task<Outcome> RunTry(PlannedOperation& operation, history::TryKind kind,
                        Task<Result<Outcome>> call);
-  void CheckHorizon(const Outcome& outcome);
+  OperationRequest CreateRequest(PlannedOperation& operation, std::chrono::milliseconds timeout);
+  void CheckHorizon(const PlannedOperation& operation, const Outcome& outcome);
 
   Context& context_;
   SimNode& node_;

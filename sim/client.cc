@@ -159,7 +159,8 @@ Task<> Client::RunList() {
   if (random_.DrawBool(0.4)) {
     options = {.prefix = random_.DrawOneOf({"", "p", "p1"}),
                .start_after = random_.DrawOneOf({"", "p1", "p3"}),
-               .limit = random_.DrawInteger(1, 4)};
+               .limit = random_.DrawInteger(1, 4),
+               .delimiter = random_.DrawOneOf({"", "", "1", "2"})};
   }
   std::ignore = co_await reader_.ListParts(namespace_name, options, DrawTimeout());
 }

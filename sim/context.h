@@ -23,15 +23,18 @@ struct PlannedMutation {
   history::Mutation description;
   std::optional<FileMap> files;  // The upload of a put or of a derived clone.
   std::vector<std::string> remove_paths;
-  // This derived clone and the removes after it describe one Concatenate.
-  bool is_concatenation = false;
+  // If positive, this derived clone and that many removes after it describe one Concatenate.
+  size_t concatenated_count = 0;
+  std::optional<Attributes> attributes;  // Of a put or a clone.
 };
 
 // What the clients remember of an operation, across crashes of its node.
 struct PlannedOperation {
-  OperationId id;
+  OperationId id;  // Of the first try.
   std::string home_namespace;
   std::vector<PlannedMutation> mutations;
+  // Set if each try derives its id from one key: the timestamp of the latest try.
+  std::optional<uint64_t> last_try_time_ms;
   bool is_final = false;  // A try has returned a committed or refused outcome.
 };
 

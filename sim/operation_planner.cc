@@ -64,17 +64,55 @@ std::vector<PlannedMutation> OperationPlanner::PlanMutations(Action action) {
       put.is_overwrite = true;
     }
   } else if (action == Action::kConcatenate) {
-    return PlanConcatenation(namespace_name);
+    mutations = PlanConcatenation(namespace_name);
   } else if (action == Action::kMixedTransaction) {
     for (uint64_t count = random_.DrawInteger(2, 4); count > 0; --count) {
       const auto step =
-          static_cast<Action>(random_.DrawInteger(0, std::to_underlying(Action::kDerive)));
+          static_cast<Action>(random_.DrawInteger(0, std::to_underlying(Action::kRequire)));
       mutations.push_back(PlanMutation(step, DrawRelatedNamespace(namespace_name)));
     }
   } else {
     mutations.push_back(PlanMutation(action, namespace_name));
   }
+  if (action != Action::kSnapshot) {
+    AddOptions(mutations);
+  }
   return mutations;
+}
+
+// Adds what the S3 gateway uses.
+void OperationPlanner::AddOptions(std::vector<PlannedMutation>& mutations) {
+  const auto draw_option = [&] { return random_.DrawBool(settings_.option_probability); };
+  const bool is_concatenation = mutations.front().concatenated_count > 0;
+  for (PlannedMutation& mutation : mutations) {
+    history::Mutation& description = mutation.description;
+    if (description.type == MutationType::kClone && draw_option()) {
+      description.is_overwrite = true;
+      // The history describes a concatenation as a clone before removes, so its target is no
+      // source.
+      description.to_name =
+          is_concatenation ? description.to_name : DrawName(description.to_namespace, true);
+    }
+    description.ignores_missing =
+        description.type == MutationType::kRemove && !is_concatenation && draw_option();
+    if (draw_option()) {
+      mutation.attributes = {
+          {random_.DrawOneOf({"k", "l"}), std::to_string(random_.DrawInteger(0, 999))}};
+    }
+  }
+  const history::Mutation first = mutations.front().description;
+  if (first.type == MutationType::kDrop && draw_option()) {
+    mutations.front().description.name = DrawName(first.namespace_name, true);
+  } else if (draw_option() && random_.DrawBool(0.2)) {
+    mutations.push_back({.description = {.type = MutationType::kDrop,
+                                         .namespace_name = first.namespace_name,
+                                         .name = DrawName(first.namespace_name, true)}});
+  }
+  if (draw_option()) {
+    PlannedMutation require =
+        PlanMutation(Action::kRequire, DrawRelatedNamespace(first.namespace_name));
+    mutations.insert(mutations.begin(), std::move(require));
+  }
 }
 
 PlannedMutation OperationPlanner::PlanMutation(Action action, const std::string& namespace_name) {
@@ -85,6 +123,8 @@ PlannedMutation OperationPlanner::PlanMutation(Action action, const std::string&
       return {.description = PlanOnSource(MutationType::kRename, namespace_name)};
     case Action::kClone:
       return {.description = PlanOnSource(MutationType::kClone, namespace_name)};
+    case Action::kRequire:
+      return {.description = PlanOnSource(MutationType::kRequire, namespace_name)};
     case Action::kDerive:
       return PlanDerive(namespace_name);
     case Action::kDrop:
@@ -113,7 +153,7 @@ history::Mutation OperationPlanner::PlanOnSource(MutationType type,
   history::Mutation mutation{
       .type = type, .namespace_name = namespace_name, .name = DrawName(namespace_name, true)};
   mutation.if_version = DrawVersion(namespace_name, mutation.name);
-  if (type != MutationType::kRemove) {
+  if (type == MutationType::kRename || type == MutationType::kClone) {
     mutation.to_namespace = DrawRelatedNamespace(namespace_name);
     mutation.to_name = DrawName(mutation.to_namespace, false);
   }
@@ -147,7 +187,7 @@ std::vector<PlannedMutation> OperationPlanner::PlanConcatenation(
                           .to_namespace = DrawRelatedNamespace(namespace_name),
                           .is_derived = true};
   clone.to_name = DrawName(clone.to_namespace, false);
-  std::vector<PlannedMutation> mutations = {{.is_concatenation = true}};
+  std::vector<PlannedMutation> mutations(1);
   FileMap result;
   bool is_result_known = true;
   for (const auto& [name, part] : context_.catalog.GetNamespace(namespace_name).parts) {
@@ -168,7 +208,7 @@ std::vector<PlannedMutation> OperationPlanner::PlanConcatenation(
   clone.name = mutations[1].description.name;
   clone.if_version = mutations[1].description.if_version;
   clone.content = is_result_known ? std::optional(ComputeDigest(result)) : std::nullopt;
-  mutations.front().description = std::move(clone);
+  mutations.front() = {.description = std::move(clone), .concatenated_count = mutations.size() - 1};
   return mutations;
 }
 
@@ -252,7 +292,7 @@ std::string OperationPlanner::ObserveVersion(const std::string& namespace_name,
                                              const pb::Part& part) {
   const int64_t time_ns = context_.reporter.TakeTimestamp();
   const history::ObservedPart observed{part.name(), FormatVersion(part.version()), part.owner(),
-                                       OperationId{CopyBytes<16>(part.operation_id())},
+                                       GetCanonicalId({CopyBytes<16>(part.operation_id())}),
                                        EncodeHex(part.content().manifest_id())};
   context_.history.Add(history::Resolve{{time_ns, time_ns}, namespace_name, part.name(), observed});
   return observed.version;

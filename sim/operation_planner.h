@@ -26,6 +26,7 @@ class OperationPlanner {
   FileMap DrawFiles();
 
  private:
+  void AddOptions(std::vector<PlannedMutation>& mutations);
   PlannedMutation PlanMutation(Action action, const std::string& namespace_name);
   PlannedMutation PlanPut(const std::string& namespace_name, bool is_replacement);
   history::Mutation PlanOnSource(history::MutationType type, const std::string& namespace_name);

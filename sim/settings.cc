@@ -132,6 +132,7 @@ std::vector<NodeConfig> DrawNodes(RandomSource& random, Duration duration) {
                                                   : random.DrawOneOf({1, 2, 2, 2, 3, 3, 3, 4, 5});
   std::vector<NodeConfig> nodes(node_count, DrawCommonConfig(random, duration));
   const bool has_uniform_tuning = random.DrawBool(0.7);
+  const double slow_step_share = random.DrawOneOf({0.0, 0.5, 1.0});
   for (size_t index = 0; index < node_count; ++index) {
     NodeConfig& node = nodes[index];
     node.options.server_id = fmt::format("n{}", index);
@@ -144,6 +145,10 @@ std::vector<NodeConfig> DrawNodes(RandomSource& random, Duration duration) {
     }
     VaryDuration(random, node.runtime.max_scheduling_delay, 1us, 3ms);
     VaryDuration(random, node.runtime.max_offload_delay, 10us, 300ms);
+    node.runtime.slow_step_probability = DrawProbability(random, slow_step_share, 0.05, 1);
+    // The mean stays below 25 ms, because a collector round has hundreds of steps.
+    node.runtime.max_slow_step_duration = std::chrono::duration_cast<Duration>(
+        random.DrawDuration(1ms, 50ms) / std::max(node.runtime.slow_step_probability, 0.05));
   }
   return nodes;
 }
@@ -186,6 +191,8 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   workload.slow_upload_probability = DrawProbability(random, 0.5, 0.03, 0.3);
   workload.short_timeout_probability = DrawProbability(random, 0.6, 0.05, 0.5);
   workload.read_after_commit_probability = DrawProbability(random, 0.3, 0.3, 1);
+  workload.option_probability = DrawProbability(random, 0.5, 0.1, 0.7);
+  workload.derived_id_probability = DrawProbability(random, 0.4, 0.3, 1);
   workload.attempt_writers_per_node = random.DrawBool(0.1) ? random.DrawInteger(1, 3) : 0;
   workload.mean_attempt_interval = settings.duration / random.DrawSize(30, 500);
   return workload;
@@ -303,6 +310,7 @@ void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
   workload.shared_content_probability = 0;
   workload.short_timeout_probability = 0;
   workload.late_commit_probability = 0;
+  workload.option_probability = 0;
 }
 
 // The repacker and fsck read objects that the collector deletes a few rounds after their removal,

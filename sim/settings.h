@@ -23,6 +23,7 @@ enum class Action {
   kRename,
   kClone,
   kDerive,
+  kRequire,
   kMerge,
   kBatchPut,
   kConcatenate,
@@ -77,6 +78,9 @@ struct WorkloadSettings {
   double slow_upload_probability = 0;
   double late_commit_probability = 0;  // That a staged upload waits long for its commit.
   double short_timeout_probability = 0;
+  // For each of: a guarding Require, attributes, `overwrite`, `ignore_missing`, a drop's prefix.
+  double option_probability = 0;
+  double derived_id_probability = 0;  // That each try of an operation has its own timestamp.
   // That every node resolves the names of an operation as soon as it is acknowledged.
   double read_after_commit_probability = 0;
   uint64_t attempt_writers_per_node = 0;  // See AttemptOracle.

@@ -59,9 +59,26 @@ void SimRuntime::Offload(std::move_only_function<void()> work,
 
 Task<> SimRuntime::RunOffloadedWork(std::move_only_function<void()> work,
                                     std::move_only_function<void()> on_done) {
-  co_await Sleep(*this, GenerateDuration(random_, options_.max_offload_delay));
+  co_await Sleep(*this,
+                 GenerateDuration(random_, options_.max_offload_delay) + GenerateStepDuration());
   work();
+  if (const Duration duration = GenerateStepDuration(); duration > Duration::zero()) {
+    co_await Sleep(*this, duration);
+  }
   on_done();
+}
+
+void SimRuntime::StartTimer(Waiter& waiter) {
+  if (waiter.deadline == GetTime() && !waiter.list_base_hook::is_linked()) {
+    waiter.deadline += GenerateStepDuration();
+  }
+  Runtime::StartTimer(waiter);
+}
+
+Duration SimRuntime::GenerateStepDuration() {
+  const bool is_slow = options_.slow_step_probability > 0 &&
+                       random_.GenerateFraction() < options_.slow_step_probability;
+  return is_slow ? GenerateDuration(random_, options_.max_slow_step_duration) : Duration::zero();
 }
 
 void SimRuntime::Pause() {

@@ -67,6 +67,10 @@ struct SimRuntimeOptions {
   // Each wakeup is late by a random duration of at most this.
   Duration max_scheduling_delay{};
   Duration max_offload_delay = 200us;
+  // With this probability, a yield (a sleep of zero) or either half of an offloaded job takes a
+  // random duration of at most `max_slow_step_duration`, while the other Tasks run.
+  double slow_step_probability = 0;
+  Duration max_slow_step_duration{};
 };
 
 // The Runtime of one simulated process. All runtimes share the scheduler's monotonic clock.
@@ -82,6 +86,7 @@ class SimRuntime final : public Runtime {
   void FillRandom(std::span<uint8_t> output) override;
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> on_done) override;
+  void StartTimer(Waiter& waiter) override;
 
   // No Task of a paused runtime runs, while its clocks advance.
   void Pause();
@@ -120,6 +125,7 @@ class SimRuntime final : public Runtime {
   }
 
   void RequestWakeup(TimePoint time) override;
+  Duration GenerateStepDuration();
   Task<> RunOffloadedWork(std::move_only_function<void()> work,
                           std::move_only_function<void()> on_done);
 

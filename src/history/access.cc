@@ -91,8 +91,13 @@ class Projector {
       writes.end_ns = std::max(writes.end_ns, GetInterval(id).end_ns);
     }
     namespace_events.drops.VisitRelevant(writes, [&](MutationId id) {
-      mutations_.push_back(id);
-      return true;
+      const NameId prefix = index_.mutations[id].to_name;
+      const bool is_dropped = prefix == kNone<NameId> ||
+                              index_.GetNameText(name).starts_with(index_.GetNameText(prefix));
+      if (is_dropped) {
+        mutations_.push_back(id);
+      }
+      return is_dropped;
     });
     std::ranges::sort(constrained_events_);
     namespace_events.pages.VisitRelevant(index_.GetNameText(name), writes, [&](EventId event) {

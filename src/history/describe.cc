@@ -57,14 +57,16 @@ std::string HistoryIndex::Describe(NameId name) const {
 
 std::string HistoryIndex::Describe(MutationId id) const {
   const MutationRow& row = mutations[id];
-  std::string text = fmt::format(
-      "{} {}", row.is_overwrite ? "overwrite" : kMutationTypeNames[std::to_underlying(row.type)],
-      Describe(row.name));
+  std::string text = fmt::format("{} {}",
+                                 row.is_overwrite && row.type == MutationType::kPut
+                                     ? "overwrite"
+                                     : kMutationTypeNames[std::to_underlying(row.type)],
+                                 Describe(row.name));
   if (row.if_version != kNone<VersionId>) {
     text += " if version " + QuoteText(versions[row.if_version]);
   }
   if (row.to_name != kNone<NameId>) {
-    text += " to " + Describe(row.to_name);
+    text += (row.type == MutationType::kDrop ? " with prefix " : " to ") + Describe(row.to_name);
   }
   return text;
 }

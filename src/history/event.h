@@ -24,19 +24,20 @@ struct Interval {
 // Any digest that the client computes from all paths and bytes of a part.
 enum class ContentDigest : uint64_t {};
 
-enum class MutationType : uint8_t { kPut, kRemove, kRename, kClone, kDrop, kSnapshot };
+enum class MutationType : uint8_t { kPut, kRemove, kRename, kClone, kDrop, kSnapshot, kRequire };
 
 struct Mutation {
   MutationType type = MutationType::kPut;
   std::string namespace_name;
-  std::string name;          // Empty for kDrop and kSnapshot.
+  std::string name;          // Empty for kSnapshot. For kDrop, the prefix of the names.
   std::string to_namespace;  // For kRename, kClone and kSnapshot. Default: `namespace_name`.
   std::string to_name;       // For kRename and kClone.
   std::optional<std::string> if_version;
-  bool is_overwrite = false;  // An unconditional kPut.
+  bool is_overwrite = false;  // A kPut or a kClone whose target may be bound.
   bool is_derived = false;    // A kClone that adds, replaces or drops files.
   // The content that a kPut or a derived kClone binds, if the client knows it.
   std::optional<ContentDigest> content;
+  bool ignores_missing = false;  // A kRemove whose name may be absent.
 
   friend bool operator==(const Mutation&, const Mutation&) = default;
 };

@@ -43,8 +43,11 @@ void AddMutation(HistoryIndex& index, OperationIndex operation, const Mutation& 
       .name = InternPath(index, mutation.namespace_name, is_whole_namespace ? "" : mutation.name),
       .type = type,
       .is_overwrite = mutation.is_overwrite,
-      .is_derived = mutation.is_derived};
-  if (type == kRename || type == kClone || type == kSnapshot) {
+      .is_derived = mutation.is_derived,
+      .ignores_missing = mutation.ignores_missing};
+  if (type == kDrop && !mutation.name.empty()) {
+    row.to_name = InternPath(index, mutation.namespace_name, mutation.name);
+  } else if (type == kRename || type == kClone || type == kSnapshot) {
     row.to_name = InternPath(
         index, mutation.to_namespace.empty() ? mutation.namespace_name : mutation.to_namespace,
         is_whole_namespace ? "" : mutation.to_name);

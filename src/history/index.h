@@ -55,7 +55,8 @@ struct OperationRow {
   auto GetMutations() const { return GetIdRange(first_mutation, mutation_count); }
 };
 
-// A kDrop or kSnapshot refers to its namespaces by their root names.
+// A kDrop or kSnapshot refers to its namespaces by their root names. The `to_name` of a kDrop is
+// its prefix, if it has one.
 struct MutationRow {
   OperationIndex operation;
   NameId name;
@@ -65,6 +66,7 @@ struct MutationRow {
   MutationType type;
   bool is_overwrite = false;
   bool is_derived = false;
+  bool ignores_missing = false;
 };
 
 // The value that a mutation gives to a name if it commits, as far as the history reveals it.

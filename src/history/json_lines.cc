@@ -37,6 +37,7 @@ void VisitFields(Mutation& mutation, auto& fields) {
   fields.Allow("overwrite", mutation.is_overwrite);
   fields.Allow("derived", mutation.is_derived);
   fields.Allow("content", mutation.content);
+  fields.Allow("ignore_missing", mutation.ignores_missing);
 }
 
 void VisitFields(OperationTry& call, auto& fields) {

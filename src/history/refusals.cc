@@ -29,7 +29,10 @@ bool HasStatelessCause(const MutationRow& mutation, std::string_view reason) {
   if (reason == "invalid_manifest" || reason == "not_found") {  // A path to drop may be missing.
     return mutation.is_derived;
   }
-  return reason == "already_exists" && mutation.name == mutation.to_name;
+  if (reason == "version_mismatch") {  // GetSteps omits this condition.
+    return mutation.ignores_missing && mutation.if_version != kNone<VersionId>;
+  }
+  return reason == "already_exists" && !mutation.is_overwrite && mutation.name == mutation.to_name;
 }
 
 // Adds one alternative for each name whose state can explain the refusal. Returns false if nothing

@@ -1,4 +1,4 @@
-// Derives what clones, snapshots and failed reads reveal about the names that they read.
+// Derives what requires, clones, snapshots and failed reads reveal about the names that they read.
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
@@ -90,7 +90,8 @@ void AddSourceConstraints(HistoryIndex& index) {
     if (operation.outcome != Outcome::kCommitted) {
       continue;
     }
-    if (mutation.type == MutationType::kClone && !IsWrittenBefore(index, id, mutation.name)) {
+    if ((mutation.type == MutationType::kClone || mutation.type == MutationType::kRequire) &&
+        !IsWrittenBefore(index, id, mutation.name)) {
       index.constraints.push_back(
           {AddSourceRead(index, id), mutation.name, GetSteps(mutation).front().condition});
     } else if (mutation.type == MutationType::kSnapshot && operation.mutation_count == 1) {

@@ -6,8 +6,8 @@
 
 namespace deed::history {
 
-inline constexpr std::array<std::string_view, 6> kMutationTypeNames = {
-    "put", "remove", "rename", "clone", "drop", "snapshot"};
+inline constexpr std::array<std::string_view, 7> kMutationTypeNames = {
+    "put", "remove", "rename", "clone", "drop", "snapshot", "require"};
 inline constexpr std::array<std::string_view, 3> kTryKindNames = {"submit", "wait", "abort"};
 inline constexpr std::array<std::string_view, 3> kOutcomeNames = {"unresolved", "committed",
                                                                   "refused"};

@@ -9,7 +9,8 @@ absl::InlinedVector<Step, 2> GetSteps(const MutationRow& mutation) {
   const bool has_version = mutation.if_version != kNone<VersionId>;
   const Predicate source{has_version ? kVersion : kPresent, mutation.if_version,
                          mutation.is_derived ? kNone<BindingId> : mutation.binding};
-  const Step bind_destination{mutation.to_name, {kAbsent}, Effect::kBind};
+  const Step bind_destination{
+      mutation.to_name, {mutation.is_overwrite ? kAlways : kAbsent}, Effect::kBind};
   switch (mutation.type) {
     case MutationType::kPut:
       if (has_version) {
@@ -17,7 +18,9 @@ absl::InlinedVector<Step, 2> GetSteps(const MutationRow& mutation) {
       }
       return {{mutation.name, {mutation.is_overwrite ? kAlways : kAbsent}, Effect::kBind}};
     case MutationType::kRemove:
-      return {{mutation.name, source, Effect::kUnbind}};
+      return {{mutation.name, mutation.ignores_missing ? Predicate() : source, Effect::kUnbind}};
+    case MutationType::kRequire:
+      return {{mutation.name, source, Effect::kNone}};
     case MutationType::kRename:
       return {{mutation.name, source, Effect::kUnbind}, bind_destination};
     case MutationType::kClone:

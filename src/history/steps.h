@@ -21,8 +21,8 @@ struct Step {
   Effect effect;
 };
 
-// Returns the steps of `mutation` in order. The source step of a clone has no effect, and is
-// evaluated at an instant of its own.
+// Returns the steps of `mutation` in order. The step of a require and the source step of a clone
+// have no effect, and are evaluated at an instant of its own.
 absl::InlinedVector<Step, 2> GetSteps(const MutationRow& mutation);
 
 // Fills `index.writers`.

@@ -135,8 +135,11 @@ Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
 
 Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
-  co_return co_await Submit({.home = request.home_namespace}, request.operation_id,
-                            GetDeadline(request.timeout));
+  EncodedTransaction abort{.home = request.home_namespace};
+  if (request.min_try_time_ms) {
+    abort.operation.set_min_try_time_ms(*request.min_try_time_ms);
+  }
+  co_return co_await Submit(std::move(abort), request.operation_id, GetDeadline(request.timeout));
 }
 
 Task<Result<Part>> NodeCore::Resolve(PartRequest request) {

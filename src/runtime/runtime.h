@@ -87,7 +87,7 @@ class Runtime {
   void Schedule(Waiter& waiter);
 
   // Schedules `waiter` at its deadline, unless it is scheduled earlier.
-  void StartTimer(Waiter& waiter);
+  virtual void StartTimer(Waiter& waiter);
 
  protected:
   // Asks for a call of RunDueWaiters at `time` or as soon as possible after it. The call replaces

@@ -60,10 +60,13 @@ class Model {
   Interval DrawInterval() { return {now_ns_ - DrawDelay(), now_ns_ + DrawDelay()}; }
 
   Mutation DrawMutation() {
-    constexpr std::array kTypes = {kPut, kPut, kPut, kPut, kRemove, kRename, kRename, kClone};
+    constexpr std::array kTypes = {kPut,    kPut,    kPut,   kPut,    kRemove,
+                                   kRename, kRename, kClone, kRequire};
     if (Draw(12) == 0) {
-      return {.type = Draw(2) == 0 ? kDrop : kSnapshot,
+      const MutationType type = Draw(2) == 0 ? kDrop : kSnapshot;
+      return {.type = type,
               .namespace_name = DrawNamespace(),
+              .name = type == kDrop && Draw(2) == 0 ? DrawName() : "",
               .to_namespace = DrawNamespace()};
     }
     Mutation mutation{.type = kTypes[Draw(kTypes.size())],
@@ -75,7 +78,10 @@ class Model {
     if (known != known_versions_.end() && Draw(3) == 0) {
       mutation.if_version = known->second;
     }
-    mutation.is_overwrite = mutation.type == kPut && !mutation.if_version && Draw(3) == 0;
+    mutation.is_overwrite =
+        ((mutation.type == kPut && !mutation.if_version) || mutation.type == kClone) &&
+        Draw(3) == 0;
+    mutation.ignores_missing = mutation.type == kRemove && Draw(3) == 0;
     mutation.is_derived = mutation.type == kClone && Draw(3) == 0;
     if (mutation.type == kPut || mutation.is_derived) {
       mutation.content = ContentDigest{Draw(20)};
@@ -94,7 +100,8 @@ class Model {
   // Each Apply function returns the reason of a refusal, or an empty string.
   std::string ApplyToNamespace(State& state, const Mutation& mutation, const OperationTry& call) {
     if (mutation.type == kDrop) {
-      state[mutation.namespace_name].clear();
+      std::erase_if(state[mutation.namespace_name],
+                    [&](const auto& entry) { return entry.first.starts_with(mutation.name); });
     } else if (!state[mutation.to_namespace].empty()) {
       return "already_exists";
     } else {
@@ -109,7 +116,7 @@ class Model {
     Namespace& parts = state[mutation.namespace_name];
     const auto source = parts.find(mutation.name);
     if (source == parts.end() && (mutation.type != kPut || mutation.if_version)) {
-      return "not_found";
+      return mutation.ignores_missing ? "" : "not_found";
     }
     if (mutation.if_version && mutation.if_version != source->second.info.version) {
       return "version_mismatch";
@@ -117,7 +124,7 @@ class Model {
     const bool is_put = mutation.type == kPut;
     Namespace& destination = is_put ? parts : state[mutation.to_namespace];
     const std::string& name = is_put ? mutation.name : mutation.to_name;
-    if (mutation.type != kRemove) {
+    if (mutation.type != kRemove && mutation.type != kRequire) {
       if (destination.contains(name) && !mutation.is_overwrite &&
           !(is_put && mutation.if_version)) {
         return "already_exists";
@@ -134,8 +141,9 @@ class Model {
   void Execute(OperationTry& call) {
     State state = state_;
     for (const Mutation& mutation : call.mutations) {
-      call.reason = mutation.name.empty() ? ApplyToNamespace(state, mutation, call)
-                                          : ApplyToPart(state, mutation, call);
+      call.reason = mutation.type == kDrop || mutation.type == kSnapshot
+                        ? ApplyToNamespace(state, mutation, call)
+                        : ApplyToPart(state, mutation, call);
       if (!call.reason.empty()) {
         call.outcome = Outcome::kRefused;
         call.versions.clear();

@@ -1,0 +1,53 @@
+// The specification of transactions. When a record takes effect, it executes the caller's mutations
+// on the previous state, and compares the result with the record. It shares no code with
+// src/catalog's planner.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "deed/transaction.h"
+#include "format/records.pb.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+
+// Returns one id for all ids that are derived from one key, and any other id unchanged (S13).
+OperationId GetCanonicalId(const OperationId& id);
+
+class TransactionOracle {
+ public:
+  struct ModelPart {
+    std::string version;  // Empty if the transaction under execution bound the part.
+    // Unset if the specification does not determine it.
+    std::optional<Attributes> attributes;
+    std::optional<std::string> manifest_id;
+  };
+  using PartMap = std::map<std::string, ModelPart>;
+  using NamespaceMap = std::map<std::string, PartMap>;
+
+  explicit TransactionOracle(Reporter& reporter) : reporter_(reporter) {}
+
+  void AddOperation(const OperationId& id, std::vector<Mutation> mutations);
+
+  // Requires the changes of each record in order. The last one has the receipt.
+  void ApplyChange(const pb::Change& change);
+
+  // Promise 1: a read returns the attributes that were committed with the version.
+  void CheckAttributes(const Part& part);
+
+ private:
+  void CheckRecord(const pb::Receipt& receipt);
+
+  Reporter& reporter_;
+  std::map<OperationId, std::vector<Mutation>> operations_;
+  NamespaceMap namespaces_;
+  // The namespaces that the changes of an unfinished record have edited.
+  NamespaceMap edited_namespaces_;
+  // By namespace and version.
+  std::map<std::pair<std::string, std::string>, Attributes> committed_attributes_;
+};
+
+}  // namespace deed::sim
