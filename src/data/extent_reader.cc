@@ -9,6 +9,7 @@
 #include "attempt/reader.h"
 #include "base/errors.h"
 #include "deed/limits.h"
+#include "format/envelope.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -80,6 +81,11 @@ std::vector<RangeRequest> CoalesceSlices(std::vector<Slice> slices) {
 }
 
 Status DecodeReply(const RangeRequest& request, const GetReply& reply) {
+  // A sealer with an old view can create a seal, which is only a trailer, in a collected slot (S8).
+  if (reply.object_size == kTrailerBytes &&
+      request.GetObject().kind() == ObjectId::Kind::kSegment) {
+    return MakeError(StatusCode::kNotFound, "the segment does not exist; its slot holds a seal");
+  }
   for (const Slice& slice : request.slices) {
     const Cord blocks =
         reply.body.Subcord(slice.GetBegin() - request.begin, slice.GetEnd() - slice.GetBegin());

@@ -14,7 +14,9 @@ Task<Status> VerifyEvidence(PoolAccess& pool, Outcome outcome, TimePoint deadlin
   }
   const std::string& key = outcome.evidence->segment_key;
   const Result<ObjectMetadata> object = co_await ReadMetadata(pool, key, deadline);
-  if (object.code() == StatusCode::kNotFound) {
+  // A late seal can be in the slot of a collected segment (S8).
+  if (object.code() == StatusCode::kNotFound ||
+      (object.ok() && object->trailer.kind == ObjectKind::kSeal)) {
     co_return MakeError(StatusCode::kExpired,
                         "segment {} is not in this pool; the collector deletes a segment once a "
                         "checkpoint holds its receipts and no part needs its bytes",

@@ -1,6 +1,8 @@
 // Scenarios for bugs that seeds found. Unlike a seed, a scenario survives changes to the code.
 #include <gtest/gtest.h>
 
+#include "format/envelope.h"
+#include "node/evidence.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 
@@ -27,6 +29,22 @@ TEST(RegressionTest, TakeoverSlowerThanTheClaimTimeoutEnds) {
   for (const Future<Result<Outcome>>& outcome : outcomes) {
     EXPECT_EQ(cluster.runtime().Run(outcome.Take())->kind, OutcomeKind::kCommitted);
   }
+}
+
+TEST(RegressionTest, LateSealInACollectedSlotIsNoCorruption) {
+  Cluster cluster;
+  SimNode& node = cluster.StartNode("node");
+  const Result<Outcome> outcome = node.Run(PublishPart(node, "part"));
+  const Result<Part> part = node.Run(node.core().Resolve({"table", "part"}));
+  ASSERT_TRUE(part.ok());
+  ASSERT_EQ(node.Run(node.core().Commit({{Remove{"table", "part"}}}))->kind,
+            OutcomeKind::kCommitted);
+  const std::string key = outcome->evidence.value_or(Evidence()).segment_key;
+  ASSERT_TRUE(
+      cluster.server().objects().Overwrite(key, EncodeObject({ObjectKind::kSeal}, {})).ok());
+  EXPECT_EQ(node.Run(node.ReadFiles(*part)).code(), StatusCode::kExpired);
+  EXPECT_EQ(node.Run(VerifyEvidence(node.pool(), *outcome, node.runtime().GetTime() + 5s)).code(),
+            StatusCode::kExpired);
 }
 
 TEST(RegressionTest, NodeWithASlowClockGetsIdsWellAboveTheHorizon) {
