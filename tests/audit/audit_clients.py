@@ -110,6 +110,9 @@ class HttpClient:
             response = self.submit_operation(call, files)
         return parse_result(response.json, action)
 
+    def get_status(self) -> Json:
+        return dict(self.send_request("GET", "/v1/status").json)
+
     def read_part(self, call: Call) -> Answer:
         path = harness.format_path(call.key[0], "parts", call.key[1])
         query: Json = {"version": call.version} if call.version else {}
@@ -148,6 +151,19 @@ class LibraryClient:
     def __init__(self, server_id: str, path: Path, timeout_s: float = SOCKET_TIMEOUT_S) -> None:
         self.server_id, self.socket_path, self.timeout_s = server_id, path, timeout_s
 
+    def send_request(self, request: Json) -> Json:
+        with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as replies:
+            connection.settimeout(self.timeout_s)
+            connection.connect(str(self.socket_path))
+            connection.sendall(json.dumps(request).encode() + b"\n")
+            line = replies.readline()
+        if not line.endswith(b"\n"):
+            raise ConnectionResetError
+        return dict(json.loads(line))
+
+    def get_status(self) -> Json:
+        return self.send_request({"action": "status"})
+
     def send_try(self, call: Call, files: Files, action: str) -> Answer:
         request: Json = {
             "action": action,
@@ -159,14 +175,7 @@ class LibraryClient:
             "name": call.key[1],
         }
         request |= {"version": call.version} if call.version else {}
-        with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as replies:
-            connection.settimeout(self.timeout_s)
-            connection.connect(str(self.socket_path))
-            connection.sendall(json.dumps(request).encode() + b"\n")
-            line = replies.readline()
-        if not line.endswith(b"\n"):
-            raise ConnectionResetError
-        result = json.loads(line)
+        result = self.send_request(request)
         if "files" not in result:
             return parse_result(result, action)
         files = {path: base64.b64decode(text) for path, text in result["files"].items()}

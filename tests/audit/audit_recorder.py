@@ -1,6 +1,7 @@
 """Concurrent clients of one process, which record their calls."""
 
 import collections
+import contextlib
 import dataclasses
 import http.client
 import random
@@ -19,8 +20,7 @@ Client = HttpClient | LibraryClient | CommandClient | S3Client
 MAX_PENDING_OPERATION_COUNT = 3  # For each group and process. It bounds the checker's search.
 RETRY_DELAY_S = 0.05
 AVOIDANCE_DURATION_S = 1  # A server whose connection failed gets fewer tries for this long.
-PROBE_INTERVAL_S = 0.1
-PROBE_TIMEOUT_S = 0.7
+PROBE_INTERVAL_S = 0.15
 
 
 class Recorder:
@@ -144,21 +144,22 @@ class Recorder:
                 self.execute_operation(call, files, generator)
                 self.group_semaphores[group].release()
 
-    def run_probe(self, server: Server | None, generator: random.Random) -> None:
-        """Keeps a recent listing pending at one node, by default the embedded one. A leader that
-        was replaced during a pause or a partition must not answer it from its own state."""
-        client: Client
-        if server:
-            client = HttpClient(server, self.deployment.secret, PROBE_TIMEOUT_S)
-        else:
-            assert self.library
-            client = LibraryClient(
-                self.library.server_id, self.library.socket_path, PROBE_TIMEOUT_S
-            )
+    def run_probe(self, client: HttpClient | LibraryClient, generator: random.Random) -> None:
+        """Keeps a recent listing pending at one node, of a namespace that it last led.
+
+        A leader that was replaced during a pause or a partition must not answer from its own state.
+        """
+        led_namespaces: list[str] = []
         while (time_s := self.deployment.get_time_s()) < self.deployment.duration_s:
-            group = generator.choice(workload.list_active_groups(time_s))
-            self.execute_read(client, self.create_read("list", client.interface, group, generator))
-            time.sleep(PROBE_INTERVAL_S)
+            groups = workload.list_active_groups(time_s)
+            choices = [(g, name) for g in groups for name in workload.list_namespaces(g)]
+            led_choices = [choice for choice in choices if choice[1] in led_namespaces]
+            group, namespace = generator.choice(led_choices or choices)
+            call = Call(group, "list", client.interface, key=(namespace, f"{group}/"))
+            if self.execute_read(client, call).result == "ok":
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    led_namespaces = client.get_status().get("led_namespaces", [])
+                time.sleep(PROBE_INTERVAL_S)
 
     def run_multipart_client(self, generator: random.Random) -> None:
         while (time_s := self.deployment.get_time_s()) < self.deployment.duration_s:

@@ -1,5 +1,6 @@
 """The processes of an audit. Each follows its own schedule, and writes its record to a file."""
 
+import itertools
 import json
 import os
 import random
@@ -11,13 +12,14 @@ from pathlib import Path
 
 import audit_workload as workload
 import harness
-from audit_clients import LibraryClient
+from audit_clients import HttpClient, LibraryClient
 from audit_deployment import ACCESS_KEY_ID, SETTLE_TIMEOUT_S, Deployment
 from audit_faults import Supervisor, run_store_faults
 from audit_record import Call, append_event, write_calls
 from audit_recorder import Recorder
 
 THREAD_COUNTS = {"http": 8, "s3": 5, "library": 6, "cli": 1}
+PROBE_TIMEOUT_S = 0.7
 
 
 def set_on_sigterm(stop: threading.Event) -> None:
@@ -55,16 +57,17 @@ def run_server(deployment: Deployment, index: int) -> None:
     supervisor.run_schedule()
 
 
-def run_load(recorder: Recorder, seed: str) -> None:
-    generators = (random.Random(f"{seed} {index}") for index in range(1000))
+def run_load(recorder: Recorder, library: LibraryClient) -> None:
+    seed, token = recorder.deployment.seed, recorder.deployment.secret
+    generators = (random.Random(f"{seed} {library.server_id} {i}") for i in itertools.count())
     interfaces = [name for name, count in THREAD_COUNTS.items() for _ in range(count)]
-    probed_servers = [*recorder.servers, None]
-    with ThreadPoolExecutor(len(interfaces) + len(probed_servers) + 1) as executor:
+    probes: list[HttpClient | LibraryClient]
+    probes = [HttpClient(server, token, PROBE_TIMEOUT_S) for server in recorder.servers]
+    probes += [LibraryClient(library.server_id, library.socket_path, PROBE_TIMEOUT_S)] * 2
+    with ThreadPoolExecutor(len(interfaces) + len(probes) + 1) as executor:
         futures = [executor.submit(recorder.run_multipart_client, next(generators))]
         futures += [executor.submit(recorder.run_client, i, next(generators)) for i in interfaces]
-        futures += [
-            executor.submit(recorder.run_probe, s, next(generators)) for s in probed_servers
-        ]
+        futures += [executor.submit(recorder.run_probe, p, next(generators)) for p in probes]
     for future in futures:
         future.result()
 
@@ -78,11 +81,12 @@ def run_client(deployment: Deployment, index: int) -> None:
         command = [str(harness.BINARY_DIRECTORY / "deed-audit-node"), str(socket_path), settings]
         supervisor = Supervisor(deployment, server_id, command)
         schedule = executor.submit(supervisor.run_schedule)
-        recorder = Recorder(deployment, LibraryClient(server_id, socket_path))
+        library = LibraryClient(server_id, socket_path)
+        recorder = Recorder(deployment, library)
         try:
             # Otherwise a `deed` command could create the pool, with the default settings.
             harness.wait_until(socket_path.exists)
-            run_load(recorder, f"{deployment.seed} {server_id}")
+            run_load(recorder, library)
             write_calls(deployment.output_directory / f"{server_id}.calls.gz", recorder.calls)
         finally:
             supervisor.stop.set()

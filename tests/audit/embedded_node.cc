@@ -201,6 +201,29 @@ Json ListParts(deed::Node& node, const Json& request, milliseconds timeout) {
   return reply;
 }
 
+Json GetStatus(deed::Node& node) {
+  const auto status = node.GetStatus();
+  if (!status.ok()) {
+    return FormatError(status.status());
+  }
+  return {{"led_namespaces", status->led_namespaces}};
+}
+
+Json HandleRequest(deed::Node& node, const Json& request) {
+  const std::string action = request.at("action");
+  if (action == "status") {
+    return GetStatus(node);
+  }
+  const milliseconds timeout(request.at("timeout_ms").get<int>());
+  if (action == "read") {
+    return ReadPart(node, request, timeout);
+  }
+  if (action == "list") {
+    return ListParts(node, request, timeout);
+  }
+  return RunOperation(node, request, timeout);
+}
+
 void ServeConnection(deed::Node& node, Protocol::socket socket) {
   std::string line;
   boost::system::error_code error;
@@ -208,11 +231,7 @@ void ServeConnection(deed::Node& node, Protocol::socket socket) {
   if (error) {
     return;
   }
-  const Json request = Json::parse(line);
-  const milliseconds timeout(request.at("timeout_ms").get<int>());
-  const std::string action = request.at("action");
-  const auto handler = action == "read" ? ReadPart : action == "list" ? ListParts : RunOperation;
-  line = handler(node, request, timeout).dump() + "\n";
+  line = HandleRequest(node, Json::parse(line)).dump() + "\n";
   asio::write(socket, asio::buffer(line), error);  // The client may have timed out.
 }
 
