@@ -118,7 +118,11 @@ def check_record(
     calls: list[Call], retention_s: float, map_function: MapFunction = map
 ) -> list[str]:
     """Returns a description of each violation. `map_function` may check groups in parallel."""
-    violations = [f"{text}: {call}" for call in calls for text in check_answers(call, retention_s)]
+    violations = [
+        f"{text}: {call}"
+        for call in calls
+        for text in sorted(set(check_answers(call, retention_s)))
+    ]
     violations += check_namespace_listings(calls)
     calls = [call for call in calls if call.kind != "list_namespaces"]
     violations += [*check_ownership(calls), *check_immutability(calls)]

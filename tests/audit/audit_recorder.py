@@ -12,7 +12,7 @@ import time
 import audit_workload as workload
 from audit_clients import CommandClient, HttpClient, LibraryClient
 from audit_deployment import CHUNK_BYTES, SETTLE_TIMEOUT_S, Deployment, Server
-from audit_record import TAG_ATTRIBUTE, Answer, Call, Files, Json, Key, get_target
+from audit_record import FINAL_RESULTS, TAG_ATTRIBUTE, Answer, Call, Files, Json, Key, get_target
 from audit_s3_client import UPLOAD_NAME, S3Client, S3Session
 
 Client = HttpClient | LibraryClient | CommandClient | S3Client
@@ -59,7 +59,7 @@ class Recorder:
             self.failure_times_s[client.server_id] = time.monotonic()
         answer.action, answer.interface = action, client.interface
         answer.server_id, answer.end_s = client.server_id, self.deployment.get_time_s()
-        if answer.result == "unresolved":
+        if answer.result not in FINAL_RESULTS:
             time.sleep(RETRY_DELAY_S)
         return answer
 
