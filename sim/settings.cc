@@ -90,6 +90,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VarySize(random, tuning.min_inline_limit_bytes, 1, 1024);
   VaryDuration(random, tuning.store_read_delay, 1ms, 500ms);
   VaryDuration(random, tuning.claimed_read_delay, 1ms, 3s);
+  VaryDuration(random, tuning.pack_delay, 1ms, 250ms);
   VaryDuration(random, tuning.claim_timeout, 1ms, 2s);
   VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);

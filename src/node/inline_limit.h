@@ -18,7 +18,7 @@ inline std::optional<uint64_t> GetInlineLimit(const NodeTuning& tuning, uint64_t
   }
   const double ratio =
       static_cast<double>(tuning.shedding_unproven_bytes) / static_cast<double>(unproven_bytes);
-  const double limit = static_cast<double>(tuning.shedding_unproven_bytes) / 8 * ratio * ratio;
+  const double limit = static_cast<double>(tuning.shedding_unproven_bytes) / 16 * ratio * ratio;
   return std::max(static_cast<uint64_t>(limit), tuning.min_inline_limit_bytes);
 }
 

@@ -47,6 +47,13 @@ void LeaderDirectory::EstablishInBackground(const std::string& name) {
   StartSearch(name, context_.runtime.GetTime() + kBackgroundTimeout);
 }
 
+Task<> LeaderDirectory::WaitForSearch(std::string name, TimePoint deadline) {
+  if (const auto entry = searches_.find(name); entry != searches_.end()) {
+    const Future<Status> result = entry->second->result;
+    co_await result.Wait(deadline);
+  }
+}
+
 Task<Status> LeaderDirectory::AdoptIfBoundHere(std::string name, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
                            co_await ReadBinding(context_.pool, name, deadline));

@@ -30,6 +30,9 @@ class LeaderDirectory {
   // Starts the same search without waiting for it.
   void EstablishInBackground(const std::string& name);
 
+  // Returns when the running search, if any, has ended, or at `deadline`.
+  Task<> WaitForSearch(std::string name, TimePoint deadline);
+
   // Takes over a namespace whose binding names this node's address, unless another node is doing
   // so. For a request that was forwarded here after a restart, a seal or a late binding.
   Task<Status> AdoptIfBoundHere(std::string name, TimePoint deadline);

@@ -16,6 +16,9 @@ constexpr size_t kMaxOutageCount = 100'000;
 constexpr Duration kLoaderIdleTimeout = 30s;
 // After this, the read goes to the store, which this node may reach although the leader does not.
 constexpr Duration kLeaderTimeout = 5s;
+// The delayed reads of a namespace share one search for its leader in this period. Otherwise their
+// requests for the binding would grow with the outage, until the store throttles the takeover.
+constexpr Duration kProbeInterval = 200ms;
 
 PartPointer FindRemovedPart(const pb::Segment& segment, const pb::Request& request) {
   for (const pb::Change& change : segment.changes()) {
@@ -110,6 +113,11 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
       co_return std::move(*reply);
     }
   }
+  if (const auto outage = outages_.find(name);
+      outage != outages_.end() && context_.runtime.GetTime() < outage->second.next_probe_time) {
+    co_return MakeError(StatusCode::kUnavailable, "the leader of {} does not answer",
+                        QuoteText(name));
+  }
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
                            co_await ReadBinding(context_.pool, name, deadline));
   if (!binding.exists()) {
@@ -124,6 +132,7 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
   }
   if (!IsStoreReadDue(name, binding.value)) {
     context_.runtime.Count<"node.reads_delayed">();
+    outages_[name].next_probe_time = context_.runtime.GetTime() + kProbeInterval;
     co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer", address);
   }
   co_return co_await QueryStore(request.message, deadline);

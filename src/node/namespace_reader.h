@@ -34,6 +34,7 @@ class NamespaceReader {
   struct Outage {
     uint64_t term = 0;
     TimePoint start_time;
+    TimePoint next_probe_time = TimePoint::min();
   };
 
   struct CachedLoader {

@@ -41,9 +41,12 @@ struct NodeTuning {
   Duration claim_timeout = 1500ms;
 
   // A leader with more unproven bytes asks other nodes to upload their larger payloads as packs.
-  uint64_t shedding_unproven_bytes = uint64_t{8} << 20;
+  uint64_t shedding_unproven_bytes = uint64_t{4} << 20;
   // A smaller payload costs the leader less than its manifest does.
   uint64_t min_inline_limit_bytes = uint64_t{8} << 10;
+  // An operation that is still without a leader after this time uploads its payload as a pack, so
+  // that a new leader is not sent the bytes of the whole outage at once.
+  Duration pack_delay = 250ms;
 
   // Period of checkpoint, epoch and horizon checks.
   Duration maintenance_interval = 100ms;

@@ -1,5 +1,8 @@
 #include "node/peer_client.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -18,6 +21,8 @@ constexpr int kFailureLifetimeFactor = 6;
 constexpr int kMaxPingTimeoutFactor = 16;
 constexpr Duration kSlowPingLifetime = 10s;
 constexpr Duration kInlineLimitLifetime = 2s;
+// A leader that keeps up rarely needs more store round trips than this for a commit.
+constexpr int kPackDelayRoundTrips = 3;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
 Cord EncodePeerRequest(const PeerRequest& request) {
@@ -55,6 +60,15 @@ Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& reque
     co_return GetUnreachableError(address);
   }
   request.message.set_timeout_ms(deadline > now ? (deadline - now) / 1ms : 0);
+  std::list<TimePoint>& send_times = peer->payload_send_times;
+  const auto entry = request.payload.empty()
+                         ? std::nullopt
+                         : std::optional(send_times.insert(send_times.end(), now));
+  const absl::Cleanup on_end = [&] {
+    if (entry) {
+      send_times.erase(*entry);
+    }
+  };
   co_return co_await Race(context_.runtime, Send(peer, EncodePeerRequest(request), deadline),
                           WaitForFailure(peer));
 }
@@ -73,8 +87,15 @@ bool PeerClient::IsSlow(const std::string& address) {
 
 bool PeerClient::ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes) {
   const PeerPointer peer = GetPeer(address);
+  const TimePoint now = context_.runtime.GetTime();
+  // Payloads that queue in the network, or in front of the leader's thread, are not in its log.
+  const Duration max_delay = context_.tuning.pack_delay +
+                             kPackDelayRoundTrips * context_.pool.control_writes.latency.median();
+  if (!peer->payload_send_times.empty() && now > peer->payload_send_times.front() + max_delay) {
+    return payload_bytes > context_.tuning.min_inline_limit_bytes;
+  }
   return payload_bytes > peer->inline_limit_bytes.value_or(payload_bytes) &&
-         context_.runtime.GetTime() < peer->last_reply_time + kInlineLimitLifetime;
+         now < peer->last_reply_time + kInlineLimitLifetime;
 }
 
 PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {

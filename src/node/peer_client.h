@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -39,7 +40,8 @@ class PeerClient {
   // Returns true if the peer was recently slow to answer a ping, which suggests overload.
   bool IsSlow(const std::string& address);
 
-  // Returns true if the peer recently asked not to be sent a payload of this size.
+  // Returns true if the peer recently asked not to be sent a payload of this size, or if it is too
+  // far behind with earlier payloads to ask.
   bool ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes);
 
  private:
@@ -52,6 +54,8 @@ class PeerClient {
     Duration slow_round_trip{};
     TimePoint slow_until = TimePoint::min();
     std::optional<uint64_t> inline_limit_bytes;
+    // Of the calls in flight that have a payload, oldest first.
+    std::list<TimePoint> payload_send_times;
     bool is_stalled = false;
     std::optional<Future<bool>> ping;
   };

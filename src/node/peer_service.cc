@@ -50,7 +50,9 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes) {
   if (request->message.adopt() && context_.is_leaving) {
     co_return MakeReply(pb::Reply::NOT_LEADER);
   }
-  if (own_log_.Find(name) == nullptr) {
+  if (request->message.await_takeover()) {
+    co_await directory_.WaitForSearch(name, deadline);
+  } else if (own_log_.Find(name) == nullptr) {
     const Status status =
         co_await (request->message.adopt()
                       ? directory_.Establish(name, LeaderDirectory::Goal::kSuccessor, deadline)

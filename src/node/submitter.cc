@@ -63,6 +63,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
         "the manifests and small files of the transaction exceed the limit of {} bytes",
         kMaxRequestBytes);
   }
+  submission.start_time = context_.runtime.GetTime();
   while (true) {
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
     const Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
@@ -195,6 +196,24 @@ Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, Tim
   }
 }
 
+// Uses a long wait to replace the payload with a pack.
+Task<Status> Submitter::WaitForLeader(Submission& submission, TimePoint deadline) {
+  TaskScope scope(context_.runtime);
+  const Future<Status> search =
+      SpawnFuture(scope, directory_.Establish(submission.request.message.namespace_name(),
+                                              LeaderDirectory::Goal::kAnyLeader, deadline));
+  const bool is_packed =
+      submission.request.payload.size() > context_.tuning.min_inline_limit_bytes &&
+      !co_await search.Wait(submission.start_time + context_.tuning.pack_delay) &&
+      co_await PackPayload(submission, deadline);
+  DEED_CO_RETURN_IF_ERROR(co_await search.Take());
+  if (!is_packed) {
+    co_return Status();
+  }
+  context_.runtime.Count<"node.payloads_packed_without_leader">();
+  co_return co_await PinReferences(submission, deadline);
+}
+
 Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint deadline) {
   if (!submission.holds.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
@@ -203,8 +222,7 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
   while (own_log_.Find(home) == nullptr) {
     const std::optional<std::string> address = directory_.FindRoute(home);
     if (!address) {
-      DEED_CO_RETURN_IF_ERROR(
-          co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForLeader(submission, deadline));
       continue;
     }
     if (peers_.ExceedsInlineLimit(*address, submission.request.payload.size()) &&

@@ -40,6 +40,7 @@ class Submitter {
     PeerRequest request;
     std::vector<Hold*> holds;
     std::optional<PackedPayload> packed;
+    TimePoint start_time;
     int try_count = 0;
   };
 
@@ -48,6 +49,7 @@ class Submitter {
   Task<bool> PackPayload(Submission& submission, TimePoint deadline);
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
+  Task<Status> WaitForLeader(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);
 
   NodeContext& context_;

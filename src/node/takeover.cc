@@ -15,7 +15,6 @@ using StepResult = Result<std::optional<Takeover::Leadership>>;
 
 constexpr Duration kStepTimeout = 30s;
 constexpr Duration kPollInterval = 40ms;
-// Hundreds of nodes may wait for one claim, and all bindings share a store prefix.
 constexpr Duration kClaimPollInterval = 60ms;
 // A leader needs a head read and a write to answer a release request.
 constexpr int kGraceRoundTrips = 3;
@@ -95,10 +94,29 @@ Task<StepResult> Takeover::Step(TimePoint deadline) {
   if (claimant != 0 &&
       context_.runtime.GetTime() < watch_.claim_seen_time + context_.tuning.claim_timeout) {
     binding_.reset();
-    co_await Pause(kClaimPollInterval);
-  } else {
-    DEED_CO_RETURN_IF_ERROR(co_await ReplaceClaim(claimant, leader->log().value, deadline));
+    co_return co_await WaitForClaimant(binding.claimant_address());
   }
+  DEED_CO_RETURN_IF_ERROR(co_await ReplaceClaim(claimant, leader->log().value, deadline));
+  co_return Continue();
+}
+
+// Hundreds of nodes may wait for one claim. Asking the claimant is faster than polling the binding,
+// and leaves the binding's request rate to the takeover itself.
+Task<StepResult> Takeover::WaitForClaimant(std::string address) {
+  const TimePoint now = context_.runtime.GetTime();
+  const TimePoint poll_time = now + context_.runtime.AddJitter(kClaimPollInterval);
+  if (!address.empty() && address != context_.peer_address) {
+    PeerRequest request;
+    request.message.set_namespace_name(name_);
+    request.message.set_await_takeover(true);
+    const Result<pb::Reply> reply = co_await peers_.Call(
+        address, request, now + context_.runtime.AddJitter(context_.tuning.ping_timeout));
+    if (reply.ok() && reply->code() == pb::Reply::OK) {
+      context_.runtime.Count<"node.takeovers_awaited">();
+      co_return must_lead_ ? Continue() : Finish(std::move(address));
+    }
+  }
+  co_await SleepUntil(poll_time);
   co_return Continue();
 }
 
@@ -164,6 +182,7 @@ Task<StepResult> Takeover::Bind(LeaderPointer leader, TimePoint deadline) {
     added.set_log_id(leader->log().value);
     binding.set_peer_address(context_.peer_address);
     binding.clear_claimant_log_id();
+    binding.clear_claimant_address();
     return true;
   };
   DEED_CO_ASSIGN_OR_RETURN(
@@ -215,6 +234,7 @@ Task<Status> Takeover::ReplaceClaim(uint64_t old_log_id, uint64_t new_log_id, Ti
     const bool is_unchanged =
         GetCurrentTerm(binding).term() == watch_.term && binding.claimant_log_id() == old_log_id;
     binding.set_claimant_log_id(new_log_id);
+    binding.set_claimant_address(new_log_id == 0 ? "" : context_.peer_address);
     return is_unchanged;
   };
   DEED_CO_ASSIGN_OR_RETURN(
@@ -269,10 +289,6 @@ bool Takeover::IsSealDue(LeaderHealth health, TimePoint refresh_start_time) {
 Duration Takeover::GetSealGrace() const {
   return context_.tuning.seal_grace +
          kGraceRoundTrips * context_.pool.control_writes.latency.median();
-}
-
-Task<> Takeover::Pause(Duration interval) {
-  co_await Sleep(context_.runtime, context_.runtime.AddJitter(interval));
 }
 
 }  // namespace deed

@@ -51,6 +51,7 @@ class Takeover {
 
   // Each returns nullopt if the search continues.
   Task<Result<std::optional<Leadership>>> Step(TimePoint deadline);
+  Task<Result<std::optional<Leadership>>> WaitForClaimant(std::string address);
   Task<Result<std::optional<Leadership>>> Contest(LeaderPointer leader, LeaderHealth health,
                                                   TimePoint deadline);
   Task<Result<std::optional<Leadership>>> Bind(LeaderPointer leader, TimePoint deadline);
@@ -61,7 +62,6 @@ class Takeover {
   Task<Status> AskForRelease(LeaderHealth health, TimePoint deadline);
   bool IsSealDue(LeaderHealth health, TimePoint refresh_start_time);
   Duration GetSealGrace() const;
-  Task<> Pause(Duration interval);
 
   NodeContext& context_;
   OwnLog& own_log_;

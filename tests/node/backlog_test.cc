@@ -6,9 +6,9 @@ namespace {
 
 TEST(InlineLimitTest, FallsWithTheSquareOfTheBacklog) {
   const NodeTuning tuning;
-  EXPECT_EQ(GetInlineLimit(tuning, 8 << 20), std::nullopt);
-  EXPECT_EQ(GetInlineLimit(tuning, 16 << 20), 256 << 10);
-  EXPECT_EQ(GetInlineLimit(tuning, 32 << 20), 64 << 10);
+  EXPECT_EQ(GetInlineLimit(tuning, 4 << 20), std::nullopt);
+  EXPECT_EQ(GetInlineLimit(tuning, 8 << 20), 64 << 10);
+  EXPECT_EQ(GetInlineLimit(tuning, 16 << 20), 16 << 10);
   EXPECT_EQ(GetInlineLimit(tuning, 256 << 20), tuning.min_inline_limit_bytes);
 }
 
@@ -24,6 +24,22 @@ TEST(RecentRemovalsTest, ReadOfAJustReplacedVersionReadsNoSegment) {
   EXPECT_THAT(Publish(node, "table", "other"), IsCommitted());
   EXPECT_EQ(node.Run(node.Fetch({"table", "part", version}))->at("data.bin"), "old");
   EXPECT_EQ(cluster.GetCounters()["node.replaced_versions_read"], 1);
+}
+
+TEST(SlowLeaderTest, PayloadGoesToAPackWhileAnEarlierOneIsLate) {
+  sim::Cluster cluster{{.latency = kS3Latency}};
+  sim::SimNode& leader = cluster.StartNode("leader");
+  sim::SimNode& peer = cluster.StartNode("peer");
+  EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted());
+  const std::string content(100'000, 'x');
+  EXPECT_THAT(Publish(peer, "shared", "inline", content), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 0);
+
+  cluster.server().SetFaults({{.client = "leader", .latency_multiplier = 40}});
+  const BackgroundLoad load(peer, "shared");
+  cluster.scheduler().RunFor(1s);
+  EXPECT_THAT(Publish(peer, "shared", "packed", content), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 1);
 }
 
 // Any unproven record counts as a backlog, and the leader always has one.

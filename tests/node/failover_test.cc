@@ -125,6 +125,34 @@ TEST_P(FailoverTest, ReaderWaitsForATakeoverInsteadOfLoadingTheNamespace) {
   EXPECT_EQ(cluster.GetCounters()["node.reads_from_store"], 0);
 }
 
+TEST_P(FailoverTest, WriterUploadsAPackWhileItWaitsForATakeover) {
+  const BackgroundLoad load(peer, "shared");
+  WarmUp();
+  cluster.CrashNode(leader);
+  cluster.scheduler().RunFor(500ms);
+  const std::string content(100'000, 'x');
+  EXPECT_THAT(Publish(other_peer, "shared", "large", content), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed_without_leader"], 1);
+  EXPECT_EQ(cluster.GetCounters()["node.terms_bound"], 2);
+  EXPECT_EQ(peer.Run(peer.Fetch({"shared", "large"}))->at("data.bin"), content);
+}
+
+TEST_P(FailoverTest, DelayedReadsShareTheirRequestsForTheBinding) {
+  WarmUp();
+  cluster.CrashNode(leader);
+  const auto resolve = [](sim::SimNode& node) -> Task<> {
+    EXPECT_TRUE((co_await node.core().Resolve({"shared", "first"})).ok());
+  };
+  for (int count = 0; count < 100; ++count) {
+    peer.tasks().Spawn(resolve(peer));
+    cluster.scheduler().RunFor(5ms);
+  }
+  cluster.scheduler().RunFor(5s);
+  EXPECT_EQ(peer.tasks().size(), 0);
+  EXPECT_THAT(cluster.GetCounters()["node.reads_delayed"],
+              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(100)));
+}
+
 TEST_P(FailoverTest, PeerTakesOverFromALeaderThatCannotReachTheStore) {
   const BackgroundLoad load(peer, "shared");
   WarmUp();
