@@ -64,6 +64,11 @@ Task<> Network::DeliverRequest(Exchange exchange, Cord request) {
                           MakeError(StatusCode::kUnavailable, "connection refused"));
     co_return;
   }
+  if (options_.reset_probability > 0 && random_.GenerateFraction() < options_.reset_probability) {
+    co_await DeliverReply(std::move(exchange),
+                          MakeError(StatusCode::kOverloaded, "the request queue is full"));
+    co_return;
+  }
   SimTransport& transport = *entry->second;
   const uint64_t exchange_id = transport.next_exchange_id_++;
   transport.exchanges_.emplace(exchange_id, std::move(exchange));

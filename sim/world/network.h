@@ -18,6 +18,7 @@ struct NetworkOptions {
   Duration max_latency = 500us;
   double drop_probability = 0;
   // The caller gets an error at once. A request may still be served, at any time up to `max_delay`.
+  // A request is rejected by a full queue with the same probability.
   double reset_probability = 0;
   double delay_probability = 0;
   Duration max_delay = 10s;

@@ -10,10 +10,6 @@ constexpr size_t kMaxConnectionCount = 16'384;
 constexpr size_t kMaxHandlerCount = 65'536;
 // Requests of one fragment are exempt, so that a busy node still answers pings.
 constexpr size_t kMaxRunningRequestBytes = 4 * kMaxPeerMessageBytes;
-// While the owner's thread is this far behind, requests wait in the senders' queues.
-constexpr size_t kMaxPostedBytes = size_t{32} << 20;
-constexpr size_t kPostOverheadBytes = 4096;
-constexpr Duration kPostedBytesPollInterval = 5ms;
 
 }  // namespace
 
@@ -67,6 +63,7 @@ class PeerServer::PendingReply {
 PeerServer::PeerServer(EventLoop& owner_loop, std::string secret)
     : owner_loop_(owner_loop),
       handlers_(owner_loop),
+      consumer_(owner_loop),
       handshake_(io_loop_, std::move(secret)),
       connections_(io_loop_) {}
 
@@ -118,22 +115,38 @@ Task<Status> PeerServer::ReadRequests(Stream& stream, std::shared_ptr<Connection
     if (request.type != PeerMessageType::kRequest) {
       co_return MakeError(StatusCode::kUnavailable, "peer message is not a request");
     }
-    posted_bytes_ += request.payload.size() + kPostOverheadBytes;
-    owner_loop_.Post([this, lifetime = std::weak_ptr(lifetime_),
-                      weak_connection = std::weak_ptr(connection),
-                      request = std::move(request)]() mutable {
-      if (!lifetime.expired()) {
-        StartHandler(std::move(weak_connection), std::move(request));
-      }
-    });
-    while (posted_bytes_ > kMaxPostedBytes) {
-      co_await Sleep(io_loop_, kPostedBytesPollInterval);
+    const size_t request_bytes = request.payload.size();
+    const TimePoint now = io_loop_.GetTime();
+    if (requests_.IsFull(request_bytes, now)) {
+      connection->SendReply({PeerMessageType::kOverloaded, request.call_id, {}});
+      continue;
+    }
+    auto start = [this, weak_connection = std::weak_ptr(connection),
+                  request = std::move(request)]() mutable {
+      StartHandler(std::move(weak_connection), std::move(request));
+    };
+    if (requests_.Push(request_bytes, now, std::move(start))) {
+      owner_loop_.Post([this, lifetime = std::weak_ptr(lifetime_)] {
+        if (!lifetime.expired()) {
+          consumer_.Spawn(StartQueuedHandlers());
+        }
+      });
+    }
+  }
+}
+
+Task<> PeerServer::StartQueuedHandlers() {
+  for (auto batch = requests_.TakeBatch(); !batch.empty(); batch = requests_.TakeBatch()) {
+    for (PeerRequestQueue::Handler& start : batch) {
+      start();
+    }
+    if (batch.size() >= PeerRequestQueue::kBatchRequestCount) {
+      co_await Sleep(owner_loop_, Duration::zero());  // Lets these handlers and all I/O run.
     }
   }
 }
 
 void PeerServer::StartHandler(std::weak_ptr<Connection> connection, PeerMessage request) {
-  posted_bytes_ -= request.payload.size() + kPostOverheadBytes;
   auto reply = std::make_unique<PendingReply>(*this, std::move(connection), request);
   const bool is_large = request.payload.size() > kPeerFragmentBytes;
   if (handlers_.size() >= kMaxHandlerCount ||

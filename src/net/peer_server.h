@@ -1,13 +1,13 @@
 // Internal to the net layer: the side of the peer transport that serves calls.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <string>
 
 #include "net/listener.h"
 #include "net/peer_channel.h"
 #include "net/peer_handshake.h"
+#include "net/peer_request_queue.h"
 #include "runtime/peer_transport.h"
 #include "runtime/task_scope.h"
 
@@ -45,6 +45,7 @@ class PeerServer {
   Task<Status> ReadRequests(Stream& stream, std::shared_ptr<Connection> connection);
 
   // On the owner's thread.
+  Task<> StartQueuedHandlers();
   void StartHandler(std::weak_ptr<Connection> connection, PeerMessage request);
   Task<> RunHandler(Cord request, std::unique_ptr<PendingReply> reply);
 
@@ -55,7 +56,8 @@ class PeerServer {
   size_t running_request_bytes_ = 0;
   // Apart from the connections, because a handler outlives a closed connection.
   TaskScope handlers_;
-  std::atomic<size_t> posted_bytes_ = 0;
+  PeerRequestQueue requests_;
+  TaskScope consumer_;
 
   EventLoop io_loop_;
   PeerHandshake handshake_;

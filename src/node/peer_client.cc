@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/queries.h"
 #include "format/envelope.h"
 #include "runtime/combinators.h"
 
@@ -110,6 +111,12 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
 
 Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {
   Result<Cord> bytes = co_await transport_->Call(peer->address, std::move(request), deadline);
+  if (bytes.code() == StatusCode::kOverloaded) {
+    // The route is right, but the transport's rejection does not show that the node itself runs.
+    context_.runtime.Count<"node.calls_rejected">();
+    StartPing(peer);
+    co_return MakeErrorReply(bytes.status());
+  }
   if (!bytes.ok()) {
     // Whatever the cause, another leader or a later try may serve the request.
     co_return Status(StatusCode::kUnavailable, bytes.status().message());
@@ -149,7 +156,8 @@ Future<bool> PeerClient::StartPing(const PeerPointer& peer) {
 Task<bool> PeerClient::SendPing(PeerPointer peer) {
   const TimePoint start_time = context_.runtime.GetTime();
   const Duration max_wait = kMaxPingTimeoutFactor * context_.tuning.ping_timeout;
-  const bool is_answered = (co_await Send(peer, EncodePeerRequest({}), start_time + max_wait)).ok();
+  const Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
+  const bool is_answered = reply.ok() && reply->code() == pb::Reply::OK;
   const TimePoint now = context_.runtime.GetTime();
   if (is_answered && now - start_time > context_.tuning.ping_timeout / 2) {
     context_.runtime.Count<"node.slow_pings">();
