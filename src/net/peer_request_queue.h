@@ -24,7 +24,7 @@ class PeerRequestQueue {
   static constexpr size_t kBatchRequestCount = 32;
   // A longer queue adds no throughput, and its callers would time out and send their requests
   // again.
-  static constexpr Duration kMaxDelay = 1s;
+  static constexpr Duration kMaxDelay = 2s;
   static constexpr size_t kMaxBytes = size_t{256} << 20;
 
   // Returns true if a request of this size should be rejected instead of pushed.
