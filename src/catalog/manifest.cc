@@ -143,13 +143,13 @@ Result<pb::Content> DeriveContent(const pb::Content& source, const pb::Content& 
   return BuildContent(std::move(files), spans);
 }
 
-Result<pb::Content> ConcatenateContents(const std::vector<const pb::Content*>& sources) {
+Result<pb::Content> ConcatenateContents(const std::vector<pb::Content>& sources) {
   pb::FileList files;
   std::map<std::string, pb::File*> files_by_path;
   std::vector<pb::Span> spans;
   size_t extent_count = 0;
-  for (const pb::Content* source : sources) {
-    DEED_ASSIGN_OR_RETURN(pb::FileList source_files, DecodeFiles(*source));
+  for (const pb::Content& source : sources) {
+    DEED_ASSIGN_OR_RETURN(pb::FileList source_files, DecodeFiles(source));
     for (pb::File& file : *source_files.mutable_files()) {
       pb::File*& joined = files_by_path[file.path()];
       if (joined == nullptr) {
@@ -167,7 +167,7 @@ Result<pb::Content> ConcatenateContents(const std::vector<const pb::Content*>& s
                        "the part exceeds the limit of {} small files and chunks",
                        kMaxExtentsPerPart);
     }
-    spans.insert(spans.end(), source->spans().begin(), source->spans().end());
+    spans.insert(spans.end(), source.spans().begin(), source.spans().end());
   }
   return BuildContent(std::move(files), spans);
 }

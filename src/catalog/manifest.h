@@ -26,6 +26,6 @@ Result<pb::Content> DeriveContent(const pb::Content& source, const pb::Content& 
                                   const std::vector<std::string>& removed_paths);
 
 // Returns the union of the files of `sources`, in which files with equal paths are joined in order.
-Result<pb::Content> ConcatenateContents(const std::vector<const pb::Content*>& sources);
+Result<pb::Content> ConcatenateContents(const std::vector<pb::Content>& sources);
 
 }  // namespace deed

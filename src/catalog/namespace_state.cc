@@ -10,43 +10,26 @@
 #include "deed/limits.h"
 
 namespace deed {
-namespace {
-
-size_t EstimatePartBytes(const pb::Part& part) {
-  return 100 + part.name().size() + part.owner().size() + part.content().files().size() +
-         50 * part.content().spans().size();
-}
-
-}  // namespace
 
 Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
                              std::vector<std::string>* unbound_names) {
   for (const pb::Part& part : change.removed()) {
-    const auto entry = parts_.find(part.name());
-    if (entry != parts_.end() && entry->second->version().index() == part.version().index()) {
-      ErasePart(entry);
-    } else if (entry == parts_.end() && unbound_names != nullptr) {
-      unbound_names->push_back(part.name());
-    } else {
-      return MakeError(StatusCode::kCorrupt,
-                       "corrupt record: it removes version {} of part {}, which is not bound",
-                       FormatVersion(part.version()), QuoteText(part.name()));
-    }
-    if (!change.is_relocation()) {
-      RecordRemoval(part, change.time_ms(), slot);
-    }
+    DEED_RETURN_IF_ERROR(RemovePart(part.name(), part.version(), change, slot, unbound_names));
   }
   for (const pb::Part& part : change.added()) {
-    DEED_RETURN_IF_ERROR(InsertPart(std::make_shared<pb::Part>(part)));
+    DEED_RETURN_IF_ERROR(InsertPart(SerializePart(part)));
   }
-  last_index_ = std::max(last_index_, change.last_index());
-  if (change.has_receipt()) {
-    DEED_RETURN_IF_ERROR(receipts_.Insert(change.receipt(), slot));
+  return ApplyHeader(change, slot);
+}
+
+Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
+  for (const PartPointer& part : change.removed) {
+    DEED_RETURN_IF_ERROR(RemovePart(part->name(), part->version(), change.header, slot, nullptr));
   }
-  if (change.has_horizon()) {
-    SetHorizon(change.horizon());
+  for (const PartPointer& part : change.added) {
+    DEED_RETURN_IF_ERROR(InsertPart(part));
   }
-  return {};
+  return ApplyHeader(change.header, slot);
 }
 
 Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
@@ -59,8 +42,8 @@ Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
       ErasePart(entry);
     }
   }
-  for (pb::Part& part : *piece.mutable_parts()) {
-    DEED_RETURN_IF_ERROR(InsertPart(std::make_shared<pb::Part>(std::move(part))));
+  for (const pb::Part& part : piece.parts()) {
+    DEED_RETURN_IF_ERROR(InsertPart(SerializePart(part)));
   }
   for (pb::ReceiptRun& run : *piece.mutable_receipt_runs()) {
     DEED_RETURN_IF_ERROR(receipts_.InsertRun(std::move(run)));
@@ -117,12 +100,12 @@ void NamespaceState::DropRemovalsBefore(uint64_t min_time_ms) {
 
 Status NamespaceState::InsertPart(PartPointer part) {
   // Sums of these sizes must not overflow.
-  if (std::ranges::any_of(part->content().spans(),
-                          [](const pb::Span& span) { return span.size() > kMaxPartBytes; })) {
+  if (std::ranges::any_of(part->GetSpans(),
+                          [](const SpanFields& span) { return span.size > kMaxPartBytes; })) {
     return MakeError(StatusCode::kCorrupt, "corrupt record: a span of part {} exceeds {} bytes",
                      QuoteText(part->name()), kMaxPartBytes);
   }
-  part_bytes_ += EstimatePartBytes(*part);
+  part_bytes_ += part->bytes().size();
   const std::string_view name = part->name();
   if (!parts_.try_emplace(name, std::move(part)).second) {
     return MakeError(StatusCode::kCorrupt, "corrupt record: it binds part {}, which is bound",
@@ -132,7 +115,7 @@ Status NamespaceState::InsertPart(PartPointer part) {
 }
 
 void NamespaceState::ErasePart(PartMap::iterator entry) {
-  part_bytes_ -= EstimatePartBytes(*entry->second);
+  part_bytes_ -= entry->second->bytes().size();
   parts_.erase(entry);
 }
 
@@ -141,14 +124,44 @@ void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
   receipts_.DropBefore(horizon_.horizon_ms());
 }
 
-void NamespaceState::RecordRemoval(const pb::Part& part, uint64_t time_ms, const pb::Slot& slot) {
+Status NamespaceState::RemovePart(std::string_view name, const pb::Version& version,
+                                  const pb::Change& header, const pb::Slot& slot,
+                                  std::vector<std::string>* unbound_names) {
+  const auto entry = parts_.find(name);
+  if (entry != parts_.end() && entry->second->version().index() == version.index()) {
+    ErasePart(entry);
+  } else if (entry == parts_.end() && unbound_names != nullptr) {
+    unbound_names->emplace_back(name);
+  } else {
+    return MakeError(StatusCode::kCorrupt,
+                     "corrupt record: it removes version {} of part {}, which is not bound",
+                     FormatVersion(version), QuoteText(name));
+  }
+  if (!header.is_relocation()) {
+    RecordRemoval(version.index(), header.time_ms(), slot);
+  }
+  return {};
+}
+
+Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slot) {
+  last_index_ = std::max(last_index_, header.last_index());
+  if (header.has_receipt()) {
+    DEED_RETURN_IF_ERROR(receipts_.Insert(header.receipt(), slot));
+  }
+  if (header.has_horizon()) {
+    SetHorizon(header.horizon());
+  }
+  return {};
+}
+
+void NamespaceState::RecordRemoval(uint64_t index, uint64_t time_ms, const pb::Slot& slot) {
   if (replaced_versions_.empty() || replaced_versions_.back().log_id() != slot.log_id() ||
       replaced_versions_.back().sequence() != slot.sequence()) {
     replaced_versions_.emplace_back().set_log_id(slot.log_id());
     replaced_versions_.back().set_sequence(slot.sequence());
   }
   replaced_versions_.back().set_time_ms(time_ms);
-  replaced_versions_.back().add_indexes(part.version().index());
+  replaced_versions_.back().add_indexes(index);
 }
 
 }  // namespace deed

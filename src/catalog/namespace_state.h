@@ -13,11 +13,10 @@
 #include "base/bytes.h"
 #include "catalog/receipt_table.h"
 #include "deed/status.h"
+#include "format/change.h"
 #include "format/records.pb.h"
 
 namespace deed {
-
-using PartPointer = std::shared_ptr<const pb::Part>;
 
 // A copy of a NamespaceState that shares its immutable parts, for encoding on any thread, or a net
 // change to one. The fields are those of pb::SnapshotPiece.
@@ -42,6 +41,7 @@ class NamespaceState {
   // If `unbound_names` is not null, it receives the removed names that are not bound.
   Status Apply(const pb::Change& change, const pb::Slot& slot,
                std::vector<std::string>* unbound_names = nullptr);
+  Status Apply(const Change& change, const pb::Slot& slot);
 
   // Applies a piece of an encoded snapshot or net change. Pieces are loaded in order.
   Status LoadPiece(pb::SnapshotPiece piece);
@@ -72,7 +72,10 @@ class NamespaceState {
   Status InsertPart(PartPointer part);
   void ErasePart(PartMap::iterator entry);
   void SetHorizon(const pb::Horizon& horizon);
-  void RecordRemoval(const pb::Part& part, uint64_t time_ms, const pb::Slot& slot);
+  Status RemovePart(std::string_view name, const pb::Version& version, const pb::Change& header,
+                    const pb::Slot& slot, std::vector<std::string>* unbound_names);
+  Status ApplyHeader(const pb::Change& header, const pb::Slot& slot);
+  void RecordRemoval(uint64_t index, uint64_t time_ms, const pb::Slot& slot);
 
   PartMap parts_;
   size_t part_bytes_ = 0;

@@ -1,20 +1,20 @@
 #include "catalog/planner.h"
 
 #include <algorithm>
-#include <memory>
 #include <optional>
 #include <ranges>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/draft.h"
 #include "catalog/manifest.h"
 #include "catalog/version.h"
+#include "format/wire.h"
 
 namespace deed {
 namespace {
 
-constexpr size_t kMaxManifestBytesPerChange = size_t{2} << 20;
 constexpr size_t kMaxCopiedManifestBytes = size_t{128} << 20;
 
 struct Refusal {
@@ -23,44 +23,13 @@ struct Refusal {
 };
 
 using MaybeRefusal = std::optional<Refusal>;
-using AttributeList = google::protobuf::RepeatedPtrField<pb::Attribute>;
 
-// A namespace with the mutations so far laid over it.
-struct Draft {
-  PartPointer FindPart(const std::string& name) const {
-    const auto edit = edits.find(name);
-    return edit == edits.end() ? state->FindPart(name) : edit->second;
+std::string EncodeAttributes(const pb::Mutation& mutation) {
+  std::string bytes;
+  for (const pb::Attribute& attribute : mutation.attributes()) {
+    AppendField(pb::Part::kAttributesFieldNumber, attribute, bytes);
   }
-
-  std::vector<PartPointer> GetParts(const std::string& prefix = "") const {
-    std::vector<PartPointer> parts;
-    for (auto entry = state->parts().lower_bound(prefix);
-         entry != state->parts().end() && entry->first.starts_with(prefix); ++entry) {
-      if (!edits.contains(entry->first)) {
-        parts.push_back(entry->second);
-      }
-    }
-    for (auto edit = edits.lower_bound(prefix);
-         edit != edits.end() && edit->first.starts_with(prefix); ++edit) {
-      if (edit->second != nullptr) {
-        parts.push_back(edit->second);
-      }
-    }
-    return parts;
-  }
-
-  uint64_t term = 0;
-  const NamespaceState* state = nullptr;
-  uint64_t last_index = 0;
-  std::map<std::string, std::shared_ptr<pb::Part>, std::less<>> edits;  // Null for a removal.
-};
-
-size_t GetManifestBytes(const pb::Part& part) {
-  size_t size = part.content().files().size();
-  for (const pb::Attribute& attribute : part.attributes()) {
-    size += attribute.key().size() + attribute.value().size();
-  }
-  return size;
+  return bytes;
 }
 
 std::string DescribePart(const std::string& namespace_name, const std::string& name) {
@@ -86,11 +55,11 @@ class Planner {
   Planner(const pb::Operation& operation, const PlannerInput& input)
       : operation_(operation), input_(input) {
     for (const auto& [name, entry] : input.namespaces) {
-      drafts_[name] = {entry.term, entry.state.get(), entry.state->last_index(), {}};
+      drafts_.try_emplace(name, name, entry.term, *entry.state);
     }
   }
 
-  std::vector<pb::Change> Plan() {
+  std::vector<Change> Plan() {
     receipt_.set_operation_id(operation_.operation_id());
     receipt_.set_mutation_digest(operation_.mutation_digest());
     receipt_.set_content_digest(operation_.content_digest());
@@ -101,13 +70,13 @@ class Planner {
     } else {
       // The home is the least mutated namespace, so in reverse order its changes come last.
       for (auto& [name, draft] : std::views::reverse(drafts_)) {
-        AddChanges(name, draft);
+        draft.MoveChangesTo(changes_, input_.time_ms, input_.max_parts_per_change);
       }
     }
-    if (changes_.empty() || changes_.back().namespace_name() != input_.home) {
-      StartChange(input_.home);
+    if (changes_.empty() || changes_.back().header.namespace_name() != input_.home) {
+      changes_.push_back(drafts_.at(input_.home).CreateChange(input_.time_ms));
     }
-    *changes_.back().mutable_receipt() = std::move(receipt_);
+    *changes_.back().header.mutable_receipt() = std::move(receipt_);
     return std::move(changes_);
   }
 
@@ -158,7 +127,8 @@ class Planner {
       refusal = CheckTargetAbsent(mutation);
     }
     if (!refusal) {
-      BindTarget(mutation, mutation.content(), mutation.attributes());
+      BindTarget(mutation, GetContentFields(mutation.content(), span_buffer_),
+                 EncodeAttributes(mutation));
     }
     return refusal;
   }
@@ -181,40 +151,41 @@ class Planner {
       refusal = CopyToTarget(mutation, *source);
     }
     if (!refusal && (type == pb::Mutation::RENAME || type == pb::Mutation::REMOVE)) {
-      drafts_.at(mutation.source_namespace()).edits[mutation.source_name()] = nullptr;
+      drafts_.at(mutation.source_namespace()).Remove(mutation.source_name());
     }
     return refusal;
   }
 
-  MaybeRefusal CopyToTarget(const pb::Mutation& mutation, const pb::Part& source) {
+  MaybeRefusal CopyToTarget(const pb::Mutation& mutation, const SerializedPart& source) {
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
       return refusal;
     }
     if (MaybeRefusal refusal = CountCopiedBytes(source)) {
       return refusal;
     }
-    const AttributeList& attributes =
-        mutation.replaces_attributes() ? mutation.attributes() : source.attributes();
+    const PartFields fields = source.GetFields();
+    const std::string attributes = mutation.replaces_attributes() ? EncodeAttributes(mutation)
+                                                                  : std::string(fields.attributes);
     if (!mutation.has_upload() && mutation.remove_paths().empty()) {
-      BindTarget(mutation, source.content(), attributes);
+      BindTarget(mutation, fields.content, attributes);
       return std::nullopt;
     }
     const Result<pb::Content> derived =
-        DeriveContent(source.content(), mutation.content(),
+        DeriveContent(source.DecodeContent(), mutation.content(),
                       {mutation.remove_paths().begin(), mutation.remove_paths().end()});
     if (!derived.ok()) {
       return Refusal{derived.code() == StatusCode::kNotFound ? pb::Receipt::NOT_FOUND
                                                              : pb::Receipt::INVALID_MANIFEST,
                      derived.status().message()};
     }
-    BindTarget(mutation, *derived, attributes);
+    BindTarget(mutation, GetContentFields(*derived, span_buffer_), attributes);
     return std::nullopt;
   }
 
   MaybeRefusal ApplyConcatenate(const pb::Mutation& mutation) {
     Draft& draft = drafts_.at(mutation.source_namespace());
     std::vector<PartPointer> parts;
-    std::vector<const pb::Content*> contents;
+    std::vector<pb::Content> contents;
     for (const pb::Mutation::Source& source : mutation.sources()) {
       const PartPointer& part = parts.emplace_back(draft.FindPart(source.name()));
       if (MaybeRefusal refusal =
@@ -224,8 +195,8 @@ class Planner {
       if (MaybeRefusal refusal = CountCopiedBytes(*part)) {
         return refusal;
       }
-      contents.push_back(&part->content());
-      draft.edits[source.name()] = nullptr;
+      contents.push_back(part->DecodeContent());
+      draft.Remove(source.name());
     }
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
       return refusal;
@@ -234,14 +205,15 @@ class Planner {
     if (!joined.ok()) {
       return Refusal{pb::Receipt::INVALID_MANIFEST, joined.status().message()};
     }
-    BindTarget(mutation, *joined, parts.front()->attributes());
+    BindTarget(mutation, GetContentFields(*joined, span_buffer_),
+               parts.front()->GetFields().attributes);
     return std::nullopt;
   }
 
   MaybeRefusal ApplyDrop(const pb::Mutation& mutation) {
     Draft& draft = drafts_.at(mutation.source_namespace());
     for (const PartPointer& part : draft.GetParts(mutation.source_name())) {
-      draft.edits[part->name()] = nullptr;
+      draft.Remove(part->name());
     }
     return std::nullopt;
   }
@@ -257,14 +229,15 @@ class Planner {
     for (const PartPointer& part : copied == input_.copied_parts.end()
                                        ? drafts_.at(mutation.source_namespace()).GetParts()
                                        : copied->second) {
-      Bind(target, part->name(), part->content(), part->attributes());
+      Bind(target, part->GetFields());
     }
     return std::nullopt;
   }
 
   // The size of the request does not bound these: one large part can be copied many times.
-  MaybeRefusal CountCopiedBytes(const pb::Part& source) {
-    copied_bytes_ += source.content().ByteSizeLong();
+  MaybeRefusal CountCopiedBytes(const SerializedPart& source) {
+    const ContentFields content = source.GetFields().content;
+    copied_bytes_ += content.files.size() + content.spans.size();
     if (copied_bytes_ <= kMaxCopiedManifestBytes) {
       return std::nullopt;
     }
@@ -273,7 +246,7 @@ class Planner {
         fmt::format("the copied manifests exceed the limit of {} bytes", kMaxCopiedManifestBytes)};
   }
 
-  MaybeRefusal CheckTargetAbsent(const pb::Mutation& mutation) const {
+  MaybeRefusal CheckTargetAbsent(const pb::Mutation& mutation) {
     if (mutation.overwrite() ||
         drafts_.at(mutation.target_namespace()).FindPart(mutation.target_name()) == nullptr) {
       return std::nullopt;
@@ -283,89 +256,35 @@ class Planner {
         DescribePart(mutation.target_namespace(), mutation.target_name()) + " already exists"};
   }
 
-  void BindTarget(const pb::Mutation& mutation, const pb::Content& content,
-                  const AttributeList& attributes) {
+  void BindTarget(const pb::Mutation& mutation, const ContentFields& content,
+                  std::string_view attributes) {
     pb::Receipt::BoundName& bound = *receipt_.add_bound_names();
     if (mutation.target_namespace() != input_.home) {
       bound.set_namespace_name(mutation.target_namespace());
     }
     bound.set_name(mutation.target_name());
     *bound.mutable_version() =
-        Bind(drafts_.at(mutation.target_namespace()), mutation.target_name(), content, attributes);
+        Bind(drafts_.at(mutation.target_namespace()),
+             {.name = mutation.target_name(), .content = content, .attributes = attributes});
   }
 
-  const pb::Version& Bind(Draft& draft, const std::string& name, const pb::Content& content,
-                          const AttributeList& attributes) {
-    auto part = std::make_shared<pb::Part>();
-    part->set_name(name);
-    part->mutable_version()->set_term(draft.term);
-    part->mutable_version()->set_index(++draft.last_index);
-    part->set_owner(operation_.owner());
-    part->set_operation_id(operation_.operation_id());
-    part->set_commit_time_ms(input_.time_ms);
-    *part->mutable_content() = content;
-    *part->mutable_attributes() = attributes;
-    draft.edits[name] = part;
-    return part->version();
-  }
-
-  void StartChange(const std::string& namespace_name) {
-    pb::Change& change = changes_.emplace_back();
-    change.set_namespace_name(namespace_name);
-    change.set_term(drafts_.at(namespace_name).term);
-    change.set_time_ms(input_.time_ms);
-  }
-
-  void AddChanges(const std::string& namespace_name, Draft& draft) {
-    int part_count = input_.max_parts_per_change;
-    size_t manifest_bytes = 0;
-    for (auto& [name, added] : draft.edits) {
-      if (part_count >= input_.max_parts_per_change ||
-          manifest_bytes >= kMaxManifestBytesPerChange) {
-        StartChange(namespace_name);
-        changes_.back().set_last_index(draft.last_index);
-        part_count = 0;
-        manifest_bytes = 0;
-      }
-      ++part_count;
-      // S23: the removed references come from the leader's own state.
-      if (const PartPointer removed = draft.state->FindPart(name)) {
-        manifest_bytes += GetManifestBytes(*removed);
-        *changes_.back().add_removed() = *removed;
-      }
-      if (added != nullptr) {
-        manifest_bytes += GetManifestBytes(*added);
-        *changes_.back().add_added() = std::move(*added);
-      }
-    }
+  pb::Version Bind(Draft& draft, PartFields fields) const {
+    fields.owner = operation_.owner();
+    fields.operation_id = operation_.operation_id();
+    fields.commit_time_ms = input_.time_ms;
+    return draft.Bind(fields);
   }
 
   const pb::Operation& operation_;
   const PlannerInput& input_;
-  std::map<std::string, Draft> drafts_;
+  std::map<std::string_view, Draft> drafts_;
   pb::Receipt receipt_;
-  std::vector<pb::Change> changes_;
+  std::vector<Change> changes_;
+  std::string span_buffer_;
   size_t copied_bytes_ = 0;
 };
 
 }  // namespace
-
-bool IsCopy(const pb::Mutation& mutation) {
-  return mutation.type() == pb::Mutation::CLONE || mutation.type() == pb::Mutation::SNAPSHOT;
-}
-
-std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation) {
-  std::set<std::string> names;
-  for (const pb::Mutation& mutation : operation.mutations()) {
-    if (!mutation.source_namespace().empty() && !IsCopy(mutation)) {
-      names.insert(mutation.source_namespace());
-    }
-    if (!mutation.target_namespace().empty()) {
-      names.insert(mutation.target_namespace());
-    }
-  }
-  return names;
-}
 
 size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& input) {
   size_t count = operation.mutations_size();
@@ -380,7 +299,7 @@ size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& in
   return count;
 }
 
-std::vector<pb::Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input) {
+std::vector<Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input) {
   return Planner(operation, input).Plan();
 }
 

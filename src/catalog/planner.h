@@ -3,20 +3,16 @@
 
 #include <cstdint>
 #include <map>
-#include <set>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "catalog/mutated_namespaces.h"
 #include "catalog/namespace_state.h"
+#include "format/change.h"
 #include "format/peer.pb.h"
 
 namespace deed {
-
-// Returns true if `mutation` reads its source namespace without changing it.
-bool IsCopy(const pb::Mutation& mutation);
-
-// Returns the namespaces that `operation` changes. The first is its home.
-std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation);
 
 struct PlannerInput {
   struct Namespace {
@@ -38,6 +34,6 @@ size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& in
 
 // Returns the changes of the record that executes `operation`. The last one holds the receipt, and
 // is the only one if the operation is refused.
-std::vector<pb::Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input);
+std::vector<Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input);
 
 }  // namespace deed

@@ -18,7 +18,7 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
   const PartPointer part = state.FindPart(resolve.name());
   if (part != nullptr &&
       (!resolve.has_version() || resolve.version() == FormatVersion(part->version()))) {
-    *reply.add_parts() = *part;
+    *reply.add_parts() = part->Decode();
     return reply;
   }
   const std::optional<uint64_t> index = ParseVersionIndex(resolve.version());
@@ -34,14 +34,15 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
                                   QuoteText(resolve.version()), QuoteText(resolve.name())));
 }
 
-void CopyWithoutLocations(const pb::Part& part, pb::Part& copy) {
-  copy.set_name(part.name());
-  *copy.mutable_version() = part.version();
-  copy.set_owner(part.owner());
-  copy.set_operation_id(part.operation_id());
-  copy.set_commit_time_ms(part.commit_time_ms());
-  copy.mutable_content()->set_manifest_id(part.content().manifest_id());
-  copy.mutable_content()->set_size(part.content().size());
+void CopyWithoutLocations(const PartFields& part, pb::Part& copy) {
+  copy.set_name(std::string(part.name));
+  copy.mutable_version()->set_term(part.term);
+  copy.mutable_version()->set_index(part.index);
+  copy.set_owner(std::string(part.owner));
+  copy.set_operation_id(std::string(part.operation_id));
+  copy.set_commit_time_ms(part.commit_time_ms);
+  copy.mutable_content()->set_manifest_id(std::string(part.content.manifest_id));
+  copy.mutable_content()->set_size(part.content.size);
 }
 
 // Returns an empty string if `name`, which starts with the prefix, is listed as a part.
@@ -64,7 +65,7 @@ pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list)
     }
     const std::string common_prefix = GetCommonPrefix(entry->first, list);
     if (common_prefix.empty()) {
-      CopyWithoutLocations(*entry->second, *reply.add_parts());
+      CopyWithoutLocations(entry->second->GetFields(), *reply.add_parts());
       ++entry;
       continue;
     }
@@ -80,12 +81,12 @@ pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list)
 // Without a receipt there are no digests, so only this detects an id that is reused for another
 // name or content. An operation without mutations is a wait or an abort, which asks about the id
 // alone.
-bool CanBind(const pb::Operation& operation, const pb::Part& part) {
+bool CanBind(const pb::Operation& operation, const PartFields& part) {
   const auto can_bind = [&](const pb::Mutation& mutation) {
     const bool has_other_content = mutation.type() == pb::Mutation::PUT && mutation.has_content() &&
-                                   mutation.content().manifest_id() != part.content().manifest_id();
+                                   mutation.content().manifest_id() != part.content.manifest_id;
     return mutation.type() == pb::Mutation::SNAPSHOT ||
-           (mutation.target_name() == part.name() && !has_other_content);
+           (mutation.target_name() == part.name && !has_other_content);
   };
   return operation.mutations().empty() || std::ranges::any_of(operation.mutations(), can_bind);
 }
@@ -139,9 +140,10 @@ pb::Reply FindOutcome(const NamespaceState& state, const pb::Operation& operatio
   }
   // The receipt may have been dropped. A part that the operation bound still proves its commit.
   for (const auto& [name, part] : state.parts()) {
-    if (part->operation_id() == operation_id && CanBind(operation, *part)) {
+    const PartFields fields = part->GetFields();
+    if (fields.operation_id == operation_id && CanBind(operation, fields)) {
       pb::Receipt::BoundName& bound = *reply.mutable_receipt()->add_bound_names();
-      bound.set_name(part->name());
+      bound.set_name(std::string(name));
       *bound.mutable_version() = part->version();
     }
   }

@@ -11,19 +11,21 @@ namespace {
 using Piece = pb::SnapshotPiece;
 
 // Concatenated protobuf messages parse as their union, so each entry is appended as one field.
-void AppendEntry(int field_number, const std::string& bytes, std::string& piece) {
-  piece += EncodeFieldHeader(field_number, bytes.size());
+void AppendEntry(int field_number, std::string_view bytes, std::string& piece) {
+  AppendFieldHeader(field_number, bytes.size(), piece);
   piece += bytes;
+}
+
+void AppendEntry(int field_number, const PartPointer& part, std::string& piece) {
+  AppendEntry(field_number, part->bytes(), piece);
 }
 
 void AppendEntry(int field_number, const pb::ReplacedVersions& versions, std::string& piece) {
   AppendField(field_number, versions, piece);
 }
 
-template <typename Message>
-void AppendEntry(int field_number, const std::shared_ptr<const Message>& message,
-                 std::string& piece) {
-  AppendField(field_number, *message, piece);
+void AppendEntry(int field_number, const ReceiptTable::RunPointer& run, std::string& piece) {
+  AppendField(field_number, *run, piece);
 }
 
 }  // namespace

@@ -114,15 +114,17 @@ class DataVerifier {
   Task<Status> VerifyPart(NamespaceLoader& loader, const std::string& namespace_name,
                           PartPointer part) {
     while (part != nullptr) {
-      const FsckProblem location{.namespace_name = namespace_name, .part_name = part->name()};
+      const FsckProblem location{.namespace_name = namespace_name,
+                                 .part_name = std::string(part->name())};
+      const pb::Content content = part->DecodeContent();
       DEED_CO_ASSIGN_OR_RETURN(const std::set<std::string> missing_ids,
-                               co_await VerifyContent(part->content(), location));
+                               co_await VerifyContent(content, location));
       if (missing_ids.empty()) {
         break;
       }
       // A deleted key is never referenced again (S18), so a later reference proves a loss.
-      DEED_CO_ASSIGN_OR_RETURN(part, co_await ResolveAgain(loader, part->name()));
-      if (part != nullptr && ReportMissingObjects(*part, missing_ids, location)) {
+      DEED_CO_ASSIGN_OR_RETURN(part, co_await ResolveAgain(loader, location.part_name));
+      if (part != nullptr && ReportMissingObjects(part->Decode(), missing_ids, location)) {
         break;
       }
       context_.pool.runtime.Count<"fsck.collected_parts">();
@@ -239,7 +241,7 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
     NamespaceLoader loader(context_.pool, context_.tails, namespace_names[index]);
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
     for (const auto& [name, part] : loader.state().parts()) {
-      ReportPart(namespace_names[index], *part);
+      ReportPart(namespace_names[index], part->Decode());
     }
     co_return Status();
   };

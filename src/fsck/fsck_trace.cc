@@ -170,8 +170,8 @@ class Tracer {
       logs_.insert({term.log_id()});
     }
     for (const auto& [part_name, part] : loader.state().parts()) {
-      counts_.AddReachablePart(*part);
-      summary_.logical_bytes += part->content().size();
+      counts_.AddReachablePart(part->Decode());
+      summary_.logical_bytes += part->GetFields().content.size;
     }
     summary_.part_count += loader.state().parts().size();
     summary_.namespace_names.push_back(name);

@@ -18,7 +18,7 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
 
 uint64_t LogWriter::Append(Record record, ChangeVisitor visit) {
   BeginRecord(std::move(record.payload));
-  for (pb::Change& change : record.changes) {
+  for (Change& change : record.changes) {
     AppendChange(std::move(change), visit);
   }
   return EndRecord();
@@ -33,14 +33,9 @@ void LogWriter::BeginRecord(Cord payload) {
   open_batch_.payload.Append(std::move(payload));
 }
 
-void LogWriter::AppendChange(pb::Change change, ChangeVisitor visit) {
-  for (pb::Part& part : *change.mutable_added()) {
-    for (pb::Span& span : *part.mutable_content()->mutable_spans()) {
-      if (span.object_id().empty()) {
-        span.set_object_id(open_record_->payload_object.encoded());
-        span.set_offset(span.offset() + open_record_->payload_offset);
-      }
-    }
+void LogWriter::AppendChange(Change change, ChangeVisitor visit) {
+  for (PartPointer& part : change.added) {
+    part = LocateSpans(std::move(part), open_record_->payload_object, open_record_->payload_offset);
   }
   if (std::exchange(open_record_->has_change, true) &&
       open_batch_.metadata.size() >= options_.max_segment_metadata_bytes) {

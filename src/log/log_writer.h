@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "attempt/pool_access.h"
+#include "format/change.h"
 #include "log/log_options.h"
 #include "log/segment.h"
 #include "runtime/condition.h"
@@ -19,7 +20,7 @@ namespace deed {
 
 // Changes that take effect together.
 struct Record {
-  std::vector<pb::Change> changes;
+  std::vector<Change> changes;
   // The bytes of the added spans that have no object id yet.
   Cord payload = {};
 };
@@ -29,7 +30,7 @@ struct Record {
 // A position counts slots: the records below position p are those in slots 0 to p - 1.
 class LogWriter {
  public:
-  using ChangeVisitor = absl::FunctionRef<void(const pb::Change&, const pb::Slot&)>;
+  using ChangeVisitor = absl::FunctionRef<void(const Change&, const pb::Slot&)>;
 
   LogWriter(PoolAccess& pool, LogId log, const LogOptions& options);
 
@@ -40,7 +41,7 @@ class LogWriter {
   // The steps of Append, between which the caller may suspend. Until EndRecord, no other record is
   // appended and no segments are taken.
   void BeginRecord(Cord payload);
-  void AppendChange(pb::Change change, ChangeVisitor visit);
+  void AppendChange(Change change, ChangeVisitor visit);
   uint64_t EndRecord();
 
   // Adds a hold or its release to the open batch, but does not cause a flush.

@@ -12,7 +12,7 @@ namespace {
 
 Record PlanRecord(const PeerRequest& request, const PlannerInput& input) {
   Record record{PlanOperation(request.message.execute(), input)};
-  if (record.changes.back().receipt().refusal() == pb::Receipt::NONE) {
+  if (record.changes.back().header.receipt().refusal() == pb::Receipt::NONE) {
     record.payload = request.payload;
   }
   return record;

@@ -30,10 +30,10 @@ uint64_t GetLastEditPosition(const LedNamespace& led, const pb::Request& request
 
 }  // namespace
 
-pb::Change CreateChange(const LedNamespace& led) {
-  pb::Change change;
-  change.set_namespace_name(led.name);
-  change.set_term(led.term);
+Change CreateChange(const LedNamespace& led) {
+  Change change;
+  change.header.set_namespace_name(led.name);
+  change.header.set_term(led.term);
   return change;
 }
 
@@ -84,7 +84,7 @@ Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
   Record record = co_await RunOnWorker(context_.runtime, std::move(plan));
   if (!writer_.is_ended()) {
     writer_.BeginRecord(std::move(record.payload));
-    for (pb::Change& change : record.changes) {
+    for (Change& change : record.changes) {
       writer_.AppendChange(std::move(change), std::bind_front(&Leader::ApplyChange, this));
       co_await Sleep(context_.runtime, Duration::zero());
     }
@@ -99,10 +99,10 @@ Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
   }
 }
 
-void Leader::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
-  LedNamespace& led = *namespaces_.at(change.namespace_name());
-  DEED_CHECK(led.term == change.term());
-  led.recent_removals.Add(change, led.state);
+void Leader::ApplyChange(const Change& change, const pb::Slot& slot) {
+  LedNamespace& led = *namespaces_.at(change.header.namespace_name());
+  DEED_CHECK(led.term == change.header.term());
+  led.recent_removals.Add(change);
   DEED_CHECK(led.state.Apply(change, slot).ok());
   led.appended_position = slot.sequence() + 1;
   if (change_observer_) {
@@ -112,9 +112,9 @@ void Leader::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
          led.unproven_edits.front().position <= writer_.proven_position()) {
     led.unproven_edits.pop_front();
   }
-  for (const auto* parts : {&change.removed(), &change.added()}) {
-    for (const pb::Part& part : *parts) {
-      led.unproven_edits.push_back({HashName(part.name()), led.appended_position});
+  for (const auto* parts : {&change.removed, &change.added}) {
+    for (const PartPointer& part : *parts) {
+      led.unproven_edits.push_back({HashName(part->name()), led.appended_position});
     }
   }
 }
@@ -137,7 +137,7 @@ Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& reques
               : nullptr) {
     context_.runtime.Count<"node.recent_removals_read">();
     reply.clear_removal_slot();
-    *reply.add_parts() = *part;
+    *reply.add_parts() = part->Decode();
   }
   const uint64_t position = GetLastEditPosition(*led, request);
   Status status = co_await head_.ProveOpen(deadline);
@@ -244,8 +244,8 @@ void Leader::ReleaseIfUnlocked(LedNamespace& led) {
   }
   if (IsServing()) {
     context_.runtime.Count<"node.releases">();
-    pb::Change release = CreateChange(led);
-    release.set_is_release(true);
+    Change release = CreateChange(led);
+    release.header.set_is_release(true);
     Append({.changes = {std::move(release)}});
     // S10: the leader stops serving when it appends the release.
     led.is_released = true;

@@ -45,7 +45,7 @@ struct LedNamespace {
 using LedNamespacePointer = std::shared_ptr<LedNamespace>;
 
 // Returns a change of `led`'s term that has no effect yet.
-pb::Change CreateChange(const LedNamespace& led);
+Change CreateChange(const LedNamespace& led);
 
 // One open log and the namespaces that it leads. Once the log has ended it leads none.
 class Leader {
@@ -69,7 +69,7 @@ class Leader {
   Task<Status> WaitUntilIdle(TimePoint deadline);
 
   // `observer` is called after each change is applied to its namespace. It may be null.
-  using ChangeObserver = std::function<void(const LedNamespace&, const pb::Change&)>;
+  using ChangeObserver = std::function<void(const LedNamespace&, const Change&)>;
   void SetChangeObserver(ChangeObserver observer) { change_observer_ = std::move(observer); }
 
   // Answers a query after the proofs that S15 requires.
@@ -113,7 +113,7 @@ class Leader {
 
  private:
   Task<> RunLargeAppend(std::move_only_function<Record()> plan);
-  void ApplyChange(const pb::Change& change, const pb::Slot& slot);
+  void ApplyChange(const Change& change, const pb::Slot& slot);
   void HandleHeadRequest(const pb::NamespaceTerm& request);
   Task<> ReleaseIfStillClaimed(LedNamespacePointer led);
   void ReleaseIfUnlocked(LedNamespace& led);

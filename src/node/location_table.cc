@@ -25,7 +25,7 @@ Task<> LocationTable::SynchronizeNamespaces() {
   for (auto entry = namespaces_.begin(); entry != namespaces_.end();) {
     const LedNamespace& led = *entry->second;
     if (led.is_released) {
-      co_await VisitParts(led, [&](const PartPointer& part) { RemovePart(led, *part); });
+      co_await VisitParts(led, [&](const PartPointer& part) { RemovePart(led, part); });
       entry = namespaces_.erase(entry);
     } else {
       ++entry;
@@ -48,32 +48,32 @@ void LocationTable::FindReferences(std::string_view object_id,
   }
 }
 
-void LocationTable::ApplyChange(const LedNamespace& led, const pb::Change& change) {
+void LocationTable::ApplyChange(const LedNamespace& led, const Change& change) {
   const auto entry = namespaces_.find(led.name);
   if (entry == namespaces_.end() || entry->second.get() != &led) {
     return;
   }
-  for (const pb::Part& part : change.removed()) {
+  for (const PartPointer& part : change.removed) {
     RemovePart(led, part);
   }
-  for (const pb::Part& part : change.added()) {
-    AddPart(led, led.state.FindPart(part.name()));
+  for (const PartPointer& part : change.added) {
+    AddPart(led, part);
   }
 }
 
 void LocationTable::AddPart(const LedNamespace& led, const PartPointer& part) {
-  for (const pb::Span& span : part->content().spans()) {
-    if (!HasKind(span.object_id(), ObjectId::Kind::kBlob)) {
-      references_.try_emplace(Key(span.object_id(), led.name, part->version().index()), part);
-      on_change_(span.object_id());
+  for (const SpanFields& span : part->GetSpans()) {
+    if (!HasKind(span.object_id, ObjectId::Kind::kBlob)) {
+      references_.try_emplace(Key(span.object_id, led.name, part->version().index()), part);
+      on_change_(span.object_id);
     }
   }
 }
 
-void LocationTable::RemovePart(const LedNamespace& led, const pb::Part& part) {
-  for (const pb::Span& span : part.content().spans()) {
-    if (references_.erase(Key(span.object_id(), led.name, part.version().index())) > 0) {
-      on_change_(span.object_id());
+void LocationTable::RemovePart(const LedNamespace& led, const PartPointer& part) {
+  for (const SpanFields& span : part->GetSpans()) {
+    if (references_.erase(Key(span.object_id, led.name, part->version().index())) > 0) {
+      on_change_(span.object_id);
     }
   }
 }

@@ -18,7 +18,7 @@ namespace deed {
 class LocationTable {
  public:
   // Receives the encoded id of an object whose references changed.
-  using ChangeHandler = std::function<void(const std::string&)>;
+  using ChangeHandler = std::function<void(std::string_view)>;
 
   // Observes `leader`, which must outlive the table.
   LocationTable(Runtime& runtime, Leader& leader, ChangeHandler on_change);
@@ -38,9 +38,9 @@ class LocationTable {
   // a member of `namespaces_`.
   using Key = std::tuple<std::string_view, std::string_view, uint64_t>;
 
-  void ApplyChange(const LedNamespace& led, const pb::Change& change);
+  void ApplyChange(const LedNamespace& led, const Change& change);
   void AddPart(const LedNamespace& led, const PartPointer& part);
-  void RemovePart(const LedNamespace& led, const pb::Part& part);
+  void RemovePart(const LedNamespace& led, const PartPointer& part);
   Task<> VisitParts(const LedNamespace& led, std::function<void(const PartPointer&)> visit);
 
   Runtime& runtime_;

@@ -28,7 +28,7 @@ PartPointer FindRemovedPart(const pb::Segment& segment, const pb::Request& reque
     for (const pb::Part& part : change.removed()) {
       if (part.name() == request.resolve().name() &&
           FormatVersion(part.version()) == request.resolve().version()) {
-        return std::make_shared<pb::Part>(part);
+        return SerializePart(part);
       }
     }
   }
@@ -72,7 +72,7 @@ Task<Result<PartPointer>> NamespaceReader::Resolve(std::string namespace_name, s
   }
   DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await Query(request, deadline));
   if (!reply.parts().empty()) {
-    co_return PartPointer(std::make_shared<pb::Part>(std::move(*reply.mutable_parts(0))));
+    co_return SerializePart(reply.parts(0));
   }
   if (!reply.has_removal_slot()) {
     co_return PartPointer();

@@ -158,7 +158,7 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request) {
                         request.version ? " with version " + QuoteText(*request.version) : "",
                         QuoteText(request.namespace_name));
   }
-  co_return DecodePart(request.namespace_name, *part);
+  co_return DecodePart(request.namespace_name, part->Decode());
 }
 
 Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptions options,

@@ -162,8 +162,8 @@ void OwnLog::AdvanceHorizons() {
     led->state.DropRemovalsBefore(context_.GetMinRemovalTimeMs());
     if (auto horizon =
             AdvanceHorizon(led->state, now_ms, context_.settings.receipt_retention_ms())) {
-      pb::Change change = CreateChange(*led);
-      *change.mutable_horizon() = std::move(*horizon);
+      Change change = CreateChange(*led);
+      *change.header.mutable_horizon() = std::move(*horizon);
       leader_->Append({.changes = {std::move(change)}});
     }
   }

@@ -17,18 +17,18 @@ inline size_t HashName(std::string_view name) { return std::hash<std::string_vie
 // manifest here, instead of downloading the metadata of a whole segment.
 class RecentRemovals {
  public:
-  // Call it before `change` is applied to `state`.
-  void Add(const pb::Change& change, const NamespaceState& state) {
-    while (!entries_.empty() && (entries_.size() > kMaxEntryCount ||
-                                 entries_.front().time_ms + kLifetimeMs < change.time_ms())) {
+  void Add(const Change& change) {
+    while (!entries_.empty() &&
+           (entries_.size() > kMaxEntryCount ||
+            entries_.front().time_ms + kLifetimeMs < change.header.time_ms())) {
       entries_.pop_front();
     }
-    if (change.is_relocation() || change.removed_size() > kMaxPartsPerChange) {
+    if (change.header.is_relocation() || change.removed.size() > kMaxPartsPerChange) {
       return;
     }
-    for (const pb::Part& part : change.removed()) {
-      if (part.content().files().size() <= kMaxManifestBytes) {
-        entries_.push_back({HashName(part.name()), change.time_ms(), state.FindPart(part.name())});
+    for (const PartPointer& part : change.removed) {
+      if (part->bytes().size() <= kMaxSerializedPartBytes) {
+        entries_.push_back({HashName(part->name()), change.header.time_ms(), part});
       }
     }
   }
@@ -48,8 +48,8 @@ class RecentRemovals {
  private:
   static constexpr uint64_t kLifetimeMs = 4000;
   static constexpr size_t kMaxEntryCount = 32'768;
-  static constexpr int kMaxPartsPerChange = 64;
-  static constexpr size_t kMaxManifestBytes = 4096;
+  static constexpr size_t kMaxPartsPerChange = 64;
+  static constexpr size_t kMaxSerializedPartBytes = 4096;
 
   struct Entry {
     size_t name_hash = 0;

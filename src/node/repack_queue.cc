@@ -14,7 +14,8 @@ constexpr int kMaxBackoffFactor = 64;
 RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, const RepackTuning& tuning)
     : runtime_(runtime), settle_delay_(settle_delay), tuning_(tuning) {}
 
-void RepackQueue::MarkChanged(const std::string& object_id) {
+void RepackQueue::MarkChanged(std::string_view changed_id) {
+  const std::string object_id(changed_id);
   Entry& entry = entries_[object_id];
   entry.change_time = runtime_.GetTime();
   RemoveCandidate(object_id, entry);

@@ -31,7 +31,7 @@ class RepackQueue {
   // An object is reviewed once its references have not changed for `settle_delay`.
   RepackQueue(Runtime& runtime, Duration settle_delay, const RepackTuning& tuning);
 
-  void MarkChanged(const std::string& object_id);
+  void MarkChanged(std::string_view object_id);
 
   // Both Take methods schedule another review of the objects that they return, with exponential
   // backoff, so a caller that fails need not report it.

@@ -205,7 +205,7 @@ class LogRepacker {
   std::optional<uint64_t> AppendRelocation(std::span<const PartReference>& references,
                                            const MoveMap& moves) {
     Record record;
-    absl::flat_hash_set<const pb::Part*> visited_parts;
+    absl::flat_hash_set<const SerializedPart*> visited_parts;
     size_t manifest_bytes = 0;
     for (; !references.empty() && manifest_bytes < tuning_.record_manifest_bytes;
          references = references.subspan(1)) {
@@ -216,20 +216,21 @@ class LogRepacker {
           !visited_parts.insert(part.get()).second) {
         continue;
       }
-      std::optional<pb::Content> content = RelocateContent(part->content(), moves);
+      pb::Part added = part->Decode();
+      std::optional<pb::Content> content = RelocateContent(added.content(), moves);
       if (!content) {
         continue;
       }
-      if (record.changes.empty() || record.changes.back().namespace_name() != namespace_name) {
-        pb::Change& change = record.changes.emplace_back(CreateChange(*led));
+      if (record.changes.empty() ||
+          record.changes.back().header.namespace_name() != namespace_name) {
+        pb::Change& change = record.changes.emplace_back(CreateChange(*led)).header;
         change.set_time_ms(runtime_.GetWallTimeMs());
         change.set_is_relocation(true);
       }
       manifest_bytes += content->files().size();
-      *record.changes.back().add_removed() = *part;
-      pb::Part& added = *record.changes.back().add_added();
-      added = *part;
       *added.mutable_content() = *std::move(content);
+      record.changes.back().removed.push_back(part);
+      record.changes.back().added.push_back(SerializePart(added));
       runtime_.Count<"repack.relocated_parts">();
     }
     if (record.changes.empty()) {

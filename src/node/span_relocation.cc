@@ -12,7 +12,8 @@ namespace {
 SpanKey GetSpanKey(const pb::Span& span) { return {span.object_id(), span.offset(), span.size()}; }
 
 void AddUsage(const PartReference& reference, UsageMap& usages) {
-  const pb::Content& content = reference.part->content();
+  const pb::Part part = reference.part->Decode();
+  const pb::Content& content = part.content();
   // By span index; null for the spans of other objects.
   std::vector<std::pair<ObjectUsage*, SpanUsage*>> span_usages(content.spans_size());
   for (int index = 0; index < content.spans_size(); ++index) {
@@ -22,8 +23,7 @@ void AddUsage(const PartReference& reference, UsageMap& usages) {
       ++usage.reference_count;
       usage.referenced_bytes += static_cast<int64_t>(span.size());
       usage.object_size = span.object_size();
-      usage.oldest_commit_time_ms =
-          std::min(usage.oldest_commit_time_ms, reference.part->commit_time_ms());
+      usage.oldest_commit_time_ms = std::min(usage.oldest_commit_time_ms, part.commit_time_ms());
       span_usages[index] = {&usage, &usage.spans[GetSpanKey(span)]};
       span_usages[index].second->namespace_name = reference.namespace_name;
     }
@@ -82,7 +82,7 @@ UsageMap MeasureUsage(const std::vector<std::string>& object_ids,
   for (const std::string& object_id : object_ids) {
     usages.try_emplace(object_id);
   }
-  absl::flat_hash_set<const pb::Part*> measured_parts;
+  absl::flat_hash_set<const SerializedPart*> measured_parts;
   for (const PartReference& reference : references) {
     if (measured_parts.insert(reference.part.get()).second) {
       AddUsage(reference, usages);

@@ -81,7 +81,7 @@ TEST(NamespaceStateTest, SnapshotKeepsSmallAndLargeManifestsAcrossPieces) {
   EXPECT_GT(EncodePieces(state.TakeSnapshot()).size(), 1);
   const NamespaceState loaded = Reload(state);
   for (const pb::Part& part : change.added()) {
-    EXPECT_EQ(loaded.FindPart(part.name())->SerializeAsString(), part.SerializeAsString());
+    EXPECT_EQ(loaded.FindPart(part.name())->bytes(), part.SerializeAsString());
   }
 }
 

@@ -113,8 +113,14 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
     }
     pb::Slot slot;
     slot.set_sequence(sequence);
-    for (const pb::Change& change : PlanOperation(operation, input)) {
-      ASSERT_TRUE(states_[change.namespace_name()]->Apply(change, slot).ok());
+    std::string logged_bytes;
+    for (const Change& change : PlanOperation(operation, input)) {
+      ASSERT_TRUE(states_[change.header.namespace_name()]->Apply(change, slot).ok());
+      AppendField(pb::Segment::kChangesFieldNumber, change, logged_bytes);
+    }
+    pb::Segment segment;
+    ASSERT_TRUE(segment.ParseFromString(logged_bytes));
+    for (const pb::Change& change : segment.changes()) {
       references_.AddChange(change);
     }
     outcomes_.push_back({input.home, operation.operation_id(), model_.Execute(operation)});
@@ -133,8 +139,9 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
     for (const auto& [namespace_name, state] : states_) {
       std::map<std::string, ModelPart> parts;
       for (const auto& [name, part] : state->parts()) {
-        parts[part->name()] = {part->version().index(), part->owner(),
-                               DecodeModelFiles(part->content())};
+        const pb::Part decoded = part->Decode();
+        parts[decoded.name()] = {decoded.version().index(), decoded.owner(),
+                                 DecodeModelFiles(decoded.content())};
       }
       ASSERT_TRUE(parts == model_.namespaces[namespace_name].parts) << namespace_name;
     }
@@ -145,10 +152,11 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
     std::map<std::string, std::pair<int64_t, int64_t>> expected;
     for (const auto& [namespace_name, state] : states_) {
       for (const auto& [name, part] : state->parts()) {
-        const Result<pb::FileList> files = DecodeFiles(part->content());
+        const pb::Content content = part->DecodeContent();
+        const Result<pb::FileList> files = DecodeFiles(content);
         for (const pb::File& file : files->files()) {
           for (const pb::Extent& extent : file.extents()) {
-            const pb::Span& span = part->content().spans(static_cast<int>(extent.span_index()));
+            const pb::Span& span = content.spans(static_cast<int>(extent.span_index()));
             ASSERT_EQ(span.object_id(), extent.hash());
             expected[extent.hash()].first += 1;
             expected[extent.hash()].second += static_cast<int64_t>(span.size());

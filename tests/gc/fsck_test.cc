@@ -245,10 +245,12 @@ TEST_F(FsckTest, FindsAFlippedBitOnlyByVerifyingData) {
 
 TEST_F(FsckTest, FindsAWrongManifestId) {
   const LeaderPointer leader = node_->core().components().own_log.GetLeader();
-  pb::Change change = CreateChange(*leader->Find("table"));
-  change.set_is_relocation(true);
-  *change.add_removed() = *change.add_added() = *leader->Find("table")->state.FindPart("inline");
-  change.mutable_added(0)->mutable_content()->mutable_manifest_id()->front() ^= 1;
+  Change change = CreateChange(*leader->Find("table"));
+  change.header.set_is_relocation(true);
+  change.removed = {leader->Find("table")->state.FindPart("inline")};
+  pb::Part damaged = change.removed.front()->Decode();
+  damaged.mutable_content()->mutable_manifest_id()->front() ^= 1;
+  change.added = {SerializePart(damaged)};
   const uint64_t position = leader->Append({.changes = {change}});
   ASSERT_TRUE(node_->Run(leader->writer().WaitUntilProven(position, GetDeadline())).ok());
   EXPECT_THAT(DescribeProblems(Check({.verify_data = true})),

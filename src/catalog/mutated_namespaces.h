@@ -1,0 +1,16 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "format/peer.pb.h"
+
+namespace deed {
+
+// Returns true if `mutation` reads its source namespace without changing it.
+bool IsCopy(const pb::Mutation& mutation);
+
+// Returns the namespaces that `operation` changes. The first is its home.
+std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation);
+
+}  // namespace deed

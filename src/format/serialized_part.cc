@@ -1,0 +1,167 @@
+#include "format/serialized_part.h"
+
+#include <algorithm>
+#include <new>
+
+#include "base/errors.h"
+#include "format/wire.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kTypicalFieldBytes = 256;
+constexpr size_t kTypicalSpanBytes = 48;
+
+SpanFields ReadSpan(std::string_view bytes) {
+  FieldReader reader(bytes);
+  return {.object_id = reader.ReadBytes(pb::Span::kObjectIdFieldNumber),
+          .offset = reader.ReadInteger(pb::Span::kOffsetFieldNumber),
+          .size = reader.ReadInteger(pb::Span::kSizeFieldNumber),
+          .object_size = reader.ReadInteger(pb::Span::kObjectSizeFieldNumber)};
+}
+
+void AppendSpan(const SpanFields& span, std::string& output) {
+  const size_t start = BeginField(pb::Content::kSpansFieldNumber, output);
+  AppendBytes(pb::Span::kObjectIdFieldNumber, span.object_id, output);
+  AppendInteger(pb::Span::kOffsetFieldNumber, span.offset, output);
+  AppendInteger(pb::Span::kSizeFieldNumber, span.size, output);
+  AppendInteger(pb::Span::kObjectSizeFieldNumber, span.object_size, output);
+  EndField(start, output);
+}
+
+ContentFields ReadContent(std::string_view bytes) {
+  FieldReader reader(bytes);
+  return {.manifest_id = reader.ReadBytes(pb::Content::kManifestIdFieldNumber),
+          .size = reader.ReadInteger(pb::Content::kSizeFieldNumber),
+          .files = reader.ReadBytes(pb::Content::kFilesFieldNumber),
+          .spans = reader.ReadRepeated(pb::Content::kSpansFieldNumber)};
+}
+
+// Reads the name and the version.
+PartFields ReadIdentity(FieldReader& reader) {
+  const std::string_view name = reader.ReadBytes(pb::Part::kNameFieldNumber);
+  FieldReader version(reader.ReadBytes(pb::Part::kVersionFieldNumber));
+  return {.name = name,
+          .term = version.ReadInteger(pb::Version::kTermFieldNumber),
+          .index = version.ReadInteger(pb::Version::kIndexFieldNumber)};
+}
+
+// Returns the bytes that precede those of the files.
+std::string EncodeHead(const PartFields& fields) {
+  std::string head;
+  head.reserve(kTypicalFieldBytes);
+  AppendBytes(pb::Part::kNameFieldNumber, fields.name, head);
+  const size_t version_start = BeginField(pb::Part::kVersionFieldNumber, head);
+  AppendInteger(pb::Version::kTermFieldNumber, fields.term, head);
+  AppendInteger(pb::Version::kIndexFieldNumber, fields.index, head);
+  EndField(version_start, head);
+  AppendBytes(pb::Part::kOwnerFieldNumber, fields.owner, head);
+  AppendBytes(pb::Part::kOperationIdFieldNumber, fields.operation_id, head);
+  AppendInteger(pb::Part::kCommitTimeMsFieldNumber, fields.commit_time_ms, head);
+
+  const ContentFields& content = fields.content;
+  const size_t content_start = head.size();
+  AppendBytes(pb::Content::kManifestIdFieldNumber, content.manifest_id, head);
+  AppendInteger(pb::Content::kSizeFieldNumber, content.size, head);
+  if (!content.files.empty()) {
+    AppendFieldHeader(pb::Content::kFilesFieldNumber, content.files.size(), head);
+  }
+  const size_t content_size =
+      head.size() - content_start + content.files.size() + content.spans.size();
+  head.insert(content_start, EncodeFieldHeader(pb::Part::kContentFieldNumber, content_size));
+  return head;
+}
+
+}  // namespace
+
+SerializedPart* SerializedPart::Allocate(size_t size) {
+  return new (::operator new(sizeof(SerializedPart) + size)) SerializedPart(size);
+}
+
+std::string_view SerializedPart::name() const {
+  return FieldReader(bytes()).ReadBytes(pb::Part::kNameFieldNumber);
+}
+
+pb::Version SerializedPart::version() const {
+  FieldReader reader(bytes());
+  const PartFields fields = ReadIdentity(reader);
+  pb::Version version;
+  version.set_term(fields.term);
+  version.set_index(fields.index);
+  return version;
+}
+
+PartFields SerializedPart::GetFields() const {
+  FieldReader reader(bytes());
+  PartFields fields = ReadIdentity(reader);
+  fields.owner = reader.ReadBytes(pb::Part::kOwnerFieldNumber);
+  fields.operation_id = reader.ReadBytes(pb::Part::kOperationIdFieldNumber);
+  fields.commit_time_ms = reader.ReadInteger(pb::Part::kCommitTimeMsFieldNumber);
+  fields.content = ReadContent(reader.ReadBytes(pb::Part::kContentFieldNumber));
+  fields.attributes = reader.ReadRepeated(pb::Part::kAttributesFieldNumber);
+  return fields;
+}
+
+absl::InlinedVector<SpanFields, 2> SerializedPart::GetSpans() const {
+  absl::InlinedVector<SpanFields, 2> spans;
+  for (FieldReader reader(GetFields().content.spans); !reader.IsAtEnd();) {
+    spans.push_back(ReadSpan(reader.ReadBytes(pb::Content::kSpansFieldNumber)));
+  }
+  return spans;
+}
+
+pb::Part SerializedPart::Decode() const {
+  pb::Part part;
+  DEED_CHECK(part.ParseFromArray(bytes().data(), static_cast<int>(size_)));
+  return part;
+}
+
+pb::Content SerializedPart::DecodeContent() const { return std::move(*Decode().mutable_content()); }
+
+PartPointer SerializePart(const pb::Part& part) {
+  SerializedPart* serialized = SerializedPart::Allocate(part.ByteSizeLong());
+  part.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(serialized->data()));
+  return serialized;
+}
+
+PartPointer SerializePart(const PartFields& fields) {
+  const std::string head = EncodeHead(fields);
+  const ContentFields& content = fields.content;
+  SerializedPart* serialized = SerializedPart::Allocate(
+      head.size() + content.files.size() + content.spans.size() + fields.attributes.size());
+  char* end = serialized->data();
+  for (const std::string_view piece :
+       {std::string_view(head), content.files, content.spans, fields.attributes}) {
+    end = std::copy(piece.begin(), piece.end(), end);
+  }
+  return serialized;
+}
+
+ContentFields GetContentFields(const pb::Content& content, std::string& span_buffer) {
+  span_buffer.clear();
+  for (const pb::Span& span : content.spans()) {
+    AppendField(pb::Content::kSpansFieldNumber, span, span_buffer);
+  }
+  return {content.manifest_id(), content.size(), content.files(), span_buffer};
+}
+
+PartPointer LocateSpans(PartPointer part, const ObjectId& object, uint64_t offset) {
+  auto spans = part->GetSpans();
+  if (std::ranges::none_of(spans, &std::string_view::empty, &SpanFields::object_id)) {
+    return part;
+  }
+  std::string span_buffer;
+  span_buffer.reserve(spans.size() * kTypicalSpanBytes);
+  for (SpanFields& span : spans) {
+    if (span.object_id.empty()) {
+      span.object_id = object.encoded();
+      span.offset += offset;
+    }
+    AppendSpan(span, span_buffer);
+  }
+  PartFields fields = part->GetFields();
+  fields.content.spans = span_buffer;
+  return SerializePart(fields);
+}
+
+}  // namespace deed

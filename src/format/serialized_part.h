@@ -1,0 +1,88 @@
+// Parts that stay serialized in memory. A parsed pb::Part is 16 allocations, and a leader would
+// miss the CPU's cache on each of them. See journal/node-cost.md.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "format/ids.h"
+#include "format/records.pb.h"
+
+namespace deed {
+
+// Views of the fields of a pb::Span, a pb::Content and a pb::Part.
+struct SpanFields {
+  std::string_view object_id;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t object_size = 0;
+};
+
+struct ContentFields {
+  std::string_view manifest_id;
+  uint64_t size = 0;
+  std::string_view files;
+  std::string_view spans;  // Serialized with their tags.
+};
+
+struct PartFields {
+  std::string_view name;
+  uint64_t term = 0;
+  uint64_t index = 0;
+  std::string_view owner;
+  std::string_view operation_id;
+  uint64_t commit_time_ms = 0;
+  ContentFields content;
+  std::string_view attributes;  // Serialized with their tags.
+};
+
+class SerializedPart;
+
+// May be shared between threads.
+using PartPointer = boost::intrusive_ptr<const SerializedPart>;
+
+// An immutable, serialized pb::Part in one allocation. Its fields are in the order of their
+// numbers. The views that it returns live as long as it does.
+class SerializedPart : public boost::intrusive_ref_counter<SerializedPart> {
+ public:
+  friend PartPointer SerializePart(const pb::Part& part);
+  friend PartPointer SerializePart(const PartFields& fields);
+
+  // Unsized, because the allocation is larger than the class.
+  static void operator delete(void* memory) { ::operator delete(memory); }
+
+  std::string_view bytes() const { return {reinterpret_cast<const char*>(this + 1), size_}; }
+
+  // These allocate nothing, except for a long list of spans.
+  std::string_view name() const;
+  pb::Version version() const;
+  PartFields GetFields() const;
+  absl::InlinedVector<SpanFields, 2> GetSpans() const;
+
+  pb::Part Decode() const;
+  pb::Content DecodeContent() const;
+
+ private:
+  explicit SerializedPart(size_t size) : size_(size) {}
+
+  static SerializedPart* Allocate(size_t size);
+  char* data() { return reinterpret_cast<char*>(this + 1); }
+
+  uint32_t size_;
+};
+
+PartPointer SerializePart(const pb::Part& part);
+PartPointer SerializePart(const PartFields& fields);
+
+// Returns views of `content`, and of `span_buffer`, into which it serializes the spans.
+ContentFields GetContentFields(const pb::Content& content, std::string& span_buffer);
+
+// Returns `part`, with each span that has no object id moved to `offset` in `object`.
+PartPointer LocateSpans(PartPointer part, const ObjectId& object, uint64_t offset);
+
+}  // namespace deed
