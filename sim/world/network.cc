@@ -33,7 +33,8 @@ Task<bool> Network::Transmit(const Exchange& exchange, const std::string& from,
                      GenerateDuration(random_, options_.max_latency - options_.min_latency));
   const LinkState link = GetLink(from, to);
   if (link == LinkState::kRefusing) {
-    exchange.reply.Set(MakeError(StatusCode::kUnavailable, "no route from {} to {}", from, to));
+    exchange.reply.Set(
+        MakeError(StatusCode::kNotFound, "the link from {} to {} refuses", from, to));
   }
   if (link != LinkState::kConnected || random_.GenerateFraction() < options_.drop_probability) {
     co_return false;
@@ -61,7 +62,7 @@ Task<> Network::DeliverRequest(Exchange exchange, Cord request) {
   const auto entry = transports_.find(exchange.callee);
   if (entry == transports_.end()) {
     co_await DeliverReply(std::move(exchange),
-                          MakeError(StatusCode::kUnavailable, "connection refused"));
+                          MakeError(StatusCode::kNotFound, "connection refused"));
     co_return;
   }
   if (options_.reset_probability > 0 && random_.GenerateFraction() < options_.reset_probability) {

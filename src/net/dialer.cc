@@ -67,6 +67,8 @@ Task<Result<std::unique_ptr<Stream>>> Dialer::ConnectTo(Tcp::endpoint endpoint) 
     ResetConnection(socket);
     result.Get() = boost::asio::error::connection_refused;
   }
+  ++try_count_;
+  refusal_count_ += result.Get() == boost::asio::error::connection_refused ? 1 : 0;
   if (result.Get()) {
     co_return MakeError(StatusCode::kUnavailable, "connect: {}", result.Get().message());
   }

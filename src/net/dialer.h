@@ -18,6 +18,9 @@ class Dialer {
   // Tries each address once. Concurrent calls share one DNS lookup.
   Task<Result<std::unique_ptr<Stream>>> Connect();
 
+  // Returns true if an address refused a connection, and no try had another result.
+  bool WasAlwaysRefused() const { return try_count_ > 0 && refusal_count_ == try_count_; }
+
  private:
   using Lookup = Future<Result<std::vector<Tcp::endpoint>>>;
 
@@ -29,6 +32,8 @@ class Dialer {
   std::optional<Lookup> lookup_;
   TimePoint lookup_time_;
   size_t next_endpoint_index_ = 0;
+  uint64_t try_count_ = 0;
+  uint64_t refusal_count_ = 0;
 };
 
 }  // namespace deed

@@ -133,7 +133,11 @@ class TlsPeerTransport final : public PeerTransport {
   Task<Status> ExchangeMessages(const std::string& address, OutgoingCalls& calls) {
     DEED_CO_ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(address));
     Dialer dialer(loop_, std::move(host_port));
-    DEED_CO_ASSIGN_OR_RETURN(const auto stream, co_await dialer.Connect());
+    Result<std::unique_ptr<Stream>> connection = co_await dialer.Connect();
+    if (dialer.WasAlwaysRefused()) {
+      co_return Status(StatusCode::kNotFound, connection.status().message());
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const auto stream, std::move(connection));
     DEED_CO_RETURN_IF_ERROR(co_await handshake_.Run(*stream, TlsRole::kClient));
     loop_.Count<"net.peer_connection_opened">();
     co_return co_await Race(loop_, calls.writer.Run(*stream), ReadReplies(*stream, calls));

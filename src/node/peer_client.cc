@@ -82,6 +82,8 @@ Task<bool> PeerClient::IsReachable(std::string address) {
 
 bool PeerClient::IsStalled(const std::string& address) { return GetPeer(address)->is_stalled; }
 
+bool PeerClient::IsRefusing(const std::string& address) { return GetPeer(address)->is_refusing; }
+
 bool PeerClient::IsSlow(const std::string& address) {
   return context_.runtime.GetTime() < GetPeer(address)->slow_until;
 }
@@ -111,6 +113,7 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
 
 Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {
   Result<Cord> bytes = co_await transport_->Call(peer->address, std::move(request), deadline);
+  peer->is_refusing = bytes.code() == StatusCode::kNotFound;
   if (bytes.code() == StatusCode::kOverloaded) {
     // The route is right, but the transport's rejection does not show that the node itself runs.
     context_.runtime.Count<"node.calls_rejected">();

@@ -37,6 +37,10 @@ class PeerClient {
   // Returns true if the peer is reachable and reported that it cannot reach the store.
   bool IsStalled(const std::string& address);
 
+  // Returns true if the latest call was refused a connection, which suggests that no node runs
+  // there.
+  bool IsRefusing(const std::string& address);
+
   // Returns true if the peer was recently slow to answer a ping, which suggests overload.
   bool IsSlow(const std::string& address);
 
@@ -57,6 +61,7 @@ class PeerClient {
     // Of the calls in flight that have a payload, oldest first.
     std::list<TimePoint> payload_send_times;
     bool is_stalled = false;
+    bool is_refusing = false;
     std::optional<Future<bool>> ping;
   };
   using PeerPointer = std::shared_ptr<Peer>;

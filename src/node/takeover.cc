@@ -251,6 +251,11 @@ Task<Status> Takeover::AskForRelease(LeaderHealth health, TimePoint deadline) {
     // The reply proves nothing. The loader looks for the release in the log.
     std::ignore = co_await peers_.Call(binding_->value.peer_address(), request, deadline);
   } else if (health == LeaderHealth::kAbsent && !watch_.request_time) {
+    // A process that has exited answers no request, and its namespaces would contend for its head.
+    if (!watch_.has_log_advanced && peers_.IsRefusing(binding_->value.peer_address())) {
+      context_.runtime.Count<"node.release_requests_skipped">();
+      co_return Status();
+    }
     pb::NamespaceTerm request;
     request.set_namespace_name(name_);
     request.set_term(watch_.term);
@@ -276,18 +281,21 @@ bool Takeover::IsSealDue(LeaderHealth health, TimePoint refresh_start_time) {
     watch_.end_position.reset();
     return false;
   }
-  if (std::exchange(watch_.end_position, view.end_position) != view.end_position) {
+  if (watch_.end_position != view.end_position) {
+    watch_.has_log_advanced = watch_.has_log_advanced || watch_.end_position.has_value();
+    watch_.end_position = view.end_position;
     watch_.progress_time = refresh_start_time;
   }
   if (health == LeaderHealth::kStalled) {
     return refresh_start_time >= watch_.progress_time + tuning.stall_grace;
   }
   return refresh_start_time >= watch_.progress_time + GetSealGrace() ||
-         refresh_start_time >= *watch_.request_time + tuning.max_release_wait;
+         (watch_.request_time &&
+          refresh_start_time >= *watch_.request_time + tuning.max_release_wait);
 }
 
 Duration Takeover::GetSealGrace() const {
-  return context_.tuning.seal_grace +
+  return (watch_.request_time ? context_.tuning.seal_grace : Duration()) +
          kGraceRoundTrips * context_.pool.control_writes.latency.median();
 }
 

@@ -47,6 +47,7 @@ class Takeover {
     std::optional<TimePoint> request_time;
     std::optional<uint64_t> end_position;
     TimePoint progress_time;
+    bool has_log_advanced = false;
   };
 
   // Each returns nullopt if the search continues.

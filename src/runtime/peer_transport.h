@@ -27,7 +27,8 @@ class PeerTransport {
   virtual void SetHandler(Handler handler) = 0;
 
   // Sends `request` at most once. After an error it may or may not have been served. Calls to one
-  // address are concurrent, so a slow handler delays no other call.
+  // address are concurrent, so a slow handler delays no other call. Fails with kNotFound if the
+  // address refuses the connection.
   virtual Task<Result<Cord>> Call(std::string address, Cord request, TimePoint deadline) = 0;
 };
 

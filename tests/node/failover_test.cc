@@ -90,6 +90,15 @@ TEST_P(FailoverTest, BothHalvesOfAPartitionCommitWithoutASeal) {
   EXPECT_EQ(GetSealCount(), 0);
 }
 
+TEST_P(FailoverTest, BusyLeaderBehindARefusingLinkReleasesWithoutASeal) {
+  const BackgroundLoad private_load(leader, "private");
+  WarmUp();
+  cluster.network().SetAllLinks("leader", sim::LinkState::kRefusing);
+  EXPECT_THAT(Publish(peer, "shared", "second"), IsCommitted());
+  EXPECT_GT(cluster.GetCounters()["node.release_requests_skipped"], 0);
+  EXPECT_EQ(GetSealCount(), 0);
+}
+
 TEST_P(FailoverTest, ShortLinkFailureOfOneWriterMovesNoNamespace) {
   const BackgroundLoad load(peer, "shared");
   const BackgroundLoad other_load(other_peer, "shared");
