@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/backoff.h"
-
 namespace deed {
 namespace {
 
@@ -34,14 +32,7 @@ Task<Status> BatchReader::Reserve(uint64_t content_length) {
 
 Task<Status> BatchReader::ReserveBuffer(uint64_t large_percent, uint64_t small_percent) {
   const uint64_t max_percent = batch_bytes_ == kReadBatchBytes ? large_percent : small_percent;
-  const TimePoint deadline = loop_.GetTime() + timeout_;
-  Backoff backoff(loop_, 2ms, 50ms);
-  while (true) {
-    Status status = reservation_.Grow(batch_bytes_, max_percent);
-    if (status.ok() || !co_await backoff.Wait(deadline)) {
-      co_return status;
-    }
-  }
+  return reservation_.WaitAndGrow(loop_, batch_bytes_, max_percent, timeout_);
 }
 
 Task<Result<Cord>> BatchReader::ReadNext(const BatchEncoder& encode) {

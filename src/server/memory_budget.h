@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/errors.h"
+#include "runtime/backoff.h"
 
 namespace deed {
 
@@ -39,6 +40,19 @@ class MemoryReservation {
     }
     bytes_ += bytes;
     return {};
+  }
+
+  // Repeats Grow until it succeeds or `timeout` has passed.
+  Task<Status> WaitAndGrow(Runtime& runtime, uint64_t bytes, uint64_t max_percent,
+                           Duration timeout) {
+    const TimePoint deadline = runtime.GetTime() + timeout;
+    Backoff backoff(runtime, 2ms, 50ms);
+    while (true) {
+      Status status = Grow(bytes, max_percent);
+      if (status.ok() || !co_await backoff.Wait(deadline)) {
+        co_return status;
+      }
+    }
   }
 
   void Shrink(uint64_t bytes) {

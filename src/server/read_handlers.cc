@@ -83,12 +83,40 @@ Result<ByteInterval> ApplyRangeHeader(std::string_view header, uint64_t file_siz
   return ClampByteRange(*range, file_size);
 }
 
+// Waits for the memory of the JSON text of `part.files`, unless that is as small as any other
+// reply.
+Task<Status> ReserveFileList(ApiRequest& request, const Part& part,
+                             MemoryReservation& reservation) {
+  constexpr uint64_t kBytesPerEntry = 32;
+  constexpr uint64_t kMaxUnreservedBytes = uint64_t{64} << 10;
+  constexpr uint64_t kMaxBudgetPercent = 75;  // Admits the largest list: 101 MiB.
+  uint64_t bytes = 0;
+  for (const FileInfo& file : part.files) {
+    bytes += kBytesPerEntry + file.path.size();
+  }
+  if (bytes <= kMaxUnreservedBytes) {
+    co_return Status();
+  }
+  co_return co_await reservation.WaitAndGrow(request.GetLoop(), bytes, kMaxBudgetPercent,
+                                             request.timeout);
+}
+
 }  // namespace
 
 Task<Status> HandleResolve(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
-  co_return co_await request.RespondWithJson(EncodeResult(*part), 200,
-                                             {{"ETag", QuoteEtag(part->info.version)}});
+  DEED_CO_ASSIGN_OR_RETURN(SharedPart part, co_await ResolvePart(request));
+  // The requests that wait for memory share one copy of a version.
+  if (SharedPart cached =
+          request.context.parts.Find({part->namespace_name, part->info.name, part->info.version},
+                                     request.GetLoop().GetTime())) {
+    part = std::move(cached);
+  }
+  MemoryReservation reservation(request.context.response_budget);
+  DEED_CO_RETURN_IF_ERROR(co_await ReserveFileList(request, *part, reservation));
+  // A separate statement, so that the JSON tree is freed before the client receives the text.
+  Task<Status> response =
+      request.RespondWithJson(EncodeResult(*part), 200, {{"ETag", QuoteEtag(part->info.version)}});
+  co_return co_await std::move(response);
 }
 
 Task<Status> HandleReadFile(ApiRequest& request) {

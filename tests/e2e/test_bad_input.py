@@ -1,5 +1,6 @@
 """Bad requests get a clear error and commit nothing."""
 
+import contextlib
 import gzip
 import http.client
 import io
@@ -185,3 +186,18 @@ def test_repeated_work_on_existing_parts_is_bounded(cluster, namespace):
     drop = {"type": "drop", "namespace": namespace}
     assert "limit is 100" in node.commit(*[drop] * 101).expect(413).json["message"]
     node.commit(*[drop] * 100).expect(200)
+
+
+def test_file_lists_that_clients_do_not_read_are_bounded(start_cluster):
+    (node,) = start_cluster(1, "--in-memory").nodes
+    node.publish("table", "large", {f"{i:01000}": b"" for i in range(20_000)}).expect(200)
+    path = format_path("table", "parts", "large")
+    with contextlib.ExitStack() as connections:
+        for _ in range(9):  # Each list has 20 MiB, and three quarters of 256 MiB admit nine.
+            connection = http.client.HTTPConnection(node.url.removeprefix("http://"))
+            connections.callback(connection.close)
+            connection.request("GET", path)
+            response = connections.enter_context(connection.getresponse())
+            assert response.status == 200
+        assert node.resolve("table", "large", timeout_ms=1000).expect(503).json["error"]
+    assert len(node.resolve("table", "large").expect(200).json["files"]) == 20_000
