@@ -124,8 +124,13 @@ CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name,
 
 CLI::Option* AddBytesOption(CLI::App& command, const std::string& name, uint64_t& bytes,
                             const std::string& description) {
+  // CLI11 would wrap a negative number around.
+  const auto reject_negative = [](const std::string& text) {
+    return std::string(text.find('-') != std::string::npos ? "must not be negative" : "");
+  };
   return command.add_option(name, bytes, description)
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->transform(CLI::Validator(reject_negative, ""))  // Runs first.
       ->type_name("BYTES")
       ->capture_default_str();
 }

@@ -73,6 +73,7 @@ def test_config_file_sets_options_and_flags_override_it(start_cluster, tmp_path)
         (b"http-threads = 0", "range"),
         (b'gc-interval = "soon"', "gc-interval"),
         (b'buffer-limit = "1 parsec"', "buffer-limit"),
+        (b"buffer-limit = -1", "negative"),
         (b"pool = s3://b/p", "parsing"),
         (b'region = "again"', "redefine"),
     ],
