@@ -43,7 +43,9 @@ struct Authorization {
 Result<Authorization> ParseHeaderAuthorization(const HttpHeaders& headers) {
   const std::optional<std::string_view> header = FindHeader(headers, "Authorization");
   if (!header) {
-    return MakeS3Error(S3ErrorCode::kAccessDenied, "the request has no Authorization header");
+    return MakeS3Error(
+        S3ErrorCode::kAccessDenied,
+        "the request has no Signature Version 4, in the Authorization header or the query");
   }
   Authorization authorization{.timestamp = FindHeader(headers, "x-amz-date").value_or(""),
                               .payload_hash = FindHeader(headers, "x-amz-content-sha256")};
