@@ -75,6 +75,7 @@ def count_events(events: list[Json]) -> collections.Counter[str]:
 def check_events(events: list[Json]) -> list[str]:
     crashes = (e for e in events if e.get("exit_code", 0) not in EXPECTED_EXIT_CODES)
     violations = [f"node crashed: {event}" for event in crashes]
+    violations += [f"command failed: {event}" for event in events if event["kind"] == "failure"]
     server_ids = next(event["server_ids"] for event in events if event["kind"] == "deployment")
     recorders = {"final", *(name for name in server_ids if name.startswith("embedded"))}
     missing = recorders - {event["source"] for event in events if event["kind"] == "finished"}

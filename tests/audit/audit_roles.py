@@ -97,7 +97,9 @@ def run_client(deployment: Deployment, index: int) -> None:
 def run_final_reads(deployment: Deployment) -> None:
     """Collects garbage, then reads every name. Run it after killing and restarting all nodes."""
     environment = deployment.get_environment("collector")
-    harness.run_deed("gc", "run", "--rounds", 4, "--max-duration", 20, env=environment)
+    arguments = ("gc", "run", "--rounds", 4, "--max-duration", 20)
+    if (process := harness.run_deed(*arguments, env=environment, exit_code=None)).returncode:
+        append_event(deployment.output_directory, "final", "failure", process=repr(process))
     recorder, generator = Recorder(deployment, None), random.Random(deployment.seed)
     deadline_s = deployment.get_time_s() + SETTLE_TIMEOUT_S
 
