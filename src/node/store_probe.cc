@@ -234,8 +234,9 @@ Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, TimePoint deadline) {
   const Result<bool> is_versioned = co_await versioning.Take();
   if (is_versioned.ok() && *is_versioned) {
     report.warnings.emplace_back(
-        "the bucket is versioned, so DELETE frees no space; suspend versioning or add a lifecycle "
-        "rule that expires noncurrent versions");
+        "the bucket is versioned, so DELETE frees no space, or leaves a delete marker if "
+        "versioning is suspended; add a lifecycle rule that expires noncurrent versions and delete "
+        "markers");
   } else if (is_versioned.ok()) {
     report.passed_checks.emplace_back("the bucket is not versioned");
   }

@@ -33,7 +33,9 @@ class CredentialFetcher {
  private:
   // Returns the body of a 200 response. Errors name `service`.
   Task<Result<std::string>> Call(std::string_view service, const std::string& endpoint,
-                                 HttpRequestHead head, Duration timeout, std::string body = {});
+                                 HttpRequestHead head, std::string body = {});
+  Task<Result<HttpResponse>> Send(const std::string& endpoint, HttpRequestHead head,
+                                  Duration timeout, std::string body = {});
   Task<Result<std::string>> ReadToken(std::string path);
 
   EventLoop& loop_;

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/errors.h"
@@ -14,6 +15,22 @@ namespace deed {
 namespace {
 
 constexpr const char* kEcsAgentHost = "169.254.170.2";
+
+struct Partition {
+  std::string_view region_prefix;
+  std::string_view domain;
+};
+
+// The last entry matches every region.
+constexpr auto kPartitions = std::to_array<Partition>({
+    {"cn-", "amazonaws.com.cn"},
+    {"eusc-", "amazonaws.eu"},
+    {"eu-isoe-", "cloud.adc-e.uk"},
+    {"us-iso-", "c2s.ic.gov"},
+    {"us-isob-", "sc2s.sgov.gov"},
+    {"us-isof-", "csp.hci.ic.gov"},
+    {"", "amazonaws.com"},
+});
 
 template <typename Source>
 Result<CredentialSource> ConvertSource(Result<Source> source) {
@@ -86,8 +103,10 @@ std::string SelectFirst(std::initializer_list<std::string> candidates) {
 }
 
 std::string GetAwsEndpoint(std::string_view service, std::string_view region) {
-  return fmt::format("https://{}.{}.amazonaws.com{}", service, region,
-                     region.starts_with("cn-") ? ".cn" : "");
+  const auto* partition = std::ranges::find_if(kPartitions, [&](const Partition& candidate) {
+    return region.starts_with(candidate.region_prefix);
+  });
+  return fmt::format("https://{}.{}.{}", service, region, partition->domain);
 }
 
 Result<CredentialSource> SelectCredentialSource(const StoreOptions& options,

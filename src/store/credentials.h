@@ -22,6 +22,10 @@ class CredentialsProvider {
 
   // Called for every request, so a provider of expiring credentials must cache them.
   virtual Task<Result<Credentials>> GetCredentials(TimePoint deadline) = 0;
+
+  // Called when the store has rejected `expired`, which can precede the expiry by the local clock.
+  // Asks the source again, and returns false if it is certain to have no other credentials.
+  virtual Task<bool> RenewCredentials(Credentials expired, TimePoint deadline) = 0;
 };
 
 }  // namespace deed

@@ -97,7 +97,7 @@ class ObjectStore {
   virtual Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
                                                           TimePoint deadline) = 0;
 
-  // Returns true if the bucket keeps deleted objects as noncurrent versions.
+  // Returns true if the bucket keeps noncurrent versions or delete markers of deleted objects.
   virtual Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) = 0;
 };
 

@@ -37,12 +37,25 @@ class RefreshingCredentials final : public CredentialsProvider {
     co_return *credentials_;
   }
 
+  Task<bool> RenewCredentials(Credentials expired, TimePoint deadline) override {
+    if (credentials_ == expired && last_error_.ok() &&
+        !std::holds_alternative<Credentials>(source_)) {
+      refresh_requested_.NotifyAll();
+      if (!co_await fetch_ended_.Wait(deadline)) {
+        co_return true;
+      }
+    }
+    co_return credentials_ != expired || IsTransient(last_error_.code());
+  }
+
  private:
   Task<> RunRefreshes() {
-    for (TimePoint refresh_time = loop_.GetTime(); refresh_time != kNoDeadline;) {
-      co_await SleepUntil(refresh_time);
-      refresh_time = Accept(co_await FetchUntilSuccess());
+    while (true) {
+      const TimePoint refresh_time = Accept(co_await FetchUntilSuccess());
       fetch_ended_.NotifyAll();
+      const TimePoint min_refresh_time = loop_.GetTime() + kMinRefreshDelay;
+      co_await refresh_requested_.Wait(refresh_time);
+      co_await SleepUntil(min_refresh_time);
     }
   }
 
@@ -93,6 +106,7 @@ class RefreshingCredentials final : public CredentialsProvider {
   std::optional<Credentials> credentials_;
   TimePoint expiry_time_ = kNoDeadline;
   Status last_error_;
+  Condition refresh_requested_;
   Condition fetch_ended_;
   TaskScope tasks_;
 };

@@ -9,8 +9,9 @@
 namespace deed {
 
 // Returns a provider that fetches on first use, and from then on in the background, at half of the
-// remaining lifetime. A request waits only if there are no valid credentials. While fetches fail,
-// the last credentials stay in use, since only the store knows whether they have expired.
+// remaining lifetime or when the store rejects the credentials, at most once a second. A request
+// waits only if there are no valid credentials. While fetches fail, the last credentials stay in
+// use, since only the store knows whether they have expired.
 std::unique_ptr<CredentialsProvider> CreateCredentialsProvider(EventLoop& loop,
                                                                CredentialSource source,
                                                                std::string ca_file);

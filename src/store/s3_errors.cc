@@ -16,9 +16,13 @@ constexpr std::string_view kCredentialsHint = "check the access key id and the s
 constexpr std::string_view kTokenHint = "renew the credentials and their session token";
 constexpr std::string_view kPermissionsHint =
     "check the credentials, and that they allow s3:GetObject, s3:ListBucket and, for writers, "
-    "s3:PutObject, s3:DeleteObject and s3:GetBucketVersioning";
+    "s3:PutObject, s3:DeleteObject and s3:GetBucketVersioning; SSE-KMS also needs kms:Decrypt and "
+    "kms:GenerateDataKey";
 constexpr std::string_view kRegionHint = "check the region (AWS_REGION) and the endpoint";
 constexpr std::string_view kBucketHint = "create the bucket or correct the pool URL";
+constexpr std::string_view kKmsKeyHint = "check that the bucket's KMS key exists and is enabled";
+constexpr std::string_view kArchiveHint =
+    "restore the object, and remove the rules that archive objects under the pool's prefix";
 
 struct Diagnosis {
   StatusCode status_code;
@@ -42,6 +46,13 @@ constexpr auto kCodeDiagnoses = std::to_array<CodeDiagnosis>({
     {"AuthorizationHeaderMalformed", {StatusCode::kMisconfigured, kRegionHint}},
     {"IllegalLocationConstraintException", {StatusCode::kMisconfigured, kRegionHint}},
     {"InvalidRegion", {StatusCode::kMisconfigured, kRegionHint}},
+    {"EntityTooLarge", {StatusCode::kMisconfigured, "the object exceeds the store's size limit"}},
+    {"InvalidObjectState", {StatusCode::kMisconfigured, kArchiveHint}},
+    {"KMS.DisabledException", {StatusCode::kMisconfigured, kKmsKeyHint}},
+    {"KMS.KMSInvalidStateException", {StatusCode::kMisconfigured, kKmsKeyHint}},
+    {"KMS.NotFoundException", {StatusCode::kMisconfigured, kKmsKeyHint}},
+    {"KMS.ThrottlingException", {StatusCode::kOverloaded, ""}},
+    {"ThrottlingException", {StatusCode::kOverloaded, ""}},
     {"SlowDown", {StatusCode::kOverloaded, ""}},
     {"SlowDownRead", {StatusCode::kOverloaded, ""}},
     {"SlowDownWrite", {StatusCode::kOverloaded, ""}},
@@ -52,10 +63,11 @@ constexpr auto kCodeDiagnoses = std::to_array<CodeDiagnosis>({
 Diagnosis DiagnoseHttpStatus(int http_status) {
   switch (http_status) {
     case 301:
-    case 302:
-    case 307:
     case 308:
       return {StatusCode::kMisconfigured, kRegionHint};
+    case 302:
+    case 307:  // S3 redirects while its DNS records change, so the same endpoint works later.
+      return {StatusCode::kUnavailable, kRegionHint};
     case 401:
     case 403:
       return {StatusCode::kPermissionDenied, kPermissionsHint};
@@ -105,6 +117,12 @@ S3Error ParseS3Error(const HttpResponse& response) {
       .bucket_region = std::string(
           FindHeader(response.headers, "x-amz-bucket-region").value_or(root.child_value("Region"))),
       .object_size = root.child_value("ActualObjectSize")};
+}
+
+// MinIO reports expired temporary credentials as InvalidAccessKeyId.
+bool IndicatesExpiredCredentials(const S3Error& error) {
+  return error.code == "InvalidAccessKeyId" ||
+         Diagnose(S3Operation::kGetObject, error).hint == kTokenHint;
 }
 
 Status ConvertS3Error(S3Operation operation, const S3Error& error) {

@@ -31,6 +31,9 @@ struct S3Error {
 // Accepts any body, such as the HTML page of a proxy.
 S3Error ParseS3Error(const HttpResponse& response);
 
+// Returns true if newer credentials from the same source may be accepted.
+bool IndicatesExpiredCredentials(const S3Error& error);
+
 // Returns the error that ObjectStore specifies, with a hint if the user can correct the cause.
 Status ConvertS3Error(S3Operation operation, const S3Error& error);
 

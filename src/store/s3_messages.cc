@@ -1,5 +1,6 @@
 #include "store/s3_messages.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
@@ -124,6 +125,12 @@ HttpHeaders BuildPutHeaders(const PutRequest& request) {
 Result<VersionToken> ParsePutResponse(const HttpResponse& response) {
   if (response.status != 200) {
     return ConvertS3Error(S3Operation::kPutObject, ParseS3Error(response));
+  }
+  // A success has no body. S3 can report an error inside a 200, after it has sent the headers.
+  if (!absl::StripAsciiWhitespace(std::string(response.body)).empty()) {
+    const S3Error error = ParseS3Error(response);
+    return error.code.empty() ? CreateMalformedError(response, "has an unexpected body")
+                              : ConvertS3Error(S3Operation::kPutObject, error);
   }
   return ParseToken(response);
 }
@@ -262,7 +269,9 @@ Result<bool> ParseVersioningResponse(const HttpResponse& response) {
   DEED_ASSIGN_OR_RETURN(const pugi::xml_node root,
                         ParseDocument(S3Operation::kGetBucketVersioning, response,
                                       "VersioningConfiguration", document));
-  return std::string_view(root.child_value("Status")) == "Enabled";
+  // With the status Suspended, each DELETE still leaves a delete marker.
+  const std::string_view status = root.child_value("Status");
+  return status == "Enabled" || status == "Suspended";
 }
 
 }  // namespace deed

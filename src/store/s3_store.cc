@@ -149,7 +149,16 @@ class S3Store final : public ObjectStore {
     }
     if (response.ok()) {
       runtime_.Count<"store.bytes_received">(response->body.size());
-      CorrectClockSkew(*response);
+    }
+    if (response.ok() && (response->status == 400 || response->status == 403)) {
+      const S3Error error = ParseS3Error(*response);
+      if (error.code == "RequestTimeTooSkewed") {
+        CorrectClockSkew(*response);
+      } else if (IndicatesExpiredCredentials(error) &&
+                 co_await provider_->RenewCredentials(credentials, deadline)) {
+        co_return Status(StatusCode::kUnavailable,
+                         ConvertS3Error(request.operation, error).message());
+      }
     }
     co_return response;
   }
@@ -178,9 +187,6 @@ class S3Store final : public ObjectStore {
 
   // Adopts the store's time for later signatures, so that a node needs no synchronized clock.
   void CorrectClockSkew(const HttpResponse& response) {
-    if (response.status != 403 || ParseS3Error(response).code != "RequestTimeTooSkewed") {
-      return;
-    }
     const std::string_view date = FindHeader(response.headers, "Date").value_or("");
     absl::Time store_time;
     // ParseTime also accepts "infinite-future", which has no timestamp.

@@ -30,9 +30,10 @@ ProfileSource SelectProfile(const EnvironmentReader& read_variable) {
     const std::string path = SelectFirst({read_variable(variable), default_path});
     return path.starts_with("~/") ? read_variable("HOME") + path.substr(1) : path;
   };
-  return {SelectFirst({read_variable("AWS_PROFILE"), "default"}),
-          get_path("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
-          get_path("AWS_CONFIG_FILE", "~/.aws/config")};
+  return {
+      SelectFirst({read_variable("AWS_PROFILE"), read_variable("AWS_DEFAULT_PROFILE"), "default"}),
+      get_path("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
+      get_path("AWS_CONFIG_FILE", "~/.aws/config")};
 }
 
 Status ParsePoolUrl(std::string_view pool_url, StoreConfig& config) {
@@ -88,6 +89,11 @@ Result<boost::urls::url_view> ParseEndpoint(const std::string& endpoint) {
 Status ResolveEndpoint(std::string endpoint, AddressingStyle style,
                        const std::string& profile_style, StoreConfig& config) {
   const bool is_aws = endpoint.empty();
+  if (is_aws && config.bucket.ends_with("--x-s3")) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "bucket {} is a directory bucket; a pool needs a general purpose bucket",
+                     QuoteText(config.bucket));
+  }
   if (is_aws) {
     endpoint = GetAwsEndpoint("s3", config.region);
   }

@@ -38,9 +38,8 @@ std::string ReadProcessEnvironment(const char* name);
 //   ca_file      AWS_CA_BUNDLE                              ca_bundle
 //   addressing                                              s3.addressing_style
 //
-// `options` comes first. The profile is AWS_PROFILE in AWS_SHARED_CREDENTIALS_FILE and
-// AWS_CONFIG_FILE, by default "default" in
-// ~/.aws/credentials and ~/.aws/config.
+// `options` comes first. The profile is AWS_PROFILE, AWS_DEFAULT_PROFILE or "default", in
+// AWS_SHARED_CREDENTIALS_FILE and AWS_CONFIG_FILE, by default ~/.aws/credentials and ~/.aws/config.
 Result<StoreConfig> ResolveStoreConfig(
     const StoreOptions& options, const EnvironmentReader& read_variable = ReadProcessEnvironment);
 

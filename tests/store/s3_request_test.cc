@@ -120,11 +120,11 @@ TEST_F(S3RequestTest, AdoptsStoreTimeAfterClockSkewError) {
 }
 
 TEST_F(S3RequestTest, CountsRequestsBytesAndErrors) {
-  server_.SetResponse(200, "abc", {{"ETag", "tag"}});
   ASSERT_TRUE(store_.Put({.key = "a", .body = Cord("12345")}).ok());
+  server_.SetResponse(200, "abc", {{"ETag", "tag"}});
   ASSERT_TRUE(store_.Get({.key = "a"}).ok());
   EXPECT_EQ(store_.ReadCounter("store.bytes_sent"), 5);
-  EXPECT_EQ(store_.ReadCounter("store.bytes_received"), 6);
+  EXPECT_EQ(store_.ReadCounter("store.bytes_received"), 3);
   server_.SetError(404, "NoSuchKey");
   std::ignore = store_.Get({.key = "a"});
   server_.SetError(503, "SlowDown");

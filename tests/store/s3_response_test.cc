@@ -62,6 +62,13 @@ TEST_F(S3ResponseTest, ClassifiesErrors) {
            {400, "ExpiredToken", kPermissionDenied, kPermissionDenied, "renew"},
            {301, "PermanentRedirect", kMisconfigured, kMisconfigured, "in region \"eu-west-1\""},
            {400, "AuthorizationHeaderMalformed", kMisconfigured, kMisconfigured, "AWS_REGION"},
+           {307, "TemporaryRedirect", kUnavailable, kUnavailable, "AWS_REGION"},
+           {400, "RequestTimeout", kUnavailable, kUnavailable},
+           {409, "OperationAborted", kUnavailable, kPreconditionFailed},
+           {400, "EntityTooLarge", kMisconfigured, kMisconfigured, "size limit"},
+           {403, "InvalidObjectState", kMisconfigured, kMisconfigured, "archive"},
+           {400, "KMS.DisabledException", kMisconfigured, kMisconfigured, "KMS key"},
+           {400, "ThrottlingException", kOverloaded, kOverloaded},
            {501, "NotImplemented", kMisconfigured, kMisconfigured}}) {
     SCOPED_TRACE(fmt::format("{} {}", error.http_status, error.s3_code));
     server_.SetError(error.http_status, error.s3_code, {{"x-amz-bucket-region", "eu-west-1"}});
@@ -91,8 +98,22 @@ TEST_F(S3ResponseTest, ErrorMessageIdentifiesRequestWithoutSecret) {
 
 TEST_F(S3ResponseTest, RequiresEtag) {
   server_.SetResponse(200, "<html>Welcome</html>");
-  EXPECT_THAT(store_.Put({.key = "a"}), FailsWith(kUnavailable, "no ETag"));
   EXPECT_THAT(store_.Get({.key = "a"}), FailsWith(kUnavailable, "no ETag"));
+  server_.SetResponse(200);
+  EXPECT_THAT(store_.Put({.key = "a"}), FailsWith(kUnavailable, "no ETag"));
+}
+
+TEST_F(S3ResponseTest, PutWithErrorInsideStatus200IsNoSuccess) {
+  const auto put_with_response_body = [&](std::string_view body) {
+    server_.SetResponse(200, body, {{"ETag", "tag"}});
+    return store_.Put({.key = "a"});
+  };
+  EXPECT_THAT(
+      put_with_response_body(" \n<?xml version=\"1.0\"?><Error><Code>InternalError</Code></Error>"),
+      FailsWith(kUnavailable, "InternalError"));
+  EXPECT_EQ(put_with_response_body("<Error><Code>SlowDown</Code></Error>").code(), kOverloaded);
+  EXPECT_THAT(put_with_response_body("<Error><Co"), FailsWith(kUnavailable, "unexpected body"));
+  EXPECT_TRUE(put_with_response_body("\n").ok());
 }
 
 TEST_F(S3ResponseTest, ChecksContentRangeAgainstRequest) {
@@ -183,6 +204,8 @@ TEST_F(S3ResponseTest, ReadsVersioningStatus) {
   EXPECT_TRUE(GetValue(store_.IsVersioningEnabled()));
   server_.SetResponse(
       200, "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>");
+  EXPECT_TRUE(GetValue(store_.IsVersioningEnabled()));
+  server_.SetResponse(200, "<VersioningConfiguration/>");
   EXPECT_FALSE(GetValue(store_.IsVersioningEnabled()));
   server_.SetError(501, "NotImplemented");
   EXPECT_FALSE(GetValue(store_.IsVersioningEnabled()));

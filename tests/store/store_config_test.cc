@@ -203,5 +203,27 @@ TEST_F(StoreConfigTest, ExplainsUnusableFiles) {
   EXPECT_THAT(Resolve(), FailsWith(StatusCode::kMisconfigured, "cannot read"));
 }
 
+TEST_F(StoreConfigTest, SelectsTheDomainOfTheRegionsPartition) {
+  EXPECT_EQ(GetBaseUrl({.region = "eusc-de-east-1"}),
+            "https://bucket.s3.eusc-de-east-1.amazonaws.eu");
+  EXPECT_EQ(GetBaseUrl({.region = "us-isob-east-1"}),
+            "https://bucket.s3.us-isob-east-1.sc2s.sgov.gov");
+  EXPECT_EQ(GetBaseUrl({.region = "us-gov-west-1"}),
+            "https://bucket.s3.us-gov-west-1.amazonaws.com");
+}
+
+TEST_F(StoreConfigTest, RejectsDirectoryBucket) {
+  EXPECT_THAT(Resolve({.pool_url = "s3://name--usw2-az1--x-s3/pool"}),
+              FailsWith(StatusCode::kInvalidArgument, "directory bucket"));
+}
+
+TEST_F(StoreConfigTest, ReadsDefaultProfileVariable) {
+  WriteFile(".aws/config", "[profile first]\nregion = one\n[profile second]\nregion = two\n");
+  variables_["AWS_DEFAULT_PROFILE"] = "first";
+  EXPECT_EQ(GetValue(Resolve()).region, "one");
+  variables_["AWS_PROFILE"] = "second";
+  EXPECT_EQ(GetValue(Resolve()).region, "two");
+}
+
 }  // namespace
 }  // namespace deed
