@@ -6,17 +6,6 @@
 #include "deed/limits.h"
 
 namespace deed {
-namespace {
-
-// ListBuckets has no URL encoding, and one character that XML 1.0 lacks makes parsers reject the
-// whole response.
-bool IsXmlText(std::string_view name) {
-  const auto is_control = [](unsigned char c) { return c < 0x20; };
-  return std::ranges::none_of(name, is_control) && !name.contains("\uFFFE") &&
-         !name.contains("\uFFFF");
-}
-
-}  // namespace
 
 std::optional<std::string> PoolBackend::FindSecretKey(std::string_view access_key_id) {
   return access_key_id == options_.access_key_id ? std::optional(options_.secret_access_key)
@@ -30,7 +19,7 @@ Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request
     DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
                              co_await GetClient(request).ListNamespaces(options));
     for (const std::string& name : page.namespace_names) {
-      if (CheckBucketName(name).ok() && IsXmlText(name)) {
+      if (CheckBucketName(name).ok()) {
         buckets.push_back({name});
       }
       options.start_after = name;

@@ -1,10 +1,12 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 #include <vector>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "s3_server/handlers.h"
 #include "s3_server/s3_server.h"
 #include "s3_server/xml_response.h"
@@ -94,12 +96,23 @@ void AppendEntries(const S3Call& call, const S3ListPage& page, XmlResponse& xml)
 Result<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
   std::vector<std::string> keys;
   for (const pugi::xml_node object : root.children("Object")) {
-    if (object.child("ETag") || object.child("VersionId")) {
-      return MakeS3Error(S3ErrorCode::kNotImplemented,
-                         "Object supports neither ETag nor VersionId");
+    // Every other element is a condition or a version, so ignoring it would delete too much.
+    for (const pugi::xml_node element : object.children()) {
+      if (element.type() == pugi::node_element && element != object.child("Key")) {
+        return MakeS3Error(S3ErrorCode::kNotImplemented,
+                           "Object supports only one Key, but has the element {}",
+                           QuoteText(element.name()));
+      }
     }
-    keys.emplace_back(object.child_value("Key"));
-    DEED_RETURN_IF_ERROR(ValidateObjectKey(keys.back()));
+    // A comment or a CDATA section splits the text into several nodes.
+    std::string& key = keys.emplace_back();
+    for (const pugi::xml_node text : object.child("Key").children()) {
+      if (text.type() == pugi::node_element) {
+        return MakeS3Error(S3ErrorCode::kMalformedXml, "Key must contain only text");
+      }
+      key += text.value();
+    }
+    DEED_RETURN_IF_ERROR(ValidateObjectKey(key));
   }
   if (keys.empty() || keys.size() > kMaxKeysPerDelete) {
     return MakeS3Error(S3ErrorCode::kMalformedXml, "Delete must have 1 to {} Object elements",
@@ -111,8 +124,29 @@ Result<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
 }  // namespace
 
 Task<Status> HandleListBuckets(const S3Call& call) {
-  DEED_CO_ASSIGN_OR_RETURN(const auto buckets, co_await call.backend.ListBuckets(call.request));
-  const XmlResponse xml("ListAllMyBucketsResult");
+  DEED_CO_ASSIGN_OR_RETURN(
+      const uint64_t max_count,
+      call.ParseNumberParameter("max-buckets", std::numeric_limits<uint64_t>::max()));
+  if (max_count == 0) {
+    co_return MakeS3Error(S3ErrorCode::kInvalidArgument, "max-buckets must be at least 1");
+  }
+  const std::string prefix = call.GetParameter("prefix");
+  const std::string start_after = call.GetParameter("continuation-token");
+  DEED_CO_ASSIGN_OR_RETURN(auto buckets, co_await call.backend.ListBuckets(call.request));
+  // This operation has no encoding-type.
+  std::erase_if(buckets, [&](const S3BucketInfo& bucket) {
+    return !bucket.name.starts_with(prefix) || bucket.name <= start_after ||
+           !IsXmlText(bucket.name);
+  });
+  std::ranges::sort(buckets, {}, &S3BucketInfo::name);
+  XmlResponse xml("ListAllMyBucketsResult");
+  if (buckets.size() > max_count) {
+    buckets.resize(max_count);
+    xml.Append("ContinuationToken", buckets.back().name);
+  }
+  if (!prefix.empty()) {
+    AppendEcho(xml.root(), "Prefix", prefix);
+  }
   pugi::xml_node list = xml.root().append_child("Buckets");
   for (const S3BucketInfo& bucket : buckets) {
     const pugi::xml_node entry = list.append_child("Bucket");
@@ -158,7 +192,7 @@ Task<Status> HandleListObjects(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const S3ListQuery query, ParseListQuery(call, is_version_2));
   DEED_CO_ASSIGN_OR_RETURN(const S3ListPage page, co_await FetchPage(call, query, is_version_2));
   XmlResponse xml("ListBucketResult");
-  xml.Append("Name", call.request.bucket);
+  AppendEcho(xml.root(), "Name", call.request.bucket);
   xml.Append("Prefix", call.EncodeKey(query.prefix));
   xml.Append("MaxKeys", query.max_entry_count);
   if (!query.delimiter.empty()) {
@@ -186,11 +220,11 @@ Task<Status> HandleDeleteObjects(const S3Call& call) {
     if (failure != failures.end()) {
       const S3ErrorDescription error = DescribeS3Error(failure->error);
       const pugi::xml_node entry = xml.root().append_child("Error");
-      AppendElement(entry, "Key", key);
+      AppendEcho(entry, "Key", key);
       AppendElement(entry, "Code", error.code);
       AppendElement(entry, "Message", error.message);
     } else if (!is_quiet) {
-      AppendElement(xml.root().append_child("Deleted"), "Key", key);
+      AppendEcho(xml.root().append_child("Deleted"), "Key", key);
     }
   }
   co_return co_await call.Respond(xml.Serialize());

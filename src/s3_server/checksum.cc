@@ -39,9 +39,20 @@ class CrcChecksum final : public Checksum {
  public:
   using Extend = Value (*)(std::string_view bytes, Value previous_crc);
 
-  explicit CrcChecksum(Extend extend) : extend_(extend) {}
+  CrcChecksum(Extend extend, Value reflected_polynomial)
+      : extend_(extend), polynomial_(reflected_polynomial) {}
 
   void Update(std::string_view bytes) override { crc_ = extend_(bytes, crc_); }
+
+  // crc(A + B) = crc(A) * x^(8 * size(B)) + crc(B), modulo the polynomial.
+  bool Combine(std::string_view checksum, uint64_t byte_count) override {
+    for (Value power = kOne >> 8; byte_count > 0; byte_count >>= 1) {
+      crc_ = (byte_count & 1) != 0 ? Multiply(crc_, power) : crc_;
+      power = Multiply(power, power);
+    }
+    crc_ ^= static_cast<Value>(ParseBigEndian(checksum));
+    return true;
+  }
 
   std::string Finish() override {
     std::string bytes;
@@ -50,7 +61,20 @@ class CrcChecksum final : public Checksum {
   }
 
  private:
+  // In the reflected order, the highest bit is the coefficient of x^0.
+  static constexpr Value kOne = Value{1} << (8 * sizeof(Value) - 1);
+
+  Value Multiply(Value left, Value right) const {
+    Value product = 0;
+    for (Value bit = kOne; bit != 0; bit >>= 1) {
+      product ^= (left & bit) != 0 ? right : 0;
+      right = (right >> 1) ^ ((right & 1) != 0 ? polynomial_ : 0);
+    }
+    return product;
+  }
+
   Extend extend_;
+  Value polynomial_;
   Value crc_ = 0;
 };
 
@@ -70,8 +94,13 @@ uint64_t ComputeCrc64Nvme(std::string_view bytes, uint64_t previous_crc) {
 
 }  // namespace
 
+bool IsAmzChecksumHeader(std::string_view header_name) {
+  return header_name.starts_with(kAmzChecksumPrefix) && !header_name.ends_with("-algorithm") &&
+         !header_name.ends_with("-mode") && !header_name.ends_with("-type");
+}
+
 std::unique_ptr<Checksum> Checksum::CreateForHeader(std::string_view header_name) {
-  if (header_name == "content-md5") {
+  if (header_name == "content-md5" || header_name == "x-amz-checksum-md5") {
     return std::make_unique<DigestChecksum>(EVP_md5());
   }
   if (header_name == "x-amz-checksum-sha1") {
@@ -80,15 +109,18 @@ std::unique_ptr<Checksum> Checksum::CreateForHeader(std::string_view header_name
   if (header_name == "x-amz-checksum-sha256") {
     return std::make_unique<DigestChecksum>(EVP_sha256());
   }
+  if (header_name == "x-amz-checksum-sha512") {
+    return std::make_unique<DigestChecksum>(EVP_sha512());
+  }
   if (header_name == "x-amz-checksum-crc32") {
-    return std::make_unique<CrcChecksum<uint32_t>>(ComputeCrc32);
+    return std::make_unique<CrcChecksum<uint32_t>>(ComputeCrc32, 0xedb88320);
   }
   if (header_name == "x-amz-checksum-crc32c") {
     return std::make_unique<CrcChecksum<uint32_t>>(
-        static_cast<CrcChecksum<uint32_t>::Extend>(ComputeCrc32c));
+        static_cast<CrcChecksum<uint32_t>::Extend>(ComputeCrc32c), 0x82f63b78);
   }
   if (header_name == "x-amz-checksum-crc64nvme") {
-    return std::make_unique<CrcChecksum<uint64_t>>(ComputeCrc64Nvme);
+    return std::make_unique<CrcChecksum<uint64_t>>(ComputeCrc64Nvme, 0x9a6c9329ac4bc9b5);
   }
   return nullptr;
 }

@@ -1,11 +1,16 @@
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
 
 namespace deed {
+
+inline constexpr std::string_view kAmzChecksumPrefix = "x-amz-checksum-";
+
+// Returns true if the lowercase `header_name` carries a checksum, of any algorithm.
+bool IsAmzChecksumHeader(std::string_view header_name);
 
 // A running checksum of a request body.
 class Checksum {
@@ -17,6 +22,10 @@ class Checksum {
   virtual ~Checksum() = default;
 
   virtual void Update(std::string_view bytes) = 0;
+
+  // Has the effect of Update with `byte_count` bytes whose own checksum is `checksum`. Returns
+  // false if the algorithm is no CRC, and so cannot do that.
+  virtual bool Combine(std::string_view /*checksum*/, uint64_t /*byte_count*/) { return false; }
 
   // Returns the big-endian bytes of the checksum. Call it once.
   virtual std::string Finish() = 0;

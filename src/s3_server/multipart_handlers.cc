@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "s3_server/completion_check.h"
 #include "s3_server/handlers.h"
 #include "s3_server/xml_response.h"
 
@@ -13,8 +14,8 @@ constexpr uint64_t kMinPartBytes = uint64_t{5} << 20;
 constexpr uint64_t kMaxListedCount = 1000;
 
 void AppendBucketAndKey(const S3Call& call, XmlResponse& xml) {
-  xml.Append("Bucket", call.request.bucket);
-  xml.Append("Key", call.request.key);
+  AppendEcho(xml.root(), "Bucket", call.request.bucket);
+  AppendEcho(xml.root(), "Key", call.request.key);
 }
 
 Result<std::vector<S3PartReference>> ParsePartReferences(pugi::xml_node root) {
@@ -105,7 +106,7 @@ Task<Status> HandleUploadPart(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(
       const S3ObjectInfo info,
       co_await call.backend.UploadPart(call.request, call.GetParameter("uploadId"), number, *body));
-  co_return co_await call.Respond({.headers = {{"ETag", QuoteEtag(info.etag)}}});
+  co_return co_await call.RespondToUpload(info, *body);
 }
 
 Task<Status> HandleListParts(const S3Call& call) {
@@ -141,6 +142,7 @@ Task<Status> HandleCompleteUpload(const S3Call& call) {
       const pugi::xml_node root,
       co_await call.ReadXml("CompleteMultipartUpload", {.ignores_amz_checksums = true}, document));
   DEED_CO_ASSIGN_OR_RETURN(auto references, ParsePartReferences(root));
+  DEED_CO_RETURN_IF_ERROR(co_await CheckCompletedObject(call, root, references));
   DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info,
                            co_await call.backend.CompleteUpload(call.request, upload_id,
                                                                 std::move(references), condition));
@@ -163,7 +165,7 @@ Task<Status> HandleListUploads(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const S3UploadPage page,
                            co_await call.backend.ListUploads(call.request, query));
   XmlResponse xml("ListMultipartUploadsResult");
-  xml.Append("Bucket", call.request.bucket);
+  AppendEcho(xml.root(), "Bucket", call.request.bucket);
   xml.Append("Prefix", call.EncodeKey(query.prefix));
   xml.Append("MaxUploads", query.max_count);
   xml.Append("IsTruncated", page.is_truncated);

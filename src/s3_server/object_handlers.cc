@@ -1,5 +1,7 @@
-#include <absl/time/time.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -10,17 +12,12 @@
 namespace deed {
 namespace {
 
-constexpr const char* kHttpDateFormat = "%a, %d %b %Y %H:%M:%S GMT";
-
 // Returns whether the object is newer than the date in `header_name`, if that is a valid date.
 std::optional<bool> IsModifiedSince(const S3Call& call, std::string_view header_name,
                                     const S3ObjectInfo& info) {
-  const std::optional<std::string_view> header = call.FindHeader(header_name);
-  absl::Time time;
-  if (!header || !absl::ParseTime(kHttpDateFormat, ToAbslView(*header), &time, nullptr)) {
-    return std::nullopt;
-  }
-  return static_cast<int64_t>(info.modified_time_ms / 1000) > absl::ToUnixSeconds(time);
+  return call.FindHeader(header_name).and_then(ParseHttpDate).transform([&](int64_t time_s) {
+    return std::cmp_greater(info.modified_time_ms / 1000, time_s);
+  });
 }
 
 bool IsPreconditionMet(const S3Call& call, const S3ObjectInfo& info) {
@@ -36,16 +33,39 @@ bool IsCachedCopyCurrent(const S3Call& call, const S3ObjectInfo& info) {
 }
 
 HttpHeaders BuildObjectHeaders(const S3ObjectInfo& info) {
-  const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(info.modified_time_ms));
   HttpHeaders headers = info.metadata;
   if (!FindHeader(headers, "Content-Type")) {
     headers.emplace_back("Content-Type", "binary/octet-stream");
   }
   headers.emplace_back("ETag", QuoteEtag(info.etag));
-  headers.emplace_back("Last-Modified",
-                       absl::FormatTime(kHttpDateFormat, time, absl::UTCTimeZone()));
+  headers.emplace_back("Last-Modified", FormatHttpDate(info.modified_time_ms));
   headers.emplace_back("Accept-Ranges", "bytes");
   return headers;
+}
+
+// Applies the response-* parameters of the query.
+Status OverrideHeaders(const RequestTarget& target, HttpHeaders& headers) {
+  for (const auto& [parameter_name, value] : target.parameters) {
+    const std::optional<std::string_view> name = FindOverriddenHeader(parameter_name);
+    if (!name) {
+      continue;
+    }
+    if (std::ranges::any_of(value, absl::ascii_iscntrl)) {
+      return MakeS3Error(S3ErrorCode::kInvalidArgument, "{} has a control character",
+                         parameter_name);
+    }
+    std::erase_if(headers, [&](const auto& header) {
+      return absl::EqualsIgnoreCase(header.first, ToAbslView(*name));
+    });
+    headers.emplace_back(*name, value);
+  }
+  return {};
+}
+
+// A date never matches, because it cannot tell two versions of the same second apart.
+bool IsRangeApplicable(const S3Call& call, const S3ObjectInfo& info) {
+  const std::optional<std::string_view> validator = call.FindHeader("If-Range");
+  return !validator || UnquoteEtag(*validator) == info.etag;
 }
 
 HttpResponse MakeInvalidRangeResponse(uint64_t object_size) {
@@ -81,7 +101,12 @@ Task<Status> SendObject(HttpExchange& exchange, HttpResponse response, const S3O
 Task<Status> HandleCopyObject(const S3Call& call, S3WriteCondition condition) {
   DEED_CO_ASSIGN_OR_RETURN(S3CopySource source, call.ParseCopySource());
   std::optional<HttpHeaders> metadata;
-  if (call.FindHeader("x-amz-metadata-directive") == "REPLACE") {
+  const std::string_view directive = call.FindHeader("x-amz-metadata-directive").value_or("COPY");
+  if (directive != "COPY" && directive != "REPLACE") {
+    co_return MakeS3Error(S3ErrorCode::kInvalidArgument,
+                          "x-amz-metadata-directive must be COPY or REPLACE");
+  }
+  if (directive == "REPLACE") {
     DEED_CO_ASSIGN_OR_RETURN(metadata, call.ParseMetadata());
   } else if (source.bucket == call.request.bucket && source.key == call.request.key) {
     co_return MakeS3Error(S3ErrorCode::kInvalidRequest,
@@ -108,19 +133,23 @@ Task<Status> HandlePutObject(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(
       const S3ObjectInfo info,
       co_await call.backend.PutObject(call.request, *body, std::move(metadata), condition));
-  co_return co_await call.Respond({.headers = {{"ETag", QuoteEtag(info.etag)}}});
+  co_return co_await call.RespondToUpload(info, *body);
 }
 
 Task<Status> HandleGetObject(const S3Call& call) {
   // S3 ignores a malformed Range.
-  const std::optional<ByteRange> range = call.FindHeader("Range").and_then(ParseByteRange);
-  DEED_CO_ASSIGN_OR_RETURN(const S3Object object,
-                           co_await call.backend.GetObject(call.request, range));
+  std::optional<ByteRange> range = call.FindHeader("Range").and_then(ParseByteRange);
+  DEED_CO_ASSIGN_OR_RETURN(S3Object object, co_await call.backend.GetObject(call.request, range));
+  if (range && !IsRangeApplicable(call, object.info)) {
+    range.reset();
+    DEED_CO_ASSIGN_OR_RETURN(object, co_await call.backend.GetObject(call.request, range));
+  }
   if (!IsPreconditionMet(call, object.info)) {
     co_return MakeS3Error(S3ErrorCode::kPreconditionFailed,
                           "If-Match or If-Unmodified-Since does not hold");
   }
   HttpResponse response{.headers = BuildObjectHeaders(object.info)};
+  DEED_CO_RETURN_IF_ERROR(OverrideHeaders(call.target, response.headers));
   if (IsCachedCopyCurrent(call, object.info)) {
     response.status = 304;
     co_return co_await call.Respond(std::move(response));

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -10,6 +11,11 @@
 #include <vector>
 
 namespace deed {
+namespace {
+
+constexpr const char* kHttpDateFormat = "%a, %d %b %Y %H:%M:%S GMT";
+
+}  // namespace
 
 std::optional<ByteRange> ParseByteRange(std::string_view header) {
   constexpr uint64_t kMaxPosition = std::numeric_limits<int64_t>::max();
@@ -42,6 +48,18 @@ std::string FormatContentRange(const ByteInterval& interval, uint64_t object_siz
   return interval.begin == interval.end
              ? fmt::format("bytes */{}", object_size)
              : fmt::format("bytes {}-{}/{}", interval.begin, interval.end - 1, object_size);
+}
+
+std::string FormatHttpDate(uint64_t unix_time_ms) {
+  return absl::FormatTime(kHttpDateFormat, absl::FromUnixMillis(static_cast<int64_t>(unix_time_ms)),
+                          absl::UTCTimeZone());
+}
+
+std::optional<int64_t> ParseHttpDate(std::string_view text) {
+  absl::Time time;
+  return absl::ParseTime(kHttpDateFormat, ToAbslView(text), &time, nullptr)
+             ? std::optional(absl::ToUnixSeconds(time))
+             : std::nullopt;
 }
 
 std::string QuoteEtag(std::string_view etag) { return fmt::format("\"{}\"", etag); }

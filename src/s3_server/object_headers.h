@@ -1,4 +1,4 @@
-// The HTTP headers for byte ranges and entity tags, shared with the native API.
+// The HTTP headers for byte ranges, dates and entity tags, shared with the native API.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +23,11 @@ ByteInterval ClampByteRange(const ByteRange& range, uint64_t object_size);
 
 // Returns the Content-Range of a 206, or that of a 416 if `interval` is empty.
 std::string FormatContentRange(const ByteInterval& interval, uint64_t object_size);
+
+std::string FormatHttpDate(uint64_t unix_time_ms);
+
+// Returns Unix time in seconds, or nullopt for a malformed date.
+std::optional<int64_t> ParseHttpDate(std::string_view text);
 
 std::string QuoteEtag(std::string_view etag);
 std::string UnquoteEtag(std::string_view etag);

@@ -17,6 +17,11 @@ namespace deed {
 Result<std::unique_ptr<RequestBody>> RequestBody::Open(HttpExchange& exchange,
                                                        const RequestSignature& signature,
                                                        const RequestBodyOptions& options) {
+  // HTTP reads this as an empty body, which would replace an object with nothing.
+  if (exchange.GetContentLength() && !FindHeader(exchange.GetRequest().headers, "Content-Length")) {
+    return MakeS3Error(S3ErrorCode::kMissingContentLength,
+                       "the request needs a Content-Length or a Transfer-Encoding header");
+  }
   std::unique_ptr<RequestBody> body(new RequestBody(exchange, signature, options.max_bytes));
   DEED_RETURN_IF_ERROR(body->SelectEncoding());
   DEED_RETURN_IF_ERROR(body->SelectChecksums(options));
@@ -80,10 +85,14 @@ Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
       return MakeS3Error(S3ErrorCode::kInvalidRequest, "x-amz-trailer {} is not supported",
                          QuoteText(value));
     }
+    if (!checksum && IsAmzChecksumHeader(header_name)) {
+      return MakeS3Error(S3ErrorCode::kNotImplemented, "header {} is not supported",
+                         QuoteText(name));
+    }
     if (std::ranges::count(checksums_, header_name, &ExpectedChecksum::header_name) > 0) {
       return MakeS3Error(S3ErrorCode::kInvalidRequest, "header {} is repeated", header_name);
     }
-    if (checksum && !(options.ignores_amz_checksums && header_name.starts_with("x-amz-"))) {
+    if (checksum && !(options.ignores_amz_checksums && IsAmzChecksumHeader(header_name))) {
       checksums_.push_back({std::move(header_name), std::move(checksum)});
     }
   }
@@ -117,7 +126,7 @@ Status RequestBody::VerifyEnd() {
   return {};
 }
 
-Status RequestBody::VerifyChecksum(const ExpectedChecksum& expected) const {
+Status RequestBody::VerifyChecksum(const ExpectedChecksum& expected) {
   const std::string& name = expected.header_name;
   std::optional<std::string_view> value = FindHeader(exchange_.GetRequest().headers, name);
   if (!value && decoder_) {
@@ -132,6 +141,9 @@ Status RequestBody::VerifyChecksum(const ExpectedChecksum& expected) const {
   }
   if (declared != actual) {
     return MakeS3Error(S3ErrorCode::kBadDigest, "{} does not match the body", name);
+  }
+  if (IsAmzChecksumHeader(name)) {
+    verified_checksums_.emplace_back(name, absl::Base64Escape(actual));
   }
   return {};
 }

@@ -32,6 +32,9 @@ class RequestBody final : public S3BodyStream {
   Task<Result<Cord>> ReadPiece() override;
   std::optional<uint64_t> GetDeclaredSize() const override { return declared_size_; }
 
+  // The x-amz-checksum-* headers and trailers, once the end has been returned.
+  const HttpHeaders& verified_checksums() const { return verified_checksums_; }
+
  private:
   struct ExpectedChecksum {
     std::string header_name;
@@ -45,7 +48,7 @@ class RequestBody final : public S3BodyStream {
   Status SelectChecksums(const RequestBodyOptions& options);
   Status CheckSize(uint64_t byte_count) const;
   Status VerifyEnd();
-  Status VerifyChecksum(const ExpectedChecksum& expected) const;
+  Status VerifyChecksum(const ExpectedChecksum& expected);
 
   HttpExchange& exchange_;
   const RequestSignature& signature_;
@@ -56,6 +59,7 @@ class RequestBody final : public S3BodyStream {
   std::optional<AwsChunkedDecoder> decoder_;
   std::optional<Sha256> payload_hasher_;
   std::vector<ExpectedChecksum> checksums_;
+  HttpHeaders verified_checksums_;
 };
 
 }  // namespace deed

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <utility>
 #include <vector>
 
@@ -31,6 +32,23 @@ std::string RemoveAwsChunkedEncoding(const std::string& encodings) {
       absl::StrSplit(encodings, absl::ByAnyChar(", "), absl::SkipEmpty());
   std::erase(names, "aws-chunked");
   return absl::StrJoin(names, ", ");
+}
+
+// pugixml would end a text at a NUL, which turns one key into another. It also reads a character
+// reference that overflows 32 bits as another character.
+bool HasInvalidCharacter(std::string_view xml) {
+  constexpr uint32_t kMaxCodePoint = 0x10FFFF;
+  for (size_t offset = xml.find("&#"); offset != std::string_view::npos;
+       offset = xml.find("&#", offset + 1)) {
+    const bool is_hexadecimal = xml.substr(offset + 2).starts_with('x');
+    const char* digits = xml.data() + offset + (is_hexadecimal ? 3 : 2);
+    uint32_t code_point = 0;  // Stays zero on overflow.
+    const auto result = std::from_chars(digits, xml.end(), code_point, is_hexadecimal ? 16 : 10);
+    if (result.ptr != digits && (code_point == 0 || code_point > kMaxCodePoint)) {
+      return true;
+    }
+  }
+  return xml.contains('\0');
 }
 
 }  // namespace
@@ -106,9 +124,10 @@ Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyO
     text += std::string(piece);
     has_ended = piece.empty();
   }
-  // A key may consist of whitespace.
-  if (!document.load_buffer(text.data(), text.size(),
-                            pugi::parse_default | pugi::parse_ws_pcdata_single) ||
+  // Whitespace may be part of a key.
+  if (HasInvalidCharacter(text) ||
+      !document.load_buffer(text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata,
+                            pugi::encoding_utf8) ||
       !document.child(root_name)) {
     co_return MakeS3Error(S3ErrorCode::kMalformedXml,
                           "the body is not an XML document with the root {}", root_name);
@@ -121,8 +140,23 @@ Task<Status> S3Call::Respond(HttpResponse response) const {
   co_return status.ok() ? status : MakeS3Error(S3ErrorCode::kResetConnection, status.message());
 }
 
+Task<Status> S3Call::RespondToUpload(const S3ObjectInfo& info, const RequestBody& body) const {
+  HttpResponse response{.headers = body.verified_checksums()};
+  response.headers.emplace_back("ETag", QuoteEtag(info.etag));
+  return Respond(std::move(response));
+}
+
 bool IsMetadataHeader(std::string_view name) {
   return name.starts_with(kUserMetadataPrefix) || std::ranges::count(kStoredHeaders, name) > 0;
+}
+
+std::optional<std::string_view> FindOverriddenHeader(std::string_view parameter_name) {
+  constexpr std::string_view kPrefix = "response-";
+  if (!parameter_name.starts_with(kPrefix)) {
+    return std::nullopt;
+  }
+  const auto* header = std::ranges::find(kStoredHeaders, parameter_name.substr(kPrefix.size()));
+  return header == kStoredHeaders.end() ? std::nullopt : std::optional(*header);
 }
 
 Status ValidateObjectKey(std::string_view key) {

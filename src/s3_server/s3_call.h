@@ -43,6 +43,8 @@ struct S3Call {
 
   // Fails only with kResetConnection.
   Task<Status> Respond(HttpResponse response) const;
+  // Answers PutObject or UploadPart with the ETag and the verified checksums of `body`.
+  Task<Status> RespondToUpload(const S3ObjectInfo& info, const RequestBody& body) const;
 
   S3Backend& backend;
   S3Request request;
@@ -52,6 +54,9 @@ struct S3Call {
 
 // Returns true if the header with the lowercase `name` is stored with an object.
 bool IsMetadataHeader(std::string_view name);
+
+// Returns the response header that a query parameter such as response-content-type replaces.
+std::optional<std::string_view> FindOverriddenHeader(std::string_view parameter_name);
 
 Status ValidateObjectKey(std::string_view key);
 

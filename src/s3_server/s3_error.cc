@@ -37,6 +37,7 @@ constexpr auto kErrorTypes = std::to_array<ErrorType>({
     {S3ErrorCode::kMalformedXml, 400, "MalformedXML"},
     {S3ErrorCode::kMetadataTooLarge, 400, "MetadataTooLarge"},
     {S3ErrorCode::kMethodNotAllowed, 405, "MethodNotAllowed"},
+    {S3ErrorCode::kMissingContentLength, 411, "MissingContentLength"},
     {S3ErrorCode::kNoSuchBucket, 404, "NoSuchBucket"},
     {S3ErrorCode::kNoSuchKey, 404, "NoSuchKey"},
     {S3ErrorCode::kNoSuchUpload, 404, "NoSuchUpload"},

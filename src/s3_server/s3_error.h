@@ -34,6 +34,7 @@ enum class S3ErrorCode {
   kMalformedXml,
   kMetadataTooLarge,
   kMethodNotAllowed,
+  kMissingContentLength,
   kNoSuchBucket,
   kNoSuchKey,
   kNoSuchUpload,

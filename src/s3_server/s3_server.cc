@@ -54,6 +54,10 @@ constexpr auto kArgumentNames = std::to_array<std::string_view>(
      "marker", "max-buckets", "max-keys", "max-parts", "max-uploads", "part-number-marker",
      "prefix", "start-after", "upload-id-marker", "x-id"});
 
+// Presigners move these headers into the query, in any case. Both have no effect here.
+constexpr auto kPresignedHeaderNames =
+    std::to_array<std::string_view>({"x-amz-checksum-mode", "x-amz-content-sha256"});
+
 // Ignoring one of these would do something else than the client asked for, such as storing
 // plaintext, or replacing an object instead of appending to it.
 constexpr auto kUnsupportedHeaderPrefixes =
@@ -79,7 +83,9 @@ std::string FindSubresource(const RequestTarget& target) {
     return "uploadId";
   }
   for (const auto& [name, value] : target.parameters) {
-    if (std::ranges::count(kArgumentNames, name) == 0 && !IsSignatureParameter(name)) {
+    if (std::ranges::count(kArgumentNames, name) == 0 && !IsSignatureParameter(name) &&
+        !FindOverriddenHeader(name) &&
+        std::ranges::count(kPresignedHeaderNames, absl::AsciiStrToLower(name)) == 0) {
       return name;
     }
   }
@@ -155,8 +161,11 @@ Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpEx
   }
   if (const S3ErrorDescription error = DescribeS3Error(status);
       error.error != S3ErrorCode::kResetConnection) {
+    HttpResponse response = MakeErrorResponse(error);
+    // SDKs correct the skew of their clock with it.
+    response.headers.emplace_back("Date", FormatHttpDate(exchange.GetLoop().GetWallTimeMs()));
     // A failure here means that the client has disconnected.
-    std::ignore = co_await exchange.Respond(MakeErrorResponse(error));
+    std::ignore = co_await exchange.Respond(std::move(response));
   }
 }
 

@@ -1,13 +1,29 @@
 #include "s3_server/xml_response.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "s3_server/object_headers.h"
 
 namespace deed {
+
+bool IsXmlText(std::string_view text) {
+  const auto is_control = [](unsigned char c) {
+    return c < 0x20 && c != '\t' && c != '\n' && c != '\r';
+  };
+  return std::ranges::none_of(text, is_control) && !text.contains("\uFFFE") &&
+         !text.contains("\uFFFF");
+}
+
+void AppendEcho(pugi::xml_node parent, const char* name, std::string_view value) {
+  if (IsXmlText(value)) {
+    AppendElement(parent, name, value);
+  }
+}
 
 void AppendTime(pugi::xml_node parent, const char* name, uint64_t time_ms) {
   const absl::Time time = absl::FromUnixMillis(static_cast<int64_t>(time_ms));
@@ -42,7 +58,7 @@ HttpResponse MakeErrorResponse(const S3ErrorDescription& error,
   XmlResponse xml("Error");
   xml.root().remove_attribute("xmlns");
   xml.Append("Code", error.code);
-  xml.Append("Message", error.message);
+  xml.Append("Message", IsXmlText(error.message) ? error.message : absl::CHexEscape(error.message));
   for (const auto& [name, value] : details) {
     xml.Append(name, value);
   }

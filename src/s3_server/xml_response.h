@@ -5,6 +5,7 @@
 #include <initializer_list>
 #include <pugixml.hpp>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "net/http_message.h"
@@ -18,6 +19,13 @@ template <typename Value>
 void AppendElement(pugi::xml_node parent, const char* name, const Value& value) {
   parent.append_child(name).text().set(fmt::format("{}", value).c_str());
 }
+
+// Returns false if the UTF-8 `text` has a character that XML 1.0 lacks. One such character, even
+// as a reference, makes parsers reject the whole response.
+bool IsXmlText(std::string_view text);
+
+// Repeats a bucket name or a key of the request. Omits the element if XML cannot hold `value`.
+void AppendEcho(pugi::xml_node parent, const char* name, std::string_view value);
 
 void AppendTime(pugi::xml_node parent, const char* name, uint64_t time_ms);
 

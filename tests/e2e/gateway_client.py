@@ -65,7 +65,11 @@ class BucketClient:
         return self.request("PUT", key, headers=source_header | (headers or {}))
 
     def delete_keys(self, keys):
-        objects = "".join(f"<Object><Key>{escape(key)}</Key></Object>" for key in keys)
+        return self.delete_objects([f"<Key>{escape(key)}</Key>" for key in keys])
+
+    def delete_objects(self, elements):
+        """Each of `elements` is the XML inside one Object element."""
+        objects = "".join(f"<Object>{element}</Object>" for element in elements)
         body = f"<Delete>{objects}</Delete>".encode()
         digest = base64.b64encode(hashlib.md5(body).digest()).decode()
         return self.request("POST", "", body, {"Content-MD5": digest}, delete="")
@@ -77,10 +81,11 @@ class BucketClient:
         response = self.request("POST", key, headers=headers, uploads="").expect(200)
         return find_texts(response, "UploadId")[0]
 
-    def complete_upload(self, key, upload_id, etags, headers=None):
-        """`etags` maps part numbers to ETags."""
+    def complete_upload(self, key, upload_id, etags, headers=None, extra_xml=None):
+        """`etags` maps part numbers to ETags, and `extra_xml` to further elements of each Part."""
         parts = "".join(
-            f"<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>"
+            f"<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag>"
+            f"{extra_xml[number] if extra_xml else ''}</Part>"
             for number, etag in etags.items()
         )
         body = f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode()

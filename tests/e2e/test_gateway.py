@@ -1,11 +1,14 @@
 """The S3 gateway, request by request. tests/engines has the real clients."""
 
+import base64
+import hashlib
 import os
 import re
 import subprocess
 import time
 import urllib.parse
 import uuid
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -347,3 +350,95 @@ def test_no_write_condition_is_ignored(cluster, namespace):
         client.request("DELETE", "key", headers=condition).expect(501)
     client.copy(f"{namespace}/key", "copy", {"x-amz-copy-source-if-match": "*"}).expect(200)
     assert client.get("copy") == b"old"
+
+
+@pytest.mark.parametrize(
+    ("element", "expected_error"),
+    [
+        ("<Key>a</Key><Size>99</Size>", "501 NotImplemented"),
+        ("<Key>a</Key><LastModifiedTime>2001-01-01</LastModifiedTime>", "501 NotImplemented"),
+        ("<Key>a&#0;b</Key>", "400 MalformedXML"),
+        ("<Key>a&#x00;b</Key>", "400 MalformedXML"),
+        ("<Key>a&#4294967296;b</Key>", "400 MalformedXML"),
+        ("<Key>a<b/></Key>", "400 MalformedXML"),
+    ],
+)
+def test_delete_objects_rejects_what_it_would_misread(clients, element, expected_error):
+    clients[0].put("a")
+    assert get_error(clients[0].delete_objects([element])) == expected_error
+    assert clients[0].list_keys() == ["a"]
+
+
+def test_delete_objects_joins_the_text_nodes_of_a_key(clients):
+    for key in ("a", "a&b", "a b"):
+        clients[0].put(key)
+    elements = ["<Key>a<![CDATA[&]]>b</Key>", "\n <Key>a<!-- 1 --> <!-- 2 -->b</Key>\n"]
+    clients[0].delete_objects(elements).expect(200)
+    assert clients[0].list_keys() == ["a"]
+
+
+@pytest.mark.parametrize("key", ["a\x01b", "a\uffffb"])
+def test_replies_are_valid_xml_for_any_key(clients, key):
+    client = clients[0]
+    assert get_error(client.request("GET", key)) == "404 NoSuchKey"
+    upload_id = client.create_upload(key)
+    etags = {1: client.put(key, b"1", partNumber=1, uploadId=upload_id)}
+    assert find_texts(client.request("GET", key, uploadId=upload_id), "Part/ETag") == [etags[1]]
+    uploads = client.request("GET", uploads="", encoding_type="url")
+    assert find_texts(uploads, "Upload/Key") == [urllib.parse.quote(key)]
+    (etag,) = find_texts(client.complete_upload(key, upload_id, etags), "ETag")
+    assert client.request("HEAD", key).headers["ETag"] == etag
+    assert get_error(client.request("PUT", key, headers=IF_ABSENT)) == "412 PreconditionFailed"
+    assert len(find_texts(client.delete_keys([key]).expect(200), "Deleted")) == 1
+    assert client.list_keys() == []
+
+
+def test_list_buckets_filters_and_pages(cluster, namespace):
+    for suffix in ("-a", "/b", "x3", "x1", "x2"):
+        cluster.nodes[0].publish(namespace + suffix, "part", {"f": b""}).expect(200)
+    service = BucketClient(cluster, cluster.nodes[0], "")
+    query = {"prefix": f"{namespace}x", "max_buckets": 2}
+    first = service.request("GET", **query)
+    (token,) = find_texts(first, "ContinuationToken")
+    last = service.request("GET", continuation_token=token, **query)
+    pages = [find_texts(page, "Buckets/Bucket/Name") for page in (first, last)]
+    assert pages == [[f"{namespace}x1", f"{namespace}x2"], [f"{namespace}x3"]]
+    assert find_texts(last, "ContinuationToken") == []
+
+
+@pytest.mark.parametrize("algorithm", ["crc32", "sha256"])
+def test_completion_verifies_the_size_and_the_checksum_of_the_object(clients, algorithm):
+    def compute_checksum(data):
+        is_crc = algorithm == "crc32"
+        return zlib.crc32(data).to_bytes(4, "big") if is_crc else hashlib.sha256(data).digest()
+
+    def format_checksum(data):
+        return base64.b64encode(compute_checksum(data)).decode()
+
+    client, bodies = clients[0], {1: os.urandom(5 * MIB), 2: os.urandom(MIB + 77)}
+    header, element = f"x-amz-checksum-{algorithm}", f"Checksum{algorithm.upper()}"
+    upload_id, etags, elements = client.create_upload("key"), {}, {}
+    for number, body in bodies.items():
+        checksum = {header: format_checksum(body)}
+        response = client.request(
+            "PUT", "key", body, checksum, partNumber=number, uploadId=upload_id
+        )
+        etags[number] = response.expect(200).headers["ETag"]
+        elements[number] = f"<{element}>{response.headers[header]}</{element}>"
+
+    def complete(headers, extra_xml=elements):
+        return client.complete_upload("key", upload_id, etags, headers, extra_xml)
+
+    content = b"".join(bodies.values())
+    composite = format_checksum(b"".join(map(compute_checksum, bodies.values()))) + "-2"
+    valid = {
+        header: format_checksum(content) if algorithm == "crc32" else composite,
+        "x-amz-mp-object-size": str(len(content)),
+    }
+    assert get_error(complete(valid | {"x-amz-mp-object-size": "1"})) == "400 InvalidRequest"
+    assert get_error(complete(valid | {header: format_checksum(b"other")})) == "400 BadDigest"
+    assert get_error(complete(valid, extra_xml=None)) == "400 InvalidRequest"
+    assert client.list_keys() == []
+    for try_headers in create_tries():
+        complete(valid | try_headers).expect(200)
+    assert client.get("key") == content

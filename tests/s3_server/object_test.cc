@@ -184,5 +184,73 @@ TEST_F(MultipartTest, AbortsOnlyItsOwnUpload) {
   EXPECT_TRUE(emulator->buckets().uploads()->ListKeys().empty());
 }
 
+TEST_F(ObjectTest, SendsTheWholeObjectUnlessIfRangeMatches) {
+  const std::string old_etag = PutObject("key", "old content");
+  const std::string etag = PutObject("key", "0123456789");
+  const auto read_range = [&](const std::string& range, const std::string& validator) {
+    const auto response = Send("GET", "/deed/key", {{"Range", range}, {"If-Range", validator}});
+    return fmt::format("{} {}", response.status, response.body);
+  };
+  EXPECT_EQ(read_range("bytes=7-", etag), "206 789");
+  for (const std::string& validator :
+       {old_etag, "W/" + etag, Send("HEAD", "/deed/key").GetHeader("Last-Modified")}) {
+    EXPECT_EQ(read_range("bytes=7-", validator), "200 0123456789") << validator;
+  }
+  EXPECT_EQ(read_range("bytes=10-", old_etag), "200 0123456789");
+}
+
+TEST_F(ObjectTest, QueryOverridesResponseHeaders) {
+  Send("PUT", "/deed/key", {{"Content-Type", "a/b"}, {"Cache-Control", "stored"}}, "body");
+  for (const char* method : {"GET", "HEAD"}) {
+    const TestResponse response =
+        Send(method, "/deed/key?response-content-type=c%2Fd&response-content-disposition=inline");
+    EXPECT_EQ(response.GetHeader("Content-Type"), "c/d");
+    EXPECT_EQ(response.GetHeader("Content-Disposition"), "inline");
+    EXPECT_EQ(response.GetHeader("Cache-Control"), "stored");
+  }
+  EXPECT_EQ(Send("GET", "/deed/key?response-expires=a%0D%0Ab").GetError(), "400 InvalidArgument");
+  EXPECT_EQ(Send("GET", "/deed/key?response-etag=a").GetError(), "501 NotImplemented");
+}
+
+TEST_F(ObjectTest, AcceptsTheHeadersThatPresignersMoveIntoTheQuery) {
+  PutObject("key");
+  EXPECT_EQ(
+      Send("GET", "/deed/key?X-Amz-Content-Sha256=UNSIGNED-PAYLOAD&x-amz-checksum-mode=ENABLED")
+          .body,
+      "body");
+}
+
+TEST_F(ObjectTest, RejectsAnUnknownChecksumOrMetadataDirective) {
+  PutObject("key");
+  EXPECT_EQ(Send("PUT", "/deed/key", {{"x-amz-checksum-xxhash64", "AAAAAAAAAAA="}}).GetError(),
+            "501 NotImplemented");
+  EXPECT_EQ(Send("PUT", "/deed/copy",
+                 {{"x-amz-copy-source", "deed/key"}, {"x-amz-metadata-directive", "replace"}})
+                .GetError(),
+            "400 InvalidArgument");
+}
+
+TEST_F(ObjectTest, PutWithoutContentLengthChangesNothing) {
+  PutObject("key");
+  std::string request = fmt::format("PUT /deed/key HTTP/1.1\r\nHost: {}\r\n", GetAddress());
+  for (const auto& [name, value] : Sign("PUT", "/deed/key", {}).headers) {
+    request += fmt::format("{}: {}\r\n", name, value);
+  }
+  const std::string response = loop.RunBlocking([&]() -> Task<std::string> {
+    const auto stream = co_await ConnectRaw(loop, GetAddress());
+    co_await WriteText(*stream, request + "\r\n");
+    co_return co_await ReadText(*stream, "\r\n\r\n");
+  });
+  EXPECT_THAT(response, StartsWith("HTTP/1.1 411"));
+  EXPECT_EQ(Send("GET", "/deed/key").body, "body");
+}
+
+TEST_F(ObjectTest, ClockSkewErrorStatesTheServerTime) {
+  timestamp = "20130524T000000Z";
+  const TestResponse response = Send("GET", "/deed/key");
+  EXPECT_EQ(response.GetError(), "403 RequestTimeTooSkewed");
+  EXPECT_THAT(response.GetHeader("Date"), EndsWith(" GMT"));
+}
+
 }  // namespace
 }  // namespace deed

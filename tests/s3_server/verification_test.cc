@@ -55,7 +55,21 @@ TEST_P(ChecksumTest, StoresOnlyAMatchingBody) {
   EXPECT_EQ(Send("PUT", "/deed/key", {{GetParam().header_name, "AA=="}}).GetError(),
             "400 InvalidDigest");
   EXPECT_EQ(Send("GET", "/deed/key").status, 404);
-  EXPECT_EQ(Send("PUT", "/deed/key", headers, "123456789").status, 200);
+  const TestResponse response = Send("PUT", "/deed/key", headers, "123456789");
+  EXPECT_EQ(response.status, 200);
+  const auto& [name, value] = headers.front();
+  EXPECT_EQ(response.GetHeader(name), name == "content-md5" ? "" : value);
+}
+
+TEST_P(ChecksumTest, OnlyCrcsOfPiecesCombine) {
+  const auto checksum = Checksum::CreateForHeader(GetParam().header_name);
+  const bool is_crc = std::string_view(GetParam().header_name).contains("crc");
+  for (const std::string_view piece : {"12", "", "3456789"}) {
+    const auto piece_checksum = Checksum::CreateForHeader(GetParam().header_name);
+    piece_checksum->Update(piece);
+    ASSERT_EQ(checksum->Combine(piece_checksum->Finish(), piece.size()), is_crc);
+  }
+  EXPECT_EQ(EncodeHex(checksum->Finish()) == GetParam().check_value, is_crc);
 }
 
 TEST_P(ChecksumTest, DoesNotDependOnPieceBoundaries) {
@@ -67,14 +81,18 @@ TEST_P(ChecksumTest, DoesNotDependOnPieceBoundaries) {
 
 INSTANTIATE_TEST_SUITE_P(
     Algorithms, ChecksumTest,
-    testing::Values(ChecksumCase{"content-md5", "25f9e794323b453885f5181f1b624d0b"},
-                    ChecksumCase{"x-amz-checksum-crc32", "cbf43926"},
-                    ChecksumCase{"x-amz-checksum-crc32c", "e3069283"},
-                    ChecksumCase{"x-amz-checksum-crc64nvme", "ae8b14860a799888"},
-                    ChecksumCase{"x-amz-checksum-sha1", "f7c3bc1d808e04732adf679965ccc34ca7ae3441"},
-                    ChecksumCase{
-                        "x-amz-checksum-sha256",
-                        "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225"}),
+    testing::Values(
+        ChecksumCase{"content-md5", "25f9e794323b453885f5181f1b624d0b"},
+        ChecksumCase{"x-amz-checksum-md5", "25f9e794323b453885f5181f1b624d0b"},
+        ChecksumCase{"x-amz-checksum-sha512",
+                     "d9e6762dd1c8eaf6d61b3c6192fc408d4d6d5f1176d0c29169bc24e71c3f274a"
+                     "d27fcd5811b313d681f7e55ec02d73d499c95455b6b5bb503acf574fba8ffe85"},
+        ChecksumCase{"x-amz-checksum-crc32", "cbf43926"},
+        ChecksumCase{"x-amz-checksum-crc32c", "e3069283"},
+        ChecksumCase{"x-amz-checksum-crc64nvme", "ae8b14860a799888"},
+        ChecksumCase{"x-amz-checksum-sha1", "f7c3bc1d808e04732adf679965ccc34ca7ae3441"},
+        ChecksumCase{"x-amz-checksum-sha256",
+                     "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225"}),
     [](const auto& info) { return absl::StrReplaceAll(info.param.header_name, {{"-", "_"}}); });
 
 class PayloadTest : public S3Fixture {
