@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "cli/file_io.h"
+#include "cli/program.h"
 #include "store/store_config.h"
 
 namespace deed {
@@ -77,6 +78,8 @@ void GatewayArguments::AddOptions(CLI::App& command) {
   command.add_option("--s3-domain", domain, "A Host of BUCKET.DOMAIN selects that bucket")
       ->type_name("DOMAIN")
       ->capture_default_str();
+  AddSecondsOption(command, "--s3-upload-expiry", upload_expiry,
+                   "Idle time after which a multipart upload is aborted; 0 for never");
 }
 
 Result<GatewayConfig> GatewayArguments::Resolve(const CommonOptions& options) const {
@@ -99,7 +102,8 @@ Result<GatewayConfig> GatewayArguments::Resolve(const CommonOptions& options) co
   return GatewayConfig{.options = {.http = {.listen_address = listen_address},
                                    .protocol = {.domain = domain},
                                    .access_key_id = credentials.access_key_id,
-                                   .secret_access_key = credentials.secret_access_key},
+                                   .secret_access_key = credentials.secret_access_key,
+                                   .upload_expiry = upload_expiry},
                        .has_generated_credentials = !given};
 }
 

@@ -33,6 +33,7 @@ struct GatewayArguments {
   std::string listen_address;  // Empty for no gateway.
   std::string credentials_file;
   std::string domain = S3ServerOptions().domain;
+  std::chrono::milliseconds upload_expiry = GatewayOptions().upload_expiry;
 };
 
 }  // namespace deed

@@ -4,9 +4,11 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "deed/node.h"
+#include "gateway/upload_expirer.h"
 #include "net/http_server.h"
 #include "s3_server/s3_server.h"
 #include "server/request_tracker.h"
@@ -21,6 +23,8 @@ struct GatewayOptions {
   // Bounds each call to the node. It is below the 30 s after which many clients send a retry, so
   // that they learn of an unresolved write from a 503.
   std::chrono::milliseconds timeout = 25s;
+  // A multipart upload that has received no part for this long is aborted. Zero keeps all uploads.
+  std::chrono::milliseconds upload_expiry = std::chrono::days(7);
   // Bound on buffered request bodies, and separately on buffered content of responses.
   uint64_t body_limit_bytes = uint64_t{256} << 20;
 };
@@ -45,6 +49,7 @@ class Gateway {
 
   S3ServerOptions protocol_options_;
   std::unique_ptr<S3Backend> backend_;
+  std::optional<UploadExpirer> upload_expirer_;
   RequestTracker requests_;
   std::unique_ptr<HttpServer> http_server_;  // Last, because its handlers use the other members.
 };

@@ -27,7 +27,7 @@ std::optional<uint32_t> ParseTryNumber(std::string_view header) {
 std::optional<Invocation> Invocation::Find(const S3Request& request) {
   const HttpRequestHead& head = request.exchange.GetRequest();
   const std::string_view id = FindHeader(head.headers, "amz-sdk-invocation-id").value_or("");
-  if (id.empty() || !request.signing_time_ms) {
+  if (id.empty() || !request.signing_time_ms || head.method == "GET" || head.method == "HEAD") {
     return std::nullopt;
   }
   // The query tells the requests of a multipart upload apart.
@@ -41,12 +41,33 @@ std::optional<Invocation> Invocation::Find(const S3Request& request) {
 
 // The times are the client's, so that a try that was delayed on its way or in a paused node is
 // as old as its id says.
-void Invocation::SetOperationId(uint32_t generation, Transaction& transaction) const {
-  transaction.operation_id =
-      OperationId::Derive(signing_time_ms, fmt::format("{} {}", generation, key));
-  if (try_number != 1) {
-    transaction.min_try_time_ms = signing_time_ms - kRetryWindowMs;
+OperationId Invocation::DeriveOperationId(uint32_t generation) const {
+  return OperationId::Derive(signing_time_ms, fmt::format("{} {}", generation, key));
+}
+
+bool Invocation::HasOperationId(const OperationId& id) const {
+  for (uint32_t generation = 0; generation < kMaxGenerationCount; ++generation) {
+    if (id.GetKeyDigest() == DeriveOperationId(generation).GetKeyDigest()) {
+      return true;
+    }
   }
+  return false;
+}
+
+uint64_t RetryTable::RecordTry(const Invocation& invocation) {
+  const uint64_t digest = invocation.DeriveOperationId(0).GetKeyDigest().value_or(0);
+  const uint64_t start_time_ms =
+      invocation.signing_time_ms - (invocation.MayBeRetry() ? kRetryWindowMs : 0);
+  const std::scoped_lock lock(mutex_);
+  if (const auto [entry, is_new] = start_times_ms_.try_emplace(digest, start_time_ms); !is_new) {
+    return std::min(entry->second, start_time_ms);
+  }
+  insertion_order_.push_back(digest);
+  if (insertion_order_.size() > max_call_count_) {
+    start_times_ms_.erase(insertion_order_.front());
+    insertion_order_.pop_front();
+  }
+  return start_time_ms;
 }
 
 }  // namespace deed

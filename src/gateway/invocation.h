@@ -1,7 +1,11 @@
 // Operation ids for S3 requests, which have none of their own.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
+#include <deque>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -10,22 +14,48 @@
 
 namespace deed {
 
-// The time that a retry is assumed to be signed after the first try, at most, while the namespace
-// is in service. A retry is answered only if the receipts reach back this far.
+// The longest time between a try and the next one that a gateway receives, while the namespace is
+// in service. A retry is executed only if the receipts reach back this far.
 inline constexpr uint64_t kRetryWindowMs = uint64_t{10} * 60 * 1000;
 
-// One try of an SDK call. All tries of the call have the same `key`.
+// The tries of a call move to the next generation when its operation was refused for a reason that
+// a retry can overcome.
+inline constexpr uint32_t kMaxGenerationCount = 8;
+
+// One try of an SDK call that writes. All tries of the call have the same `key`.
 struct Invocation {
-  // Returns nullopt unless `request` has an amz-sdk-invocation-id header and a signing time.
+  // Returns nullopt for a read, and unless `request` has an amz-sdk-invocation-id header and a
+  // signing time.
   static std::optional<Invocation> Find(const S3Request& request);
 
-  // Gives `transaction` an id that is the same operation in every try. A call moves to the next
-  // `generation` when its operation was refused for a reason that a retry can overcome.
-  void SetOperationId(uint32_t generation, Transaction& transaction) const;
+  bool MayBeRetry() const { return try_number != 1; }
+
+  // Returns an id that is the same operation in every try.
+  OperationId DeriveOperationId(uint32_t generation) const;
+
+  // Returns true if any try of any generation could have derived `id`.
+  bool HasOperationId(const OperationId& id) const;
 
   std::string key;
   uint64_t signing_time_ms = 0;
   std::optional<uint32_t> try_number;  // Starts at 1. Unset if the SDK does not state it.
+};
+
+// When the calls that have needed a retry began. A request does not state that, and a client may
+// retry for much longer than kRetryWindowMs, for example while this node is cut off. Thread-safe.
+class RetryTable {
+ public:
+  // The table forgets its oldest call beyond `max_call_count`.
+  explicit RetryTable(size_t max_call_count = 65'536) : max_call_count_(max_call_count) {}
+
+  // Returns the earliest time at which any try of the call may have been signed.
+  uint64_t RecordTry(const Invocation& invocation);
+
+ private:
+  const size_t max_call_count_;
+  std::mutex mutex_;
+  absl::flat_hash_map<uint64_t, uint64_t> start_times_ms_;  // By the digest of the key.
+  std::deque<uint64_t> insertion_order_;
 };
 
 }  // namespace deed

@@ -51,8 +51,8 @@ class PoolBackend final : public S3Backend {
   Task<Result<S3UploadPage>> ListUploads(const S3Request& request, S3UploadQuery query) override;
 
  private:
-  PoolClient GetClient(const S3Request& request) const {
-    return {node_, request, options_.timeout};
+  PoolClient GetClient(const S3Request& request) {
+    return {node_, request, retries_, options_.timeout};
   }
   EtagCodec GetCodec(const std::string& namespace_name) const { return {pool_id_, namespace_name}; }
 
@@ -66,6 +66,7 @@ class PoolBackend final : public S3Backend {
   Node& node_;
   const std::string pool_id_;
   const GatewayOptions options_;
+  RetryTable retries_;
   // Separate, so that slow readers cannot block writes.
   MemoryBudget request_budget_{options_.body_limit_bytes};
   MemoryBudget response_budget_{options_.body_limit_bytes};

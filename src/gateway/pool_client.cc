@@ -4,23 +4,50 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "gateway/invocation.h"
 #include "server/loop_signal.h"
 
 namespace deed {
 namespace {
-
-constexpr uint32_t kMaxGenerationCount = 8;
 
 // Returns true for the refusals that say nothing about the request itself.
 bool IsRetryableRefusal(const Outcome& outcome) {
   return outcome.reason == Reason::kUploadLost || outcome.reason == Reason::kAborted;
 }
 
+Status MakeRetryError() {
+  return MakeError(StatusCode::kUnavailable, "the operation was aborted or its upload was lost");
+}
+
+// Returns the name that a mutation of the gateway binds, without a version.
+std::optional<BoundName> FindTarget(const Mutation& mutation) {
+  if (const auto* put = std::get_if<Put>(&mutation)) {
+    return BoundName{.namespace_name = put->namespace_name, .name = put->name};
+  }
+  if (const auto* clone = std::get_if<Clone>(&mutation)) {
+    return BoundName{.namespace_name = clone->to_namespace, .name = clone->to_name};
+  }
+  if (const auto* concatenate = std::get_if<Concatenate>(&mutation)) {
+    return BoundName{.namespace_name = concatenate->to_namespace, .name = concatenate->to_name};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
+PoolClient::PoolClient(Node& node, const S3Request& request, RetryTable& retries,
+                       std::chrono::milliseconds timeout)
+    : node_(node),
+      loop_(request.exchange.GetLoop()),
+      timeout_(timeout),
+      retries_(&retries),
+      invocation_(Invocation::Find(request)) {
+  if (invocation_ && invocation_->MayBeRetry()) {
+    min_try_time_ms_ = retries.RecordTry(*invocation_);
+  }
+}
+
 Task<Result<Part>> PoolClient::Resolve(std::string namespace_name, std::string name) const {
-  PendingResult<Part> pending(request_.exchange.GetLoop());
+  PendingResult<Part> pending(loop_);
   node_.ResolveAsync({std::move(namespace_name), std::move(name), {}, timeout_},
                      pending.GetCallback());
   co_return co_await pending.Take();
@@ -28,41 +55,76 @@ Task<Result<Part>> PoolClient::Resolve(std::string namespace_name, std::string n
 
 Task<Result<PartPage>> PoolClient::ListParts(std::string namespace_name,
                                              ListOptions options) const {
-  PendingResult<PartPage> pending(request_.exchange.GetLoop());
+  PendingResult<PartPage> pending(loop_);
   node_.ListPartsAsync(std::move(namespace_name), std::move(options), timeout_,
                        pending.GetCallback());
   co_return co_await pending.Take();
 }
 
 Task<Result<NamespacePage>> PoolClient::ListNamespaces(ListOptions options) const {
-  PendingResult<NamespacePage> pending(request_.exchange.GetLoop());
+  PendingResult<NamespacePage> pending(loop_);
   node_.ListNamespacesAsync(std::move(options), timeout_, pending.GetCallback());
   co_return co_await pending.Take();
 }
 
+Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const {
+  if (!invocation_) {
+    DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await Submit({.mutations = std::move(mutations)}));
+    co_return IsRetryableRefusal(outcome) ? Result<Outcome>(MakeRetryError()) : std::move(outcome);
+  }
+  Result<Outcome> outcome = co_await CommitOnce(*invocation_, mutations);
+  if (IsTransient(outcome.code())) {
+    retries_->RecordTry(*invocation_);
+  }
+  co_return outcome;
+}
+
 // All tries walk the generations in the same order and leave one only after its refusal, so at
 // most one generation commits. Each try can cause one such refusal for the next try to pass.
-Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const {
-  const std::optional<Invocation> invocation = Invocation::Find(request_);
-  const uint32_t generation_count =
-      invocation
-          ? std::min(invocation->try_number.value_or(kMaxGenerationCount), kMaxGenerationCount)
-          : 1;
-  for (uint32_t generation = 0; generation < generation_count; ++generation) {
-    Transaction transaction{.mutations = mutations, .timeout = timeout_};
-    if (invocation) {
-      invocation->SetOperationId(generation, transaction);
+Task<Result<Outcome>> PoolClient::CommitOnce(const Invocation& invocation,
+                                             const std::vector<Mutation>& mutations) const {
+  if (invocation.MayBeRetry()) {
+    DEED_CO_ASSIGN_OR_RETURN(const auto earlier_id,
+                             co_await FindEarlierCommit(invocation, mutations));
+    if (earlier_id) {
+      // With that try's timestamp, the id is answered by its receipt or by the live part (S14).
+      co_return co_await Submit({.mutations = mutations, .operation_id = earlier_id});
     }
-    DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await Submit(std::move(transaction)));
+  }
+  const uint32_t generation_count =
+      std::min(invocation.try_number.value_or(kMaxGenerationCount), kMaxGenerationCount);
+  for (uint32_t generation = 0; generation < generation_count; ++generation) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        Outcome outcome, co_await Submit({.mutations = mutations,
+                                          .operation_id = invocation.DeriveOperationId(generation),
+                                          .min_try_time_ms = min_try_time_ms_}));
     if (!IsRetryableRefusal(outcome)) {
       co_return outcome;
     }
   }
-  co_return MakeError(StatusCode::kUnavailable, "the operation was aborted or its upload was lost");
+  co_return MakeRetryError();
+}
+
+// Returns the operation id of the part that `mutations` bind, if an earlier try has bound it.
+Task<Result<std::optional<OperationId>>> PoolClient::FindEarlierCommit(
+    const Invocation& invocation, const std::vector<Mutation>& mutations) const {
+  for (const Mutation& mutation : mutations) {
+    if (const std::optional<BoundName> target = FindTarget(mutation)) {
+      const Result<Part> part = co_await Resolve(target->namespace_name, target->name);
+      if (!part.ok() && part.code() != StatusCode::kNotFound) {
+        co_return part.status();
+      }
+      if (part.ok() && invocation.HasOperationId(part->info.operation_id)) {
+        co_return std::optional(part->info.operation_id);
+      }
+    }
+  }
+  co_return std::optional<OperationId>();
 }
 
 Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
-  PendingResult<Outcome> pending(request_.exchange.GetLoop());
+  PendingResult<Outcome> pending(loop_);
+  transaction.timeout = timeout_;
   node_.CommitAsync(std::move(transaction), pending.GetCallback());
   Result<Outcome> outcome = co_await pending.Take();
   if (outcome.code() == StatusCode::kOperationIdReused) {

@@ -1,19 +1,26 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "deed/node.h"
+#include "gateway/invocation.h"
 #include "s3_server/s3_backend.h"
 
 namespace deed {
 
-// The calls that one S3 request makes to the node, awaitable on the request's thread.
+// Calls to the node, awaitable on the thread of one loop. `timeout` bounds each call.
 class PoolClient {
  public:
-  PoolClient(Node& node, const S3Request& request, std::chrono::milliseconds timeout)
-      : node_(node), request_(request), timeout_(timeout) {}
+  // For the gateway's own work. Each Commit is a new operation.
+  PoolClient(Node& node, EventLoop& loop, std::chrono::milliseconds timeout)
+      : node_(node), loop_(loop), timeout_(timeout) {}
+
+  // For the calls of `request`.
+  PoolClient(Node& node, const S3Request& request, RetryTable& retries,
+             std::chrono::milliseconds timeout);
 
   Task<Result<Part>> Resolve(std::string namespace_name, std::string name) const;
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
@@ -24,11 +31,18 @@ class PoolClient {
   Task<Result<Outcome>> Commit(std::vector<Mutation> mutations) const;
 
  private:
+  Task<Result<Outcome>> CommitOnce(const Invocation& invocation,
+                                   const std::vector<Mutation>& mutations) const;
+  Task<Result<std::optional<OperationId>>> FindEarlierCommit(
+      const Invocation& invocation, const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> Submit(Transaction transaction) const;
 
   Node& node_;
-  const S3Request& request_;
+  EventLoop& loop_;
   std::chrono::milliseconds timeout_;
+  RetryTable* retries_ = nullptr;
+  std::optional<Invocation> invocation_;
+  std::optional<uint64_t> min_try_time_ms_;  // Set for a try that may be a retry.
 };
 
 }  // namespace deed

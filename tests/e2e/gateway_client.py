@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import urllib.parse
+import uuid
 from xml.etree import ElementTree
 from xml.sax.saxutils import escape
 
@@ -20,6 +21,12 @@ def get_gateway_env(cluster, node):
         "AWS_ENDPOINT_URL": node.description["s3_url"],
         "AWS_REGION": "us-east-1",
     }
+
+
+def create_tries(invocation_id=None):
+    """Returns the headers of the first and of a later try of one SDK call."""
+    identity = {"amz-sdk-invocation-id": invocation_id or str(uuid.uuid4())}
+    return [identity | {"amz-sdk-request": f"attempt={number}; max=5"} for number in (1, 2)]
 
 
 def has_invocation_ids(cluster, bucket):

@@ -12,7 +12,7 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from gateway_client import MIB, BucketClient, find_texts, get_error
+from gateway_client import MIB, BucketClient, create_tries, find_texts, get_error
 from harness import create_environment, run_deed, send_request, wait_until
 
 IF_ABSENT = {"If-None-Match": "*"}
@@ -21,12 +21,6 @@ IF_ABSENT = {"If-None-Match": "*"}
 @pytest.fixture
 def clients(cluster, namespace):
     return [BucketClient(cluster, node, namespace) for node in cluster.nodes]
-
-
-def create_tries(invocation_id=None):
-    """Returns the headers of the first and of a later try of one SDK call."""
-    identity = {"amz-sdk-invocation-id": invocation_id or str(uuid.uuid4())}
-    return [identity | {"amz-sdk-request": f"attempt={number}; max=5"} for number in (1, 2)]
 
 
 @pytest.mark.parametrize("size", [0, 1, 4 * MIB, 4 * MIB + 1, 20 * MIB + 3])

@@ -24,11 +24,13 @@ class GatewayTest : public S3Fixture {
   }
 
   // Call it once. Both memory limits are smaller than the objects of the tests.
-  void StartGateway(std::chrono::milliseconds timeout = 5min) {
+  void StartGateway(std::chrono::milliseconds timeout = 5min,
+                    std::chrono::milliseconds upload_expiry = GatewayOptions().upload_expiry) {
     gateway_ = GetValue(Gateway::Start(*node_, {.http = {.thread_count = 2},
                                                 .access_key_id = credentials.access_key_id,
                                                 .secret_access_key = credentials.secret_access_key,
                                                 .timeout = timeout,
+                                                .upload_expiry = upload_expiry,
                                                 .body_limit_bytes = 16 * kMiB}));
     endpoint = gateway_->GetUrl();
   }
@@ -92,6 +94,57 @@ TEST_F(GatewayTest, DrainRejectsNewRequests) {
   PutObject("key");
   EXPECT_TRUE(gateway_->Drain(5min));
   EXPECT_EQ(Send("GET", "/deed/key").GetError(), "503 ServiceUnavailable");
+}
+
+TEST_F(GatewayTest, ExpiresOnlyUploadsWithoutARecentPart) {
+  constexpr auto kExpiry = 2s;
+  // A native part in the upload namespace is no upload.
+  const Put foreign{"deed/s3-uploads", "key/native", GetValue(node_->CreatePartWriter()->Finish())};
+  ASSERT_EQ(GetValue(node_->Commit({{foreign}})).kind, OutcomeKind::kCommitted);
+  StartGateway(/*timeout=*/5min, kExpiry);
+  PutObject("object");
+  const auto create_upload = [&](const std::string& path) {
+    return path + "?uploadId=" + Send("POST", path + "?uploads").SelectText("//UploadId");
+  };
+  // A starved test process can let the upload expire, so a failure only has to come late enough.
+  TimePoint last_write_time = loop.GetTime();
+  const auto upload_part = [&](const std::string& target) {
+    const TimePoint start_time = loop.GetTime();
+    if (Send("PUT", target + "&partNumber=1", {}, "part").status == 200) {
+      last_write_time = start_time;
+    } else {
+      EXPECT_GE(loop.GetTime() - last_write_time, kExpiry);
+    }
+  };
+  const std::string active = create_upload("/deed/active");
+  const std::string empty = create_upload("/other/empty");
+  const std::string abandoned = create_upload("/deed/abandoned");
+  Send("PUT", abandoned + "&partNumber=1", {}, "part");
+  const TimePoint deadline = loop.GetTime() + kTestTimeout;
+  while (Send("GET", abandoned).status == 200 || Send("GET", empty).status == 200) {
+    ASSERT_LT(loop.GetTime(), deadline);
+    upload_part(active);
+  }
+  upload_part(active);
+  while (Send("GET", active).status == 200) {
+    ASSERT_LT(loop.GetTime(), deadline);
+  }
+  EXPECT_EQ(Send("GET", abandoned).GetError(), "404 NoSuchUpload");
+  EXPECT_THAT(GetValue(node_->ListParts("deed/s3-uploads")).parts,
+              testing::ElementsAre(testing::Field(&PartInfo::name, "key/native")));
+  EXPECT_EQ(Send("GET", "/deed/object").body, "body");
+}
+
+TEST(RetryTableTest, KeepsTheStartOfItsNewestCalls) {
+  constexpr uint64_t kStartMs = 10 * kRetryWindowMs;
+  constexpr uint64_t kLateMs = 20 * kRetryWindowMs;
+  RetryTable table(/*max_call_count=*/2);
+  table.RecordTry({"first", kStartMs, 1});
+  table.RecordTry({"second", kStartMs, 2});
+  EXPECT_EQ(table.RecordTry({"first", kLateMs, 3}), kStartMs);
+  EXPECT_EQ(table.RecordTry({"second", kLateMs, 3}), kStartMs - kRetryWindowMs);
+  EXPECT_EQ(table.RecordTry({"third", kLateMs, 2}), kLateMs - kRetryWindowMs);
+  EXPECT_EQ(table.RecordTry({"first", kLateMs, 4}), kLateMs - kRetryWindowMs);
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "deed/node.h"
+#include "gateway/pool_client.h"
+#include "gateway/upload_names.h"
+#include "runtime/event_loop.h"
+
+namespace deed {
+
+// Aborts the multipart uploads of all buckets that have received no part for `expiry`. Every
+// gateway runs one, on a thread of its own; two that abort the same upload do no harm.
+class UploadExpirer {
+ public:
+  // `expiry` is positive. `timeout` bounds each call to `node`, which must outlive this.
+  UploadExpirer(Node& node, std::chrono::milliseconds expiry, std::chrono::milliseconds timeout);
+  ~UploadExpirer();
+
+ private:
+  struct IdleUpload {
+    S3UploadInfo info;
+    UploadNames names;
+    uint64_t last_write_time_ms = 0;
+  };
+
+  Task<> RunSweeps();
+  Task<Status> FindIdleUploads(std::vector<IdleUpload>& uploads);
+  Task<Status> FindIdleUploadsOfBucket(std::string bucket, std::vector<IdleUpload>& uploads);
+  Task<Status> AbortIfUnchanged(const IdleUpload& upload);
+  // Returns 0 for an upload without parts.
+  Task<Result<uint64_t>> ReadLastWriteTime(const UploadNames& names);
+  bool IsExpired(uint64_t write_time_ms);
+
+  const std::chrono::milliseconds expiry_;
+  EventLoop loop_;
+  PoolClient client_;
+  TaskScope tasks_{loop_};
+};
+
+}  // namespace deed

@@ -1,0 +1,106 @@
+"""SDK retries that come after the receipt of their first try was dropped."""
+
+import time
+
+import pytest
+from gateway_client import BucketClient, create_tries, find_texts, get_error
+from harness import wait_until
+
+IF_ABSENT = {"If-None-Match": "*"}
+
+
+class BackdatedClient(BucketClient):
+    """Signs each request one second after the last, from 14 minutes ago, as an SDK's first try.
+
+    The horizon never passes the newest receipt, so it stays behind these requests, and more than
+    10 minutes behind a retry with the true time.
+    """
+
+    def __init__(self, cluster, node, bucket):
+        super().__init__(cluster, node, bucket)
+        self.time_s = int(time.time()) - 14 * 60
+
+    def request(self, method, key="", body=b"", headers=None, **query):
+        self.time_s += 1
+        headers = create_tries()[0] | (headers or {})
+        return super().request(method, key, body, headers, self.time_s, **query)
+
+    def wait_until_receipts_are_dropped(self):
+        def is_below_horizon():
+            headers = create_tries()[0]
+            response = BucketClient.request(self, "DELETE", "probe", b"", headers, self.time_s)
+            return b"below_horizon" in response.body
+
+        wait_until(is_below_horizon)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(2, "--receipt-retention", "2")
+
+
+@pytest.mark.parametrize("operation", ["put", "conditional_put", "copy", "completion"])
+def test_the_live_object_answers_a_late_retry_on_another_node(cluster, operation):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[1], "bucket")
+    early.put("source", b"1")
+    upload_id = early.create_upload("key")
+    etags = {1: early.put("key", b"1", partNumber=1, uploadId=upload_id)}
+    write = {
+        "put": lambda client, headers: client.request("PUT", "key", b"1", headers),
+        "conditional_put": lambda client, headers: client.request(
+            "PUT", "key", b"1", headers | IF_ABSENT
+        ),
+        "copy": lambda client, headers: client.copy("bucket/source", "key", headers),
+        "completion": lambda client, headers: client.complete_upload(
+            "key", upload_id, etags, headers
+        ),
+    }[operation]
+    first_try, retry = create_tries()
+    write(early, first_try).expect(200)
+    etag = early.request("HEAD", "key").headers["ETag"]
+    early.request("DELETE", "source").expect(204)
+    early.wait_until_receipts_are_dropped()
+
+    response = write(late, retry).expect(200)
+    assert (response.headers["ETag"] or find_texts(response, "ETag")[0]) == etag
+    assert late.request("HEAD", "key").headers["ETag"] == etag
+
+
+def test_a_late_retry_with_other_content_changes_nothing(cluster):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[1], "bucket")
+    first_try, retry = create_tries()
+    early.put("key", b"1", first_try)
+    early.wait_until_receipts_are_dropped()
+    assert get_error(late.request("PUT", "key", b"2", retry)) == "503 ServiceUnavailable"
+    assert late.get("key") == b"1"
+
+
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_a_call_that_retries_for_long_spares_a_later_write(cluster, method):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    first_try, retry = create_tries()
+    for headers in (first_try, retry):  # The client gets neither answer.
+        early.request(method, "key", headers=headers)
+    early.put("key", b"later")
+    early.wait_until_receipts_are_dropped()
+
+    late = BucketClient(cluster, cluster.nodes[0], "bucket")
+    assert get_error(late.request(method, "key", headers=retry)) == "503 ServiceUnavailable"
+    assert late.get("key") == b"later"
+
+
+def test_a_late_retry_of_an_unresolved_try_spares_a_later_write(cluster):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    early.put("key", b"old")
+    first_try, retry = create_tries()
+    cluster.set_faults(error_after_apply=1, read_error=1)
+    early.request("DELETE", "key", headers=first_try).expect(503)
+    cluster.set_faults()
+    early.put("key", b"later")
+    early.wait_until_receipts_are_dropped()
+
+    late = BucketClient(cluster, cluster.nodes[0], "bucket")
+    assert get_error(late.request("DELETE", "key", headers=retry)) == "503 ServiceUnavailable"
+    assert late.get("key") == b"later"
