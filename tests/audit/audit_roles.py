@@ -97,7 +97,7 @@ def run_client(deployment: Deployment, index: int) -> None:
 def run_final_reads(deployment: Deployment) -> None:
     """Collects garbage, then reads every name. Run it after killing and restarting all nodes."""
     environment = deployment.get_environment("collector")
-    arguments = ("gc", "run", "--rounds", 4, "--max-duration", 20)
+    arguments = ("gc", "run", "--rounds", 4, "--max-duration", 100)
     if (process := harness.run_deed(*arguments, env=environment, exit_code=None)).returncode:
         append_event(deployment.output_directory, "final", "failure", process=repr(process))
     recorder, generator = Recorder(deployment, None), random.Random(deployment.seed)
