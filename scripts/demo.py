@@ -16,6 +16,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
+from deed_processes import DEED, run_deed
 from signed_request import request_object
 
 Json = dict[str, Any]
@@ -76,13 +77,10 @@ class Demo:
         route = ["--dir", str(self.directory / "cluster")]
         if node_index is not None:
             route = ["--node", self.cluster["nodes"][node_index]["url"]]
-        command = [str(self.executable), *map(str, arguments), *route, "--json"]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        result = run_deed(*arguments, *route, "--json", exit_code=None, executable=self.executable)
         if result.returncode not in codes:
-            raise VerificationError(
-                f"{' '.join(command)} exited with {result.returncode}: "
-                f"{result.stdout}{result.stderr}"
-            )
+            output = (result.stdout + result.stderr).decode(errors="replace")
+            raise VerificationError(f"{result.args} exited with {result.returncode}: {output}")
         return dict(json.loads(result.stdout))
 
     def write_part(self, files: Files) -> Path:
@@ -245,14 +243,8 @@ class Demo:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    default_executable = Path(__file__).resolve().parents[1] / "build/release/bin/deed"
-    parser.add_argument("--deed", type=Path, default=default_executable, help="the executable")
+    parser.add_argument("--deed", type=Path, default=Path(DEED), help="the executable")
     executable = parser.parse_args().deed
-    # The demo uses only its own emulator, whatever the caller's AWS configuration says.
-    for name in [name for name in os.environ if name.startswith(("AWS_", "DEED_"))]:
-        del os.environ[name]
-    os.environ.update(AWS_CONFIG_FILE=os.devnull, AWS_SHARED_CREDENTIALS_FILE=os.devnull)
-    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)  # So that the clean-up runs.
     try:

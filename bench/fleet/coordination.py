@@ -1,15 +1,14 @@
 """Barriers between hosts. Each host publishes its phase on a read-only HTTP endpoint."""
 
-import contextlib
 import json
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
 from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
+from deed_processes import wait_until
 from layout import Host
 
 POLL_INTERVAL_S = 0.1
@@ -25,17 +24,6 @@ def request_json(url: str, token: str = "", method: str = "GET", body: bytes | N
         if response.status != 200:
             raise OSError(f"{method} {url} got status {response.status}: {response.read()!r}")
         return json.load(response)
-
-
-def wait_until(predicate: Callable[[], object], description: str, timeout_s: float) -> None:
-    """Polls `predicate`, for which an OSError counts as false."""
-    deadline = time.monotonic() + timeout_s
-    while time.monotonic() < deadline:
-        with contextlib.suppress(OSError):
-            if predicate():
-                return
-        time.sleep(POLL_INTERVAL_S)
-    raise TimeoutError(f"timeout after {timeout_s} s while waiting for {description}")
 
 
 class PhaseServer(ThreadingHTTPServer):
@@ -65,7 +53,9 @@ class Coordinator:
     def wait_for_phase(self, phase: str, host: Host) -> float:
         """Returns the time at which `host` reached `phase`, on that host's clock."""
         description = f"phase {phase} of {host.address}"
-        wait_until(lambda: phase in self._get_phases(host), description, START_TIMEOUT_S)
+        wait_until(
+            lambda: phase in self._get_phases(host), description, START_TIMEOUT_S, POLL_INTERVAL_S
+        )
         return self._get_phases(host)[phase]
 
     def pass_barrier(self, phase: str, hosts: list[Host]) -> float:
@@ -83,7 +73,7 @@ class Coordinator:
                 return isinstance(getattr(error, "reason", None), ConnectionRefusedError)
             return not phases or "finished" in phases
 
-        wait_until(has_ended, f"the end of the load on {host.address}", timeout_s)
+        wait_until(has_ended, f"the end of the load on {host.address}", timeout_s, POLL_INTERVAL_S)
 
     def _get_phases(self, host: Host) -> dict[str, float]:
         try:

@@ -17,7 +17,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from coordination import START_TIMEOUT_S, Coordinator, request_json, wait_until
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+
+from coordination import START_TIMEOUT_S, Coordinator, request_json
+from deed_processes import wait_until
 from host_processes import HostProcesses
 from layout import create_layout
 

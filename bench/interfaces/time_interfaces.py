@@ -1,8 +1,9 @@
 """Times each call through HTTP and the CLI on the s3 latency model, at a usual and a tenfold size.
 
-Run it with PYTHONPATH=clients/python and build/release/bin on PATH. It prints a Markdown table.
+Run it with PYTHONPATH=clients/python:scripts, after `./run build`. It prints a Markdown table.
 """
 
+import functools
 import json
 import os
 import signal
@@ -13,6 +14,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from deed_processes import create_environment, run_deed
 from deedstore import Client, Clone, Committed, Rename
 
 SAMPLE_COUNT = 15
@@ -20,10 +22,6 @@ TABLE = "table"
 
 # The argument is a name that no other sample uses.
 Calls = dict[str, Callable[[str], object]]
-
-
-def run_deed(*arguments: str | Path) -> None:
-    subprocess.run(["deed", *arguments], check=True, capture_output=True)
 
 
 def time_call(call: Callable[[], object]) -> float:
@@ -63,9 +61,7 @@ def time_calls(calls: Calls, name_prefix: str) -> dict[str, float]:
     samples: dict[str, list[float]] = {label: [] for label in calls}
     for index in range(SAMPLE_COUNT):
         for label, call in calls.items():
-            start_time = time.monotonic()
-            call(f"{name_prefix}{index}")
-            samples[label].append((time.monotonic() - start_time) * 1000)
+            samples[label].append(time_call(functools.partial(call, f"{name_prefix}{index}")))
     return {label: statistics.median(values) for label, values in samples.items()}
 
 
@@ -75,7 +71,7 @@ def time_restart(cluster_directory: Path, part: Path) -> float:
     os.kill(node["pid"], signal.SIGKILL)
     time.sleep(0.2)  # Until its ports are free.
     start_time = time.monotonic()
-    environment = os.environ | node["env"]
+    environment = create_environment(node["env"])
     with subprocess.Popen(node["command"], env=environment, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout is not None

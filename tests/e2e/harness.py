@@ -16,44 +16,16 @@ import urllib.parse
 import uuid
 from pathlib import Path
 
-REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-BINARY_DIRECTORY = Path(os.environ.get("DEED_BIN_DIR", REPOSITORY_ROOT / "build/release/bin"))
-DEED = str(BINARY_DIRECTORY.resolve() / "deed")
-TIMEOUT_S = 120
-
-
-def create_environment(overrides=None):
-    """Returns the environment without the caller's own AWS or deedstore configuration."""
-    inherited = {k: v for k, v in os.environ.items() if not k.startswith(("AWS_", "DEED_"))}
-    isolation = {
-        "AWS_EC2_METADATA_DISABLED": "true",
-        "AWS_CONFIG_FILE": os.devnull,
-        "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
-    }
-    return inherited | isolation | (overrides or {})
-
-
-def run_deed(*arguments, env=None, exit_code=0, stdin=b"", timeout_s=TIMEOUT_S):
-    """Runs `deed` and asserts its exit code, unless `exit_code` is None."""
-    result = subprocess.run(
-        [DEED, *map(str, arguments)],
-        env=create_environment(env),
-        input=stdin,
-        capture_output=True,
-        timeout=timeout_s,
-        check=False,
-    )
-    assert exit_code in (None, result.returncode), result
-    return result
-
-
-def wait_until(predicate, timeout_s=TIMEOUT_S):
-    """Returns the first true value of `predicate`."""
-    deadline = time.monotonic() + timeout_s
-    while not (value := predicate()):
-        assert time.monotonic() < deadline, f"{predicate} stayed false for {timeout_s} s"
-        time.sleep(0.02)
-    return value
+# The tests import these from this module.
+from deed_processes import (  # noqa: F401
+    BINARY_DIRECTORY,
+    DEED,
+    REPOSITORY_ROOT,
+    TIMEOUT_S,
+    create_environment,
+    run_deed,
+    wait_until,
+)
 
 
 def is_running(pid):

@@ -8,7 +8,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from harness import REPOSITORY_ROOT, TIMEOUT_S, create_environment, wait_until
+from harness import REPOSITORY_ROOT, TIMEOUT_S, create_certificate, create_environment, wait_until
 
 MINIO = REPOSITORY_ROOT / ".tools/bin/minio"
 ACCESS_KEY_ID = "deedtest"
@@ -61,12 +61,11 @@ def find_free_ports(count):
     raise AssertionError(f"found {len(ports)} of {count} free ports")
 
 
-def create_certificate(directory):
-    """Writes a self-signed certificate for 127.0.0.1 and its key, and returns the former's path."""
-    command = "openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=127.0.0.1"
-    command += " -addext subjectAltName=IP:127.0.0.1 -keyout private.key -out public.crt"
-    subprocess.run(command.split(), cwd=directory, capture_output=True, check=True)
-    return directory / "public.crt"
+def install_certificate(directory):
+    """Writes a certificate and its key under the names that MinIO reads, and returns the former."""
+    certificate, key = create_certificate(directory, "minio")
+    key.rename(directory / "private.key")
+    return certificate.rename(directory / "public.crt")
 
 
 @contextlib.contextmanager
@@ -101,7 +100,7 @@ def start_minio(directory, bucket="deed", use_tls=False):
     assert MINIO.exists(), f"{MINIO} is missing; run ./run install"
     directory = Path(directory).resolve() / "minio"
     (directory / "certs").mkdir(parents=True)
-    ca_file = create_certificate(directory / "certs") if use_tls else None
+    ca_file = install_certificate(directory / "certs") if use_tls else None
     # MinIO cannot bind port 0, and another process can take a free port first.
     for _ in range(MAX_START_COUNT):
         address = f"127.0.0.1:{find_free_ports(1)[0]}"

@@ -165,7 +165,7 @@ def test_version_expires_after_the_retention_period(start_cluster, namespace):
     node = start_cluster(1, "--gc-retention", "0.1", "--gc-interval", "0.2").nodes[0]
     old = node.publish(namespace, "part", {"f": b"old"}).get_version()
     node.publish(namespace, "part", {"f": b"new"}, overwrite="true").expect(200)
-    wait_until(lambda: read_file(node, namespace, "f", version=old).body != b"old", 20)
+    wait_until(lambda: read_file(node, namespace, "f", version=old).body != b"old", timeout_s=20)
     assert read_file(node, namespace, "f", version=old).expect(410).json["error"] == "expired"
 
 

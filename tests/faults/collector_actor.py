@@ -6,8 +6,8 @@ import signal
 import subprocess
 import threading
 
+from deed_processes import TIMEOUT_S
 from local_cluster import LocalCluster
-from processes import TIMEOUT_S
 
 SUMMED_FIELDS = ("authored_round_count", "contested_marker_count", "deleted_object_count")
 # What a run may report while the store fails.

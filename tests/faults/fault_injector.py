@@ -9,11 +9,12 @@ import threading
 import time
 
 from collector_actor import CollectorActor
+from deed_processes import wait_until
 from fault_scenarios import Action, Scenario, Step
 from local_cluster import LocalCluster
 from measurements import measure_failover, measure_halves
 from network_cluster import NetworkCluster
-from processes import NodeProcess, wait_until
+from processes import NodeProcess
 
 NODE_SIGNALS = {
     Action.KILL: signal.SIGKILL,

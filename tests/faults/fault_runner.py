@@ -15,15 +15,17 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
+
 import final_checks
 from collector_actor import CollectorActor
+from deed_processes import REPOSITORY_ROOT, TIMEOUT_S, wait_until
 from fault_injector import FaultInjector
 from fault_scenarios import SCENARIOS, Scenario
 from local_cluster import LocalCluster
 from network_cluster import MissingPrivilegeError, NetworkCluster
-from processes import TIMEOUT_S, JsonObject, wait_until
+from processes import JsonObject
 
-REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 PARTS_PER_SECOND_PER_CORE = 30
 MAX_DEFAULT_PARTS_PER_SECOND_PER_NODE = 30
 MIN_NODE_COUNT = 4

@@ -7,17 +7,13 @@ import json
 import os
 import signal
 import struct
-import sys
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
+from deed_processes import TIMEOUT_S, wait_until
 from local_cluster import LocalCluster
-from processes import TIMEOUT_S, JsonObject, wait_until
-
-sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
-
-from signed_request import list_objects, request_object  # noqa: E402
+from processes import JsonObject
+from signed_request import list_objects, request_object
 
 # A part is refused with upload_lost if its node is sealed during a large upload.
 MIN_COMMITTED_FRACTION = 0.99

@@ -1,12 +1,12 @@
 """An emulator and nodes on this machine, described by a cluster.json."""
 
 import json
-import subprocess
 import urllib.request
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from processes import TIMEOUT_S, JsonObject, NodeProcess, Process, create_base_environment
+from deed_processes import TIMEOUT_S, create_environment, run_deed
+from processes import JsonObject, NodeProcess, Process
 
 # The cluster is on this machine, so the caller's proxy settings do not apply.
 _OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -19,7 +19,7 @@ class LocalCluster:
         self.deed_path = deed_path
         self.directory = directory
         self.log_directory = directory / "logs"
-        self.environment = create_base_environment()
+        self.environment = create_environment()
         self.description: JsonObject = {}
         self.emulator: Process | None = None
         self.nodes: list[NodeProcess] = []
@@ -36,13 +36,9 @@ class LocalCluster:
 
     def run_deed(self, *arguments: str) -> bytes:
         """Returns the standard output. Raises RuntimeError unless the exit code is 0."""
-        result = subprocess.run(
-            [self.deed_path, *arguments], env=self.environment, capture_output=True
-        )
-        if result.returncode != 0:
-            output = (result.stdout + result.stderr).decode(errors="replace")
-            raise RuntimeError(f"deed {' '.join(arguments)} exited {result.returncode}: {output}")
-        return result.stdout
+        return run_deed(
+            *arguments, env=self.environment, timeout_s=None, executable=self.deed_path
+        ).stdout
 
     def run_on_pool(self, *arguments: str) -> JsonObject:
         """Runs `deed` with an embedded node, and returns its result."""

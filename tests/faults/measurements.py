@@ -8,8 +8,9 @@ import tarfile
 import time
 import uuid
 
+from deed_processes import wait_until
 from local_cluster import LocalCluster
-from processes import JsonObject, NodeProcess, wait_until
+from processes import JsonObject, NodeProcess
 
 
 def create_archive() -> bytes:

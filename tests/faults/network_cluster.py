@@ -12,9 +12,10 @@ import secrets
 import subprocess
 from pathlib import Path
 
+from deed_processes import wait_until
 from fault_scenarios import Partition
 from local_cluster import LocalCluster
-from processes import JsonObject, NodeProcess, Process, wait_until
+from processes import JsonObject, NodeProcess, Process
 
 CLONE_NEWNET = 0x40000000
 MAX_NODE_COUNT = 250

@@ -5,31 +5,12 @@ import os
 import select
 import signal
 import subprocess
-import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
-TIMEOUT_S = 180
+from deed_processes import TIMEOUT_S, create_environment
+
 JsonObject = dict[str, Any]
-Value = TypeVar("Value")
-
-
-def wait_until(predicate: Callable[[], Value | None], description: str) -> Value:
-    """Returns the first true value of `predicate`. A network error counts as false."""
-    deadline = time.monotonic() + TIMEOUT_S
-    while time.monotonic() < deadline:
-        with contextlib.suppress(OSError):
-            if value := predicate():
-                return value
-        time.sleep(0.02)
-    raise RuntimeError(f"timeout of {TIMEOUT_S} s while waiting until {description}")
-
-
-def create_base_environment() -> dict[str, str]:
-    """Returns the environment without the caller's own AWS or deedstore configuration."""
-    inherited = {k: v for k, v in os.environ.items() if not k.startswith(("AWS_", "DEED_"))}
-    return inherited | {"AWS_EC2_METADATA_DISABLED": "true"}
 
 
 class Process:
@@ -49,7 +30,7 @@ class Process:
         with self.log_path.open("ab") as log:
             self._child = subprocess.Popen(
                 self.description["command"],
-                env=create_base_environment() | self.description["env"],
+                env=create_environment(self.description["env"]),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

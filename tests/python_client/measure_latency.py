@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.path[:0] = [
-    str(Path(__file__).resolve().parents[2] / p) for p in ("clients/python", "tests/e2e")
+    str(Path(__file__).resolve().parents[2] / p) for p in ("clients/python", "tests/e2e", "scripts")
 ]
 
 from client_fixtures import create_client, expect_committed  # noqa: E402
