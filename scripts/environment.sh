@@ -99,11 +99,11 @@ install_conda_packages() {
   fi
   if ! command -v micromamba >/dev/null; then
     exit_with_error "micromamba is not on PATH, and Debian 12 has no package for it.
-The tests and linters use it to install programs from conda-forge into .tools/.
+This command uses it to install programs from conda-forge into .tools/.
 Download the single executable micromamba-linux-64 (or -aarch64) from the releases of
 https://github.com/mamba-org/micromamba-releases, then run:
   sudo install micromamba-linux-64 /usr/local/bin/micromamba
-\"./run build\" and \"./run demo\" do not need it."
+\"./run build\", \"./run demo\" and \"./run test\" do not need it."
   fi
   print_step "Installing ${packages[*]} into $directory/"
   rm -rf "$directory"
@@ -120,6 +120,7 @@ install_conda_tools() {
 install_promtool() {
   if [[ ! -x .tools/bin/promtool ]]; then
     print_step "Unpacking promtool into .tools/"
+    mkdir -p .tools
     (cd .tools && apt-get -q download prometheus)
     dpkg-deb --fsys-tarfile .tools/prometheus_*.deb |
       tar --extract --directory .tools --strip-components 2 ./usr/bin/promtool
@@ -127,18 +128,27 @@ install_promtool() {
   fi
 }
 
-install_engines() {
-  local chdb_directory=.tools/engines/chdb
+install_table_formats() {
   install_conda_tools # First, because it replaces all of .tools/.
   install_conda_packages .tools/engines/clients "${CLIENT_PACKAGES[@]}"
-  install_conda_packages .tools/engines/aws "${AWS_CLI_PACKAGES[@]}"
   install_conda_packages .tools/engines/lance "${LANCE_PACKAGES[@]}"
-  if ! cmp --silent tests/engines/package-lock.json "$chdb_directory/installed-lock.json"; then
-    print_step "Installing chdb into $chdb_directory/"
-    mkdir -p "$chdb_directory"
-    cp tests/engines/package.json tests/engines/package-lock.json "$chdb_directory"
-    PATH=$PWD/.tools/engines/clients/bin:$PATH npm ci --prefix "$chdb_directory" \
+}
+
+# Usage: install_npm_packages SOURCE_DIRECTORY DIRECTORY; needs the npm of install_table_formats.
+install_npm_packages() {
+  local source_directory=$1 directory=$2
+  if ! cmp --silent "$source_directory/package-lock.json" "$directory/installed-lock.json"; then
+    print_step "Installing the npm packages of $source_directory into $directory/"
+    mkdir -p "$directory"
+    cp "$source_directory"/package{,-lock}.json "$directory"
+    PATH=$PWD/.tools/engines/clients/bin:$PATH npm ci --prefix "$directory" \
       --ignore-scripts --no-audit --no-fund --no-update-notifier
-    cp tests/engines/package-lock.json "$chdb_directory/installed-lock.json"
+    cp "$source_directory/package-lock.json" "$directory/installed-lock.json"
   fi
+}
+
+install_engines() {
+  install_table_formats
+  install_conda_packages .tools/engines/aws "${AWS_CLI_PACKAGES[@]}"
+  install_npm_packages tests/engines .tools/engines/chdb
 }

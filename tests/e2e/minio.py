@@ -8,6 +8,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import REPOSITORY_ROOT, TIMEOUT_S, create_certificate, create_environment, wait_until
 
 MINIO = REPOSITORY_ROOT / ".tools/bin/minio"
@@ -48,6 +49,11 @@ class LocalStore:
 
     def create_bucket(self):
         return self.run_aws("s3api", "create-bucket", "--bucket", self.bucket)
+
+
+def require_program(path):
+    if not path.exists():
+        pytest.skip(f"{path} is missing; run ./run install, which needs micromamba")
 
 
 def find_free_ports(count):
@@ -97,7 +103,7 @@ def run_minio_process(directory, address):
 @contextlib.contextmanager
 def start_minio(directory, bucket="deed", use_tls=False):
     """Yields a LocalStore that keeps its data and minio.log under `directory`."""
-    assert MINIO.exists(), f"{MINIO} is missing; run ./run install"
+    require_program(MINIO)
     directory = Path(directory).resolve() / "minio"
     (directory / "certs").mkdir(parents=True)
     ca_file = install_certificate(directory / "certs") if use_tls else None
