@@ -25,6 +25,14 @@ Executor::Executor(NodeContext& context, OwnLog& own_log, EpochTracker& epochs,
     : context_(context), own_log_(own_log), preparer_(context, epochs, directory, reader) {}
 
 Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) {
+  RequiredProof proof;
+  pb::Reply reply = co_await ServeUnproven(request, deadline, proof);
+  const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status();
+  co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+}
+
+Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint deadline,
+                                        RequiredProof& proof) {
   deadline = std::min(deadline, context_.runtime.GetTime() + kMaxTryDuration);
   const pb::Request& message = request.message;
   const LedNamespacePointer led = own_log_.Find(message.namespace_name());
@@ -33,7 +41,7 @@ Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) 
   }
   const LeaderPointer leader = own_log_.GetLeader();
   if (message.has_execute()) {
-    co_return co_await Execute(leader, request, deadline);
+    co_return co_await Execute(leader, request, deadline, proof);
   }
   if (message.has_resolve() || message.has_list() || message.has_find_operation_id()) {
     co_return co_await leader->Query(led, message, deadline);
@@ -46,60 +54,56 @@ Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) 
 }
 
 Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& request,
-                                  TimePoint deadline) {
+                                  TimePoint deadline, RequiredProof& proof) {
   const pb::Operation& operation = request.message.execute();
   const std::string& home_name = request.message.namespace_name();
-  LedNamespacePointer home;
-  pb::Reply reply;
-  {
-    Preparation preparation(*leader, operation);
-    preparation.input.home = home_name;
-    bool is_appended = false;
-    // Every check is repeated after each suspension, and none lies between them and the append.
-    while (true) {
-      if (leader->is_busy()) {
-        if (const Status status = co_await leader->WaitUntilIdle(deadline); !status.ok()) {
-          co_return MakeErrorReply(status);
-        }
-      }
-      home = leader->Find(home_name);
-      if (home == nullptr) {
-        co_return MakeReply(pb::Reply::NOT_LEADER);
-      }
-      // S13, S16: the receipt comes first.
-      reply = FindOutcome(home->state, operation);
-      if (is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
-        // On a first try, that reply would mean that the operation was not executed.
-        co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));
-      }
-      if (reply.code() != pb::Reply::NO_RECEIPT) {
-        context_.runtime.Count<"node.operations_repeated">(is_appended ? 0 : 1);
-        break;
-      }
-      if (operation.has_pin() && operation.pin() < leader->min_epoch()) {
-        reply = MakeReply(pb::Reply::STALE_PIN);
-        reply.set_min_epoch(leader->min_epoch());
-        co_return reply;
-      }
-      if (leader->writer().IsOverloaded()) {
-        context_.runtime.Count<"node.log_overloads">();
-        co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));
-      }
-      if (preparation.CollectNamespaces(operation)) {
-        AppendOperation(preparation, request);
-        is_appended = true;
-        continue;  // To the receipt.
-      }
-      Status status = co_await preparer_.ReadCopiedParts(preparation, operation, deadline);
-      if (status.ok()) {
-        status = co_await preparer_.GatherNamespaces(preparation, deadline);
-      }
-      if (!status.ok()) {
+  Preparation preparation(*leader, operation);
+  preparation.input.home = home_name;
+  bool is_appended = false;
+  // Every check is repeated after each suspension, and none lies between them and the append.
+  while (true) {
+    if (leader->is_busy()) {
+      if (const Status status = co_await leader->WaitUntilIdle(deadline); !status.ok()) {
         co_return MakeErrorReply(status);
       }
     }
+    const LedNamespacePointer home = leader->Find(home_name);
+    if (home == nullptr) {
+      co_return MakeReply(pb::Reply::NOT_LEADER);
+    }
+    // S13, S16: the receipt comes first.
+    pb::Reply reply = FindOutcome(home->state, operation);
+    if (is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
+      // On a first try, that reply would mean that the operation was not executed.
+      co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));
+    }
+    if (reply.code() != pb::Reply::NO_RECEIPT) {
+      context_.runtime.Count<"node.operations_repeated">(is_appended ? 0 : 1);
+      proof = {leader, leader->GetOutcomePosition(*home, reply), deadline};
+      co_return reply;
+    }
+    if (operation.has_pin() && operation.pin() < leader->min_epoch()) {
+      reply = MakeReply(pb::Reply::STALE_PIN);
+      reply.set_min_epoch(leader->min_epoch());
+      co_return reply;
+    }
+    if (leader->writer().IsOverloaded()) {
+      context_.runtime.Count<"node.log_overloads">();
+      co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));
+    }
+    if (preparation.CollectNamespaces(operation)) {
+      AppendOperation(preparation, request);
+      is_appended = true;
+      continue;  // To the receipt.
+    }
+    Status status = co_await preparer_.ReadCopiedParts(preparation, operation, deadline);
+    if (status.ok()) {
+      status = co_await preparer_.GatherNamespaces(preparation, deadline);
+    }
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
   }
-  co_return co_await leader->ProveOutcome(home, std::move(reply), deadline);
 }
 
 void Executor::AppendOperation(Preparation& preparation, const PeerRequest& request) {

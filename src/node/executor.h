@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/operation_preparation.h"
+#include "node/required_proof.h"
 
 namespace deed {
 
@@ -16,8 +17,14 @@ class Executor {
   // Answers NOT_LEADER unless this node leads the request's namespace.
   Task<pb::Reply> Serve(const PeerRequest& request, TimePoint deadline);
 
+  // Serve without its last step: the reply holds only if a wait for `proof` is not needed or
+  // succeeds.
+  Task<pb::Reply> ServeUnproven(const PeerRequest& request, TimePoint deadline,
+                                RequiredProof& proof);
+
  private:
-  Task<pb::Reply> Execute(LeaderPointer leader, const PeerRequest& request, TimePoint deadline);
+  Task<pb::Reply> Execute(LeaderPointer leader, const PeerRequest& request, TimePoint deadline,
+                          RequiredProof& proof);
   void AppendOperation(Preparation& preparation, const PeerRequest& request);
 
   NodeContext& context_;

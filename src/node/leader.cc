@@ -129,7 +129,9 @@ Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& reques
   }
   pb::Reply reply = AnswerQuery(led->state, request, context_.GetMinRemovalTimeMs());
   if (request.has_find_operation_id()) {
-    co_return co_await ProveOutcome(led, std::move(reply), deadline);
+    const Status status =
+        co_await writer_.WaitUntilProven(GetOutcomePosition(*led, reply), deadline);
+    co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
   }
   if (const PartPointer part =
           reply.has_removal_slot()
@@ -147,15 +149,12 @@ Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& reques
   co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
 }
 
-Task<pb::Reply> Leader::ProveOutcome(LedNamespacePointer led, pb::Reply reply, TimePoint deadline) {
-  uint64_t position = 0;
+uint64_t Leader::GetOutcomePosition(const LedNamespace& led, const pb::Reply& reply) const {
   if (reply.code() == pb::Reply::OK && !reply.receipt().has_slot()) {
-    position = led->appended_position;
-  } else if (reply.receipt().slot().log_id() == log().value) {
-    position = reply.receipt().slot().sequence() + 1;
+    return led.appended_position;
   }
-  const Status status = co_await writer_.WaitUntilProven(position, deadline);
-  co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+  const pb::Slot& slot = reply.receipt().slot();
+  return slot.log_id() == log().value ? slot.sequence() + 1 : 0;
 }
 
 void Leader::RequestRelease(std::string_view name, uint64_t term) {

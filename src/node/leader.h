@@ -75,8 +75,8 @@ class Leader {
   // Answers a query after the proofs that S15 requires.
   Task<pb::Reply> Query(LedNamespacePointer led, const pb::Request& request, TimePoint deadline);
 
-  // Returns `reply`, a result of FindOutcome on `led`, once the record behind it is proven.
-  Task<pb::Reply> ProveOutcome(LedNamespacePointer led, pb::Reply reply, TimePoint deadline);
+  // Returns the position that must be proven for `reply`, a result of FindOutcome on `led`.
+  uint64_t GetOutcomePosition(const LedNamespace& led, const pb::Reply& reply) const;
 
   // Releases `term` as soon as it is not locked. Does nothing unless it is being served.
   void RequestRelease(std::string_view name, uint64_t term);

@@ -18,17 +18,28 @@ PeerService::PeerService(NodeContext& context, OwnLog& own_log, EpochTracker& ep
       executor_(executor) {}
 
 Task<Cord> PeerService::ServePeer(Cord bytes) {
-  pb::Reply reply = co_await ServeDecoded(std::move(bytes));
+  RequiredProof proof;
+  std::string reply_bytes = (co_await ServeDecoded(std::move(bytes), proof)).SerializeAsString();
+  if (const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status(); !status.ok()) {
+    reply_bytes = MakeErrorReply(status).SerializeAsString();
+  }
+  AppendLoadFields(reply_bytes);
+  co_return Cord(std::move(reply_bytes));
+}
+
+// Concatenated protobuf messages parse as their union.
+void PeerService::AppendLoadFields(std::string& reply_bytes) const {
+  pb::Reply reply;
   const LeaderPointer leader = own_log_.GetLeader();
   reply.set_is_stalled(leader && leader->GetStallDuration() > context_.tuning.stall_threshold);
   if (const auto limit =
           GetInlineLimit(context_.tuning, leader ? leader->writer().unproven_bytes() : 0)) {
     reply.set_inline_limit_bytes(*limit);
   }
-  co_return Cord(reply.SerializeAsString());
+  reply.AppendToString(&reply_bytes);
 }
 
-Task<pb::Reply> PeerService::ServeDecoded(Cord bytes) {
+Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof) {
   const Result<PeerRequest> request = DecodePeerRequest(bytes);
   if (!request.ok()) {
     co_return MakeErrorReply(request.status());
@@ -68,7 +79,7 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes) {
       co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader has a backlog"));
     }
   }
-  co_return co_await executor_.Serve(*request, deadline);
+  co_return co_await executor_.ServeUnproven(*request, deadline, proof);
 }
 
 // Keeps the second half of the log's capacity for the requests that obey the inline limit.

@@ -14,7 +14,8 @@ class PeerService {
   Task<Cord> ServePeer(Cord bytes);
 
  private:
-  Task<pb::Reply> ServeDecoded(Cord bytes);
+  Task<pb::Reply> ServeDecoded(Cord bytes, RequiredProof& proof);
+  void AppendLoadFields(std::string& reply_bytes) const;
   bool IsPayloadRejected(size_t payload_bytes) const;
   pb::Reply DescribeNode() const;
 
