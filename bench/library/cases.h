@@ -24,6 +24,8 @@ struct Settings {
   size_t concurrency = 1000;
   size_t writer_count = 6;
   size_t merge_source_count = 8;  // Zero also disables resolves.
+  // Of the leader, which starts to track the locations of its parts after this time.
+  size_t collector_interval_s = 30;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   uint64_t chunk_bytes = PoolSettings().chunk_bytes;
 };

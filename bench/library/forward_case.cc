@@ -139,7 +139,10 @@ class Writer {
 }  // namespace
 
 Result<Report> MeasureForwarding(const Settings& settings) {
-  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> opened_node, OpenNode(settings.server_id));
+  const NodeOptions options{
+      .server_id = settings.server_id,
+      .collector = {.interval = std::chrono::seconds(settings.collector_interval_s)}};
+  DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> opened_node, Node::Open(options));
   Node& leader = *opened_node.release();
   DEED_RETURN_IF_ERROR(
       CheckCommitted(leader.Commit({.mutations = {Drop{settings.namespace_name}}})));

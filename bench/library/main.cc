@@ -10,12 +10,9 @@
 int main(int argc, char** argv) {
   namespace bench = deed::library_bench;
   const std::map<std::string, deed::Result<bench::Report> (*)(const bench::Settings&)> cases = {
-      {"publish", bench::MeasurePublishRate},
-      {"forward", bench::MeasureForwarding},
-      {"load", bench::MeasureLoad},
-      {"takeover", bench::MeasureTakeover},
-      {"large", bench::MeasureLargeParts},
-      {"encode", bench::MeasureEncoder},
+      {"publish", bench::MeasurePublishRate}, {"forward", bench::MeasureForwarding},
+      {"load", bench::MeasureLoad},           {"takeover", bench::MeasureTakeover},
+      {"large", bench::MeasureLargeParts},    {"encode", bench::MeasureEncoder},
       {"idle", bench::MeasureIdleLatency}};
   std::string case_name;
   bench::Settings settings;
@@ -36,6 +33,7 @@ int main(int argc, char** argv) {
   app.add_option("--concurrency", settings.concurrency)->check(CLI::PositiveNumber);
   app.add_option("--writers", settings.writer_count)->check(CLI::PositiveNumber);
   app.add_option("--merge-sources", settings.merge_source_count, "0 only publishes");
+  app.add_option("--collector-interval", settings.collector_interval_s)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
   const deed::Result<bench::Report> report = cases.at(case_name)(settings);
