@@ -200,7 +200,7 @@ Task<Result<CompactedTiers>> CompactTiers(PoolAccess& pool, RunCache& cache,
       break;
     }
     const uint64_t input_count = CountAllEntries(step->inputs);
-    IndexScanner scanner(pool, step->inputs);
+    IndexScanner scanner(pool, step->inputs, &cache);
     RunWriter writer(pool, parent.round() + 1, step->output_level, tuning,
                      input_count <= tuning.max_run_entry_count ? &cache : nullptr);
     DEED_CO_ASSIGN_OR_RETURN(pb::Tier output, co_await MergeInputs(scanner, writer, deadline));

@@ -59,7 +59,7 @@ class MarkerDeleter {
   Task<Status> DeleteMarker(const pb::Marker& marker) {
     for (const pb::GarbageList& list : marker.lists()) {
       const Result<std::vector<IndexEntry>> entries =
-          co_await ReadRunEntries(actor_.pool, list.run(), deadline_);
+          co_await ReadRunEntries(actor_.pool, list.run(), deadline_, &actor_.cache);
       if (entries.code() == StatusCode::kCorrupt) {
         DEED_CO_RETURN_IF_ERROR(co_await SkipList(marker, entries.status()));
         continue;

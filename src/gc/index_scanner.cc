@@ -5,7 +5,6 @@
 
 #include "base/errors.h"
 #include "gc/index_root.h"
-#include "gc/run_cache.h"
 #include "gc/run_format.h"
 #include "runtime/combinators.h"
 
@@ -14,12 +13,21 @@ namespace {
 
 constexpr size_t kBatchEntryCount = size_t{16} << 10;
 
+Task<Result<std::string>> ReadPayload(PoolAccess& pool, RunCache* cache, pb::Run run,
+                                      TimePoint deadline) {
+  if (std::optional<std::string> payload =
+          cache != nullptr ? cache->FindPayload(run) : std::nullopt) {
+    pool.runtime.Count<"gc.cached_runs_read">();
+    co_return *std::move(payload);
+  }
+  co_return co_await ReadRunBlock(pool, run.object(), GetWholeBlock(run), deadline);
+}
+
 }  // namespace
 
 Task<Result<std::vector<IndexEntry>>> ReadRunEntries(PoolAccess& pool, pb::Run run,
-                                                     TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(std::string payload,
-                           co_await ReadRunBlock(pool, run.object(), GetWholeBlock(run), deadline));
+                                                     TimePoint deadline, RunCache* cache) {
+  DEED_CO_ASSIGN_OR_RETURN(std::string payload, co_await ReadPayload(pool, cache, run, deadline));
   auto decode = [run, payload = std::move(payload)]() -> Result<std::vector<IndexEntry>> {
     std::vector<IndexEntry> entries;
     RunCursor cursor(payload);
@@ -78,8 +86,9 @@ struct IndexScanner::Merger {
 };
 
 IndexScanner::IndexScanner(PoolAccess& pool,
-                           const google::protobuf::RepeatedPtrField<pb::Tier>& tiers)
-    : pool_(pool), merger_(std::make_shared<Merger>()), reads_(pool.runtime) {
+                           const google::protobuf::RepeatedPtrField<pb::Tier>& tiers,
+                           RunCache* cache)
+    : pool_(pool), cache_(cache), merger_(std::make_shared<Merger>()), reads_(pool.runtime) {
   for (const pb::Tier& tier : tiers) {
     sources_.push_back({.tier = tier});
     merger_->inputs.emplace_back();
@@ -102,8 +111,7 @@ Task<Result<std::vector<IndexEntry>>> IndexScanner::ReadBatch(TimePoint deadline
 void IndexScanner::StartRead(Source& source, TimePoint deadline) {
   if (!source.next_payload && source.next_run_index < source.tier.runs_size()) {
     const pb::Run& run = source.tier.runs(source.next_run_index);
-    source.next_payload =
-        SpawnFuture(reads_, ReadRunBlock(pool_, run.object(), GetWholeBlock(run), deadline));
+    source.next_payload = SpawnFuture(reads_, ReadPayload(pool_, cache_, run, deadline));
   }
 }
 

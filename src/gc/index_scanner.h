@@ -8,18 +8,21 @@
 #include "attempt/pool_access.h"
 #include "format/collector.pb.h"
 #include "gc/index_entry.h"
+#include "gc/run_cache.h"
 #include "runtime/task_scope.h"
 
 namespace deed {
 
-// Reads and decodes the whole of `run`. Fails with kCorrupt if it is damaged or missing.
+// Reads and decodes the whole of `run`. Fails with kCorrupt if it is damaged or missing. A run that
+// is in `cache` is not read from the store.
 Task<Result<std::vector<IndexEntry>>> ReadRunEntries(PoolAccess& pool, pb::Run run,
-                                                     TimePoint deadline);
+                                                     TimePoint deadline, RunCache* cache = nullptr);
 
 // Iterates in key order over the sums of some tiers, with two runs of each tier in memory.
 class IndexScanner {
  public:
-  IndexScanner(PoolAccess& pool, const google::protobuf::RepeatedPtrField<pb::Tier>& tiers);
+  IndexScanner(PoolAccess& pool, const google::protobuf::RepeatedPtrField<pb::Tier>& tiers,
+               RunCache* cache = nullptr);
 
   // Returns the next entries whose sum is not zero; none at the end. Fails with kCorrupt if a run
   // is damaged or missing. The scanner is unusable after an error or a cancellation.
@@ -37,6 +40,7 @@ class IndexScanner {
   Task<Status> LoadRuns(TimePoint deadline);
 
   PoolAccess& pool_;
+  RunCache* const cache_;
   std::vector<Source> sources_;
   std::shared_ptr<Merger> merger_;
   TaskScope reads_;

@@ -87,7 +87,8 @@ Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject&
   }
   const auto load = [&](size_t index) -> Task<Status> {
     const pb::Run& run = parent.candidates(static_cast<int>(index)).run();
-    Result<std::vector<IndexEntry>> entries = co_await ReadRunEntries(actor.pool, run, deadline);
+    Result<std::vector<IndexEntry>> entries =
+        co_await ReadRunEntries(actor.pool, run, deadline, &actor.cache);
     if (entries.code() == StatusCode::kCorrupt) {
       DEED_CO_RETURN_IF_ERROR(co_await actor.state.Read(deadline));
       if (IsSameObject(actor.state.value().index(), parent_name)) {

@@ -9,8 +9,10 @@ namespace deed {
 
 Task<Result<pb::Tier>> WriteTier(ActorContext& actor, Epoch round, uint32_t level,
                                  std::vector<IndexEntry> entries, TimePoint deadline) {
+  // Long lists would evict the index.
+  const bool is_cached = level == 0 || entries.size() <= actor.tuning.index.level1_entry_count;
   RunWriter writer(actor.pool, round, level, actor.tuning.index,
-                   level == 0 ? &actor.cache : nullptr);
+                   is_cached ? &actor.cache : nullptr);
   DEED_CO_RETURN_IF_ERROR(co_await writer.Add(std::move(entries), deadline));
   co_return co_await writer.Finish(deadline);
 }

@@ -72,6 +72,22 @@ Task<Result<RunCache::BlockPointer>> RunCache::ReadBlock(const pb::Run& run,
   co_return pointer;
 }
 
+std::optional<std::string> RunCache::FindPayload(const pb::Run& run) {
+  const Item* index = Find({run.object().attempt_id(), kMetadataOffset});
+  if (index == nullptr) {
+    return std::nullopt;
+  }
+  std::string payload;
+  for (const pb::RunMetadata::Block& block : index->metadata->blocks()) {
+    const Item* item = Find({run.object().attempt_id(), block.offset()});
+    if (item == nullptr) {
+      return std::nullopt;
+    }
+    payload += *item->block;
+  }
+  return payload;
+}
+
 void RunCache::InsertRun(const pb::Run& run, const pb::RunMetadata& metadata,
                          std::string_view payload) {
   auto copy = std::make_shared<pb::RunMetadata>(metadata);

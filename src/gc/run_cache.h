@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -33,6 +34,9 @@ class RunCache {
   Task<Result<MetadataPointer>> ReadBlockIndex(const pb::Run& run, TimePoint deadline);
   Task<Result<BlockPointer>> ReadBlock(const pb::Run& run, const pb::RunMetadata::Block& block,
                                        TimePoint deadline);
+
+  // Returns the payload of `run` if all its blocks are cached.
+  std::optional<std::string> FindPayload(const pb::Run& run);
 
   // Adds a run that this node wrote.
   void InsertRun(const pb::Run& run, const pb::RunMetadata& metadata, std::string_view payload);

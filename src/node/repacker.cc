@@ -40,14 +40,16 @@ class LogRepacker {
         epochs_(node.epochs),
         holds_(node.holds),
         interval_(context_.options.collector.interval),
-        queue_(runtime_, std::max(tuning_.min_delay, kIndexDelayIntervals * interval_), tuning_),
+        settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
+        queue_(runtime_, settle_delay_, tuning_),
         table_(runtime_, leader, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
         copier_(pool_, node.references) {}
 
   Task<> Run() {
     while (true) {
-      co_await Sleep(runtime_, runtime_.AddJitter(std::max(tuning_.min_delay, interval_)));
+      // Each pass reads the index, and no object's review can be due more often.
+      co_await Sleep(runtime_, runtime_.AddJitter(settle_delay_));
       co_await table_.SynchronizeNamespaces();
       if (!(co_await RunPass()).ok()) {
         runtime_.Count<"repack.failed_passes">();
@@ -246,6 +248,7 @@ class LogRepacker {
   EpochTracker& epochs_;
   HoldTable& holds_;
   const Duration interval_;  // Of the collector.
+  const Duration settle_delay_;
   CountingStore<"repack.store_requests"> store_{runtime_, context_.pool.store};
   // Separate from the node's, so that repacking spends none of the writers' retry budget.
   PoolAccess pool_{runtime_, store_};

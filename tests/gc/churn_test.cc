@@ -131,9 +131,7 @@ class ChurnTest : public CollectorFixture {
  protected:
   ChurnResult RunChurn(const CollectorOptions& collector, Duration mean_lifetime,
                        Duration duration) {
-    // The load is one node's share of a fleet, so each round reads one member shard, not all 16.
-    cluster_.default_config() = {
-        .options = {.pool_settings = {.member_shard_count = 1}, .collector = collector}};
+    cluster_.default_config() = {.options = {.collector = collector}};
     ChurnLoad load(cluster_.StartNode("a"), mean_lifetime);
     RunFor(duration * 3 / 4);
     constexpr int kSampleCount = 50;
