@@ -1,6 +1,7 @@
 #include "gc/log_fold.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -86,17 +87,23 @@ class LogFold {
 
   bool IsFull() const { return fold_.changes.size() >= actor_.tuning.max_round_entry_count; }
 
-  Status AddDelta(const pb::ReferenceDelta& delta, LogId log) {
-    if (!ObjectId::Decode(delta.object_id())) {
-      return MakeError(StatusCode::kCorrupt, "log {} refers to the invalid object id {}",
-                       log.ToString(), EncodeHex(delta.object_id().substr(0, 64)));
+  template <typename Deltas>
+  Task<Status> AddDeltas(const Deltas& deltas, LogId log) {
+    for (const pb::ReferenceDelta& delta : deltas) {
+      if (!ObjectId::Decode(delta.object_id())) {
+        co_return MakeError(StatusCode::kCorrupt, "log {} refers to the invalid object id {}",
+                            log.ToString(), EncodeHex(delta.object_id().substr(0, 64)));
+      }
+      fold_.changes.push_back({.object_id = delta.object_id(),
+                               .delta = {delta.count(), delta.referenced_bytes(),
+                                         static_cast<int64_t>(delta.object_size())},
+                               .has_add = delta.has_add(),
+                               .is_recorded = true});
+      if (fold_.changes.size() % kChangesPerStep == 0) {
+        co_await Sleep(actor_.pool.runtime, Duration::zero());
+      }
     }
-    fold_.changes.push_back({.object_id = delta.object_id(),
-                             .delta = {delta.count(), delta.referenced_bytes(),
-                                       static_cast<int64_t>(delta.object_size())},
-                             .has_add = delta.has_add(),
-                             .is_recorded = true});
-    return {};
+    co_return Status();
   }
 
   // Returns the cut after the checkpoints up to `last_number`, or an earlier one if the fold fills.
@@ -124,9 +131,7 @@ class LogFold {
         co_await ReadCheckpoint(actor_.pool, log, number, deadline_);
     DEED_CO_RETURN_IF_ERROR(
         RequireExistence(checkpoint.status(), ObjectId::ForCheckpoint(log, number).ToKey()));
-    for (const pb::ReferenceDelta& delta : checkpoint->reference_deltas()) {
-      DEED_CO_RETURN_IF_ERROR(AddDelta(delta, log));
-    }
+    DEED_CO_RETURN_IF_ERROR(co_await AddDeltas(checkpoint->reference_deltas(), log));
     if (number > cut.checkpoint_number()) {
       cut.set_checkpoint_number(number);
       cut.set_position(checkpoint->position());
@@ -155,9 +160,8 @@ class LogFold {
     } else {
       const auto sum_tail = [id = log.log(), view] { return SumTail(id, *view); };
       const ReferenceDeltas references = co_await RunOnWorker(actor_.pool.runtime, sum_tail);
-      for (const auto& [object_id, delta] : references.entries()) {
-        DEED_CO_RETURN_IF_ERROR(AddDelta(delta, log.log()));
-      }
+      const auto deltas = std::views::values(references.entries());
+      DEED_CO_RETURN_IF_ERROR(co_await AddDeltas(deltas, log.log()));
       *cut.mutable_sealed() = DescribeSealedLog(*view);
     }
     fold_.cut.push_back(std::move(cut));

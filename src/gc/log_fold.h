@@ -9,8 +9,8 @@
 namespace deed {
 
 struct Fold {
-  std::vector<ObjectChange> changes;  // Unordered, and an object may occur many times.
-  std::vector<pb::LogCut> cut;        // Sorted by log id.
+  ChangeList changes;           // An object may occur many times.
+  std::vector<pb::LogCut> cut;  // Sorted by log id.
   // False if the cut lies before the announcement in some log. The round then condemns nothing.
   bool is_complete = true;
 };

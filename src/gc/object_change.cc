@@ -1,11 +1,14 @@
 #include "gc/object_change.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace deed {
 
-std::vector<ObjectChange> CombineChanges(std::vector<ObjectChange> changes) {
+std::vector<ObjectChange> CombineChanges(ChangeList list) {
+  std::vector changes(std::make_move_iterator(list.begin()), std::make_move_iterator(list.end()));
+  list = {};
   std::ranges::sort(changes, {}, &ObjectChange::object_id);
   size_t object_count = 0;
   for (ObjectChange& change : changes) {

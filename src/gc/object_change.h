@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,13 @@ struct ObjectChange {
   IndexValue parent_value = {};
 };
 
+// Unordered. Growing a vector of this size would stall the node's thread.
+using ChangeList = std::deque<ObjectChange>;
+
+// Adding this many takes about a millisecond, after which other work runs.
+inline constexpr size_t kChangesPerStep = 8192;
+
 // Returns one change for each object, in key order.
-std::vector<ObjectChange> CombineChanges(std::vector<ObjectChange> changes);
+std::vector<ObjectChange> CombineChanges(ChangeList list);
 
 }  // namespace deed

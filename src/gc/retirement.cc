@@ -133,7 +133,7 @@ Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint dea
   co_return Status();
 }
 
-void AppendRetirementChanges(const pb::LogCut& cut, std::vector<ObjectChange>& changes) {
+void AppendRetirementChanges(const pb::LogCut& cut, ChangeList& changes) {
   const LogId log{cut.log_id()};
   const uint64_t seal_position = cut.sealed().seal_position();
   const auto release = [&](const ObjectId& object) {

@@ -24,6 +24,6 @@ Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint dea
 // Releases the references that kept the log readable, and enters the objects that its writer may
 // have created after the seal. They take effect with the commit that drops the log from the cut,
 // and so exactly once.
-void AppendRetirementChanges(const pb::LogCut& cut, std::vector<ObjectChange>& changes);
+void AppendRetirementChanges(const pb::LogCut& cut, ChangeList& changes);
 
 }  // namespace deed

@@ -25,7 +25,7 @@ struct PreparedChanges {
   std::set<LogId> logs;  // Those that own a segment or a checkpoint of `changes`.
 };
 
-PreparedChanges PrepareChanges(std::vector<ObjectChange> changes) {
+PreparedChanges PrepareChanges(ChangeList changes) {
   PreparedChanges prepared{.changes = CombineChanges(std::move(changes))};
   for (ObjectChange& change : prepared.changes) {
     if (!change.is_absent_from_parent) {
@@ -78,7 +78,7 @@ Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
 }  // namespace
 
 Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject& parent_name,
-                                 const pb::IndexRoot& parent, std::vector<ObjectChange>& changes,
+                                 const pb::IndexRoot& parent, ChangeList& changes,
                                  TimePoint deadline) {
   int list_count = 0;
   for (uint64_t entry_count = 0;
@@ -103,6 +103,9 @@ Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject&
       ObjectChange& change = changes.emplace_back(MakeZeroChange(std::move(entry)));
       change.is_candidate = true;
       change.is_absent_from_parent = was_zero && run.object().round() == parent.round();
+      if (changes.size() % kChangesPerStep == 0) {
+        co_await Sleep(actor.pool.runtime, Duration::zero());
+      }
     }
     co_return Status();
   };
@@ -112,7 +115,7 @@ Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject&
 }
 
 Task<Result<RoundResult>> EvaluateChanges(ActorContext& actor, IndexRootPointer parent,
-                                          std::vector<ObjectChange> changes, TimePoint deadline) {
+                                          ChangeList changes, TimePoint deadline) {
   auto prepare = [changes = std::move(changes)]() mutable {
     return PrepareChanges(std::move(changes));
   };

@@ -10,13 +10,13 @@ namespace deed {
 // Appends the entries of the oldest candidate lists of `parent` to `changes`, up to the limit of a
 // round. Returns the number of lists that it consumed.
 Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject& parent_name,
-                                 const pb::IndexRoot& parent, std::vector<ObjectChange>& changes,
+                                 const pb::IndexRoot& parent, ChangeList& changes,
                                  TimePoint deadline);
 
 // Reads what the rules need to know about the objects of `changes`, and applies the rules. Fails
 // with kCorrupt if a run that may hold one of them is damaged or missing.
 Task<Result<RoundResult>> EvaluateChanges(ActorContext& actor, IndexRootPointer parent,
-                                          std::vector<ObjectChange> changes, TimePoint deadline);
+                                          ChangeList changes, TimePoint deadline);
 
 // Enters an entry of a GarbageList as a change of zero.
 inline ObjectChange MakeZeroChange(IndexEntry entry) {
