@@ -1,1 +1,1 @@
-deed_add_layer(catalog deed_format PkgConfig::zstd)
+deed_add_layer(catalog deed_format)

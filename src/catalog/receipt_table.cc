@@ -1,14 +1,12 @@
 #include "catalog/receipt_table.h"
 
-#include <zstd.h>
-
 #include <algorithm>
-#include <limits>
 #include <ranges>
 #include <string_view>
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "format/compression.h"
 #include "format/envelope.h"
 #include "format/wire.h"
 
@@ -20,8 +18,6 @@ constexpr size_t kIdFieldBytes = 2 + kIdBytes;
 constexpr size_t kMaxSlotFieldBytes = 40;
 constexpr size_t kReceiptsPerRun = 512;
 constexpr size_t kMinReceiptsPerRun = 64;
-// Bounds the memory of the decoder. Compress uses at most 19 bits.
-constexpr int kMaxWindowBits = 23;
 
 size_t GetIdCount(const pb::ReceiptRun& run) { return run.operation_ids().size() / kIdBytes; }
 
@@ -35,36 +31,6 @@ pb::Receipt DecodeReceipt(const std::string& bytes) {
   pb::Receipt receipt;
   DEED_CHECK(receipt.ParseFromString(bytes));
   return receipt;
-}
-
-std::string Compress(const std::string& bytes) {
-  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), 1);
-  DEED_CHECK(!ZSTD_isError(size));
-  return frame.substr(0, size);
-}
-
-// The output grows with the decoded bytes, whatever size the frame declares.
-std::optional<std::string> Decompress(const std::string& frame) {
-  const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
-                                                                   ZSTD_freeDCtx);
-  ZSTD_DCtx_setParameter(context.get(), ZSTD_d_windowLogMax, kMaxWindowBits);
-  ZSTD_inBuffer input{frame.data(), frame.size(), 0};
-  ZSTD_outBuffer output{};
-  std::string bytes;
-  while (output.pos == output.size && bytes.size() < std::numeric_limits<int>::max()) {
-    bytes.resize(bytes.size() + ZSTD_DStreamOutSize());
-    output = {bytes.data(), bytes.size(), output.pos};
-    const size_t result = ZSTD_decompressStream(context.get(), &output, &input);
-    if (ZSTD_isError(result)) {
-      break;
-    }
-    if (result == 0) {
-      bytes.resize(output.pos);
-      return bytes;
-    }
-  }
-  return std::nullopt;
 }
 
 Result<std::optional<pb::Receipt>> DecodeFromRun(const pb::ReceiptRun& run, size_t index) {

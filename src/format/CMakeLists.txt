@@ -6,4 +6,4 @@ target_include_directories(deed_schemas SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DI
 target_compile_options(deed_schemas PRIVATE -w)
 target_link_libraries(deed_schemas PUBLIC protobuf::libprotobuf)
 
-deed_add_layer(format deed_runtime deed_schemas)
+deed_add_layer(format deed_runtime deed_schemas PkgConfig::zstd)

@@ -118,13 +118,14 @@ Result<Json> DecodeSections(std::string_view metadata, std::string_view payload)
         if (section.checkpoint_number() != checkpoint.number()) {
           continue;
         }
-        const std::string_view bytes =
+        const std::string_view stored =
             payload.substr(std::min(section.offset(), payload.size()), section.size());
-        if (ComputeCrc32c(bytes) != section.crc32c()) {
+        if (ComputeCrc32c(stored) != section.crc32c()) {
           return MakeError(StatusCode::kCorrupt,
                            "corrupt object: the section at offset {} fails its checksum",
                            section.offset());
         }
+        DEED_ASSIGN_OR_RETURN(const std::string bytes, DecodeSection(section, std::string(stored)));
         DEED_ASSIGN_OR_RETURN(Json contents, is_snapshot || term.has_net_deltas()
                                                  ? DecodeAsJson<pb::SnapshotPiece>(bytes)
                                                  : DecodeAsJson<pb::SegmentList>(bytes));

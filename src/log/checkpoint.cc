@@ -1,6 +1,9 @@
 #include "log/checkpoint.h"
 
 #include <algorithm>
+#include <optional>
+
+#include "format/compression.h"
 
 namespace deed {
 namespace {
@@ -9,10 +12,12 @@ using Section = pb::Checkpoint::Section;
 using TermState = pb::Checkpoint::TermState;
 using SectionList = google::protobuf::RepeatedPtrField<Section>;
 
-uint64_t SumSizes(const SectionList& sections) {
+uint64_t SumSizes(const TermState& term, uint64_t (*get_size)(const Section&)) {
   uint64_t size = 0;
-  for (const Section& section : sections) {
-    size += section.size();
+  for (const SectionList* sections : {&term.snapshot(), &term.deltas()}) {
+    for (const Section& section : *sections) {
+      size += get_size(section);
+    }
   }
   return size;
 }
@@ -30,15 +35,14 @@ const TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key) 
 }
 
 bool IsSnapshotDue(const TermState& term, uint64_t snapshot_bytes, const LogOptions& options) {
-  return SumSizes(term.snapshot()) + SumSizes(term.deltas()) +
-             options.section_cost_bytes * term.deltas_size() >
+  return SumSizes(term, GetDecodedSize) + options.section_cost_bytes * term.deltas_size() >
          2 * snapshot_bytes;
 }
 
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint) {
   uint64_t used_bytes = 0;
   for (const TermState& term : checkpoint.terms()) {
-    used_bytes += SumSizes(term.snapshot()) + SumSizes(term.deltas());
+    used_bytes += SumSizes(term, [](const Section& section) { return section.size(); });
   }
   uint64_t retained_bytes = 0;
   for (const pb::Checkpoint::Retained& retained : checkpoint.retained()) {
@@ -86,6 +90,19 @@ Task<Result<Cord>> ReadSection(PoolAccess& pool, LogId log, Section section,
   }
   DEED_CO_RETURN_IF_ERROR(reply.status());
   co_return std::move(reply->body);
+}
+
+Result<std::string> DecodeSection(const Section& section, std::string bytes) {
+  if (section.uncompressed_size() == 0) {
+    return bytes;
+  }
+  std::optional<std::string> decoded = Decompress(bytes);
+  if (!decoded || decoded->size() != section.uncompressed_size()) {
+    return MakeError(StatusCode::kCorrupt,
+                     "corrupt checkpoint {}: the section at offset {} does not decompress",
+                     section.checkpoint_number(), section.offset());
+  }
+  return *std::move(decoded);
 }
 
 }  // namespace deed

@@ -1,6 +1,7 @@
 // Reading incremental checkpoints (S8).
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -14,6 +15,10 @@ namespace deed {
 
 // A namespace and a term.
 using TermKey = std::pair<std::string, uint64_t>;
+
+inline uint64_t GetDecodedSize(const pb::Checkpoint::Section& section) {
+  return std::max(section.size(), section.uncompressed_size());
+}
 
 // Returns the entry of a term, or null.
 const pb::Checkpoint::TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key);
@@ -32,5 +37,8 @@ Task<Result<pb::Checkpoint>> ReadCheckpoint(PoolAccess& pool, LogId log, uint64_
                                             size_t expected_bytes = kDefaultMetadataBytes);
 Task<Result<Cord>> ReadSection(PoolAccess& pool, LogId log, pb::Checkpoint::Section section,
                                TrafficClass traffic_class, TimePoint deadline);
+
+// Returns the serialized message in `bytes`, which are the stored range of `section`.
+Result<std::string> DecodeSection(const pb::Checkpoint::Section& section, std::string bytes);
 
 }  // namespace deed

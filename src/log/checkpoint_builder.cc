@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "format/compression.h"
+
 namespace deed {
 
 using Section = pb::Checkpoint::Section;
@@ -102,8 +104,13 @@ void CheckpointBuilder::FinishDeltas() {
 void CheckpointBuilder::AddSection(BuiltCheckpoint& checkpoint) {
   auto& [encoder, destination] = pending_.front();
   std::string bytes = encoder.EncodePiece(options_.section_bytes);
-  bytes.shrink_to_fit();
   Section& section = *destination->Add();
+  // Manifests shrink by almost half. Receipt runs are compressed already.
+  if (std::string frame = Compress(bytes); frame.size() < bytes.size() - bytes.size() / 8) {
+    section.set_uncompressed_size(bytes.size());
+    bytes = std::move(frame);
+  }
+  bytes.shrink_to_fit();
   section.set_checkpoint_number(checkpoint.metadata.number());
   section.set_position(position_);
   section.set_offset(checkpoint.payload.size());

@@ -39,9 +39,10 @@ Task<Result<Message>> ReadAndParse(PoolAccess& pool, LogId log, Section section,
                                    TrafficClass traffic_class, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(Cord bytes,
                            co_await ReadSection(pool, log, section, traffic_class, deadline));
-  auto parse = [bytes = std::move(bytes)]() mutable -> Result<Message> {
+  auto parse = [section, bytes = std::move(bytes)]() -> Result<Message> {
+    DEED_ASSIGN_OR_RETURN(const std::string decoded, DecodeSection(section, std::string(bytes)));
     Message message;
-    DEED_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes.Flatten()), message));
+    DEED_RETURN_IF_ERROR(ParseMessage(decoded, message));
     return message;
   };
   co_return co_await RunOnWorker(pool.runtime, std::move(parse));
@@ -60,7 +61,7 @@ Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> 
     while (reads.size() < std::min(kMaxReadAheadCount, sections.size()) &&
            requested_bytes < kMaxReadAheadBytes) {
       const Section& section = sections[reads.size()];
-      requested_bytes += section.size();
+      requested_bytes += GetDecodedSize(section);
       reads.push_back(
           SpawnFuture(scope, ReadAndParse<Message>(pool, log, section, traffic_class, deadline)));
     }
@@ -68,7 +69,7 @@ Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> 
     do {
       DEED_CO_ASSIGN_OR_RETURN(messages.emplace_back(), co_await reads.front().Take());
       reads.pop_front();
-      requested_bytes -= sections.front().size();
+      requested_bytes -= GetDecodedSize(sections.front());
       sections = sections.subspan(1);
     } while (!reads.empty() && reads.front().IsReady() && messages.size() < kMaxAppliedCount);
     auto step = [apply, messages = std::move(messages)](LoadProgress& owned) mutable -> Status {

@@ -84,7 +84,8 @@ TEST(CheckpointTest, DeltaOmitsAPartThatItsSegmentsAddAndRemove) {
                         {})
           .BuildNext();
   pb::SnapshotPiece delta;
-  ASSERT_TRUE(delta.ParseFromString(std::string(built.payload)));
+  const pb::Checkpoint::Section& section = built.metadata.terms(0).deltas(0);
+  ASSERT_TRUE(delta.ParseFromString(*DecodeSection(section, std::string(built.payload))));
   ASSERT_EQ(delta.parts_size(), 1);
   EXPECT_EQ(delta.parts(0).name(), "merged");
   ASSERT_EQ(delta.removed_names_size(), 1);
@@ -115,6 +116,18 @@ TEST(CheckpointTest, OverflowCheckpointRepeatsItsPredecessorAndStaysReferenced) 
   EXPECT_EQ(GetCountChange(last, 1), -1);
   EXPECT_EQ(GetCountChange(last, 2), 0);
   EXPECT_EQ(last.open_holds_size(), 1);
+}
+
+TEST(CheckpointTest, CompressedSectionDecodesOnlyToItsStatedSize) {
+  CheckpointInput input{.log = kLog};
+  input.snapshots[{"table", 1}] = {.removed_names = {std::string(1000, 'x')}};
+  const BuiltCheckpoint built = CheckpointBuilder(std::move(input), {}).BuildNext();
+  pb::Checkpoint::Section section = built.metadata.terms(0).snapshot(0);
+  EXPECT_LT(section.size(), 100);
+  EXPECT_GT(DecodeSection(section, std::string(built.payload))->size(), 1000);
+  EXPECT_EQ(DecodeSection(section, "not zstd").code(), StatusCode::kCorrupt);
+  section.set_uncompressed_size(section.uncompressed_size() + 1);
+  EXPECT_EQ(DecodeSection(section, std::string(built.payload)).code(), StatusCode::kCorrupt);
 }
 
 TEST(CheckpointTest, HoldStaysOpenUntilItIsReleased) {

@@ -66,7 +66,7 @@ TEST_F(CheckpointLoadTest, FollowerMatchesTheLeaderWhenDeltasOverlapItsSegments)
 }
 
 TEST_F(CheckpointLoadTest, SuccessorWritesItsSnapshotInBoundedObjects) {
-  constexpr size_t kObjectBytes = 2048;
+  constexpr size_t kObjectBytes = 1024;
   GetLogOptions().checkpoint_object_bytes = kObjectBytes;
   GetLogOptions().section_bytes = 512;
   sim::SimNode& leader = cluster_.StartNode("leader");
