@@ -94,6 +94,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.claim_timeout, 1ms, 2s);
   VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);
+  VarySize(random, tuning.parts_per_capture_step, 1, 8);
   VarySize(random, tuning.min_offloaded_part_count, 1, 16);
   tuning.repack = {.min_delay = random.DrawDuration(50ms, 2s),
                    .max_garbage_fraction = random.DrawLogUniform(0.001, 0.3),

@@ -56,11 +56,16 @@ Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
 }
 
 NamespaceSnapshot NamespaceState::TakeSnapshot() const {
+  NamespaceSnapshot snapshot = TakeSnapshotWithoutParts();
   const auto parts = std::views::values(parts_);
+  snapshot.parts.assign(parts.begin(), parts.end());
+  return snapshot;
+}
+
+NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
   const auto receipts = std::views::values(receipts_.recent());
   return {.last_index = last_index_,
           .horizon = horizon_,
-          .parts = {parts.begin(), parts.end()},
           .receipt_runs = receipts_.runs(),
           .receipts = {receipts.begin(), receipts.end()},
           .replaced_versions = {replaced_versions_.begin(), replaced_versions_.end()}};

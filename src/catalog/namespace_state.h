@@ -47,6 +47,7 @@ class NamespaceState {
   Status LoadPiece(pb::SnapshotPiece piece);
 
   NamespaceSnapshot TakeSnapshot() const;
+  NamespaceSnapshot TakeSnapshotWithoutParts() const;
 
   void CompressReceipts() { receipts_.CompressRecent(); }
 

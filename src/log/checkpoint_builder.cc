@@ -81,23 +81,45 @@ void CheckpointBuilder::FoldSegment(std::string bytes) {
   references_.AddSegment(segment);
   holds_.AddAll(segment.hold_deltas());
   for (const pb::Change& change : segment.changes()) {
-    const TermKey key(change.namespace_name(), change.term());
-    DEED_CHECK(terms_.contains(key));
-    if (change.is_release()) {
-      terms_[key].set_is_released(true);
-    }
-    if (!input_.snapshots.contains(key)) {
-      deltas_[key].AddChange(change, segment.slot());
-    }
+    FoldChange(change, segment.slot());
   }
   if (segment.is_continued()) {
     FinishDeltas();  // Bounds the memory for a large record.
   }
 }
 
+void CheckpointBuilder::FoldChange(const pb::Change& change, const pb::Slot& slot) {
+  const TermKey key(change.namespace_name(), change.term());
+  DEED_CHECK(terms_.contains(key));
+  if (change.is_release()) {
+    terms_[key].set_is_released(true);
+  }
+  const auto scan_start = input_.scan_starts.find(key);
+  const bool is_concurrent =
+      scan_start != input_.scan_starts.end() && slot.sequence() >= scan_start->second;
+  if (is_concurrent || !input_.snapshots.contains(key)) {
+    deltas_[key].AddChange(change, slot);
+  }
+  if (is_concurrent) {
+    for (const auto* parts : {&change.removed(), &change.added()}) {
+      for (const pb::Part& part : *parts) {
+        stale_names_[key].push_back(part.name());
+      }
+    }
+  }
+}
+
 void CheckpointBuilder::FinishDeltas() {
-  for (auto& [key, delta] : std::exchange(deltas_, {})) {
-    pending_.push_back({SnapshotEncoder(std::move(delta).Finish()), terms_[key].mutable_deltas()});
+  for (auto& [key, folded] : std::exchange(deltas_, {})) {
+    NamespaceSnapshot delta = std::move(folded).Finish();
+    if (!input_.snapshots.contains(key)) {
+      pending_.push_back({SnapshotEncoder(std::move(delta)), terms_[key].mutable_deltas()});
+    } else if (auto names = stale_names_.extract(key)) {
+      // The scan saw any version of these names, or none. All else in the snapshot is exact.
+      pending_.push_back({SnapshotEncoder({.removed_names = std::move(names.mapped()),
+                                           .parts = std::move(delta.parts)}),
+                          terms_[key].mutable_snapshot()});
+    }
   }
 }
 

@@ -23,6 +23,9 @@ struct CheckpointInput {
   std::map<TermKey, NamespaceSnapshot> snapshots;
   // Terms that no binding lists any more (S11).
   std::set<TermKey> dropped_terms;
+  // The snapshots whose parts were collected over some time, each with a sequence number at or
+  // before the first segment that changed parts during that time. The builder corrects these names.
+  std::map<TermKey, uint64_t> scan_starts = {};
 };
 
 struct BuiltCheckpoint {
@@ -55,6 +58,7 @@ class CheckpointBuilder {
   // Returns false if every section has been encoded.
   bool FindPendingSections();
   void FoldSegment(std::string bytes);
+  void FoldChange(const pb::Change& change, const pb::Slot& slot);
   void FinishDeltas();
   void AddSection(BuiltCheckpoint& checkpoint);
   void AddFinalMetadata(pb::Checkpoint& metadata);
@@ -69,6 +73,7 @@ class CheckpointBuilder {
   bool is_finished_ = false;
   std::map<TermKey, pb::Checkpoint::TermState> terms_;
   std::map<TermKey, StateDelta> deltas_;
+  std::map<TermKey, std::vector<std::string>> stale_names_;  // Of scanned terms.
   std::deque<PendingSections> pending_;
   ReferenceDeltas references_;
   ReferenceDeltas holds_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/binding.h"
+#include "node/part_scan.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -39,6 +40,7 @@ bool Checkpointer::IsCheckpointDue() const {
 }
 
 Task<Status> Checkpointer::RunCheckpoint() {
+  ScanMap scans = co_await ScanLargeSnapshots();
   DEED_CO_RETURN_IF_ERROR(co_await leader_.WaitUntilIdle(kNoDeadline));
   if (leader_.writer().is_ended()) {
     co_return MakeSealedError(leader_.log());
@@ -47,7 +49,7 @@ Task<Status> Checkpointer::RunCheckpoint() {
   const Epoch epoch = std::max(leader_.min_epoch(), leader_.LimitEpoch(epochs_.GetSettledEpoch()));
   holds_.LogHoldsBelow(epoch);
   leader_.SetMinEpoch(epoch);
-  CheckpointInput input = CaptureInput();
+  CheckpointInput input = CaptureInput(std::move(scans));
   if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
@@ -65,21 +67,61 @@ Task<Status> Checkpointer::NameLatest(Epoch epoch) {
   co_return Status();
 }
 
-CheckpointInput Checkpointer::CaptureInput() {
+// Returns no scan if all snapshots that are due fit in one step.
+Task<Checkpointer::ScanMap> Checkpointer::ScanLargeSnapshots() {
+  const size_t parts_per_step = context_.tuning.parts_per_capture_step;
+  const bool is_full = IsFullCheckpointDue(latest_);
+  std::vector<LedNamespacePointer> due_terms;
+  size_t part_count = 0;
+  for (const auto& [name, led] : leader_.namespaces()) {
+    if (NeedsSnapshot(*led, is_full)) {
+      due_terms.push_back(led);
+      part_count += led->state.parts().size();
+    }
+  }
+  ScanMap scans;
+  if (part_count <= parts_per_step) {
+    co_return scans;
+  }
+  for (const LedNamespacePointer& led : due_terms) {
+    context_.runtime.Count<"node.snapshot_scans">();
+    Scan& scan = scans[{led->name, led->term}];
+    scan.first_sequence = std::max<uint64_t>(leader_.writer().GetAppendedPosition(), 1) - 1;
+    scan.parts.reserve(led->state.parts().size() + parts_per_step);
+    co_await ScanParts(context_.runtime, led->state, parts_per_step, Duration::zero(),
+                       [&](const PartPointer& part) { scan.parts.push_back(part); });
+    co_await Sleep(context_.runtime, Duration::zero());
+  }
+  co_return scans;
+}
+
+CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
   CheckpointInput input{.log = leader_.log(),
                         .previous = latest_,
                         .segments = leader_.writer().TakeSegments(),
                         .dropped_terms = std::exchange(unlisted_terms_, {})};
+  const bool has_scans = !scans.empty();
+  const auto capture = [&](const LedNamespace& led) {
+    const TermKey key(led.name, led.term);
+    if (auto scan = scans.extract(key)) {
+      input.snapshots[key] = led.state.TakeSnapshotWithoutParts();
+      input.snapshots[key].parts = std::move(scan.mapped().parts);
+      input.scan_starts[key] = scan.mapped().first_sequence;
+    } else if (!input.snapshots.contains(key)) {
+      input.snapshots[key] = led.state.TakeSnapshot();
+    }
+  };
   for (const LedNamespacePointer& led : leader_.TakeAdoptedTerms()) {
-    input.snapshots.emplace(TermKey(led->name, led->term), led->state.TakeSnapshot());
+    capture(*led);
     if (led->term > 1) {
       unpruned_terms_.emplace(led->name, led->term);
     }
   }
   const bool is_full = IsFullCheckpointDue(latest_);
   for (const auto& [name, led] : leader_.namespaces()) {
-    if (NeedsSnapshot(*led, is_full)) {
-      input.snapshots.emplace(TermKey(name, led->term), led->state.TakeSnapshot());
+    // After a scan, a snapshot that has only become due since then waits for the next checkpoint.
+    if (has_scans ? scans.contains({name, led->term}) : NeedsSnapshot(*led, is_full)) {
+      capture(*led);
     }
   }
   return input;
@@ -87,11 +129,9 @@ CheckpointInput Checkpointer::CaptureInput() {
 
 bool Checkpointer::NeedsSnapshot(const LedNamespace& led, bool is_full) const {
   const pb::Checkpoint::TermState* term = FindTerm(latest_, {led.name, led.term});
-  if (term == nullptr) {
-    return false;  // It was adopted since, and has its first snapshot.
-  }
-  return is_full || (led.appended_position > latest_.position() &&
-                     IsSnapshotDue(*term, led.state.EstimateEncodedBytes(), context_.tuning.log));
+  return term == nullptr || is_full ||
+         (led.appended_position > latest_.position() &&
+          IsSnapshotDue(*term, led.state.EstimateEncodedBytes(), context_.tuning.log));
 }
 
 Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "log/checkpoint_builder.h"
 #include "node/epoch_tracker.h"
@@ -23,8 +25,16 @@ class Checkpointer {
   Task<Status> Checkpoint(TimePoint deadline) { return runs_.Run(deadline); }
 
  private:
+  // The parts of a namespace, collected while changes continued.
+  struct Scan {
+    uint64_t first_sequence = 0;
+    std::vector<PartPointer> parts;
+  };
+  using ScanMap = std::map<TermKey, Scan>;
+
   Task<Status> RunCheckpoint();
-  CheckpointInput CaptureInput();
+  Task<ScanMap> ScanLargeSnapshots();
+  CheckpointInput CaptureInput(ScanMap scans);
   bool NeedsSnapshot(const LedNamespace& led, bool is_full) const;
   Task<Status> WriteCheckpoint(CheckpointInput input);
   Task<Status> WriteObjects(std::shared_ptr<CheckpointBuilder> builder, bool is_offloaded);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "gc/run_format.h"
+#include "node/part_scan.h"
 
 namespace deed {
 namespace {
@@ -80,16 +81,7 @@ void LocationTable::RemovePart(const LedNamespace& led, const PartPointer& part)
 
 Task<> LocationTable::VisitParts(const LedNamespace& led,
                                  std::function<void(const PartPointer&)> visit) {
-  const NamespaceState::PartMap& parts = led.state.parts();
-  size_t visited_count = 0;
-  for (auto entry = parts.begin(); entry != parts.end();) {
-    const PartPointer part = (entry++)->second;
-    visit(part);
-    if (++visited_count % kPartsPerStep == 0) {
-      co_await Sleep(runtime_, kStepInterval);
-      entry = parts.upper_bound(part->name());
-    }
-  }
+  return ScanParts(runtime_, led.state, kPartsPerStep, kStepInterval, std::move(visit));
 }
 
 }  // namespace deed

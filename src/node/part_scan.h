@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+
+#include "catalog/namespace_state.h"
+#include "runtime/condition.h"
+
+namespace deed {
+
+// Calls `visit` for the parts of `state` in name order, and sleeps for `step_interval` after every
+// `parts_per_step` parts. Each part that stays bound throughout is visited once; one that is added
+// or removed meanwhile may be visited or not.
+template <typename Visit>
+Task<> ScanParts(Runtime& runtime, const NamespaceState& state, size_t parts_per_step,
+                 Duration step_interval, Visit visit) {
+  const NamespaceState::PartMap& parts = state.parts();
+  size_t visited_count = 0;
+  for (auto entry = parts.begin(); entry != parts.end();) {
+    const PartPointer part = (entry++)->second;
+    visit(part);
+    if (++visited_count % parts_per_step == 0) {
+      co_await Sleep(runtime, step_interval);
+      entry = parts.upper_bound(part->name());
+    }
+  }
+}
+
+}  // namespace deed
