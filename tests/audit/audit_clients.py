@@ -80,6 +80,7 @@ def format_transaction(call: Call, upload_field: Json) -> bytes:
 
 class HttpClient:
     interface = "http"
+    node_timeout_ms = NODE_TIMEOUT_MS
 
     def __init__(self, server: Server, token: str, timeout_s: float = SOCKET_TIMEOUT_S) -> None:
         self.server_id, self.url = server.server_id, server.api_url
@@ -89,7 +90,7 @@ class HttpClient:
     def send_request(
         self, method: str, path: str, body: bytes = b"", headers: Json | None = None, **query: str
     ) -> harness.Response:
-        target = f"{path}?{urllib.parse.urlencode(query | {'timeout_ms': NODE_TIMEOUT_MS})}"
+        target = f"{path}?{urllib.parse.urlencode(query | {'timeout_ms': self.node_timeout_ms})}"
         headers = self.headers | (headers or {})
         return send_request(self.url, method, target, body, headers, self.timeout_s)
 
@@ -147,6 +148,7 @@ class LibraryClient:
     """Calls the node that embedded_node.cc embeds, on the same machine."""
 
     interface = "library"
+    node_timeout_ms = NODE_TIMEOUT_MS
 
     def __init__(self, server_id: str, path: Path, timeout_s: float = SOCKET_TIMEOUT_S) -> None:
         self.server_id, self.socket_path, self.timeout_s = server_id, path, timeout_s
@@ -167,7 +169,7 @@ class LibraryClient:
     def send_try(self, call: Call, files: Files, action: str) -> Answer:
         request: Json = {
             "action": action,
-            "timeout_ms": NODE_TIMEOUT_MS,
+            "timeout_ms": self.node_timeout_ms,
             "operation_id": call.operation_id,
             "mutations": call.mutations,
             "files": {path: base64.b64encode(data).decode() for path, data in files.items()},

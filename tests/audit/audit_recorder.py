@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import copy
 import dataclasses
 import http.client
 import random
@@ -46,7 +47,7 @@ class Recorder:
         if interface == "cli":
             return CommandClient(self.deployment)
         if interface == "library" and self.library:
-            return self.library
+            return copy.copy(self.library)
         if interface == "s3":
             return S3Client(self.choose_server(generator), self.deployment.secret, self.session)
         return HttpClient(self.choose_server(generator), self.deployment.secret)
@@ -97,6 +98,8 @@ class Recorder:
         if generator.random() < 0.1:
             racer.start()
         client = self.create_client(call.interface, generator)
+        if isinstance(client, HttpClient | LibraryClient) and generator.random() < 0.1:
+            client.node_timeout_ms = generator.randint(1, 30)  # Likely to end during the commit.
         call.answers.append(self.send_try(client, call, files, "submit"))
         while not (answer := call.find_final_answer()):
             if call.answers[-1].end_s > self.deployment.duration_s + SETTLE_TIMEOUT_S:
