@@ -105,8 +105,7 @@ struct CollectorRunReport {
 class Admin {
  public:
   // Opens an existing pool. `options.open_timeout` bounds each wait for the store, and `mode` is
-  // ignored. RunCollector embeds a kTransient node with `options`, so it needs a `server_id` that
-  // no running node has.
+  // ignored. RunCollector embeds a kTransient node with `options`, so it needs a `server_id`.
   static Result<std::unique_ptr<Admin>> Open(const NodeOptions& options);
 
   virtual ~Admin() = default;

@@ -5,6 +5,8 @@
 
 #include "attempt/register.h"
 #include "format/keys.h"
+#include "fsck/fsck_cut.h"
+#include "fsck/fsck_data.h"
 #include "fsck/fsck_index.h"
 #include "gc/control.h"
 

@@ -4,14 +4,13 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <set>
 #include <utility>
 
-#include "attempt/reader.h"
 #include "catalog/manifest.h"
 #include "data/extent_reader.h"
+#include "fsck/fsck_objects.h"
 #include "node/namespace_loader.h"
 #include "runtime/combinators.h"
 
@@ -21,39 +20,10 @@ namespace {
 constexpr size_t kConcurrentNamespaceCount = 8;
 constexpr size_t kConcurrentPartCount = 32;
 constexpr size_t kConcurrentSpanCount = 8;
-constexpr size_t kConcurrentTrailerCount = 64;
 // Bounds the bytes and the requests of data verification.
 constexpr uint64_t kReadLimitBytes = uint64_t{128} << 20;
 constexpr uint64_t kMinReadCostBytes = uint64_t{512} << 10;
 constexpr size_t kMaxRememberedSpanCount = size_t{1} << 20;
-
-std::string GetObjectKey(const std::string& object_id) {
-  const std::optional<ObjectId> id = ObjectId::Decode(object_id);
-  return id ? id->ToKey() : "invalid-id/" + EncodeHex(object_id);
-}
-
-// One request covers 1,000 objects. An object that LIST omits is read instead.
-Task<Status> MarkListedObjects(FsckContext& context, TracedCounts& counts) {
-  static constexpr std::array kPrefixes = {"logs/", "packs/", "blobs/"};
-  uint64_t listed_count = 0;
-  const auto list = [&](size_t index) -> Task<Status> {
-    ListRequest request{.prefix = kPrefixes.at(index)};
-    do {
-      DEED_CO_ASSIGN_OR_RETURN(ListReply page,
-                               co_await ListPage(context.pool, request, context.GetDeadline()));
-      for (const ListedObject& listed : page.objects) {
-        const std::optional<ObjectId> id = ObjectId::ParseKey(listed.key);
-        if (TracedObject* object = id ? counts.Find(id->encoded()) : nullptr) {
-          object->is_listed = listed.size >= object->required_bytes + kTrailerBytes;
-        }
-      }
-      context.ReportProgress("listing objects", listed_count += page.objects.size(), 0);
-      request.continuation_token = std::move(page.continuation_token);
-    } while (!request.continuation_token.empty());
-    co_return Status();
-  };
-  co_return co_await RunInParallel(context.pool.runtime, kPrefixes.size(), kPrefixes.size(), list);
-}
 
 // Returns the files of `content`. Fails with kCorrupt unless they match its id and its size.
 Result<pb::FileList> VerifyManifest(const pb::Content& content) {
@@ -226,92 +196,6 @@ class DataVerifier {
 };
 
 }  // namespace
-
-void ObjectProblems::Add(const std::string& object_id, FsckProblemKind kind, std::string message) {
-  FsckProblem problem{kind, std::move(message), GetObjectKey(object_id)};
-  if (problems_.size() < kMaxListedProblemCount) {
-    problems_.emplace(object_id, Entry{std::move(problem)});
-  } else {
-    ++context_.report.problem_count;
-  }
-}
-
-Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& namespace_names) {
-  const auto search = [&](size_t index) -> Task<Status> {
-    NamespaceLoader loader(context_.pool, context_.tails, namespace_names[index]);
-    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
-    for (const auto& [name, part] : loader.state().parts()) {
-      ReportPart(namespace_names[index], part->Decode());
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(co_await context_.RunPhase("finding affected parts in namespaces",
-                                                     empty() ? 0 : namespace_names.size(),
-                                                     kConcurrentNamespaceCount, search));
-  for (auto& [object_id, entry] : std::exchange(problems_, {})) {
-    if (!entry.has_part) {
-      context_.AddProblem(std::move(entry.problem));
-    }
-  }
-  co_return Status();
-}
-
-void ObjectProblems::ReportPart(const std::string& namespace_name, const pb::Part& part) {
-  for (const pb::Span& span : part.content().spans()) {
-    for (auto [entry, end] = problems_.equal_range(span.object_id()); entry != end; ++entry) {
-      entry->second.has_part = true;
-      FsckProblem problem = entry->second.problem;
-      problem.namespace_name = namespace_name;
-      problem.part_name = part.name();
-      context_.AddProblem(std::move(problem));
-    }
-  }
-}
-
-Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& object_id) {
-  uint64_t payload_size = 0;
-  const auto decode = [&](const GetReply& reply) -> Status {
-    DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(reply.body));
-    payload_size =
-        reply.object_size - std::min(reply.object_size, trailer.metadata_size + kTrailerBytes);
-    return {};
-  };
-  GetRequest request{.key = GetObjectKey(object_id), .range = ByteRange{.length = kTrailerBytes}};
-  DEED_CO_RETURN_IF_ERROR(
-      (co_await ReadVerified(context.pool, std::move(request), decode, context.GetDeadline()))
-          .status());
-  co_return payload_size;
-}
-
-Task<Status> CheckObjectsExist(FsckContext& context, TracedCounts& counts,
-                               ObjectProblems& problems) {
-  DEED_CO_RETURN_IF_ERROR(co_await MarkListedObjects(context, counts));
-  std::vector<const TracedCounts::ObjectMap::value_type*> unlisted;
-  for (const auto& entry : counts.objects()) {
-    context.report.object_count += entry.second.IsReachable() ? 1 : 0;
-    if (entry.second.IsReachable() && !entry.second.is_listed) {
-      unlisted.push_back(&entry);
-    }
-  }
-  const auto check = [&](size_t index) -> Task<Status> {
-    const auto& [object_id, object] = *unlisted[index];
-    const Result<uint64_t> size = co_await ReadPayloadSize(context, object_id);
-    if (size.code() == StatusCode::kNotFound) {
-      problems.Add(object_id, FsckProblemKind::kMissingObject, "the object does not exist");
-    } else if (size.code() == StatusCode::kCorrupt) {
-      problems.Add(object_id, FsckProblemKind::kCorruptData, size.status().message());
-    } else if (!size.ok()) {
-      co_return size.status();
-    } else if (*size < object.required_bytes) {
-      problems.Add(
-          object_id, FsckProblemKind::kCorruptData,
-          fmt::format("the payload has {} bytes, and parts need {}", *size, object.required_bytes));
-    }
-    co_return Status();
-  };
-  co_return co_await context.RunPhase("reading unlisted objects", unlisted.size(),
-                                      kConcurrentTrailerCount, check);
-}
 
 Task<Status> VerifyData(FsckContext& context, const std::vector<std::string>& namespace_names) {
   DataVerifier verifier(context);

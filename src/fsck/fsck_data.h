@@ -1,46 +1,12 @@
-// The checks of fsck that read parts and their objects.
+// The check of fsck that reads the bytes of every part.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "fsck/fsck_context.h"
-#include "fsck/fsck_counts.h"
 
 namespace deed {
-
-// Problems whose parts are not known yet, by encoded object id.
-class ObjectProblems {
- public:
-  explicit ObjectProblems(FsckContext& context) : context_(context) {}
-
-  void Add(const std::string& object_id, FsckProblemKind kind, std::string message);
-
-  // Adds each problem to the report: once for each part of `namespace_names` that has a span in its
-  // object, or once without a part.
-  Task<Status> ReportWithParts(const std::vector<std::string>& namespace_names);
-
-  bool empty() const { return problems_.empty(); }
-
- private:
-  struct Entry {
-    FsckProblem problem;
-    bool has_part = false;
-  };
-
-  void ReportPart(const std::string& namespace_name, const pb::Part& part);
-
-  FsckContext& context_;
-  std::multimap<std::string, Entry> problems_;
-};
-
-// Checks that each reachable object of `counts` exists and is long enough for its spans.
-Task<Status> CheckObjectsExist(FsckContext& context, TracedCounts& counts,
-                               ObjectProblems& problems);
-
-// Returns the payload size of an object, from its trailer.
-Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& object_id);
 
 // Reads and verifies every part of the namespaces. The collector may run meanwhile.
 Task<Status> VerifyData(FsckContext& context, const std::vector<std::string>& namespace_names);

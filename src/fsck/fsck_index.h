@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "fsck/fsck_data.h"
+#include "fsck/fsck_objects.h"
 #include "fsck/fsck_trace.h"
 #include "gc/index_root.h"
 #include "gc/index_scanner.h"

@@ -7,7 +7,6 @@
 #include "base/names.h"
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
-#include "log/members.h"
 #include "node/namespace_listing.h"
 #include "node/namespace_loader.h"
 #include "runtime/combinators.h"
@@ -18,17 +17,6 @@ namespace {
 constexpr size_t kConcurrentNamespaceCount = 16;
 constexpr size_t kConcurrentLogCount = 16;
 constexpr size_t kConcurrentReadsPerLog = 16;
-
-Task<Result<std::set<LogId>>> ReadRegisteredLogs(FsckContext& context) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      const std::vector<pb::Member> members,
-      co_await ReadMembers(context.pool, context.member_shard_count, context.GetDeadline()));
-  std::set<LogId> logs;
-  for (const pb::Member& member : members) {
-    logs.insert({member.log_id()});
-  }
-  co_return logs;
-}
 
 class Tracer {
  public:
@@ -266,37 +254,6 @@ class Tracer {
 };
 
 }  // namespace
-
-Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed) {
-  DEED_CO_ASSIGN_OR_RETURN(const std::set<LogId> registered, co_await ReadRegisteredLogs(context));
-  const std::vector<LogId> logs(registered.begin(), registered.end());
-  const auto advance = [&](size_t index) -> Task<Status> {
-    const LogId log = logs[index];
-    const Result<Revision<pb::Head>> head =
-        co_await ReadRegister<pb::Head>(context.pool, GetHeadKey(log), context.GetDeadline());
-    if (!head.ok()) {
-      // The trace reports a damaged head.
-      co_return head.code() == StatusCode::kCorrupt ? Status() : head.status();
-    }
-    if (head->value.state() == pb::Head::RETIRED) {
-      // The collector releases its references to a sealed log. Of any other, nothing is counted.
-      if (!committed[log].has_sealed()) {
-        committed.erase(log);
-      }
-    } else if (head->exists()) {
-      pb::LogCut& entry = committed[log];
-      entry.set_log_id(log.value);
-      if (!entry.has_sealed() && head->value.checkpoint_number() > entry.checkpoint_number()) {
-        entry.set_checkpoint_number(head->value.checkpoint_number());
-        entry.set_position(head->value.floor());
-      }
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await context.RunPhase("reading heads", logs.size(), kConcurrentLogCount, advance));
-  co_return committed;
-}
 
 Task<Result<TraceSummary>> TraceReferences(FsckContext& context, const Cut& cut,
                                            TracedCounts& counts) {

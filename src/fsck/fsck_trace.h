@@ -1,21 +1,14 @@
 // Computes reference counts from the bindings, without the index or the logs' summaries.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
-#include "format/collector.pb.h"
 #include "fsck/fsck_context.h"
 #include "fsck/fsck_counts.h"
+#include "fsck/fsck_cut.h"
 
 namespace deed {
-
-// A log without an entry is cut before its first slot, unless it is retired.
-using Cut = std::map<LogId, pb::LogCut>;
-
-// Returns `committed` advanced to the present checkpoint of every registered log.
-Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed);
 
 struct TraceSummary {
   std::vector<std::string> namespace_names;  // The readable ones, grouped by log.

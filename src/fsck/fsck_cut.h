@@ -1,0 +1,20 @@
+// The logs of the pool, and the positions at which fsck compares them with the index.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "format/collector.pb.h"
+#include "fsck/fsck_context.h"
+
+namespace deed {
+
+Task<Result<std::set<LogId>>> ReadRegisteredLogs(FsckContext& context);
+
+// A log without an entry is cut before its first slot, unless it is retired.
+using Cut = std::map<LogId, pb::LogCut>;
+
+// Returns `committed` advanced to the present checkpoint of every registered log.
+Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed);
+
+}  // namespace deed
