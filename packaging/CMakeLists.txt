@@ -26,7 +26,8 @@ set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/deedstore)
 install(TARGETS deedstore EXPORT deedstore INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(EXPORT deedstore NAMESPACE deedstore:: FILE deedstoreConfig.cmake
   DESTINATION ${package_directory})
-write_basic_package_version_file(deedstoreConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# A program that asks for an earlier minor version still compiles.
+write_basic_package_version_file(deedstoreConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/deedstoreConfigVersion.cmake
   DESTINATION ${package_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/deed TYPE INCLUDE)
