@@ -17,6 +17,8 @@ each bug that matters also has a scenario test.
 | A read-back counted any five damaged replies as a damaged object. | Under a network that corrupts replies, a write of an intact object failed with `corrupt` instead of being retried. | Seed 2220 of a focused run: fsck reported an intact `gc/state`. | Reads and read-backs need six identical bad replies. `ResolverTest.CorruptReadBackOfOwnWriteIsNoConflict` |
 | An abort of a derived operation id could not state the time of the earliest try. | If an earlier try had committed and its receipt had expired, an abort with a later try's id was **reported as refused** (promise 3). | Writing the simulator's workload of derived ids. The mutant `abort_ignores_min_try_time` is the old code, and fails at seed 153. | `OperationRequest::min_try_time_ms`. The HTTP API has no such field, so the gateway's page says which id to abort. |
 | A sealer with an old view of a log can create a seal in a slot that was already collected. Readers of the log allow for that; readers of data did not. | A read with old locations failed with `corrupt`, where it should have followed a repacked part or reported a replaced version as `expired`. `fsck --verify-data` and the check of evidence could report false damage. No data was lost. | Seed 20970, once yields took virtual time. | A seal in a segment's slot counts as a missing object. `LateSealInACollectedSlotIsNoCorruption`. |
+| Leaders took namespaces from each other for every transaction across namespaces. | Such renames took up to 101 s under faults, and delayed publishes. | Fault runs on real processes. | Namespaces move towards the most active leader. `CrossNamespaceTest`; see [cross-namespace.md](cross-namespace.md). |
+| A takeover counted the duration of a slow refresh as time in which the leader's log stood still. | A healthy leader could be sealed across a cut. | `BothHalvesOfAPartitionCommitWithoutASeal`, seed 16, once turns were shorter. | The grace period starts at or near the end of the refresh. |
 
 ## Malformed input that passed its checksums
 

@@ -47,7 +47,7 @@ logs' checkpoints.
 namespace while it waits for the second. This workload has 29 per second among 96 tables. Under faults, the
 slowest took 44 to 50 s in two runs, and 101 s in one in which the machine was saturated. Without faults,
 on 24 nodes and 72 tables, 11 per second had a p99 of 1.2 s, and 40 per second one of 6.2 s, while
-publishes had 0.5 and 1.1 s. This is not fixed. A rename within a namespace moves nothing.
+publishes had 0.5 and 1.1 s. [cross-namespace.md](cross-namespace.md) has the fix. A rename within a namespace moves nothing.
 
 Seven more seeds each had an idle machine with 8 cores, at 240 parts/s: 15 to 26 rounds, 9,400 to 14,400
 deletions under faults, at least 20 contested markers, and a drain within 5.1 s. `partitions` passed there
@@ -91,6 +91,7 @@ Afterwards `fsck --verify-data` found nothing in 5,007 parts, and the pool drain
 The halves take turns at a namespace that both write. The benchmark's tables have writers in both halves,
 and its publish p99 was 9.7 s in that run. On the shared machine, one of the first runs sealed a healthy
 leader across such a cut, presumably because a write to the overloaded disk outlasted the grace period.
+[cross-namespace.md](cross-namespace.md) has another cause of such seals, and the later, shorter turns.
 
 ## Steady churn
 

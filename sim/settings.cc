@@ -86,12 +86,14 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.max_release_wait, 500ms, 10s);
   VaryDuration(random, tuning.busy_release_delay, 1ms, 2s);
   VaryDuration(random, tuning.serving_release_delay, 1ms, 5s);
+  VaryDuration(random, tuning.unshared_release_delay, 1ms, 1s);
   VarySize(random, tuning.shedding_unproven_bytes, 1, 8192);
   VarySize(random, tuning.min_inline_limit_bytes, 1, 1024);
   VaryDuration(random, tuning.store_read_delay, 1ms, 500ms);
   VaryDuration(random, tuning.claimed_read_delay, 1ms, 3s);
   VaryDuration(random, tuning.pack_delay, 1ms, 250ms);
   VaryDuration(random, tuning.claim_timeout, 1ms, 2s);
+  VarySize(random, tuning.min_gather_rank, 1, 4);
   VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);
   VarySize(random, tuning.parts_per_capture_step, 1, 8);

@@ -20,9 +20,9 @@ Record PlanRecord(const PeerRequest& request, const PlannerInput& input) {
 
 }  // namespace
 
-Executor::Executor(NodeContext& context, OwnLog& own_log, EpochTracker& epochs,
+Executor::Executor(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, PeerClient& peers,
                    LeaderDirectory& directory, NamespaceReader& reader)
-    : context_(context), own_log_(own_log), preparer_(context, epochs, directory, reader) {}
+    : context_(context), own_log_(own_log), preparer_(context, epochs, peers, directory, reader) {}
 
 Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) {
   RequiredProof proof;
@@ -50,7 +50,9 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   if (message.has_release_term() && message.release_term() == led->term) {
     status = co_await leader->Release(led, deadline);
   }
-  co_return status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
+  pb::Reply reply = status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
+  reply.set_gather_rank(context_.GetGatherRank());
+  co_return reply;
 }
 
 Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& request,
@@ -59,6 +61,9 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
   const std::string& home_name = request.message.namespace_name();
   Preparation preparation(*leader, operation);
   preparation.input.home = home_name;
+  if (preparation.mutated_names.size() > 1) {
+    context_.cross_namespace_tries.Increment(context_.runtime.GetTime());
+  }
   bool is_appended = false;
   // Every check is repeated after each suspension, and none lies between them and the append.
   while (true) {

@@ -11,8 +11,8 @@ constexpr Duration kMaxTryDuration = 20s;
 // The leader's side of requests, from this node's callers and from peers alike.
 class Executor {
  public:
-  Executor(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, LeaderDirectory& directory,
-           NamespaceReader& reader);
+  Executor(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, PeerClient& peers,
+           LeaderDirectory& directory, NamespaceReader& reader);
 
   // Answers NOT_LEADER unless this node leads the request's namespace.
   Task<pb::Reply> Serve(const PeerRequest& request, TimePoint deadline);

@@ -212,9 +212,11 @@ Task<> Leader::ReleaseIfStillClaimed(LedNamespacePointer led) {
   const TimePoint start_time = runtime.GetTime();
   const auto get_wait_end = [&] {
     const Duration max_send_gap = 2 * context_.pool.control_writes.latency.median();
+    const bool is_shared = led->last_peer_request_time > start_time - tuning.serving_release_delay;
     const TimePoint release_time =
         std::min(start_time + tuning.serving_release_delay,
-                 std::max(start_time, led->last_peer_request_time) + tuning.busy_release_delay);
+                 std::max(start_time, led->last_peer_request_time) +
+                     (is_shared ? tuning.busy_release_delay : tuning.unshared_release_delay));
     return std::min(release_time, writer_.last_send_time() + max_send_gap);
   };
   do {

@@ -34,11 +34,11 @@ void LeaderDirectory::ForgetRoute(const std::string& name, const std::string& ad
 
 Task<Status> LeaderDirectory::Establish(std::string name, Goal goal, TimePoint deadline) {
   const std::shared_ptr<Search> search = StartSearch(name, deadline);
-  if (goal == Goal::kSuccessor) {
+  if (goal == Goal::kSuccessor || goal == Goal::kHigherRank) {
     search->RequirePreload();
   }
   if (goal != Goal::kAnyLeader) {
-    search->RequireLocalLeader();
+    search->RequireLocalLeader(/*defers_to_rank=*/goal == Goal::kHigherRank);
   }
   co_return co_await search->result.Wait(deadline) ? search->result.Get() : search->last_error();
 }

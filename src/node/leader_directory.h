@@ -13,8 +13,9 @@ namespace deed {
 // the node at its address checks for itself that it leads.
 class LeaderDirectory {
  public:
-  // kSuccessor is kLocalLeader with a preload; see Takeover::RequirePreload.
-  enum class Goal { kAnyLeader, kLocalLeader, kSuccessor };
+  // kSuccessor is kLocalLeader with a preload; see Takeover::RequirePreload. kHigherRank is
+  // kSuccessor, unless the leader has a higher gather rank than this node.
+  enum class Goal { kAnyLeader, kLocalLeader, kSuccessor, kHigherRank };
 
   LeaderDirectory(NodeContext& context, OwnLog& own_log, PeerClient& peers, LogTailCache& tails);
 

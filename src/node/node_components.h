@@ -21,7 +21,7 @@ struct NodeComponents {
   PeerClient peers{context, transport};
   LeaderDirectory directory{context, own_log, peers, tails};
   NamespaceReader reader{context, own_log, peers, tails, directory};
-  Executor executor{context, own_log, epochs, directory, reader};
+  Executor executor{context, own_log, epochs, peers, directory, reader};
   PeerService peer_service{context, own_log, epochs, directory, executor};
   NodeReferences references{context.pool, own_log, epochs, holds};
   Submitter submitter{context, own_log, epochs, holds, peers, directory, executor, references};

@@ -32,6 +32,9 @@ struct NodeTuning {
   Duration busy_release_delay = 2s;
   // The same while other nodes still forward to it, which suggests overload instead of a partition.
   Duration serving_release_delay = 10s;
+  // The same if no node has forwarded to it for `serving_release_delay`. It is the length of a turn
+  // when two nodes that cannot reach each other write one namespace.
+  Duration unshared_release_delay = 250ms;
   // A server loads a namespace from the store once its reads have found no leader for this long, or
   // for `claimed_read_delay` while a takeover is claimed or the leader is slow. Otherwise every
   // reader of a table would load it whenever the leader is slow.
@@ -39,6 +42,9 @@ struct NodeTuning {
   Duration claimed_read_delay = 10s;
   // How long a node waits for another node's takeover before it starts its own.
   Duration claim_timeout = 1500ms;
+  // A leader that was sent this many transactions on several namespaces in about 10 s attracts the
+  // namespaces of less active leaders. See journal/cross-namespace.md.
+  uint64_t min_gather_rank = 8;
 
   // A leader with more unproven bytes asks other nodes to upload their larger payloads as packs.
   uint64_t shedding_unproven_bytes = uint64_t{4} << 20;

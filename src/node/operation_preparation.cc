@@ -54,9 +54,9 @@ bool Preparation::CollectNamespaces(const pb::Operation& operation) {
   return add(input.home) && std::ranges::all_of(mutated_names, add);
 }
 
-OperationPreparer::OperationPreparer(NodeContext& context, EpochTracker& epochs,
+OperationPreparer::OperationPreparer(NodeContext& context, EpochTracker& epochs, PeerClient& peers,
                                      LeaderDirectory& directory, NamespaceReader& reader)
-    : context_(context), epochs_(epochs), directory_(directory), reader_(reader) {}
+    : context_(context), epochs_(epochs), peers_(peers), directory_(directory), reader_(reader) {}
 
 Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation,
                                                 const pb::Operation& operation,
@@ -104,26 +104,49 @@ Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation,
   co_return Status();
 }
 
-// S12: locking in sorted order keeps two leaders from waiting for each other.
+// S12. Namespaces move only towards higher ranks, so leaders do not take them from each other, and
+// a set of namespaces with many such transactions soon needs no more moves.
 Task<Status> OperationPreparer::GatherNamespaces(Preparation& preparation, TimePoint deadline) {
   Leader& leader = preparation.leader;
-  for (const std::string& name : preparation.mutated_names) {
-    LedNamespacePointer led = leader.Find(name);
-    while (led == nullptr || led->is_release_requested) {
-      if (led != nullptr) {
-        DEED_CO_RETURN_IF_ERROR(co_await leader.Release(led, deadline));
-      } else if (name == preparation.input.home || !leader.IsServing()) {
-        co_return Status();
-      } else {
-        context_.runtime.Count<"node.namespaces_gathered">();
-        DEED_CO_RETURN_IF_ERROR(
-            co_await directory_.Establish(name, LeaderDirectory::Goal::kLocalLeader, deadline));
-      }
-      led = leader.Find(name);
+  const std::string& home = preparation.input.home;
+  auto goal = LeaderDirectory::Goal::kHigherRank;
+  for (auto name = preparation.mutated_names.begin(); name != preparation.mutated_names.end();) {
+    if (leader.Find(home) == nullptr) {
+      break;
     }
-    preparation.Lock(std::move(led));
+    if (LedNamespacePointer led = leader.Find(*name)) {
+      if (led->is_release_requested) {
+        DEED_CO_RETURN_IF_ERROR(co_await leader.Release(led, deadline));
+        continue;
+      }
+      // Locking in sorted order keeps two leaders from waiting for each other.
+      preparation.Lock(std::move(led));
+      ++name;
+      continue;
+    }
+    context_.runtime.Count<"node.namespaces_gathered">();
+    DEED_CO_RETURN_IF_ERROR(co_await directory_.Establish(*name, goal, deadline));
+    const std::optional<std::string> address = directory_.FindRoute(*name);
+    if (address && leader.Find(*name) == nullptr && goal == LeaderDirectory::Goal::kHigherRank) {
+      preparation.UnlockAll();
+      name = preparation.mutated_names.begin();
+      if (!co_await OfferNamespace(home, *address, deadline)) {
+        goal = LeaderDirectory::Goal::kLocalLeader;
+      }
+    }
   }
   co_return Status();
+}
+
+Task<bool> OperationPreparer::OfferNamespace(const std::string& name, const std::string& address,
+                                             TimePoint deadline) {
+  context_.runtime.Count<"node.homes_offered">();
+  PeerRequest request;
+  request.message.set_namespace_name(name);
+  request.message.set_adopt(true);
+  request.message.set_adopts_by_rank(true);
+  const Result<pb::Reply> reply = co_await peers_.Call(address, request, deadline);
+  co_return reply.ok() && reply->code() != pb::Reply::FAILED;
 }
 
 }  // namespace deed

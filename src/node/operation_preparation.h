@@ -41,19 +41,25 @@ class Preparation {
 // The steps of a Preparation that involve other nodes.
 class OperationPreparer {
  public:
-  OperationPreparer(NodeContext& context, EpochTracker& epochs, LeaderDirectory& directory,
-                    NamespaceReader& reader);
+  OperationPreparer(NodeContext& context, EpochTracker& epochs, PeerClient& peers,
+                    LeaderDirectory& directory, NamespaceReader& reader);
 
   // Reads the copy sources that this node does not lead into `preparation.input`.
   Task<Status> ReadCopiedParts(Preparation& preparation, const pb::Operation& operation,
                                TimePoint deadline);
 
-  // Takes over and locks the namespaces that the operation mutates.
+  // Takes over and locks the namespaces that the operation mutates. Also returns OK if this node no
+  // longer leads the home, which it passes to a leader of a higher rank.
   Task<Status> GatherNamespaces(Preparation& preparation, TimePoint deadline);
 
  private:
+  // Asks the node at `address` to take `name` over. Returns false if that node failed to decide.
+  Task<bool> OfferNamespace(const std::string& name, const std::string& address,
+                            TimePoint deadline);
+
   NodeContext& context_;
   EpochTracker& epochs_;
+  PeerClient& peers_;
   LeaderDirectory& directory_;
   NamespaceReader& reader_;
 };

@@ -64,10 +64,11 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof) {
   if (request->message.await_takeover()) {
     co_await directory_.WaitForSearch(name, deadline);
   } else if (own_log_.Find(name) == nullptr) {
+    const auto goal = request->message.adopts_by_rank() ? LeaderDirectory::Goal::kHigherRank
+                                                        : LeaderDirectory::Goal::kSuccessor;
     const Status status =
-        co_await (request->message.adopt()
-                      ? directory_.Establish(name, LeaderDirectory::Goal::kSuccessor, deadline)
-                      : directory_.AdoptIfBoundHere(name, deadline));
+        co_await (request->message.adopt() ? directory_.Establish(name, goal, deadline)
+                                           : directory_.AdoptIfBoundHere(name, deadline));
     if (!status.ok()) {
       co_return MakeErrorReply(status);
     }

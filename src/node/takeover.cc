@@ -208,6 +208,9 @@ Task<Takeover::LeaderHealth> Takeover::ProbeLeader(TimePoint deadline) {
   if (peers_.IsStalled(address)) {
     co_return LeaderHealth::kStalled;
   }
+  if (defers_to_rank_ && reply.ok() && reply->gather_rank() > context_.GetGatherRank()) {
+    must_lead_ = false;
+  }
   co_return reply.ok() && reply->code() == pb::Reply::OK ? LeaderHealth::kServing
                                                          : LeaderHealth::kAbsent;
 }
@@ -284,7 +287,10 @@ bool Takeover::IsSealDue(LeaderHealth health, TimePoint refresh_start_time) {
   if (watch_.end_position != view.end_position) {
     watch_.has_log_advanced = watch_.has_log_advanced || watch_.end_position.has_value();
     watch_.end_position = view.end_position;
-    watch_.progress_time = refresh_start_time;
+    // The log may have reached this position near the end of a slow refresh. Only a log that has
+    // not advanced since the takeover began gets part of the refresh counted as standing still.
+    watch_.progress_time =
+        watch_.has_log_advanced ? now : std::max(refresh_start_time, now - GetSealGrace() / 2);
   }
   if (health == LeaderHealth::kStalled) {
     return refresh_start_time >= watch_.progress_time + tuning.stall_grace;

@@ -21,7 +21,11 @@ class Takeover {
            std::string name);
 
   // Makes Run take the namespace from a working leader too.
-  void RequireLocalLeader() { must_lead_ = true; }
+  // With `defers_to_rank`, a leader that has a higher gather rank than this node keeps it.
+  void RequireLocalLeader(bool defers_to_rank) {
+    defers_to_rank_ = defers_to_rank && (defers_to_rank_ || !must_lead_);
+    must_lead_ = true;
+  }
 
   // Makes Run load the namespace before it asks a working leader for a release. That takes longer,
   // but the namespace is without a leader only while the last segments are read.
@@ -70,6 +74,7 @@ class Takeover {
   const std::string name_;
   NamespaceLoader loader_;
   bool must_lead_ = false;
+  bool defers_to_rank_ = false;
   bool must_preload_ = false;
   TimePoint deadline_;
   Status last_error_;

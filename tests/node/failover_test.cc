@@ -99,6 +99,17 @@ TEST_P(FailoverTest, BusyLeaderBehindARefusingLinkReleasesWithoutASeal) {
   EXPECT_EQ(GetSealCount(), 0);
 }
 
+TEST_P(FailoverTest, TwoWritersAcrossAPartitionTakeShortTurns) {
+  EXPECT_THAT(Publish(leader, "pair", "first"), IsCommitted());
+  cluster.network().SetAllLinks("leader", sim::LinkState::kDropping);
+  const BackgroundLoad load(leader, "pair");
+  const BackgroundLoad other_load(peer, "pair");
+  cluster.scheduler().RunFor(20s);
+  EXPECT_GT(cluster.GetCounters()["node.releases"], 15);
+  EXPECT_EQ(load.failed_count() + other_load.failed_count(), 0);
+  EXPECT_EQ(GetSealCount(), 0);
+}
+
 TEST_P(FailoverTest, ShortLinkFailureOfOneWriterMovesNoNamespace) {
   const BackgroundLoad load(peer, "shared");
   const BackgroundLoad other_load(other_peer, "shared");
