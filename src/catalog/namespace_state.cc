@@ -11,6 +11,14 @@
 
 namespace deed {
 
+DecodedPiece::DecodedPiece(pb::SnapshotPiece piece) : other_fields(std::move(piece)) {
+  google::protobuf::RepeatedPtrField<pb::Part> messages;
+  messages.Swap(other_fields.mutable_parts());
+  for (const pb::Part& part : messages) {
+    parts.push_back(SerializePart(part));
+  }
+}
+
 Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
                              std::vector<std::string>* unbound_names) {
   for (const pb::Part& part : change.removed()) {
@@ -32,7 +40,8 @@ Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
   return ApplyHeader(change.header, slot);
 }
 
-Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
+Status NamespaceState::LoadPiece(DecodedPiece decoded) {
+  pb::SnapshotPiece& piece = decoded.other_fields;
   last_index_ = std::max(last_index_, piece.last_index());
   if (piece.has_horizon()) {
     SetHorizon(piece.horizon());
@@ -42,8 +51,8 @@ Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
       ErasePart(entry);
     }
   }
-  for (const pb::Part& part : piece.parts()) {
-    DEED_RETURN_IF_ERROR(InsertPart(SerializePart(part)));
+  for (PartPointer& part : decoded.parts) {
+    DEED_RETURN_IF_ERROR(InsertPart(std::move(part)));
   }
   for (pb::ReceiptRun& run : *piece.mutable_receipt_runs()) {
     DEED_RETURN_IF_ERROR(receipts_.InsertRun(std::move(run)));
@@ -51,7 +60,9 @@ Status NamespaceState::LoadPiece(pb::SnapshotPiece piece) {
   for (const pb::Receipt& receipt : piece.receipts()) {
     DEED_RETURN_IF_ERROR(receipts_.Insert(receipt, receipt.slot()));
   }
-  std::ranges::move(*piece.mutable_replaced_versions(), std::back_inserter(replaced_versions_));
+  for (pb::ReplacedVersions& versions : *piece.mutable_replaced_versions()) {
+    replaced_versions_.AddEntry(std::move(versions));
+  }
   return {};
 }
 
@@ -68,39 +79,16 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .horizon = horizon_,
           .receipt_runs = receipts_.runs(),
           .receipts = {receipts.begin(), receipts.end()},
-          .replaced_versions = {replaced_versions_.begin(), replaced_versions_.end()}};
+          .replaced_versions = replaced_versions_};
 }
 
 size_t NamespaceState::EstimateEncodedBytes() const {
-  size_t size = part_bytes_ + receipts_.GetEncodedBytes();
-  for (const pb::ReplacedVersions& versions : replaced_versions_) {
-    size += 24 + 4 * versions.indexes().size();
-  }
-  return size;
+  return part_bytes_ + receipts_.GetEncodedBytes() + replaced_versions_.EstimateEncodedBytes();
 }
 
 PartPointer NamespaceState::FindPart(std::string_view name) const {
   const auto entry = parts_.find(name);
   return entry == parts_.end() ? nullptr : entry->second;
-}
-
-std::optional<pb::Slot> NamespaceState::FindRemoval(uint64_t index, uint64_t min_time_ms) const {
-  for (const pb::ReplacedVersions& versions : std::views::reverse(replaced_versions_)) {
-    if (versions.time_ms() >= min_time_ms &&
-        std::ranges::find(versions.indexes(), index) != versions.indexes().end()) {
-      pb::Slot slot;
-      slot.set_log_id(versions.log_id());
-      slot.set_sequence(versions.sequence());
-      return slot;
-    }
-  }
-  return std::nullopt;
-}
-
-void NamespaceState::DropRemovalsBefore(uint64_t min_time_ms) {
-  std::erase_if(replaced_versions_, [&](const pb::ReplacedVersions& versions) {
-    return versions.time_ms() < min_time_ms;
-  });
 }
 
 Status NamespaceState::InsertPart(PartPointer part) {
@@ -143,7 +131,7 @@ Status NamespaceState::RemovePart(std::string_view name, const pb::Version& vers
                      FormatVersion(version), QuoteText(name));
   }
   if (!header.is_relocation()) {
-    RecordRemoval(version.index(), header.time_ms(), slot);
+    replaced_versions_.AddRemoval(version.index(), header.time_ms(), slot);
   }
   return {};
 }
@@ -157,16 +145,6 @@ Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slo
     SetHorizon(header.horizon());
   }
   return {};
-}
-
-void NamespaceState::RecordRemoval(uint64_t index, uint64_t time_ms, const pb::Slot& slot) {
-  if (replaced_versions_.empty() || replaced_versions_.back().log_id() != slot.log_id() ||
-      replaced_versions_.back().sequence() != slot.sequence()) {
-    replaced_versions_.emplace_back().set_log_id(slot.log_id());
-    replaced_versions_.back().set_sequence(slot.sequence());
-  }
-  replaced_versions_.back().set_time_ms(time_ms);
-  replaced_versions_.back().add_indexes(index);
 }
 
 }  // namespace deed

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "catalog/receipt_table.h"
+#include "catalog/removal_index.h"
 #include "deed/status.h"
 #include "format/change.h"
 #include "format/records.pb.h"
@@ -27,7 +27,15 @@ struct NamespaceSnapshot {
   std::vector<PartPointer> parts;
   std::vector<ReceiptTable::RunPointer> receipt_runs;
   std::vector<std::string> receipts;  // Serialized.
-  std::vector<pb::ReplacedVersions> replaced_versions;
+  RemovalIndex replaced_versions;
+};
+
+// A piece whose parts are in their in-memory form, so that pieces can be decoded in parallel.
+struct DecodedPiece {
+  explicit DecodedPiece(pb::SnapshotPiece piece = {});
+
+  std::vector<PartPointer> parts;
+  pb::SnapshotPiece other_fields;
 };
 
 // The fold of a namespace's changes.
@@ -44,7 +52,7 @@ class NamespaceState {
   Status Apply(const Change& change, const pb::Slot& slot);
 
   // Applies a piece of an encoded snapshot or net change. Pieces are loaded in order.
-  Status LoadPiece(pb::SnapshotPiece piece);
+  Status LoadPiece(DecodedPiece decoded);
 
   NamespaceSnapshot TakeSnapshot() const;
   NamespaceSnapshot TakeSnapshotWithoutParts() const;
@@ -59,10 +67,12 @@ class NamespaceState {
 
   // Returns the segment that records the removal of the version with `index`, if that happened at
   // or after `min_time_ms`.
-  std::optional<pb::Slot> FindRemoval(uint64_t index, uint64_t min_time_ms) const;
+  std::optional<pb::Slot> FindRemoval(uint64_t index, uint64_t min_time_ms) const {
+    return replaced_versions_.Find(index, min_time_ms);
+  }
 
   // Forgets the removals before `min_time_ms`. This is not logged, since it only ends retention.
-  void DropRemovalsBefore(uint64_t min_time_ms);
+  void DropRemovalsBefore(uint64_t min_time_ms) { replaced_versions_.DropBefore(min_time_ms); }
 
   const PartMap& parts() const { return parts_; }
   const ReceiptTable& receipts() const { return receipts_; }
@@ -76,12 +86,11 @@ class NamespaceState {
   Status RemovePart(std::string_view name, const pb::Version& version, const pb::Change& header,
                     const pb::Slot& slot, std::vector<std::string>* unbound_names);
   Status ApplyHeader(const pb::Change& header, const pb::Slot& slot);
-  void RecordRemoval(uint64_t index, uint64_t time_ms, const pb::Slot& slot);
 
   PartMap parts_;
   size_t part_bytes_ = 0;
   ReceiptTable receipts_;
-  std::deque<pb::ReplacedVersions> replaced_versions_;
+  RemovalIndex replaced_versions_;
   pb::Horizon horizon_;
   uint64_t last_index_ = 0;
 };

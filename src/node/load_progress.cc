@@ -34,27 +34,27 @@ Task<Status> AdvanceOnWorker(Runtime& runtime, LoadProgress& progress, Step step
   co_return result.first;
 }
 
-template <typename Message>
-Task<Result<Message>> ReadAndParse(PoolAccess& pool, LogId log, Section section,
+template <typename Message, typename Decoded>
+Task<Result<Decoded>> ReadAndParse(PoolAccess& pool, LogId log, Section section,
                                    TrafficClass traffic_class, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(Cord bytes,
                            co_await ReadSection(pool, log, section, traffic_class, deadline));
-  auto parse = [section, bytes = std::move(bytes)]() -> Result<Message> {
+  auto parse = [section, bytes = std::move(bytes)]() -> Result<Decoded> {
     DEED_ASSIGN_OR_RETURN(const std::string decoded, DecodeSection(section, std::string(bytes)));
     Message message;
     DEED_RETURN_IF_ERROR(ParseMessage(decoded, message));
-    return message;
+    return Decoded(std::move(message));
   };
   co_return co_await RunOnWorker(pool.runtime, std::move(parse));
 }
 
 // Reads and parses `sections` in parallel, and passes each to `apply` in order, on a worker thread.
-template <typename Message, typename Apply>
+template <typename Message, typename Decoded, typename Apply>
 Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> sections,
                           Apply apply, LoadProgress& progress, TimePoint deadline) {
   const TrafficClass traffic_class =
       sections.size() <= kMaxControlSectionCount ? TrafficClass::kControl : TrafficClass::kBulk;
-  std::deque<Future<Result<Message>>> reads;
+  std::deque<Future<Result<Decoded>>> reads;
   uint64_t requested_bytes = 0;
   TaskScope scope(pool.runtime);
   while (!sections.empty()) {
@@ -62,10 +62,10 @@ Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> 
            requested_bytes < kMaxReadAheadBytes) {
       const Section& section = sections[reads.size()];
       requested_bytes += GetDecodedSize(section);
-      reads.push_back(
-          SpawnFuture(scope, ReadAndParse<Message>(pool, log, section, traffic_class, deadline)));
+      reads.push_back(SpawnFuture(
+          scope, ReadAndParse<Message, Decoded>(pool, log, section, traffic_class, deadline)));
     }
-    std::vector<Message> messages;
+    std::vector<Decoded> messages;
     do {
       DEED_CO_ASSIGN_OR_RETURN(messages.emplace_back(), co_await reads.front().Take());
       reads.pop_front();
@@ -73,7 +73,7 @@ Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> 
       sections = sections.subspan(1);
     } while (!reads.empty() && reads.front().IsReady() && messages.size() < kMaxAppliedCount);
     auto step = [apply, messages = std::move(messages)](LoadProgress& owned) mutable -> Status {
-      for (Message& message : messages) {
+      for (Decoded& message : messages) {
         DEED_RETURN_IF_ERROR(apply(std::move(message), owned));
       }
       return {};
@@ -115,10 +115,11 @@ Task<Status> LoadSegmentLists(PoolAccess& pool, LogId log, const std::string& na
     owned.tail_names.clear();
     return {};
   };
-  return LoadSections<pb::SegmentList>(pool, log, deltas, apply, progress, deadline);
+  return LoadSections<pb::SegmentList, pb::SegmentList>(pool, log, deltas, apply, progress,
+                                                        deadline);
 }
 
-Status ApplyPiece(pb::SnapshotPiece piece, LoadProgress& progress) {
+Status ApplyPiece(DecodedPiece piece, LoadProgress& progress) {
   return progress.state.LoadPiece(std::move(piece));
 }
 
@@ -137,7 +138,7 @@ Task<Status> UndoOverlap(Runtime& runtime, uint64_t delta_start, LoadProgress& p
   }
   runtime.Count<"node.overlapping_deltas_read">();
   auto step = [piece = std::move(piece)](LoadProgress& owned) mutable {
-    return ApplyPiece(std::move(piece), owned);
+    return ApplyPiece(DecodedPiece(std::move(piece)), owned);
   };
   co_return co_await AdvanceOnWorker(runtime, progress, std::move(step));
 }
@@ -166,8 +167,8 @@ Task<Status> LoadCheckpoint(PoolAccess& pool, const pb::Checkpoint& checkpoint,
   if (!pieces.empty()) {
     DEED_CO_RETURN_IF_ERROR(co_await UndoOverlap(pool.runtime, delta_start, progress));
   }
-  DEED_CO_RETURN_IF_ERROR(
-      co_await LoadSections<pb::SnapshotPiece>(pool, log, pieces, ApplyPiece, progress, deadline));
+  DEED_CO_RETURN_IF_ERROR((co_await LoadSections<pb::SnapshotPiece, DecodedPiece>(
+      pool, log, pieces, ApplyPiece, progress, deadline)));
   DEED_CO_RETURN_IF_ERROR(co_await LoadSegmentLists(pool, log, entry.namespace_name(),
                                                     segment_lists, progress, deadline));
   progress.is_released = progress.is_released || entry.is_released();

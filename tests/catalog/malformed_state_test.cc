@@ -40,7 +40,7 @@ TEST(MalformedStateTest, UndecodableReceiptRunFailsTheLookup) {
     piece.add_receipt_runs()->set_operation_ids(kId);
     piece.mutable_receipt_runs(0)->set_compressed_receipts(frame);
     NamespaceState state;
-    ASSERT_TRUE(state.LoadPiece(piece).ok());
+    ASSERT_TRUE(state.LoadPiece(DecodedPiece(piece)).ok());
     EXPECT_EQ(GetReplyError(FindOutcome(state, kId)).code(), StatusCode::kCorrupt);
   }
 }
@@ -48,7 +48,7 @@ TEST(MalformedStateTest, UndecodableReceiptRunFailsTheLookup) {
 TEST(MalformedStateTest, UnsortedReceiptRunIsCorrupt) {
   pb::SnapshotPiece piece;
   piece.add_receipt_runs()->set_operation_ids(std::string(16, 'z') + kId);
-  EXPECT_EQ(NamespaceState().LoadPiece(piece).code(), StatusCode::kCorrupt);
+  EXPECT_EQ(NamespaceState().LoadPiece(DecodedPiece(piece)).code(), StatusCode::kCorrupt);
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ NamespaceState Reload(const NamespaceState& state) {
   for (const std::string& bytes : EncodePieces(state.TakeSnapshot())) {
     pb::SnapshotPiece piece;
     EXPECT_TRUE(piece.ParseFromString(bytes));
-    EXPECT_TRUE(loaded.LoadPiece(std::move(piece)).ok());
+    EXPECT_TRUE(loaded.LoadPiece(DecodedPiece(std::move(piece))).ok());
   }
   return loaded;
 }

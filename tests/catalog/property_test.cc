@@ -175,7 +175,7 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
     for (const std::string& bytes : EncodePieces(states_[namespace_name]->TakeSnapshot())) {
       pb::SnapshotPiece piece;
       ASSERT_TRUE(piece.ParseFromString(bytes));
-      ASSERT_TRUE(loaded->LoadPiece(std::move(piece)).ok());
+      ASSERT_TRUE(loaded->LoadPiece(DecodedPiece(std::move(piece))).ok());
     }
     states_[namespace_name] = std::move(loaded);
   }

@@ -143,12 +143,12 @@ Status FuzzSnapshot(std::string_view input) {
   DEED_RETURN_IF_ERROR(ParseMessage(fields[0], piece));
   DEED_RETURN_IF_ERROR(ParseMessage(fields[1], change));
   NamespaceState state;
-  DEED_RETURN_IF_ERROR(state.LoadPiece(piece));
+  DEED_RETURN_IF_ERROR(state.LoadPiece(DecodedPiece(piece)));
   DEED_RETURN_IF_ERROR(state.Apply(change, {}));
   NamespaceState reloaded;
   for (const std::string& bytes : EncodePieces(state.TakeSnapshot())) {
     pb::SnapshotPiece encoded;
-    DEED_CHECK(encoded.ParseFromString(bytes) && reloaded.LoadPiece(encoded).ok());
+    DEED_CHECK(encoded.ParseFromString(bytes) && reloaded.LoadPiece(DecodedPiece(encoded)).ok());
   }
   for (const pb::ReceiptRun& run : piece.receipt_runs()) {
     const std::string_view ids = run.operation_ids();
