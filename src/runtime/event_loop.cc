@@ -7,12 +7,11 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <mutex>
-#include <optional>
 #include <thread>
 
 #include "base/errors.h"
+#include "runtime/worker_pool.h"
 
 namespace deed {
 
@@ -23,8 +22,7 @@ struct EventLoop::State {
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
   asio::steady_timer timer{io_context};
   TimePoint timer_expiry = kNoDeadline;
-  // Created on first use, so that a node without large transfers has one thread.
-  std::optional<asio::thread_pool> workers;
+  WorkerPool workers{std::clamp(std::thread::hardware_concurrency(), 2U, 8U), /*idle_timeout=*/1s};
   // A call of RAND_bytes costs as much as 2 KiB of its output.
   std::mutex random_mutex;
   std::array<uint8_t, 2048> random_bytes{};
@@ -39,9 +37,7 @@ EventLoop::EventLoop() : state_(std::make_unique<State>()) {
 EventLoop::~EventLoop() {
   Post([this] {
     blocking_tasks_.CancelAll();
-    if (state_->workers) {
-      state_->workers->join();
-    }
+    state_->workers.Join();
     state_->io_context.stop();
   });
   state_->thread.join();
@@ -70,15 +66,11 @@ void EventLoop::FillRandom(std::span<uint8_t> output) {
 
 void EventLoop::Offload(std::move_only_function<void()> work,
                         std::move_only_function<void()> on_done) {
-  if (!state_->workers) {
-    state_->workers.emplace(std::clamp(std::thread::hardware_concurrency(), 2U, 8U));
-  }
-  asio::post(*state_->workers,
-             [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-               work();
-               work = nullptr;
-               Post(std::move(on_done));
-             });
+  state_->workers.Post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+    work();
+    work = nullptr;
+    Post(std::move(on_done));
+  });
 }
 
 void EventLoop::Post(std::move_only_function<void()> function) {

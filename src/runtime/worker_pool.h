@@ -1,0 +1,51 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace deed {
+
+// Runs jobs on as few threads as the load needs. Allocators keep freed memory for the thread that
+// allocated it until that thread ends, so a job goes to the most recently used thread, and an idle
+// thread ends. Asio's pool would spread the jobs over all its threads. See journal/memory.md.
+class WorkerPool {
+ public:
+  WorkerPool(size_t max_thread_count, std::chrono::nanoseconds idle_timeout)
+      : max_thread_count_(max_thread_count), idle_timeout_(idle_timeout) {}
+  WorkerPool(const WorkerPool&) = delete;
+  WorkerPool& operator=(const WorkerPool&) = delete;
+  ~WorkerPool() { Join(); }
+
+  // Jobs start in this order. Post and Join must be called from one thread.
+  void Post(std::move_only_function<void()> job);
+
+  // Waits for all jobs and ends all threads. Later jobs are destroyed without being run.
+  void Join();
+
+ private:
+  struct Worker {
+    std::thread thread;
+    std::condition_variable wakeup;
+    bool is_idle = false;
+    bool is_ended = false;
+  };
+
+  void RunWorker(Worker& worker);
+
+  const size_t max_thread_count_;
+  const std::chrono::nanoseconds idle_timeout_;
+  std::mutex mutex_;
+  std::deque<std::move_only_function<void()>> jobs_;
+  std::list<Worker> workers_;
+  std::vector<Worker*> idle_workers_;  // The most recently used one is last.
+  bool is_joining_ = false;
+};
+
+}  // namespace deed
