@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <optional>
 #include <utility>
 
@@ -21,15 +20,10 @@ namespace {
 
 constexpr size_t kMaxCredentialsFileBytes = 4096;
 
-std::string GetVariable(const char* name) {
-  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return value == nullptr ? "" : value;
-}
-
 // Returns nullopt if neither the file nor a variable is given.
 Result<std::optional<GatewayCredentials>> ReadCredentials(const std::string& path) {
-  std::pair<std::string, std::string> fields = {GetVariable(kGatewayAccessKeyVariable),
-                                                GetVariable(kGatewaySecretVariable)};
+  std::pair<std::string, std::string> fields = {ReadProcessEnvironment(kGatewayAccessKeyVariable),
+                                                ReadProcessEnvironment(kGatewaySecretVariable)};
   auto& [access_key_id, secret] = fields;
   if (!path.empty()) {
     DEED_ASSIGN_OR_RETURN(const std::string text, ReadTextFile(path, kMaxCredentialsFileBytes));

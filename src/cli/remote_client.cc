@@ -7,7 +7,7 @@
 #include "base/names.h"
 #include "cli/api_connection.h"
 #include "cli/client.h"
-#include "s3_server/s3_call.h"
+#include "s3_server/object_headers.h"
 #include "server/error_encoding.h"
 #include "server/json_encoding.h"
 #include "server/tar/tar_reader.h"

@@ -9,7 +9,7 @@
 
 #include "base/names.h"
 #include "deed/limits.h"
-#include "s3_server/s3_call.h"
+#include "s3_server/object_headers.h"
 #include "server/handlers.h"
 
 namespace deed {
