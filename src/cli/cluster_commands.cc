@@ -87,6 +87,10 @@ Result<ClusterPlan> CreatePlan(const CommonOptions& options, const UpArguments& 
     add_option(plan.node_arguments, "--timeout",
                std::chrono::duration<double>(options.timeout).count());
   }
+  if (options.store.addressing_style != AddressingStyle::kAutomatic) {
+    add_option(plan.node_arguments, "--addressing-style",
+               options.store.addressing_style == AddressingStyle::kPath ? "path" : "virtual");
+  }
   if (std::error_code ignored; !options.token_file.empty()) {
     add_option(plan.node_arguments, "--token-file",
                fs::absolute(options.token_file, ignored).native());

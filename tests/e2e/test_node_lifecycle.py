@@ -69,6 +69,11 @@ def test_emulator_command_restarts_it_on_the_same_port(start_cluster):
     assert cluster.nodes[0].read_part(NAMESPACE, "before") == files
 
 
+def test_up_passes_the_addressing_style_to_the_nodes(start_cluster):
+    (node,) = start_cluster(1, "--in-memory", "--addressing-style", "path").nodes
+    assert "--addressing-style path" in " ".join(node.description["command"])
+
+
 def test_down_spares_a_process_that_reuses_a_pid(start_cluster):
     cluster = start_cluster(1)
     cluster.nodes[0].kill()
