@@ -5,47 +5,60 @@ written from the README and the user documentation, without reading `src/history
 
 ## What is promised
 
-"Audit" is `tests/audit/run_audit.py`. "By hand" is one try on a local cluster.
+"Audit" is `tests/audit/run_audit.py`. "Once" is one try on a local cluster. A * marks what the first
+version of the audit did not check under faults.
 
 | Source | Promise | Checked by |
 |---|---|---|
-| 1 | An acknowledged part survives kills, pauses and a lost store connection | Audit: every name is read after all nodes were killed |
+| 1 | An acknowledged part survives kills, pauses, partitions* and power losses* | Audit: every name is read after all nodes were killed |
+| 1 | A part names the operation that bound it, and a node that received that; a commit has evidence* | Audit |
 | 2 | A name has one owner; a version is never reused | Audit |
 | 2 | A rename, also across namespaces, happens once or leaves its source | Audit |
-| 3 | `committed` takes effect; `refused`, 412 and 404 never do, and their reason is true | Audit |
-| 3 | A retry, wait or abort on any node gives the first outcome; every operation settles | Audit |
-| 4 | Each live part stays readable, with its own bytes, while the collector deletes | Audit |
-| 5 | Reads and each page of a listing are linearizable, across all three interfaces | Audit |
-| API | A transaction is atomic; a clone binds a version that was current during the call | Audit |
+| 3 | `committed` takes effect; `refused`, 412 and 404 never do; their reason and `mutation_index`* are true | Audit |
+| 3 | A retry, wait or abort on any node or interface* gives the first outcome, also if it races the first try*; every operation settles | Audit |
+| 3 | `aborted` needs an abort; an id that is reused for other content is rejected* | Audit |
+| 4 | Each live part stays readable, with its own bytes, while the collector deletes; also large* and packed* ones | Audit |
+| 4 | A replaced version is readable for the retention period; a current one never expires* | Audit, with 1 s |
+| 5 | Reads and each page of a listing are linearizable, across all interfaces and long-running embedded nodes* | Audit |
+| API | A transaction is atomic and applies in order; a clone binds a version that was current during the call | Audit |
+| API | Snapshots, drops, concatenations, derived clones and `require`* | Audit |
 | API | `If-Match`, `If-None-Match` and `if_version` hold | Audit |
+| API | Attributes follow a part; sizes are right; a manifest id determines the files* | Audit |
+| API | Every namespace that was written is listed* | Audit, after the faults |
 | API | A damaged reply of the store is never served | Audit |
 | Gateway | Tries with one invocation id execute once; 503 is the only ambiguous status | Audit |
-| CLI | After exit code 1, the run has changed nothing | Audit, if a first try exits so |
-| API | An expired id is `below_horizon`; a reused key is never `committed` | By hand: finding 2 |
-| API | A replaced version is readable for the servers' greatest retention, then 410 | By hand, restarting a node with 600 s and then 0 s |
-| All | Pool settings are fixed at creation | By hand, restarting a node with another `receipt-retention` |
-| All | Names are compared by byte, and stay text | By hand: finding 6 |
-| All | Input above a limit gets a quick error and commits nothing | By hand: findings 3 to 5 |
-| API, gateway | No condition header is silently ignored | By hand: finding 7 |
-| CLI | A published directory is stored whole or not at all | By hand: finding 1 |
-| Operations | Nodes that cannot reach each other stay correct | By hand: see "Not fixed" |
-| Gateway | An acknowledged UploadPart survives a crash; DeleteObjects and copies are atomic | Not under faults |
-| API | Snapshots, drops, concatenations and derived clones are atomic | Not under faults |
-| Others | Tokens, TLS, the probe, `fsck`, shutdown callbacks, memory bounds under concurrency | Not checked here |
+| Gateway | An acknowledged UploadPart survives; a completion, an abort, DeleteObjects and a copy are atomic* | Audit |
+| CLI | After exit code 1, the run has changed nothing | Audit, if a try exits so |
+| README | Nodes need no synchronized clocks* | Audit on several machines |
+| API | An expired id is `below_horizon`; a reused key is never `committed` | Once: finding 2 |
+| API | The retention period is the servers' greatest | Once, restarting a node with 600 s and then 0 s |
+| All | Pool settings are fixed at creation | Once, restarting a node with another `receipt-retention` |
+| All | Names are compared by byte, and stay text | Once: finding 6 |
+| All | Input above a limit gets a quick error and commits nothing | Once: findings 3 to 5 and 8 to 11 |
+| API, gateway | No condition header is silently ignored | Once: finding 7 |
+| CLI | A published directory is stored whole or not at all | Once: finding 1 |
+| Others | Tokens, TLS, the probe, `fsck`, shutdown callbacks, listings of several pages, UploadPartCopy | Not checked here |
 
 ## The audit
 
-24 clients use 5 nodes for 45 s. Two of the nodes at a time are killed, terminated, paused, cut off from
-the store, or lose all its replies. For 8 s of every 12, each of 14 store faults has a probability of 1.5%.
-The collector runs every second with no retention. Names form groups of four in two namespaces, and a
-depth-first search must find a linearization of each group. A run also fails if a kind of fault, outcome
-or deletion never occurred, or if the checker misses one of four falsifications of the run's own record.
+Each client process has about 30 threads and one embedded node. Every 4 s, on average, some node is killed,
+terminated or paused for 1 to 7 s, and every 10 s one is cut off from the store or loses all its replies.
+For 8 s of every 12, each of 14 store faults has a probability of 1.5%. The collector runs every second.
+Names form groups of six in two namespaces, and a depth-first search must find a linearization of each
+group. A run also fails if a kind of fault, outcome or deletion never occurred, or if the checker misses one
+of five falsifications of the run's own record.
 
-Eight complete runs (2,400 to 9,000 calls each, about 55 s) found no violation. They ran on one machine, and cut
-no connection between nodes. Another run ended without a check: the recorder restarted nodes in parallel,
-which lost a pid in `cluster.json`.
+Linearizability needs one time axis for several machines:
 
-To test the whole chain, `deed` was built with mutants from `sim/mutants`:
+| Option | Result |
+|---|---|
+| All clients on one machine | Rejected: no embedded node would be on either side of a partition |
+| Each machine's clock, widened by a bound on the skew | Rejected: the verdict would rest on that bound |
+| Ask one clock before the first try and after each reply | Chosen: it assumes nothing, and costs two UDP round trips per call |
+
+A file's digest is its value modulo a prime, so the model computes that of a concatenation without the bytes.
+
+To test the whole chain, the first version ran on a `deed` that was built with mutants from `sim/mutants`:
 
 | Mutant | Failures in one run |
 |---|---|
