@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "base/errors.h"
@@ -41,14 +42,22 @@ Status CheckChecksum(const std::string& header_name, const std::string& declared
   const size_t checksum_size = Checksum::CreateForHeader(header_name)->Finish().size();
   const std::string element_name =
       "Checksum" + absl::AsciiStrToUpper(header_name.substr(kAmzChecksumPrefix.size()));
+  // The elements are optional, and without them only a read of the whole object could tell.
+  const auto lacks_checksum = [&](pugi::xml_node part) {
+    return !part.child(element_name.c_str());
+  };
+  if (std::ranges::any_of(root.children("Part"), lacks_checksum)) {
+    return {};
+  }
   bool is_combinable = true;
   auto part = parts.begin();
   for (const pugi::xml_node element : root.children("Part")) {
     std::string checksum;
     if (!absl::Base64Unescape(element.child_value(element_name.c_str()), &checksum) ||
         checksum.size() != checksum_size) {
-      return MakeS3Error(S3ErrorCode::kInvalidRequest, "{} requires a valid {} for part {}",
-                         header_name, element_name, part->number);
+      return MakeS3Error(S3ErrorCode::kInvalidDigest,
+                         "{} of part {} must be the base64 encoding of {} bytes", element_name,
+                         part->number, checksum_size);
     }
     composite->Update(checksum);
     is_combinable = full_object->Combine(checksum, part->info.size);

@@ -431,8 +431,15 @@ def test_completion_verifies_the_size_and_the_checksum_of_the_object(clients, al
     }
     assert get_error(complete(valid | {"x-amz-mp-object-size": "1"})) == "400 InvalidRequest"
     assert get_error(complete(valid | {header: format_checksum(b"other")})) == "400 BadDigest"
-    assert get_error(complete(valid, extra_xml=None)) == "400 InvalidRequest"
+    assert get_error(complete(valid, elements | {2: f"<{element}/>"})) == "400 InvalidDigest"
     assert client.list_keys() == []
     for try_headers in create_tries():
         complete(valid | try_headers).expect(200)
     assert client.get("key") == content
+
+
+def test_completion_needs_no_checksums_of_parts(clients):
+    upload_id = clients[0].create_upload("key")
+    etags = {1: clients[0].put("key", b"123456789", partNumber=1, uploadId=upload_id)}
+    checksum = {"x-amz-checksum-crc32": "y/Q5Jg==", "x-amz-checksum-type": "FULL_OBJECT"}
+    clients[0].complete_upload("key", upload_id, etags, checksum).expect(200)
