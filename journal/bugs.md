@@ -20,6 +20,29 @@ each bug that matters also has a scenario test.
 | Leaders took namespaces from each other for every transaction across namespaces. | Such renames took up to 101 s under faults, and delayed publishes. | Fault runs on real processes. | Namespaces move towards the most active leader. `CrossNamespaceTest`; see [cross-namespace.md](cross-namespace.md). |
 | A takeover counted the duration of a slow refresh as time in which the leader's log stood still. | A healthy leader could be sealed across a cut. | `BothHalvesOfAPartitionCommitWithoutASeal`, seed 16, once turns were shorter. | The grace period starts at or near the end of the refresh. |
 
+## Mismatches with the S3 API
+
+Found by reading the client, the credential code and the S3 server against the API reference in botocore's service
+models, the S3 user guide, and the source of botocore and aws-c-s3. All tests use mocks; nothing ran against AWS.
+
+| Mismatch | Effect | Test |
+|---|---|---|
+| A PUT answered with 200 and an ETag was a success, whatever its body. | An error inside the 200 would have been **an acknowledged write that was not stored**. Whether S3 sends an ETag with such an error is unknown. | `S3ResponseTest.PutWithErrorInsideStatus200IsNoSuccess` |
+| Credentials were refreshed only by the local clock. | With a slow clock, or a `credential_process` that states no expiry, `ExpiredToken` failed every request until the next refresh, or forever. | `CredentialRefreshTest` |
+| A 503 or 429 for the instance metadata token meant "no credentials". Error documents of that service and of container agents were dropped. | A node that started while the service throttled exited, with a misleading message. | `CredentialRefreshTest` |
+| 307 was permanent. `EntityTooLarge` and a disabled KMS key were transient, KMS throttling was not counted, and an archived object blamed the credentials. | A write ended unresolved without a retry, or was retried in vain. | `S3ResponseTest.ClassifiesErrors` |
+| Suspended versioning passed as unversioned, and the probe recommended it. | A delete marker for each collected object, with no warning. | `S3ResponseTest.ReadsVersioningStatus` |
+| Only two partitions had the right domain. `AWS_DEFAULT_PROFILE` was ignored, and a directory bucket was not recognized. | A wrong endpoint, another identity than the AWS CLI's, or a misleading error. | `StoreConfigTest` |
+| DeleteObjects ignored `Size` and `LastModifiedTime`, and ended a key at a comment, a CDATA section or `&#0;`. | **The gateway deleted an object that the request did not select.** | `test_delete_objects_*` |
+| A retry after its receipt was dropped executed again. | **A later write was replaced or deleted**, or a winner got 412. [One case remains](s3-gateway.md#a-retry-after-its-receipt-is-dropped). | `test_gateway_late_retries.py` |
+| `If-Range` was ignored. | A resumed download joined **bytes of two versions**. | `ObjectTest.SendsTheWholeObjectUnlessIfRangeMatches` |
+| A PUT with neither `Content-Length` nor chunks had an empty body. | With an unsigned payload, it **emptied the object**. | `ObjectTest.PutWithoutContentLengthChangesNothing` |
+| Abandoned multipart uploads never expired. | A leak. | `GatewayTest.ExpiresOnlyUploadsWithoutARecentPart` |
+| The MD5, SHA-512 and XXHASH checksum headers, and a completion's size and checksum, were ignored. Replies did not return checksums. | A mismatch was stored. | `ChecksumTest`, `test_completion_verifies_*` |
+| Multipart, delete and error replies repeated keys that XML cannot hold. | The client could not parse the answer to a request that had taken effect. | `test_replies_are_valid_xml_for_any_key` |
+| ListBuckets ignored `prefix` and paging, and an unknown `x-amz-metadata-directive` meant COPY. | Wrong lists; lost metadata. | `test_list_buckets_filters_and_pages`, `ObjectTest` |
+| `response-*` parameters, and the two headers that current presigners move into the query, got 501. Errors had no `Date`. | Such presigned URLs failed, and an SDK could not correct its clock. | `ObjectTest` |
+
 ## Malformed input that passed its checksums
 
 None of these follows from a correct writer. Most aborted the process instead of returning an error, and stored bytes would have

@@ -33,6 +33,23 @@ The guess that every AWS SDK's retry carries the id was wrong twice. Behind a pr
 Debian's AWS CLI 2.9.19 overwrote a later write, because it sends no id. rclone 1.73 did too: it sets
 `max=1` and repeats the PUT with a new id. The AWS CLI 2.36 and pyarrow keep it.
 
+## A retry after its receipt is dropped
+
+With the window alone, a retry that came more than 10 minutes after its first try executed again: a PUT made a
+second version, a conditional PUT got 412 for its own win, and a DELETE removed a later write. Tests that backdate
+the first try showed each. To the gateway, such a retry equals a prompt retry of a request that never arrived, so
+no rule can be exact without a record of every call for all time.
+
+| Option | Result |
+|---|---|
+| Answer every retry without a receipt with 503 | Not built: a first try that never arrived could not be retried. |
+| A window that grows with the `attempt` number | Not built: a client that retries quickly reaches the retention after a short outage, and then fails for good. |
+| Keep the digests of dropped receipts | Not built: unbounded, or else only a longer window, and a change of the checkpoint format. |
+| A retry resolves its target first, and reuses the operation id of a part that an earlier try bound | Chosen. It has no time limit and works on any node. It costs a retry one resolve, and a first try nothing. |
+| Each gateway remembers the start of the calls that it has seen fail or retry | Chosen too. It covers a client that keeps retrying on a node that is cut off. Such a call then ends in 503 even if it never executed. |
+
+docs/s3-gateway.md states the case that remains.
+
 ## ETags
 
 | Option | Result |
@@ -60,6 +77,16 @@ offset in the file, so a read is a binary search.
 Completion first read the parts and then the upload's record. The record matters only if the parts do not
 match, so that read (25 ms in the model) left the usual path. Its gain alone is within the noise of the wide
 ClickHouse insert: 1,544 ms before, and 1,254, 1,612 and 1,641 ms after.
+
+### Expiry
+
+Abandoned uploads stayed forever, and the gateway has no lifecycle rules to remove them.
+
+| Option | Result |
+|---|---|
+| The leader of the upload namespace expires them | Not built: after a restart, an abandoned namespace has no leader. |
+| Age since creation, as in S3's lifecycle rule | Not built: it aborts a slow upload that still makes progress. |
+| Every gateway sweeps at random times, by the age of the newest part | Chosen. A candidate is read again an hour later, so that a wrong clock does not abort an upload in progress. |
 
 ## Where the gateway is slower than the store
 
