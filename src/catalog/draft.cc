@@ -12,8 +12,8 @@ constexpr size_t kMaxPartBytesPerChange = size_t{2} << 20;
 std::vector<PartPointer> Draft::GetParts(std::string_view prefix) const {
   std::vector<PartPointer> parts;
   for (auto part = state_.parts().lower_bound(prefix);
-       part != state_.parts().end() && part->first.starts_with(prefix); ++part) {
-    if (const auto entry = entries_.find(part->first);
+       part != state_.parts().end() && part->second->name().starts_with(prefix); ++part) {
+    if (const auto entry = entries_.find(part->second->name());
         entry == entries_.end() || !entry->second.is_edited) {
       parts.push_back(part->second);
     }

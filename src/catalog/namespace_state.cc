@@ -100,7 +100,7 @@ Status NamespaceState::InsertPart(PartPointer part) {
   }
   part_bytes_ += part->bytes().size();
   const std::string_view name = part->name();
-  if (!parts_.try_emplace(name, std::move(part)).second) {
+  if (!parts_.try_emplace(NameKey(name), std::move(part)).second) {
     return MakeError(StatusCode::kCorrupt, "corrupt record: it binds part {}, which is bound",
                      QuoteText(name));
   }

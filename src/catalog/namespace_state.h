@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "catalog/name_key.h"
 #include "catalog/receipt_table.h"
 #include "catalog/removal_index.h"
 #include "deed/status.h"
@@ -41,8 +42,7 @@ struct DecodedPiece {
 // The fold of a namespace's changes.
 class NamespaceState {
  public:
-  // Each key is a view of its part's name.
-  using PartMap = absl::btree_map<std::string_view, PartPointer>;
+  using PartMap = absl::btree_map<NameKey, PartPointer, NameKey::Compare>;
 
   // `slot` is the segment that holds `change`. Fails with kCorrupt if `change` does not follow from
   // this state. After an error here or in LoadPiece, the state must be discarded.

@@ -58,12 +58,12 @@ pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list)
   const NamespaceState::PartMap& parts = state.parts();
   auto entry = list.start_after() < list.prefix() ? parts.lower_bound(list.prefix())
                                                   : parts.upper_bound(list.start_after());
-  while (entry != parts.end() && entry->first.starts_with(list.prefix())) {
+  while (entry != parts.end() && entry->second->name().starts_with(list.prefix())) {
     if (std::cmp_equal(reply.parts_size() + reply.common_prefixes_size(), list.limit())) {
       reply.set_is_truncated(true);
       break;
     }
-    const std::string common_prefix = GetCommonPrefix(entry->first, list);
+    const std::string common_prefix = GetCommonPrefix(entry->second->name(), list);
     if (common_prefix.empty()) {
       CopyWithoutLocations(entry->second->GetFields(), *reply.add_parts());
       ++entry;
@@ -143,7 +143,7 @@ pb::Reply FindOutcome(const NamespaceState& state, const pb::Operation& operatio
     const PartFields fields = part->GetFields();
     if (fields.operation_id == operation_id && CanBind(operation, fields)) {
       pb::Receipt::BoundName& bound = *reply.mutable_receipt()->add_bound_names();
-      bound.set_name(std::string(name));
+      bound.set_name(std::string(fields.name));
       *bound.mutable_version() = part->version();
     }
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
 #include <utility>
 
 #include "base/logging.h"
@@ -19,13 +18,8 @@ constexpr Duration kBindingReadTimeout = 1s;
 
 // Returns the position of the last appended record that changed what `request` reads.
 uint64_t GetLastEditPosition(const LedNamespace& led, const pb::Request& request) {
-  if (!request.has_resolve()) {
-    return led.appended_position;
-  }
-  const auto edits = std::views::reverse(led.unproven_edits);
-  const auto edit = std::ranges::find(edits, HashName(request.resolve().name()),
-                                      &LedNamespace::UnprovenEdit::name_hash);
-  return edit == edits.end() ? 0 : edit->position;
+  return request.has_resolve() ? led.unproven_edits.GetLastPosition(request.resolve().name())
+                               : led.appended_position;
 }
 
 }  // namespace
@@ -102,21 +96,13 @@ Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
 void Leader::ApplyChange(const Change& change, const pb::Slot& slot) {
   LedNamespace& led = *namespaces_.at(change.header.namespace_name());
   DEED_CHECK(led.term == change.header.term());
-  led.recent_removals.Add(change);
+  led.recent_removals.Add(change, slot.sequence());
   DEED_CHECK(led.state.Apply(change, slot).ok());
   led.appended_position = slot.sequence() + 1;
   if (change_observer_) {
     change_observer_(led, change);
   }
-  while (!led.unproven_edits.empty() &&
-         led.unproven_edits.front().position <= writer_.proven_position()) {
-    led.unproven_edits.pop_front();
-  }
-  for (const auto* parts : {&change.removed, &change.added}) {
-    for (const PartPointer& part : *parts) {
-      led.unproven_edits.push_back({HashName(part->name()), led.appended_position});
-    }
-  }
+  led.unproven_edits.Add(change, led.appended_position, writer_.proven_position());
 }
 
 Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& request,
@@ -135,7 +121,8 @@ Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& reques
   }
   if (const PartPointer part =
           reply.has_removal_slot()
-              ? led->recent_removals.Find(request.resolve().name(), request.resolve().version())
+              ? led->recent_removals.Find(request.resolve().name(), request.resolve().version(),
+                                          reply.removal_slot().sequence())
               : nullptr) {
     context_.runtime.Count<"node.recent_removals_read">();
     reply.clear_removal_slot();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -16,21 +15,17 @@
 #include "log/log_writer.h"
 #include "node/node_context.h"
 #include "node/recent_removals.h"
+#include "node/unproven_edits.h"
 
 namespace deed {
 
 // One term of a namespace, at its leader.
 struct LedNamespace {
-  struct UnprovenEdit {
-    size_t name_hash = 0;
-    uint64_t position = 0;
-  };
-
   std::string name;
   uint64_t term = 0;
   // Includes the records that are appended but not yet proven.
   NamespaceState state;
-  std::deque<UnprovenEdit> unproven_edits;
+  UnprovenEdits unproven_edits;
   uint64_t appended_position = 0;
   RecentRemovals recent_removals;
 

@@ -43,9 +43,10 @@ Task<> LocationTable::SynchronizeNamespaces() {
 
 void LocationTable::FindReferences(std::string_view object_id,
                                    std::vector<PartReference>& references) const {
-  for (auto entry = references_.lower_bound(Key(object_id, {}, 0));
-       entry != references_.end() && std::get<0>(entry->first) == object_id; ++entry) {
-    references.push_back({std::string(std::get<1>(entry->first)), entry->second});
+  if (const auto object = references_.find(ToAbslView(object_id)); object != references_.end()) {
+    for (const auto& [key, part] : object->second) {
+      references.push_back({std::string(key.second), part});
+    }
   }
 }
 
@@ -65,7 +66,8 @@ void LocationTable::ApplyChange(const LedNamespace& led, const Change& change) {
 void LocationTable::AddPart(const LedNamespace& led, const PartPointer& part) {
   for (const SpanFields& span : part->GetSpans()) {
     if (!HasKind(span.object_id, ObjectId::Kind::kBlob)) {
-      references_.try_emplace(Key(span.object_id, led.name, part->version().index()), part);
+      references_[ToAbslView(span.object_id)].try_emplace({part->version().index(), led.name},
+                                                          part);
       on_change_(span.object_id);
     }
   }
@@ -73,7 +75,12 @@ void LocationTable::AddPart(const LedNamespace& led, const PartPointer& part) {
 
 void LocationTable::RemovePart(const LedNamespace& led, const PartPointer& part) {
   for (const SpanFields& span : part->GetSpans()) {
-    if (references_.erase(Key(span.object_id, led.name, part->version().index())) > 0) {
+    const auto object = references_.find(ToAbslView(span.object_id));
+    if (object != references_.end() &&
+        object->second.erase({part->version().index(), led.name}) > 0) {
+      if (object->second.empty()) {
+        references_.erase(object);
+      }
       on_change_(span.object_id);
     }
   }

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <map>
 #include <string>
 #include <string_view>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "node/leader.h"
@@ -34,9 +35,9 @@ class LocationTable {
   void FindReferences(std::string_view object_id, std::vector<PartReference>& references) const;
 
  private:
-  // An encoded object id, a namespace and a version index. They are views of the mapped part and of
-  // a member of `namespaces_`.
-  using Key = std::tuple<std::string_view, std::string_view, uint64_t>;
+  // By version index and namespace, which is a view of a member of `namespaces_`. No key points
+  // into a part, where each comparison would miss the CPU's cache.
+  using PartMap = absl::btree_map<std::pair<uint64_t, std::string_view>, PartPointer>;
 
   void ApplyChange(const LedNamespace& led, const Change& change);
   void AddPart(const LedNamespace& led, const PartPointer& part);
@@ -47,7 +48,7 @@ class LocationTable {
   Leader& leader_;
   ChangeHandler on_change_;
   std::map<std::string, LedNamespacePointer> namespaces_;
-  absl::btree_map<Key, PartPointer> references_;
+  absl::flat_hash_map<std::string, PartMap> references_;  // By encoded object id.
 };
 
 }  // namespace deed

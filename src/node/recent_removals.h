@@ -1,26 +1,25 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
-#include <functional>
-#include <ranges>
+#include <optional>
 #include <string_view>
 
-#include "catalog/namespace_state.h"
 #include "catalog/version.h"
+#include "format/change.h"
 
 namespace deed {
-
-inline size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
 
 // The versions that a leader removed in the last seconds. A read that races with a merge finds its
 // manifest here, instead of downloading the metadata of a whole segment.
 class RecentRemovals {
  public:
-  void Add(const Change& change) {
+  // `sequence` is that of the segment that holds `change`.
+  void Add(const Change& change, uint64_t sequence) {
+    const uint64_t time_ms = change.header.time_ms();
     while (!entries_.empty() &&
-           (entries_.size() > kMaxEntryCount ||
-            entries_.front().time_ms + kLifetimeMs < change.header.time_ms())) {
+           (entries_.size() > kMaxEntryCount || entries_.front().time_ms + kLifetimeMs < time_ms)) {
       entries_.pop_front();
     }
     if (change.header.is_relocation() || change.removed.size() > kMaxPartsPerChange) {
@@ -28,16 +27,16 @@ class RecentRemovals {
     }
     for (const PartPointer& part : change.removed) {
       if (part->bytes().size() <= kMaxSerializedPartBytes) {
-        entries_.push_back({HashName(part->name()), change.header.time_ms(), part});
+        entries_.push_back({sequence, part->version().index(), time_ms, part});
       }
     }
   }
 
-  // Returns null unless the version is cached.
-  PartPointer Find(std::string_view name, std::string_view version) const {
-    const size_t name_hash = HashName(name);
-    for (const Entry& entry : std::views::reverse(entries_)) {
-      if (entry.name_hash == name_hash && entry.part->name() == name &&
+  // Returns null unless the version is cached, and the segment with `sequence` removed it.
+  PartPointer Find(std::string_view name, std::string_view version, uint64_t sequence) const {
+    const std::optional<uint64_t> index = ParseVersionIndex(version);
+    for (const Entry& entry : std::ranges::equal_range(entries_, sequence, {}, &Entry::sequence)) {
+      if (entry.version_index == index && entry.part->name() == name &&
           FormatVersion(entry.part->version()) == version) {
         return entry.part;
       }
@@ -52,7 +51,8 @@ class RecentRemovals {
   static constexpr size_t kMaxSerializedPartBytes = 4096;
 
   struct Entry {
-    size_t name_hash = 0;
+    uint64_t sequence = 0;
+    uint64_t version_index = 0;
     uint64_t time_ms = 0;
     PartPointer part;
   };

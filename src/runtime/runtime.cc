@@ -26,7 +26,7 @@ void Runtime::Schedule(Waiter& waiter) {
 }
 
 void Runtime::StartTimer(Waiter& waiter) {
-  timers_.insert(waiter);
+  timers_.insert(timers_.end(), waiter);  // Most timeouts are equal, so their deadlines rise.
   WakeBy(waiter.deadline);
 }
 

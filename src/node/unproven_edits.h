@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <string_view>
+
+#include "format/change.h"
+
+namespace deed {
+
+// The names that a namespace's appended, unproven records add or remove (S15).
+class UnprovenEdits {
+ public:
+  // Positions must not fall from call to call.
+  void Add(const Change& change, uint64_t position, uint64_t proven_position) {
+    for (; !edits_.empty() && edits_.front().position <= proven_position; edits_.pop_front()) {
+      const auto entry = last_positions_.find(edits_.front().name_hash);
+      if (entry != last_positions_.end() && entry->second <= proven_position) {
+        last_positions_.erase(entry);
+      }
+    }
+    if (edits_.empty()) {
+      last_positions_.clear();  // Frees the table that a large record needed.
+    }
+    for (const auto* parts : {&change.removed, &change.added}) {
+      for (const PartPointer& part : *parts) {
+        edits_.push_back({HashName(part->name()), position});
+        last_positions_[edits_.back().name_hash] = position;
+      }
+    }
+  }
+
+  // Returns a position that covers the unproven edits of `name`.
+  uint64_t GetLastPosition(std::string_view name) const {
+    const auto entry = last_positions_.find(HashName(name));
+    return entry == last_positions_.end() ? 0 : entry->second;
+  }
+
+ private:
+  struct Edit {
+    size_t name_hash = 0;
+    uint64_t position = 0;
+  };
+
+  static size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
+
+  std::deque<Edit> edits_;
+  absl::flat_hash_map<size_t, uint64_t> last_positions_;  // By name hash.
+};
+
+}  // namespace deed
