@@ -118,6 +118,7 @@ OperationId NodeCore::CreateOperationId() { return components_->submitter.Create
 
 Task<Result<Outcome>> NodeCore::Commit(Transaction transaction) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
+  transaction.mutations = std::vector<Mutation>();  // Frees them while they are in the CPU's cache.
   if (transaction.min_try_time_ms) {
     encoded.operation.set_min_try_time_ms(*transaction.min_try_time_ms);
   }
@@ -226,11 +227,12 @@ ReferenceSource& NodeCore::GetReferenceSource() { return components_->references
 
 template <typename T>
 Task<Result<T>> NodeCore::RunUntilClosed(Task<Result<T>> task) {
-  const auto wait_for_close = [this]() -> Task<Result<T>> {
-    co_await is_closed_.Wait();
-    co_return MakeError(StatusCode::kUnavailable, "the node is closed");
-  };
-  co_return co_await Race(components_->context.runtime, wait_for_close(), std::move(task));
+  if (!is_closed_.IsReady()) {
+    if (std::optional<Result<T>> result = co_await is_closed_.RunUntilReady(std::move(task))) {
+      co_return *std::move(result);
+    }
+  }
+  co_return MakeError(StatusCode::kUnavailable, "the node is closed");
 }
 
 Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,

@@ -41,9 +41,9 @@ Task<std::optional<T>> RunWithDeadline(Runtime& runtime, Task<T> task, TimePoint
 template <typename T>
 Task<T> Race(Runtime& runtime, Task<T> first, Task<T> second) {
   TaskScope scope(runtime);
-  const Future<T> future = SpawnFuture(scope, std::move(first));
-  scope.Spawn(SetFuture(std::move(second), future));
-  co_return co_await future.Take();
+  const Future<T> future = SpawnFuture(scope, std::move(second));
+  std::optional<T> result = co_await future.RunUntilReady(std::move(first));
+  co_return std::move(result && !future.IsReady() ? *result : future.Get());
 }
 
 // Runs `function` for each index in [0, count), at most `concurrency` at a time. The first error

@@ -32,6 +32,9 @@ class WaitAwaiter : private Waiter {
 
   bool await_resume() const noexcept { return !is_timed_out; }
 
+  // For a coroutine that something else has resumed.
+  void Cancel() { Unlink(); }
+
  private:
   WaiterList* list_;
 };
@@ -41,6 +44,32 @@ class WaitAwaiter : private Waiter {
 [[nodiscard]] inline WaitAwaiter Sleep(Runtime& runtime, Duration duration) {
   return SleepUntil(runtime.GetTime() + duration);
 }
+
+// Runs a Task as a child of the awaiting one. Resumes with its result, or with nullopt when `list`
+// is notified or at `deadline`. Destroying the awaiter cancels the child.
+template <typename T>
+class InterruptibleAwaiter {
+ public:
+  InterruptibleAwaiter(Task<T> task, WaiterList* list, TimePoint deadline)
+      : interruption_(list, deadline), task_(std::move(task)) {}
+
+  bool await_ready() const noexcept { return false; }
+
+  template <typename Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> handle) {
+    interruption_.await_suspend(handle);
+    return task_.await_suspend(handle);
+  }
+
+  std::optional<T> await_resume() {
+    interruption_.Cancel();
+    return task_.IsDone() ? std::optional<T>(task_.await_resume()) : std::nullopt;
+  }
+
+ private:
+  WaitAwaiter interruption_;
+  Task<T> task_;
+};
 
 // A condition variable for the Tasks of one thread. Notification never runs a waiter inline.
 class Condition {
@@ -57,6 +86,12 @@ class Condition {
       }
     }
     co_return true;
+  }
+
+  // Returns the result of `task`, or cancels it at the next notification and returns nullopt.
+  template <typename T>
+  [[nodiscard]] InterruptibleAwaiter<T> RunUntilNotified(Task<T> task) {
+    return {std::move(task), &waiters_, kNoDeadline};
   }
 
   void NotifyAll() {
@@ -90,6 +125,13 @@ class Future {
   Task<bool> Wait(TimePoint deadline = kNoDeadline) const {
     return state_->condition.WaitUntil([state = state_] { return state->value.has_value(); },
                                        deadline);
+  }
+
+  // Returns the result of `task`, or cancels it once the value is set and returns nullopt. Requires
+  // that the value is not set yet.
+  template <typename Result>
+  [[nodiscard]] InterruptibleAwaiter<Result> RunUntilReady(Task<Result> task) const {
+    return state_->condition.RunUntilNotified(std::move(task));
   }
 
   // Requires IsReady().

@@ -19,8 +19,7 @@ Duration Runtime::AddJitter(Duration duration) {
 }
 
 void Runtime::Schedule(Waiter& waiter) {
-  waiter.list_base_hook::unlink();
-  waiter.set_base_hook::unlink();
+  waiter.Unlink();
   ready_waiters_.push_back(waiter);
   WakeBy(TimePoint::min());
 }

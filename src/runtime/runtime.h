@@ -34,6 +34,12 @@ struct Waiter : boost::intrusive::list_base_hook<AutoUnlink>,
                 boost::intrusive::set_base_hook<AutoUnlink> {
   friend bool operator<(const Waiter& a, const Waiter& b) { return a.deadline < b.deadline; }
 
+  // Removes the waiter from any list and timer.
+  void Unlink() {
+    list_base_hook::unlink();
+    set_base_hook::unlink();
+  }
+
   std::coroutine_handle<> coroutine;
   Runtime* runtime = nullptr;
   TimePoint deadline = kNoDeadline;

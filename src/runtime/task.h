@@ -76,6 +76,8 @@ class [[nodiscard]] Task {
     return coroutine_;
   }
 
+  bool IsDone() const { return coroutine_.done(); }
+
   T await_resume() { return coroutine_.promise().Take(); }
 
  private:

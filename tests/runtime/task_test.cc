@@ -35,6 +35,21 @@ TEST(TaskTest, RaceCancelsTheLoser) {
   EXPECT_TRUE(is_cancelled);
 }
 
+TEST(TaskTest, TaskThatEndsBeforeItsInterruptionResumesItsParentOnce) {
+  EventLoop loop;
+  Condition condition;
+  const auto notify_and_return = [&]() -> Task<int> {
+    condition.NotifyAll();
+    co_return 7;
+  };
+  loop.RunBlocking([&]() -> Task<> {
+    const TimePoint end_time = loop.GetTime() + 5ms;
+    EXPECT_EQ(co_await condition.RunUntilNotified(notify_and_return()), 7);
+    co_await SleepUntil(end_time);
+    EXPECT_GE(loop.GetTime(), end_time);
+  });
+}
+
 TEST(TaskTest, RunInParallelBoundsConcurrencyAndStopsAtTheFirstError) {
   EventLoop loop;
   int running_count = 0;
