@@ -15,14 +15,31 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxCopiedManifestBytes = size_t{128} << 20;
-
 struct Refusal {
   pb::Receipt::Refusal reason;
   std::string message;
 };
 
 using MaybeRefusal = std::optional<Refusal>;
+
+// The size of a request does not bound its copies: one large part can be copied many times.
+class CopyBudget {
+ public:
+  explicit CopyBudget(size_t max_bytes) : max_bytes_(max_bytes) {}
+
+  MaybeRefusal Spend(const SerializedPart& source) {
+    spent_bytes_ += source.bytes().size();
+    if (spent_bytes_ <= max_bytes_) {
+      return std::nullopt;
+    }
+    return Refusal{pb::Receipt::INVALID_MANIFEST,
+                   fmt::format("the copied manifests exceed the limit of {} bytes", max_bytes_)};
+  }
+
+ private:
+  size_t max_bytes_;
+  size_t spent_bytes_ = 0;
+};
 
 std::string EncodeAttributes(const pb::Mutation& mutation) {
   std::string bytes;
@@ -160,7 +177,7 @@ class Planner {
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
       return refusal;
     }
-    if (MaybeRefusal refusal = CountCopiedBytes(source)) {
+    if (MaybeRefusal refusal = copy_budget_.Spend(source)) {
       return refusal;
     }
     const PartFields fields = source.GetFields();
@@ -192,7 +209,7 @@ class Planner {
               CheckPresent(part, source, mutation.source_namespace(), source.name())) {
         return refusal;
       }
-      if (MaybeRefusal refusal = CountCopiedBytes(*part)) {
+      if (MaybeRefusal refusal = copy_budget_.Spend(*part)) {
         return refusal;
       }
       contents.push_back(part->DecodeContent());
@@ -229,21 +246,13 @@ class Planner {
     for (const PartPointer& part : copied == input_.copied_parts.end()
                                        ? drafts_.at(mutation.source_namespace()).GetParts()
                                        : copied->second) {
+      if (MaybeRefusal refusal = has_snapshot_ ? snapshot_budget_.Spend(*part) : std::nullopt) {
+        return refusal;
+      }
       Bind(target, part->GetFields());
     }
+    has_snapshot_ = true;
     return std::nullopt;
-  }
-
-  // The size of the request does not bound these: one large part can be copied many times.
-  MaybeRefusal CountCopiedBytes(const SerializedPart& source) {
-    const ContentFields content = source.GetFields().content;
-    copied_bytes_ += content.files.size() + content.spans.size();
-    if (copied_bytes_ <= kMaxCopiedManifestBytes) {
-      return std::nullopt;
-    }
-    return Refusal{
-        pb::Receipt::INVALID_MANIFEST,
-        fmt::format("the copied manifests exceed the limit of {} bytes", kMaxCopiedManifestBytes)};
   }
 
   MaybeRefusal CheckTargetAbsent(const pb::Mutation& mutation) {
@@ -281,7 +290,9 @@ class Planner {
   pb::Receipt receipt_;
   std::vector<Change> changes_;
   std::string span_buffer_;
-  size_t copied_bytes_ = 0;
+  CopyBudget copy_budget_{size_t{128} << 20};
+  CopyBudget snapshot_budget_{size_t{512} << 20};  // For the snapshots after the first.
+  bool has_snapshot_ = false;
 };
 
 }  // namespace
