@@ -1,11 +1,14 @@
 #include "catalog/receipt_table.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 #include <ranges>
 #include <string_view>
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "deed/limits.h"
 #include "format/compression.h"
 #include "format/envelope.h"
 #include "format/wire.h"
@@ -18,6 +21,9 @@ constexpr size_t kIdFieldBytes = 2 + kIdBytes;
 constexpr size_t kMaxSlotFieldBytes = 40;
 constexpr size_t kReceiptsPerRun = 512;
 constexpr size_t kMinReceiptsPerRun = 64;
+// Each mutation binds at most one name. The last term covers a version and the field headers.
+constexpr size_t kMaxReceiptBytes =
+    kMaxMutationsPerTransaction * (kMaxNamespaceBytes + kMaxPartNameBytes + 64);
 
 size_t GetIdCount(const pb::ReceiptRun& run) { return run.operation_ids().size() / kIdBytes; }
 
@@ -33,15 +39,31 @@ pb::Receipt DecodeReceipt(const std::string& bytes) {
   return receipt;
 }
 
+// Returns nullopt for a malformed run. The other receipts are skipped, so that one receipt bounds
+// the memory, whatever size the run decompresses to.
+std::optional<std::string> ExtractReceipt(const pb::ReceiptRun& run, size_t index) {
+  DecompressingStream frame(run.compressed_receipts());
+  google::protobuf::io::CopyingInputStreamAdaptor adaptor(&frame);
+  google::protobuf::io::CodedInputStream list(&adaptor);
+  std::string bytes;
+  for (size_t position = 0; position < GetIdCount(run); ++position) {
+    int size = 0;
+    if (list.ReadTag() != GetBytesTag(pb::ReceiptList::kReceiptsFieldNumber) ||
+        !list.ReadVarintSizeAsInt(&size) || std::cmp_greater(size, kMaxReceiptBytes) ||
+        !(position == index ? list.ReadString(&bytes, size) : list.Skip(size))) {
+      return std::nullopt;
+    }
+  }
+  return list.ReadTag() == 0 && frame.is_at_end() ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
 Result<std::optional<pb::Receipt>> DecodeFromRun(const pb::ReceiptRun& run, size_t index) {
-  const std::optional<std::string> bytes = Decompress(run.compressed_receipts());
-  pb::ReceiptList list;
-  if (!bytes || !ParseMessage(*bytes, list).ok() ||
-      std::cmp_not_equal(list.receipts_size(), GetIdCount(run))) {
+  const std::optional<std::string> bytes = ExtractReceipt(run, index);
+  pb::Receipt receipt;
+  if (!bytes || !ParseMessage(*bytes, receipt).ok()) {
     return MakeError(StatusCode::kCorrupt, "corrupt receipt run for operation {}",
                      GetId(run, index).ToString());
   }
-  pb::Receipt receipt = list.receipts(static_cast<int>(index));
   receipt.set_operation_id(std::string(ViewBytes(GetId(run, index).bytes)));
   return std::optional(std::move(receipt));
 }

@@ -1,10 +1,7 @@
 #include "format/compression.h"
 
-#include <zstd.h>
-
 #include <algorithm>
 #include <limits>
-#include <memory>
 
 #include "base/errors.h"
 
@@ -25,29 +22,38 @@ std::string Compress(std::string_view bytes) {
   return frame.substr(0, size);
 }
 
+DecompressingStream::DecompressingStream(std::string_view frame)
+    : input_{frame.data(), frame.size(), 0} {
+  ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax, kMaxWindowBits);
+}
+
+int DecompressingStream::Read(void* buffer, int size) {
+  if (is_at_end_) {
+    return 0;
+  }
+  ZSTD_outBuffer output{buffer, static_cast<size_t>(size), 0};
+  const size_t result = ZSTD_decompressStream(context_.get(), &output, &input_);
+  is_at_end_ = result == 0;
+  const bool is_truncated = !is_at_end_ && output.pos < output.size;
+  return ZSTD_isError(result) || is_truncated ? -1 : static_cast<int>(output.pos);
+}
+
 std::optional<std::string> Decompress(std::string_view frame) {
-  const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
-                                                                   ZSTD_freeDCtx);
-  ZSTD_DCtx_setParameter(context.get(), ZSTD_d_windowLogMax, kMaxWindowBits);
-  ZSTD_inBuffer input{frame.data(), frame.size(), 0};
-  ZSTD_outBuffer output{};
+  DecompressingStream stream(frame);
   std::string bytes;
   // An output that fits in one step is decoded in place, without a window.
   const size_t step_bytes = std::clamp<size_t>(ZSTD_getFrameContentSize(frame.data(), frame.size()),
                                                kMinStepBytes, kMaxStepBytes);
-  while (output.pos == output.size && bytes.size() < std::numeric_limits<int>::max()) {
-    bytes.resize(bytes.size() + step_bytes);
-    output = {bytes.data(), bytes.size(), output.pos};
-    const size_t result = ZSTD_decompressStream(context.get(), &output, &input);
-    if (ZSTD_isError(result)) {
-      break;
+  while (!stream.is_at_end()) {
+    const size_t start = bytes.size();
+    bytes.resize(start + step_bytes);
+    const int size = stream.Read(bytes.data() + start, static_cast<int>(step_bytes));
+    if (size < 0 || start + size > std::numeric_limits<int>::max()) {
+      return std::nullopt;
     }
-    if (result == 0) {
-      bytes.resize(output.pos);
-      return bytes;
-    }
+    bytes.resize(start + size);
   }
-  return std::nullopt;
+  return bytes;
 }
 
 }  // namespace deed

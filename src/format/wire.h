@@ -8,12 +8,13 @@
 #include <string_view>
 
 namespace deed {
-namespace internal {
-
-inline constexpr uint8_t kVarintContinuation = 0x80;
 
 inline uint32_t GetIntegerTag(int field_number) { return static_cast<uint32_t>(field_number) << 3; }
 inline uint32_t GetBytesTag(int field_number) { return GetIntegerTag(field_number) | 2; }
+
+namespace internal {
+
+inline constexpr uint8_t kVarintContinuation = 0x80;
 
 inline void AppendVarint(uint64_t value, std::string& output) {
   for (; value >= kVarintContinuation; value >>= 7) {
@@ -26,7 +27,7 @@ inline void AppendVarint(uint64_t value, std::string& output) {
 
 // Appends the tag and the size that precede a string or an embedded message.
 inline void AppendFieldHeader(int field_number, size_t size, std::string& output) {
-  internal::AppendVarint(internal::GetBytesTag(field_number), output);
+  internal::AppendVarint(GetBytesTag(field_number), output);
   internal::AppendVarint(size, output);
 }
 
@@ -62,7 +63,7 @@ inline void AppendBytes(int field_number, std::string_view bytes, std::string& o
 
 inline void AppendInteger(int field_number, uint64_t value, std::string& output) {
   if (value != 0) {
-    internal::AppendVarint(internal::GetIntegerTag(field_number), output);
+    internal::AppendVarint(GetIntegerTag(field_number), output);
     internal::AppendVarint(value, output);
   }
 }
@@ -88,7 +89,7 @@ class FieldReader {
   bool IsAtEnd() const { return unread_.empty(); }
 
   uint64_t ReadInteger(int field_number) {
-    if (!IsAtTag(internal::GetIntegerTag(field_number))) {
+    if (!IsAtTag(GetIntegerTag(field_number))) {
       return 0;
     }
     unread_.remove_prefix(1);
@@ -96,7 +97,7 @@ class FieldReader {
   }
 
   std::string_view ReadBytes(int field_number) {
-    if (!IsAtTag(internal::GetBytesTag(field_number))) {
+    if (!IsAtTag(GetBytesTag(field_number))) {
       return {};
     }
     unread_.remove_prefix(1);
@@ -109,7 +110,7 @@ class FieldReader {
   // Returns all elements of a repeated message field, with their tags.
   std::string_view ReadRepeated(int field_number) {
     const std::string_view start = unread_;
-    while (IsAtTag(internal::GetBytesTag(field_number))) {
+    while (IsAtTag(GetBytesTag(field_number))) {
       ReadBytes(field_number);
     }
     return start.substr(0, start.size() - unread_.size());

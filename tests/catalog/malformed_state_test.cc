@@ -3,6 +3,7 @@
 
 #include "catalog/namespace_state.h"
 #include "catalog/queries.h"
+#include "format/compression.h"
 
 namespace deed {
 namespace {
@@ -42,6 +43,20 @@ TEST(MalformedStateTest, UndecodableReceiptRunFailsTheLookup) {
     NamespaceState state;
     ASSERT_TRUE(state.LoadPiece(DecodedPiece(piece)).ok());
     EXPECT_EQ(GetReplyError(FindOutcome(state, kId)).code(), StatusCode::kCorrupt);
+  }
+}
+
+TEST(MalformedStateTest, ReceiptAboveTheSizeLimitIsCorruptWithoutBeingDecoded) {
+  for (const size_t message_mib : {25, 26}) {
+    pb::ReceiptList list;
+    list.add_receipts()->set_message(std::string(message_mib << 20, 'x'));
+    pb::SnapshotPiece piece;
+    piece.add_receipt_runs()->set_operation_ids(kId);
+    piece.mutable_receipt_runs(0)->set_compressed_receipts(Compress(list.SerializeAsString()));
+    NamespaceState state;
+    ASSERT_TRUE(state.LoadPiece(piece).ok());
+    EXPECT_EQ(GetReplyError(FindOutcome(state, kId)).code(),
+              message_mib == 25 ? StatusCode::kOk : StatusCode::kCorrupt);
   }
 }
 
