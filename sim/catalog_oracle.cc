@@ -1,6 +1,7 @@
 #include "sim/catalog_oracle.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "catalog/version.h"
@@ -53,6 +54,7 @@ void CatalogOracle::RemovePart(const pb::Part& part, const pb::Change& change,
                       change.namespace_name(), part.name(), version)) {
     AddReferences(part, -1);
   }
+  model.part_end_times_ns[part.SerializeAsString()] = reporter_.TakeTimestamp();
   if (!change.is_relocation()) {
     model.removal_times_ms[version] = change.time_ms();
     for (const pb::Span& span : part.content().spans()) {
@@ -70,6 +72,7 @@ void CatalogOracle::AddPart(const pb::Part& part, const pb::Change& change, Name
   reporter_.Check(
       change.is_relocation() || model.version_indexes.insert(part.version().index()).second,
       "promise 2: {} reuses the index of version {}", change.namespace_name(), version);
+  model.part_end_times_ns[part.SerializeAsString()] = std::numeric_limits<int64_t>::max();
   AddReferences(part, 1);
 }
 

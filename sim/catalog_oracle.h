@@ -29,6 +29,8 @@ struct NamespaceModel {
   };
 
   std::map<std::string, pb::Part> parts;
+  // For each serialized part that was ever bound: when it was removed or relocated, if it was.
+  std::map<std::string, int64_t> part_end_times_ns;
   std::vector<State> states = {State()};  // The last is current.
   std::set<uint64_t> version_indexes;
   uint64_t horizon_ms = 0;

@@ -137,6 +137,19 @@ Task<> CheckedWriter::ReuseOperationId(const PlannedOperation& operation,
       "S13: the reuse of operation id {} was not reported", operation.id.ToString());
 }
 
+Task<> CheckedWriter::CommitWithoutId(std::string namespace_name,
+                                      std::chrono::milliseconds timeout) {
+  const std::string name =
+      fmt::format("{}{}", kNameOfOperationWithoutId, context_.reporter.TakeTimestamp());
+  const Result<Outcome> outcome =
+      co_await node_.core().Commit({{Require{std::move(namespace_name), name}}, {}, timeout});
+  if (context_.reporter.Check(outcome.ok(), "promise 3: an operation without an id failed: {}",
+                              outcome.status().message()) &&
+      outcome->kind != OutcomeKind::kUnresolved) {
+    context_.catalog.CheckOutcome(*outcome);
+  }
+}
+
 Task<Outcome> CheckedWriter::RunTry(PlannedOperation& operation, TryKind kind,
                                     Task<Result<Outcome>> call) {
   Reporter& reporter = context_.reporter;

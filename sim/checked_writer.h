@@ -29,6 +29,9 @@ class CheckedWriter {
   // Submits other mutations under the id of a final operation. They must not take effect.
   Task<> ReuseOperationId(const PlannedOperation& operation, std::chrono::milliseconds timeout);
 
+  // Lets the node choose the operation id, which it may replace. The operation changes no part.
+  Task<> CommitWithoutId(std::string namespace_name, std::chrono::milliseconds timeout);
+
  private:
   Task<Outcome> RunTry(PlannedOperation& operation, history::TryKind kind,
                        Task<Result<Outcome>> call);

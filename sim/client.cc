@@ -24,7 +24,8 @@ Client::Client(Context& context, SimNode& node, size_t node_index)
       node_(node),
       planner_(context, node_index),
       writer_(context, node),
-      reader_(context, node) {}
+      reader_(context, node),
+      load_check_(context, node) {}
 
 Task<> Client::Run(TimePoint end_time) {
   const auto max_think_ns = static_cast<uint64_t>(2 * settings_.mean_think_time.count() /
@@ -52,6 +53,11 @@ Task<> Client::RunAction(Action action) {
     case Action::kAbort:
     case Action::kReuseOperationId:
       return RunOnEarlierOperation(action);
+    case Action::kCommitWithoutId:
+      // Its id is replaced only if the receipt could expire between two tries of this one call.
+      return writer_.CommitWithoutId(
+          planner_.DrawNamespace(),
+          std::chrono::ceil<std::chrono::milliseconds>(context_.settings.duration));
     case Action::kRunCollector:
       return RunCompetingCollector(context_, node_);
     case Action::kInterruptCollector:
@@ -67,6 +73,8 @@ Task<> Client::RunAction(Action action) {
       return RunList();
     case Action::kListNamespaces:
       return reader_.ListNamespaces(DrawTimeout());
+    case Action::kLoadNamespace:
+      return load_check_.CheckNamespace(planner_.DrawNamespace(), DrawTimeout());
     default:
       return RunNewOperation(action);
   }

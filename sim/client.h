@@ -6,6 +6,7 @@
 #include "sim/checked_reader.h"
 #include "sim/checked_writer.h"
 #include "sim/context.h"
+#include "sim/load_check.h"
 #include "sim/operation_planner.h"
 
 namespace deed::sim {
@@ -35,6 +36,7 @@ class Client {
   OperationPlanner planner_;
   CheckedWriter writer_;
   CheckedReader reader_;
+  LoadCheck load_check_;
 };
 
 }  // namespace deed::sim

@@ -167,6 +167,9 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
     workload.action_weights[std::to_underlying(Action::kRemove)] += 6;
     workload.action_weights[std::to_underlying(Action::kReadOldPart)] += 6;
   }
+  if (settings.GetCommonOptions().pool_settings.receipt_retention < settings.duration / 4) {
+    workload.action_weights[std::to_underlying(Action::kCommitWithoutId)] += 10;
+  }
   // Most seeds need a collector that makes progress.
   workload.action_weights[std::to_underlying(Action::kInterruptCollector)] =
       random.DrawBool(0.15) ? 1 : 0;

@@ -34,6 +34,7 @@ enum class Action {
   kWait,
   kAbort,
   kReuseOperationId,
+  kCommitWithoutId,
   kRunCollector,
   kInterruptCollector,
   kCheckPool,
@@ -42,6 +43,7 @@ enum class Action {
   kReadOldPart,
   kList,
   kListNamespaces,
+  kLoadNamespace,
   kCount,
 };
 

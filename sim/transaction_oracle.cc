@@ -194,6 +194,11 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
 
 void TransactionOracle::CheckRecord(const pb::Receipt& receipt) {
   const OperationId id{CopyBytes<16>(receipt.operation_id())};
+  if (receipt.message().contains(kNameOfOperationWithoutId)) {
+    reporter_.Check(refusals_without_id_.insert(receipt.message()).second,
+                    "promise 3: operation {} was also executed under another id", id.ToString());
+    return;
+  }
   const auto operation = operations_.find(GetCanonicalId(id));
   if (!reporter_.Check(operation != operations_.end(), "promise 1: no client sent operation {}",
                        id.ToString()) ||

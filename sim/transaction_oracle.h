@@ -5,7 +5,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "deed/transaction.h"
@@ -13,6 +15,10 @@
 #include "sim/reporter.h"
 
 namespace deed::sim {
+
+// An operation whose id the client does not know requires a unique, absent name with this prefix.
+// So the message of its refusal identifies it.
+inline constexpr std::string_view kNameOfOperationWithoutId = "without-id-";
 
 // Returns one id for all ids that are derived from one key, and any other id unchanged (S13).
 OperationId GetCanonicalId(const OperationId& id);
@@ -43,6 +49,7 @@ class TransactionOracle {
 
   Reporter& reporter_;
   std::map<OperationId, std::vector<Mutation>> operations_;
+  std::set<std::string> refusals_without_id_;  // Their messages.
   NamespaceMap namespaces_;
   // The namespaces that the changes of an unfinished record have edited.
   NamespaceMap edited_namespaces_;

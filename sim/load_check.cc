@@ -1,0 +1,80 @@
+#include "sim/load_check.h"
+
+#include <ranges>
+
+#include "catalog/version.h"
+
+namespace deed::sim {
+namespace {
+
+// Finding a receipt in a run decompresses that run.
+constexpr double kMeanCheckedReceiptCount = 100;
+
+}  // namespace
+
+Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
+  std::unique_ptr<NamespaceLoader>& loader = loaders_[namespace_name];
+  if (loader == nullptr || context_.random.DrawBool(0.2)) {
+    loader = std::make_unique<NamespaceLoader>(node_.pool(), tails_, namespace_name);
+  }
+  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
+  const uint64_t min_horizon_ms = model.horizon_ms;
+  const uint64_t min_index = model.version_indexes.empty() ? 0 : *model.version_indexes.rbegin();
+  std::vector<OperationId> receipt_ids;
+  for (const pb::Receipt& receipt : std::views::values(model.receipts)) {
+    if (context_.random.DrawBool(kMeanCheckedReceiptCount /
+                                 static_cast<double>(model.receipts.size()))) {
+      receipt_ids.push_back({CopyBytes<16>(receipt.operation_id())});
+    }
+  }
+  const int64_t start_ns = context_.reporter.TakeTimestamp();
+  if (const Status status = co_await loader->Refresh(context_.GetTime() + timeout); !status.ok()) {
+    context_.reporter.Check(IsTransient(status.code()), "S8: a load on {} failed: {}",
+                            node_.address(), status.message());
+    co_return;
+  }
+  node_.runtime().Count<"sim.checked_loads">();
+  const NamespaceState& state = loader->state();
+  const uint64_t horizon_ms = state.horizon().horizon_ms();
+  context_.reporter.Check(min_horizon_ms <= horizon_ms && horizon_ms <= model.horizon_ms,
+                          "S14: a load of {} has horizon {}; expected {} to {}", namespace_name,
+                          horizon_ms, min_horizon_ms, model.horizon_ms);
+  context_.reporter.Check(state.last_index() >= min_index,
+                          "S12: a load of {} has version index {}; expected at least {}",
+                          namespace_name, state.last_index(), min_index);
+  CheckParts(namespace_name, state, {start_ns, context_.reporter.TakeTimestamp()});
+  CheckReceipts(namespace_name, state, receipt_ids);
+}
+
+void LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceState& state,
+                           history::Interval interval) {
+  const auto& end_times_ns = context_.catalog.GetNamespace(namespace_name).part_end_times_ns;
+  VersionMap versions;
+  for (const auto& [name, part] : state.parts()) {
+    versions.emplace(name, FormatVersion(part->version()));
+    const auto entry = end_times_ns.find(part->Decode().SerializeAsString());
+    context_.reporter.Check(entry != end_times_ns.end() && entry->second > interval.start_ns,
+                            "S8: a load has {}/{} with fields or locations that were not current",
+                            namespace_name, name);
+  }
+  context_.reporter.Check(
+      context_.catalog.HasMatchingState(namespace_name, interval,
+                                        [&](const VersionMap& other) { return other == versions; }),
+      "S8: {} loaded a state that {} had at no time during the load", node_.address(),
+      namespace_name);
+}
+
+void LoadCheck::CheckReceipts(const std::string& namespace_name, const NamespaceState& state,
+                              const std::vector<OperationId>& expected_ids) {
+  for (const OperationId& id : expected_ids) {
+    const Result<std::optional<pb::Receipt>> found = state.receipts().Find(id);
+    const pb::Receipt& expected = *context_.catalog.FindReceipt(namespace_name, id);
+    context_.reporter.Check(
+        found.ok() && (*found ? (*found)->SerializeAsString() == expected.SerializeAsString()
+                              : id.GetTimestampMs() < state.horizon().horizon_ms()),
+        "S13: a load of {} lacks the receipt of operation {}, or has another", namespace_name,
+        id.ToString());
+  }
+}
+
+}  // namespace deed::sim

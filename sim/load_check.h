@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "node/namespace_loader.h"
+#include "sim/context.h"
+
+namespace deed::sim {
+
+// Loads namespaces from the store as a takeover does, and compares the whole state with the oracle.
+// A client would notice a receipt or a location that a checkpoint lost only after a takeover, and
+// only if it then used that entry.
+class LoadCheck {
+ public:
+  LoadCheck(Context& context, SimNode& node) : context_(context), node_(node) {}
+
+  // Usually continues from the previous load of `namespace_name`.
+  Task<> CheckNamespace(std::string namespace_name, Duration timeout);
+
+ private:
+  void CheckParts(const std::string& namespace_name, const NamespaceState& state,
+                  history::Interval interval);
+  void CheckReceipts(const std::string& namespace_name, const NamespaceState& state,
+                     const std::vector<OperationId>& expected_ids);
+
+  Context& context_;
+  SimNode& node_;
+  LogTailCache tails_{node_.pool()};
+  std::map<std::string, std::unique_ptr<NamespaceLoader>> loaders_;
+};
+
+}  // namespace deed::sim
