@@ -48,8 +48,8 @@ LogOptions DrawLogOptions(RandomSource& random) {
   }
   log.checkpoint_segment_count = random.DrawSize(1, 96);
   VarySize(random, log.checkpoint_metadata_bytes, 256, 65'536);
-  VarySize(random, log.checkpoint_object_bytes, 512, 16'384);
-  VarySize(random, log.section_bytes, 128, 8192);
+  VarySize(random, log.checkpoint_object_bytes, 16, 8192);
+  VarySize(random, log.section_bytes, 32, 4096);
   log.section_cost_bytes = random.DrawSize(1, 1024);
   VaryDuration(random, log.busy_head_poll_interval, 100ms, 3s);
   VaryDuration(random, log.idle_head_poll_interval, 500ms, 5s);
