@@ -21,6 +21,7 @@ constexpr int kFailureLifetimeFactor = 6;
 // kSlowPingLifetime.
 constexpr int kMaxPingTimeoutFactor = 16;
 constexpr Duration kSlowPingLifetime = 10s;
+constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kInlineLimitLifetime = 2s;
 // A leader that keeps up rarely needs more store round trips than this for a commit.
 constexpr int kPackDelayRoundTrips = 3;
@@ -82,7 +83,12 @@ Task<bool> PeerClient::IsReachable(std::string address) {
 
 bool PeerClient::IsStalled(const std::string& address) { return GetPeer(address)->is_stalled; }
 
-bool PeerClient::IsRefusing(const std::string& address) { return GetPeer(address)->is_refusing; }
+// A firewall or a wrong address refuses too, but for longer than kExitDetectionPeriod.
+bool PeerClient::AppearsExited(const std::string& address) {
+  const PeerPointer peer = GetPeer(address);
+  return peer->is_refusing &&
+         context_.runtime.GetTime() < peer->last_reply_time + kExitDetectionPeriod;
+}
 
 bool PeerClient::IsSlow(const std::string& address) {
   return context_.runtime.GetTime() < GetPeer(address)->slow_until;

@@ -37,9 +37,8 @@ class PeerClient {
   // Returns true if the peer is reachable and reported that it cannot reach the store.
   bool IsStalled(const std::string& address);
 
-  // Returns true if the latest call was refused a connection, which suggests that no node runs
-  // there.
-  bool IsRefusing(const std::string& address);
+  // Returns true if the peer answered recently, and now refuses connections.
+  bool AppearsExited(const std::string& address);
 
   // Returns true if the peer was recently slow to answer a ping, which suggests overload.
   bool IsSlow(const std::string& address);

@@ -255,7 +255,7 @@ Task<Status> Takeover::AskForRelease(LeaderHealth health, TimePoint deadline) {
     std::ignore = co_await peers_.Call(binding_->value.peer_address(), request, deadline);
   } else if (health == LeaderHealth::kAbsent && !watch_.request_time) {
     // A process that has exited answers no request, and its namespaces would contend for its head.
-    if (!watch_.has_log_advanced && peers_.IsRefusing(binding_->value.peer_address())) {
+    if (!watch_.has_log_advanced && peers_.AppearsExited(binding_->value.peer_address())) {
       context_.runtime.Count<"node.release_requests_skipped">();
       co_return Status();
     }

@@ -93,6 +93,7 @@ TEST_P(FailoverTest, BothHalvesOfAPartitionCommitWithoutASeal) {
 TEST_P(FailoverTest, BusyLeaderBehindARefusingLinkReleasesWithoutASeal) {
   const BackgroundLoad private_load(leader, "private");
   WarmUp();
+  EXPECT_THAT(Publish(peer, "shared", "before"), IsCommitted());
   cluster.network().SetAllLinks("leader", sim::LinkState::kRefusing);
   EXPECT_THAT(Publish(peer, "shared", "second"), IsCommitted());
   EXPECT_GT(cluster.GetCounters()["node.release_requests_skipped"], 0);
@@ -108,6 +109,12 @@ TEST_P(FailoverTest, TwoWritersAcrossAPartitionTakeShortTurns) {
   EXPECT_GT(cluster.GetCounters()["node.releases"], 15);
   EXPECT_EQ(load.failed_count() + other_load.failed_count(), 0);
   EXPECT_EQ(GetSealCount(), 0);
+}
+
+TEST_P(FailoverTest, LeaderThatAlwaysRefusedIsAskedForARelease) {
+  cluster.network().SetAllLinks("leader", sim::LinkState::kRefusing);
+  EXPECT_THAT(Publish(peer, "shared", "second"), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.release_requests_skipped"], 0);
 }
 
 TEST_P(FailoverTest, ShortLinkFailureOfOneWriterMovesNoNamespace) {
@@ -148,7 +155,7 @@ TEST_P(FailoverTest, ReaderWaitsForATakeoverInsteadOfLoadingTheNamespace) {
 TEST_P(FailoverTest, WriterUploadsAPackWhileItWaitsForATakeover) {
   const BackgroundLoad load(peer, "shared");
   WarmUp();
-  cluster.CrashNode(leader);
+  leader.runtime().Pause();
   cluster.scheduler().RunFor(500ms);
   const std::string content(100'000, 'x');
   EXPECT_THAT(Publish(other_peer, "shared", "large", content), IsCommitted());
