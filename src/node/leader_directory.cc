@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/names.h"
+
 namespace deed {
 namespace {
 
@@ -54,7 +56,27 @@ Task<> LeaderDirectory::WaitForSearch(std::string name, TimePoint deadline) {
   }
 }
 
+// A former leader may get its whole backlog here, so concurrent calls share one check.
 Task<Status> LeaderDirectory::AdoptIfBoundHere(std::string name, TimePoint deadline) {
+  const auto [entry, is_new] = adoptions_.try_emplace(name);
+  const Future<Status> result = entry->second;
+  if (is_new) {
+    tasks_.Spawn(RunAdoption(name, result));
+  }
+  if (!co_await result.Wait(deadline)) {
+    co_return MakeError(StatusCode::kUnavailable, "timeout while taking over namespace {}",
+                        QuoteText(name));
+  }
+  co_return result.Get();
+}
+
+Task<> LeaderDirectory::RunAdoption(std::string name, Future<Status> result) {
+  const Status status = co_await Adopt(name, context_.runtime.GetTime() + kBackgroundTimeout);
+  adoptions_.erase(name);
+  result.Set(status);
+}
+
+Task<Status> LeaderDirectory::Adopt(std::string name, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
                            co_await ReadBinding(context_.pool, name, deadline));
   if (binding.value.peer_address() != context_.peer_address) {

@@ -47,6 +47,8 @@ class LeaderDirectory {
 
   std::shared_ptr<Search> StartSearch(const std::string& name, TimePoint deadline);
   Task<> RunSearch(std::string name, std::shared_ptr<Search> search);
+  Task<> RunAdoption(std::string name, Future<Status> result);
+  Task<Status> Adopt(std::string name, TimePoint deadline);
 
   NodeContext& context_;
   OwnLog& own_log_;
@@ -54,6 +56,7 @@ class LeaderDirectory {
   LogTailCache& tails_;
   std::map<std::string, std::string> routes_;
   std::map<std::string, std::shared_ptr<Search>> searches_;
+  std::map<std::string, Future<Status>> adoptions_;
   TaskScope tasks_;
 };
 

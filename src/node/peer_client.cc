@@ -62,17 +62,30 @@ Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& reque
     co_return GetUnreachableError(address);
   }
   request.message.set_timeout_ms(deadline > now ? (deadline - now) / 1ms : 0);
-  std::list<TimePoint>& send_times = peer->payload_send_times;
-  const auto entry = request.payload.empty()
-                         ? std::nullopt
-                         : std::optional(send_times.insert(send_times.end(), now));
-  const absl::Cleanup on_end = [&] {
-    if (entry) {
-      send_times.erase(*entry);
-    }
-  };
   co_return co_await Race(context_.runtime, Send(peer, EncodePeerRequest(request), deadline),
                           WaitForFailure(peer));
+}
+
+Task<Result<pb::Reply>> PeerClient::Forward(std::string address, PeerRequest& request,
+                                            TimePoint deadline) {
+  const PeerPointer peer = GetPeer(address);
+  if (peer->window.IsFull()) {
+    context_.runtime.Count<"node.operations_throttled">();
+    if (!co_await peer->window.WaitForSlot(deadline)) {
+      co_return MakeErrorReply(
+          MakeError(StatusCode::kOverloaded, "the leader at {} has a backlog", address));
+    }
+  }
+  CallWindow::Slot slot(peer->window);
+  std::list<TimePoint>& send_times = peer->operation_send_times;
+  const auto entry = send_times.insert(send_times.end(), context_.runtime.GetTime());
+  const absl::Cleanup on_end = [&] { send_times.erase(entry); };
+  Result<pb::Reply> reply = co_await Call(std::move(address), request, deadline);
+  if (reply.ok()) {
+    GetReplyError(*reply).code() == StatusCode::kOverloaded ? slot.RecordRejection()
+                                                            : slot.RecordReply();
+  }
+  co_return reply;
 }
 
 Task<bool> PeerClient::IsReachable(std::string address) {
@@ -100,7 +113,7 @@ bool PeerClient::ExceedsInlineLimit(const std::string& address, uint64_t payload
   // Payloads that queue in the network, or in front of the leader's thread, are not in its log.
   const Duration max_delay = context_.tuning.pack_delay +
                              kPackDelayRoundTrips * context_.pool.control_writes.latency.median();
-  if (!peer->payload_send_times.empty() && now > peer->payload_send_times.front() + max_delay) {
+  if (!peer->operation_send_times.empty() && now > peer->operation_send_times.front() + max_delay) {
     return payload_bytes > context_.tuning.min_inline_limit_bytes;
   }
   return payload_bytes > peer->inline_limit_bytes.value_or(payload_bytes) &&

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "format/peer.pb.h"
+#include "node/call_window.h"
 #include "node/node_context.h"
 #include "runtime/peer_transport.h"
 #include "runtime/task_scope.h"
@@ -31,6 +32,9 @@ class PeerClient {
   // Fails as soon as the peer is unreachable or reports that it is stalled.
   Task<Result<pb::Reply>> Call(std::string address, PeerRequest& request, TimePoint deadline);
 
+  // The same for an operation, which first waits while the peer has a backlog.
+  Task<Result<pb::Reply>> Forward(std::string address, PeerRequest& request, TimePoint deadline);
+
   // Returns true if the peer answers a ping.
   Task<bool> IsReachable(std::string address);
 
@@ -44,7 +48,7 @@ class PeerClient {
   bool IsSlow(const std::string& address);
 
   // Returns true if the peer recently asked not to be sent a payload of this size, or if it is too
-  // far behind with earlier payloads to ask.
+  // far behind with earlier operations to ask.
   bool ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes);
 
  private:
@@ -57,8 +61,9 @@ class PeerClient {
     Duration slow_round_trip{};
     TimePoint slow_until = TimePoint::min();
     std::optional<uint64_t> inline_limit_bytes;
-    // Of the calls in flight that have a payload, oldest first.
-    std::list<TimePoint> payload_send_times;
+    // Of the operations in flight, oldest first.
+    std::list<TimePoint> operation_send_times;
+    CallWindow window;
     bool is_stalled = false;
     bool is_refusing = false;
     std::optional<Future<bool>> ping;

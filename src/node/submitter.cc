@@ -232,7 +232,7 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
     }
     ++submission.try_count;
     context_.runtime.Count<"node.operations_forwarded">();
-    Result<pb::Reply> reply = co_await peers_.Call(*address, submission.request, deadline);
+    Result<pb::Reply> reply = co_await peers_.Forward(*address, submission.request, deadline);
     if (!reply.ok() || reply->code() == pb::Reply::NOT_LEADER || reply->is_stalled()) {
       directory_.ForgetRoute(home, *address);
     }
