@@ -91,6 +91,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VarySize(random, tuning.min_inline_limit_bytes, 1, 1024);
   VaryDuration(random, tuning.store_read_delay, 1ms, 500ms);
   VaryDuration(random, tuning.claimed_read_delay, 1ms, 3s);
+  VarySize(random, tuning.batching_request_count, 1, 8);
   VaryDuration(random, tuning.pack_delay, 1ms, 250ms);
   VaryDuration(random, tuning.claim_timeout, 1ms, 2s);
   VarySize(random, tuning.min_gather_rank, 1, 4);

@@ -25,6 +25,8 @@ constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kInlineLimitLifetime = 2s;
 // A leader that keeps up rarely needs more store round trips than this for a commit.
 constexpr int kPackDelayRoundTrips = 3;
+// A batch of operations waits for the median write latency divided by this.
+constexpr int kBatchesPerWrite = 4;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
 Cord EncodePeerRequest(const PeerRequest& request) {
@@ -69,6 +71,14 @@ Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& reque
 Task<Result<pb::Reply>> PeerClient::Forward(std::string address, PeerRequest& request,
                                             TimePoint deadline) {
   const PeerPointer peer = GetPeer(address);
+  if (peer->asks_for_batches) {
+    context_.runtime.Count<"node.operations_batched">();
+    if (const TimePoint now = context_.runtime.GetTime(); now >= peer->next_batch_time) {
+      peer->next_batch_time =
+          now + context_.pool.control_writes.latency.median() / kBatchesPerWrite;
+    }
+    co_await SleepUntil(std::min(peer->next_batch_time, deadline));
+  }
   if (peer->window.IsFull()) {
     context_.runtime.Count<"node.operations_throttled">();
     if (!co_await peer->window.WaitForSlot(deadline)) {
@@ -148,6 +158,7 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   peer->last_reply_time = context_.runtime.GetTime();
   peer->failed_until = TimePoint::min();
   peer->is_stalled = reply.is_stalled();
+  peer->asks_for_batches = reply.asks_for_batches();
   peer->inline_limit_bytes =
       reply.has_inline_limit_bytes() ? std::optional(reply.inline_limit_bytes()) : std::nullopt;
   co_return reply;

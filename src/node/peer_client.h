@@ -64,6 +64,8 @@ class PeerClient {
     // Of the operations in flight, oldest first.
     std::list<TimePoint> operation_send_times;
     CallWindow window;
+    TimePoint next_batch_time = TimePoint::min();
+    bool asks_for_batches = false;
     bool is_stalled = false;
     bool is_refusing = false;
     std::optional<Future<bool>> ping;

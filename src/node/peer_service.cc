@@ -1,5 +1,7 @@
 #include "node/peer_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -18,6 +20,8 @@ PeerService::PeerService(NodeContext& context, OwnLog& own_log, EpochTracker& ep
       executor_(executor) {}
 
 Task<Cord> PeerService::ServePeer(Cord bytes) {
+  ++request_count_;
+  const absl::Cleanup on_end = [this] { --request_count_; };
   RequiredProof proof;
   std::string reply_bytes = (co_await ServeDecoded(std::move(bytes), proof)).SerializeAsString();
   if (const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status(); !status.ok()) {
@@ -36,6 +40,7 @@ void PeerService::AppendLoadFields(std::string& reply_bytes) const {
           GetInlineLimit(context_.tuning, leader ? leader->writer().unproven_bytes() : 0)) {
     reply.set_inline_limit_bytes(*limit);
   }
+  reply.set_asks_for_batches(request_count_ > context_.tuning.batching_request_count);
   reply.AppendToString(&reply_bytes);
 }
 

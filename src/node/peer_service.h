@@ -24,6 +24,7 @@ class PeerService {
   EpochTracker& epochs_;
   LeaderDirectory& directory_;
   Executor& executor_;
+  uint64_t request_count_ = 0;  // Of those that are being served.
 };
 
 }  // namespace deed

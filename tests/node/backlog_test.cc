@@ -42,6 +42,24 @@ TEST(SlowLeaderTest, PayloadGoesToAPackWhileAnEarlierOneIsLate) {
   EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 1);
 }
 
+TEST(BusyLeaderTest, CallersBatchOnlyWhileTheLeaderServesManyRequests) {
+  sim::Cluster cluster{{.latency = kS3Latency}};
+  cluster.default_config().tuning.batching_request_count = 3;
+  sim::SimNode& leader = cluster.StartNode("leader");
+  sim::SimNode& peer = cluster.StartNode("peer");
+  EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted());
+  {
+    const BackgroundLoad load(peer, "shared");
+    cluster.scheduler().RunFor(2s);
+    EXPECT_EQ(load.failed_count(), 0);
+  }
+  cluster.scheduler().RunFor(2s);
+  const uint64_t batched_count = cluster.GetCounters()["node.operations_batched"];
+  EXPECT_GT(batched_count, 50);
+  EXPECT_THAT(Publish(peer, "shared", "last"), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.operations_batched"], batched_count);
+}
+
 // Any unproven record counts as a backlog, and the leader always has one.
 class BacklogTest : public ::testing::Test {
  public:
