@@ -54,7 +54,7 @@ TEST(MalformedStateTest, ReceiptAboveTheSizeLimitIsCorruptWithoutBeingDecoded) {
     piece.add_receipt_runs()->set_operation_ids(kId);
     piece.mutable_receipt_runs(0)->set_compressed_receipts(Compress(list.SerializeAsString()));
     NamespaceState state;
-    ASSERT_TRUE(state.LoadPiece(piece).ok());
+    ASSERT_TRUE(state.LoadPiece(DecodedPiece(piece)).ok());
     EXPECT_EQ(GetReplyError(FindOutcome(state, kId)).code(),
               message_mib == 25 ? StatusCode::kOk : StatusCode::kCorrupt);
   }
