@@ -85,5 +85,5 @@ counts are low. The fixed run of `.ci/run` takes 79 s of CPU time, not counting 
 
 At commit dd53785, with two more mutants for records that span segments, 75 of 76 were caught within 4,683 seeds.
 `checkpoint_within_record` survived 100,000: a step of a large append takes no virtual time, so no checkpoint fell between two
-steps. The simulator was not changed. The mutant now also makes each step take 20 ms, and is caught at seed 192. That blind
-spot remains for any other race with those steps.
+steps. At first only the mutant was changed, to make each step take 20 ms. Now the simulator delays yields
+([simulator.md](simulator.md#slow-steps-and-the-rest-of-the-api)), and the mutant has no delay of its own.

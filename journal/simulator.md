@@ -16,6 +16,8 @@ settings, workload and faults from a seed. The store is the emulator's model.
 | An oracle folds the store's changes as they are applied, besides the history checker. | The history checker alone. | A client sees a lost commit only if a crash hits the window and a read follows. The oracle fails at the acknowledgement: it found the one bug that lost data in seed 8, with no crash. It shares no fold with the product. |
 | Each seed enables a random subset of actions and faults. | All of them in every seed. | With everything on, few operations commit and few rounds end. Not compared by measurement. |
 | Pauses, crashes and delays also trigger at store requests and replies. | Only at random times. | The windows that matter lie between a reply and the next request. |
+| Each record is compared with a specification's execution of its transaction, on the oracle's previous state. | The history checker alone. | The checker searches each name separately, so it cannot place a `Require` at the instant of its transaction, and it sees no attributes. |
+| Clients also load namespaces from the store, and compare everything with the oracle. | Only the public calls. | A receipt that a checkpoint lost shows only if a takeover and a retry of that operation follow. A lost version index fails at seed 2. |
 | Seeds run in forked workers, with the current seed in shared memory. | Threads. | A failed `DEED_CHECK` or an endless loop fails one seed and reports it. |
 | Timeouts are drawn too, down to 1 ms. | Default timeouts. | Timeouts must never decide what is true. A short `claim_timeout` exposed a livelock. |
 
@@ -47,6 +49,24 @@ other than pings. Hedged reads defeat the delay of a single GET, and a delayed p
 alone rarely hold a reference back for three rounds. [mutation-check.md](mutation-check.md) has the later faults that catch
 the survivors, except the skipped early check, which has no mutant there.
 
+## Slow steps, and the rest of the API
+
+A yield (a sleep of zero) took no virtual time, so no timer or reply could fall between two steps of a large append, a scan or a
+load. In half of the processes, a drawn share of the yields, and of the two halves of each worker job, now takes up to 1 s. The
+mean stays below 25 ms, so that collector rounds still end. `checkpoint_within_record` had survived 100,000 seeds, and now fails at
+seed 294 with no delay of its own.
+
+The workload gained what the S3 gateway uses: `Require`, attributes, overwriting clones and concatenations, `ignore_missing`, drops
+of a prefix, delimiters, and derived ids whose timestamp changes with each try. It also commits without an id.
+
+| Finding | How |
+|---|---|
+| An abort of a derived id could refuse a committed operation. | Writing the workload: the abort had no way to state the first try's time. |
+| A late seal in a collected slot made reads of data fail with `corrupt`. | Seed 20970, the only failure in the first 30,000. The million seeds below had missed it. |
+
+[bugs.md](bugs.md) has both. The mutant that replaces an id after a retry survived 6,000 seeds at first, because the receipt must expire within
+one call. It fails at seed 305 now that such calls have long timeouts, and are frequent in the seeds with a short retention.
+
 ## Cost
 
 Without the collector a seed took 16 ms of CPU, and with it 30 ms. `malloc` and `free` were 30% of the first profile, so
@@ -67,5 +87,5 @@ hours. All 107 probes were reached. The rarest were `repack.stale_pins` (8 seeds
 
 ## Not covered
 
-Damaged or lost objects, permanent store errors, commits without a caller's operation id, `Require` and the optional flags that
-the S3 gateway uses, and everything above `NodeCore`. A pause or a crash falls between two batches of resumed Tasks, not inside one.
+Damaged or lost objects, permanent store errors, a derived id whose timestamp falls between tries, a concatenation onto one of its
+sources, a snapshot in a larger transaction, and everything above `NodeCore`. A pause or a crash falls between two batches of resumed Tasks, not inside one.

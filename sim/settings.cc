@@ -182,8 +182,10 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
   workload.clients_per_node = random.DrawInteger(1, 4);
   uint64_t action_count = random.DrawSize(40, 200) * std::max(1L, settings.duration / 20s);
   // A namespace compresses its receipts only when it has more than a thousand.
-  if (random.DrawBool(0.003)) {
+  if (random.DrawBool(0.005)) {
     action_count = 4000;
+    workload.action_weights[std::to_underlying(Action::kRetry)] += 2;
+    workload.action_weights[std::to_underlying(Action::kLoadNamespace)] += 1;
     workload.clients_per_node *= 8;
     workload.namespace_names.resize(1);
     workload.name_count = 64;
