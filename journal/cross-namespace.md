@@ -48,6 +48,10 @@ Locks stay. Between equal ranks, and across a cut, where no rank is known, they 
 Loading before the release makes a move 0.14 s longer, and shortens the time without a leader. It was chosen because publishes count
 most, and because the load of a large table takes seconds.
 
+On real processes (`fault_runner.py every-fault --nodes 32 --duration 75 --seed 2`, one run on a shared machine with a load average
+of about 40), the slowest of 6,607 renames then took 18.6 s, against 44 to 101 s before. The slowest publish took 15.9 s, since that
+scenario pauses nodes for up to 12 s.
+
 Not built:
 
 | Option | Why not |
