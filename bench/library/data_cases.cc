@@ -110,17 +110,16 @@ class LargeParts {
   Status VerifyPart(size_t part_index, SyntheticFile& file) const {
     DEED_ASSIGN_OR_RETURN(const Part part,
                           node_.Resolve({settings_.namespace_name, GetPartName(part_index)}));
+    std::vector<std::string> paths(part.files.size());
+    std::ranges::transform(part.files, paths.begin(), &FileInfo::path);
+    uint64_t next_file_id = part_index * settings_.file_count;
     uint64_t equal_bytes = 0;
-    for (size_t index = 0; index < part.files.size(); ++index) {
-      uint64_t offset = 0;
-      DEED_RETURN_IF_ERROR(
-          node_.ReadStream(part, {part.files[index].path}, [&](std::string_view bytes) {
-            const uint64_t file_id = part_index * settings_.file_count + index;
-            equal_bytes += file.HasBytes(file_id, offset, bytes) ? bytes.size() : 0;
-            offset += bytes.size();
-            return Status();
-          }));
-    }
+    DEED_RETURN_IF_ERROR(
+        node_.StreamFiles(part, paths, [&](const FileRange& piece, std::string_view bytes) {
+          next_file_id += piece.offset == 0 ? 1 : 0;
+          equal_bytes += file.HasBytes(next_file_id - 1, piece.offset, bytes) ? bytes.size() : 0;
+          return Status();
+        }));
     return equal_bytes == file_bytes_ * settings_.file_count
                ? Status()
                : MakeError(StatusCode::kCorrupt, "the content of part {} differs", part_index);
@@ -171,6 +170,10 @@ Result<Report> MeasureLargeParts(const Settings& settings) {
   DEED_RETURN_IF_ERROR(parts.VerifyParts());
   report["read_gb_per_second"] = GetGigabytesPerSecond(parts.GetTotalBytes(), start_time);
   AddMemory(report["after_read"]);
+  DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
+  for (const char* name : {"attempt.retransmissions", "attempt.hedged_reads"}) {
+    report[name] = status.counters.at(name);
+  }
   return report;
 }
 

@@ -16,7 +16,7 @@ inline constexpr size_t kMaxAttributeBytes = size_t{16} << 10;
 inline constexpr size_t kMaxFilesPerPart = 100'000;
 inline constexpr uint64_t kMaxPartBytes = uint64_t{5} << 40;
 // Small files plus chunks of large files. The default chunk size cannot reach it.
-inline constexpr size_t kMaxExtentsPerPart = 500'000;
+inline constexpr size_t kMaxExtentsPerPart = 800'000;
 // Each source of a Concatenate counts as one mutation.
 inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
 // Drops and snapshots, each of which may visit every part of a namespace.

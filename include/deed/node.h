@@ -58,6 +58,8 @@ struct NodeStatus {
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.
 using ByteSink = std::function<Status(std::string_view)>;
+// The same for several files. The range has the path, offset and length of the piece.
+using FilePieceSink = std::function<Status(const FileRange&, std::string_view)>;
 
 // All methods are thread-safe. Each asynchronous method has a blocking counterpart.
 class Node {
@@ -118,6 +120,12 @@ class Node {
   // `timeout` bounds each piece.
   Status ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
                     std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Like ReadStream for the whole files at `paths`, in that order, and reads ahead across them.
+  // Each file starts with a piece at offset 0, which is empty for an empty file.
+  Status StreamFiles(const Part& part, const std::vector<std::string>& paths,
+                     const FilePieceSink& sink,
+                     std::chrono::milliseconds timeout = kDefaultTimeout);
 
   virtual void GetStatusAsync(Callback<NodeStatus> callback) = 0;
   Result<NodeStatus> GetStatus();

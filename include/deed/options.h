@@ -31,7 +31,7 @@ struct PoolSettings {
   // Smaller files share a segment or a pack. Zero stores every file as blobs.
   uint64_t pack_threshold_bytes = uint64_t{1} << 20;
   // Other files are cut into chunks of this size, which are deduplicated across the pool.
-  uint64_t chunk_bytes = uint64_t{16} << 20;
+  uint64_t chunk_bytes = uint64_t{8} << 20;
   uint32_t member_shard_count = 16;
   // Healthy service time for which an operation's outcome can be retrieved.
   std::chrono::milliseconds receipt_retention = std::chrono::minutes(15);
@@ -68,7 +68,7 @@ struct NodeOptions {
   // wildcard address.
   std::string peer_advertise;
   // Bound on file bytes buffered by uploads and pending operations.
-  uint64_t buffer_limit_bytes = uint64_t{256} << 20;
+  uint64_t buffer_limit_bytes = uint64_t{384} << 20;
   // Bound on Node::Open.
   std::chrono::milliseconds open_timeout = kDefaultTimeout;
   PoolSettings pool_settings;

@@ -13,7 +13,7 @@ class StagedUpload;
 using Upload = std::shared_ptr<StagedUpload>;
 
 // Streams the files of one part from bounded memory. One thread uses a writer at a time, and that
-// thread hashes the bytes.
+// thread copies the bytes. It also hashes a small part; the node's workers hash the others.
 //
 // While the part is at most kNonBlockingPartBytes large, no call blocks: a node without buffer
 // space returns kOverloaded. Above that size, calls wait for buffer space. After an error, every

@@ -38,7 +38,7 @@ Task<Result<Upload>> SimNode::StageFiles(FileMap files, Duration file_delay) {
   PartEncoder encoder(config_.encoder);
   const auto session = std::make_shared<UploadSession>(*uploader_);
   const auto start_transfers = [&] {
-    for (EncodedObject& object : encoder.TakeObjects()) {
+    for (UnhashedObject& object : encoder.TakeObjects()) {
       session->AddObject(std::move(object));
     }
   };
@@ -48,7 +48,7 @@ Task<Result<Upload>> SimNode::StageFiles(FileMap files, Duration file_delay) {
     start_transfers();
     co_await Sleep(runtime_, file_delay);
   }
-  DEED_CO_ASSIGN_OR_RETURN(EncodedPart part, encoder.Finish());
+  DEED_CO_ASSIGN_OR_RETURN(FinishedPart part, encoder.Finish());
   start_transfers();
   session->SetPart(std::move(part));
   co_return Upload(session);

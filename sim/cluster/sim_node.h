@@ -25,6 +25,7 @@ struct NodeConfig {
   NodeTuning tuning;
   // The pool's settings replace `pack_threshold_bytes` and `chunk_bytes`.
   EncoderOptions encoder;
+  uint64_t max_small_reply_bytes = 1024;  // See ExtentReader.
   SimRuntimeOptions runtime;
   // The peer address, and the client name in the store's fault rules. Default: the server id.
   std::string address;
@@ -80,7 +81,7 @@ class SimNode {
   std::optional<SimTransport> transport_;
   std::optional<NodeCore> core_;
   std::optional<Uploader> uploader_;
-  ExtentReader reader_{pool_};
+  ExtentReader reader_{pool_, config_.max_small_reply_bytes};
   TaskScope tasks_{runtime_};
 };
 

@@ -1,5 +1,4 @@
-#include <deque>
-#include <future>
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -7,7 +6,6 @@
 #include "cli/client.h"
 #include "server/json_encoding.h"
 #include "server/part_writer_sink.h"
-#include "server/read_plan.h"
 #include "server/transaction_json.h"
 
 namespace deed {
@@ -81,35 +79,20 @@ class EmbeddedClient final : public Client {
 
   Result<std::string> ReadPart(const PartRequest& request, FileSink& sink) override {
     DEED_ASSIGN_OR_RETURN(const Part part, node_->Resolve(request));
-    ReadPlan plan(part.files);
-    std::deque<PendingRead> reads;
-    while (!plan.IsDone() || !reads.empty()) {
-      while (!plan.IsDone() && reads.size() < kMaxReadAheadBatches) {
-        reads.push_back(StartRead(part, plan.TakeBatch()));
+    std::vector<std::string> paths(part.files.size());
+    std::ranges::transform(part.files, paths.begin(), &FileInfo::path);
+    auto next_file = part.files.begin();
+    const auto forward_piece = [&](const FileRange& piece, std::string_view bytes) -> Status {
+      if (piece.offset == 0) {
+        DEED_RETURN_IF_ERROR(sink.BeginFile(piece.path, (next_file++)->size));
       }
-      DEED_ASSIGN_OR_RETURN(const auto contents, reads.front().contents.get());
-      DEED_RETURN_IF_ERROR(ForwardBatch(reads.front().batch, contents, sink));
-      reads.pop_front();
-    }
+      return sink.Append(bytes);
+    };
+    DEED_RETURN_IF_ERROR(node_->StreamFiles(part, paths, forward_piece, timeout_));
     return part.info.version;
   }
 
  private:
-  using ReadResult = Result<std::vector<std::string>>;
-
-  struct PendingRead {
-    ReadBatch batch;
-    std::future<ReadResult> contents;
-  };
-
-  PendingRead StartRead(const Part& part, ReadBatch batch) {
-    const auto promise = std::make_shared<std::promise<ReadResult>>();
-    PendingRead read{std::move(batch), promise->get_future()};
-    node_->ReadAsync(part, read.batch.ranges, timeout_,
-                     [promise](ReadResult result) { promise->set_value(std::move(result)); });
-    return read;
-  }
-
   std::unique_ptr<Node> node_;
   NodeMode mode_;
   std::chrono::milliseconds timeout_;

@@ -17,6 +17,10 @@ uint32_t GetChecksumMask(const Sha256Digest& extent_hash, uint64_t block_index) 
          static_cast<uint32_t>(block_index) * kMultiplier;
 }
 
+size_t GetFreeBytes(const std::string& buffer) {
+  return buffer.capacity() - buffer.size() - kChecksumBytes;
+}
+
 // Reads a cord from front to back, and accumulates the CRC32C of what it reads.
 class ChecksumCursor {
  public:
@@ -59,57 +63,43 @@ class ChecksumCursor {
 void ExtentBuilder::Append(std::string_view bytes) {
   while (!bytes.empty()) {
     const uint64_t block_remainder = kBlockBytes - size_ % kBlockBytes;
-    if (GetFreeBytes() == 0) {
+    if (block_remainder == kBlockBytes || GetFreeBytes(buffers_.back()) == 0) {
       const uint64_t capacity = std::min(block_remainder, std::max<uint64_t>(bytes.size(), size_));
-      buffers_.emplace_back().bytes.reserve(capacity + kChecksumBytes);
+      buffers_.emplace_back().reserve(capacity + kChecksumBytes);
     }
-    std::string& buffer = buffers_.back().bytes;
-    const size_t count = std::min({bytes.size(), GetFreeBytes(), block_remainder});
-    // The copy is hashed, so that the hash and the checksum match the stored bytes even if the
-    // caller's memory is a mapped file that changes.
-    buffer.append(bytes.substr(0, count));
-    const std::string_view copy = std::string_view(buffer).substr(buffer.size() - count);
-    hasher_.Update(copy);
-    block_crc_ = ComputeCrc32c(copy, block_crc_);
+    const size_t count = std::min({bytes.size(), GetFreeBytes(buffers_.back()), block_remainder});
+    buffers_.back().append(bytes.substr(0, count));
     bytes.remove_prefix(count);
     size_ += count;
-    if (count == block_remainder) {
-      EndBlock();
-    }
   }
 }
 
 EncodedExtent ExtentBuilder::Finish() {
   DEED_CHECK(size_ > 0);
-  if (!buffers_.back().has_checksum) {
-    EndBlock();
-  }
-  EncodedExtent extent{.hash = hasher_.Finish(), .size = std::exchange(size_, 0)};
-  uint64_t block_index = 0;
-  for (auto& [bytes, has_checksum] : buffers_) {
-    if (has_checksum) {
-      auto* checksum = reinterpret_cast<uint8_t*>(&bytes[bytes.size() - kChecksumBytes]);
-      const uint32_t mask = GetChecksumMask(extent.hash, block_index++);
-      boost::endian::store_big_u32(checksum, boost::endian::load_big_u32(checksum) ^ mask);
+  thread_local Sha256 hasher;
+  // The checksums stay unmasked until the extent's hash is known.
+  absl::InlinedVector<uint8_t*, 1> checksums;
+  uint64_t offset = 0;
+  uint32_t block_crc = 0;
+  for (std::string& buffer : buffers_) {
+    hasher.Update(buffer);
+    block_crc = ComputeCrc32c(buffer, block_crc);
+    offset += buffer.size();
+    if (offset % kBlockBytes == 0 || offset == size_) {
+      AppendBigEndian(std::exchange(block_crc, 0), kChecksumBytes, buffer);
+      checksums.push_back(reinterpret_cast<uint8_t*>(&buffer[buffer.size() - kChecksumBytes]));
     }
-    extent.stored_bytes.Append(std::move(bytes));
+  }
+  EncodedExtent extent{.hash = hasher.Finish(), .size = std::exchange(size_, 0)};
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    const uint32_t crc = boost::endian::load_big_u32(checksums[index]);
+    boost::endian::store_big_u32(checksums[index], crc ^ GetChecksumMask(extent.hash, index));
+  }
+  for (std::string& buffer : buffers_) {
+    extent.stored_bytes.Append(std::move(buffer));
   }
   buffers_.clear();
   return extent;
-}
-
-size_t ExtentBuilder::GetFreeBytes() const {
-  if (buffers_.empty() || buffers_.back().has_checksum) {
-    return 0;
-  }
-  const std::string& buffer = buffers_.back().bytes;
-  return buffer.capacity() - buffer.size() - kChecksumBytes;
-}
-
-// The checksum stays unmasked until the extent's hash is known.
-void ExtentBuilder::EndBlock() {
-  AppendBigEndian(std::exchange(block_crc_, 0), kChecksumBytes, buffers_.back().bytes);
-  buffers_.back().has_checksum = true;
 }
 
 uint64_t BlockRange::GetStoredEnd() const {

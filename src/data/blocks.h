@@ -5,12 +5,13 @@
 // does not depend on the extent's location.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/bytes.h"
 #include "deed/status.h"
@@ -36,8 +37,8 @@ struct EncodedExtent {
   Cord stored_bytes;
 };
 
-// Hashes and frames consecutive extents. It copies each byte once, and allocates no more than
-// twice the appended size.
+// Collects the bytes of one extent. Append only copies and Finish hashes, so the two can run on
+// different threads. It copies each byte once, and allocates no more than twice the appended size.
 class ExtentBuilder {
  public:
   void Append(std::string_view bytes);
@@ -48,19 +49,9 @@ class ExtentBuilder {
   uint64_t size() const { return size_; }
 
  private:
-  // Consecutive stored bytes of one block. Its capacity includes room for the checksum.
-  struct Buffer {
-    std::string bytes;
-    bool has_checksum = false;
-  };
-
-  size_t GetFreeBytes() const;
-  void EndBlock();
-
-  Sha256 hasher_;
-  std::vector<Buffer> buffers_;
+  // Each holds consecutive bytes of one block, and has spare capacity for a checksum.
+  absl::InlinedVector<std::string, 1> buffers_;
   uint64_t size_ = 0;
-  uint32_t block_crc_ = 0;
 };
 
 // A non-empty range of the content of an extent.

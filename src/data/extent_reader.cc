@@ -23,38 +23,35 @@ constexpr size_t kMaxRequestsPerCall = 32;
 
 constexpr uint64_t kMaxSmallCallBytes = uint64_t{1} << 20;
 constexpr uint64_t kSmallOutputLimitBytes = uint64_t{64} << 20;
-constexpr uint64_t kReplyLimitBytes = uint64_t{128} << 20;
+constexpr uint64_t kLargeReplyLimitBytes = uint64_t{128} << 20;
+constexpr uint64_t kSmallReplyLimitBytes = uint64_t{32} << 20;
 
 // The part of an ExtentRead that one request serves.
 struct Slice {
-  uint64_t GetBegin() const { return extent->object_offset + range.GetStoredBegin(); }
-  uint64_t GetEnd() const { return extent->object_offset + range.GetStoredEnd(); }
+  uint64_t GetBegin() const { return extent_offset + range.GetStoredBegin(); }
+  uint64_t GetEnd() const { return extent_offset + range.GetStoredEnd(); }
 
-  const LocatedExtent* extent = nullptr;
+  uint64_t extent_offset = 0;  // In the object.
   BlockRange range;
   std::span<char> output;
 };
 
-// Consecutive bytes of one object.
-struct RangeRequest {
-  const ObjectId& GetObject() const { return slices.front().extent->object; }
-
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  std::vector<Slice> slices;
+struct ObjectSlice {
+  const ObjectId* object = nullptr;
+  Slice slice;
 };
 
-std::vector<Slice> SplitReads(const std::vector<ExtentRead>& reads) {
-  std::vector<Slice> slices;
+std::vector<ObjectSlice> SplitReads(const std::vector<ExtentRead>& reads) {
+  std::vector<ObjectSlice> slices;
   for (const ExtentRead& read : reads) {
     DEED_CHECK(read.offset + read.output.size() <= read.extent.size);
     uint64_t offset = read.offset;
     for (std::span<char> output = read.output; !output.empty();) {
       const uint64_t length = std::min<uint64_t>(
           output.size(), kMaxBlocksPerRequest * kBlockBytes - offset % kBlockBytes);
-      slices.push_back({.extent = &read.extent,
-                        .range = {read.extent.hash, read.extent.size, offset, length},
-                        .output = output.first(length)});
+      const BlockRange range{read.extent.hash, read.extent.size, offset, length};
+      slices.push_back(
+          {&read.extent.object, {read.extent.object_offset, range, output.first(length)}});
       offset += length;
       output = output.subspan(length);
     }
@@ -62,33 +59,11 @@ std::vector<Slice> SplitReads(const std::vector<ExtentRead>& reads) {
   return slices;
 }
 
-std::vector<RangeRequest> CoalesceSlices(std::vector<Slice> slices) {
-  std::ranges::sort(slices, [](const Slice& a, const Slice& b) {
-    return std::forward_as_tuple(a.extent->object, a.GetBegin()) <
-           std::forward_as_tuple(b.extent->object, b.GetBegin());
-  });
-  std::vector<RangeRequest> requests;
+// `reply` starts with the first block of `slices`.
+Status DecodeReply(const std::vector<Slice>& slices, const Cord& reply) {
   for (const Slice& slice : slices) {
-    if (requests.empty() || requests.back().GetObject() != slice.extent->object ||
-        slice.GetBegin() > requests.back().end + kMaxGapBytes ||
-        slice.GetEnd() > requests.back().begin + kMaxBlocksPerRequest * kStoredBlockBytes) {
-      requests.push_back({.begin = slice.GetBegin()});
-    }
-    requests.back().end = std::max(requests.back().end, slice.GetEnd());
-    requests.back().slices.push_back(slice);
-  }
-  return requests;
-}
-
-Status DecodeReply(const RangeRequest& request, const GetReply& reply) {
-  // A sealer with an old view can create a seal, which is only a trailer, in a collected slot (S8).
-  if (reply.object_size == kTrailerBytes &&
-      request.GetObject().kind() == ObjectId::Kind::kSegment) {
-    return MakeError(StatusCode::kNotFound, "the segment does not exist; its slot holds a seal");
-  }
-  for (const Slice& slice : request.slices) {
-    const Cord blocks =
-        reply.body.Subcord(slice.GetBegin() - request.begin, slice.GetEnd() - slice.GetBegin());
+    const Cord blocks = reply.Subcord(slice.GetBegin() - slices.front().GetBegin(),
+                                      slice.GetEnd() - slice.GetBegin());
     DEED_RETURN_IF_ERROR(DecodeBlocks(slice.range, blocks, slice.output));
   }
   return {};
@@ -97,31 +72,6 @@ Status DecodeReply(const RangeRequest& request, const GetReply& reply) {
 Status MakeMemoryTimeout(uint64_t size) {
   return MakeError(StatusCode::kOverloaded, "timeout while waiting for {} bytes of read memory",
                    size);
-}
-
-Task<Status> SendRequest(PoolAccess& pool, Semaphore& reply_bytes, const RangeRequest& request,
-                         TimePoint deadline) {
-  const uint64_t size = request.end - request.begin;
-  // The minimum bounds the number of requests.
-  const auto permit = co_await reply_bytes.Acquire(std::max(size, kBlockBytes), deadline);
-  if (!permit) {
-    co_return MakeMemoryTimeout(size);
-  }
-  GetRequest get{.key = request.GetObject().ToKey(),
-                 .range = ByteRange{.offset = request.begin, .length = size},
-                 .traffic_class = TrafficClass::kBulk};
-  const Result<GetReply> reply = co_await ReadVerified(
-      pool, std::move(get),
-      [&request](const GetReply& candidate) { return DecodeReply(request, candidate); }, deadline);
-  pool.runtime.Count<"data.downloaded_bytes">(reply.ok() ? size : 0);
-  co_return reply.status();
-}
-
-Task<Status> SendRequests(PoolAccess& pool, Semaphore& reply_bytes,
-                          const std::vector<RangeRequest>& requests, TimePoint deadline) {
-  co_return co_await RunInParallel(
-      pool.runtime, requests.size(), kMaxRequestsPerCall,
-      [&](size_t index) { return SendRequest(pool, reply_bytes, requests[index], deadline); });
 }
 
 Result<std::vector<std::string>> VerifyHashes(const std::vector<LocatedExtent>& extents,
@@ -138,6 +88,14 @@ Result<std::vector<std::string>> VerifyHashes(const std::vector<LocatedExtent>& 
 }
 
 }  // namespace
+
+// Consecutive bytes of one object.
+struct ExtentReader::RangeRequest {
+  const ObjectId* object = nullptr;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  std::vector<Slice> slices;
+};
 
 Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
                                    const google::protobuf::RepeatedPtrField<pb::Span>& spans) {
@@ -158,11 +116,13 @@ Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
                    EncodeHex(extent.hash()));
 }
 
-ExtentReader::ExtentReader(PoolAccess& pool)
+ExtentReader::ExtentReader(PoolAccess& pool, uint64_t max_small_reply_bytes)
     : pool_(pool),
+      max_small_reply_bytes_(max_small_reply_bytes),
       small_output_bytes_(kSmallOutputLimitBytes),
       large_output_bytes_(kMaxReadBytes),
-      reply_bytes_(kReplyLimitBytes) {}
+      small_reply_bytes_(kSmallReplyLimitBytes),
+      large_reply_bytes_(kLargeReplyLimitBytes) {}
 
 Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> sizes,
                                                         TimePoint deadline) {
@@ -173,27 +133,21 @@ Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> si
   if (!permit) {
     co_return MakeMemoryTimeout(total_size);
   }
-  auto allocate = [sizes = std::move(sizes)] {
-    std::vector<std::string> outputs;
-    outputs.reserve(sizes.size());
-    for (const uint64_t size : sizes) {
-      outputs.emplace_back(size, '\0');
-    }
-    return outputs;
-  };
-  if (is_small) {
-    co_return ReadBuffers{allocate(), std::move(*permit)};
+  auto outputs = std::make_shared<std::vector<std::string>>(sizes.size());
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    // Nothing touches the pages before their reply arrives.
+    (*outputs)[index].resize_and_overwrite(
+        sizes[index], [size = sizes[index]](char* /*bytes*/, size_t /*capacity*/) { return size; });
   }
-  // The page faults of a large allocation would delay the commits on this thread.
-  std::vector<std::string> outputs = co_await RunOnWorker(runtime(), std::move(allocate));
   co_return ReadBuffers{std::move(outputs), std::move(*permit)};
 }
 
-Task<Status> ExtentReader::ReadRanges(std::vector<ExtentRead> reads, TimePoint deadline) {
-  const std::vector<RangeRequest> requests = CoalesceSlices(SplitReads(reads));
+Task<Status> ExtentReader::ReadRanges(std::vector<ExtentRead> reads, const ReadBuffers& buffers,
+                                      TimePoint deadline) {
+  std::vector<RangeRequest> requests = PlanRequests(reads);
   // Only clients' reads come here, so a benchmark can take their cost out of that of writes.
   runtime().Count<"data.client_read_requests">(requests.size());
-  co_return co_await SendRequests(pool_, reply_bytes_, requests, deadline);
+  co_return co_await SendRequests(std::move(requests), buffers, deadline);
 }
 
 Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<LocatedExtent> extents,
@@ -205,14 +159,75 @@ Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<Loc
   std::vector<ExtentRead> reads;
   reads.reserve(extents.size());
   for (size_t index = 0; index < extents.size(); ++index) {
-    reads.push_back({.extent = extents[index], .output = buffers.outputs[index]});
+    reads.push_back({.extent = extents[index], .output = (*buffers.outputs)[index]});
   }
-  DEED_CO_RETURN_IF_ERROR(
-      co_await SendRequests(pool_, reply_bytes_, CoalesceSlices(SplitReads(reads)), deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await SendRequests(PlanRequests(reads), buffers, deadline));
   co_return co_await RunOnWorker(
-      runtime(), [extents = std::move(extents), contents = std::move(buffers.outputs)]() mutable {
+      runtime(), [extents = std::move(extents), contents = std::move(*buffers.outputs)]() mutable {
         return VerifyHashes(extents, std::move(contents));
       });
+}
+
+std::vector<ExtentReader::RangeRequest> ExtentReader::PlanRequests(
+    const std::vector<ExtentRead>& reads) {
+  std::vector<ObjectSlice> slices = SplitReads(reads);
+  std::ranges::sort(slices, [](const ObjectSlice& a, const ObjectSlice& b) {
+    return std::forward_as_tuple(*a.object, a.slice.GetBegin()) <
+           std::forward_as_tuple(*b.object, b.slice.GetBegin());
+  });
+  std::vector<RangeRequest> requests;
+  for (const auto& [object, slice] : slices) {
+    if (requests.empty() || *requests.back().object != *object ||
+        slice.GetBegin() > requests.back().end + kMaxGapBytes ||
+        slice.GetEnd() > requests.back().begin + kMaxBlocksPerRequest * kStoredBlockBytes) {
+      requests.push_back({.object = object, .begin = slice.GetBegin()});
+    }
+    requests.back().end = std::max(requests.back().end, slice.GetEnd());
+    requests.back().slices.push_back(slice);
+  }
+  return requests;
+}
+
+Task<Status> ExtentReader::SendRequests(std::vector<RangeRequest> requests,
+                                        const ReadBuffers& buffers, TimePoint deadline) {
+  co_return co_await RunInParallel(
+      runtime(), requests.size(), kMaxRequestsPerCall,
+      [&](size_t index) { return SendRequest(requests[index], buffers, deadline); });
+}
+
+Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBuffers& buffers,
+                                       TimePoint deadline) {
+  const uint64_t size = request.end - request.begin;
+  const bool is_small = size <= max_small_reply_bytes_;
+  // The minimum bounds the number of requests.
+  const auto permit = co_await (is_small ? small_reply_bytes_ : large_reply_bytes_)
+                          .Acquire(std::max(size, kBlockBytes), deadline);
+  if (!permit) {
+    co_return MakeMemoryTimeout(size);
+  }
+  const GetRequest get{.key = request.object->ToKey(),
+                       .range = ByteRange{.offset = request.begin, .length = size},
+                       .traffic_class = TrafficClass::kBulk};
+  if (!is_small) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        GetReply reply,
+        co_await ReadVerified(pool_, get, [](const GetReply&) { return Status(); }, deadline));
+    auto decode = [slices = request.slices, body = std::move(reply.body), owner = buffers.outputs] {
+      return DecodeReply(slices, body);
+    };
+    if ((co_await RunOnWorker(runtime(), std::move(decode))).ok()) {
+      runtime().Count<"data.downloaded_bytes">(size);
+      co_return Status();
+    }
+    // The read below tells a damaged reply from a damaged object.
+    runtime().Count<"data.corrupt_large_replies">();
+  }
+  const Result<GetReply> reply = co_await ReadVerified(
+      pool_, get,
+      [&request](const GetReply& candidate) { return DecodeReply(request.slices, candidate.body); },
+      deadline);
+  runtime().Count<"data.downloaded_bytes">(reply.ok() ? size : 0);
+  co_return reply.status();
 }
 
 }  // namespace deed

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -32,24 +33,29 @@ struct ExtentRead {
 };
 
 // The outputs of one read call. They count against the reader's memory bound until this is
-// destroyed.
+// destroyed. A worker thread may still write to them after a read that failed or was cancelled, so
+// it shares their ownership, and they must not be used again.
 struct ReadBuffers {
-  std::vector<std::string> outputs;
+  std::shared_ptr<std::vector<std::string>> outputs;
   Semaphore::Permit permit;
 };
 
 // Bounds the memory of all the reads that share it. It must outlive its Tasks and ReadBuffers.
 class ExtentReader {
  public:
-  explicit ExtentReader(PoolAccess& pool);
+  // A reply above `max_small_reply_bytes` is verified and copied on a worker thread, so that it
+  // does not delay commits.
+  explicit ExtentReader(PoolAccess& pool, uint64_t max_small_reply_bytes = uint64_t{256} << 10);
 
-  // Waits for memory, and returns one string of each size. Fails with kOverloaded at `deadline`.
+  // Waits for memory, and returns one uninitialized string of each size. Fails with kOverloaded at
+  // `deadline`.
   Task<Result<ReadBuffers>> AllocateBuffers(std::vector<uint64_t> sizes, TimePoint deadline);
 
-  // Fills the outputs with checksummed bytes. Nearby reads of one object share a request, and a
-  // long read takes several in parallel. Fails with kNotFound if an object is missing, and with
-  // kCorrupt if a block fails repeatedly; the outputs are then unspecified.
-  Task<Status> ReadRanges(std::vector<ExtentRead> reads, TimePoint deadline);
+  // Fills the outputs, which lie in `buffers`, with checksummed bytes. Nearby reads of one object
+  // share a request, and a long read takes several in parallel. Fails with kNotFound if an object
+  // is missing, and with kCorrupt if a block fails repeatedly; the outputs are then unspecified.
+  Task<Status> ReadRanges(std::vector<ExtentRead> reads, const ReadBuffers& buffers,
+                          TimePoint deadline);
 
   // Returns the content of each extent, and also verifies its SHA-256. The caller bounds the total
   // size. ExtentBuilder restores the stored form. Errors are those of ReadRanges.
@@ -59,11 +65,21 @@ class ExtentReader {
   Runtime& runtime() const { return pool_.runtime; }
 
  private:
+  struct RangeRequest;
+
+  static std::vector<RangeRequest> PlanRequests(const std::vector<ExtentRead>& reads);
+  Task<Status> SendRequests(std::vector<RangeRequest> requests, const ReadBuffers& buffers,
+                            TimePoint deadline);
+  Task<Status> SendRequest(const RangeRequest& request, const ReadBuffers& buffers,
+                           TimePoint deadline);
+
   PoolAccess& pool_;
-  // Small calls have their own bound, so that they never queue behind large ones.
+  const uint64_t max_small_reply_bytes_;
+  // Small calls and requests have their own bounds, so that they never queue behind large ones.
   Semaphore small_output_bytes_;
   Semaphore large_output_bytes_;
-  Semaphore reply_bytes_;
+  Semaphore small_reply_bytes_;
+  Semaphore large_reply_bytes_;
 };
 
 }  // namespace deed

@@ -4,10 +4,14 @@
 
 #include "base/errors.h"
 #include "base/names.h"
-#include "catalog/manifest.h"
 #include "deed/limits.h"
 
 namespace deed {
+namespace {
+
+constexpr size_t kTypicalPackedFileCount = 12;
+
+}  // namespace
 
 Status PartEncoder::BeginFile(std::string_view path) {
   DEED_RETURN_IF_ERROR(ValidateFilePath(path));
@@ -43,25 +47,18 @@ Status PartEncoder::Append(std::string_view bytes) {
   return {};
 }
 
-Result<EncodedPart> PartEncoder::Finish() {
+Result<FinishedPart> PartEncoder::Finish() {
   DEED_RETURN_IF_ERROR(EndFile());
-  EncodedPart part;
-  if (has_ended_pack_ || pack_.size() > options_.max_inline_bytes) {
+  // A part that waits for one blob loses no round trip by a second, which can be deduplicated.
+  const bool has_objects = object_count_ > (pack_.extents.empty() ? 0U : 1U);
+  if (has_objects || pack_.stored_size > options_.max_inline_bytes) {
     EndPack();
-  } else if (!pack_.empty()) {
-    spans_[pack_span_index_].set_size(pack_.size());
-    part.inline_bytes = std::exchange(pack_, {});
+    return FinishedPart(ObjectPart{std::move(files_), object_count_});
   }
-  part.object_count = object_count_;
-  DEED_ASSIGN_OR_RETURN(part.content, BuildContent(std::move(files_), spans_));
-  return part;
-}
-
-void PartEncoder::EndPack() {
-  if (!pack_.empty()) {
-    has_ended_pack_ = true;
-    AddObject(pack_span_index_, std::nullopt, std::exchange(pack_, {}));
-  }
+  HashedObject packed = HashExtents(std::move(pack_.extents));
+  DEED_ASSIGN_OR_RETURN(pb::Content content,
+                        BuildPartContent(std::move(files_), {&packed.layout, 1}));
+  return FinishedPart(InlinePart{std::move(content), std::move(packed.payload)});
 }
 
 // BuildContent would find a collision too, but only after the whole part was uploaded.
@@ -102,48 +99,31 @@ Status PartEncoder::EndExtent(bool is_packed) {
                      "the part exceeds the limit of {} small files and chunks of {} bytes",
                      kMaxExtentsPerPart, options_.chunk_bytes);
   }
-  EncodedExtent encoded = extent_.Finish();
-  const auto [entry, is_new] = locations_.try_emplace(encoded.hash);
-  Location& location = entry->second;
-  if (is_new && is_packed) {
-    location = AddToPack(std::move(encoded.stored_bytes));
-  } else if (is_new) {
-    location.span_index = AddSpan();
-    AddObject(location.span_index, encoded.hash, std::move(encoded.stored_bytes));
+  UnhashedObject chunk;
+  UnhashedObject& object = is_packed ? pack_ : chunk;
+  if (object.extents.empty()) {
+    object.index = object_count_++;
+    object.extents.reserve(is_packed ? kTypicalPackedFileCount : 1);
   }
   pb::Extent& extent = *open_file_->add_extents();
-  extent.set_hash(encoded.hash.data(), encoded.hash.size());
-  extent.set_size(encoded.size);
-  extent.set_span_index(location.span_index);
-  extent.set_offset(location.offset);
+  extent.set_size(extent_.size());
+  extent.set_span_index(object.index);
+  object.stored_size += GetStoredSize(extent_.size());
+  object.extents.push_back(std::exchange(extent_, {}));
+  if (!is_packed) {
+    objects_.push_back(std::move(chunk));
+  }
+  // A writer may wait for buffer space after a chunk, and keeps its open pack meanwhile.
+  if (pack_.stored_size >= (is_packed ? options_.pack_bytes : options_.pack_bytes / 4)) {
+    EndPack();
+  }
   return {};
 }
 
-PartEncoder::Location PartEncoder::AddToPack(Cord stored_bytes) {
-  if (pack_.empty()) {
-    pack_span_index_ = AddSpan();
+void PartEncoder::EndPack() {
+  if (!pack_.extents.empty()) {
+    objects_.push_back(std::exchange(pack_, {}));
   }
-  const Location location{.span_index = pack_span_index_, .offset = pack_.size()};
-  pack_.Append(std::move(stored_bytes));
-  if (pack_.size() >= options_.pack_bytes) {
-    EndPack();
-  }
-  return location;
-}
-
-uint32_t PartEncoder::AddSpan() {
-  spans_.emplace_back();
-  return static_cast<uint32_t>(spans_.size() - 1);
-}
-
-void PartEncoder::AddObject(uint32_t span_index, const std::optional<Sha256Digest>& blob_hash,
-                            Cord payload) {
-  pb::Span& span = spans_[span_index];
-  AppendBigEndian(object_count_, sizeof(object_count_), *span.mutable_object_id());
-  span.set_size(payload.size());
-  span.set_object_size(payload.size());
-  objects_.push_back(
-      {.index = object_count_++, .blob_hash = blob_hash, .payload = std::move(payload)});
 }
 
 }  // namespace deed

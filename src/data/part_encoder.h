@@ -1,16 +1,15 @@
-// Turns the files of a part into a manifest, inline bytes, packs and blobs, without any I/O.
+// Turns the files of a part into inline bytes or into blobs, without any I/O.
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <optional>
 #include <string_view>
 #include <utility>
+#include <variant>
 #include <vector>
 
-#include "data/blocks.h"
+#include "data/object_encoding.h"
 #include "deed/status.h"
 #include "format/control.pb.h"
 #include "format/records.pb.h"
@@ -25,28 +24,28 @@ struct EncoderOptions {
   // See PoolSettings. A file of at least `chunk_bytes` is never packed.
   uint64_t pack_threshold_bytes = 0;
   uint64_t chunk_bytes = 0;
-  // Small files whose stored sizes total at most this go into the committing segment.
+  // A part of small files whose stored sizes total at most this goes into the committing segment.
   uint64_t max_inline_bytes = uint64_t{2} << 20;
-  // A pack ends with the file that takes it to this size.
-  uint64_t pack_bytes = uint64_t{8} << 20;
+  // A pack ends with the file that takes it to this size. From a quarter of this size, it also ends
+  // with any chunk. Only the files decide where a pack ends, so equal parts have equal packs.
+  uint64_t pack_bytes = uint64_t{4} << 20;
 };
 
-// A pack or a blob that has no key yet, because its generation is decided when it is uploaded.
-struct EncodedObject {
-  uint32_t index = 0;                     // Among the objects of its part.
-  std::optional<Sha256Digest> blob_hash;  // Unset for a pack.
-  Cord payload;
+struct InlinePart {
+  pb::Content content;  // Its span, if any, has no object id.
+  Cord bytes;
 };
 
-struct EncodedPart {
-  // In place of an object id, the span of a pack or a blob has the big-endian EncodedObject::index.
-  pb::Content content;
-  Cord inline_bytes;
+// A part whose bytes are all in the objects that PartEncoder::TakeObjects returns.
+struct ObjectPart {
+  pb::FileList files;  // See BuildPartContent.
   uint32_t object_count = 0;
 };
 
-// Any thread may use an encoder, one at a time. After an error or Finish, only TakeObjects is
-// valid.
+using FinishedPart = std::variant<InlinePart, ObjectPart>;
+
+// Any thread may use an encoder, one at a time. It hashes only an inline part, in Finish. After an
+// error or Finish, only TakeObjects is valid.
 class PartEncoder {
  public:
   explicit PartEncoder(const EncoderOptions& options) : options_(options) {}
@@ -54,48 +53,34 @@ class PartEncoder {
   // See PartWriter.
   Status BeginFile(std::string_view path);
   Status Append(std::string_view bytes);
-  Result<EncodedPart> Finish();
-
-  // Ends the open pack, if any, before it is full.
-  void EndPack();
+  Result<FinishedPart> Finish();
 
   // Returns the objects that were completed since the previous call.
-  std::vector<EncodedObject> TakeObjects() { return std::exchange(objects_, {}); }
+  std::vector<UnhashedObject> TakeObjects() { return std::exchange(objects_, {}); }
 
   // Returns the number of appended bytes that complete the open chunk.
   uint64_t GetChunkRemainder() const { return options_.chunk_bytes - extent_.size(); }
 
   // Return stored sizes of the bytes that are in no completed object yet.
-  uint64_t GetOpenPackBytes() const { return pack_.size(); }
-  uint64_t GetOpenBytes() const { return pack_.size() + GetStoredSize(extent_.size()); }
+  uint64_t GetOpenPackBytes() const { return pack_.stored_size; }
+  uint64_t GetOpenBytes() const { return pack_.stored_size + GetStoredSize(extent_.size()); }
 
   // The sum of the file sizes so far.
   uint64_t part_size() const { return part_size_; }
 
  private:
-  struct Location {
-    uint32_t span_index = 0;
-    uint64_t offset = 0;
-  };
-
   Status CheckPathIsUnused(std::string_view path) const;
   Status EndFile();
   Status EndExtent(bool is_packed);
-  Location AddToPack(Cord stored_bytes);
-  uint32_t AddSpan();
-  void AddObject(uint32_t span_index, const std::optional<Sha256Digest>& blob_hash, Cord payload);
+  void EndPack();
 
   EncoderOptions options_;
   pb::FileList files_;
   pb::File* open_file_ = nullptr;
   absl::btree_set<std::string_view> paths_;  // Views of the paths in `files_`.
-  absl::flat_hash_map<Sha256Digest, Location> locations_;
-  std::vector<pb::Span> spans_;
-  std::vector<EncodedObject> objects_;
+  std::vector<UnhashedObject> objects_;
   ExtentBuilder extent_;
-  Cord pack_;
-  uint32_t pack_span_index_ = 0;  // Valid while `pack_` is not empty.
-  bool has_ended_pack_ = false;
+  UnhashedObject pack_;  // Its index is valid while it has extents.
   uint32_t object_count_ = 0;
   uint64_t extent_count_ = 0;
   uint64_t part_size_ = 0;

@@ -123,9 +123,13 @@ Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, Par
 
 }  // namespace
 
+Result<uint64_t> FindFileSize(const PartVersion& part, const std::string& path) {
+  DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, path));
+  return file->extents().empty() ? 0 : GetEndOffset(*file->extents().rbegin());
+}
+
 Result<FileRange> ClampRange(const PartVersion& part, FileRange range) {
-  DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, range.path));
-  const uint64_t file_size = file->extents().empty() ? 0 : GetEndOffset(*file->extents().rbegin());
+  DEED_ASSIGN_OR_RETURN(const uint64_t file_size, FindFileSize(part, range.path));
   range.offset = std::min(range.offset, file_size);
   range.length = std::min(range.length, file_size - range.offset);
   return range;
@@ -135,15 +139,15 @@ Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, Part
                                                       PartVersion part,
                                                       std::vector<FileRange> ranges,
                                                       TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(std::vector<uint64_t> sizes, MeasureRanges(part, ranges));
-  DEED_CO_ASSIGN_OR_RETURN(ReadBuffers buffers,
-                           co_await reader.AllocateBuffers(std::move(sizes), deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> sizes, MeasureRanges(part, ranges));
   while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(const ReadBuffers buffers,
+                             co_await reader.AllocateBuffers(sizes, deadline));
     DEED_CO_ASSIGN_OR_RETURN(std::vector<ExtentRead> reads,
-                             PlanReads(part, ranges, buffers.outputs));
-    const Status status = co_await reader.ReadRanges(std::move(reads), deadline);
+                             PlanReads(part, ranges, *buffers.outputs));
+    const Status status = co_await reader.ReadRanges(std::move(reads), buffers, deadline);
     if (status.ok()) {
-      co_return std::move(buffers.outputs);
+      co_return std::move(*buffers.outputs);
     }
     if (status.code() != StatusCode::kNotFound) {
       co_return status;

@@ -27,8 +27,10 @@ struct PartVersion {
 // NodeCore::Resolve.
 using PartResolver = std::function<Task<Result<Part>>(PartRequest)>;
 
-// Returns `range` shortened to the end of its file. Fails with kNotFound if the part lacks the
-// file.
+// Fails with kNotFound if the part lacks the file.
+Result<uint64_t> FindFileSize(const PartVersion& part, const std::string& path);
+
+// Returns `range` shortened to the end of its file. Fails like FindFileSize.
 Result<FileRange> ClampRange(const PartVersion& part, FileRange range);
 
 // Implements Node::Read. When an object is missing, `resolve` supplies the version's present

@@ -1,27 +1,33 @@
 #include "data/upload_session.h"
 
-#include <memory>
+#include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
-// Leaves most of the Uploader's slots to other sessions.
-constexpr uint64_t kMaxConcurrentObjects = 64;
+// At S3's latency, blobs of 1 MiB need this many to match the rate of SHA-256. It leaves some of
+// the Uploader's slots to other sessions.
+constexpr uint64_t kMaxConcurrentObjects = 160;
 
 }  // namespace
 
 UploadSession::UploadSession(Uploader& uploader)
     : uploader_(uploader), object_slots_(kMaxConcurrentObjects), transfers_(uploader.runtime()) {}
 
-void UploadSession::AddObject(EncodedObject object, ObjectCallback on_done) {
-  transfers_.Spawn(StoreObject(std::move(object), std::move(on_done)));
+void UploadSession::AddObject(UnhashedObject object, ObjectCallback on_done) {
+  transfers_.Spawn(RunTransfer(std::move(object), std::move(on_done)));
 }
 
-void UploadSession::SetPart(EncodedPart part) {
-  part_ = std::move(part);
-  CompleteIfDurable();
+void UploadSession::SetPart(FinishedPart part) {
+  if (auto* inline_part = std::get_if<InlinePart>(&part)) {
+    result_.Set(StagedContent{std::move(inline_part->content), std::move(inline_part->bytes), {}});
+  } else {
+    transfers_.Spawn(SetFuture(StagePart(std::get<ObjectPart>(std::move(part))), result_));
+  }
 }
 
 void UploadSession::Fail(const Status& error) { result_.Set(error); }
@@ -29,7 +35,7 @@ void UploadSession::Fail(const Status& error) { result_.Set(error); }
 Task<Result<const StagedContent*>> UploadSession::WaitForContent(TimePoint deadline) {
   if (!co_await result_.Wait(deadline)) {
     co_return MakeError(StatusCode::kUnavailable, "timeout while {} objects are being uploaded",
-                        transfers_.size());
+                        blobs_.size() - durable_blob_count_);
   }
   const Result<StagedContent>& result = result_.Get();
   if (!result.ok()) {
@@ -38,40 +44,56 @@ Task<Result<const StagedContent*>> UploadSession::WaitForContent(TimePoint deadl
   co_return &*result;
 }
 
-Task<> UploadSession::StoreObject(EncodedObject object, ObjectCallback on_done) {
-  const auto slot = co_await object_slots_.Acquire(1);
-  const uint32_t index = object.index;
-  if (!result_.IsReady()) {
-    Result<HeldObject> held = co_await uploader_.StoreObject(std::move(object));
-    if (held.ok()) {
-      held_objects_.emplace(index, *std::move(held));
-      CompleteIfDurable();
-    } else {
-      uploader_.runtime().Count<"data.failed_objects">();
-      Fail(held.status());
-    }
+Task<> UploadSession::RunTransfer(UnhashedObject object, ObjectCallback on_done) {
+  if (const Status status = co_await StoreObject(std::move(object)); !status.ok()) {
+    uploader_.runtime().Count<"data.failed_objects">();
+    Fail(status);
   }
   if (on_done) {
     on_done(result_.IsReady() ? result_.Get().status() : Status());
   }
 }
 
-void UploadSession::CompleteIfDurable() {
-  if (!part_ || held_objects_.size() < part_->object_count) {
-    return;
+Task<Status> UploadSession::StoreObject(UnhashedObject object) {
+  HashedObject hashed = co_await RunOnWorker(
+      uploader_.runtime(),
+      [extents = std::move(object.extents)]() mutable { return HashBlob(std::move(extents)); });
+  const auto [blob, is_new] = blobs_.try_emplace(hashed.layout.blob_hash.value());
+  layouts_.resize(std::max<size_t>(layouts_.size(), object.index + 1));
+  layouts_[object.index] = std::move(hashed.layout);
+  ++hashed_object_count_;
+  progress_.NotifyAll();
+  if (!is_new) {
+    uploader_.runtime().Count<"data.repeated_blobs">();
+    co_return Status();
   }
-  StagedContent staged{.content = std::move(part_->content),
-                       .inline_bytes = std::move(part_->inline_bytes)};
+  const auto slot = co_await object_slots_.Acquire(1);
+  if (!result_.IsReady()) {
+    EncodedObject encoded{blob->first, std::move(hashed.payload)};
+    DEED_CO_ASSIGN_OR_RETURN(blob->second, co_await uploader_.StoreObject(std::move(encoded)));
+    ++durable_blob_count_;
+    progress_.NotifyAll();
+  }
+  co_return Status();
+}
+
+// The manifest is built during the last transfers.
+Task<Result<StagedContent>> UploadSession::StagePart(ObjectPart part) {
+  co_await progress_.WaitUntil([&] { return hashed_object_count_ == part.object_count; });
+  auto build = [files = std::move(part.files), layouts = std::move(layouts_)]() mutable {
+    return BuildPartContent(std::move(files), layouts);
+  };
+  StagedContent staged;
+  DEED_CO_ASSIGN_OR_RETURN(staged.content,
+                           co_await RunOnWorker(uploader_.runtime(), std::move(build)));
+  co_await progress_.WaitUntil([this] { return durable_blob_count_ == blobs_.size(); });
   for (pb::Span& span : *staged.content.mutable_spans()) {
-    if (!span.object_id().empty()) {
-      HeldObject& held = held_objects_.at(ParseBigEndian(span.object_id()));
-      span.set_object_id(held.id.encoded());
-      staged.holds.push_back(std::move(held.hold));
-    }
+    HeldObject& held = blobs_.at(CopyBytes<sizeof(Sha256Digest)>(span.object_id())).value();
+    span.set_object_id(held.id.encoded());
+    staged.holds.push_back(std::move(held.hold));
   }
-  part_.reset();
-  held_objects_.clear();
-  result_.Set(std::move(staged));
+  blobs_.clear();
+  co_return staged;
 }
 
 }  // namespace deed

@@ -5,9 +5,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <string>
-#include <string_view>
-#include <utility>
 #include <vector>
 
 #include "data/part_encoder.h"
@@ -18,8 +15,9 @@
 
 namespace deed {
 
-// Stores the objects of a PartEncoder in parallel. Destroying it cancels the transfers and releases
-// the holds; that must happen before the Uploader and its ReferenceSource are destroyed.
+// Hashes the objects of a PartEncoder on worker threads, and stores them in parallel. Destroying it
+// cancels the transfers and releases the holds; that must happen before the Uploader and its
+// ReferenceSource are destroyed.
 class UploadSession final : public StagedUpload {
  public:
   // Receives the result for one object, once the session no longer keeps its payload. It is
@@ -29,10 +27,10 @@ class UploadSession final : public StagedUpload {
   explicit UploadSession(Uploader& uploader);
 
   // The caller bounds memory by the objects whose `on_done` is pending.
-  void AddObject(EncodedObject object, ObjectCallback on_done = nullptr);
+  void AddObject(UnhashedObject object, ObjectCallback on_done = nullptr);
 
   // Supplies the manifest, before or after its objects.
-  void SetPart(EncodedPart part);
+  void SetPart(FinishedPart part);
 
   // Makes WaitForContent return `error` from now on, unless it has a result already.
   void Fail(const Status& error);
@@ -40,13 +38,18 @@ class UploadSession final : public StagedUpload {
   Task<Result<const StagedContent*>> WaitForContent(TimePoint deadline) override;
 
  private:
-  Task<> StoreObject(EncodedObject object, ObjectCallback on_done);
-  void CompleteIfDurable();
+  Task<> RunTransfer(UnhashedObject object, ObjectCallback on_done);
+  Task<Status> StoreObject(UnhashedObject object);
+  Task<Result<StagedContent>> StagePart(ObjectPart part);
 
   Uploader& uploader_;
   Semaphore object_slots_;
-  std::optional<EncodedPart> part_;
-  std::map<uint32_t, HeldObject> held_objects_;  // By EncodedObject::index.
+  std::vector<ObjectLayout> layouts_;  // By UnhashedObject::index.
+  uint32_t hashed_object_count_ = 0;
+  // One entry for each distinct hash. Its value is set when the blob is durable.
+  std::map<Sha256Digest, std::optional<HeldObject>> blobs_;
+  uint32_t durable_blob_count_ = 0;
+  Condition progress_;
   Future<Result<StagedContent>> result_;
   TaskScope transfers_;
 };

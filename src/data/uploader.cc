@@ -15,7 +15,7 @@ namespace deed {
 namespace {
 
 // Half of the S3 client's bulk connections, so that reads do not queue behind writes.
-constexpr uint64_t kMaxConcurrentObjects = 128;
+constexpr uint64_t kMaxConcurrentObjects = 192;
 constexpr Duration kPinTimeout = 30s;
 // Deduplication only saves a write, so an upload stops waiting for it. It also stops repeating it,
 // because a lookup that is slower than the collector's rounds always ends with a stale pin.
@@ -95,6 +95,10 @@ Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const Cord& payl
     if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
       if (existing) {
         runtime().Count<"data.blobs_deduplicated">();
+        runtime().Count<"data.deduplicated_bytes">(payload.size());
+        if (IsPackedBlob(id.encoded())) {
+          runtime().Count<"data.packed_blobs_deduplicated">();
+        }
       } else {
         DEED_CO_RETURN_IF_ERROR(co_await WriteBlob(id, payload, state));
       }
@@ -132,6 +136,7 @@ Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const Cord
       co_return MakeError(StatusCode::kCorrupt, "{} holds a foreign object", id.ToKey());
     }
     runtime().Count<"data.blob_conflicts">();
+    runtime().Count<"data.conflicting_bytes">(payload.size());
   }
   runtime().Count<"data.uploaded_bytes">(payload.size());
   co_return Status();

@@ -6,12 +6,18 @@
 #include <optional>
 
 #include "attempt/pool_access.h"
-#include "data/part_encoder.h"
+#include "base/bytes.h"
 #include "data/reference_source.h"
 #include "data/semaphore.h"
 #include "runtime/condition.h"
 
 namespace deed {
+
+// A pack or a blob that has no key yet, because its generation is decided when it is uploaded.
+struct EncodedObject {
+  std::optional<Sha256Digest> blob_hash;  // Unset for a pack.
+  Cord payload;
+};
 
 // A durable pack or blob.
 struct HeldObject {

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -10,6 +12,7 @@
 namespace deed {
 namespace {
 
+constexpr std::string_view kPackedBlobSuffix = "PACK";
 constexpr size_t kLogBytes = 8;
 // Keeps the id of a segment within the inline capacity of std::string.
 constexpr size_t kNumberBytes = 6;
@@ -125,6 +128,17 @@ uint64_t ObjectId::GetNumber() const {
 Epoch ObjectId::GetGeneration() const {
   const size_t offset = kind() == Kind::kPack ? 1 : 1 + kHashBytes;
   return ParseBigEndian(std::string_view(encoded_).substr(offset, kNumberBytes));
+}
+
+Sha256Digest DerivePackedBlobHash(Sha256Digest digest) {
+  std::ranges::transform(digest, digest.begin(), std::bit_not<uint8_t>());
+  std::ranges::copy(kPackedBlobSuffix, digest.end() - kPackedBlobSuffix.size());
+  return digest;
+}
+
+bool IsPackedBlob(std::string_view encoded_id) {
+  return encoded_id.starts_with(static_cast<char>(ObjectId::Kind::kBlob)) &&
+         encoded_id.substr(1, kHashBytes).ends_with(kPackedBlobSuffix);
 }
 
 }  // namespace deed

@@ -68,4 +68,12 @@ class ObjectId {
   std::string encoded_;
 };
 
+// Returns the hash that names a blob of several extents, given the SHA-256 of their concatenated
+// hashes. It differs from that digest, which is also the hash of a chunk with those bytes.
+Sha256Digest DerivePackedBlobHash(Sha256Digest digest);
+
+// Returns true for the encoded id of a blob whose hash is from DerivePackedBlobHash. That is also
+// true for one in 2^32 chunks, so it must decide only whether to examine a blob.
+bool IsPackedBlob(std::string_view encoded_id);
+
 }  // namespace deed

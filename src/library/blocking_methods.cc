@@ -1,5 +1,4 @@
 // The blocking methods of deed::Node, in terms of its asynchronous ones.
-#include <algorithm>
 #include <atomic>
 #include <deque>
 
@@ -7,52 +6,57 @@
 #include "data/part_reader.h"
 #include "deed/node.h"
 #include "library/blocking_call.h"
+#include "library/read_ahead_window.h"
+#include "library/read_plan.h"
 
 namespace deed {
 namespace {
 
 using Pieces = std::vector<std::string>;
 
-// A piece is one store request. Pieces start at multiples of this size, so they share no block.
-constexpr uint64_t kPieceBytes = uint64_t{4} << 20;
-constexpr size_t kMinPiecesPerStream = 2;
-constexpr size_t kMaxPiecesPerStream = 16;
-// Beyond this many in the process, a stream reads only its minimum ahead. Completed pieces are
-// outside the node's bound on read memory, and slow sinks would accumulate them.
-constexpr size_t kMaxPiecesPerProcess = 64;
+// Beyond this many in the process, a stream reads only its minimum ahead. Completed batches are
+// outside the node's bound on read memory, and stalled sinks would accumulate them.
+constexpr size_t kMaxBatchesPerProcess = 64;
 
-std::atomic<size_t> process_piece_count = 0;
+std::atomic<size_t> process_batch_count = 0;
 
-// The pieces of one stream that were requested and not yet consumed.
-class ReadAheadQueue {
- public:
-  ReadAheadQueue() = default;
-  ReadAheadQueue(const ReadAheadQueue&) = delete;
-  ReadAheadQueue& operator=(const ReadAheadQueue&) = delete;
-  ~ReadAheadQueue() { process_piece_count -= pieces_.size(); }
-
-  bool empty() const { return pieces_.empty(); }
-
-  bool HasCapacity() const {
-    return pieces_.size() <
-           (process_piece_count < kMaxPiecesPerProcess ? kMaxPiecesPerStream : kMinPiecesPerStream);
+// A batch that was requested and not yet consumed.
+struct PendingBatch {
+  PendingBatch(Node& node, const Part& part, ReadBatch batch, std::chrono::milliseconds timeout)
+      : ranges(std::move(batch.ranges)),
+        contents(StartFuture<Pieces>([&](Callback<Pieces> callback) {
+          node.ReadAsync(part, ranges, timeout, std::move(callback));
+        })) {
+    ++process_batch_count;
   }
+  PendingBatch(const PendingBatch&) = delete;
+  PendingBatch& operator=(const PendingBatch&) = delete;
+  ~PendingBatch() { --process_batch_count; }
 
-  void PushPiece(std::future<Result<Pieces>> piece) {
-    pieces_.push_back(std::move(piece));
-    ++process_piece_count;
-  }
+  bool IsReady() const { return contents.wait_for(0s) == std::future_status::ready; }
 
-  Result<Pieces> WaitForPiece() {
-    Result<Pieces> piece = pieces_.front().get();
-    pieces_.pop_front();
-    --process_piece_count;
-    return piece;
-  }
-
- private:
-  std::deque<std::future<Result<Pieces>>> pieces_;
+  std::vector<FileRange> ranges;
+  std::future<Result<Pieces>> contents;
 };
+
+Status StreamPlan(Node& node, const Part& part, ReadPlan plan, const FilePieceSink& sink,
+                  std::chrono::milliseconds timeout) {
+  ReadAheadWindow window;
+  std::deque<PendingBatch> batches;
+  for (; !plan.IsDone() || !batches.empty(); batches.pop_front()) {
+    while (!plan.IsDone() && window.HasCapacity(batches.size()) &&
+           (batches.size() < ReadAheadWindow::kMinSize ||
+            process_batch_count < kMaxBatchesPerProcess)) {
+      batches.emplace_back(node, part, plan.TakeBatch(), timeout);
+    }
+    window.AdaptSize(batches);
+    DEED_ASSIGN_OR_RETURN(const Pieces pieces, batches.front().contents.get());
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      DEED_RETURN_IF_ERROR(sink(batches.front().ranges[index], pieces[index]));
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -101,21 +105,26 @@ Result<CollectorStatus> Node::GetCollectorStatus(std::chrono::milliseconds timeo
 
 Status Node::ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
                         std::chrono::milliseconds timeout) {
-  DEED_ASSIGN_OR_RETURN(FileRange unread, ClampRange(PartVersion::Of(part), range));
-  ReadAheadQueue pieces;
-  while (unread.length > 0 || !pieces.empty()) {
-    while (unread.length > 0 && pieces.HasCapacity()) {
-      const uint64_t length = std::min(unread.length, kPieceBytes - unread.offset % kPieceBytes);
-      pieces.PushPiece(StartFuture<Pieces>([&](Callback<Pieces> callback) {
-        ReadAsync(part, {{unread.path, unread.offset, length}}, timeout, std::move(callback));
-      }));
-      unread.offset += length;
-      unread.length -= length;
-    }
-    DEED_ASSIGN_OR_RETURN(const Pieces piece, pieces.WaitForPiece());
-    DEED_RETURN_IF_ERROR(sink(piece.front()));
+  DEED_ASSIGN_OR_RETURN(const FileRange clamped, ClampRange(PartVersion::Of(part), range));
+  if (clamped.length == 0) {
+    return {};
   }
-  return {};
+  const FileInfo prefix{clamped.path, clamped.offset + clamped.length};
+  return StreamPlan(
+      *this, part, ReadPlan(prefix, clamped.offset, prefix.size),
+      [&sink](const FileRange& /*piece*/, std::string_view bytes) { return sink(bytes); }, timeout);
+}
+
+Status Node::StreamFiles(const Part& part, const std::vector<std::string>& paths,
+                         const FilePieceSink& sink, std::chrono::milliseconds timeout) {
+  const PartVersion version = PartVersion::Of(part);
+  std::vector<FileInfo> files;
+  files.reserve(paths.size());
+  for (const std::string& path : paths) {
+    DEED_ASSIGN_OR_RETURN(const uint64_t size, FindFileSize(version, path));
+    files.push_back({path, size});
+  }
+  return StreamPlan(*this, part, ReadPlan(files), sink, timeout);
 }
 
 }  // namespace deed

@@ -58,11 +58,14 @@ void BufferBudget::Release(bool is_large, uint64_t size, uint64_t kept_size) {
 }
 
 bool BufferBudget::HasSpace(PartClass part_class, uint64_t size) const {
-  const uint64_t large_limit = limit_bytes_ - limit_bytes_ / 4;
+  // Every other byte that large parts may use raises their rate on a store with latency.
+  constexpr uint64_t kMaxNonBlockingReserveBytes = uint64_t{64} << 20;
+  const uint64_t large_limit =
+      limit_bytes_ - std::min(limit_bytes_ / 4, kMaxNonBlockingReserveBytes);
   if (part_class == PartClass::kLarge) {
     return large_bytes_ == 0 || non_blocking_bytes_ + large_bytes_ + size <= large_limit;
   }
-  const uint64_t headroom = part_class == PartClass::kMedium ? limit_bytes_ / 16 : 0;
+  const uint64_t headroom = part_class == PartClass::kMedium ? (limit_bytes_ - large_limit) / 4 : 0;
   return non_blocking_bytes_ + std::min(large_bytes_, large_limit) + size <=
          limit_bytes_ - headroom;
 }

@@ -13,21 +13,21 @@ namespace {
 
 // A reservation grows by more than it needs, so that few calls take the budget's lock.
 constexpr uint64_t kNonBlockingSlackBytes = uint64_t{32} << 10;
-constexpr uint64_t kLargeSlackBytes = uint64_t{1} << 20;
 
-// An upload with no pack and no blob needs nothing from the node's thread before its commit.
+// An inline part needs nothing from the node's thread before its commit.
 class BufferedUpload final : public StagedUpload {
  public:
   BufferedUpload(std::shared_ptr<StagingArea> area, std::shared_ptr<Transfer> transfer,
-                 EncodedPart part, BufferReservation inline_reservation)
+                 FinishedPart part, BufferReservation inline_reservation)
       : area_(std::move(area)),
         transfer_(std::move(transfer)),
         inline_reservation_(std::move(inline_reservation)) {
     if (transfer_) {
       transfer_->SetPart(std::move(part));
     } else {
-      inline_content_.content = std::move(part.content);
-      inline_content_.inline_bytes = std::move(part.inline_bytes);
+      auto& inline_part = std::get<InlinePart>(part);
+      inline_content_.content = std::move(inline_part.content);
+      inline_content_.inline_bytes = std::move(inline_part.bytes);
     }
   }
 
@@ -48,7 +48,7 @@ class BufferedUpload final : public StagedUpload {
 };
 
 // Invariant: `reservation_` covers the encoder's open bytes. Once the part is large, it covers a
-// whole chunk in advance, so that the writer never waits while it holds part of one.
+// whole chunk and a whole pack in advance, so that the writer waits only just after an object.
 class BufferedPartWriter final : public PartWriter {
  public:
   BufferedPartWriter(std::shared_ptr<StagingArea> area, std::chrono::milliseconds timeout,
@@ -82,12 +82,13 @@ class BufferedPartWriter final : public PartWriter {
 
   Result<Upload> Finish() override {
     DEED_RETURN_IF_ERROR(CheckState());
-    Result<EncodedPart> part = encoder_->Finish();
+    Result<FinishedPart> part = encoder_->Finish();
     DEED_RETURN_IF_ERROR(RecordError(part.status()));
     SendObjects();
     encoder_.reset();
     // A finished upload can wait long for its commit, and must not block large writers meanwhile.
-    reservation_.Shrink(part->inline_bytes.size());
+    const auto* inline_part = std::get_if<InlinePart>(&*part);
+    reservation_.Shrink(inline_part != nullptr ? inline_part->bytes.size() : 0);
     return Upload(std::make_shared<BufferedUpload>(std::move(area_), std::move(transfer_),
                                                    *std::move(part), std::move(reservation_)));
   }
@@ -131,31 +132,24 @@ class BufferedPartWriter final : public PartWriter {
   }
 
   Status ReserveChunk() {
-    const uint64_t chunk_bytes = GetStoredSize(area_->encoder_options().chunk_bytes);
+    const EncoderOptions& options = area_->encoder_options();
+    const uint64_t required = GetStoredSize(options.chunk_bytes) + options.pack_bytes;
     if (reservation_.is_large()) {
-      const uint64_t required = encoder_->GetOpenPackBytes() + chunk_bytes;
-      if (required <= reservation_.size() ||
-          reservation_.TryGrow(PartClass::kLarge, required + kLargeSlackBytes)) {
+      if (required <= reservation_.size() || reservation_.TryGrow(PartClass::kLarge, required)) {
         return {};
       }
-      // The reservation falls short only between two extents, so the open pack is all that this
-      // writer holds. A short one stays open, and a longer one goes to the store.
-      if (encoder_->GetOpenPackBytes() >= kLargeSlackBytes) {
-        encoder_->EndPack();
-        SendObjects();
-      }
+      // The reservation falls short only after an object, so a short pack is all that is open.
       reservation_.Shrink(encoder_->GetOpenPackBytes());
     }
-    return reservation_.WaitForLarge(encoder_->GetOpenPackBytes() + chunk_bytes + kLargeSlackBytes,
-                                     GetDeadlineAfter(is_node_thread ? 0ms : timeout_));
+    return reservation_.WaitForLarge(required, GetDeadlineAfter(is_node_thread ? 0ms : timeout_));
   }
 
   void SendObjects() {
-    for (EncodedObject& object : encoder_->TakeObjects()) {
+    for (UnhashedObject& object : encoder_->TakeObjects()) {
       if (!transfer_) {
         transfer_ = Transfer::Create(area_);
       }
-      BufferReservation reservation = reservation_.Split(object.payload.size());
+      BufferReservation reservation = reservation_.Split(object.stored_size);
       transfer_->AddObject(std::move(object), std::move(reservation));
     }
   }
@@ -165,7 +159,7 @@ class BufferedPartWriter final : public PartWriter {
   Status error_;
   std::unique_ptr<PartEncoder> encoder_;  // Null after an error or Finish.
   BufferReservation reservation_;
-  std::shared_ptr<Transfer> transfer_;  // Null until the first pack or blob.
+  std::shared_ptr<Transfer> transfer_;  // Null until the first object.
 };
 
 const StagedUpload* FindUpload(const Mutation& mutation) {

@@ -19,7 +19,7 @@ Transfer::~Transfer() {
   }
 }
 
-void Transfer::AddObject(EncodedObject object, BufferReservation reservation) {
+void Transfer::AddObject(UnhashedObject object, BufferReservation reservation) {
   auto on_done = [this, reservation = std::move(reservation)](const Status& status) {
     if (!status.ok()) {
       const std::scoped_lock lock(error_mutex_);
@@ -32,7 +32,7 @@ void Transfer::AddObject(EncodedObject object, BufferReservation reservation) {
       });
 }
 
-void Transfer::SetPart(EncodedPart part) {
+void Transfer::SetPart(FinishedPart part) {
   PostToSession([part = std::move(part)](UploadSession& session) mutable {
     session.SetPart(std::move(part));
   });

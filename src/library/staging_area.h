@@ -27,8 +27,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   ~Transfer();
 
   // `reservation` ends when `object` is durable or abandoned.
-  void AddObject(EncodedObject object, BufferReservation reservation);
-  void SetPart(EncodedPart part);
+  void AddObject(UnhashedObject object, BufferReservation reservation);
+  void SetPart(FinishedPart part);
 
   // Returns the first error of an object.
   Status GetError() const;

@@ -65,7 +65,8 @@ void LocationTable::ApplyChange(const LedNamespace& led, const Change& change) {
 
 void LocationTable::AddPart(const LedNamespace& led, const PartPointer& part) {
   for (const SpanFields& span : part->GetSpans()) {
-    if (!HasKind(span.object_id, ObjectId::Kind::kBlob)) {
+    // A part uses all of a chunk, but a derived part may use only some files of a packed blob.
+    if (!HasKind(span.object_id, ObjectId::Kind::kBlob) || IsPackedBlob(span.object_id)) {
       references_[ToAbslView(span.object_id)].try_emplace({part->version().index(), led.name},
                                                           part);
       on_change_(span.object_id);

@@ -5,14 +5,11 @@
 namespace deed {
 namespace {
 
-// A batch occupies an output buffer until it is sent, and meanwhile the store's reply until it is
-// verified. Each kind of reservation may fill the budget only up to its percentage. So streams that
-// wait for their clients leave memory for replies, and large reads leave some for small ones.
-constexpr uint64_t kReadAheadPercent = 50;
-constexpr uint64_t kLargeOutputPercent = 75;
-constexpr uint64_t kLargeReplyPercent = 87;
-constexpr uint64_t kSmallOutputPercent = 94;
-constexpr uint64_t kSmallReplyPercent = 100;
+// A batch occupies an output buffer until it is sent; the node bounds the store's replies. Each
+// kind of reservation may fill the budget only up to its percentage. So streams that wait for their
+// clients leave memory for new streams, and large reads leave some for small ones.
+constexpr uint64_t kReadAheadPercent = 69;
+constexpr uint64_t kLargeOutputPercent = 94;
 
 }  // namespace
 
@@ -25,13 +22,20 @@ Result<Cord> JoinBatchContents(const ReadBatch& /*batch*/, BatchContents content
   return bytes;
 }
 
-Task<Status> BatchReader::Reserve(uint64_t content_length) {
-  batch_bytes_ = std::min(content_length, kReadBatchBytes);
-  return ReserveBuffer(kLargeOutputPercent, kSmallOutputPercent);
+Status ForwardBatch(const ReadBatch& batch, const BatchContents& contents, FileSink& sink) {
+  DEED_CHECK(contents.size() == batch.ranges.size());
+  for (size_t index = 0; index < contents.size(); ++index) {
+    if (batch.ranges[index].offset == 0) {
+      DEED_RETURN_IF_ERROR(sink.BeginFile(batch.ranges[index].path, batch.file_sizes[index]));
+    }
+    DEED_RETURN_IF_ERROR(sink.Append(contents[index]));
+  }
+  return {};
 }
 
-Task<Status> BatchReader::ReserveBuffer(uint64_t large_percent, uint64_t small_percent) {
-  const uint64_t max_percent = batch_bytes_ == kReadBatchBytes ? large_percent : small_percent;
+Task<Status> BatchReader::Reserve(uint64_t content_length) {
+  batch_bytes_ = std::min(content_length, kReadBatchBytes);
+  const uint64_t max_percent = batch_bytes_ == kReadBatchBytes ? kLargeOutputPercent : 100;
   return reservation_.WaitAndGrow(loop_, batch_bytes_, max_percent, timeout_);
 }
 
@@ -39,25 +43,23 @@ Task<Result<Cord>> BatchReader::ReadNext(const BatchEncoder& encode) {
   if (IsDone()) {
     co_return encode({}, {}, /*is_last=*/true);
   }
-  if (reads_.empty()) {
-    DEED_CO_RETURN_IF_ERROR(co_await ReserveBuffer(kLargeReplyPercent, kSmallReplyPercent));
-  } else {
+  if (!reads_.empty()) {
     reservation_.Shrink(batch_bytes_);  // The previous batch has been sent.
   }
   while (!plan_.IsDone() && (reads_.empty() || ReserveReadAhead())) {
     Read& read = reads_.emplace_back(loop_, plan_.TakeBatch());
     node_.ReadAsync(part_, read.batch.ranges, timeout_, read.contents.GetCallback());
   }
+  window_.AdaptSize(reads_);
   DEED_CO_ASSIGN_OR_RETURN(BatchContents contents, co_await reads_.front().contents.Take());
   const ReadBatch batch = std::move(reads_.front().batch);
   reads_.pop_front();
-  reservation_.Shrink(batch_bytes_);  // The store's reply.
   co_return encode(batch, std::move(contents), IsDone());
 }
 
 bool BatchReader::ReserveReadAhead() {
-  return reads_.size() < kMaxReadAheadBatches &&
-         reservation_.Grow(2 * batch_bytes_, kReadAheadPercent).ok();
+  return window_.HasCapacity(reads_.size()) &&
+         reservation_.Grow(batch_bytes_, kReadAheadPercent).ok();
 }
 
 }  // namespace deed

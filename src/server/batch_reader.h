@@ -9,9 +9,11 @@
 
 #include "base/bytes.h"
 #include "deed/node.h"
+#include "library/read_ahead_window.h"
+#include "library/read_plan.h"
 #include "server/loop_signal.h"
 #include "server/memory_budget.h"
-#include "server/read_plan.h"
+#include "server/tar/file_sink.h"
 
 namespace deed {
 
@@ -21,6 +23,9 @@ using BatchEncoder = std::function<Result<Cord>(const ReadBatch&, BatchContents,
 
 // The BatchEncoder that adds no framing.
 Result<Cord> JoinBatchContents(const ReadBatch& batch, BatchContents contents, bool is_last);
+
+// Passes the `contents` of a batch of whole files to `sink`.
+Status ForwardBatch(const ReadBatch& batch, const BatchContents& contents, FileSink& sink);
 
 // Reads the batches of a plan in order, and ahead of the client while memory is plentiful.
 class BatchReader {
@@ -46,11 +51,12 @@ class BatchReader {
   struct Read {
     Read(EventLoop& loop, ReadBatch read_batch) : contents(loop), batch(std::move(read_batch)) {}
 
+    bool IsReady() const { return contents.IsReady(); }
+
     PendingResult<BatchContents> contents;
     ReadBatch batch;
   };
 
-  Task<Status> ReserveBuffer(uint64_t large_percent, uint64_t small_percent);
   bool ReserveReadAhead();
 
   Node& node_;
@@ -60,6 +66,7 @@ class BatchReader {
   std::chrono::milliseconds timeout_;
   uint64_t batch_bytes_ = 0;  // No batch is larger.
   MemoryReservation reservation_;
+  ReadAheadWindow window_;
   std::deque<Read> reads_;
 };
 

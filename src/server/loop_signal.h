@@ -37,6 +37,9 @@ class LoopSignal {
     };
   }
 
+  // Returns true if Wait would return at once.
+  bool IsNotified() const { return state_->is_notified; }
+
   // Returns false if `deadline` passes first.
   Task<bool> Wait(TimePoint deadline = kNoDeadline) {
     if (!state_->is_notified) {
@@ -68,6 +71,8 @@ class PendingResult {
       notify();
     };
   }
+
+  bool IsReady() const { return signal_.IsNotified(); }
 
   Task<Result<T>> Take() {
     co_await signal_.Wait();

@@ -4,10 +4,10 @@
 
 #include "base/logging.h"
 #include "base/names.h"
+#include "library/read_plan.h"
 #include "s3_server/object_headers.h"
 #include "server/batch_reader.h"
 #include "server/handlers.h"
-#include "server/read_plan.h"
 #include "server/tar/tar_writer.h"
 
 namespace deed {

@@ -15,7 +15,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kControlConnectionCount = 128;
-constexpr size_t kBulkConnectionCount = 256;
+constexpr size_t kBulkConnectionCount = 384;
 
 struct S3Request {
   S3Operation operation;

@@ -25,9 +25,9 @@ inline Result<Upload> StageFiles(Uploader& uploader, const EncoderOptions& optio
     DEED_RETURN_IF_ERROR(encoder.BeginFile(path));
     DEED_RETURN_IF_ERROR(encoder.Append(content));
   }
-  DEED_ASSIGN_OR_RETURN(EncodedPart part, encoder.Finish());
+  DEED_ASSIGN_OR_RETURN(FinishedPart part, encoder.Finish());
   auto session = std::make_shared<UploadSession>(uploader);
-  for (EncodedObject& object : encoder.TakeObjects()) {
+  for (UnhashedObject& object : encoder.TakeObjects()) {
     session->AddObject(std::move(object));
   }
   session->SetPart(std::move(part));

@@ -31,13 +31,13 @@ TEST_F(UploadTest, HoldsEachObjectFromBeforeItsWriteUntilDestruction) {
   Upload upload = StartUpload(GenerateFiles({90 * kKiB, 90 * kKiB, 20 * kChunkBytes, 90 * kKiB}));
   const StagedContent& staged = **WaitForContent(upload);
   EXPECT_LT(scheduler_.GetTime() - start_time, 100ms) << "one lookup and one write, in parallel";
-  EXPECT_EQ(staged.holds.size(), 21);
+  EXPECT_EQ(staged.holds.size(), 22);
   for (const pb::Span& span : staged.content.spans()) {
     const ObjectId id = ObjectId::Decode(span.object_id()).value();
     EXPECT_EQ(id.GetGeneration(), 5);
     EXPECT_EQ(server_.objects().Get(id.ToKey())->body.size(), span.object_size() + kTrailerBytes);
   }
-  EXPECT_EQ(references_.held_keys.size(), 21);
+  EXPECT_EQ(references_.held_keys.size(), 22);
   upload.reset();
   EXPECT_THAT(references_.held_keys, IsEmpty());
 }
@@ -97,6 +97,37 @@ TEST_F(UploadTest, ConcurrentUploadsOfOneNodeShareAWrite) {
   EXPECT_EQ(references_.held_keys.size(), 20);
 }
 
+TEST_F(UploadTest, DuplicateOfAPartWithSmallFilesWritesNothing) {
+  const TestFiles files = GenerateFiles({10, 2 * kChunkBytes + 1, 90 * kKiB, 0, 90 * kKiB, 20});
+  const Upload first = StartUpload(files);
+  const Upload concurrent = StartUpload(files);
+  ExpectFiles(Commit(first), files);
+  ExpectFiles(Commit(concurrent), files);
+  Uploader other_uploader(pool_, references_);
+  const Upload later = *StageFiles(other_uploader, options_, files);
+  ExpectFiles(Commit(later), files);
+  EXPECT_TRUE((*WaitForContent(later))->inline_bytes.empty());
+  EXPECT_EQ(GetRequestCount(StoreMethod::kPut), 4) << "three chunks and one pack";
+  EXPECT_EQ(GetCounter("data.packed_blobs_deduplicated"), 2);
+}
+
+TEST_F(UploadTest, EqualChunksOfAPartShareOneLookupAndOneHold) {
+  const TestFiles files = {{"a", std::string(9 * kChunkBytes, 'x')}};
+  const Upload upload = StartUpload(files);
+  EXPECT_EQ((*WaitForContent(upload))->holds.size(), 1);
+  EXPECT_EQ(GetRequestCount(StoreMethod::kGet), 2) << "one for each admitted generation";
+  ExpectFiles(Commit(upload), files);
+}
+
+TEST_F(UploadTest, PackWithoutAHashHasAKeyOfItsOwn) {
+  const auto store_pack = [&] {
+    return runtime_.Run(uploader_.StoreObject({.payload = Cord("x")}))->id;
+  };
+  const ObjectId id = store_pack();
+  EXPECT_EQ(id.kind(), ObjectId::Kind::kPack);
+  EXPECT_NE(store_pack(), id);
+}
+
 TEST_F(UploadTest, TakesOverTheWriteOfAnAbandonedUpload) {
   server_.SetFaults({{.error_before_apply = 1}});
   Upload abandoned = StartUpload(blob_);
@@ -144,7 +175,9 @@ TEST_F(UploadTest, PermanentErrorLosesTheUploadAndReachesEveryCallback) {
   UploadSession session(uploader_);
   int error_count = 0;
   for (uint32_t index = 0; index < 100; ++index) {
-    session.AddObject({.index = index, .payload = Cord("x")},
+    UnhashedObject object{.index = index};
+    object.extents.emplace_back().Append(std::to_string(index));
+    session.AddObject(std::move(object),
                       [&](const Status& status) { error_count += status.ok() ? 0 : 1; });
   }
   EXPECT_THAT(runtime_.Run(session.WaitForContent(GetDeadline())),

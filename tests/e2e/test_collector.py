@@ -42,6 +42,7 @@ def run_json(cluster, *arguments, exit_code=0):
 
 
 def create_large_files():
+    """Returns the files of a part that is stored as two blobs."""
     return {"large.bin": os.urandom(LARGE_BYTES), "small.txt": os.urandom(100)}
 
 
@@ -71,7 +72,9 @@ def test_pool_drains_to_its_control_objects_after_a_drop_and_a_crash(collected_c
         crashed.publish("table", f"packed_{index}", create_files(5, 600_000)).expect(200)
     crashed.stage("table", create_large_files())
     wait_until(lambda: run_json(cluster, "gc", "status")["logical_bytes"] > 4 * LARGE_BYTES + 12e6)
-    assert pool.list_keys("packs/") and len(pool.list_keys("blobs/")) >= 4
+    blob_hashes = [bytes.fromhex(key.split("/")[1]) for key in pool.list_keys("blobs/")]
+    assert sum(blob_hash.endswith(b"PACK") for blob_hash in blob_hashes) >= 4
+    assert len(blob_hashes) >= 8
     crashed.kill()
     cluster.run_deed("drop", "table", "--node", survivor.url)
 
@@ -117,7 +120,7 @@ def test_dry_run_changes_nothing_and_run_reclaims(manual_cluster):
 
     report = run_json(cluster, "gc", "run")
     assert LARGE_BYTES < report["deleted_bytes"] < 2 * LARGE_BYTES
-    assert len(pool.list_keys("blobs/")) == 1
+    assert len(pool.list_keys("blobs/")) == 2
     assert cluster.nodes[0].read_part("table", "kept") == files
 
 
@@ -174,6 +177,8 @@ def test_sparse_segment_is_repacked(collected_cluster):
         return 100_000 < status["logical_bytes"] <= status["physical_bytes"] < 130_000
 
     wait_until(is_repacked)
+    pack_key = PoolObjects(cluster).list_keys("packs/")[0]
+    assert run_json(cluster, "inspect", pack_key)["kind"] == "pack"
     assert node.resolve("table", "0").json == before
     assert cluster.nodes[1].read_part("table", "0") == parts["0"]
     assert run_json(cluster, "fsck", "--verify-data")["verified_bytes"] == 100_000
@@ -193,12 +198,12 @@ def test_damaged_run_stops_deletion_until_a_rebuild(manual_cluster, damage):
 
     assert run_key.encode() in cluster.run_deed("gc", "run", exit_code=1).stderr
     assert run_key in run_json(cluster, "gc", "status")["blocker"]
-    assert len(pool.list_keys("blobs/")) == 2
+    assert len(pool.list_keys("blobs/")) == 4
     assert ("unreadable_index", run_key, "") in get_problems(cluster)
     assert run_json(cluster, "gc", "status")["stopped"]
 
     assert run_json(cluster, "fsck", "--rebuild-index")["index_rebuilt"]
-    wait_until(lambda: cluster.run_deed("gc", "run") and len(pool.list_keys("blobs/")) == 1)
+    wait_until(lambda: cluster.run_deed("gc", "run") and len(pool.list_keys("blobs/")) == 2)
     assert cluster.nodes[0].read_part("table", "kept") == files
 
 
@@ -223,16 +228,16 @@ def test_damaged_log_stops_deletion_and_status_says_why(manual_cluster, kind, da
 
     assert key.encode() in cluster.run_deed("gc", "run", exit_code=1).stderr
     assert key in run_json(cluster, "gc", "status")["blocker"]
-    assert len(pool.list_keys("blobs/")) == 2
+    assert len(pool.list_keys("blobs/")) == 4
     assert ("unreadable_namespace", key, "") in get_problems(cluster)
     assert key.encode() in cluster.run_deed("fsck", "--rebuild-index", exit_code=1).stderr
 
 
 def test_fsck_names_the_part_and_the_object(manual_cluster):
     cluster, pool = manual_cluster, PoolObjects(manual_cluster)
-    cluster.nodes[0].publish("table", "flipped\x1b", create_large_files()).expect(200)
+    cluster.nodes[0].publish("table", "flipped\x1b", create_files(1, LARGE_BYTES)).expect(200)
     (flipped_key,) = pool.list_keys("blobs/")
-    cluster.nodes[0].publish("table", "lost", create_large_files()).expect(200)
+    cluster.nodes[0].publish("table", "lost", create_files(1, LARGE_BYTES)).expect(200)
     (lost_key,) = set(pool.list_keys("blobs/")) - {flipped_key}
     assert b"problems: 0" in cluster.run_deed("fsck", "--verify-data").stdout
     pool.corrupt(flipped_key)
@@ -263,11 +268,11 @@ def test_fsck_shows_progress_on_a_terminal(cluster):
 def test_inspect_decodes_every_object_and_hides_the_secret(manual_cluster):
     cluster, pool, node = manual_cluster, PoolObjects(manual_cluster), manual_cluster.nodes[0]
     outcome = node.publish("db/é", "part", create_large_files()).expect(200).json
-    node.publish("db/é", "packed", create_files(5, 600_000)).expect(200)
+    node.publish("db/é", "inline", create_files()).expect(200)
     cluster.run_deed("gc", "run", "--rounds", 1)
     objects = {key: run_json(cluster, "inspect", key) for key in pool.list_keys()}
     by_kind = {entry["kind"]: entry for entry in reversed(objects.values())}
-    expected_kinds = "pool peer_secret register segment checkpoint pack blob index_root run"
+    expected_kinds = "pool peer_secret register segment checkpoint blob index_root run"
     assert set(by_kind) >= set(expected_kinds.split())
     assert not {"metadata", "metadata_crc32c"} & set(objects["secret"])
 
@@ -276,7 +281,7 @@ def test_inspect_decodes_every_object_and_hides_the_secret(manual_cluster):
     assert part["version"] == outcome["parts"][0]["version"]
     assert [file["path"] for file in part["content"]["files"]] == ["large.bin", "small.txt"]
     span_keys = {span["object_id"] for span in part["content"]["spans"]}
-    assert span_keys == {by_kind["blob"]["key"], by_kind["segment"]["key"]}
+    assert span_keys == set(pool.list_keys("blobs/"))
     assert by_kind["checkpoint"]["payload"]["sections"][0]["namespace_name"] == "db/é"
     runs = [entry["payload"]["entries"] for entry in objects.values() if entry["kind"] == "run"]
     assert span_keys <= {entry["object_id"] for run in runs for entry in run if entry["count"] == 1}

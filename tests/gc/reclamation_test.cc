@@ -76,7 +76,7 @@ TEST_F(ReclamationTest, DerivedPartsOutliveTheirParent) {
   RunRounds(node, 4);
   ExpectFiles(node, "clone", MakeInlineFiles("a"), "copies");
   ExpectFiles(node, "derived", {{"large", MakeMixedFiles("b")["large"]}}, "copies");
-  EXPECT_THAT(objects().ListKeys("packs/"), IsEmpty());
+  EXPECT_THAT(ListBlobs(), SizeIs(2)) << "the two chunks, without the blob of the small file";
 }
 
 TEST_F(ReclamationTest, OldContentIsFoundInTheIndexAndNotUploadedAgain) {
@@ -173,11 +173,11 @@ TEST_F(ReclamationTest, UploadIsKeptAcrossRoundsAndReclaimedIfAbandoned) {
   const Upload committed = *node.Run(node.StageFiles(MakeMixedFiles("committed")));
   Upload abandoned = *node.Run(node.StageFiles(MakeMixedFiles("abandoned")));
   RunRounds(node, 6);
-  EXPECT_THAT(ListBlobs(), SizeIs(4));
+  EXPECT_THAT(ListBlobs(), SizeIs(6));
   abandoned = nullptr;
   Commit(node, Put{"table", "part", committed});
   RunRounds(node, 3);
-  EXPECT_THAT(ListBlobs(), SizeIs(2));
+  EXPECT_THAT(ListBlobs(), SizeIs(3));
   ExpectFiles(node, "part", MakeMixedFiles("committed"));
 }
 
@@ -188,7 +188,7 @@ TEST_F(ReclamationTest, RefusedKeysAreReportedAndDeletedLater) {
   Publish(node, "part", MakeMixedFiles("a"));
   Commit(node, Remove{"table", "part"});
   RunFor(20s);
-  EXPECT_THAT(ListBlobs(), SizeIs(2));
+  EXPECT_THAT(ListBlobs(), SizeIs(3));
   EXPECT_THAT(ReadStatus().last_error, HasSubstr("failed to delete"));
   EXPECT_EQ(GetCounter("gc.deleted_objects"), 0);
   cluster_.server().SetFaults({{.delete_key_error = 0.3}});

@@ -159,6 +159,30 @@ TEST_F(RepackTest, ClonesAndSnapshotsKeepSharingTheirSpan) {
   EXPECT_LT(GetCounter("repack.copied_bytes"), 1100);
 }
 
+TEST_F(RepackTest, KeepsAPackedBlobUntilOnlyADerivedPartUsesIt) {
+  cluster_.default_config().encoder.max_inline_bytes = 0;
+  sim::SimNode& node = cluster_.StartNode("a");
+  Publish(node, "source", MakeFiles("source"));
+  RunFor(60s);
+  Publish(node, "duplicate", MakeFiles("source"));
+  Commit(node, Clone{.namespace_name = "table",
+                     .name = "source",
+                     .to_name = "derived",
+                     .remove_paths = {"b"}});
+  Commit(node, Remove{"table", "source"});
+  RunFor(60s);
+  EXPECT_EQ(GetCounter("data.blobs_written"), 1);
+  EXPECT_THAT(ListDataKeys(), ElementsAre(StartsWith("blobs/")));
+  ExpectFiles(node, "duplicate", MakeFiles("source"));
+
+  Commit(node, Remove{"table", "duplicate"});
+  RunFor(60s);
+  EXPECT_THAT(ListDataKeys(), ElementsAre(StartsWith("packs/")));
+  sim::FileMap expected = MakeFiles("source");
+  expected.erase("b");
+  ExpectFiles(node, "derived", expected);
+}
+
 TEST_F(RepackTest, ReframesASpanThatADerivedPartUsesLittleOf) {
   sim::SimNode& node = cluster_.StartNode("a");
   Publish(node, "source", MakeFiles("source"));

@@ -51,6 +51,28 @@ TEST_F(NodeTest, ReadStreamHonorsTheRangeAndTheSink) {
   EXPECT_EQ(piece_count, 1);
 }
 
+TEST_F(NodeTest, StreamFilesDeliversEachPathInTheGivenOrder) {
+  const auto node = OpenNode();
+  const TestFiles files = GenerateFiles({10, 9 * kMiB, 0, 3 * kMiB, 20});
+  Publish(*node, "part", files);
+  const Part part = *node->Resolve({kNamespace, "part"});
+  TestFiles streamed;
+  const auto append_piece = [&](const FileRange& piece, std::string_view bytes) {
+    if (piece.offset == 0) {
+      streamed.emplace_back(piece.path, "");
+    }
+    EXPECT_EQ(piece.offset, streamed.back().second.size());
+    EXPECT_EQ(piece.length, bytes.size());
+    streamed.back().second += bytes;
+    return Status();
+  };
+  EXPECT_EQ(node->StreamFiles(part, {"file-0", "absent"}, append_piece).code(),
+            StatusCode::kNotFound);
+  ASSERT_TRUE(node->StreamFiles(part, {}, append_piece).ok());
+  ASSERT_TRUE(node->StreamFiles(part, {"file-3", "file-2", "file-1", "file-0"}, append_piece).ok());
+  EXPECT_TRUE(streamed == TestFiles(files.rbegin() + 1, files.rend()));
+}
+
 TEST_F(NodeTest, StreamsProgressWhileOthersHoldTheWholeReadAhead) {
   const auto node = OpenNode();
   const TestFiles files = GenerateFiles({65 * kMiB});

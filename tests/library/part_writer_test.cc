@@ -104,6 +104,19 @@ TEST_F(PartWriterTest, LargePartPassesThroughABufferSmallerThanAChunk) {
   ExpectFiles(*node, "part", files);
 }
 
+TEST_F(PartWriterTest, WaitsForBufferSpaceDoNotChangeThePacks) {
+  std::vector<uint64_t> sizes(20, 700 * kKiB);
+  sizes[8] = sizes[11] = 3 * kMiB;
+  const TestFiles files = GenerateFiles(sizes);
+  options_.buffer_limit_bytes = 256 * kMiB;
+  Publish(*OpenNode(), "first", files);
+  options_.buffer_limit_bytes = 5 * kMiB;  // The writer waits after each object.
+  const auto node = OpenNode();
+  Publish(*node, "duplicate", files);
+  ExpectFiles(*node, "duplicate", files);
+  EXPECT_EQ(node->GetStatus()->counters.at("data.uploaded_bytes"), 0);
+}
+
 TEST_F(PartWriterTest, ShutdownWakesAWaitingWriter) {
   auto node = OpenNode();
   FailWrites("pool/blobs/");

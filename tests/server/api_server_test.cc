@@ -8,10 +8,10 @@
 #include <future>
 
 #include "deed/limits.h"
+#include "library/read_plan.h"
 #include "net/blocking_http_call.h"
 #include "server/json.h"
 #include "server/part_cache.h"
-#include "server/read_plan.h"
 #include "server/tar/tar_writer.h"
 
 namespace deed {
@@ -140,7 +140,7 @@ TEST_F(ApiServerTest, WriterErrorOnABlockingThreadReachesTheClient) {
 }
 
 TEST_F(ApiServerTest, LargeReadsWaitForMemoryAndSmallOnesPass) {
-  StartServer({.body_limit_bytes = 5 * kReadBatchBytes / 2});
+  StartServer({.body_limit_bytes = 3 * kReadBatchBytes / 2});
   ON_CALL(node_, ResolveAsync)
       .WillByDefault([](const PartRequest&, const Callback<Part>& callback) {
         callback(Part{.files = {{"large", kReadBatchBytes}, {"small", 1}}});
@@ -170,14 +170,14 @@ TEST_F(ApiServerTest, LargeReadsWaitForMemoryAndSmallOnesPass) {
   EXPECT_EQ(waiting->ReadResponseHead()->status, 200);
 }
 
-TEST_F(ApiServerTest, ReadAheadCountsTheReplyAndTheOutputOfEachBatch) {
+TEST_F(ApiServerTest, ReadAheadStopsAtItsShareOfTheBudget) {
   StartServer({.body_limit_bytes = 12 * kReadBatchBytes});
   EXPECT_CALL(node_, ResolveAsync).WillOnce([](const PartRequest&, const Callback<Part>& callback) {
     callback(Part{.files = {{"f", 100 * kReadBatchBytes}}});
   });
-  // Half of the budget holds three batches twice.
+  // 69% of the budget holds eight batches.
   EXPECT_CALL(node_, ReadAsync)
-      .Times(3)
+      .Times(8)
       .WillRepeatedly([](const Part&, const auto&, milliseconds, const auto& callback) {
         callback(Status(StatusCode::kExpired, "expired"));
       });

@@ -1,8 +1,6 @@
-#include "server/read_plan.h"
+#include "library/read_plan.h"
 
 #include <algorithm>
-
-#include "base/errors.h"
 
 namespace deed {
 
@@ -29,18 +27,6 @@ ReadBatch ReadPlan::TakeBatch() {
     }
   }
   return batch;
-}
-
-Status ForwardBatch(const ReadBatch& batch, const std::vector<std::string>& contents,
-                    FileSink& sink) {
-  DEED_CHECK(contents.size() == batch.ranges.size());
-  for (size_t index = 0; index < contents.size(); ++index) {
-    if (batch.ranges[index].offset == 0) {
-      DEED_RETURN_IF_ERROR(sink.BeginFile(batch.ranges[index].path, batch.file_sizes[index]));
-    }
-    DEED_RETURN_IF_ERROR(sink.Append(contents[index]));
-  }
-  return {};
 }
 
 }  // namespace deed

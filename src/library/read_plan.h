@@ -7,14 +7,10 @@
 #include <vector>
 
 #include "deed/part.h"
-#include "deed/status.h"
-#include "server/tar/file_sink.h"
 
 namespace deed {
 
 inline constexpr uint64_t kReadBatchBytes = uint64_t{4} << 20;
-// The batches of one stream that are requested at a time.
-inline constexpr size_t kMaxReadAheadBatches = 8;
 
 // The ranges of one Node::Read call.
 struct ReadBatch {
@@ -39,9 +35,5 @@ class ReadPlan {
   uint64_t offset_ = 0;
   uint64_t omitted_tail_bytes_ = 0;
 };
-
-// Passes the `contents` of a batch of whole files to `sink`.
-Status ForwardBatch(const ReadBatch& batch, const std::vector<std::string>& contents,
-                    FileSink& sink);
 
 }  // namespace deed
