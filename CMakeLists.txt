@@ -30,7 +30,8 @@ add_subdirectory(packaging)
 if(DEED_BUILD_TESTS)
   enable_testing()
   foreach(directory
-      sim bench/alternatives bench/collector bench/group_commit bench/library examples/cpp)
+      sim bench/alternatives bench/collector bench/group_commit bench/library bench/receipts
+      examples/cpp)
     add_subdirectory(${directory})
   endforeach()
   foreach(test_name

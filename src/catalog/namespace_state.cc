@@ -77,7 +77,7 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
   const auto receipts = std::views::values(receipts_.recent());
   return {.last_index = last_index_,
           .horizon = horizon_,
-          .receipt_runs = receipts_.runs(),
+          .receipt_runs = receipts_.GetRuns(),
           .receipts = {receipts.begin(), receipts.end()},
           .replaced_versions = replaced_versions_};
 }

@@ -3,11 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "catalog/receipt_run_set.h"
 #include "deed/operation_id.h"
 #include "deed/status.h"
 #include "format/records.pb.h"
@@ -18,7 +18,7 @@ namespace deed {
 // again, so all but the newest are kept in immutable, compressed runs. Copies share the runs.
 class ReceiptTable {
  public:
-  using RunPointer = std::shared_ptr<const pb::ReceiptRun>;
+  using RunPointer = ReceiptRunSet::RunPointer;
 
   // `slot` is the segment that holds `receipt`. Both fail with kCorrupt for malformed ids.
   Status Insert(const pb::Receipt& receipt, const pb::Slot& slot);
@@ -43,20 +43,16 @@ class ReceiptTable {
 
   // Serialized pb::Receipt messages.
   const absl::btree_map<OperationId, std::string>& recent() const { return recent_; }
-  const std::vector<RunPointer>& runs() const { return runs_; }
+  std::vector<RunPointer> GetRuns() const { return runs_.GetRuns(); }
 
  private:
   Result<std::optional<pb::Receipt>> FindExactId(const OperationId& id) const;
   void AddToKeyIndex(const OperationId& id);
   void RemoveFromKeyIndex(const OperationId& id);
   void CompressOldest();
-  void AddRun(pb::ReceiptRun run);
 
   absl::btree_map<OperationId, std::string> recent_;
-  std::vector<RunPointer> runs_;
-  // By run: no id in it or in an earlier run is greater. So a recent id needs only the last runs.
-  std::vector<OperationId> greatest_ids_;
-  OperationId greatest_run_id_;
+  ReceiptRunSet runs_;
   absl::btree_map<uint64_t, OperationId> derived_ids_;  // By the digest of their key.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <memory>
 
 #include "base/errors.h"
 
@@ -13,18 +14,41 @@ constexpr int kMaxWindowBits = 23;
 constexpr size_t kMinStepBytes = size_t{4} << 10;
 constexpr size_t kMaxStepBytes = size_t{2} << 20;
 
+// Each thread keeps its contexts. Creating one executes CPUID, which traps in a virtual machine.
+ZSTD_CCtx* GetCompressor() {
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> kContext(ZSTD_createCCtx(),
+                                                                                 ZSTD_freeCCtx);
+  return kContext.get();
+}
+
+ZSTD_DCtx* GetDecompressor() {
+  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> kContext(ZSTD_createDCtx(),
+                                                                                 ZSTD_freeDCtx);
+  return kContext.get();
+}
+
 }  // namespace
 
 std::string Compress(std::string_view bytes) {
   std::string frame(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), 1);
+  const size_t size =
+      ZSTD_compressCCtx(GetCompressor(), frame.data(), frame.size(), bytes.data(), bytes.size(), 1);
   DEED_CHECK(!ZSTD_isError(size));
   return frame.substr(0, size);
 }
 
+std::string_view SkipFrames(std::string_view frames, size_t count) {
+  for (; count > 0 && !frames.empty(); --count) {
+    const size_t size = ZSTD_findFrameCompressedSize(frames.data(), frames.size());
+    frames.remove_prefix(ZSTD_isError(size) ? frames.size() : size);
+  }
+  return frames;
+}
+
 DecompressingStream::DecompressingStream(std::string_view frame)
     : input_{frame.data(), frame.size(), 0} {
-  ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax, kMaxWindowBits);
+  ZSTD_DCtx_reset(GetDecompressor(), ZSTD_reset_session_only);
+  ZSTD_DCtx_setParameter(GetDecompressor(), ZSTD_d_windowLogMax, kMaxWindowBits);
 }
 
 int DecompressingStream::Read(void* buffer, int size) {
@@ -32,7 +56,7 @@ int DecompressingStream::Read(void* buffer, int size) {
     return 0;
   }
   ZSTD_outBuffer output{buffer, static_cast<size_t>(size), 0};
-  const size_t result = ZSTD_decompressStream(context_.get(), &output, &input_);
+  const size_t result = ZSTD_decompressStream(GetDecompressor(), &output, &input_);
   is_at_end_ = result == 0;
   const bool is_truncated = !is_at_end_ && output.pos < output.size;
   return ZSTD_isError(result) || is_truncated ? -1 : static_cast<int>(output.pos);

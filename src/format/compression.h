@@ -3,7 +3,6 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <zstd.h>
 
-#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,7 +12,11 @@ namespace deed {
 // Returns a zstd frame.
 std::string Compress(std::string_view bytes);
 
-// Decodes one zstd frame in steps, with at most 8 MiB of memory. `frame` must outlive it.
+// Returns what follows the first `count` of `frames`, or nothing if one of those is malformed.
+std::string_view SkipFrames(std::string_view frames, size_t count);
+
+// Decodes the zstd frame at the start of `frame` in steps, with at most 8 MiB of memory. `frame`
+// must outlive it, and a thread has one stream at a time.
 class DecompressingStream final : public google::protobuf::io::CopyingInputStream {
  public:
   explicit DecompressingStream(std::string_view frame);
@@ -25,7 +28,6 @@ class DecompressingStream final : public google::protobuf::io::CopyingInputStrea
   bool is_at_end() const { return is_at_end_; }
 
  private:
-  std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
   ZSTD_inBuffer input_;
   bool is_at_end_ = false;
 };

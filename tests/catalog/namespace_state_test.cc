@@ -56,7 +56,7 @@ TEST(NamespaceStateTest, FindsEachReceiptInOverlappingRunsAndAfterASnapshot) {
     ids.push_back(CreateId(index + 5000 * (random() % 3)));
     AddReceipt(state, ids.back(), index);
   }
-  ASSERT_GT(state.receipts().runs().size(), 5);
+  ASSERT_GT(state.receipts().GetRuns().size(), 5);
   const NamespaceState loaded = Reload(state);
   for (uint64_t index = 0; index < ids.size(); index += 7) {
     const std::optional<pb::Receipt> receipt = *loaded.receipts().Find(ids[index]);

@@ -132,7 +132,7 @@ TEST(ReceiptTableTest, FindsDerivedIdsInRestoredRunsUntilTheyAreDropped) {
     ASSERT_TRUE(table.Insert(receipt, {}).ok());
   }
   ReceiptTable restored;
-  for (const ReceiptTable::RunPointer& run : table.runs()) {
+  for (const ReceiptTable::RunPointer& run : table.GetRuns()) {
     ASSERT_TRUE(restored.InsertRun(*run).ok());
   }
   for (ReceiptTable* receipts : {&table, &restored}) {
