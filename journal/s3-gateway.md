@@ -95,6 +95,28 @@ A multipart upload adds a commit at each end. ClickHouse's wide insert is theref
 gateway, and its compact insert faster; docs/integrating.md has the figures. Not tried: committing a large
 object's record together with its upload.
 
+A trace of one wide insert showed the serial steps that the direct route lacks, all in the multipart upload of
+its 38 MB column: the lookup of each chunk for deduplication (12 to 19 ms), the commit of UploadPart (65 ms), and
+the listing of the parts before the completion's commit (45 ms). The 32 MiB part itself was faster than the
+direct one, because its two chunks travel in parallel. With 20 inserts per run, the medians were 1,078 to 1,151 ms
+against 931 to 953 ms, so 14% to 24% more; the earlier 6% to 60% came from 8 inserts on a busier machine. Only the
+listing could go, if a part's ETag carried its size; that was not built, for an estimated 3%.
+
+### Checksums on workers
+
+The trace also showed about 100 ms in which the one server thread computed SHA-256 and MD5 of that part. They now
+run on workers, in batches of 1 MiB. The guess that this shortens the wide insert was wrong, but concurrent uploads
+gain. Ranges of the medians of alternating runs, in ms, at a load average of 24 to 86:
+
+| Workload, with a signed body and `Content-MD5` | Model | Runs | Server thread | Workers |
+|---|---|---|---|---|
+| Wide ClickHouse insert | `s3` | 3 | 1,078 to 1,151 | 1,085 to 1,095 |
+| One PUT of 32 MiB | `s3` | 6 | 479 to 516 | 450 to 504 |
+| 10 concurrent PUTs of 8 MiB | `s3` | 6 | 613 to 720 | 423 to 593 |
+| 8 concurrent PUTs of 32 MiB | `s3` | 6 | 1,210 to 1,478 | 807 to 1,282 |
+| One PUT of 32 MiB | `none` | 3 | 143 to 162 | 128 to 174 |
+| 8 concurrent PUTs of 32 MiB | `none` | 3 | 823 to 956 | 390 to 706 |
+
 ## Memory
 
 A 1 GiB PUT from the AWS CLI raised a new node's peak resident memory from 21 to 69 MiB, and the GET that

@@ -44,6 +44,9 @@ class CrcChecksum final : public Checksum {
 
   void Update(std::string_view bytes) override { crc_ = extend_(bytes, crc_); }
 
+  // ISA-L 2.30 lacks the 64-bit polynomial.
+  bool IsAccelerated() const override { return sizeof(Value) == sizeof(uint32_t); }
+
   // crc(A + B) = crc(A) * x^(8 * size(B)) + crc(B), modulo the polynomial.
   bool Combine(std::string_view checksum, uint64_t byte_count) override {
     for (Value power = kOne >> 8; byte_count > 0; byte_count >>= 1) {

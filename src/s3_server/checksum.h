@@ -23,6 +23,9 @@ class Checksum {
 
   virtual void Update(std::string_view bytes) = 0;
 
+  // Returns true if Update takes about as long as a copy of the bytes.
+  virtual bool IsAccelerated() const { return false; }
+
   // Has the effect of Update with `byte_count` bytes whose own checksum is `checksum`. Returns
   // false if the algorithm is no CRC, and so cannot do that.
   virtual bool Combine(std::string_view /*checksum*/, uint64_t /*byte_count*/) { return false; }

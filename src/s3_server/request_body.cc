@@ -38,15 +38,9 @@ Task<Result<Cord>> RequestBody::ReadPiece() {
   DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await read);
   size_ += piece.size();
   DEED_CO_RETURN_IF_ERROR(CheckSize(size_));
-  if (payload_hasher_) {
-    payload_hasher_->Update(piece);
-  }
-  for (const ExpectedChecksum& expected : checksums_) {
-    for (const absl::string_view chunk : piece.Chunks()) {
-      expected.checksum->Update(ToStdView(chunk));
-    }
-  }
+  co_await pipeline_.Append(piece);
   if (piece.empty()) {
+    co_await pipeline_.Flush();
     DEED_CO_RETURN_IF_ERROR(VerifyEnd());
     has_ended_ = true;
   }
@@ -68,7 +62,8 @@ Status RequestBody::SelectEncoding() {
   }
   declared_size_ = exchange_.GetContentLength();
   if (payload_hash.size() == 64 && std::ranges::all_of(payload_hash, absl::ascii_isxdigit)) {
-    payload_hasher_.emplace();
+    payload_hasher_ = Checksum::CreateForHeader("x-amz-checksum-sha256");
+    pipeline_.AddChecksum(payload_hasher_);
   } else if (payload_hash != kUnsignedPayload) {
     return MakeS3Error(S3ErrorCode::kInvalidArgument, "x-amz-content-sha256 {} is not supported",
                        QuoteText(payload_hash));
@@ -94,6 +89,7 @@ Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
     }
     if (checksum && !(options.ignores_amz_checksums && IsAmzChecksumHeader(header_name))) {
       checksums_.push_back({std::move(header_name), std::move(checksum)});
+      pipeline_.AddChecksum(checksums_.back().checksum);
     }
   }
   if (options.requires_checksum && checksums_.empty()) {
@@ -115,8 +111,8 @@ Status RequestBody::VerifyEnd() {
     return MakeS3Error(S3ErrorCode::kIncompleteBody, "the body has {} bytes instead of {}", size_,
                        *declared_size_);
   }
-  if (payload_hasher_ && !absl::EqualsIgnoreCase(EncodeHex(ViewBytes(payload_hasher_->Finish())),
-                                                 signature_.payload_hash)) {
+  if (payload_hasher_ &&
+      !absl::EqualsIgnoreCase(EncodeHex(payload_hasher_->Finish()), signature_.payload_hash)) {
     return MakeS3Error(S3ErrorCode::kXAmzContentSha256Mismatch,
                        "x-amz-content-sha256 does not match the body");
   }

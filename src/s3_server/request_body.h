@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "s3_server/aws_chunked_decoder.h"
-#include "s3_server/checksum.h"
+#include "s3_server/checksum_pipeline.h"
 #include "s3_server/s3_backend.h"
 
 namespace deed {
@@ -38,7 +38,7 @@ class RequestBody final : public S3BodyStream {
  private:
   struct ExpectedChecksum {
     std::string header_name;
-    std::unique_ptr<Checksum> checksum;
+    std::shared_ptr<Checksum> checksum;
   };
 
   RequestBody(HttpExchange& exchange, const RequestSignature& signature, uint64_t max_bytes)
@@ -57,8 +57,9 @@ class RequestBody final : public S3BodyStream {
   uint64_t size_ = 0;
   bool has_ended_ = false;
   std::optional<AwsChunkedDecoder> decoder_;
-  std::optional<Sha256> payload_hasher_;
+  std::shared_ptr<Checksum> payload_hasher_;  // Null unless the signature covers the body.
   std::vector<ExpectedChecksum> checksums_;
+  ChecksumPipeline pipeline_{exchange_.GetLoop()};
   HttpHeaders verified_checksums_;
 };
 
