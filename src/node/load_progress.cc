@@ -1,7 +1,6 @@
 #include "node/load_progress.h"
 
 #include <algorithm>
-#include <deque>
 #include <span>
 
 #include "log/checkpoint.h"
@@ -12,11 +11,9 @@ namespace {
 
 using Section = pb::Checkpoint::Section;
 
-// Bounds on the sections that are requested and not yet applied.
-constexpr size_t kMaxReadAheadCount = 128;
-constexpr uint64_t kMaxReadAheadBytes = uint64_t{64} << 20;
-// No section is requested while a batch is applied.
-constexpr size_t kMaxAppliedCount = 16;
+constexpr size_t kMaxReadsInFlight = 96;
+// Of the sections that are requested and not yet applied. It covers the slowest of the reads.
+constexpr uint64_t kMaxReadAheadBytes = uint64_t{256} << 20;
 // A longer list of sections would occupy the connections of the node's log.
 constexpr size_t kMaxControlSectionCount = 32;
 // Applying this many parts takes under a millisecond.
@@ -54,24 +51,27 @@ Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> 
                           Apply apply, LoadProgress& progress, TimePoint deadline) {
   const TrafficClass traffic_class =
       sections.size() <= kMaxControlSectionCount ? TrafficClass::kControl : TrafficClass::kBulk;
-  std::deque<Future<Result<Decoded>>> reads;
+  const std::vector<Future<Result<Decoded>>> reads(sections.size());
   uint64_t requested_bytes = 0;
+  uint64_t applied_bytes = 0;
+  Condition applied;
+  const auto read = [&](size_t index) -> Task<Status> {
+    const uint64_t offset =
+        std::exchange(requested_bytes, requested_bytes + GetDecodedSize(sections[index]));
+    co_await applied.WaitUntil([&] { return offset - applied_bytes < kMaxReadAheadBytes; });
+    reads[index].Set(co_await ReadAndParse<Message, Decoded>(pool, log, sections[index],
+                                                             traffic_class, deadline));
+    co_return Status();
+  };
   TaskScope scope(pool.runtime);
-  while (!sections.empty()) {
-    while (reads.size() < std::min(kMaxReadAheadCount, sections.size()) &&
-           requested_bytes < kMaxReadAheadBytes) {
-      const Section& section = sections[reads.size()];
-      requested_bytes += GetDecodedSize(section);
-      reads.push_back(SpawnFuture(
-          scope, ReadAndParse<Message, Decoded>(pool, log, section, traffic_class, deadline)));
-    }
+  SpawnFuture(scope, RunInParallel(pool.runtime, sections.size(), kMaxReadsInFlight, read));
+  for (size_t index = 0; index < sections.size();) {
     std::vector<Decoded> messages;
     do {
-      DEED_CO_ASSIGN_OR_RETURN(messages.emplace_back(), co_await reads.front().Take());
-      reads.pop_front();
-      requested_bytes -= GetDecodedSize(sections.front());
-      sections = sections.subspan(1);
-    } while (!reads.empty() && reads.front().IsReady() && messages.size() < kMaxAppliedCount);
+      DEED_CO_ASSIGN_OR_RETURN(messages.emplace_back(), co_await reads[index].Take());
+      applied_bytes += GetDecodedSize(sections[index++]);
+    } while (index < sections.size() && reads[index].IsReady());
+    applied.NotifyAll();
     auto step = [apply, messages = std::move(messages)](LoadProgress& owned) mutable -> Status {
       for (Decoded& message : messages) {
         DEED_RETURN_IF_ERROR(apply(std::move(message), owned));
