@@ -2,8 +2,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <fstream>
+#include <functional>
+#include <future>
 #include <semaphore>
 
 #include "base/errors.h"
@@ -20,6 +23,44 @@ double GetCpuSeconds() {
   getrusage(RUSAGE_SELF, &usage);
   return static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
          static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+// Commits `mutation`, and meanwhile publishes into another namespace and reads it, in two loops.
+// Adds the commit's time and the loops' longest calls to `report`.
+Status TimeLargeCommit(Node& node, const Settings& settings, const std::string& label,
+                       Mutation mutation, Report& report) {
+  const std::string other_namespace = settings.namespace_name + ".other";
+  PartSource source(settings);
+  const auto publish = [&]() -> Status {
+    DEED_ASSIGN_OR_RETURN(const Upload upload, source.StagePart(node));
+    const Put put{other_namespace, node.CreateOperationId().ToString(), upload};
+    return CheckCommitted(node.Commit({.mutations = {put}}));
+  };
+  DEED_RETURN_IF_ERROR(publish());
+  const auto resolve = [&] {
+    const Status status = node.Resolve({other_namespace, "absent"}).status();
+    return status.code() == StatusCode::kNotFound ? Status() : status;
+  };
+  std::atomic<bool> is_committed = false;
+  const auto find_max_latency = [&](const std::function<Status()>& call) -> Result<double> {
+    double max_latency_ms = 0;
+    while (!is_committed) {
+      const Clock::time_point start_time = Clock::now();
+      DEED_RETURN_IF_ERROR(call());
+      max_latency_ms = std::max(max_latency_ms, GetElapsedMs(start_time));
+    }
+    return max_latency_ms;
+  };
+  auto publishes = std::async(std::launch::async, find_max_latency, publish);
+  auto resolves = std::async(std::launch::async, find_max_latency, resolve);
+  const Clock::time_point start_time = Clock::now();
+  Status status = CheckCommitted(
+      node.Commit({.mutations = {std::move(mutation)}, .timeout = std::chrono::minutes(5)}));
+  report[label + "_ms"] = GetElapsedMs(start_time);
+  is_committed = true;
+  DEED_ASSIGN_OR_RETURN(report[label + "_other_publish_ms"], publishes.get());
+  DEED_ASSIGN_OR_RETURN(report[label + "_other_resolve_ms"], resolves.get());
+  return status;
 }
 
 }  // namespace
@@ -134,16 +175,12 @@ Result<Report> MeasureTakeover(const Settings& settings) {
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(settings.server_id));
   report["open_ms"] = GetElapsedMs(start_time);
 
-  const auto time_commit = [&](const char* field, Mutation mutation) {
-    start_time = Clock::now();
-    const Status status = CheckCommitted(
-        node->Commit({.mutations = {std::move(mutation)}, .timeout = std::chrono::minutes(5)}));
-    report[field] = GetElapsedMs(start_time);
-    return status;
-  };
   const std::string name = node->CreateOperationId().ToString();
   DEED_ASSIGN_OR_RETURN(const Upload upload, source.StagePart(*node));
-  DEED_RETURN_IF_ERROR(time_commit("first_commit_ms", Put{settings.namespace_name, name, upload}));
+  start_time = Clock::now();
+  DEED_RETURN_IF_ERROR(CheckCommitted(node->Commit(
+      {.mutations = {Put{settings.namespace_name, name, upload}}, .timeout = std::chrono::minutes(5)})));
+  report["first_commit_ms"] = GetElapsedMs(start_time);
   AddMemory(report);
 
   start_time = Clock::now();
@@ -157,8 +194,8 @@ Result<Report> MeasureTakeover(const Settings& settings) {
   }
   report["part_count"] = part_count;
   report["list_all_ms"] = GetElapsedMs(start_time);
-  DEED_RETURN_IF_ERROR(time_commit("snapshot_ms", Snapshot{settings.namespace_name, name}));
-  DEED_RETURN_IF_ERROR(time_commit("drop_ms", Drop{name}));
+  DEED_RETURN_IF_ERROR(TimeLargeCommit(*node, settings, "snapshot", Snapshot{settings.namespace_name, name}, report));
+  DEED_RETURN_IF_ERROR(TimeLargeCommit(*node, settings, "drop", Drop{name}, report));
   return report;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "attempt/register.h"
 #include "format/keys.h"
@@ -21,6 +22,8 @@ constexpr size_t kMaxWindow = 64;
 // Reading too much of a suffix costs less than a second round trip.
 constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
 constexpr size_t kMaxExpectedSegmentBytes = size_t{512} << 10;
+// Freeing this many takes about a millisecond.
+constexpr size_t kMaxInlineChangeCount = 1024;
 
 }  // namespace
 
@@ -30,6 +33,16 @@ LogTail::LogTail(PoolAccess& pool, LogId log)
       first_head_reader_(pool.runtime, [this] { return ReadFirstHead(); }),
       refresher_(pool.runtime, [this] { return ReadView(); }),
       sealer_(pool.runtime, [this] { return CreateSeal(); }) {}
+
+LogTail::~LogTail() {
+  size_t change_count = 0;
+  for (const SegmentPointer& segment : segments_) {
+    change_count += segment->is_continued() ? kMaxInlineChangeCount : segment->changes().size();
+  }
+  if (change_count >= kMaxInlineChangeCount) {
+    DestroyOnWorker(pool_.runtime, std::pair(std::move(segments_), std::move(view_)));
+  }
+}
 
 Task<Result<std::shared_ptr<const LogView>>> LogTail::Refresh(TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));

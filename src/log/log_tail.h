@@ -29,6 +29,7 @@ struct LogView {
 class LogTail {
  public:
   LogTail(PoolAccess& pool, LogId log);
+  ~LogTail();
 
   // Returns a view that includes every segment that was in effect when the call began. Fails with
   // kCorrupt if a segment or the checkpoint is damaged or lost.

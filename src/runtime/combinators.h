@@ -62,4 +62,10 @@ Task<T> RunOnWorker(Runtime& runtime, Work work) {
   co_return co_await future.Take();
 }
 
+// Destroys `value`, whose destructor is slow, off the runtime's thread.
+template <typename T>
+void DestroyOnWorker(Runtime& runtime, T value) {
+  runtime.Offload([value = std::move(value)] {}, [] {});
+}
+
 }  // namespace deed
