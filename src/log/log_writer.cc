@@ -89,11 +89,15 @@ Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
   co_return Status();
 }
 
-std::vector<std::string> LogWriter::TakeSegments() {
+void LogWriter::CloseOpenBatch() {
   DEED_CHECK(!open_record_);
   if (!IsOpenBatchEmpty()) {
     CloseBatch();
   }
+}
+
+std::vector<std::string> LogWriter::TakeSegments() {
+  CloseOpenBatch();
   untaken_metadata_bytes_ = 0;
   return std::exchange(untaken_segments_, {});
 }

@@ -54,6 +54,9 @@ class LogWriter {
   // about the records in those slots (S9).
   Task<Status> WaitUntilProven(uint64_t position, TimePoint deadline);
 
+  // Lets the next record start a segment. Requires that no record is open.
+  void CloseOpenBatch();
+
   // Closes the open batch, and returns the serialized segments closed since the previous call.
   std::vector<std::string> TakeSegments();
 

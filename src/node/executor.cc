@@ -18,6 +18,20 @@ Record PlanRecord(const PeerRequest& request, const PlannerInput& input) {
   return record;
 }
 
+bool IsLarge(const pb::Operation& operation, const PlannerInput& input) {
+  return CountAffectedParts(operation, input) > static_cast<size_t>(input.max_parts_per_change);
+}
+
+// Returns true if `operation` is small, ready, and independent of the leader's large record.
+bool CanAppendDuringPlanning(Preparation& preparation, const pb::Operation& operation) {
+  const auto can_append = [&](const std::string& name) {
+    return preparation.leader.CanAppend(name);
+  };
+  return can_append(preparation.input.home) &&
+         std::ranges::all_of(preparation.mutated_names, can_append) &&
+         preparation.CollectNamespaces(operation) && !IsLarge(operation, preparation.input);
+}
+
 }  // namespace
 
 Executor::Executor(NodeContext& context, OwnLog& own_log, EpochTracker& epochs, PeerClient& peers,
@@ -61,13 +75,14 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
   const std::string& home_name = request.message.namespace_name();
   Preparation preparation(*leader, operation);
   preparation.input.home = home_name;
+  preparation.input.max_parts_per_change = context_.tuning.max_parts_per_change;
   if (preparation.mutated_names.size() > 1) {
     context_.cross_namespace_tries.Increment(context_.runtime.GetTime());
   }
   bool is_appended = false;
   // Every check is repeated after each suspension, and none lies between them and the append.
   while (true) {
-    if (leader->is_busy()) {
+    if (leader->is_busy() && !CanAppendDuringPlanning(preparation, operation)) {
       if (const Status status = co_await leader->WaitUntilIdle(deadline); !status.ok()) {
         co_return MakeErrorReply(status);
       }
@@ -114,13 +129,17 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
 void Executor::AppendOperation(Preparation& preparation, const PeerRequest& request) {
   PlannerInput& input = preparation.input;
   input.time_ms = context_.runtime.GetWallTimeMs();
-  input.max_parts_per_change = context_.tuning.max_parts_per_change;
-  if (CountAffectedParts(request.message.execute(), input) <=
-      static_cast<size_t>(input.max_parts_per_change)) {
-    preparation.leader.Append(PlanRecord(request, input));
-  } else {
-    preparation.leader.StartLargeAppend([request, input] { return PlanRecord(request, input); });
+  Leader& leader = preparation.leader;
+  if (!IsLarge(request.message.execute(), input)) {
+    leader.Append(PlanRecord(request, input));
+    return;
   }
+  std::vector<LedNamespacePointer> frozen;
+  for (const auto& [name, source] : input.namespaces) {
+    frozen.push_back(leader.Find(name));
+  }
+  leader.StartLargeAppend(std::move(frozen),
+                          [request, input] { return PlanRecord(request, input); });
 }
 
 }  // namespace deed

@@ -56,13 +56,25 @@ void Leader::Adopt(std::string name, uint64_t term, NamespaceState state) {
 }
 
 uint64_t Leader::Append(Record record) {
-  DEED_CHECK(!is_busy_);
+  DEED_CHECK(!is_busy_ || std::ranges::all_of(record.changes, [this](const Change& change) {
+    return CanAppend(change.header.namespace_name());
+  }));
+  context_.runtime.Count<"node.appends_during_planning">(is_busy_ ? 1 : 0);
   return writer_.Append(std::move(record), std::bind_front(&Leader::ApplyChange, this));
 }
 
-void Leader::StartLargeAppend(std::move_only_function<Record()> plan) {
+bool Leader::CanAppend(std::string_view name) const {
+  const LedNamespacePointer led = Find(name);
+  return !is_record_open_ && (led == nullptr || !led->is_frozen);
+}
+
+void Leader::StartLargeAppend(std::vector<LedNamespacePointer> frozen,
+                              std::move_only_function<Record()> plan) {
   DEED_CHECK(!std::exchange(is_busy_, true));
-  large_append_.Spawn(RunLargeAppend(std::move(plan)));
+  for (const LedNamespacePointer& led : frozen) {
+    led->is_frozen = true;
+  }
+  large_append_.Spawn(RunLargeAppend(std::move(frozen), std::move(plan)));
 }
 
 Task<Status> Leader::WaitUntilIdle(TimePoint deadline) {
@@ -73,10 +85,13 @@ Task<Status> Leader::WaitUntilIdle(TimePoint deadline) {
   co_return Status();
 }
 
-Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
+Task<> Leader::RunLargeAppend(std::vector<LedNamespacePointer> frozen,
+                              std::move_only_function<Record()> plan) {
   context_.runtime.Count<"node.large_appends">();
   Record record = co_await RunOnWorker(context_.runtime, std::move(plan));
   if (!writer_.is_ended()) {
+    is_record_open_ = true;
+    writer_.CloseOpenBatch();  // Its records would otherwise take effect only with this one (S5).
     writer_.BeginRecord(std::move(record.payload));
     for (Change& change : record.changes) {
       writer_.AppendChange(std::move(change), std::bind_front(&Leader::ApplyChange, this));
@@ -84,6 +99,10 @@ Task<> Leader::RunLargeAppend(std::move_only_function<Record()> plan) {
     }
     writer_.EndRecord();
   }
+  for (const LedNamespacePointer& led : frozen) {
+    led->is_frozen = false;
+  }
+  is_record_open_ = false;
   is_busy_ = false;
   idle_.NotifyAll();
   // A release erases its entry.
@@ -107,7 +126,7 @@ void Leader::ApplyChange(const Change& change, const pb::Slot& slot) {
 
 Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& request,
                               TimePoint deadline) {
-  if (is_busy_) {
+  if (is_record_open_ && led->is_frozen) {
     const Status status = co_await WaitUntilIdle(deadline);
     if (!status.ok() || Find(led->name) != led) {
       co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the leader is busy"));

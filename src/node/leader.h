@@ -34,6 +34,7 @@ struct LedNamespace {
   bool is_release_requested = false;
   bool is_released = false;
   bool is_release_deferred = false;
+  bool is_frozen = false;  // The large record that is in progress reads or changes it.
   TimePoint last_peer_request_time = TimePoint::min();
 };
 
@@ -53,13 +54,16 @@ class Leader {
   // Starts serving a term whose binding is proven to name this log (S10).
   void Adopt(std::string name, uint64_t term, NamespaceState state);
 
-  // Applies `record` to its namespaces and appends it. Returns its position. Requires that the
-  // leader is not busy.
+  // Applies `record` to its namespaces and appends it. Returns its position. Requires that
+  // CanAppend holds for each of them.
   uint64_t Append(Record record);
+  bool CanAppend(std::string_view name) const;
 
-  // Runs `plan` on a worker thread and appends its record in steps, so that the node keeps
-  // answering pings. Meanwhile the leader is busy: nothing else changes or reads its namespaces.
-  void StartLargeAppend(std::move_only_function<Record()> plan);
+  // Runs `plan`, which reads the `frozen` namespaces, on a worker thread, and appends its record in
+  // steps, so that the node keeps answering pings. Meanwhile the leader is busy. Its other
+  // namespaces are read throughout, and changed until the first step. Requires that it is not busy.
+  void StartLargeAppend(std::vector<LedNamespacePointer> frozen,
+                        std::move_only_function<Record()> plan);
   bool is_busy() const { return is_busy_; }
   Task<Status> WaitUntilIdle(TimePoint deadline);
 
@@ -107,7 +111,8 @@ class Leader {
   HeadMonitor& head() { return head_; }
 
  private:
-  Task<> RunLargeAppend(std::move_only_function<Record()> plan);
+  Task<> RunLargeAppend(std::vector<LedNamespacePointer> frozen,
+                        std::move_only_function<Record()> plan);
   void ApplyChange(const Change& change, const pb::Slot& slot);
   void HandleHeadRequest(const pb::NamespaceTerm& request);
   Task<> ReleaseIfStillClaimed(LedNamespacePointer led);
@@ -118,6 +123,7 @@ class Leader {
   std::multiset<Epoch> active_pins_;
   bool is_stopped_ = false;
   bool is_busy_ = false;
+  bool is_record_open_ = false;
   Condition idle_;
   ChangeObserver change_observer_;
   std::map<std::string, LedNamespacePointer, std::less<>> namespaces_;

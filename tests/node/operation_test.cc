@@ -98,6 +98,25 @@ TEST_F(OperationTest, RenameAcrossLeadersCompletesOnceOrLeavesTheSource) {
   EXPECT_EQ(cluster.GetCounters()["log.seals_created"], 0);
 }
 
+TEST(LargeRecordTest, OtherNamespaceCommitsWhileTheRecordIsPlanned) {
+  sim::Cluster cluster({.latency = kExpressLatency});
+  cluster.default_config().runtime.max_offload_delay = 10s;
+  cluster.default_config().tuning.max_parts_per_change = 2;
+  sim::SimNode& node = cluster.StartNode("node");
+  for (const std::string name : {"a", "b", "c"}) {
+    ASSERT_THAT(Publish(node, "table", name), IsCommitted());
+  }
+  ASSERT_THAT(Publish(node, "other", "first"), IsCommitted());
+  const BackgroundLoad load(node, "other");
+  const TimePoint start_time = node.runtime().GetTime();
+  ASSERT_THAT(Commit(node, {{Snapshot{"table", "backup"}}}), IsCommitted());
+  ASSERT_THAT(Commit(node, {{Drop{"table"}}}), IsCommitted());
+  EXPECT_GT(node.runtime().GetTime() - start_time, 2s);
+  EXPECT_LT(load.max_latency(), 200ms);
+  EXPECT_EQ(load.failed_count(), 0);
+  EXPECT_THAT(ListNames(node, "backup"), ElementsAre("a", "b", "c"));
+}
+
 TEST_F(OperationTest, LargeSnapshotAndDropSurviveATakeover) {
   Transaction transaction;
   for (int index = 0; index < 2500; ++index) {
