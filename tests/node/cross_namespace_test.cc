@@ -30,8 +30,7 @@ struct Latencies {
 };
 
 // Each node publishes to its own tables, and renames some of the parts into other tables.
-class CrossNamespaceTest : public testing::TestWithParam<uint64_t> {
- protected:
+struct CrossNamespaceTest : testing::TestWithParam<uint64_t> {
   CrossNamespaceTest() {
     for (size_t index = 0; index < kNodeCount; ++index) {
       nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
