@@ -34,7 +34,7 @@ class VerificationError(Exception):
     """A result differs from what deedstore promises."""
 
 
-def verify(condition: bool, claim: str) -> None:
+def verify_claim(condition: bool, claim: str) -> None:
     if not condition:
         raise VerificationError(claim)
     print(f"   verified: {claim}")
@@ -111,7 +111,7 @@ class Demo:
     def verify_evidence(self, outcome: Json) -> None:
         key, attempt_id = outcome["evidence"]["segment_key"], outcome["evidence"]["attempt_id"]
         stored_id = request_object(self.cluster["env"], "GET", key)[ATTEMPT_ID_SLICE].hex()
-        verify(stored_id == attempt_id, f"the store's {key} holds attempt id {attempt_id}")
+        verify_claim(stored_id == attempt_id, f"the store's {key} holds attempt id {attempt_id}")
 
     def start_cluster(self) -> None:
         print_step(f"1. Start an S3 emulator with S3's latency, and {NODE_COUNT} nodes")
@@ -129,7 +129,7 @@ class Demo:
             outcome = self.publish_part(node_index, name, files)
             size = sum(map(len, files.values()))
             print(f"   server-{node_index}: {name}, {len(files)} files, {size:,} bytes")
-            verify(outcome["outcome"] == "committed", "committed")
+            verify_claim(outcome["outcome"] == "committed", "committed")
             self.verify_evidence(outcome)
 
     def race_for_name(self, name: str, files: Files) -> None:
@@ -139,7 +139,7 @@ class Demo:
         results = {server: o.get("reason", o["outcome"]) for server, o in outcomes.items()}
         print(f"   {name}: " + ", ".join(f"{server} {text}" for server, text in results.items()))
         part = self.run_deed("resolve", NAMESPACE, name, node_index=0)
-        verify(
+        verify_claim(
             sorted(results.values()) == ["already_exists", "committed"]
             and results.get(part["owner"]) == "committed"
             and part["operation_id"] == outcomes[part["owner"]]["operation_id"],
@@ -156,7 +156,7 @@ class Demo:
             self.race_for_name(f"all_{number}_{number}_0", create_columns(number * 1_000_000, 300))
         proof_count = self.sum_counter("attempt.committed_by_read_back") - count_before
         self.set_faults({})
-        verify(
+        verify_claim(
             proof_count >= RACE_COUNT,
             f"{proof_count} unanswered writes were proven by reading their attempt ids back",
         )
@@ -179,7 +179,9 @@ class Demo:
         rename = ["rename", NAMESPACE, "tmp_1_3"]
         occupied_name = next(iter(self.expected_files))
         refusal = self.run_deed(*rename, occupied_name, node_index=2, codes=(REFUSED,))
-        verify(refusal["reason"] == "already_exists", f"a rename onto {occupied_name} is refused")
+        verify_claim(
+            refusal["reason"] == "already_exists", f"a rename onto {occupied_name} is refused"
+        )
         self.outcomes["all_1_3_1"] = self.run_deed(*rename, "all_1_3_1", node_index=2)
         self.expected_files["all_1_3_1"] = merged
         self.verify_listing(0, set(self.expected_files))
@@ -187,7 +189,9 @@ class Demo:
     def verify_listing(self, node_index: int, expected_names: set[str]) -> None:
         parts = self.run_deed("ls", NAMESPACE, node_index=node_index)["parts"]
         names = [part["name"] for part in parts]
-        verify(names == sorted(expected_names), f"server-{node_index} lists {', '.join(names)}")
+        verify_claim(
+            names == sorted(expected_names), f"server-{node_index} lists {', '.join(names)}"
+        )
 
     def kill_leader(self) -> int:
         """Returns the index of a surviving node."""
@@ -201,12 +205,12 @@ class Demo:
         print(f"   sent SIGKILL to server-{leader_index}")
         options = ["--operation-id", first["operation_id"]]
         retry = self.publish_part(survivor_index, "all_7_7_0", files, *options)
-        verify(
+        verify_claim(
             retry["outcome"] == "committed" and retry["parts"] == first["parts"],
             f"the same operation id on server-{survivor_index} returns the original version",
         )
         outcome = self.publish_part(survivor_index, "all_8_8_0", create_columns(8_000_000, 400))
-        verify(outcome["outcome"] == "committed", "the namespace accepts new parts")
+        verify_claim(outcome["outcome"] == "committed", "the namespace accepts new parts")
         return (survivor_index + 1) % NODE_COUNT
 
     def read_back(self, node_index: int) -> None:
@@ -214,14 +218,14 @@ class Demo:
         self.verify_listing(node_index, set(self.expected_files))
         for name, files in sorted(self.expected_files.items()):
             version = self.outcomes[name]["parts"][0]["version"]
-            verify(
+            verify_claim(
                 all(
                     self.fetch_part(name, index) == (version, files) for index in (node_index, None)
                 ),
                 f"{name} has version {version} and its {len(files)} files, byte for byte",
             )
         error = self.run_deed("resolve", NAMESPACE, "all_1_1_0", codes=(FAILED,))
-        verify(error["error"] == "not_found", "the merged source all_1_1_0 is absent")
+        verify_claim(error["error"] == "not_found", "the merged source all_1_1_0 is absent")
 
     def fetch_part(self, name: str, node_index: int | None) -> tuple[str, Files]:
         directory = Path(tempfile.mkdtemp(dir=self.directory))

@@ -5,8 +5,8 @@
 
 namespace deed {
 
-Result<std::optional<AttemptOutcome>> JudgeReadBack(const Attempt& attempt,
-                                                    const GetReply& object) {
+Result<std::optional<AttemptOutcome>> ClassifyReadBack(const Attempt& attempt,
+                                                       const GetReply& object) {
   using Verdict = std::optional<AttemptOutcome>;
   DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(object.body));
   if (trailer.attempt_id == attempt.id) {

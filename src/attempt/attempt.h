@@ -52,6 +52,7 @@ using AttemptOutcome = std::variant<Committed, Conflict, Unresolved>;
 
 // Returns what `object` proves about `attempt`, or nullopt if a later read may prove more. `object`
 // is a read of the attempt's key: whole for a register, and at least the trailer otherwise.
-Result<std::optional<AttemptOutcome>> JudgeReadBack(const Attempt& attempt, const GetReply& object);
+Result<std::optional<AttemptOutcome>> ClassifyReadBack(const Attempt& attempt,
+                                                       const GetReply& object);
 
 }  // namespace deed

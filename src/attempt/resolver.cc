@@ -135,7 +135,7 @@ class Resolution {
       RecordError(object.status());
       co_return;
     }
-    const Result<std::optional<AttemptOutcome>> verdict = JudgeReadBack(attempt_, *object);
+    const Result<std::optional<AttemptOutcome>> verdict = ClassifyReadBack(attempt_, *object);
     if (verdict.code() == StatusCode::kCorrupt && !corruption_.RecordCorruptReply(object->body)) {
       last_error_message_ = verdict.status().message();
     } else if (!verdict.ok()) {

@@ -5,7 +5,7 @@
 
 #include "base/logging.h"
 #include "base/names.h"
-#include "history/spelling.h"
+#include "history/enum_names.h"
 #include "net/url.h"
 #include "runtime/backoff.h"
 

@@ -106,15 +106,15 @@ Task<std::optional<Generator::Part>> Generator::PublishAndMeasure(Part part,
   if (!random_.DrawBool(workload_.race_fraction)) {
     co_return co_await PublishOnNode(std::move(part), std::move(operation), scheduled_start);
   }
-  Part rival_part = part;
-  rival_part.target.node = topology_.DrawOtherWriter(part.target, random_);
+  Part second_part = part;
+  second_part.target.node = topology_.DrawOtherWriter(part.target, random_);
   TaskScope scope(loop_);
-  const auto rival =
-      SpawnFuture(scope, PublishOnNode(std::move(rival_part), operation, scheduled_start));
+  const auto second_publish =
+      SpawnFuture(scope, PublishOnNode(std::move(second_part), operation, scheduled_start));
   std::optional<Part> result =
       co_await PublishOnNode(std::move(part), std::move(operation), scheduled_start);
-  std::optional<Part> rival_result = co_await rival.Take();
-  co_return result ? result : rival_result;
+  std::optional<Part> second_result = co_await second_publish.Take();
+  co_return result ? result : second_result;
 }
 
 Task<std::optional<Generator::Part>> Generator::PublishOnNode(Part part, Operation operation,

@@ -199,8 +199,8 @@ class LogFold {
   Fold fold_;
 };
 
-Task<Result<Fold>> RunFolder(ActorContext& actor, const std::vector<LogStatus>& logs,
-                             bool is_preview, TimePoint deadline) {
+Task<Result<Fold>> RunLogFold(ActorContext& actor, const std::vector<LogStatus>& logs,
+                              bool is_preview, TimePoint deadline) {
   LogFold log_fold(actor, is_preview, deadline);
   co_return co_await log_fold.Run(logs);
 }
@@ -209,12 +209,12 @@ Task<Result<Fold>> RunFolder(ActorContext& actor, const std::vector<LogStatus>& 
 
 Task<Result<Fold>> FoldLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
                             TimePoint deadline) {
-  return RunFolder(actor, logs, false, deadline);
+  return RunLogFold(actor, logs, false, deadline);
 }
 
 Task<Result<Fold>> PreviewLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
                                TimePoint deadline) {
-  return RunFolder(actor, logs, true, deadline);
+  return RunLogFold(actor, logs, true, deadline);
 }
 
 }  // namespace deed

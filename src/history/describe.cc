@@ -3,8 +3,8 @@
 
 #include "base/bytes.h"
 #include "base/names.h"
+#include "history/enum_names.h"
 #include "history/index.h"
-#include "history/spelling.h"
 
 namespace deed::history {
 namespace {

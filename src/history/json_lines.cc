@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
-#include "history/spelling.h"
+#include "history/enum_names.h"
 
 namespace deed::history {
 namespace {

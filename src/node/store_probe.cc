@@ -18,7 +18,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kRoundsPerRace = 3;
-constexpr size_t kContenderCount = 4;
+constexpr size_t kRacingWriteCount = 4;
 constexpr int kMaxTriesPerRound = 50;
 // Doubles with each try, so that a lost reply costs little and a slow store still passes.
 constexpr Duration kInitialReplyTimeout = 500ms;
@@ -26,8 +26,8 @@ constexpr Duration kMaxReplyTimeout = 8s;
 constexpr Duration kBestEffortTimeout = 2s;
 constexpr Duration kReachabilityTimeout = 3s;
 
-// A round writes `revision_count` revisions of a new key, one after the other. Then contenders send
-// concurrent writes on the condition that the key has `base_revision`, where 0 is absence.
+// A round writes `revision_count` revisions of a new key, one after the other. Then racing writes
+// send concurrent writes on the condition that the key has `base_revision`, where 0 is absence.
 struct Check {
   bool IsRace() const { return base_revision == revision_count; }
 
@@ -52,7 +52,7 @@ Status MakeDefect(std::string_view check, std::string_view observation) {
                    observation);
 }
 
-// The replies to the contenders of one round.
+// The replies to the racing writes of one round.
 struct Replies {
   std::vector<AttemptId> accepted;
   std::vector<AttemptId> rejected;
@@ -62,10 +62,10 @@ struct Replies {
 
 // Any write may be applied without a success reply, and any 412 may be spurious (S2). So a defect
 // is proven only by success replies and the stored id. A pass needs the rejection of a write that
-// lost; anything else is a transient error. `previous` is the id stored before the contenders.
-Status JudgeRound(const Check& check, const Replies& replies,
-                  const std::optional<AttemptId>& previous,
-                  const std::optional<AttemptId>& stored) {
+// lost; anything else is a transient error. `previous` is the id stored before the racing writes.
+Status ClassifyRound(const Check& check, const Replies& replies,
+                     const std::optional<AttemptId>& previous,
+                     const std::optional<AttemptId>& stored) {
   const bool has_winner = std::ranges::find(replies.sent, stored) != replies.sent.end();
   if (!check.IsRace() && (has_winner || !replies.accepted.empty())) {
     return MakeDefect(check.description, "a write with a false condition was accepted");
@@ -141,11 +141,11 @@ class Probe {
     Replies replies;
     const TimePoint reply_deadline = std::min(deadline_, pool_.runtime.GetTime() + reply_timeout);
     DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(pool_.runtime, kContenderCount, kContenderCount, [&](size_t) {
-          return Contend(key, revisions[check.base_revision], reply_deadline, replies);
+        co_await RunInParallel(pool_.runtime, kRacingWriteCount, kRacingWriteCount, [&](size_t) {
+          return SendRacingWrite(key, revisions[check.base_revision], reply_deadline, replies);
         }));
     DEED_CO_ASSIGN_OR_RETURN(const std::optional<AttemptId> stored, co_await ReadAttemptId(key));
-    co_return JudgeRound(check, replies, previous, stored);
+    co_return ClassifyRound(check, replies, previous, stored);
   }
 
   Task<Result<StoredRevision>> WriteRevision(const std::string& key, const StoredRevision& base) {
@@ -162,8 +162,8 @@ class Probe {
     co_return std::move(next);
   }
 
-  Task<Status> Contend(const std::string& key, const StoredRevision& base, TimePoint deadline,
-                       Replies& replies) {
+  Task<Status> SendRacingWrite(const std::string& key, const StoredRevision& base,
+                               TimePoint deadline, Replies& replies) {
     const Attempt attempt = PrepareOverwrite(pool_, key, base, "").second;
     replies.sent.push_back(attempt.id);
     const Result<VersionToken> reply = co_await TransmitAttempt(pool_, attempt, deadline);

@@ -273,12 +273,12 @@ def test_racing_creates_have_one_winner_while_the_store_loses_replies(start_clus
     racers = [BucketClient(cluster, node, "bucket") for node in cluster.nodes] * 2
     cluster.set_faults(reset_after_apply=0.15, error_after_apply=0.15, duplicate_apply=0.15)
 
-    def create(key, index):
+    def create_object(key, index):
         return racers[index].request("PUT", key, bytes([index]), IF_ABSENT).status
 
     with ThreadPoolExecutor(len(racers)) as executor:
         for key in map(str, range(25)):
-            statuses = list(executor.map(create, [key] * len(racers), range(len(racers))))
+            statuses = list(executor.map(create_object, [key] * len(racers), range(len(racers))))
             assert sorted(statuses) == [200] + [412] * (len(racers) - 1)
             assert racers[0].get(key) == bytes([statuses.index(200)])
     assert sum(cluster.get_store_statistics()["faults"].values()) > 0
@@ -289,7 +289,7 @@ def test_presigned_urls(clients):
     env = clients[1].env
     command = ["/usr/bin/aws", "--endpoint-url", env["AWS_ENDPOINT_URL"], "s3", "presign"]
 
-    def presign(lifetime_s):
+    def presign_target(lifetime_s):
         url = subprocess.check_output(
             [*command, f"s3://{clients[1].bucket}/a key", "--expires-in", str(lifetime_s)],
             env=create_environment(env),
@@ -297,14 +297,17 @@ def test_presigned_urls(clients):
         )
         return urllib.parse.urlsplit(url.strip())._replace(scheme="", netloc="").geturl()
 
-    def send(method, target):
+    def send_presigned(method, target):
         return send_request(env["AWS_ENDPOINT_URL"], method, target)
 
-    target, short_target = presign(3600), presign(1)
-    assert send("GET", target).expect(200).body == b"content"
-    assert get_error(send("DELETE", target)) == "403 SignatureDoesNotMatch"
-    assert get_error(send("GET", target.replace("=3600", "=3601"))) == "403 SignatureDoesNotMatch"
-    wait_until(lambda: send("GET", short_target).status == 403)
+    target, short_target = presign_target(3600), presign_target(1)
+    assert send_presigned("GET", target).expect(200).body == b"content"
+    assert get_error(send_presigned("DELETE", target)) == "403 SignatureDoesNotMatch"
+    assert (
+        get_error(send_presigned("GET", target.replace("=3600", "=3601")))
+        == "403 SignatureDoesNotMatch"
+    )
+    wait_until(lambda: send_presigned("GET", short_target).status == 403)
 
 
 def test_the_gateway_has_its_own_credentials(cluster, clients, tmp_path):
@@ -420,7 +423,7 @@ def test_completion_verifies_the_size_and_the_checksum_of_the_object(clients, al
         etags[number] = response.expect(200).headers["ETag"]
         elements[number] = f"<{element}>{response.headers[header]}</{element}>"
 
-    def complete(headers, extra_xml=elements):
+    def complete_upload(headers, extra_xml=elements):
         return client.complete_upload("key", upload_id, etags, headers, extra_xml)
 
     content = b"".join(bodies.values())
@@ -429,12 +432,14 @@ def test_completion_verifies_the_size_and_the_checksum_of_the_object(clients, al
         header: format_checksum(content) if algorithm == "crc32" else composite,
         "x-amz-mp-object-size": str(len(content)),
     }
-    assert get_error(complete(valid | {"x-amz-mp-object-size": "1"})) == "400 InvalidRequest"
-    assert get_error(complete(valid | {header: format_checksum(b"other")})) == "400 BadDigest"
-    assert get_error(complete(valid, elements | {2: f"<{element}/>"})) == "400 InvalidDigest"
+    assert get_error(complete_upload(valid | {"x-amz-mp-object-size": "1"})) == "400 InvalidRequest"
+    assert (
+        get_error(complete_upload(valid | {header: format_checksum(b"other")})) == "400 BadDigest"
+    )
+    assert get_error(complete_upload(valid, elements | {2: f"<{element}/>"})) == "400 InvalidDigest"
     assert client.list_keys() == []
     for try_headers in create_tries():
-        complete(valid | try_headers).expect(200)
+        complete_upload(valid | try_headers).expect(200)
     assert client.get("key") == content
 
 

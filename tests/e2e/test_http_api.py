@@ -207,20 +207,22 @@ def test_listing_pages(node, other_node, namespace):
 
 
 def test_upload_is_released_by_its_outcome_or_a_delete(node, other_node, namespace):
-    def put(name, upload_id):
+    def create_put(name, upload_id):
         return {"type": "put", "namespace": namespace, "name": name, "upload_id": upload_id}
 
     committed_id, refused_id, deleted_id = (node.stage(namespace, {"f": b"1"}) for _ in range(3))
     assert node.list_names(namespace) == []
     headers = {"Idempotency-Key": create_operation_id()}
-    outcome = node.commit(put("part", committed_id), headers=headers).expect(200).json
-    assert node.commit(put("part", refused_id)).json["reason"] == "already_exists"
+    outcome = node.commit(create_put("part", committed_id), headers=headers).expect(200).json
+    assert node.commit(create_put("part", refused_id)).json["reason"] == "already_exists"
     node.request("DELETE", format_path(namespace, "uploads", deleted_id)).expect(200)
 
     for upload_id in (committed_id, refused_id, deleted_id):
-        assert node.commit(put("other", upload_id)).expect(412).json["reason"] == "upload_lost"
+        assert (
+            node.commit(create_put("other", upload_id)).expect(412).json["reason"] == "upload_lost"
+        )
         node.request("DELETE", format_path(namespace, "uploads", upload_id)).expect(404)
-    assert other_node.commit(put("part", committed_id), headers=headers).json == outcome
+    assert other_node.commit(create_put("part", committed_id), headers=headers).json == outcome
 
 
 def test_transaction_applies_all_mutations_or_none(node, other_node, namespace):

@@ -18,7 +18,7 @@ PROMTOOL = REPOSITORY_ROOT / ".tools/bin/promtool"
 ALERT_RULES = REPOSITORY_ROOT / "ops/alerts.yml"
 
 
-def scrape(node):
+def scrape_metrics(node):
     lines = node.request("GET", "/metrics", timeout_ms=500).expect(200).body.decode().splitlines()
     samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
     return {name: float(value) for name, value in samples}
@@ -48,7 +48,7 @@ def test_metrics_show_proofs_and_unresolved_writes(start_cluster):
     node.publish("t", "part", {"f": b"1"}).expect(412)
     cluster.set_faults(error_before_apply=1, read_error=1)
     node.publish("t", "late", {"f": b"1"}, timeout_ms=300).expect(504)
-    samples = scrape(node)
+    samples = scrape_metrics(node)
     for outcome in ["committed", "refused", "unresolved"]:
         assert samples[f'deed_operations_total{{outcome="{outcome}"}}'] == 1
     assert samples['deed_write_attempts_total{proof="read_back"}'] >= 1
@@ -57,14 +57,14 @@ def test_metrics_show_proofs_and_unresolved_writes(start_cluster):
     assert samples["deed_unresolved_segment_age_seconds"] >= 0.1
     assert samples["deed_collector_state_readable"] == 0
     cluster.set_faults()
-    wait_until(lambda: scrape(node)["deed_unresolved_segments"] == 0)
+    wait_until(lambda: scrape_metrics(node)["deed_unresolved_segments"] == 0)
 
 
 def test_metrics_show_the_collector_backlog(start_cluster):
     node = start_cluster(1, "--in-memory", "--gc-interval", "0.2").nodes[0]
     for content in [b"1", b"2"]:
         node.publish("t", "part", {"f": content * 2**21}, overwrite="true").expect(200)
-    wait_until(lambda: scrape(node).get("deed_collector_backlog_bytes", 0) >= 2**21)
+    wait_until(lambda: scrape_metrics(node).get("deed_collector_backlog_bytes", 0) >= 2**21)
 
 
 def test_example_configuration_starts_a_node(start_cluster, tmp_path):
@@ -88,7 +88,7 @@ def test_file_reads_of_a_pinned_version_resolve_it_once(start_cluster):
     for _ in range(20):
         assert node.request("GET", path, version=version).expect(200).body == b"old"
     # An entry lasts for 10 s, so a loaded machine may resolve more than once.
-    assert 1 <= scrape(node)["deed_resolve_duration_seconds_count"] < 10
+    assert 1 <= scrape_metrics(node)["deed_resolve_duration_seconds_count"] < 10
     node.publish("t", "part", {"f": b"new"}, overwrite="true").expect(200)
     assert node.request("GET", path).expect(200).body == b"new"
     assert node.request("GET", path, version=version).expect(200).body == b"old"
@@ -101,4 +101,4 @@ def test_concurrent_large_reads_share_the_budget_and_return_it(start_cluster):
     node.publish("t", "part", files).expect(200)
     with ThreadPoolExecutor(60) as executor:
         assert all(executor.map(lambda _: node.read_part("t", "part") == files, range(60)))
-    wait_until(lambda: scrape(node)["deed_http_body_bytes"] == 0)
+    wait_until(lambda: scrape_metrics(node)["deed_http_body_bytes"] == 0)

@@ -18,7 +18,7 @@ def run_appends(cluster, table_format, uri, writer_envs):
         command = (PYTHONS[table_format], SCRIPT_DIRECTORY / "table_worker.py", table_format, uri)
         return json.loads(run_program(env, *command, *arguments).stdout)
 
-    def append(index):
+    def append_rows(index):
         return run_worker(
             writer_envs[index], "append", index * APPENDS_PER_WRITER, APPENDS_PER_WRITER
         )
@@ -27,7 +27,7 @@ def run_appends(cluster, table_format, uri, writer_envs):
     cluster.set_faults(**LOST_REPLIES)
     errors = {}
     with ThreadPoolExecutor(len(writer_envs)) as executor:
-        for writer_errors in executor.map(append, range(len(writer_envs))):
+        for writer_errors in executor.map(append_rows, range(len(writer_envs))):
             errors |= {int(row_id): error for row_id, error in writer_errors.items()}
     cluster.set_faults()
     table = run_worker(writer_envs[-1], "read")

@@ -26,9 +26,9 @@ Status FuzzEnvelope(std::string_view input) {
   attempt.revision = 2;
   const Cord object = EncodeObject({ObjectKind::kRegister, std::string(input)}, {{1}});
   DEED_CHECK(*DecodeMetadata(object, *DecodeTrailer(object)) == input);
-  const bool is_register = JudgeReadBack(attempt, {.body = object}).ok();
+  const bool is_register = ClassifyReadBack(attempt, {.body = object}).ok();
   return is_register ? Status()
-                     : JudgeReadBack(attempt, {.body = Cord(ToAbslView(input))}).status();
+                     : ClassifyReadBack(attempt, {.body = Cord(ToAbslView(input))}).status();
 }
 
 Seeds CreateEnvelopeSeeds() {

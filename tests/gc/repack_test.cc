@@ -264,7 +264,7 @@ TEST_F(RepackTest, ASuccessorRepacksAfterACrashDuringTheCopy) {
   ExpectFiles(second, "survivor", MakeFiles("survivor"));
 }
 
-TEST_F(RepackTest, ADeposedLeaderRelocatesNothing) {
+TEST_F(RepackTest, AFencedLeaderRelocatesNothing) {
   sim::SimNode& first = cluster_.StartNode("a");
   sim::SimNode& second = cluster_.StartNode("b");
   PublishSparseSegment(first, {"removed", "survivor"});
