@@ -3,13 +3,11 @@
 import concurrent.futures
 import contextlib
 import hashlib
-import hmac
 import http.client
 import itertools
 import json
 import os
 import subprocess
-import time
 
 import pytest
 from harness import (
@@ -21,6 +19,7 @@ from harness import (
     wait_until,
     write_directory,
 )
+from signed_request import sign_request
 
 EMULATOR = str(BINARY_DIRECTORY.resolve() / "deed-emulator")
 ACCESS_KEY_ID = "deed-access-key"
@@ -32,40 +31,30 @@ def create_command(*arguments, listen_address="127.0.0.1:0"):
     return [EMULATOR, "--listen", listen_address, *map(str, arguments)]
 
 
-def sign_request(host, method, path, query, body, access_key_id):
-    timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
-    payload_hash = hashlib.sha256(body).hexdigest()
-    headers = {"host": host, "x-amz-content-sha256": payload_hash, "x-amz-date": timestamp}
-    header_lines = [f"{name}:{value}" for name, value in headers.items()]
-    request = "\n".join([method, path, query, *header_lines, "", ";".join(headers), payload_hash])
-    scope = f"{timestamp[:8]}/us-east-1/s3/aws4_request"
-    request_hash = hashlib.sha256(request.encode()).hexdigest()
-    signature = f"AWS4{SECRET_ACCESS_KEY}".encode()
-    for message in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_hash}"]:
-        signature = hmac.digest(signature, message.encode(), "sha256")
-    return headers | {
-        "authorization": f"AWS4-HMAC-SHA256 Credential={access_key_id}/{scope},"
-        f"SignedHeaders={';'.join(headers)},Signature={signature.hex()}"
-    }
-
-
 class Emulator:
     def __init__(self, process):
         self.process = process
         self.endpoint = json.loads(process.stdout.readline())["endpoint"]
         self.host = self.endpoint.removeprefix("http://")
 
+    def get_env(self, client=None):
+        return {
+            "AWS_ENDPOINT_URL": self.endpoint,
+            "AWS_REGION": "us-east-1",
+            "AWS_ACCESS_KEY_ID": f"{ACCESS_KEY_ID}.{client}" if client else ACCESS_KEY_ID,
+            "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY,
+        }
+
     def request(self, method, key, body=b"", headers=None, query="", client=None):
         path = f"/deed/{key}"
-        access_key_id = f"{ACCESS_KEY_ID}.{client}" if client else ACCESS_KEY_ID
-        signed = sign_request(self.host, method, path, query, body, access_key_id)
         target = f"{path}?{query}" if query else path
+        signed = sign_request(self.get_env(client), method, target, body)
         return send_request(self.endpoint, method, target, body, signed | (headers or {}))
 
     def start_put(self, key, body):
         """Sends a PUT and returns its connection without reading the response."""
         connection = http.client.HTTPConnection(self.host, timeout=TIMEOUT_S)
-        headers = sign_request(self.host, "PUT", f"/deed/{key}", "", body, ACCESS_KEY_ID)
+        headers = sign_request(self.get_env(), "PUT", f"/deed/{key}", body)
         connection.request("PUT", f"/deed/{key}", body, headers)
         return connection
 
