@@ -66,3 +66,14 @@ done so on every node that took over.
 | 174 | A final commit was refused with `upload_lost`, because its node learned of a seal during the upload. That is the specified outcome (S19). | The final commit takes a new id, up to four times. |
 | 693 | The check counted a version's retention from the instant at which its removal took effect. The metadata counts it from the append. | The metadata is checked against the record's time, and each delete of data against the true time. |
 | 1359 | The bound on collection was 30 minutes, which was three rounds of that seed's idle collector. | The bound is in rounds, and applies to each deletion. |
+
+## The command and the Python client
+
+Found by reading each caveat of the manual against the code.
+
+| Bug | Effect | Test |
+|---|---|---|
+| A failed write to standard output replaced a mutation's exit code with 1. | A committed publish was reported as having changed nothing. | `test_exit_code_is_the_outcome_if_standard_output_is_full` |
+| The Python client compared only the sizes of local files. | A file that was rewritten during the upload was committed as a mix of both contents. | `test_directory_that_changes_before_a_try_commits_nothing` |
+| `fetch` renamed a new directory over the empty output directory. | A private directory became world-readable. | `test_existing_output_directory_keeps_its_mode` |
+| `deed fetch` did not handle SIGINT or SIGTERM. | The incomplete files stayed in a hidden directory. | `test_terminated_fetch_leaves_no_file` |

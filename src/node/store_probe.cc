@@ -26,8 +26,8 @@ constexpr Duration kMaxReplyTimeout = 8s;
 constexpr Duration kBestEffortTimeout = 2s;
 constexpr Duration kReachabilityTimeout = 3s;
 
-// A round writes `revision_count` revisions of a new key, one after the other. Then racing writes
-// send concurrent writes on the condition that the key has `base_revision`, where 0 is absence.
+// A round writes `revision_count` revisions of a new key, one after the other. Then it sends
+// concurrent writes on the condition that the key has `base_revision`, where 0 is absence.
 struct Check {
   bool IsRace() const { return base_revision == revision_count; }
 
