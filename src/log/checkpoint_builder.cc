@@ -23,8 +23,8 @@ BuiltCheckpoint CheckpointBuilder::BuildNext() {
   pb::Checkpoint& metadata = checkpoint.metadata;
   metadata.set_log_id(input_.log.value);
   metadata.set_number(input_.previous.number() + 1);
-  while (FindPendingSections() && checkpoint.payload.size() < options_.checkpoint_object_bytes) {
-    AddSection(checkpoint);
+  for (size_t size = 0; FindPendingSections() && size < options_.checkpoint_object_bytes;) {
+    size += AddSection(checkpoint);
   }
   is_finished_ = pending_.empty();
   if (is_finished_) {
@@ -123,7 +123,8 @@ void CheckpointBuilder::FinishDeltas() {
   }
 }
 
-void CheckpointBuilder::AddSection(BuiltCheckpoint& checkpoint) {
+// Returns the uncompressed size of the section.
+size_t CheckpointBuilder::AddSection(BuiltCheckpoint& checkpoint) {
   auto& [encoder, destination] = pending_.front();
   std::string bytes = encoder.EncodePiece(options_.section_bytes);
   Section& section = *destination->Add();
@@ -142,6 +143,7 @@ void CheckpointBuilder::AddSection(BuiltCheckpoint& checkpoint) {
   if (encoder.is_finished()) {
     pending_.pop_front();
   }
+  return GetDecodedSize(section);
 }
 
 void CheckpointBuilder::AddFinalMetadata(pb::Checkpoint& metadata) {

@@ -60,7 +60,7 @@ class CheckpointBuilder {
   void FoldSegment(std::string bytes);
   void FoldChange(const pb::Change& change, const pb::Slot& slot);
   void FinishDeltas();
-  void AddSection(BuiltCheckpoint& checkpoint);
+  size_t AddSection(BuiltCheckpoint& checkpoint);
   void AddFinalMetadata(pb::Checkpoint& metadata);
   void AddRetained(BuiltCheckpoint& checkpoint, ReferenceDeltas& references);
 

@@ -33,8 +33,8 @@ struct LogOptions {
   // A checkpoint bounds the tail that a takeover reads, by count and by size.
   size_t checkpoint_segment_count = 96;
   size_t checkpoint_metadata_bytes = size_t{8} << 20;
-  // The payload at which a checkpoint continues in the next object, and the size of its sections.
-  // The entry that reaches either size is not split.
+  // The size at which a checkpoint continues in the next object, and the size of its sections, both
+  // before compression. The entry that reaches either size is not split.
   size_t checkpoint_object_bytes = size_t{16} << 20;
   size_t section_bytes = size_t{1} << 20;
   // The bytes that the request for one more section is worth when a state is loaded.
