@@ -57,8 +57,8 @@ def create_content(label, size):
 
 
 @contextlib.contextmanager
-def run_until_crash(environment):
-    command = [DEED, "node", "--listen", "127.0.0.1:0", "--no-gc", *NODE_ARGUMENTS]
+def run_until_crash(environment, collector_argument="--no-gc"):
+    command = [DEED, "node", "--listen", "127.0.0.1:0", collector_argument, *NODE_ARGUMENTS]
     command += ["--gc-interval", "0.1", "--chunk-size", "128KiB", "--pack-threshold", "64KiB"]
     with subprocess.Popen(
         command, env=create_environment(environment), stdout=subprocess.PIPE
@@ -67,6 +67,29 @@ def run_until_crash(environment):
             yield Node(json.loads(process.stdout.readline()))
         finally:
             process.kill()
+
+
+def write_pack(node):
+    """Leaves one part in a mostly unused segment, and waits for the repacker to copy it."""
+    put = {"type": "put", "namespace": "db.events"}
+    uploads = {
+        name: node.stage("db.events", {"data.bin": create_content(name, size)})
+        for name, size in {"repacked": 1000, "removed": 60_000}.items()
+    }
+    node.commit(
+        *(put | {"name": name, "upload_id": upload_id} for name, upload_id in uploads.items())
+    ).expect(200)
+    node.commit({"type": "remove", "namespace": "db.events", "name": "removed"}).expect(200)
+    wait_until(lambda: node.get_status()["counters"]["repack.relocated_parts"] > 0)
+
+
+def write_wide_parts(node):
+    """Writes 20 MB of manifests, whose snapshot needs an overflow checkpoint."""
+    files = {"/".join([f"{index:04}" * 50] * 5): b"" for index in range(2000)}
+    node.publish("backup", "wide_0", files).expect(200)
+    for index in range(1, 10):
+        clone = {"type": "clone", "namespace": "backup", "name": "wide_0"}
+        node.commit(clone | {"to_name": f"wide_{index}"}).expect(200)
 
 
 def write_parts(node):
@@ -85,8 +108,11 @@ def write_parts(node):
 
 def write_sample(environment):
     """Returns the description of the pool that it wrote."""
+    with run_until_crash(environment, "--gc-retention=0") as node:
+        write_pack(node)
     with run_until_crash(environment) as node:
         write_parts(node)
+        write_wide_parts(node)
     with run_until_crash(environment) as node:
         receipt = node.publish("db/größe", "first", {"a": b"first"}).expect(200).json
         for _ in range(1100):  # Enough receipts for a compressed run.
