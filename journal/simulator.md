@@ -67,6 +67,10 @@ of a prefix, delimiters, and derived ids whose timestamp changes with each try. 
 [bugs.md](bugs.md) has both. The mutant that replaces an id after a retry survived 6,000 seeds at first, because the receipt must expire within
 one call. It fails at seed 305 now that such calls have long timeouts, and are frequent in the seeds with a short retention.
 
+`read_within_record` survived 3,000 seeds with slow yields alone, since a listing must arrive between two steps. So 3% of the seeds now
+have only slow steps, changes of one or two parts, and many listings. `sealer_ignores_floor` survived 12,000 once false seals had become
+rarer. A new fault seals a log from an old view, and checks where the sealer believes that the log ends: seed 82.
+
 ## Cost
 
 Without the collector a seed took 16 ms of CPU, and with it 30 ms. `malloc` and `free` were 30% of the first profile, so

@@ -86,6 +86,8 @@ void FaultDriver::InjectFault(FaultKind kind, Host& host, Duration duration) {
     case FaultKind::kSlowReplies:
     case FaultKind::kKeyOutage:
       return DelayStoreRequests(kind, host, duration);
+    case FaultKind::kLateSeal:
+      return tasks_.Spawn(SealLog(host.GetLog(), duration));
     case FaultKind::kCount:
       std::unreachable();
   }
@@ -107,7 +109,7 @@ void FaultDriver::DelayStoreRequests(FaultKind kind, Host& host, Duration durati
   // A node reaches `members/` only after its log was sealed.
   if (delay.key_fragment == "members/" ||
       (kind == FaultKind::kKeyOutage && random_.DrawBool(0.5))) {
-    tasks_.Spawn(SealLog(host.GetLog()));
+    tasks_.Spawn(SealLog(host.GetLog(), Duration::zero()));
   } else if (host.node() != nullptr && mix_.slow_reply_key_fragment.empty() &&
              random_.DrawBool(0.6)) {
     tasks_.Spawn(IsolateNode(host.node()->address(), duration));
@@ -116,12 +118,23 @@ void FaultDriver::DelayStoreRequests(FaultKind kind, Host& host, Duration durati
 }
 
 // Any process may seal any log at any time, since a suspicion can always be false.
-Task<> FaultDriver::SealLog(std::optional<LogId> log) {
-  if (log) {
-    ModelStore store(context_.cluster.server(), "sealer");
-    PoolAccess pool{context_.cluster.runtime(), store};
-    LogTail tail(pool, *log);
-    std::ignore = co_await tail.Seal(end_time_);
+Task<> FaultDriver::SealLog(std::optional<LogId> log, Duration view_age) {
+  if (!log) {
+    co_return;
+  }
+  ModelStore store(context_.cluster.server(), "sealer");
+  PoolAccess pool{context_.cluster.runtime(), store};
+  LogTail tail(pool, *log);
+  if (view_age > Duration::zero()) {
+    std::ignore = co_await tail.Refresh(end_time_);
+    co_await Sleep(pool.runtime, view_age);
+  }
+  if (const auto view = co_await tail.Seal(end_time_); view.ok()) {
+    const LogModel& model = context_.store_oracle.logs().at(*log);
+    context_.reporter.Check(model.is_sealed && ((*view)->end_position == model.position ||
+                                                (*view)->head.state() == pb::Head::RETIRED),
+                            "S8: a sealer found the end of log {} at {}, where it is not sealed",
+                            log->ToString(), (*view)->end_position);
   }
 }
 

@@ -23,7 +23,7 @@ class FaultDriver {
   Task<> VaryLateApplyDelay();
   void InjectFault(FaultKind kind, Host& host, Duration duration);
   void DelayStoreRequests(FaultKind kind, Host& host, Duration duration);
-  Task<> SealLog(std::optional<LogId> log);
+  Task<> SealLog(std::optional<LogId> log, Duration view_age);
   Task<> RunDuplicateServer(size_t node_index, Duration duration);
   Task<> PartitionPeers(Duration duration);
   Task<> IsolateNode(std::string address, Duration duration);

@@ -350,6 +350,23 @@ void FocusOnBackgroundWork(RandomSource& random, Settings& settings) {
   }
 }
 
+// A call or a checkpoint falls between two steps of a large record or of a scan only if there are
+// many steps, each of them is slow, and calls are frequent.
+void FocusOnSteps(RandomSource& random, Settings& settings) {
+  for (NodeConfig& node : settings.nodes) {
+    node.tuning.max_parts_per_change = static_cast<int>(random.DrawInteger(1, 2));
+    node.tuning.parts_per_capture_step = 1;
+    node.runtime.slow_step_probability = 1;
+    node.runtime.max_slow_step_duration = 50ms;
+  }
+  WorkloadSettings& workload = settings.workload;
+  for (const Action action : {Action::kBatchPut, Action::kMerge, Action::kList, Action::kList}) {
+    workload.action_weights[std::to_underlying(action)] += 10;
+  }
+  workload.namespace_names.resize(std::min<size_t>(workload.namespace_names.size(), 2));
+  workload.clients_per_node *= 2;
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -378,6 +395,8 @@ Settings DrawSettings(RandomSource& random) {
     FocusOnRemoteCopies(random, settings);
   } else if (has_collector_focus && !has_deposition_focus && random.DrawBool(0.5)) {
     FocusOnBackgroundWork(random, settings);
+  } else if (!has_collector_focus && random.DrawBool(0.04)) {
+    FocusOnSteps(random, settings);
   }
   return settings;
 }

@@ -62,6 +62,7 @@ enum class FaultKind {
   kClockJump,
   kSlowReplies,  // A leader acts on replies that describe a time before it was deposed.
   kKeyOutage,    // One node cannot reach one kind of key.
+  kLateSeal,     // A process seals a log, starting from an old view of it.
   kCount,
 };
 
