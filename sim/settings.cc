@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "sim/focus.h"
+
 namespace deed::sim {
 namespace {
-
-constexpr size_t kMinNonPingBytes = 24;
 
 // Replaces a default value in half of the draws.
 template <typename T>
@@ -235,136 +235,6 @@ FaultMix DrawFaults(RandomSource& random, Duration duration) {
     faults.focus_delay_probability = random.DrawLogUniform(0.03, 0.4);
   }
   return faults;
-}
-
-// A reference becomes unsafe only if it is delayed across about three rounds while its object loses
-// all others. Independent draws rarely combine the settings that this needs.
-void FocusOnCollectorRaces(RandomSource& random, Settings& settings) {
-  const auto interval = random.DrawMilliseconds(40ms, 150ms);
-  const uint64_t pack_threshold_bytes = random.DrawOneOf({0, 0, 1024});
-  for (NodeConfig& node : settings.nodes) {
-    node.options.collector.interval = interval;
-    node.options.collector.retention = 1ms;
-    node.options.pool_settings.pack_threshold_bytes = pack_threshold_bytes;
-    node.runtime = {};
-    node.tuning.maintenance_interval = 40ms;
-    node.tuning.collector.max_round_entry_count = CollectorTuning().max_round_entry_count;
-    node.tuning.collector.max_idle_interval_factor = 1;
-    node.tuning.collector.unreachable_seal_delay = 10ms;
-  }
-  WorkloadSettings& workload = settings.workload;
-  for (const Action action : {Action::kOverwrite, Action::kRemove, Action::kClone, Action::kDrop}) {
-    workload.action_weights[std::to_underlying(action)] += random.DrawInteger(2, 10);
-  }
-  workload.action_weights[std::to_underlying(Action::kInterruptCollector)] = 0;
-  workload.action_weights[std::to_underlying(Action::kCheckPool)] = 0;
-  workload.name_count = random.DrawInteger(3, 6);
-  workload.cross_namespace_probability = 0.9;
-  workload.short_timeout_probability = random.DrawOneOf({0.1, 0.6});
-  workload.shared_content_count = random.DrawInteger(4, 16);
-  FaultMix& faults = settings.faults;
-  faults.network.delay_probability = random.DrawLogUniform(0.05, 0.3);
-  faults.network.min_delayed_bytes = kMinNonPingBytes;
-  faults.request_delay_probability = 0;
-  faults.request_pause_probability /= 8;
-  faults.request_crash_probability /= 8;
-  faults.focus_key_fragment = "blobs/";
-  faults.focus_delay_probability = random.DrawOneOf({0.0, 0.1});
-}
-
-// A node acts on stale knowledge only if one fault outlasts its takeover, or the seal of its log
-// and three rounds, while the other nodes stay healthy.
-void FocusOnDeposedNodes(RandomSource& random, Settings& settings) {
-  settings.faults = {.mean_interval = settings.duration / 3,
-                     .min_duration = settings.duration / 4,
-                     .max_duration = settings.duration * 2 / 3};
-  const FaultKind kind = random.DrawOneOf(
-      {FaultKind::kPause, FaultKind::kSlowReplies, FaultKind::kKeyOutage, FaultKind::kKeyOutage});
-  settings.faults.weights[std::to_underlying(kind)] = 1;
-  settings.workload.read_after_commit_probability = 1;
-  settings.workload.slow_upload_probability = 0;
-  settings.workload.late_commit_probability = random.DrawOneOf({0.0, 0.1, 0.5});
-  settings.workload.action_weights[std::to_underlying(Action::kSnapshot)] +=
-      random.DrawOneOf({0, 10});
-  settings.workload.large_file_probability = 0.8;
-  settings.workload.shared_content_count = random.DrawSize(4, 64);
-  if (settings.nodes.size() > 1 && random.DrawBool(0.3)) {
-    settings.nodes.back().options.mode = NodeMode::kReadOnly;
-  }
-}
-
-// A copy is delayed between the read of its source and its commit only if another node leads the
-// source, so no operation may move a namespace. A load from the store ends with a read of the
-// binding, whose slow reply makes the state old without delaying any round.
-void FocusOnRemoteCopies(RandomSource& random, Settings& settings) {
-  settings.faults = {.mean_interval = settings.duration / 3,
-                     .min_duration = settings.duration / 2,
-                     .max_duration = settings.duration,
-                     .slow_reply_key_fragment = "namespaces/"};
-  settings.faults.weights[std::to_underlying(FaultKind::kSlowReplies)] = 1;
-  WorkloadSettings& workload = settings.workload;
-  workload.action_weights = {};
-  for (const Action action :
-       {Action::kOverwrite, Action::kClone, Action::kSnapshot, Action::kDrop}) {
-    workload.action_weights[std::to_underlying(action)] = random.DrawInteger(1, 4);
-  }
-  workload.namespace_names = {"a", "b", "c"};
-  workload.clients_per_node = 6;
-  workload.mean_think_time = 300ms;
-  workload.own_namespace_probability = 0.5;
-  // A clone can find a replaced version only while that is retained.
-  const auto retention = random.DrawOneOf<std::chrono::milliseconds>({1ms, 1ms, 3s});
-  for (NodeConfig& node : settings.nodes) {
-    node.options.collector.retention = retention;
-  }
-  workload.shared_content_probability = 0;
-  workload.short_timeout_probability = 0;
-  workload.late_commit_probability = 0;
-  workload.option_probability = 0;
-}
-
-// The repacker and fsck read objects that the collector deletes a few rounds after their removal,
-// and the repacker's pin becomes stale only if its upload and then a segment are slow.
-void FocusOnBackgroundWork(RandomSource& random, Settings& settings) {
-  for (NodeConfig& node : settings.nodes) {
-    node.options.pool_settings.pack_threshold_bytes = 2048;
-    node.tuning.repack.min_delay = 20ms;
-    node.tuning.repack.max_garbage_fraction = 0.001;
-    node.tuning.repack.payback_factor = 0;
-    node.tuning.repack.request_cost_bytes = 1;
-  }
-  WorkloadSettings& workload = settings.workload;
-  workload.action_weights[std::to_underlying(Action::kBatchPut)] += 20;
-  workload.action_weights[std::to_underlying(Action::kRemove)] += 10;
-  workload.action_weights[std::to_underlying(Action::kCheckPool)] = random.DrawInteger(0, 1);
-  workload.cross_namespace_probability = 0.1;
-  workload.large_file_probability = 0;
-  settings.faults = {
-      .mean_interval = settings.duration, .min_duration = 10ms, .max_duration = 600ms};
-  if (random.DrawBool(0.5)) {
-    settings.faults.bulk_read_period = random.DrawDuration(1s, 3s);
-  } else {
-    settings.faults.request_delay_probability = 0.02;
-    settings.faults.focus_key_fragment = "packs/";
-    settings.faults.focus_delay_probability = 0.9;
-  }
-}
-
-// A call or a checkpoint falls between two steps of a large record or of a scan only if there are
-// many steps, each of them is slow, and calls are frequent.
-void FocusOnSteps(RandomSource& random, Settings& settings) {
-  for (NodeConfig& node : settings.nodes) {
-    node.tuning.max_parts_per_change = static_cast<int>(random.DrawInteger(1, 2));
-    node.tuning.parts_per_capture_step = 1;
-    node.runtime.slow_step_probability = 1;
-    node.runtime.max_slow_step_duration = 50ms;
-  }
-  WorkloadSettings& workload = settings.workload;
-  for (const Action action : {Action::kBatchPut, Action::kMerge, Action::kList, Action::kList}) {
-    workload.action_weights[std::to_underlying(action)] += 10;
-  }
-  workload.namespace_names.resize(std::min<size_t>(workload.namespace_names.size(), 2));
-  workload.clients_per_node *= 2;
 }
 
 }  // namespace

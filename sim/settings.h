@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -14,6 +15,9 @@
 #include "sim/random_source.h"
 
 namespace deed::sim {
+
+// No ping has this size.
+inline constexpr size_t kMinNonPingBytes = 24;
 
 // What a client does next. The actions before kRetry start a new operation.
 enum class Action {
