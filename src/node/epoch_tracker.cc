@@ -25,6 +25,7 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(
       const Revision<pb::CollectorState> state,
       co_await ReadRegister<pb::CollectorState>(context_.pool, kCollectorStateKey, deadline));
+  context_.pool_retention = std::chrono::milliseconds(state.value.retention_ms());
   Observe(state.value.announced_round());
   co_return Status();
 }

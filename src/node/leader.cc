@@ -49,6 +49,7 @@ void Leader::Adopt(std::string name, uint64_t term, NamespaceState state) {
   auto led = std::make_shared<LedNamespace>();
   led->name = name;
   led->term = term;
+  led->adoption_time = context_.runtime.GetTime();
   led->state = std::move(state);
   adopted_terms_.push_back(led);
   first_adoption_time_ = std::min(first_adoption_time_, context_.runtime.GetTime());
@@ -132,7 +133,8 @@ Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& reques
       co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the leader is busy"));
     }
   }
-  pb::Reply reply = AnswerQuery(led->state, request, context_.GetMinRemovalTimeMs());
+  pb::Reply reply =
+      AnswerQuery(led->state, request, context_.GetMinRemovalTimeMs(led->adoption_time));
   if (request.has_find_operation_id()) {
     const Status status =
         co_await writer_.WaitUntilProven(GetOutcomePosition(*led, reply), deadline);

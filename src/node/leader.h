@@ -23,6 +23,7 @@ namespace deed {
 struct LedNamespace {
   std::string name;
   uint64_t term = 0;
+  TimePoint adoption_time;
   // Includes the records that are appended but not yet proven.
   NamespaceState state;
   UnprovenEdits unproven_edits;

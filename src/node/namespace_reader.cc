@@ -181,7 +181,9 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
       loader->IsTermEnded()) {
     directory_.EstablishInBackground(request.namespace_name());
   }
-  co_return AnswerQuery(loader->state(), request, context_.GetMinRemovalTimeMs());
+  // The removals have the times of other nodes' clocks. A version expires here once the collector
+  // has deleted the segment that removed it.
+  co_return AnswerQuery(loader->state(), request, /*min_removal_time_ms=*/0);
 }
 
 std::shared_ptr<NamespaceLoader> NamespaceReader::GetLoader(const std::string& name) {

@@ -15,10 +15,17 @@ namespace deed {
 
 // What all components of a node share.
 struct NodeContext {
-  // Returns the wall-clock time before which replaced versions are expired.
-  uint64_t GetMinRemovalTimeMs() const {
+  // Returns the wall-clock time before which the replaced versions of a namespace are expired.
+  // Those from before its `adoption_time` have the times of other nodes' clocks, so they get an
+  // allowance for skew until they are certainly older than the retention period.
+  uint64_t GetMinRemovalTimeMs(TimePoint adoption_time) const {
+    constexpr auto kMaxClockSkew = 30min;  // S3 accepts each node's clock within 15 minutes.
+    auto max_age = std::max(options.collector.retention, pool_retention);
+    if (runtime.GetTime() - adoption_time < max_age) {
+      max_age += kMaxClockSkew;
+    }
     const uint64_t now_ms = runtime.GetWallTimeMs();
-    return now_ms - std::min<uint64_t>(now_ms, options.collector.retention.count());
+    return now_ms - std::min<uint64_t>(now_ms, max_age.count());
   }
 
   // Namespaces that one transaction mutates move to the leader of the highest rank, or else to the
@@ -36,6 +43,8 @@ struct NodeContext {
   std::string peer_address;
   // Of the operations of this node's callers, oldest first.
   std::list<TimePoint> pending_start_times = {};
+  // The greatest retention period of the servers, as of the last read of `gc/state`.
+  std::chrono::milliseconds pool_retention = {};
   bool is_leaving = false;  // The node accepts no handover.
   // The tries of operations that mutate several namespaces and whose home this node led (S12).
   DecayingCount cross_namespace_tries = {};

@@ -159,7 +159,7 @@ Task<> OwnLog::Maintain() {
 void OwnLog::AdvanceHorizons() {
   const uint64_t now_ms = context_.runtime.GetWallTimeMs();
   for (const auto& [name, led] : leader_->namespaces()) {
-    led->state.DropRemovalsBefore(context_.GetMinRemovalTimeMs());
+    led->state.DropRemovalsBefore(context_.GetMinRemovalTimeMs(led->adoption_time));
     if (auto horizon =
             AdvanceHorizon(led->state, now_ms, context_.settings.receipt_retention_ms())) {
       Change change = CreateChange(*led);

@@ -144,6 +144,29 @@ TEST_F(OperationTest, ReplacedVersionIsReadableAfterATakeoverUntilRetentionEnds)
   EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kExpired);
 }
 
+TEST_F(OperationTest, ReplacedVersionIsReadableAfterATakeoverByANodeWhoseClockIsAhead) {
+  peer.runtime().ShiftWallClock(10min);
+  ASSERT_THAT(Commit(leader, {{Remove{"table", "first"}}}), IsCommitted());
+  cluster.CrashNode(leader);
+  ASSERT_THAT(Publish(peer, "table", "second"), IsCommitted());
+  cluster.scheduler().RunFor(7min);
+  const PartRequest request{"table", "first", first_outcome.parts[0].version};
+  EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kOk);
+}
+
+TEST_F(OperationTest, ReplacedVersionIsReadableForTheGreatestRetentionOfTheServers) {
+  cluster.default_config().options.collector.retention = 0s;
+  sim::SimNode& other_leader = cluster.StartNode("other-leader");
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  const Outcome outcome = Publish(other_leader, "other", "part");
+  cluster.scheduler().RunFor(2min);  // A round stores the servers' retention period.
+  ASSERT_THAT(Commit(other_leader, {{Remove{"other", "part"}}}), IsCommitted());
+  cluster.scheduler().RunFor(7min);
+  const PartRequest request{"other", "part", outcome.parts[0].version};
+  EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kOk);
+  EXPECT_EQ(reader.Run(reader.Fetch(request)).code(), StatusCode::kOk);
+}
+
 TEST_F(OperationTest, ReceiptOutlivesAnOutageAndThenFallsBelowTheHorizon) {
   const Outcome removal = Commit(peer, {{Remove{"table", "first"}}});
   const auto retry = [&] {
