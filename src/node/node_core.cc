@@ -14,6 +14,7 @@
 #include "node/fleet.h"
 #include "node/namespace_listing.h"
 #include "node/node_components.h"
+#include "node/outcome_decoding.h"
 #include "node/repacker.h"
 #include "runtime/combinators.h"
 #include "runtime/timeout.h"

@@ -7,9 +7,9 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "catalog/planner.h"
-#include "catalog/version.h"
 #include "deed/limits.h"
-#include "log/segment.h"
+#include "node/operation_validation.h"
+#include "runtime/hash.h"
 
 namespace deed {
 namespace {
@@ -120,77 +120,6 @@ EncodedTransaction EncodeUnchecked(const std::vector<Mutation>& mutations) {
   return encoded;
 }
 
-Status ValidateLocation(std::string_view field_prefix, const std::string& namespace_name,
-                        const std::string* name) {
-  const std::string prefix(field_prefix);
-  DEED_RETURN_IF_ERROR(ValidateName(prefix + "namespace", namespace_name, kMaxNamespaceBytes));
-  return name == nullptr ? Status() : ValidateName(prefix + "name", *name, kMaxPartNameBytes);
-}
-
-Status ValidateSources(const pb::Mutation& mutation) {
-  if (mutation.sources().empty()) {
-    return MakeError(StatusCode::kInvalidArgument, "sources must not be empty");
-  }
-  for (const pb::Mutation::Source& source : mutation.sources()) {
-    DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(), &source.name()));
-    if (source.has_if_version()) {
-      DEED_RETURN_IF_ERROR(ValidateName("if_version", source.if_version(), kMaxVersionBytes));
-    }
-  }
-  return {};
-}
-
-Status ValidateAttributes(const pb::Mutation& mutation) {
-  size_t byte_count = 0;
-  for (const pb::Attribute& attribute : mutation.attributes()) {
-    DEED_RETURN_IF_ERROR(ValidateName("attribute key", attribute.key(), kMaxAttributeBytes));
-    byte_count += attribute.key().size() + attribute.value().size();
-  }
-  if (byte_count > kMaxAttributeBytes) {
-    return MakeError(StatusCode::kTooLarge, "the attributes have {} bytes; the limit is {}",
-                     byte_count, kMaxAttributeBytes);
-  }
-  return {};
-}
-
-Status ValidateMutation(const pb::Mutation& mutation) {
-  const pb::Mutation::Type type = mutation.type();
-  const bool has_names = type != pb::Mutation::DROP && type != pb::Mutation::SNAPSHOT;
-  const bool has_source_name = has_names || !mutation.source_name().empty();
-  if (type == pb::Mutation::CONCATENATE) {
-    DEED_RETURN_IF_ERROR(ValidateSources(mutation));
-  } else if (type != pb::Mutation::PUT) {
-    DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(),
-                                          has_source_name ? &mutation.source_name() : nullptr));
-  }
-  if (type != pb::Mutation::REMOVE && type != pb::Mutation::REQUIRE && type != pb::Mutation::DROP) {
-    DEED_RETURN_IF_ERROR(ValidateLocation(type == pb::Mutation::PUT ? "" : "to_",
-                                          mutation.target_namespace(),
-                                          has_names ? &mutation.target_name() : nullptr));
-  }
-  if (mutation.has_if_version()) {
-    DEED_RETURN_IF_ERROR(ValidateName("if_version", mutation.if_version(), kMaxVersionBytes));
-    if (type == pb::Mutation::PUT && mutation.overwrite()) {
-      return MakeError(StatusCode::kInvalidArgument, "if_version and overwrite exclude each other");
-    }
-  }
-  for (const std::string& path : mutation.remove_paths()) {
-    DEED_RETURN_IF_ERROR(ValidateFilePath(path));
-  }
-  return ValidateAttributes(mutation);
-}
-
-Status ValidateSpan(const pb::Span& span, size_t payload_size) {
-  const bool is_valid =
-      span.object_id().empty()
-          ? span.size() <= payload_size && span.offset() <= payload_size - span.size()
-          : ObjectId::IsValid(span.object_id()) && span.size() <= kMaxPartBytes;
-  return is_valid ? Status()
-                  : MakeError(StatusCode::kInvalidArgument,
-                              "the span of {} bytes at offset {} has no valid location",
-                              span.size(), span.offset());
-}
-
 bool IsBulkMutation(const Mutation& mutation) {
   return std::holds_alternative<Drop>(mutation) || std::holds_alternative<Snapshot>(mutation);
 }
@@ -207,25 +136,6 @@ size_t CountMutations(const std::vector<Mutation>& mutations) {
 // Zero is reserved for a digest that matches any other.
 uint64_t ComputeDigest(std::string_view bytes) {
   return ParseBigEndian(ViewBytes(ComputeSha256(bytes)).substr(0, 8)) | 1;
-}
-
-Reason GetReason(pb::Receipt::Refusal refusal) {
-  switch (refusal) {
-    case pb::Receipt::ALREADY_EXISTS:
-      return Reason::kAlreadyExists;
-    case pb::Receipt::NOT_FOUND:
-      return Reason::kNotFound;
-    case pb::Receipt::VERSION_MISMATCH:
-      return Reason::kVersionMismatch;
-    case pb::Receipt::UPLOAD_LOST:
-      return Reason::kUploadLost;
-    case pb::Receipt::ABORTED:
-      return Reason::kAborted;
-    case pb::Receipt::INVALID_MANIFEST:
-      return Reason::kInvalidManifest;
-    default:
-      return Reason::kNone;
-  }
 }
 
 }  // namespace
@@ -264,30 +174,6 @@ Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutati
   return encoded;
 }
 
-Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
-                             size_t payload_size) {
-  if (operation.operation_id().size() != sizeof(OperationId::bytes)) {
-    return MakeError(StatusCode::kInvalidArgument, "the operation id has {} bytes instead of 16",
-                     operation.operation_id().size());
-  }
-  for (const pb::Mutation& mutation : operation.mutations()) {
-    if (!pb::Mutation::Type_IsValid(mutation.type())) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "mutation type {} is unknown; upgrade deedstore",
-                       std::to_underlying(mutation.type()));
-    }
-    DEED_RETURN_IF_ERROR(ValidateMutation(mutation));
-    for (const pb::Span& span : mutation.content().spans()) {
-      DEED_RETURN_IF_ERROR(ValidateSpan(span, payload_size));
-    }
-  }
-  if (!operation.mutations().empty() && *GetMutatedNamespaces(operation).begin() != home) {
-    return MakeError(StatusCode::kInvalidArgument, "{} is not the home of the operation",
-                     QuoteText(home));
-  }
-  return {};
-}
-
 uint64_t ComputeContentDigest(const pb::Operation& operation) {
   std::string manifest_ids;
   for (const pb::Mutation& mutation : operation.mutations()) {
@@ -297,53 +183,6 @@ uint64_t ComputeContentDigest(const pb::Operation& operation) {
     manifest_ids += mutation.content().manifest_id();
   }
   return ComputeDigest(manifest_ids);
-}
-
-Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::Reply& reply) {
-  Outcome outcome{.operation_id = id, .home_namespace = home};
-  if (reply.code() == pb::Reply::BELOW_HORIZON) {
-    outcome.reason = Reason::kBelowHorizon;
-    outcome.horizon_ms = reply.horizon_ms();
-    outcome.message = fmt::format(
-        "the operation id has timestamp {}, and the namespace keeps receipts from {} on",
-        id.GetTimestampMs(), reply.horizon_ms());
-    return outcome;
-  }
-  if (reply.code() != pb::Reply::OK) {
-    outcome.reason = Reason::kTimeout;
-    outcome.message = "the namespace has no receipt for the operation yet";
-    return outcome;
-  }
-  const pb::Receipt& receipt = reply.receipt();
-  outcome.kind =
-      receipt.refusal() == pb::Receipt::NONE ? OutcomeKind::kCommitted : OutcomeKind::kRefused;
-  outcome.reason = GetReason(receipt.refusal());
-  outcome.message = receipt.message();
-  if (!receipt.operation_id().empty()) {  // It differs from `id` if another try derived it.
-    outcome.operation_id = {CopyBytes<16>(receipt.operation_id())};
-  }
-  if (receipt.has_mutation_index()) {
-    outcome.mutation_index = receipt.mutation_index();
-  }
-  for (const pb::Receipt::BoundName& bound : receipt.bound_names()) {
-    outcome.parts.push_back({bound.namespace_name().empty() ? home : bound.namespace_name(),
-                             bound.name(), FormatVersion(bound.version())});
-  }
-  if (receipt.has_slot()) {
-    outcome.evidence = {GetSegmentId(receipt.slot()).ToKey(),
-                        EncodeHex(receipt.slot().attempt_id())};
-  }
-  return outcome;
-}
-
-Outcome MakeUnresolvedOutcome(const OperationId& id, const std::string& home, const Status& cause) {
-  Outcome outcome{.operation_id = id, .home_namespace = home, .message = cause.message()};
-  if (cause.code() == StatusCode::kOverloaded) {
-    outcome.reason = Reason::kOverloaded;
-  } else {
-    outcome.reason = IsTransient(cause.code()) ? Reason::kTimeout : Reason::kStoreError;
-  }
-  return outcome;
 }
 
 }  // namespace deed

@@ -1,4 +1,4 @@
-// Conversion of public transactions to operations, and of replies to outcomes.
+// Conversion of public transactions to operations.
 #pragma once
 
 #include <string>
@@ -20,17 +20,7 @@ struct EncodedTransaction {
 // Fails if the mutations are malformed or exceed a limit.
 Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutations);
 
-// Fails unless `operation`, which a peer sent to `home`, is safe to plan and to log.
-Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
-                             size_t payload_size);
-
 // Returns the digest of the manifests of `operation`, or zero if an upload was lost.
 uint64_t ComputeContentDigest(const pb::Operation& operation);
-
-// Returns the outcome that an OK, BELOW_HORIZON or NO_RECEIPT reply states.
-Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::Reply& reply);
-
-// Returns the outcome of an operation about which `cause` prevented any proof.
-Outcome MakeUnresolvedOutcome(const OperationId& id, const std::string& home, const Status& cause);
 
 }  // namespace deed

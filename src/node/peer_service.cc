@@ -7,7 +7,7 @@
 
 #include "catalog/queries.h"
 #include "node/inline_limit.h"
-#include "node/operation_encoding.h"
+#include "node/operation_validation.h"
 
 namespace deed {
 

@@ -5,6 +5,7 @@
 
 #include "catalog/queries.h"
 #include "data/staged_upload.h"
+#include "node/outcome_decoding.h"
 #include "runtime/combinators.h"
 
 namespace deed {

@@ -1,0 +1,18 @@
+// The checks that an operation passes before it is planned.
+#pragma once
+
+#include <string>
+
+#include "deed/status.h"
+#include "format/peer.pb.h"
+
+namespace deed {
+
+// Fails if a field is malformed or exceeds its limit.
+Status ValidateMutation(const pb::Mutation& mutation);
+
+// Fails unless `operation`, which a peer sent to `home`, is safe to plan and to log.
+Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
+                             size_t payload_size);
+
+}  // namespace deed
