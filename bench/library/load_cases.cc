@@ -178,8 +178,9 @@ Result<Report> MeasureTakeover(const Settings& settings) {
   const std::string name = node->CreateOperationId().ToString();
   DEED_ASSIGN_OR_RETURN(const Upload upload, source.StagePart(*node));
   start_time = Clock::now();
-  DEED_RETURN_IF_ERROR(CheckCommitted(node->Commit(
-      {.mutations = {Put{settings.namespace_name, name, upload}}, .timeout = std::chrono::minutes(5)})));
+  DEED_RETURN_IF_ERROR(
+      CheckCommitted(node->Commit({.mutations = {Put{settings.namespace_name, name, upload}},
+                                   .timeout = std::chrono::minutes(5)})));
   report["first_commit_ms"] = GetElapsedMs(start_time);
   AddMemory(report);
 
@@ -194,7 +195,8 @@ Result<Report> MeasureTakeover(const Settings& settings) {
   }
   report["part_count"] = part_count;
   report["list_all_ms"] = GetElapsedMs(start_time);
-  DEED_RETURN_IF_ERROR(TimeLargeCommit(*node, settings, "snapshot", Snapshot{settings.namespace_name, name}, report));
+  DEED_RETURN_IF_ERROR(TimeLargeCommit(*node, settings, "snapshot",
+                                       Snapshot{settings.namespace_name, name}, report));
   DEED_RETURN_IF_ERROR(TimeLargeCommit(*node, settings, "drop", Drop{name}, report));
   return report;
 }

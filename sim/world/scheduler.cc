@@ -30,7 +30,6 @@ bool Scheduler::RunUntil(const std::function<bool()>& predicate, Duration timeou
     steps_at_instant = wakeup.time == time_ ? steps_at_instant + 1 : 0;
     DEED_CHECK(steps_at_instant < kMaxStepsPerInstant);
     time_ = std::exchange(wakeup.time, kNoDeadline);
-    ++step_count_;
     wakeup.runtime->RunDueWaiters();
   }
   return true;

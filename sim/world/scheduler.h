@@ -33,7 +33,6 @@ class Scheduler {
 
   TimePoint GetTime() const { return time_; }
   Duration GetElapsedTime() const { return time_ - kStartTime; }
-  uint64_t step_count() const { return step_count_; }
 
   // Returns a generator that is independent of all earlier ones.
   SeededRandom CreateRandom() { return {seed_, stream_count_++}; }
@@ -58,7 +57,6 @@ class Scheduler {
 
   uint64_t seed_;
   uint64_t stream_count_ = 0;
-  uint64_t step_count_ = 0;
   TimePoint time_ = kStartTime;
   boost::intrusive::multiset<Wakeup, VariableTimeSize> wakeups_;
 };

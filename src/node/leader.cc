@@ -240,8 +240,7 @@ Task<> Leader::ReleaseIfStillClaimed(LedNamespacePointer led) {
   } else if (!led->is_released && !led->is_release_requested) {
     GetLogger().warn(
         "releasing namespace {} to a node that got no answer from this node at {}; if this "
-        "repeats, "
-        "check peer-listen, peer-advertise and the firewall",
+        "repeats, check peer-listen, peer-advertise and the firewall",
         QuoteText(led->name), context_.peer_address);
     RequestRelease(led->name, led->term);
   }
