@@ -1,6 +1,5 @@
 #include "node/operation_validation.h"
 
-#include <set>
 #include <utility>
 
 #include "base/errors.h"
