@@ -1,6 +1,7 @@
 #include <future>
 #include <thread>
 
+#include "data/blocks.h"
 #include "deed/limits.h"
 #include "tests/library/node_fixture.h"
 
@@ -18,6 +19,12 @@ class PartWriterTest : public NodeFixture {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline) << bytes;
       std::this_thread::sleep_for(1ms);
     }
+  }
+
+  // After three unwritten chunks, the next reservation does not fit, and the writer holds none.
+  void WaitForBlockedWriter(Node& node) const {
+    const uint64_t bytes = 3 * GetStoredSize(options_.pool_settings.chunk_bytes);
+    WaitForBufferedBytes(node, bytes, bytes);
   }
 };
 
@@ -70,7 +77,7 @@ TEST_F(PartWriterTest, StalledLargeUploadLeavesSpaceForSmallParts) {
   FailWrites("pool/blobs/");
   const TestFiles large_files = GenerateFiles({40 * kMiB});
   auto large = std::async(std::launch::async, [&] { Publish(*node, "large", large_files); });
-  WaitForBufferedBytes(*node, 9 * kMiB, UINT64_MAX);
+  WaitForBlockedWriter(*node);
   Publish(*node, "small", GenerateFiles({900 * kKiB, 900 * kKiB}));
   EXPECT_THAT(Stage(*node, GenerateFiles({20 * kMiB}, 1), 50ms),
               FailsWith(StatusCode::kOverloaded, "timeout"));
@@ -124,7 +131,7 @@ TEST_F(PartWriterTest, ShutdownWakesAWaitingWriter) {
   ASSERT_TRUE(writer->BeginFile("a").ok());
   auto status =
       std::async(std::launch::async, [&] { return writer->Append(GenerateContent(40 * kMiB, 0)); });
-  WaitForBufferedBytes(*node, 9 * kMiB, UINT64_MAX);
+  WaitForBlockedWriter(*node);
   node.reset();
   EXPECT_EQ(status.get().code(), StatusCode::kUnavailable);
 }
