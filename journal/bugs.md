@@ -19,6 +19,7 @@ each bug that matters also has a scenario test.
 | A sealer with an old view of a log can create a seal in a slot that was already collected. Readers of the log allow for that; readers of data did not. | A read with old locations failed with `corrupt`, where it should have followed a repacked part or reported a replaced version as `expired`. `fsck --verify-data` and the check of evidence could report false damage. No data was lost. | Seed 20970, once yields took virtual time. | A seal in a segment's slot counts as a missing object. `LateSealInACollectedSlotIsNoCorruption`. |
 | Leaders took namespaces from each other for every transaction across namespaces. | Such renames took up to 101 s under faults, and delayed publishes. | Fault runs on real processes. | Namespaces move towards the most active leader. `CrossNamespaceTest`; see [cross-namespace.md](cross-namespace.md). |
 | A takeover counted the duration of a slow refresh as time in which the leader's log stood still. | A healthy leader could be sealed across a cut. | `BothHalvesOfAPartitionCommitWithoutASeal`, seed 16, once turns were shorter. | The grace period starts at or near the end of the refresh. |
+| A leader expired replaced versions by comparing another node's wall clock with its own, and by its own `gc-retention`. | `expired` within the retention period, while the bytes were still stored. | `tests/audit` on 13 machines whose clocks differed by a minute: one of 123,253 calls. | See finding 12 of [independent-check.md](independent-check.md). `OperationTest.ReplacedVersionIsReadable*` |
 
 ## Mismatches with the S3 API
 

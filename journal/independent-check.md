@@ -58,24 +58,39 @@ Linearizability needs one time axis for several machines:
 
 A file's digest is its value modulo a prime, so the model computes that of a concatenation without the bytes.
 
-To test the whole chain, the first version ran on a `deed` that was built with mutants from `sim/mutants`:
+To test the whole chain, it ran on builds with mutants from `sim/mutants`, for 60 s on one machine each:
 
-| Mutant | Failures in one run |
+| Mutant | Violations |
 |---|---|
-| `receipt_not_consulted` | 354 |
-| `rename_overwrites_target` | 24 |
-| `answer_before_proof` | 5 |
-| `precondition_failure_is_conflict` | 4 |
-| `read_without_proof` | 0 at first; then 0 and 1 in two runs |
-| `unwritten_blob_trusted` | 0 |
+| `drop_resets_versions`, `receipt_not_consulted`, `binding_without_seal` | 3,282; 2,064; 1,748 |
+| `abort_outside_home`, `digest_not_compared`, `rename_overwrites_target` | 181; 172; 58 |
+| `precondition_failure_is_conflict`, `answer_before_proof` | 13; 8 |
+| `old_generation_trusted`, `old_index_trusted` | 173; 53 |
+| `stale_remove`, `cut_without_min_epoch` | 1 each: the collector had stopped itself |
+| `read_without_proof` | 0 in two runs; 9 in 80 s on 13 machines, with partitions |
+| `transaction_split`, `unwritten_blob_trusted`, `hold_not_counted` | 0 |
 
-Faults on random nodes missed the stale leader, because the few clients were blocked while it recovered.
-They now hit the node that leads most, and listings wait at it when it recovers. Narrow races remain the
-simulator's job.
+Aiming listings at the namespaces that a paused node led did not expose the stale leader on one machine.
+Narrow races remain the simulator's job.
+
+## On 13 machines
+
+One machine ran the store, one the clock, six a `deed node` and five a client with an embedded node. Each run
+had 180 s of load. Besides the faults above, it had eight partitions of 6 to 12 s (a server or an embedded node
+from the store and its peers, halves, each server alone, one-way, the store from all), power losses of two
+servers and of the store, a frozen machine and 10% packet loss. The servers' clocks were off by -60, 0 and +60 s.
+
+| Commit | Latency model | Calls | Violations |
+|---|---|---|---|
+| `a5e6313` | `express` | 123,253 | 1: finding 12 |
+| `28e161b` | `s3` | 70,067 | 0 |
+| `deb927f`, which fixes finding 12 | `express` | 103,028 | 0 |
+
+In the last run, 4,293 operations had an unresolved try first, and the collector deleted at least 5,505 blobs.
 
 ## Findings
 
-All came from trying limits and odd input, with 4 or 8 GiB of memory per process. Each has a test.
+All but the last came from trying limits and odd input, with 4 or 8 GiB of memory per process.
 
 | | Finding | Fix |
 |---|---|---|
@@ -86,25 +101,35 @@ All came from trying limits and odd input, with 4 or 8 GiB of memory per process
 | 5 | 20,000 drops of 10,000 parts kept the leader's log from appending for more than 30 s. | At most 100 drops and snapshots per transaction. |
 | 6 | One namespace with a control character made ListBuckets unparsable. | It omits such names. |
 | 7 | The gateway ignored `If-Unmodified-Since` on a write and `If-None-Match` on a DELETE. It refused a copy with a source `If-Match` of `*`. | 501, and a copy. |
+| 8 | 20,000 clones of a part with 16 KiB of attributes committed 320 MiB, and took the node to 2.2 GB. | The 128 MiB limit counts whole parts. |
+| 9 | One transaction with 15 snapshots of 100,000 parts ended the node. | It is refused with `invalid_manifest`; the node peaks at 1 GB. |
+| 10 | 100 concurrent resolves of a part with 100,000 files took 1.8 GB. | The JSON text counts toward the memory for reads: 1.3 GB. See "Not fixed". |
+| 11 | `--buffer-limit -1` meant 16 EiB. A URL presigned with Signature Version 2 was told only that it had no `Authorization` header. | Errors that name the cause. |
+| 12 | A version that was replaced 0.2 s earlier was `expired`: a new leader compared the old leader's wall clock with its own. The code also used the node's own `gc-retention`, not the pool's. The simulator exempts expiry under clock jumps. | A leader uses the pool's period, and allows 30 minutes of skew until it has led the namespace for that long. A read from the store expires only with the segment. |
 
 These limits held on both sides: namespace, name, path, version, attributes, files, extents, 5 TiB,
 mutations, namespaces per transaction, JSON body, headers, listing page, `timeout_ms`, staged uploads, and
 the gateway's bucket, key, metadata, DeleteObjects, part number and least part size. An upload of 10,000
-parts completes. A PUT above 5 GiB is rejected at once; one of 5 GiB was not sent. 27 odd names, such as
+parts completes. A PUT above 5 GiB is rejected at once. 27 odd names, such as
 `..`, CRLF, `%41` and both forms of `é`, pass through the API, the CLI and the gateway. The README's first
 commands work as written.
+
+Later, these held on both sides too: JSON levels, values and fields, 16,384 connections, buffered bodies, 1,024
+waiting large parts, memory for stalled reads, a PUT of 5 GiB, a multipart key, a presigned URL's lifetime, a sparse
+file above 5 TiB, the token, the configuration file, the server id and every pool setting. 148 variants of a
+transaction, a configuration file, an AWS profile and the token and gateway credential files, such as with CRLF or a
+byte order mark, gave the same result or an error.
 
 Reading the S3 client and the credential code found no other mismatch. That reading relied on knowledge
 of the S3 API, and was not a comparison with the text of its reference.
 
-## Repeated on the final code
-
-Commit `6b5cc79`, seeds 100 to 119, one per machine: 17 runs passed. Three reported one failed call each,
-and no broken promise: the harness rewrote `cluster.json` in place while a `deed` command read it. With an
-atomic rewrite those three seeds pass. Each run still has all its nodes on one machine.
-
 ## Not fixed
 
+- Each resolve in progress holds its own copies of the manifest, with no bound on their sum. 24 concurrent
+  resolves of the largest possible file list (100,000 paths of 1,024 bytes) end a node that has 4 GiB.
+- 16,000 connections that each stall in 60 KB of headers take 1 GB until they time out.
+- `--gc-interval 0` is accepted, and an idle node then makes about 300 store requests a second.
+- A jump of a leader's own wall clock still shortens the time for which it resolves replaced versions.
 - A checkpoint is one PUT, and S3 accepts 5 GB. A node that leads more manifests than that cannot write a
   full checkpoint. This follows from the code and was not run; `docs/operations.md` states the limit.
 - Two machines with the default loopback peer address were imitated by advertising a closed port, and
