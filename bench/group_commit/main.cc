@@ -94,8 +94,8 @@ class Load {
   }
 
   Task<> Commit(size_t size) {
-    const uint64_t position =
-        writer_.Append({{Change()}, payload_.Subcord(0, size)}, [](const auto&, const auto&) {});
+    Record record{{Change()}, payload_.Subcord(0, size)};
+    const uint64_t position = writer_.Append(record, [](const auto&, const auto&) {});
     DEED_CHECK((co_await writer_.WaitUntilProven(position, kNoDeadline)).ok());
   }
 

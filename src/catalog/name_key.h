@@ -26,7 +26,7 @@ class NameKey {
 
   explicit NameKey(std::string_view name) : inline_size_(std::min(name.size(), kIsExternal)) {
     if (inline_size_ == kIsExternal) {
-      std::memcpy(bytes_.data(), &name, sizeof(name));
+      std::memcpy(bytes_.data(), &name, sizeof(std::string_view));
     } else {
       std::ranges::copy(name, bytes_.begin());
     }
@@ -36,7 +36,7 @@ class NameKey {
   operator std::string_view() const {
     std::string_view name(bytes_.data(), inline_size_);
     if (inline_size_ == kIsExternal) {
-      std::memcpy(&name, bytes_.data(), sizeof(name));
+      std::memcpy(&name, bytes_.data(), sizeof(std::string_view));
     }
     return name;
   }

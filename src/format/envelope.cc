@@ -20,10 +20,11 @@ uint16_t GetWrittenVersion(ObjectKind kind) { return kind == ObjectKind::kCheckp
 }  // namespace
 
 Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
-  DEED_CHECK(body.metadata.size() <= std::numeric_limits<int32_t>::max());
+  Cord metadata = std::visit([](auto& bytes) { return Cord(std::move(bytes)); }, body.metadata);
+  DEED_CHECK(metadata.size() <= std::numeric_limits<int32_t>::max());
   std::string trailer;
-  AppendBigEndian(body.metadata.size(), 4, trailer);
-  AppendBigEndian(ComputeCrc32c(body.metadata), 4, trailer);
+  AppendBigEndian(metadata.size(), 4, trailer);
+  AppendBigEndian(ComputeCrc32c(metadata), 4, trailer);
   trailer += ViewBytes(attempt_id.bytes);
   AppendBigEndian(std::to_underlying(body.kind), 2, trailer);
   AppendBigEndian(GetWrittenVersion(body.kind), 2, trailer);
@@ -31,7 +32,7 @@ Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
   trailer += kMagic;
 
   Cord object = std::move(body.payload);
-  object.Append(std::move(body.metadata));
+  object.Append(std::move(metadata));
   object.Append(std::move(trailer));
   return object;
 }

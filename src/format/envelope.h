@@ -12,6 +12,7 @@
 
 #include <cstdint>
 #include <string>
+#include <variant>
 
 #include "base/bytes.h"
 #include "deed/status.h"
@@ -49,7 +50,7 @@ struct Trailer {
 // The parts of an object other than its trailer.
 struct ObjectBody {
   ObjectKind kind{};
-  std::string metadata = {};
+  std::variant<std::string, Cord> metadata = {};
   Cord payload = {};
 };
 

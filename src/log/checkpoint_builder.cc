@@ -73,10 +73,10 @@ bool CheckpointBuilder::FindPendingSections() {
   return !pending_.empty();
 }
 
-void CheckpointBuilder::FoldSegment(std::string bytes) {
+void CheckpointBuilder::FoldSegment(Cord bytes) {
   google::protobuf::Arena arena;
   pb::Segment& segment = *google::protobuf::Arena::CreateMessage<pb::Segment>(&arena);
-  DEED_CHECK(segment.ParseFromString(bytes));
+  DEED_CHECK(ParseMessage(ToStdView(bytes.Flatten()), segment).ok());
   folded_bytes_ += bytes.size();
   references_.AddSegment(segment);
   holds_.AddAll(segment.hold_deltas());

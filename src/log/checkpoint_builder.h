@@ -18,7 +18,7 @@ struct CheckpointInput {
   LogId log;
   pb::Checkpoint previous;
   // All segments from the position of `previous` on, serialized.
-  std::vector<std::string> segments;
+  std::vector<Cord> segments;
   // The states after `segments`. Required for each term that `previous` lacks.
   std::map<TermKey, NamespaceSnapshot> snapshots;
   // Terms that no binding lists any more (S11).
@@ -57,7 +57,7 @@ class CheckpointBuilder {
   void StartTerms();
   // Returns false if every section has been encoded.
   bool FindPendingSections();
-  void FoldSegment(std::string bytes);
+  void FoldSegment(Cord bytes);
   void FoldChange(const pb::Change& change, const pb::Slot& slot);
   void FinishDeltas();
   size_t AddSection(BuiltCheckpoint& checkpoint);

@@ -1,5 +1,6 @@
 #include "log/log_writer.h"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
@@ -16,10 +17,10 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
   tasks_.Spawn(RunFlusher());
 }
 
-uint64_t LogWriter::Append(Record record, ChangeVisitor visit) {
+uint64_t LogWriter::Append(Record& record, ChangeVisitor visit) {
   BeginRecord(std::move(record.payload));
   for (Change& change : record.changes) {
-    AppendChange(std::move(change), visit);
+    AppendChange(change, visit);
   }
   return EndRecord();
 }
@@ -33,20 +34,24 @@ void LogWriter::BeginRecord(Cord payload) {
   open_batch_.payload.Append(std::move(payload));
 }
 
-void LogWriter::AppendChange(Change change, ChangeVisitor visit) {
+void LogWriter::AppendChange(Change& change, ChangeVisitor visit) {
   for (PartPointer& part : change.added) {
     part = LocateSpans(std::move(part), open_record_->payload_object, open_record_->payload_offset);
   }
   if (std::exchange(open_record_->has_change, true) &&
-      open_batch_.metadata.size() >= options_.max_segment_metadata_bytes) {
+      open_batch_.changes.size() >= options_.max_segment_metadata_bytes) {
     pool_.runtime.Count<"log.continued_segments">();
     open_batch_.segment.set_is_continued(true);
     CloseBatch();
   }
   visit(change, open_batch_.segment.slot());
-  const size_t change_offset = open_batch_.metadata.size();
-  AppendField(pb::Segment::kChangesFieldNumber, change, open_batch_.metadata);
-  const size_t change_bytes = open_batch_.metadata.size() - change_offset;
+  const size_t change_offset = open_batch_.changes.size();
+  if (change_offset == 0) {
+    // Each reallocation would copy the batch to pages that are not mapped yet.
+    open_batch_.changes.reserve(std::min(last_metadata_bytes_, options_.flush_bytes) * 9 / 8);
+  }
+  AppendField(pb::Segment::kChangesFieldNumber, change, open_batch_.changes);
+  const size_t change_bytes = open_batch_.changes.size() - change_offset;
   open_batch_.total_bytes += change_bytes;
   unproven_bytes_ += change_bytes;
 }
@@ -96,7 +101,7 @@ void LogWriter::CloseOpenBatch() {
   }
 }
 
-std::vector<std::string> LogWriter::TakeSegments() {
+std::vector<Cord> LogWriter::TakeSegments() {
   CloseOpenBatch();
   untaken_metadata_bytes_ = 0;
   return std::exchange(untaken_segments_, {});
@@ -138,9 +143,10 @@ void LogWriter::CloseBatch() {
   segment.set_proven_position(proven_position_);
   segment.set_payload_size(open_batch_.payload.size());
   // Concatenated protobuf messages parse as their union.
-  segment.AppendToString(&open_batch_.metadata);
-  untaken_segments_.push_back(open_batch_.metadata);
-  untaken_metadata_bytes_ += open_batch_.metadata.size();
+  segment.AppendToString(&open_batch_.changes);
+  last_metadata_bytes_ = open_batch_.changes.size();
+  untaken_metadata_bytes_ += last_metadata_bytes_;
+  open_batch_.metadata = untaken_segments_.emplace_back(std::move(open_batch_.changes));
   OpenBatch(closed_batches_.emplace_back(std::move(open_batch_)).segment.slot().sequence() + 1);
   flusher_wakeup_.NotifyAll();
 }
@@ -153,7 +159,7 @@ void LogWriter::NotifyWaiters(uint64_t max_position) {
 }
 
 bool LogWriter::IsOpenBatchEmpty() const {
-  return open_batch_.metadata.empty() && open_batch_.segment.hold_deltas().empty();
+  return open_batch_.changes.empty() && open_batch_.segment.hold_deltas().empty();
 }
 
 TimePoint LogWriter::GetNextSendTime() const {

@@ -34,14 +34,14 @@ class LogWriter {
 
   LogWriter(PoolAccess& pool, LogId log, const LogOptions& options);
 
-  // Adds `record` to the open batch, and calls `visit` for each of its changes with the locations
-  // filled in. Returns the position at which the record takes effect.
-  uint64_t Append(Record record, ChangeVisitor visit);
+  // Adds `record` to the open batch, fills in its locations, and calls `visit` for each of its
+  // changes. Returns the position at which the record takes effect.
+  uint64_t Append(Record& record, ChangeVisitor visit);
 
   // The steps of Append, between which the caller may suspend. Until EndRecord, no other record is
   // appended and no segments are taken.
   void BeginRecord(Cord payload);
-  void AppendChange(Change change, ChangeVisitor visit);
+  void AppendChange(Change& change, ChangeVisitor visit);
   uint64_t EndRecord();
 
   // Adds a hold or its release to the open batch, but does not cause a flush.
@@ -58,7 +58,7 @@ class LogWriter {
   void CloseOpenBatch();
 
   // Closes the open batch, and returns the serialized segments closed since the previous call.
-  std::vector<std::string> TakeSegments();
+  std::vector<Cord> TakeSegments();
 
   // Stops all writes, because the log is fenced or sealed.
   void End();
@@ -79,9 +79,9 @@ class LogWriter {
  private:
   struct Batch {
     pb::Segment segment;  // Without its changes.
-    // The changes, and once the batch is closed the whole segment. A change is serialized and freed
-    // while it is in the CPU's cache.
-    std::string metadata;
+    // The changes of the open batch, each serialized while it is in the CPU's cache.
+    std::string changes;
+    Cord metadata;  // Of a closed batch: the whole segment.
     Cord payload;
     size_t total_bytes = 0;
     size_t record_count = 0;
@@ -119,8 +119,9 @@ class LogWriter {
   uint64_t sent_position_ = 0;
   size_t unproven_bytes_ = 0;
   TimePoint last_send_time_;
-  std::vector<std::string> untaken_segments_;
+  std::vector<Cord> untaken_segments_;
   size_t untaken_metadata_bytes_ = 0;
+  size_t last_metadata_bytes_ = 0;
   bool is_ended_ = false;
 
   Condition flusher_wakeup_;

@@ -139,7 +139,7 @@ Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
   for (const auto& [key, snapshot] : input.snapshots) {
     part_count += snapshot.parts.size() + snapshot.receipt_runs.size() * kPartsPerReceiptRun;
   }
-  for (const std::string& segment : input.segments) {
+  for (const Cord& segment : input.segments) {
     part_count += segment.size() / kTypicalChangeBytes;
   }
   const auto builder = std::make_shared<CheckpointBuilder>(std::move(input), context_.tuning.log);

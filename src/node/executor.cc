@@ -80,6 +80,9 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
     context_.cross_namespace_tries.Increment(context_.runtime.GetTime());
   }
   bool is_appended = false;
+  const auto require_proof = [&](const LedNamespace& home, const pb::Reply& reply) {
+    proof = {leader, leader->GetOutcomePosition(home, reply), deadline};
+  };
   // Every check is repeated after each suspension, and none lies between them and the append.
   while (true) {
     if (leader->is_busy() && !CanAppendDuringPlanning(preparation, operation)) {
@@ -99,7 +102,7 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
     }
     if (reply.code() != pb::Reply::NO_RECEIPT) {
       context_.runtime.Count<"node.operations_repeated">(is_appended ? 0 : 1);
-      proof = {leader, leader->GetOutcomePosition(*home, reply), deadline};
+      require_proof(*home, reply);
       co_return reply;
     }
     if (operation.has_pin() && operation.pin() < leader->min_epoch()) {
@@ -112,7 +115,12 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
       co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));
     }
     if (preparation.CollectNamespaces(operation)) {
-      AppendOperation(preparation, request);
+      if (std::optional<pb::Receipt> receipt = AppendOperation(preparation, request)) {
+        reply.set_code(pb::Reply::OK);
+        *reply.mutable_receipt() = *std::move(receipt);
+        require_proof(*home, reply);
+        co_return reply;
+      }
       is_appended = true;
       continue;  // To the receipt.
     }
@@ -126,13 +134,13 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
   }
 }
 
-void Executor::AppendOperation(Preparation& preparation, const PeerRequest& request) {
+std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
+                                                     const PeerRequest& request) {
   PlannerInput& input = preparation.input;
   input.time_ms = context_.runtime.GetWallTimeMs();
   Leader& leader = preparation.leader;
   if (!IsLarge(request.message.execute(), input)) {
-    leader.Append(PlanRecord(request, input));
-    return;
+    return leader.AppendOperation(PlanRecord(request, input));
   }
   std::vector<LedNamespacePointer> frozen;
   for (const auto& [name, source] : input.namespaces) {
@@ -140,6 +148,7 @@ void Executor::AppendOperation(Preparation& preparation, const PeerRequest& requ
   }
   leader.StartLargeAppend(std::move(frozen),
                           [request, input] { return PlanRecord(request, input); });
+  return std::nullopt;
 }
 
 }  // namespace deed

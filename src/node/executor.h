@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "node/operation_preparation.h"
 #include "node/required_proof.h"
 
@@ -25,7 +27,8 @@ class Executor {
  private:
   Task<pb::Reply> Execute(LeaderPointer leader, const PeerRequest& request, TimePoint deadline,
                           RequiredProof& proof);
-  void AppendOperation(Preparation& preparation, const PeerRequest& request);
+  // Returns the receipt, or nullopt for a large record, which is appended later.
+  std::optional<pb::Receipt> AppendOperation(Preparation& preparation, const PeerRequest& request);
 
   NodeContext& context_;
   OwnLog& own_log_;

@@ -57,11 +57,26 @@ void Leader::Adopt(std::string name, uint64_t term, NamespaceState state) {
 }
 
 uint64_t Leader::Append(Record record) {
+  return AppendRecord(record, std::bind_front(&Leader::ApplyChange, this));
+}
+
+pb::Receipt Leader::AppendOperation(Record record) {
+  pb::Slot last_slot;
+  AppendRecord(record, [&](const Change& change, const pb::Slot& slot) {
+    ApplyChange(change, slot);
+    last_slot = slot;
+  });
+  pb::Receipt& receipt = *record.changes.back().header.mutable_receipt();
+  *receipt.mutable_slot() = std::move(last_slot);
+  return std::move(receipt);
+}
+
+uint64_t Leader::AppendRecord(Record& record, LogWriter::ChangeVisitor visit) {
   DEED_CHECK(!is_busy_ || std::ranges::all_of(record.changes, [this](const Change& change) {
     return CanAppend(change.header.namespace_name());
   }));
   context_.runtime.Count<"node.appends_during_planning">(is_busy_ ? 1 : 0);
-  return writer_.Append(std::move(record), std::bind_front(&Leader::ApplyChange, this));
+  return writer_.Append(record, visit);
 }
 
 bool Leader::CanAppend(std::string_view name) const {
@@ -95,7 +110,8 @@ Task<> Leader::RunLargeAppend(std::vector<LedNamespacePointer> frozen,
     writer_.CloseOpenBatch();  // Its records would otherwise take effect only with this one (S5).
     writer_.BeginRecord(std::move(record.payload));
     for (Change& change : record.changes) {
-      writer_.AppendChange(std::move(change), std::bind_front(&Leader::ApplyChange, this));
+      writer_.AppendChange(change, std::bind_front(&Leader::ApplyChange, this));
+      change = {};  // Frees its removed parts within this step.
       co_await Sleep(context_.runtime, Duration::zero());
     }
     writer_.EndRecord();

@@ -58,6 +58,9 @@ class Leader {
   // Applies `record` to its namespaces and appends it. Returns its position. Requires that
   // CanAppend holds for each of them.
   uint64_t Append(Record record);
+
+  // The same for the record of an operation. Returns its receipt, with the slot that holds it.
+  pb::Receipt AppendOperation(Record record);
   bool CanAppend(std::string_view name) const;
 
   // Runs `plan`, which reads the `frozen` namespaces, on a worker thread, and appends its record in
@@ -114,6 +117,7 @@ class Leader {
  private:
   Task<> RunLargeAppend(std::vector<LedNamespacePointer> frozen,
                         std::move_only_function<Record()> plan);
+  uint64_t AppendRecord(Record& record, LogWriter::ChangeVisitor visit);
   void ApplyChange(const Change& change, const pb::Slot& slot);
   void HandleHeadRequest(const pb::NamespaceTerm& request);
   Task<> ReleaseIfStillClaimed(LedNamespacePointer led);

@@ -23,16 +23,16 @@ Task<Cord> PeerService::ServePeer(Cord bytes) {
   ++request_count_;
   const absl::Cleanup on_end = [this] { --request_count_; };
   RequiredProof proof;
-  std::string reply_bytes = (co_await ServeDecoded(std::move(bytes), proof)).SerializeAsString();
+  Cord reply_bytes((co_await ServeDecoded(std::move(bytes), proof)).SerializeAsString());
   if (const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status(); !status.ok()) {
     reply_bytes = MakeErrorReply(status).SerializeAsString();
   }
   AppendLoadFields(reply_bytes);
-  co_return Cord(std::move(reply_bytes));
+  co_return reply_bytes;
 }
 
 // Concatenated protobuf messages parse as their union.
-void PeerService::AppendLoadFields(std::string& reply_bytes) const {
+void PeerService::AppendLoadFields(Cord& reply_bytes) const {
   pb::Reply reply;
   const LeaderPointer leader = own_log_.GetLeader();
   reply.set_is_stalled(leader && leader->GetStallDuration() > context_.tuning.stall_threshold);
@@ -41,7 +41,7 @@ void PeerService::AppendLoadFields(std::string& reply_bytes) const {
     reply.set_inline_limit_bytes(*limit);
   }
   reply.set_asks_for_batches(request_count_ > context_.tuning.batching_request_count);
-  reply.AppendToString(&reply_bytes);
+  reply_bytes.Append(reply.SerializeAsString());
 }
 
 Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof) {

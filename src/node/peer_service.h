@@ -15,7 +15,7 @@ class PeerService {
 
  private:
   Task<pb::Reply> ServeDecoded(Cord bytes, RequiredProof& proof);
-  void AppendLoadFields(std::string& reply_bytes) const;
+  void AppendLoadFields(Cord& reply_bytes) const;
   bool IsPayloadRejected(size_t payload_bytes) const;
   pb::Reply DescribeNode() const;
 

@@ -27,7 +27,7 @@ pb::Checkpoint BuildNext(const pb::Checkpoint& previous, std::vector<SegmentPoin
                          std::set<TermKey> dropped_terms = {}) {
   CheckpointInput input{kLog, previous, {}, {}, std::move(dropped_terms)};
   for (const SegmentPointer& segment : segments) {
-    input.segments.push_back(segment->SerializeAsString());
+    input.segments.emplace_back(segment->SerializeAsString());
   }
   for (const std::string& name : snapshot_names) {
     input.snapshots[{name, 1}] = {.last_index = 1};
@@ -80,8 +80,8 @@ TEST(CheckpointTest, DeltaOmitsAPartThatItsSegmentsAddAndRemove) {
   *segment.add_changes() = first;
   *segment.add_changes() = second;
   const BuiltCheckpoint built =
-      CheckpointBuilder({kLog, BuildNext({}, {}, {"table"}), {segment.SerializeAsString()}, {}, {}},
-                        {})
+      CheckpointBuilder(
+          {kLog, BuildNext({}, {}, {"table"}), {Cord(segment.SerializeAsString())}, {}, {}}, {})
           .BuildNext();
   pb::SnapshotPiece delta;
   const pb::Checkpoint::Section& section = built.metadata.terms(0).deltas(0);
@@ -96,7 +96,7 @@ TEST(CheckpointTest, DeltaOmitsAPartThatItsSegmentsAddAndRemove) {
 
 TEST(CheckpointTest, OverflowCheckpointRepeatsItsPredecessorAndStaysReferenced) {
   const pb::Checkpoint first = BuildNext({}, {MakeSegment(0, "a", 1)}, {"a"});
-  CheckpointInput input{kLog, first, {MakeSegment(1, "a")->SerializeAsString()}, {}, {}};
+  CheckpointInput input{kLog, first, {Cord(MakeSegment(1, "a")->SerializeAsString())}, {}, {}};
   input.snapshots[{"a", 1}] = {.last_index = 1};
   input.snapshots[{"b", 1}] = {.last_index = 1};
   CheckpointBuilder builder(std::move(input), {.checkpoint_object_bytes = 1});
@@ -136,9 +136,10 @@ TEST(CheckpointTest, ScannedSnapshotEndsWithTheNamesThatChangedDuringTheScan) {
   pb::Segment during = *MakeSegment(1, "table");
   during.mutable_changes(0)->add_removed()->set_name("removed");
   during.mutable_changes(0)->add_added()->set_name("added");
-  CheckpointInput input{.log = kLog,
-                        .segments = {before.SerializeAsString(), during.SerializeAsString()},
-                        .scan_starts = {{{"table", 1}, 1}}};
+  CheckpointInput input{
+      .log = kLog,
+      .segments = {Cord(before.SerializeAsString()), Cord(during.SerializeAsString())},
+      .scan_starts = {{{"table", 1}, 1}}};
   input.snapshots[{"table", 1}] = {.last_index = 1};
   const BuiltCheckpoint built = CheckpointBuilder(std::move(input), {}).BuildNext();
   const pb::Checkpoint::TermState& term = built.metadata.terms(0);

@@ -30,8 +30,8 @@ class LogTest : public StoreFixture {
     pb::Change change;
     change.set_namespace_name("table");
     change.set_term(1);
-    return writer_->Append({std::vector(change_count, Change{change})},
-                           [](const auto&, const auto&) {});
+    Record record{std::vector(change_count, Change{change})};
+    return writer_->Append(record, [](const auto&, const auto&) {});
   }
 
   Status WaitUntilProven(uint64_t position, Duration timeout = 30s) {
