@@ -116,7 +116,7 @@ commands work as written.
 
 Later, these held on both sides too: JSON levels, values and fields, 16,384 connections, buffered bodies, 1,024
 waiting large parts, memory for stalled reads, a PUT of 5 GiB, a multipart key, a presigned URL's lifetime, a sparse
-file above 5 TiB, the token, the configuration file, the server id and every pool setting. 148 variants of a
+file above 5 TiB, the token, the configuration file, the server id and every pool setting. 109 variants of a
 transaction, a configuration file, an AWS profile and the token and gateway credential files, such as with CRLF or a
 byte order mark, gave the same result or an error.
 
@@ -130,11 +130,6 @@ of the S3 API, and was not a comparison with the text of its reference.
 - 16,000 connections that each stall in 60 KB of headers take 1 GB until they time out.
 - `--gc-interval 0` is accepted, and an idle node then makes about 300 store requests a second.
 - A jump of a leader's own wall clock still shortens the time for which it resolves replaced versions.
-- A checkpoint is one PUT, and S3 accepts 5 GB. A node that leads more manifests than that cannot write a
-  full checkpoint. This follows from the code and was not run; `docs/operations.md` states the limit.
-- Two machines with the default loopback peer address were imitated by advertising a closed port, and
-  the other node's port. All 290 publishes to one namespace committed and both nodes listed them, but the
-  slowest took 3.3 s, and no node logged the cause. `deed status` shows the nodes as unreachable.
 - A key with a character that XML 1.0 lacks makes the replies of multipart requests unparsable.
 - The gateway ignores `If-Range`, and answers `response-content-type` and its like with 501.
 - `deed fetch` cannot write a path component above the file system's 255 bytes. It fails with that cause.
