@@ -131,5 +131,4 @@ of the S3 API, and was not a comparison with the text of its reference.
 - `--gc-interval 0` is accepted, and an idle node then makes about 300 store requests a second.
 - A jump of a leader's own wall clock still shortens the time for which it resolves replaced versions.
 - A key with a character that XML 1.0 lacks makes the replies of multipart requests unparsable.
-- The gateway ignores `If-Range`, and answers `response-content-type` and its like with 501.
 - `deed fetch` cannot write a path component above the file system's 255 bytes. It fails with that cause.
