@@ -91,7 +91,7 @@ Abandoned uploads stayed forever, and the gateway has no lifecycle rules to remo
 ## Where the gateway is slower than the store
 
 A file of 1 MiB or more is a blob and then a commit: two store writes in a row, where a direct PUT is one.
-A multipart upload adds a commit at each end. ClickHouse's wide insert is therefore slower through the
+A multipart upload adds a commit at each end. ClickHouse's wide insert was therefore slower through the
 gateway, and its compact insert faster; docs/integrating.md has the figures. Not tried: committing a large
 object's record together with its upload.
 
@@ -99,8 +99,11 @@ A trace of one wide insert showed the serial steps that the direct route lacks, 
 its 38 MB column: the lookup of each chunk for deduplication (12 to 19 ms), the commit of UploadPart (65 ms), and
 the listing of the parts before the completion's commit (45 ms). The 32 MiB part itself was faster than the
 direct one, because its two chunks travel in parallel. With 20 inserts per run, the medians were 1,078 to 1,151 ms
-against 931 to 953 ms, so 14% to 24% more; the earlier 6% to 60% came from 8 inserts on a busier machine. Only the
+against 931 to 953 ms, so 13% to 24% more; the earlier 6% to 60% came from 8 inserts on a busier machine. Only the
 listing could go, if a part's ETag carried its size; that was not built, for an estimated 3%.
+
+The rewrite of large transfers, with chunks of 8 MiB instead of 16, then closed the gap: 945 to 1,001 ms against
+931 to 993 ms, at a load average of 18 to 29. The lower load may account for a part of that.
 
 ### Checksums on workers
 

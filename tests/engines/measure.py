@@ -25,7 +25,7 @@ from table_appends import PYTHONS, run_appends
 # Object size and number of samples.
 LATENCY_CASES = ((10 << 10, 400), (2 * MIB, 150), (64 * MIB, 25))
 # Name, rows per insert and number of inserts.
-INSERT_CASES = (("compact", 1000, 40), ("wide", 300_000, 8))
+INSERT_CASES = (("compact", 1000, 40), ("wide", 300_000, 20))
 DOLLARS_PER_MILLION = {"PUT": 5, "LIST": 5, "GET": 0.4, "HEAD": 0.4}
 
 
