@@ -222,10 +222,16 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
     // The read below tells a damaged reply from a damaged object.
     runtime().Count<"data.corrupt_large_replies">();
   }
-  const Result<GetReply> reply = co_await ReadVerified(
-      pool_, get,
-      [&request](const GetReply& candidate) { return DecodeReply(request.slices, candidate.body); },
-      deadline);
+  const auto decode = [&request](const GetReply& candidate) {
+    // A sealer with an old view can create a seal, which is only a trailer, in a collected slot
+    // (S8).
+    if (candidate.object_size == kTrailerBytes &&
+        request.object->kind() == ObjectId::Kind::kSegment) {
+      return MakeError(StatusCode::kNotFound, "the segment does not exist; its slot holds a seal");
+    }
+    return DecodeReply(request.slices, candidate.body);
+  };
+  const Result<GetReply> reply = co_await ReadVerified(pool_, get, decode, deadline);
   runtime().Count<"data.downloaded_bytes">(reply.ok() ? size : 0);
   co_return reply.status();
 }
