@@ -14,6 +14,8 @@ using history::MutationType;
 
 // "b" collides with the directory of "b/c" in a derived part.
 constexpr std::array kFilePaths{"a", "b/c", "b/d", "e", "b"};
+// A namespace keeps short names in its index, and refers to long ones in their parts.
+constexpr std::string_view kLongNameSuffix = "-with-a-suffix-that-no-index-entry-has-room-for";
 // Clones and concatenations would otherwise grow a part exponentially.
 constexpr uint64_t kMaxConcatenatedBytes = 8192;
 constexpr size_t kMaxConcatenatedPartCount = 3;
@@ -262,7 +264,8 @@ std::string OperationPlanner::DrawName(const std::string& namespace_name, bool i
   const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
   std::string name;
   for (int draw_count = 0; draw_count < 4; ++draw_count) {
-    name = fmt::format("p{}", random_.DrawInteger(1, settings_.name_count));
+    const uint64_t number = random_.DrawInteger(1, settings_.name_count);
+    name = fmt::format("p{}{}", number, number % 4 == 2 ? kLongNameSuffix : "");
     if (model.parts.contains(name) == is_bound) {
       break;
     }
