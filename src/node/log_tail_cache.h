@@ -13,7 +13,10 @@ class LogTailCache {
   explicit LogTailCache(PoolAccess& pool) : pool_(pool) {}
 
   std::shared_ptr<LogTail> Get(LogId log) {
-    std::erase_if(tails_, [](const auto& entry) { return entry.second.expired(); });
+    if (tails_.size() >= sweep_size_) {
+      std::erase_if(tails_, [](const auto& entry) { return entry.second.expired(); });
+      sweep_size_ = 2 * tails_.size() + 1;
+    }
     std::shared_ptr<LogTail> tail = tails_[log].lock();
     if (tail == nullptr) {
       tail = std::make_shared<LogTail>(pool_, log);
@@ -25,6 +28,7 @@ class LogTailCache {
  private:
   PoolAccess& pool_;
   std::map<LogId, std::weak_ptr<LogTail>> tails_;
+  size_t sweep_size_ = 0;  // Doubling it amortizes the removal of expired entries.
 };
 
 }  // namespace deed
