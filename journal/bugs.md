@@ -78,3 +78,11 @@ Found by reading each caveat of the manual against the code.
 | The Python client compared only the sizes of local files. | A file that was rewritten during the upload was committed as a mix of both contents. | `test_directory_that_changes_before_a_try_commits_nothing` |
 | `fetch` renamed a new directory over the empty output directory. | A private directory became world-readable. | `test_existing_output_directory_keeps_its_mode` |
 | `deed fetch` did not handle SIGINT or SIGTERM. | The incomplete files stayed in a hidden directory. | `test_terminated_fetch_leaves_no_file` |
+
+## In the leader's memory and time
+
+| Bug | Effect | Test |
+|---|---|---|
+| The limit on copied manifests omitted attributes and snapshots. | A request of 1 KB could exhaust the leader's memory. | `PlannerLimitTest` |
+| A lookup decompressed a whole run of receipts. | A crafted run took 2 GiB. | `ReceiptAboveTheSizeLimitIsCorruptWithoutBeingDecoded` |
+| A lookup searched every run that overlapped the id. | With a backlog, each operation cost up to 145 us more, so the backlog never drained. | `deed-receipt-bench`; `ReceiptTableTest` checks the filter |

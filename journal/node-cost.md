@@ -40,9 +40,70 @@ hundreds of others pass, and touched again.
 | `MIMALLOC_LARGE_OS_PAGES`; no decommit | No gain beyond the noise. |
 | jemalloc; tcmalloc | 8,500 to 8,900; 8,700 to 8,800; against 8,100 to 8,600. No gain beyond the noise. |
 
-Not tried: protobuf arenas for requests and segments, or flat records that are never parsed. They would
-remove most allocations, which is the one large item left. If all of the allocator's share went, the node
-would reach about 11,500 parts/s per core (extrapolated), still short of the target.
+## The leader's thread
+
+One namespace must take 40,000 parts/s, which leaves its leader's thread 25 us for a part and its share of the
+merges and resolves. The fleet's machines are about half as fast as this one. The benchmark reports that
+thread's CPU time per part:
+
+```sh
+bench/library/run.sh s3 'forward --parts 300000 --part-bytes 1020 --concurrency 10000 --writers 8'
+```
+
+**Roofline.** A part of 1 KiB puts about 2.6 KB into the log: its bytes, its manifest, and the manifest again when a
+merge removes it. Checksumming and sending that takes about 2 us, and two searches of the tree of names about 2 us.
+The rest is decoding, planning and scheduling. The profile was flat, and 19% of it was one instruction: the
+allocator's load of the next free block. So the aim was to touch fewer cold cache lines.
+
+The changes were measured on a machine with a load average of 25 to 80, by running the two builds at the same
+time (120,000 parts, 3 writers, two or three rounds). Compare only within a row.
+
+| Change | Before | After |
+|---|---|---|
+| A part is one allocation that holds its serialized message. Changes share it, the log splices it, and the planner searches the state once for each name. | 53.1 to 54.4 us | 44.5 to 46.5 |
+| The reply is serialized, and the request and three coroutine frames are freed, before the store round trip instead of after it. | 42.6 to 46.0 | 32.5 to 33.5 |
+| A resolve finds unproven edits by hash and recent removals by segment, instead of scanning both. Names up to 31 bytes are inside the tree's nodes. Timers are inserted with a hint. | 30.0 to 30.3 | 27.9 to 29.3 |
+| A batch reserves its predecessor's size and shares its bytes with the checkpoint. An operation takes its receipt from the record instead of parsing it again. | 27.9 to 32.6 | 25.8 to 31.3, and 1.3 to 2.1 less in each round |
+| A call is interrupted by its node's shutdown without a second coroutine, and `Race` spawns one side. This is the *writers'* thread. | 60.5 to 60.9 | 48.6 to 49.0 |
+
+The changes within a row were not timed apart. In the profile, the search of names fell from 9.8% to 6.8%, and the
+table of locations, whose keys no longer point into parts, from 5.2% to 3.7%. That table is active only after the
+first collector interval; add `--collector-interval 2` to include it. Page faults had been 10% of a short run.
+
+We expected most from the serialized parts, and got more from freeing the request early, which is 20 lines. The
+serialized parts also took a node that publishes 50,000 parts from about 210 MiB to 116 MiB, together with the changes to
+checkpoints and worker threads of the same period.
+
+| Not adopted | Result |
+|---|---|
+| Huge pages; tcmalloc | 35.6 to 36.6 us; 35.8 to 36.9; against 35.0 to 36.0. With tcmalloc the writers took 105 us instead of 70. |
+| A per-thread LIFO cache of freed blocks in front of mimalloc, so that short-lived objects reuse warm lines | 3% to 10% less in each of four rounds. It is a second allocator to maintain. |
+| Prefetching mimalloc's next free block | 3% to 7% less. It depends on the allocator's internals. |
+| jemalloc, whose cache of free blocks is an array | 8% to 14% less on the loaded machine, and 21.5 to 22.3 against 21.7 to 23.2 us on a quiet one. The memory limits were tuned and measured with mimalloc. `LD_PRELOAD` selects it. |
+
+What remains, as shares of the thread: applying the change 17%, planning 15%, decoding and validating 15%, CRC and
+sending 10%, and the reply's path to the connections' thread 8%. No function has more than 8% by itself, apart from
+about 100 allocations (20%). Not tried: an arena for the request and one serialization of a part instead of two,
+each about 3% by the profile; and a request format that carries many operations and needs no parsing, which is the
+only change that we see for another factor of two.
+
+### Receipts under a backlog
+
+On the fleet, an overloaded leader never recovered, although the benchmark above showed nothing. A backlog delivers
+ids that are seconds old and in no order. Every run of receipts then overlaps every id, and a lookup searched all of
+them. A repeated operation decompressed and parsed a whole run, with a new zstd context. So the cost of an operation
+rose with the backlog. `deed-receipt-bench` times a table of 600,000 receipts:
+
+| Age of ids, at most | New id, before | After | Repeated id, before | After |
+|---|---|---|---|---|
+| 5 ms | 1.3 us | 1.2 | 89 | 11 |
+| 2 s | 20 | 1.5 | 198 | 11 |
+| 10 s | 145 | 1.3 | 417 | 9 |
+
+Each 64 runs share one bit-sliced Bloom filter, so five loads name the runs that may hold an id, for 2 bytes a
+receipt. A filter for each run would still cost a cache miss for each of the 800 runs of 10 s, and a hash table of ids
+about 16 bytes a receipt; neither was built. Frames of 64 receipts and a zstd context for each thread give the
+right-hand columns, and enlarge a stored receipt from 40-42 to 42-45 bytes.
 
 ## Memory
 
