@@ -28,6 +28,7 @@ HashedObject HashExtents(std::vector<ExtentBuilder> extents) {
 
 HashedObject HashBlob(std::vector<ExtentBuilder> extents) {
   HashedObject object = HashExtents(std::move(extents));
+  object.payload_crc32c = ComputeCrc32c(object.payload);
   // The offsets of the distinct extents rise, and a repeated extent has an earlier one.
   std::string hashes;
   uint64_t next_offset = 0;

@@ -33,7 +33,8 @@ struct ObjectLayout {
 
 struct HashedObject {
   ObjectLayout layout;
-  Cord payload;  // The stored form of each distinct extent, in order.
+  Cord payload;                            // The stored form of each distinct extent, in order.
+  std::optional<uint32_t> payload_crc32c;  // Set for a blob.
 };
 
 HashedObject HashExtents(std::vector<ExtentBuilder> extents);

@@ -69,7 +69,7 @@ Task<Status> UploadSession::StoreObject(UnhashedObject object) {
   }
   const auto slot = co_await object_slots_.Acquire(1);
   if (!result_.IsReady()) {
-    EncodedObject encoded{blob->first, std::move(hashed.payload)};
+    EncodedObject encoded{blob->first, std::move(hashed.payload), hashed.payload_crc32c};
     DEED_CO_ASSIGN_OR_RETURN(blob->second, co_await uploader_.StoreObject(std::move(encoded)));
     ++durable_blob_count_;
     progress_.NotifyAll();

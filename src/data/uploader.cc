@@ -45,7 +45,7 @@ Uploader::Uploader(PoolAccess& pool, ReferenceSource& references)
 Task<Result<HeldObject>> Uploader::StoreObject(EncodedObject object) {
   const auto slot = co_await object_slots_.Acquire(1);
   if (!object.blob_hash) {
-    co_return co_await StorePack(object.payload);
+    co_return co_await StorePack(object);
   }
   const auto entry = blobs_.try_emplace(*object.blob_hash).first;
   ++entry->second.call_count;
@@ -54,17 +54,17 @@ Task<Result<HeldObject>> Uploader::StoreObject(EncodedObject object) {
       blobs_.erase(entry);
     }
   };
-  co_return co_await StoreBlob(entry->first, object.payload, entry->second);
+  co_return co_await StoreBlob(entry->first, object, entry->second);
 }
 
-Task<Result<HeldObject>> Uploader::StorePack(const Cord& payload) {
+Task<Result<HeldObject>> Uploader::StorePack(const EncodedObject& object) {
   Backoff backoff(runtime(), 1ms);
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const Epoch pin, co_await PinEpoch());
     const AttemptId attempt_id = pool_.CreateAttemptId();
     const ObjectId id = ObjectId::ForPack(pin, attempt_id);
     if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
-      DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, attempt_id, payload));
+      DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, attempt_id, object));
       runtime().Count<"data.packs_written">();
       co_return HeldObject{id, std::move(hold)};
     }
@@ -76,7 +76,7 @@ Task<Result<HeldObject>> Uploader::StorePack(const Cord& payload) {
 // Evidence is obtained after the pin and held under the same pin. If TryHold finds the pin stale,
 // the blob may be condemned, so the evidence is discarded (S16, S17). A new blob is held before it
 // is written, so its write may take any number of epochs (S19).
-Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const Cord& payload,
+Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const EncodedObject& object,
                                              BlobState& state) {
   Backoff backoff(runtime(), 1ms);
   int lookup_count = 0;
@@ -85,7 +85,7 @@ Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const Cord& payl
     DEED_CO_ASSIGN_OR_RETURN(const Epoch pin, co_await PinEpoch());
     std::optional<ObjectId> existing = state.FindWrittenBlob(pin);
     if (!existing && lookup_count++ < kMaxLookupCount) {
-      existing = co_await FindBlob(hash, payload.size(), pin);
+      existing = co_await FindBlob(hash, object.payload.size(), pin);
     }
     if (!existing && (state.is_writing || state.FindWrittenBlob(pin))) {
       runtime().Count<"data.shared_blob_writes">();
@@ -95,12 +95,12 @@ Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const Cord& payl
     if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
       if (existing) {
         runtime().Count<"data.blobs_deduplicated">();
-        runtime().Count<"data.deduplicated_bytes">(payload.size());
+        runtime().Count<"data.deduplicated_bytes">(object.payload.size());
         if (IsPackedBlob(id.encoded())) {
           runtime().Count<"data.packed_blobs_deduplicated">();
         }
       } else {
-        DEED_CO_RETURN_IF_ERROR(co_await WriteBlob(id, payload, state));
+        DEED_CO_RETURN_IF_ERROR(co_await WriteBlob(id, object, state));
       }
       co_return HeldObject{id, std::move(hold)};
     }
@@ -109,24 +109,28 @@ Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const Cord& payl
   }
 }
 
-Task<Status> Uploader::WriteBlob(ObjectId id, const Cord& payload, BlobState& state) {
+Task<Status> Uploader::WriteBlob(ObjectId id, const EncodedObject& object, BlobState& state) {
   state.is_writing = true;
   const absl::Cleanup end_write = [&state] {
     state.is_writing = false;
     state.write_ended.NotifyAll();
   };
-  DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, pool_.CreateAttemptId(), payload));
+  DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, pool_.CreateAttemptId(), object));
   runtime().Count<"data.blobs_written">();
   state.written_blob = std::move(id);
   co_return Status();
 }
 
-Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const Cord& payload) {
+Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const EncodedObject& object) {
   const bool is_blob = id.kind() == ObjectId::Kind::kBlob;
-  ObjectBody body{.kind = is_blob ? ObjectKind::kBlob : ObjectKind::kPack, .payload = payload};
-  const AttemptOutcome outcome = co_await ResolveAttempt(
-      pool_, Attempt::Create(id.ToKey(), std::move(body), attempt_id, TrafficClass::kBulk),
-      kNoDeadline);
+  ObjectBody body{.kind = is_blob ? ObjectKind::kBlob : ObjectKind::kPack,
+                  .payload = object.payload};
+  Attempt attempt = Attempt::Create(id.ToKey(), std::move(body), attempt_id, TrafficClass::kBulk);
+  if (object.payload_crc32c) {
+    const Cord trailer = attempt.request.body.Subcord(object.payload.size(), kTrailerBytes);
+    attempt.request.body_crc32c = ComputeCrc32c(trailer, *object.payload_crc32c);
+  }
+  const AttemptOutcome outcome = co_await ResolveAttempt(pool_, std::move(attempt), kNoDeadline);
   if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
     co_return AddContext(unresolved->cause, "upload failed");
   }
@@ -136,9 +140,9 @@ Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const Cord
       co_return MakeError(StatusCode::kCorrupt, "{} holds a foreign object", id.ToKey());
     }
     runtime().Count<"data.blob_conflicts">();
-    runtime().Count<"data.conflicting_bytes">(payload.size());
+    runtime().Count<"data.conflicting_bytes">(object.payload.size());
   }
-  runtime().Count<"data.uploaded_bytes">(payload.size());
+  runtime().Count<"data.uploaded_bytes">(object.payload.size());
   co_return Status();
 }
 

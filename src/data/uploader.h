@@ -17,6 +17,8 @@ namespace deed {
 struct EncodedObject {
   std::optional<Sha256Digest> blob_hash;  // Unset for a pack.
   Cord payload;
+  // If set, it saves the node's thread a pass over `payload`.
+  std::optional<uint32_t> payload_crc32c;
 };
 
 // A durable pack or blob.
@@ -47,10 +49,11 @@ class Uploader {
     Condition write_ended;
   };
 
-  Task<Result<HeldObject>> StorePack(const Cord& payload);
-  Task<Result<HeldObject>> StoreBlob(Sha256Digest hash, const Cord& payload, BlobState& state);
-  Task<Status> WriteBlob(ObjectId id, const Cord& payload, BlobState& state);
-  Task<Status> WriteObject(ObjectId id, AttemptId attempt_id, const Cord& payload);
+  Task<Result<HeldObject>> StorePack(const EncodedObject& object);
+  Task<Result<HeldObject>> StoreBlob(Sha256Digest hash, const EncodedObject& object,
+                                     BlobState& state);
+  Task<Status> WriteBlob(ObjectId id, const EncodedObject& object, BlobState& state);
+  Task<Status> WriteObject(ObjectId id, AttemptId attempt_id, const EncodedObject& object);
   Task<Result<Epoch>> PinEpoch();
   Task<std::optional<ObjectId>> FindBlob(Sha256Digest hash, uint64_t payload_size, Epoch pin);
 

@@ -30,6 +30,8 @@ struct PutRequest {
   // Overwrite-if-version-matches when set, create-if-absent otherwise.
   std::optional<VersionToken> if_match;
   TrafficClass traffic_class = TrafficClass::kControl;
+  // The CRC32C of `body`, if the caller has it. Otherwise each transmission computes it.
+  std::optional<uint32_t> body_crc32c;
 };
 
 // `length` is positive. A range that extends past the object is shortened.

@@ -116,7 +116,8 @@ Result<pugi::xml_node> ParseDocument(S3Operation operation, const HttpResponse& 
 
 HttpHeaders BuildPutHeaders(const PutRequest& request) {
   std::string checksum;
-  AppendBigEndian(ComputeCrc32c(request.body), sizeof(uint32_t), checksum);
+  const uint32_t crc = request.body_crc32c ? *request.body_crc32c : ComputeCrc32c(request.body);
+  AppendBigEndian(crc, sizeof(uint32_t), checksum);
   return {{request.if_match ? "if-match" : "if-none-match",
            request.if_match ? request.if_match->value : "*"},
           {"x-amz-checksum-crc32c", absl::Base64Escape(checksum)}};
