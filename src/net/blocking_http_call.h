@@ -27,13 +27,15 @@ class BlockingHttpCall {
   // Connects and sends the head. If it fails, the server has received no complete request.
   Status Start(const HttpRequestHead& head, uint64_t content_length);
 
+  // Waits for the previous write and starts this one, so an error may be that of earlier bytes.
   // Fails also if the server has already responded; ReadResponseHead then returns that response.
   Status WriteBody(Cord bytes);
 
   // Returns the response without its body.
   Result<HttpResponse> ReadResponseHead();
 
-  // Returns the next `max_bytes` of the body, or fewer at its end.
+  // Returns the next `max_bytes` of the body, or fewer at its end, and starts to receive as many
+  // again. `max_bytes` must be the same in all calls.
   Result<Cord> ReadBodyPiece(size_t max_bytes);
 
  private:
