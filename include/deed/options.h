@@ -68,7 +68,7 @@ struct NodeOptions {
   // wildcard address.
   std::string peer_advertise;
   // Bound on file bytes buffered by uploads and pending operations.
-  uint64_t buffer_limit_bytes = uint64_t{384} << 20;
+  uint64_t buffer_limit_bytes = uint64_t{448} << 20;
   // Bound on Node::Open.
   std::chrono::milliseconds open_timeout = kDefaultTimeout;
   PoolSettings pool_settings;

@@ -17,8 +17,13 @@ uint32_t GetChecksumMask(const Sha256Digest& extent_hash, uint64_t block_index) 
          static_cast<uint32_t>(block_index) * kMultiplier;
 }
 
+// With its terminator, a string of this capacity is an allocation of 64 KiB. Allocators round a
+// whole stored block, which is just above that, up by a quarter.
+constexpr uint64_t kMaxBufferBytes = (uint64_t{64} << 10) - 1;
+
+// Leaves room for a checksum, so that none is split between two buffers.
 size_t GetFreeBytes(const std::string& buffer) {
-  return buffer.capacity() - buffer.size() - kChecksumBytes;
+  return buffer.capacity() - std::min(buffer.capacity(), buffer.size() + kChecksumBytes);
 }
 
 // Reads a cord from front to back, and accumulates the CRC32C of what it reads.
@@ -62,32 +67,45 @@ class ChecksumCursor {
 
 void ExtentBuilder::Append(std::string_view bytes) {
   while (!bytes.empty()) {
-    const uint64_t block_remainder = kBlockBytes - size_ % kBlockBytes;
-    if (block_remainder == kBlockBytes || GetFreeBytes(buffers_.back()) == 0) {
-      const uint64_t capacity = std::min(block_remainder, std::max<uint64_t>(bytes.size(), size_));
-      buffers_.emplace_back().reserve(capacity + kChecksumBytes);
+    if (buffers_.empty() || GetFreeBytes(buffers_.back()) == 0) {
+      const uint64_t capacity = std::max(GetStoredSize(bytes.size()), size_) + kChecksumBytes;
+      buffers_.emplace_back().reserve(std::min(capacity, kMaxBufferBytes));
     }
-    const size_t count = std::min({bytes.size(), GetFreeBytes(buffers_.back()), block_remainder});
-    buffers_.back().append(bytes.substr(0, count));
+    std::string& buffer = buffers_.back();
+    const size_t count =
+        std::min({bytes.size(), GetFreeBytes(buffer), kBlockBytes - size_ % kBlockBytes});
+    buffer.append(bytes.substr(0, count));
     bytes.remove_prefix(count);
     size_ += count;
+    if (size_ % kBlockBytes == 0) {
+      buffer.append(kChecksumBytes, '\0');
+    }
   }
 }
 
 EncodedExtent ExtentBuilder::Finish() {
   DEED_CHECK(size_ > 0);
+  if (size_ % kBlockBytes != 0) {
+    buffers_.back().append(kChecksumBytes, '\0');
+  }
   thread_local Sha256 hasher;
   // The checksums stay unmasked until the extent's hash is known.
   absl::InlinedVector<uint8_t*, 1> checksums;
   uint64_t offset = 0;
   uint32_t block_crc = 0;
   for (std::string& buffer : buffers_) {
-    hasher.Update(buffer);
-    block_crc = ComputeCrc32c(buffer, block_crc);
-    offset += buffer.size();
-    if (offset % kBlockBytes == 0 || offset == size_) {
-      AppendBigEndian(std::exchange(block_crc, 0), kChecksumBytes, buffer);
-      checksums.push_back(reinterpret_cast<uint8_t*>(&buffer[buffer.size() - kChecksumBytes]));
+    for (size_t position = 0; position < buffer.size();) {
+      const uint64_t block_end = std::min(size_, (checksums.size() + 1) * kBlockBytes);
+      const std::string_view bytes = std::string_view(buffer).substr(position, block_end - offset);
+      hasher.Update(bytes);
+      block_crc = ComputeCrc32c(bytes, block_crc);
+      offset += bytes.size();
+      position += bytes.size();
+      if (offset == block_end) {
+        checksums.push_back(reinterpret_cast<uint8_t*>(&buffer[position]));
+        boost::endian::store_big_u32(checksums.back(), std::exchange(block_crc, 0));
+        position += kChecksumBytes;
+      }
     }
   }
   EncodedExtent extent{.hash = hasher.Finish(), .size = std::exchange(size_, 0)};

@@ -49,7 +49,7 @@ class ExtentBuilder {
   uint64_t size() const { return size_; }
 
  private:
-  // Each holds consecutive bytes of one block, and has spare capacity for a checksum.
+  // The stored form, with zeros for the checksums and without that of an incomplete block.
   absl::InlinedVector<std::string, 1> buffers_;
   uint64_t size_ = 0;
 };

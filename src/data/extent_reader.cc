@@ -17,9 +17,11 @@ namespace {
 
 // One connection to S3 transfers this in about two round trips.
 constexpr uint64_t kMaxBlocksPerRequest = 64;
+// A client waits for the slowest request, and a shorter one is hedged sooner.
+constexpr uint64_t kMaxBlocksPerClientRequest = 16;
 // Reading a gap of this size takes about a tenth of a round trip.
 constexpr uint64_t kMaxGapBytes = uint64_t{256} << 10;
-constexpr size_t kMaxRequestsPerCall = 32;
+constexpr size_t kMaxRequestsPerCall = 96;
 
 constexpr uint64_t kMaxSmallCallBytes = uint64_t{1} << 20;
 constexpr uint64_t kSmallOutputLimitBytes = uint64_t{64} << 20;
@@ -41,14 +43,15 @@ struct ObjectSlice {
   Slice slice;
 };
 
-std::vector<ObjectSlice> SplitReads(const std::vector<ExtentRead>& reads) {
+std::vector<ObjectSlice> SplitReads(const std::vector<ExtentRead>& reads,
+                                    uint64_t max_block_count) {
   std::vector<ObjectSlice> slices;
   for (const ExtentRead& read : reads) {
     DEED_CHECK(read.offset + read.output.size() <= read.extent.size);
     uint64_t offset = read.offset;
     for (std::span<char> output = read.output; !output.empty();) {
-      const uint64_t length = std::min<uint64_t>(
-          output.size(), kMaxBlocksPerRequest * kBlockBytes - offset % kBlockBytes);
+      const uint64_t length =
+          std::min<uint64_t>(output.size(), max_block_count * kBlockBytes - offset % kBlockBytes);
       const BlockRange range{read.extent.hash, read.extent.size, offset, length};
       slices.push_back(
           {&read.extent.object, {read.extent.object_offset, range, output.first(length)}});
@@ -144,7 +147,7 @@ Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> si
 
 Task<Status> ExtentReader::ReadRanges(std::vector<ExtentRead> reads, const ReadBuffers& buffers,
                                       TimePoint deadline) {
-  std::vector<RangeRequest> requests = PlanRequests(reads);
+  std::vector<RangeRequest> requests = PlanRequests(reads, kMaxBlocksPerClientRequest);
   // Only clients' reads come here, so a benchmark can take their cost out of that of writes.
   runtime().Count<"data.client_read_requests">(requests.size());
   co_return co_await SendRequests(std::move(requests), buffers, deadline);
@@ -161,7 +164,8 @@ Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<Loc
   for (size_t index = 0; index < extents.size(); ++index) {
     reads.push_back({.extent = extents[index], .output = (*buffers.outputs)[index]});
   }
-  DEED_CO_RETURN_IF_ERROR(co_await SendRequests(PlanRequests(reads), buffers, deadline));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await SendRequests(PlanRequests(reads, kMaxBlocksPerRequest), buffers, deadline));
   co_return co_await RunOnWorker(
       runtime(), [extents = std::move(extents), contents = std::move(*buffers.outputs)]() mutable {
         return VerifyHashes(extents, std::move(contents));
@@ -169,8 +173,8 @@ Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<Loc
 }
 
 std::vector<ExtentReader::RangeRequest> ExtentReader::PlanRequests(
-    const std::vector<ExtentRead>& reads) {
-  std::vector<ObjectSlice> slices = SplitReads(reads);
+    const std::vector<ExtentRead>& reads, uint64_t max_block_count) {
+  std::vector<ObjectSlice> slices = SplitReads(reads, max_block_count);
   std::ranges::sort(slices, [](const ObjectSlice& a, const ObjectSlice& b) {
     return std::forward_as_tuple(*a.object, a.slice.GetBegin()) <
            std::forward_as_tuple(*b.object, b.slice.GetBegin());
@@ -179,7 +183,7 @@ std::vector<ExtentReader::RangeRequest> ExtentReader::PlanRequests(
   for (const auto& [object, slice] : slices) {
     if (requests.empty() || *requests.back().object != *object ||
         slice.GetBegin() > requests.back().end + kMaxGapBytes ||
-        slice.GetEnd() > requests.back().begin + kMaxBlocksPerRequest * kStoredBlockBytes) {
+        slice.GetEnd() > requests.back().begin + max_block_count * kStoredBlockBytes) {
       requests.push_back({.object = object, .begin = slice.GetBegin()});
     }
     requests.back().end = std::max(requests.back().end, slice.GetEnd());

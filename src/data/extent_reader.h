@@ -67,7 +67,8 @@ class ExtentReader {
  private:
   struct RangeRequest;
 
-  static std::vector<RangeRequest> PlanRequests(const std::vector<ExtentRead>& reads);
+  static std::vector<RangeRequest> PlanRequests(const std::vector<ExtentRead>& reads,
+                                                uint64_t max_block_count);
   Task<Status> SendRequests(std::vector<RangeRequest> requests, const ReadBuffers& buffers,
                             TimePoint deadline);
   Task<Status> SendRequest(const RangeRequest& request, const ReadBuffers& buffers,

@@ -28,7 +28,7 @@ class ReadAheadWindow {
   // order. Each has a method IsReady.
   template <typename Batches>
   void AdaptSize(const Batches& batches) {
-    AdaptSize(batches.front().IsReady(), batches[batches.size() * 3 / 4].IsReady());
+    AdaptSize(batches.front().IsReady(), batches[batches.size() * 15 / 16].IsReady());
   }
 
  private:

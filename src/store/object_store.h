@@ -31,7 +31,7 @@ struct PutRequest {
   std::optional<VersionToken> if_match;
   TrafficClass traffic_class = TrafficClass::kControl;
   // The CRC32C of `body`, if the caller has it. Otherwise each transmission computes it.
-  std::optional<uint32_t> body_crc32c;
+  std::optional<uint32_t> body_crc32c = std::nullopt;
 };
 
 // `length` is positive. A range that extends past the object is shortened.

@@ -72,7 +72,10 @@ TEST(BlocksTest, StoredFormIsIndependentOfAppendSizes) {
     const EncodedExtent expected = BuildExtent(content);
     EXPECT_EQ(expected.hash, ComputeSha256(content));
     EXPECT_EQ(expected.stored_bytes.size(), GetStoredSize(size));
-    for (const size_t append_size : {1, 7, 4096, 65535, 65537}) {
+    std::string decoded(size, '\0');
+    EXPECT_TRUE(DecodeBlocks({expected.hash, size, 0, size}, expected.stored_bytes, decoded).ok());
+    EXPECT_TRUE(decoded == content);
+    for (const size_t append_size : {1, 7, 4096, 65531, 65535, 65537}) {
       EXPECT_TRUE(BuildExtent(content, append_size).stored_bytes == expected.stored_bytes);
     }
   }

@@ -82,7 +82,7 @@ TEST_F(ReadTest, CoalescesNearbyRangesAndSplitsLongOnes) {
   EXPECT_EQ(CountRequests(part, {{"file-0", 0, 0}}), 0);
   EXPECT_EQ(CountRequests(part, {{"file-0", 0, 1}, {"file-0", 200 * kKiB, 1}}), 1);
   EXPECT_EQ(CountRequests(part, {{"file-0", 0, 1}, {"file-0", 2 * kMiB, 1}}), 2);
-  EXPECT_EQ(CountRequests(part, {{"file-0"}}), 4);
+  EXPECT_EQ(CountRequests(part, {{"file-0"}}), 16);
 }
 
 TEST_F(ReadTest, RejectsBadRequests) {
