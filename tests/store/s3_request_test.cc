@@ -101,13 +101,13 @@ TEST_F(S3RequestTest, EndsAtDeadline) {
 TEST_F(S3RequestTest, BulkTrafficDoesNotBlockControlTraffic) {
   store_.Run([&](EventLoop& loop, ObjectStore& store, TimePoint deadline) -> Task<> {
     TaskScope scope(loop);
-    for (int index = 0; index < 300; ++index) {
+    for (int index = 0; index < 428; ++index) {
       SpawnFuture(scope,
                   store.Get({.key = "stall", .traffic_class = TrafficClass::kBulk}, deadline));
     }
-    co_await WaitUntil(loop, [&] { return server_.GetRequests().size() >= 256; });
+    co_await WaitUntil(loop, [&] { return server_.GetRequests().size() >= 384; });
     EXPECT_TRUE((co_await store.Put({.key = "a"}, deadline)).ok());
-    EXPECT_EQ(server_.GetRequests().size(), 257);
+    EXPECT_EQ(server_.GetRequests().size(), 385);
   });
 }
 
