@@ -63,9 +63,7 @@ Task<Status> BlobFinder::LoadRoot() {
     DEED_CO_ASSIGN_OR_RETURN(
         root, co_await ReadIndexRoot(pool_, is_committed ? state.previous_index() : state.index(),
                                      deadline));
-    for (const pb::CollectorObject& object : root->superseded_objects()) {
-      cache_.EraseRun(object);
-    }
+    cache_.RetainRuns(root->tiers());
   }
   loaded_round_ = state.announced_round() - 1;
   root_ = std::move(root);

@@ -1,5 +1,7 @@
 #include "gc/run_cache.h"
 
+#include <set>
+
 #include "attempt/reader.h"
 #include "gc/index_root.h"
 
@@ -107,6 +109,18 @@ void RunCache::EraseRun(const pb::CollectorObject& object) {
   auto position = items_by_key_.lower_bound({object.attempt_id(), kMetadataOffset});
   while (position != items_by_key_.end() && position->first.first == object.attempt_id()) {
     position = Erase(position);
+  }
+}
+
+void RunCache::RetainRuns(const google::protobuf::RepeatedPtrField<pb::Tier>& tiers) {
+  std::set<std::string_view> attempt_ids;
+  for (const pb::Tier& tier : tiers) {
+    for (const pb::Run& run : tier.runs()) {
+      attempt_ids.insert(run.object().attempt_id());
+    }
+  }
+  for (auto position = items_by_key_.begin(); position != items_by_key_.end();) {
+    position = attempt_ids.contains(position->first.first) ? std::next(position) : Erase(position);
   }
 }
 

@@ -44,6 +44,9 @@ class RunCache {
   // Frees the entries of a run that is no longer in use.
   void EraseRun(const pb::CollectorObject& object);
 
+  // Frees the entries of all runs that are not in `tiers`.
+  void RetainRuns(const google::protobuf::RepeatedPtrField<pb::Tier>& tiers);
+
   Runtime& runtime() { return pool_.runtime; }
 
  private:

@@ -88,6 +88,7 @@ class LogRepacker {
     if (!index || runtime_.GetTime() > index_read_time_ + interval_) {
       index_read_time_ = runtime_.GetTime();
       DEED_CO_ASSIGN_OR_RETURN(index, co_await ReadCommittedIndex(pool_, GetDeadline()));
+      index_cache_.RetainRuns(index->root->tiers());
     }
     co_return Status();
   }

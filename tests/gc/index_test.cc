@@ -164,6 +164,24 @@ TEST_P(IndexTest, DamagedOrMissingRunFailsInsteadOfGivingPartialSums) {
   }
 }
 
+TEST_P(IndexTest, CacheKeepsOnlyTheRetainedRuns) {
+  RunCache cache(client_.pool, size_t{1} << 20);
+  google::protobuf::RepeatedPtrField<pb::Tier> tiers;
+  for (uint64_t number = 0; number < 2; ++number) {
+    RunWriter writer(client_.pool, 1, 0, tuning_, &cache);
+    const IndexEntry entry{ObjectId::ForSegment({1}, number).encoded(), {.count = 1}};
+    ASSERT_TRUE(client_.runtime.Run(writer.Add({entry}, kNoDeadline)).ok());
+    *tiers.Add() = *client_.runtime.Run(writer.Finish(kNoDeadline));
+  }
+  const pb::Run superseded = tiers[1].runs(0);
+  EXPECT_TRUE(cache.FindPayload(superseded).has_value());
+  tiers.RemoveLast();
+  cache.RetainRuns(tiers);
+  EXPECT_FALSE(cache.FindPayload(superseded).has_value());
+  EXPECT_EQ(ComputeCrc32c(cache.FindPayload(tiers[0].runs(0)).value_or("")),
+            tiers[0].runs(0).payload_crc32c());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, IndexTest, testing::Range(0, 8));
 
 TEST(RunCursorTest, RejectsEveryTruncatedEntry) {
