@@ -40,12 +40,7 @@ class PeerServer::PendingReply {
 
   ~PendingReply() {
     server_.running_request_bytes_ -= request_bytes_;
-    server_.io_loop_.Post(
-        [weak_connection = std::move(connection_), message = std::move(message_)] {
-          if (const std::shared_ptr<Connection> connection = weak_connection.lock()) {
-            connection->SendReply(message);
-          }
-        });
+    server_.QueueReply({std::move(connection_), std::move(message_)});
   }
 
   void Set(PeerMessageType type, Cord payload = {}) {
@@ -68,6 +63,7 @@ PeerServer::PeerServer(EventLoop& owner_loop, std::string secret)
       connections_(io_loop_) {}
 
 void PeerServer::Close() {
+  PostReplies();
   io_loop_.RunBlocking([this]() -> Task<> {
     connections_.CancelAll();
     co_return;
@@ -156,6 +152,28 @@ void PeerServer::StartHandler(std::weak_ptr<Connection> connection, PeerMessage 
   } else if (handler_) {
     handlers_.Spawn(RunHandler(std::move(request.payload), std::move(reply)));
   }
+}
+
+// A proven segment ends hundreds of handlers, and waking the I/O thread costs a system call.
+void PeerServer::QueueReply(QueuedReply reply) {
+  if (queued_replies_.empty()) {
+    owner_loop_.Post([this, lifetime = std::weak_ptr(lifetime_)] {
+      if (!lifetime.expired()) {
+        PostReplies();
+      }
+    });
+  }
+  queued_replies_.push_back(std::move(reply));
+}
+
+void PeerServer::PostReplies() {
+  io_loop_.Post([replies = std::exchange(queued_replies_, {})] {
+    for (const QueuedReply& reply : replies) {
+      if (const std::shared_ptr<Connection> connection = reply.connection.lock()) {
+        connection->SendReply(reply.message);
+      }
+    }
+  });
 }
 
 Task<> PeerServer::RunHandler(Cord request, std::unique_ptr<PendingReply> reply) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "net/listener.h"
 #include "net/peer_channel.h"
@@ -38,6 +39,10 @@ class PeerServer {
  private:
   struct Connection;
   class PendingReply;
+  struct QueuedReply {
+    std::weak_ptr<Connection> connection;
+    PeerMessage message;
+  };
 
   // On the I/O thread.
   Task<> AcceptConnections(Listener listener);
@@ -47,6 +52,8 @@ class PeerServer {
   // On the owner's thread.
   Task<> StartQueuedHandlers();
   void StartHandler(std::weak_ptr<Connection> connection, PeerMessage request);
+  void QueueReply(QueuedReply reply);
+  void PostReplies();
   Task<> RunHandler(Cord request, std::unique_ptr<PendingReply> reply);
 
   EventLoop& owner_loop_;
@@ -54,6 +61,7 @@ class PeerServer {
   const std::shared_ptr<const bool> lifetime_ = std::make_shared<bool>();
   PeerTransport::Handler handler_;
   size_t running_request_bytes_ = 0;
+  std::vector<QueuedReply> queued_replies_;
   // Apart from the connections, because a handler outlives a closed connection.
   TaskScope handlers_;
   PeerRequestQueue requests_;
