@@ -9,12 +9,20 @@
 #include "format/wire.h"
 
 namespace deed {
+namespace {
+
+// Nearly every wait ends long before its deadline, and a timer for each would cost a leader 4% of
+// its thread. So a wait with a later deadline starts its timer only within this delay.
+constexpr Duration kMaxTimerDelay = 1s;
+
+}  // namespace
 
 LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
     : pool_(pool), log_(log), options_(options), tasks_(pool.runtime) {
   DEED_CHECK(options.pipeline_depth <= kMaxPipelineDepth);
   OpenBatch(0);
   tasks_.Spawn(RunFlusher());
+  tasks_.Spawn(StartDeferredTimers());
 }
 
 uint64_t LogWriter::Append(Record& record, ChangeVisitor visit) {
@@ -82,11 +90,17 @@ Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
   if (position > open_batch_.segment.slot().sequence() && !std::exchange(is_flush_needed_, true)) {
     flusher_wakeup_.NotifyAll();
   }
+  bool defers_timer =
+      deadline > pool_.runtime.GetTime() + kMaxTimerDelay && deadline != kNoDeadline;
   while (effective_position_ < position) {
     if (is_ended_) {
       co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", log_.ToString());
     }
-    if (!co_await waiters_[position].Wait(deadline)) {
+    if (std::exchange(defers_timer, false)) {
+      has_deferred_timer_ = true;
+      timer_deferred_.NotifyAll();
+      co_await waiters_[position].without_timer.Wait();
+    } else if (!co_await waiters_[position].with_timer.Wait(deadline)) {
       co_return MakeError(StatusCode::kUnavailable, "the write of {} is not proven yet",
                           ObjectId::ForSegment(log_, proven_position_).ToKey());
     }
@@ -153,7 +167,8 @@ void LogWriter::CloseBatch() {
 
 void LogWriter::NotifyWaiters(uint64_t max_position) {
   while (!waiters_.empty() && waiters_.begin()->first <= max_position) {
-    waiters_.begin()->second.NotifyAll();
+    waiters_.begin()->second.with_timer.NotifyAll();
+    waiters_.begin()->second.without_timer.NotifyAll();
     waiters_.erase(waiters_.begin());
   }
 }
@@ -202,6 +217,19 @@ Task<> LogWriter::RunFlusher() {
     last_send_time_ = now;
     ++sent_position_;
     tasks_.Spawn(WriteBatch(closed_batches_[index]));
+  }
+}
+
+Task<> LogWriter::StartDeferredTimers() {
+  while (true) {
+    co_await timer_deferred_.WaitUntil([this] { return has_deferred_timer_; });
+    co_await Sleep(pool_.runtime, kMaxTimerDelay);
+    has_deferred_timer_ = false;
+    for (auto& [position, waiters] : waiters_) {
+      pool_.runtime.Count<"log.deferred_timers_started">(waiters.without_timer.HasWaiters() ? 1
+                                                                                            : 0);
+      waiters.without_timer.NotifyAll();
+    }
   }
 }
 

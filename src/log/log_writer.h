@@ -95,12 +95,18 @@ class LogWriter {
     bool has_change = false;
   };
 
+  struct PositionWaiters {
+    Condition with_timer;
+    Condition without_timer;
+  };
+
   void OpenBatch(uint64_t sequence);
   void CloseBatch();
   void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
   TimePoint GetNextSendTime() const;
   Task<> RunFlusher();
+  Task<> StartDeferredTimers();
   Task<> WriteBatch(Batch& batch);
 
   PoolAccess& pool_;
@@ -125,7 +131,9 @@ class LogWriter {
   bool is_ended_ = false;
 
   Condition flusher_wakeup_;
-  std::map<uint64_t, Condition> waiters_;  // By the position that they wait for.
+  std::map<uint64_t, PositionWaiters> waiters_;  // By the position that they wait for.
+  bool has_deferred_timer_ = false;
+  Condition timer_deferred_;
   Condition ended_;
   TaskScope tasks_;
 };

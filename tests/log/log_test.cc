@@ -119,6 +119,17 @@ TEST_F(LogTest, SegmentIsAcknowledgedOnlyAfterAllEarlierOnes) {
   EXPECT_EQ(Refresh().segments.size(), 2);
 }
 
+TEST_F(LogTest, WaitEndsAtItsDeadlineWhetherOrNotItsTimerIsDeferred) {
+  OpenLog();
+  BlockSlot(0);
+  const uint64_t position = Append();
+  for (const Duration timeout : {300ms, 1000ms, 1001ms, 1500ms, 20'000ms}) {
+    const TimePoint deadline = GetDeadline(timeout);
+    EXPECT_FALSE(WaitUntilProven(position, timeout).ok());
+    EXPECT_EQ(first_.runtime.GetTime(), deadline);
+  }
+}
+
 TEST_F(LogTest, SegmentAfterTheSealNeverTakesEffect) {
   OpenLog({.flush_bytes = 1});
   BlockSlot(0);
