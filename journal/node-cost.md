@@ -64,6 +64,7 @@ time (120,000 parts, 3 writers, two or three rounds). Compare only within a row.
 | The reply is serialized, and the request and three coroutine frames are freed, before the store round trip instead of after it. | 42.6 to 46.0 | 32.5 to 33.5 |
 | A resolve finds unproven edits by hash and recent removals by segment, instead of scanning both. Names up to 31 bytes are inside the tree's nodes. Timers are inserted with a hint. | 30.0 to 30.3 | 27.9 to 29.3 |
 | A batch reserves its predecessor's size and shares its bytes with the checkpoint. An operation takes its receipt from the record instead of parsing it again. | 27.9 to 32.6 | 25.8 to 31.3, and 1.3 to 2.1 less in each round |
+| A wait for a segment starts its timer only if it lasts, and replies reach the connections' thread in batches. | 35.7 to 37.7 | 34.3 to 35.3 |
 | A call is interrupted by its node's shutdown without a second coroutine, and `Race` spawns one side. This is the *writers'* thread. | 60.5 to 60.9 | 48.6 to 49.0 |
 
 The changes within a row were not timed apart. In the profile, the search of names fell from 9.8% to 6.8%, and the
@@ -76,15 +77,16 @@ checkpoints and worker threads of the same period.
 
 | Not adopted | Result |
 |---|---|
+| The planner fills in the locations of a payload, so that a part is serialized once instead of twice | The profile suggested 3%, but four rounds differed by -1.2 to +0.5 us. The cache misses moved to the next access. |
 | Huge pages; tcmalloc | 35.6 to 36.6 us; 35.8 to 36.9; against 35.0 to 36.0. With tcmalloc the writers took 105 us instead of 70. |
 | A per-thread LIFO cache of freed blocks in front of mimalloc, so that short-lived objects reuse warm lines | 3% to 10% less in each of four rounds. It is a second allocator to maintain. |
 | Prefetching mimalloc's next free block | 3% to 7% less. It depends on the allocator's internals. |
 | jemalloc, whose cache of free blocks is an array | 8% to 14% less on the loaded machine, and 21.5 to 22.3 against 21.7 to 23.2 us on a quiet one. The memory limits were tuned and measured with mimalloc. `LD_PRELOAD` selects it. |
 
 What remains, as shares of the thread: applying the change 17%, planning 15%, decoding and validating 15%, CRC and
-sending 10%, and the reply's path to the connections' thread 8%. No function has more than 8% by itself, apart from
-about 100 allocations (20%). Not tried: an arena for the request and one serialization of a part instead of two,
-each about 3% by the profile; and a request format that carries many operations and needs no parsing, which is the
+sending 10%. No function has more than 8% by itself, apart from the allocator (20%). Not tried: an arena for
+the request, about 3% by the profile; decoding on the connections' thread, which is at 0.5 cores on the fleet and would
+hand over 20 cold objects instead of one; and a request format that carries many operations and needs no parsing, the
 only change that we see for another factor of two.
 
 ### Receipts under a backlog
