@@ -88,7 +88,7 @@ class ThreadedHttpServer final : public HttpServer {
         co_return;
       }
     }
-    co_await ServeHttpConnection(loop, stream, handler_);
+    co_await ServeHttpConnection(loop, stream, handler_, head_budget_);
   }
 
   HttpServerOptions options_;
@@ -96,6 +96,7 @@ class ThreadedHttpServer final : public HttpServer {
   TlsContext tls_context_;  // Null for plain HTTP.
   std::string address_;
   std::atomic<size_t> connection_count_ = 0;
+  MemoryBudget head_budget_{options_.head_limit_bytes, "large request headers"};
   std::deque<Worker> workers_;
 };
 

@@ -57,6 +57,9 @@ struct HttpServerOptions {
   std::string listen_address = "127.0.0.1:0";  // HOST:PORT; port 0 selects a free port.
   size_t thread_count = 1;
   size_t max_connection_count = 16'384;
+  // Bounds the sum of what the heads of requests take beyond 8 KiB each. A request that would
+  // exceed it gets 503.
+  uint64_t head_limit_bytes = uint64_t{64} << 20;
   // Bounds each wait for the client: between requests, and for progress within one.
   Duration idle_timeout = 120s;
   // If set, the server accepts only HTTPS.

@@ -25,13 +25,21 @@ Task<Status> DiscardInput(Stream& stream) {
   }
 }
 
+int GetRejectionStatus(StatusCode head_error_code) {
+  if (head_error_code == StatusCode::kOverloaded) {
+    return 503;
+  }
+  return head_error_code == StatusCode::kTooLarge ? 431 : 400;
+}
+
 class ServerExchange final : public HttpExchange {
  public:
-  ServerExchange(EventLoop& loop, Stream& stream) : loop_(loop), stream_(stream), reader_(stream) {}
+  ServerExchange(EventLoop& loop, Stream& stream, MemoryBudget& head_budget)
+      : loop_(loop), stream_(stream), head_reservation_(head_budget), reader_(stream) {}
 
   // Returns true if the connection can carry another request.
   Task<bool> Serve(const HttpServer::Handler& handler) {
-    const Status status = co_await reader_.ReadHead();
+    const Status status = co_await reader_.ReadHead(&head_reservation_);
     if (status.code() == StatusCode::kUnavailable) {
       co_return false;
     }
@@ -45,7 +53,7 @@ class ServerExchange final : public HttpExchange {
       malformed_error_ = status;
     }
     if (!malformed_error_.ok() && !is_response_started_) {
-      std::ignore = co_await Respond({.status = status.code() == StatusCode::kTooLarge ? 431 : 400,
+      std::ignore = co_await Respond({.status = GetRejectionStatus(status.code()),
                                       .headers = {{"Content-Type", "text/plain"}},
                                       .body = Cord(malformed_error_.message() + "\n")});
     }
@@ -163,6 +171,7 @@ class ServerExchange final : public HttpExchange {
 
   EventLoop& loop_;
   Stream& stream_;
+  MemoryReservation head_reservation_;
   HttpReader<true> reader_;
   Status malformed_error_;
   uint64_t unsent_bytes_ = 0;
@@ -192,10 +201,11 @@ Task<Status> HttpExchange::Respond(HttpResponse response) {
   return StartResponse(std::move(response), content_length);
 }
 
-Task<> ServeHttpConnection(EventLoop& loop, Stream& stream, const HttpServer::Handler& handler) {
+Task<> ServeHttpConnection(EventLoop& loop, Stream& stream, const HttpServer::Handler& handler,
+                           MemoryBudget& head_budget) {
   bool is_persistent = true;
   while (is_persistent) {
-    ServerExchange exchange(loop, stream);
+    ServerExchange exchange(loop, stream, head_budget);
     is_persistent = co_await exchange.Serve(handler);
   }
 }

@@ -44,9 +44,9 @@ HttpReader<IsRequest>::HttpReader(Stream& stream) : stream_(stream) {
 }
 
 template <bool IsRequest>
-Task<Status> HttpReader<IsRequest>::ReadHead() {
+Task<Status> HttpReader<IsRequest>::ReadHead(MemoryReservation* reservation) {
   while (!this->is_header_done()) {
-    DEED_CO_RETURN_IF_ERROR(co_await ParseNextElement());
+    DEED_CO_RETURN_IF_ERROR(co_await ParseNextElement(reservation));
   }
   if (IsRequest && !this->chunked() && FindHeader(head_.headers, "Transfer-Encoding")) {
     co_return MakeError(StatusCode::kInvalidArgument, "Transfer-Encoding must be chunked");
@@ -88,7 +88,21 @@ std::optional<uint64_t> HttpReader<IsRequest>::GetUnreadBytes() const {
 }
 
 template <bool IsRequest>
-Task<Status> HttpReader<IsRequest>::ParseNextElement() {
+Status HttpReader<IsRequest>::ReserveHead(MemoryReservation& reservation, size_t input_bytes) {
+  constexpr size_t kMaxUnreservedBytes = size_t{8} << 10;
+  const size_t size_bytes = input_bytes + head_.method.size() + head_.target.size() +
+                            header_text_bytes_ +
+                            head_.headers.capacity() * sizeof(HttpHeaders::value_type);
+  Status status = reservation.Resize(size_bytes - std::min(size_bytes, kMaxUnreservedBytes));
+  if (!status.ok()) {
+    std::ignore = std::exchange(head_, {});  // An assignment would keep the capacity.
+    reservation.Shrink(reservation.size_bytes());
+  }
+  return status;
+}
+
+template <bool IsRequest>
+Task<Status> HttpReader<IsRequest>::ParseNextElement(MemoryReservation* head_reservation) {
   const std::string_view input = stream_.GetInput();
   Error error = http::error::need_more;
   if (!input.empty()) {
@@ -96,6 +110,10 @@ Task<Status> HttpReader<IsRequest>::ParseNextElement() {
     stream_.ConsumeInput(this->put(boost::asio::const_buffer(input.data(), input.size()), error));
   }
   const bool is_incomplete = error == http::error::need_more;
+  if (head_reservation != nullptr) {
+    DEED_CO_RETURN_IF_ERROR(
+        ReserveHead(*head_reservation, is_incomplete ? stream_.GetInput().size() : 0));
+  }
   if (error == http::error::header_limit ||
       (is_incomplete && stream_.GetInput().size() > kMaxHttpHeadBytes)) {
     co_return MakeError(StatusCode::kTooLarge, "HTTP headers exceed {} bytes", kMaxHttpHeadBytes);
@@ -131,6 +149,7 @@ void HttpReader<IsRequest>::on_field_impl(http::field /*field*/, Text name, Text
                                           Error& /*error*/) {
   if (!this->is_header_done()) {  // Trailers are dropped.
     head_.headers.emplace_back(name, value);
+    header_text_bytes_ += name.size() + value.size();
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "net/http_message.h"
+#include "net/memory_budget.h"
 #include "net/stream.h"
 
 namespace deed {
@@ -27,7 +28,9 @@ class HttpReader final : public boost::beast::http::basic_parser<IsRequest> {
  public:
   explicit HttpReader(Stream& stream);
 
-  Task<Status> ReadHead();
+  // Resizes `reservation`, if given, to the memory of a large head. If that fails, frees the head
+  // and fails with kOverloaded.
+  Task<Status> ReadHead(MemoryReservation* reservation = nullptr);
 
   // Returns the next `max_bytes` of the body, or fewer at its end. After an error or a
   // cancellation, all further calls fail.
@@ -47,8 +50,10 @@ class HttpReader final : public boost::beast::http::basic_parser<IsRequest> {
   using Text = boost::beast::string_view;
   using Error = boost::beast::error_code;
 
+  // Resizes `reservation` to the parsed head plus `input_bytes`, minus an allowance.
+  Status ReserveHead(MemoryReservation& reservation, size_t input_bytes);
   // Passes the input to the parser, or waits for more if the parser needs it.
-  Task<Status> ParseNextElement();
+  Task<Status> ParseNextElement(MemoryReservation* head_reservation = nullptr);
 
   // NOLINTBEGIN(readability-named-parameter)
   void on_request_impl(boost::beast::http::verb, Text method, Text target, int version,
@@ -67,6 +72,7 @@ class HttpReader final : public boost::beast::http::basic_parser<IsRequest> {
 
   Stream& stream_;
   HttpRequestHead head_;
+  size_t header_text_bytes_ = 0;
   int status_code_ = 0;
   int version_ = 0;
   std::optional<uint64_t> content_length_;

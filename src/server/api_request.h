@@ -10,11 +10,11 @@
 
 #include "deed/node.h"
 #include "net/http_server.h"
+#include "net/memory_budget.h"
 #include "net/url.h"
 #include "server/json.h"
 #include "server/json_encoding.h"
 #include "server/loop_signal.h"
-#include "server/memory_budget.h"
 #include "server/metrics.h"
 #include "server/part_cache.h"
 #include "server/part_stager.h"

@@ -11,8 +11,8 @@
 #include "deed/node.h"
 #include "library/read_ahead_window.h"
 #include "library/read_plan.h"
+#include "net/memory_budget.h"
 #include "server/loop_signal.h"
-#include "server/memory_budget.h"
 #include "server/tar/file_sink.h"
 
 namespace deed {

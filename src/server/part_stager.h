@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "deed/node.h"
-#include "server/memory_budget.h"
+#include "net/memory_budget.h"
 #include "server/request_body.h"
 #include "server/tar/tar_reader.h"
 

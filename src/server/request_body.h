@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "net/http_server.h"
+#include "net/memory_budget.h"
 #include "server/json.h"
-#include "server/memory_budget.h"
 
 namespace deed {
 

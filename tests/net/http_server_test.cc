@@ -59,6 +59,28 @@ TEST_F(HttpServerTest, ServesPipelinedRequestsInAnySegmentation) {
   }
 }
 
+TEST_F(HttpServerTest, RejectsLargeHeadsWhileOthersFillTheLimit) {
+  StartServer(EchoBody, {.head_limit_bytes = 60'000});
+  const std::string head = "PUT / HTTP/1.1\r\nPadding: " + std::string(50'000, 'x');
+  loop_.RunBlocking([&]() -> Task<> {
+    const auto stalled = co_await ConnectRaw(loop_, server_->GetAddress());
+    co_await WriteText(*stalled, head + "\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+    EXPECT_THAT(co_await ReadText(*stalled, "\r\n\r\n"), StartsWith("HTTP/1.1 100"));
+
+    const auto incomplete = co_await ConnectRaw(loop_, server_->GetAddress());
+    co_await WriteText(*incomplete, head);
+    EXPECT_THAT(co_await ReadText(*incomplete),
+                testing::AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("60000 bytes")));
+
+    const auto ordinary = co_await ConnectRaw(loop_, server_->GetAddress());
+    co_await WriteText(*ordinary, kLastRequest);
+    EXPECT_THAT(co_await ReadText(*ordinary), StartsWith("HTTP/1.1 200"));
+
+    co_await WriteText(*stalled, "x" + head + "\r\nConnection: close\r\n\r\n");
+    EXPECT_THAT(co_await ReadText(*stalled), HasSubstr("xHTTP/1.1 200"));
+  });
+}
+
 TEST_F(HttpServerTest, SendsContinueOnlyWhenTheHandlerReads) {
   const std::string head = "PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
   StartServer(EchoBody);

@@ -50,7 +50,8 @@ class TlsTest : public testing::Test {
     if ((co_await stream.RunHandshake()).ok()) {
       const char* name = SSL_get_servername(tls, TLSEXT_NAMETYPE_host_name);
       server_name_ = name != nullptr ? name : "";
-      co_await ServeHttpConnection(loop_, stream, EchoBody);
+      MemoryBudget head_budget(HttpServerOptions().head_limit_bytes);
+      co_await ServeHttpConnection(loop_, stream, EchoBody, head_budget);
     }
   }
 

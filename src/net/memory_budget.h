@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <string_view>
 
 #include "base/errors.h"
 #include "runtime/backoff.h"
@@ -11,7 +12,9 @@ namespace deed {
 // A bound on the bytes that the handlers of all threads buffer.
 class MemoryBudget {
  public:
-  explicit MemoryBudget(uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+  // `description` is a plural noun for error messages, and must outlive the budget.
+  explicit MemoryBudget(uint64_t limit_bytes, std::string_view description = "HTTP bodies")
+      : limit_bytes_(limit_bytes), description_(description) {}
 
   uint64_t GetUsedBytes() const { return used_bytes_; }
 
@@ -19,6 +22,7 @@ class MemoryBudget {
   friend class MemoryReservation;
 
   const uint64_t limit_bytes_;
+  const std::string_view description_;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 
@@ -28,15 +32,21 @@ class MemoryReservation {
   explicit MemoryReservation(MemoryBudget& budget) : budget_(budget) {}
   MemoryReservation(const MemoryReservation&) = delete;
   MemoryReservation& operator=(const MemoryReservation&) = delete;
-  ~MemoryReservation() { budget_.used_bytes_ -= bytes_; }
+  ~MemoryReservation() {
+    if (bytes_ > 0) {  // Avoids a write to a cache line that all threads share.
+      Shrink(bytes_);
+    }
+  }
+
+  uint64_t size_bytes() const { return bytes_; }
 
   // Fails with kOverloaded, and changes nothing, if more than `max_percent` of the budget would be
   // in use.
   Status Grow(uint64_t bytes, uint64_t max_percent = 100) {
     if (budget_.used_bytes_.fetch_add(bytes) + bytes > budget_.limit_bytes_ * max_percent / 100) {
       budget_.used_bytes_ -= bytes;
-      return MakeError(StatusCode::kOverloaded, "HTTP bodies fill the limit of {} bytes",
-                       budget_.limit_bytes_);
+      return MakeError(StatusCode::kOverloaded, "{} fill the limit of {} bytes",
+                       budget_.description_, budget_.limit_bytes_);
     }
     bytes_ += bytes;
     return {};
@@ -53,6 +63,14 @@ class MemoryReservation {
         co_return status;
       }
     }
+  }
+
+  // Grows or shrinks to `bytes`. Fails like Grow.
+  Status Resize(uint64_t bytes) {
+    if (bytes < bytes_) {
+      Shrink(bytes_ - bytes);
+    }
+    return bytes > bytes_ ? Grow(bytes - bytes_) : Status();
   }
 
   void Shrink(uint64_t bytes) {
