@@ -39,7 +39,7 @@ struct PoolSettings {
 
 struct CollectorOptions {
   bool is_enabled = true;
-  // Time between the starts of two rounds.
+  // Time between the starts of two rounds. A value below 100 ms is raised to 100 ms.
   std::chrono::milliseconds interval = std::chrono::seconds(30);
   // Time for which a replaced version stays readable.
   std::chrono::milliseconds retention = std::chrono::minutes(8);

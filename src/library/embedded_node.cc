@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kCloseTimeout = 5s;
+// Rounds, and the polling for their epochs, cost store requests even on an idle node.
+constexpr std::chrono::milliseconds kMinCollectorInterval = 100ms;
 
 Status ValidateOptions(const NodeOptions& options) {
   if (options.mode != NodeMode::kReadOnly) {
@@ -64,6 +66,7 @@ Status EmbeddedNode::Start(const NodeOptions& options) {
 
 Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadline) {
   is_node_thread = true;
+  options.collector.interval = std::max(options.collector.interval, kMinCollectorInterval);
   DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(loop_, options.store));
   components_ = std::make_unique<LibraryComponents>(loop_, std::move(store));
   LibraryComponents& node = *components_;
