@@ -10,6 +10,7 @@
 #include "format/control.pb.h"
 #include "node/decaying_count.h"
 #include "node/node_tuning.h"
+#include "node/retention_clock.h"
 
 namespace deed {
 
@@ -18,13 +19,13 @@ struct NodeContext {
   // Returns the wall-clock time before which the replaced versions of a namespace are expired.
   // Those from before its `adoption_time` have the times of other nodes' clocks, so they get an
   // allowance for skew until they are certainly older than the retention period.
-  uint64_t GetMinRemovalTimeMs(TimePoint adoption_time) const {
+  uint64_t GetMinRemovalTimeMs(TimePoint adoption_time) {
     constexpr auto kMaxClockSkew = 30min;  // S3 accepts each node's clock within 15 minutes.
     auto max_age = std::max(options.collector.retention, pool_retention);
+    const uint64_t now_ms = retention_clock.GetTimeMs(max_age);
     if (runtime.GetTime() - adoption_time < max_age) {
       max_age += kMaxClockSkew;
     }
-    const uint64_t now_ms = runtime.GetWallTimeMs();
     return now_ms - std::min<uint64_t>(now_ms, max_age.count());
   }
 
@@ -45,6 +46,7 @@ struct NodeContext {
   std::list<TimePoint> pending_start_times = {};
   // The greatest retention period of the servers, as of the last read of `gc/state`.
   std::chrono::milliseconds pool_retention = {};
+  RetentionClock retention_clock{runtime};
   bool is_leaving = false;  // The node accepts no handover.
   // The tries of operations that mutate several namespaces and whose home this node led (S12).
   DecayingCount cross_namespace_tries = {};

@@ -154,6 +154,17 @@ TEST_F(OperationTest, ReplacedVersionIsReadableAfterATakeoverByANodeWhoseClockIs
   EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kOk);
 }
 
+TEST_F(OperationTest, ReplacedVersionIsReadableAfterAForwardJumpOfTheLeadersClock) {
+  cluster.scheduler().RunFor(10min);  // Ends the allowance for the clocks of earlier leaders.
+  ASSERT_THAT(Commit(leader, {{Remove{"table", "first"}}}), IsCommitted());
+  leader.runtime().ShiftWallClock(60min);
+  cluster.scheduler().RunFor(7min);
+  const PartRequest request{"table", "first", first_outcome.parts[0].version};
+  EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kOk);
+  cluster.scheduler().RunFor(2min);
+  EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kExpired);
+}
+
 TEST_F(OperationTest, ReplacedVersionIsReadableForTheGreatestRetentionOfTheServers) {
   cluster.default_config().options.collector.retention = 0s;
   sim::SimNode& other_leader = cluster.StartNode("other-leader");

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// A wall clock that follows a forward jump only after a delay, so that the jump does not age the
+// timestamps from before it. It keeps the least offset from the monotonic clock in two windows.
+class RetentionClock {
+ public:
+  explicit RetentionClock(Runtime& runtime)
+      : runtime_(runtime),
+        window_start_time_(runtime.GetTime()),
+        min_offset_ms_(GetOffsetMs()),
+        previous_min_offset_ms_(min_offset_ms_) {}
+
+  // Ignores a forward jump for at least `delay`.
+  uint64_t GetTimeMs(Duration delay) {
+    const TimePoint now = runtime_.GetTime();
+    const int64_t offset_ms = GetOffsetMs();
+    if (now - window_start_time_ >= delay) {
+      window_start_time_ = now;
+      previous_min_offset_ms_ = std::exchange(min_offset_ms_, offset_ms);
+    }
+    min_offset_ms_ = std::min(min_offset_ms_, offset_ms);
+    return std::max<int64_t>(
+        0, now.time_since_epoch() / 1ms + std::min(min_offset_ms_, previous_min_offset_ms_));
+  }
+
+ private:
+  int64_t GetOffsetMs() const {
+    return static_cast<int64_t>(runtime_.GetWallTimeMs()) -
+           runtime_.GetTime().time_since_epoch() / 1ms;
+  }
+
+  Runtime& runtime_;
+  TimePoint window_start_time_;
+  int64_t min_offset_ms_;
+  int64_t previous_min_offset_ms_;
+};
+
+}  // namespace deed
