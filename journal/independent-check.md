@@ -90,7 +90,7 @@ In the last run, 4,293 operations had an unresolved try first, and the collector
 
 ## Findings
 
-All but the last came from trying limits and odd input, with 4 or 8 GiB of memory per process.
+All but 12 and 16 came from trying limits and odd input, with 4 or 8 GiB of memory per process.
 
 | | Finding | Fix |
 |---|---|---|
@@ -103,9 +103,13 @@ All but the last came from trying limits and odd input, with 4 or 8 GiB of memor
 | 7 | The gateway ignored `If-Unmodified-Since` on a write and `If-None-Match` on a DELETE. It refused a copy with a source `If-Match` of `*`. | 501, and a copy. |
 | 8 | 20,000 clones of a part with 16 KiB of attributes committed 320 MiB, and took the node to 2.2 GB. | The 128 MiB limit counts whole parts. |
 | 9 | One transaction with 15 snapshots of 100,000 parts ended the node. | It is refused with `invalid_manifest`; the node peaks at 1 GB. |
-| 10 | 100 concurrent resolves of a part with 100,000 files took 1.8 GB. | The JSON text counts toward the memory for reads: 1.3 GB. See "Not fixed". |
+| 10 | 100 concurrent resolves of a part with 100,000 files took 1.8 GB. | The JSON text counts toward the memory for reads: 1.3 GB. See finding 13. |
 | 11 | `--buffer-limit -1` meant 16 EiB. A URL presigned with Signature Version 2 was told only that it had no `Authorization` header. | Errors that name the cause. |
 | 12 | A version that was replaced 0.2 s earlier was `expired`: a new leader compared the old leader's wall clock with its own. The code also used the node's own `gc-retention`, not the pool's. The simulator exempts expiry under clock jumps. | A leader uses the pool's period, and allows 30 minutes of skew until it has led the namespace for that long. A read from the store expires only with the segment. |
+| 13 | 24 concurrent resolves of the largest file list (100,000 paths of 1,024 bytes) ended a node that had 4 GiB, and its leader. | Byte budgets and shared copies: 1.1 GiB. See [resolve-memory.md](resolve-memory.md). |
+| 14 | 16,000 connections that each stalled in 60 KB of headers took 1 GB. | Headers beyond 8 KiB per request share 64 MiB, and get 503 beyond it. The node peaks at 152 MiB, or 144 MiB with 15,000 empty headers each. |
+| 15 | With `--gc-interval 0`, an idle node made about 300 store requests a second. | The interval is at least 0.1 s, which the tests use: 68 requests a second. An error would have stopped programs that 0.1 accepted. |
+| 16 | A forward jump of a leader's own wall clock shortened the time for which it resolved replaced versions. | Expiry follows such a jump only after a retention period on the monotonic clock. |
 
 These limits held on both sides: namespace, name, path, version, attributes, files, extents, 5 TiB,
 mutations, namespaces per transaction, JSON body, headers, listing page, `timeout_ms`, staged uploads, and
@@ -125,10 +129,5 @@ of the S3 API, and was not a comparison with the text of its reference.
 
 ## Not fixed
 
-- Each resolve in progress holds its own copies of the manifest, with no bound on their sum. 24 concurrent
-  resolves of the largest possible file list (100,000 paths of 1,024 bytes) end a node that has 4 GiB.
-- 16,000 connections that each stall in 60 KB of headers take 1 GB until they time out.
-- `--gc-interval 0` is accepted, and an idle node then makes about 300 store requests a second.
-- A jump of a leader's own wall clock still shortens the time for which it resolves replaced versions.
 - A key with a character that XML 1.0 lacks makes the replies of multipart requests unparsable.
 - `deed fetch` cannot write a path component above the file system's 255 bytes. It fails with that cause.

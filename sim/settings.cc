@@ -106,6 +106,8 @@ NodeTuning DrawTuning(RandomSource& random) {
                    .batch_bytes = random.DrawSize(1, 16'384),
                    .record_manifest_bytes = random.DrawSize(1, 1024)};
   VarySize(random, tuning.max_parts_per_change, 1, 4);
+  VarySize(random, tuning.resolve_budget_bytes, 1, 4096);
+  VarySize(random, tuning.max_small_part_bytes, 1, 512);
   return tuning;
 }
 

@@ -61,7 +61,7 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
 }
 
 Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, TimePoint deadline,
-                                          size_t expected_bytes) {
+                                          size_t expected_bytes, MemoryAdmission admit) {
   ObjectMetadata object;
   size_t required_bytes = std::max(expected_bytes, kTrailerBytes);
   const auto decode = [&](const GetReply& reply) -> Status {
@@ -81,6 +81,9 @@ Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, Tim
       object.token = std::move(reply.token);
       object.payload_size = reply.object_size - required_bytes;
       co_return object;
+    }
+    if (admit) {
+      DEED_CO_RETURN_IF_ERROR(co_await admit(required_bytes));
     }
   }
 }

@@ -27,10 +27,14 @@ struct ObjectMetadata {
 
 inline constexpr size_t kDefaultMetadataBytes = size_t{32} << 10;
 
+// Waits for the memory of a read of `size_bytes`. An error ends the read.
+using MemoryAdmission = std::function<Task<Status>(size_t size_bytes)>;
+
 // Reads the trailer and the metadata of an object, with one request if they fit in
-// `expected_bytes`.
+// `expected_bytes`. If `admit` is set, it precedes each larger request.
 Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, TimePoint deadline,
-                                          size_t expected_bytes = kDefaultMetadataBytes);
+                                          size_t expected_bytes = kDefaultMetadataBytes,
+                                          MemoryAdmission admit = nullptr);
 
 // Fails with kCorrupt unless `object` has `kind` and its metadata parses as `message`.
 Status ParseMetadata(const std::string& key, const ObjectMetadata& object, ObjectKind kind,

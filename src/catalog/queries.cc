@@ -15,9 +15,7 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
                         uint64_t min_removal_time_ms) {
   const pb::Request::Resolve& resolve = request.resolve();
   pb::Reply reply = MakeReply(pb::Reply::OK);
-  const PartPointer part = state.FindPart(resolve.name());
-  if (part != nullptr &&
-      (!resolve.has_version() || resolve.version() == FormatVersion(part->version()))) {
+  if (const PartPointer part = FindCurrentPart(state, resolve)) {
     *reply.add_parts() = part->Decode();
     return reply;
   }
@@ -152,6 +150,15 @@ pb::Reply FindOutcome(const NamespaceState& state, const pb::Operation& operatio
     reply.set_horizon_ms(state.horizon().horizon_ms());
   }
   return reply;
+}
+
+PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve) {
+  PartPointer part = state.FindPart(resolve.name());
+  if (part != nullptr && resolve.has_version() &&
+      resolve.version() != FormatVersion(part->version())) {
+    return nullptr;
+  }
+  return part;
 }
 
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,

@@ -23,6 +23,9 @@ pb::Reply FindOutcome(const NamespaceState& state, std::string_view operation_id
 // of the mutations can have bound it.
 pb::Reply FindOutcome(const NamespaceState& state, const pb::Operation& operation);
 
+// Returns null if the name is unbound, or bound to another version than the requested one.
+PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve);
+
 // Answers a resolve, list or find_operation_id request. Versions that were replaced before
 // `min_removal_time_ms` are expired.
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,

@@ -98,10 +98,7 @@ Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, Par
                               const Status& absence, TimePoint deadline) {
   Result<Part> resolved = co_await ResolveAgain(runtime, resolve, part, part.version, deadline);
   if (resolved.ok()) {
-    const auto is_same_span = [](const pb::Span& a, const pb::Span& b) {
-      return a.object_id() == b.object_id() && a.offset() == b.offset();
-    };
-    if (!std::ranges::equal(resolved->locations->spans, part.locations->spans, is_same_span)) {
+    if (!HasSpans(*resolved->locations, part.locations->spans)) {
       runtime.Count<"data.relocated_reads">();
       part.locations = std::move(resolved->locations);
       co_return Status();

@@ -22,10 +22,12 @@ Result<SegmentPointer> ParseSegment(const ObjectId& id, const ObjectMetadata& ob
 }  // namespace
 
 Task<Result<SegmentPointer>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
-                                      TimePoint deadline, size_t expected_bytes) {
+                                      TimePoint deadline, size_t expected_bytes,
+                                      MemoryAdmission admit) {
   const ObjectId id = ObjectId::ForSegment(log, sequence);
-  DEED_CO_ASSIGN_OR_RETURN(ObjectMetadata object,
-                           co_await ReadMetadata(pool, id.ToKey(), deadline, expected_bytes));
+  DEED_CO_ASSIGN_OR_RETURN(
+      ObjectMetadata object,
+      co_await ReadMetadata(pool, id.ToKey(), deadline, expected_bytes, std::move(admit)));
   if (object.trailer.kind == ObjectKind::kSeal) {
     co_return SegmentPointer();
   }

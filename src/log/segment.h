@@ -17,9 +17,10 @@ inline ObjectId GetSegmentId(const pb::Slot& slot) {
 }
 
 // Returns the records of the segment in a slot, or null for a seal. Fails with kNotFound for an
-// empty slot.
+// empty slot. The last two parameters are those of ReadMetadata.
 Task<Result<SegmentPointer>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
                                       TimePoint deadline,
-                                      size_t expected_bytes = kDefaultMetadataBytes);
+                                      size_t expected_bytes = kDefaultMetadataBytes,
+                                      MemoryAdmission admit = nullptr);
 
 }  // namespace deed

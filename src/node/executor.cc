@@ -57,7 +57,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   if (message.has_execute()) {
     co_return co_await Execute(leader, request, deadline, proof);
   }
-  if (message.has_resolve() || message.has_list() || message.has_find_operation_id()) {
+  if (message.has_list() || message.has_find_operation_id()) {
     co_return co_await leader->Query(led, message, deadline);
   }
   Status status;

@@ -142,33 +142,45 @@ void Leader::ApplyChange(const Change& change, const pb::Slot& slot) {
 }
 
 Task<pb::Reply> Leader::Query(LedNamespacePointer led, const pb::Request& request,
-                              TimePoint deadline) {
+                              TimePoint deadline, PartPointer* shared_part) {
   if (is_record_open_ && led->is_frozen) {
     const Status status = co_await WaitUntilIdle(deadline);
     if (!status.ok() || Find(led->name) != led) {
       co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the leader is busy"));
     }
   }
-  pb::Reply reply =
-      AnswerQuery(led->state, request, context_.GetMinRemovalTimeMs(led->adoption_time));
+  const pb::Request::Resolve& resolve = request.resolve();
+  PartPointer part = request.has_resolve() ? FindCurrentPart(led->state, resolve) : nullptr;
+  pb::Reply reply = part != nullptr ? MakeReply(pb::Reply::OK)
+                                    : AnswerQuery(led->state, request,
+                                                  context_.GetMinRemovalTimeMs(led->adoption_time));
   if (request.has_find_operation_id()) {
     const Status status =
         co_await writer_.WaitUntilProven(GetOutcomePosition(*led, reply), deadline);
     co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
   }
-  if (const PartPointer part =
-          reply.has_removal_slot()
-              ? led->recent_removals.Find(request.resolve().name(), request.resolve().version(),
-                                          reply.removal_slot().sequence())
-              : nullptr) {
-    context_.runtime.Count<"node.recent_removals_read">();
-    reply.clear_removal_slot();
-    *reply.add_parts() = part->Decode();
+  if (reply.has_removal_slot()) {
+    part = led->recent_removals.Find(resolve.name(), resolve.version(),
+                                     reply.removal_slot().sequence());
+    if (part != nullptr) {
+      context_.runtime.Count<"node.recent_removals_read">();
+      reply.clear_removal_slot();
+    }
+  }
+  if (part != nullptr && resolve.has_max_part_bytes() &&
+      part->bytes().size() > resolve.max_part_bytes()) {
+    reply.set_oversized_part_bytes(part->bytes().size());
+    co_return reply;
   }
   const uint64_t position = GetLastEditPosition(*led, request);
   Status status = co_await head_.ProveOpen(deadline);
   if (status.ok()) {
     status = co_await writer_.WaitUntilProven(position, deadline);
+  }
+  if (status.ok() && shared_part != nullptr) {
+    *shared_part = std::move(part);
+  } else if (status.ok() && part != nullptr) {
+    *reply.add_parts() = part->Decode();
   }
   co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
 }

@@ -75,8 +75,10 @@ class Leader {
   using ChangeObserver = std::function<void(const LedNamespace&, const Change&)>;
   void SetChangeObserver(ChangeObserver observer) { change_observer_ = std::move(observer); }
 
-  // Answers a query after the proofs that S15 requires.
-  Task<pb::Reply> Query(LedNamespacePointer led, const pb::Request& request, TimePoint deadline);
+  // Answers a query after the proofs that S15 requires. With `shared_part`, a resolved part is
+  // stored there instead of being copied into the reply.
+  Task<pb::Reply> Query(LedNamespacePointer led, const pb::Request& request, TimePoint deadline,
+                        PartPointer* shared_part = nullptr);
 
   // Returns the position that must be proven for `reply`, a result of FindOutcome on `led`.
   uint64_t GetOutcomePosition(const LedNamespace& led, const pb::Reply& reply) const;

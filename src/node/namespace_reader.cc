@@ -44,13 +44,16 @@ NamespaceReader::NamespaceReader(NodeContext& context, OwnLog& own_log, PeerClie
       peers_(peers),
       tails_(tails),
       directory_(directory),
+      resolve_budget_(context.tuning),
       evictor_(context.runtime) {}
 
 Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint deadline) {
   PeerRequest peer_request{std::move(request)};
   Backoff backoff(context_.runtime, 10ms, 200ms);
   while (true) {
-    Result<pb::Reply> reply = co_await QueryOnce(peer_request, deadline);
+    Result<pb::Reply> reply =
+        co_await (peer_request.message.has_resolve() ? ResolveWithinBudget(peer_request, deadline)
+                                                     : QueryOnce(peer_request, deadline));
     const Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
     if (error.ok()) {
       co_return reply;
@@ -77,9 +80,16 @@ Task<Result<PartPointer>> NamespaceReader::Resolve(std::string namespace_name, s
   if (!reply.has_removal_slot()) {
     co_return PartPointer();
   }
-  const pb::Slot& slot = reply.removal_slot();
-  const Result<SegmentPointer> segment =
-      co_await ReadSlot(context_.pool, {slot.log_id()}, slot.sequence(), deadline);
+  co_return co_await ReadReplacedVersion(request, reply.removal_slot(), deadline);
+}
+
+Task<Result<PartPointer>> NamespaceReader::ReadReplacedVersion(const pb::Request& request,
+                                                               const pb::Slot& slot,
+                                                               TimePoint deadline) {
+  ResolveBudget::Reservation reservation(resolve_budget_);
+  const auto admit = [&](size_t size_bytes) { return reservation.GrowTo(size_bytes, deadline); };
+  const Result<SegmentPointer> segment = co_await ReadSlot(
+      context_.pool, {slot.log_id()}, slot.sequence(), deadline, kDefaultMetadataBytes, admit);
   if (segment.code() == StatusCode::kNotFound || (segment.ok() && *segment == nullptr)) {
     co_return MakeError(StatusCode::kExpired, "version {} of part {} was replaced and collected",
                         QuoteText(request.resolve().version()),
@@ -96,6 +106,23 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadAllParts(std::string
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
   const auto parts = std::views::values(loader->state().parts());
   co_return std::vector<PartPointer>(parts.begin(), parts.end());
+}
+
+Task<Result<pb::Reply>> NamespaceReader::ResolveWithinBudget(PeerRequest& request,
+                                                             TimePoint deadline) {
+  ResolveBudget::Reservation reservation(resolve_budget_);
+  do {
+    request.message.mutable_resolve()->set_max_part_bytes(reservation.size_bytes());
+    Result<pb::Reply> reply = co_await QueryOnce(request, deadline);
+    if (!reply.ok() || reply->oversized_part_bytes() == 0) {
+      co_return reply;
+    }
+    context_.runtime.Count<"node.oversized_resolves">();
+    DEED_CO_RETURN_IF_ERROR(co_await reservation.GrowTo(reply->oversized_part_bytes(), deadline));
+  } while (context_.runtime.GetTime() < deadline);
+  co_return MakeError(StatusCode::kUnavailable,
+                      "timeout before the transfer of a manifest of {} bytes",
+                      reservation.size_bytes());
 }
 
 Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoint deadline) {

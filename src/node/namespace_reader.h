@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "node/leader_directory.h"
+#include "node/resolve_budget.h"
 
 namespace deed {
 
@@ -42,6 +43,10 @@ class NamespaceReader {
     TimePoint last_use_time;
   };
 
+  Task<Result<PartPointer>> ReadReplacedVersion(const pb::Request& request, const pb::Slot& slot,
+                                                TimePoint deadline);
+  // Repeats QueryOnce until the reserved memory covers the part.
+  Task<Result<pb::Reply>> ResolveWithinBudget(PeerRequest& request, TimePoint deadline);
   Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
   bool IsStoreReadDue(const std::string& name, const pb::Binding& binding);
   Task<std::optional<pb::Reply>> AskLeader(std::string address, PeerRequest& request,
@@ -55,6 +60,7 @@ class NamespaceReader {
   PeerClient& peers_;
   LogTailCache& tails_;
   LeaderDirectory& directory_;
+  ResolveBudget resolve_budget_;
   std::map<std::string, CachedLoader> loaders_;
   std::map<std::string, Outage> outages_;
   TaskScope evictor_;

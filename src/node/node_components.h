@@ -5,6 +5,7 @@
 #include "node/collector_host.h"
 #include "node/executor.h"
 #include "node/node_references.h"
+#include "node/part_decoder.h"
 #include "node/peer_service.h"
 #include "node/submitter.h"
 
@@ -21,6 +22,7 @@ struct NodeComponents {
   PeerClient peers{context, transport};
   LeaderDirectory directory{context, own_log, peers, tails};
   NamespaceReader reader{context, own_log, peers, tails, directory};
+  PartDecoder part_decoder{context};
   Executor executor{context, own_log, epochs, peers, directory, reader};
   PeerService peer_service{context, own_log, epochs, directory, executor};
   NodeReferences references{context.pool, own_log, epochs, holds};

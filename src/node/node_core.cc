@@ -6,10 +6,7 @@
 #include <utility>
 
 #include "base/names.h"
-#include "catalog/manifest.h"
 #include "catalog/queries.h"
-#include "catalog/version.h"
-#include "data/part_locations.h"
 #include "deed/limits.h"
 #include "node/fleet.h"
 #include "node/namespace_listing.h"
@@ -23,30 +20,6 @@ namespace deed {
 namespace {
 
 constexpr uint64_t kMaxPendingOperationCount = 65'536;
-
-PartInfo GetPartInfo(const pb::Part& part) {
-  return {.name = part.name(),
-          .version = FormatVersion(part.version()),
-          .owner = part.owner(),
-          .operation_id = {CopyBytes<16>(part.operation_id())},
-          .manifest_id = EncodeHex(part.content().manifest_id()),
-          .size = part.content().size(),
-          .commit_time_ms = part.commit_time_ms()};
-}
-
-Result<Part> DecodePart(const std::string& namespace_name, const pb::Part& stored) {
-  auto locations = std::make_shared<PartLocations>();
-  DEED_ASSIGN_OR_RETURN(locations->files, DecodeFiles(stored.content()));
-  locations->spans = stored.content().spans();
-  Part part{.namespace_name = namespace_name, .info = GetPartInfo(stored), .locations = locations};
-  for (const pb::File& file : locations->files.files()) {
-    part.files.push_back({file.path(), GetFileSize(file)});
-  }
-  for (const pb::Attribute& attribute : stored.attributes()) {
-    part.attributes.emplace(attribute.key(), attribute.value());
-  }
-  return part;
-}
 
 Status ValidateNamespace(const std::string& name) {
   return ValidateName("namespace", name, kMaxNamespaceBytes);
@@ -160,7 +133,7 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request) {
                         request.version ? " with version " + QuoteText(*request.version) : "",
                         QuoteText(request.namespace_name));
   }
-  co_return DecodePart(request.namespace_name, part->Decode());
+  co_return components_->part_decoder.Decode(request.namespace_name, *part);
 }
 
 Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptions options,

@@ -57,6 +57,12 @@ struct NodeTuning {
   // that a new leader is not sent the bytes of the whole outage at once.
   Duration pack_delay = 250ms;
 
+  // Bounds the large manifests that resolves transfer at once, and separately the sum of the other
+  // resolves' allowances. See journal/resolve-memory.md.
+  uint64_t resolve_budget_bytes = uint64_t{128} << 20;
+  // A serialized part up to this size never waits for that budget, and is decoded for each caller.
+  uint64_t max_small_part_bytes = uint64_t{16} << 10;
+
   // Period of checkpoint, epoch and horizon checks.
   Duration maintenance_interval = 100ms;
   // A checkpoint follows an adoption after this delay, so that the predecessors can be dropped.

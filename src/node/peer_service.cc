@@ -6,10 +6,21 @@
 #include <utility>
 
 #include "catalog/queries.h"
+#include "format/wire.h"
 #include "node/inline_limit.h"
 #include "node/operation_validation.h"
 
 namespace deed {
+namespace {
+
+// The reply shares the stored bytes, so any number of pending replies hold one copy of a manifest.
+void AppendPartField(PartPointer part, Cord& reply_bytes) {
+  const std::string_view bytes = part->bytes();
+  reply_bytes.Append(EncodeFieldHeader(pb::Reply::kPartsFieldNumber, bytes.size()));
+  reply_bytes.Append(absl::MakeCordFromExternal(ToAbslView(bytes), [owner = std::move(part)] {}));
+}
+
+}  // namespace
 
 PeerService::PeerService(NodeContext& context, OwnLog& own_log, EpochTracker& epochs,
                          LeaderDirectory& directory, Executor& executor)
@@ -23,7 +34,12 @@ Task<Cord> PeerService::ServePeer(Cord bytes) {
   ++request_count_;
   const absl::Cleanup on_end = [this] { --request_count_; };
   RequiredProof proof;
-  Cord reply_bytes((co_await ServeDecoded(std::move(bytes), proof)).SerializeAsString());
+  PartPointer resolved_part;
+  Cord reply_bytes(
+      (co_await ServeDecoded(std::move(bytes), proof, resolved_part)).SerializeAsString());
+  if (resolved_part != nullptr) {
+    AppendPartField(std::move(resolved_part), reply_bytes);
+  }
   if (const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status(); !status.ok()) {
     reply_bytes = MakeErrorReply(status).SerializeAsString();
   }
@@ -44,7 +60,8 @@ void PeerService::AppendLoadFields(Cord& reply_bytes) const {
   reply_bytes.Append(reply.SerializeAsString());
 }
 
-Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof) {
+Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
+                                          PartPointer& resolved_part) {
   const Result<PeerRequest> request = DecodePeerRequest(bytes);
   if (!request.ok()) {
     co_return MakeErrorReply(request.status());
@@ -80,6 +97,10 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof) {
   }
   if (const LedNamespacePointer led = own_log_.Find(name)) {
     led->last_peer_request_time = context_.runtime.GetTime();
+    if (request->message.has_resolve()) {
+      const LeaderPointer leader = own_log_.GetLeader();
+      co_return co_await leader->Query(led, request->message, deadline, &resolved_part);
+    }
     if (IsPayloadRejected(request->payload.size())) {
       context_.runtime.Count<"node.payloads_rejected">();
       co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader has a backlog"));

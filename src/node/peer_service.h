@@ -14,7 +14,8 @@ class PeerService {
   Task<Cord> ServePeer(Cord bytes);
 
  private:
-  Task<pb::Reply> ServeDecoded(Cord bytes, RequiredProof& proof);
+  // Stores the part of a resolve's reply in `resolved_part`.
+  Task<pb::Reply> ServeDecoded(Cord bytes, RequiredProof& proof, PartPointer& resolved_part);
   void AppendLoadFields(Cord& reply_bytes) const;
   bool IsPayloadRejected(size_t payload_bytes) const;
   pb::Reply DescribeNode() const;

@@ -37,7 +37,9 @@ struct ApiContext {
   MemoryBudget response_budget;
   UploadRegistry uploads;
   PartStager stager{node, request_budget, ReadTar};
-  PartCache parts;
+  // The largest part, with 100,000 long paths and 800,000 extents and spans, counts with 520 MiB.
+  MemoryBudget manifest_budget{uint64_t{640} << 20, "manifests"};
+  PartCache parts{manifest_budget};
   Metrics metrics;
   RequestTracker requests;
   std::atomic<bool> is_unready = false;  // See ApiServer::ReportUnready.

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <memory>
 #include <utility>
@@ -38,19 +40,36 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
   co_return Status();
 }
 
-using SharedPart = std::shared_ptr<const Part>;
-
-Task<Result<SharedPart>> ResolveAtLeader(ApiRequest& request) {
+Task<Result<PartCache::Admission>> ResolveAndAdmit(ApiRequest& request,
+                                                   std::chrono::milliseconds timeout,
+                                                   std::unique_ptr<MemoryReservation> reservation) {
   PendingResult<Part> pending(request.GetLoop());
   request.context.node.ResolveAsync(
-      {request.namespace_name, request.name, request.FindParameter("version"), request.timeout},
+      {request.namespace_name, request.name, request.FindParameter("version"), timeout},
       pending.GetCallback());
-  Result<Part> resolved = co_await pending.Take();
-  request.context.metrics.RecordResolve(request.GetElapsedTime());
-  DEED_CO_RETURN_IF_ERROR(resolved.status());
-  SharedPart part = std::make_shared<Part>(*std::move(resolved));
-  request.context.parts.Add(part, request.GetLoop().GetTime());
-  co_return part;
+  DEED_CO_ASSIGN_OR_RETURN(Part part, co_await pending.Take());
+  co_return request.context.parts.Add(std::move(part), request.GetLoop().GetTime(),
+                                      std::move(reservation));
+}
+
+// A part that does not fit in the budget is freed, and resolved again after the wait for its size.
+Task<Result<SharedPart>> ResolveAtLeader(ApiRequest& request) {
+  const absl::Cleanup record_latency = [&] {
+    request.context.metrics.RecordResolve(request.GetElapsedTime());
+  };
+  const auto get_remaining_time = [&] {
+    return std::chrono::ceil<std::chrono::milliseconds>(request.timeout - request.GetElapsedTime());
+  };
+  Result<PartCache::Admission> admission =
+      co_await ResolveAndAdmit(request, request.timeout, nullptr);
+  while (admission.ok() && admission->part == nullptr) {
+    auto reservation = std::make_unique<MemoryReservation>(request.context.manifest_budget);
+    DEED_CO_RETURN_IF_ERROR(co_await reservation->WaitAndGrow(
+        request.GetLoop(), admission->size_bytes, /*max_percent=*/100, get_remaining_time()));
+    admission = co_await ResolveAndAdmit(request, get_remaining_time(), std::move(reservation));
+  }
+  DEED_CO_RETURN_IF_ERROR(admission.status());
+  co_return std::move(admission->part);
 }
 
 // A client reads many files of one version, so those reads may use the cache.
@@ -105,17 +124,12 @@ Task<Status> ReserveFileList(ApiRequest& request, const Part& part,
 
 Task<Status> HandleResolve(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(SharedPart part, co_await ResolvePart(request));
-  // The requests that wait for memory share one copy of a version.
-  if (SharedPart cached =
-          request.context.parts.Find({part->namespace_name, part->info.name, part->info.version},
-                                     request.GetLoop().GetTime())) {
-    part = std::move(cached);
-  }
   MemoryReservation reservation(request.context.response_budget);
   DEED_CO_RETURN_IF_ERROR(co_await ReserveFileList(request, *part, reservation));
   // A separate statement, so that the JSON tree is freed before the client receives the text.
   Task<Status> response =
       request.RespondWithJson(EncodeResult(*part), 200, {{"ETag", QuoteEtag(part->info.version)}});
+  part = nullptr;
   co_return co_await std::move(response);
 }
 

@@ -7,10 +7,16 @@ import io
 import json
 import socket
 import tarfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_S, create_tar, format_path
+
+
+def get_peak_memory_mib(node):
+    status = Path(f"/proc/{node.description['pid']}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) >> 10
 
 
 def create_tar_with_entry(prefix_bytes, name, entry_type=tarfile.REGTYPE):
@@ -171,9 +177,7 @@ def test_repeated_upload_is_rejected_before_it_is_copied(start_cluster):
     put = {"type": "put", "namespace": "table", "upload_id": upload_id}
     error = node.commit(*(put | {"name": str(index)} for index in range(2000))).expect(413).json
     assert "134217728" in error["message"]
-    status = Path(f"/proc/{node.description['pid']}/status").read_text()
-    peak_kib = int(status.partition("VmHWM:")[2].split()[0])
-    assert peak_kib < 1500 << 10  # All 2,000 copies would take 2 GB.
+    assert get_peak_memory_mib(node) < 1500  # All 2,000 copies would take 2 GB.
 
 
 def test_repeated_work_on_existing_parts_is_bounded(cluster, namespace):
@@ -186,6 +190,17 @@ def test_repeated_work_on_existing_parts_is_bounded(cluster, namespace):
     drop = {"type": "drop", "namespace": namespace}
     assert "limit is 100" in node.commit(*[drop] * 101).expect(413).json["message"]
     node.commit(*[drop] * 100).expect(200)
+
+
+def test_concurrent_resolves_of_a_large_manifest_are_bounded(start_cluster):
+    leader, peer = start_cluster(2, "--in-memory", "--latency", "s3").nodes
+    leader.publish("table", "large", {f"{i:01000}": b"" for i in range(20_000)}).expect(200)
+    path = format_path("table", "parts", "large", "files", f"{0:01000}")
+    with ThreadPoolExecutor(100) as executor:
+        responses = executor.map(lambda _: peer.request("GET", path), range(100))
+        assert {response.status for response in responses} == {200}
+    # One copy of the manifest for each request would take 2 GB.
+    assert max(get_peak_memory_mib(leader), get_peak_memory_mib(peer)) < 1500
 
 
 def test_file_lists_that_clients_do_not_read_are_bounded(start_cluster):

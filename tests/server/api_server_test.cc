@@ -186,14 +186,39 @@ TEST_F(ApiServerTest, ReadAheadStopsAtItsShareOfTheBudget) {
       410);
 }
 
+Part CreatePartWithFiles(const std::string& version, size_t file_count) {
+  return {.namespace_name = "t",
+          .info = {.name = "p", .version = version},
+          .files = std::vector<FileInfo>(file_count)};
+}
+
+TEST(PartCacheTest, LargePartCountsOnceWhileItIsInUse) {
+  MemoryBudget budget(300'000);
+  PartCache cache(budget);
+  const TimePoint now;
+  PartCache::Admission first = cache.Add(CreatePartWithFiles("1", 1000), now);
+  ASSERT_NE(first.part, nullptr);
+  EXPECT_EQ(cache.Add(CreatePartWithFiles("1", 1000), now).part, first.part);
+  EXPECT_EQ(cache.Find({"t", "p", "1"}, now), first.part);
+  EXPECT_EQ(budget.GetUsedBytes(), first.size_bytes);
+  EXPECT_EQ(cache.Add(CreatePartWithFiles("2", 1000), now).part, nullptr);
+  EXPECT_EQ(cache.Find({"t", "p", "2"}, now), nullptr);
+
+  first.part = nullptr;
+  EXPECT_EQ(budget.GetUsedBytes(), 0);
+  auto reservation = std::make_unique<MemoryReservation>(budget);
+  ASSERT_TRUE(reservation->Grow(300'000).ok());
+  EXPECT_NE(cache.Add(CreatePartWithFiles("small", 10), now).part, nullptr);
+  EXPECT_NE(cache.Add(CreatePartWithFiles("2", 1000), now, std::move(reservation)).part, nullptr);
+  EXPECT_EQ(budget.GetUsedBytes(), 0);
+}
+
 TEST(PartCacheTest, ExpiresEntriesAndEvictsTheOldest) {
-  PartCache cache(/*max_bytes=*/100'000, /*max_age=*/10s);
+  MemoryBudget budget(1'000);
+  PartCache cache(budget, /*max_bytes=*/100'000, /*max_age=*/10s);
   const TimePoint start;
   const auto add = [&](const std::string& version, size_t file_count) {
-    cache.Add(std::make_shared<Part>(Part{.namespace_name = "t",
-                                          .info = {.name = "p", .version = version},
-                                          .files = std::vector<FileInfo>(file_count)}),
-              start);
+    cache.Add(CreatePartWithFiles(version, file_count), start);
   };
   add("1", 200);
   add("2", 200);
