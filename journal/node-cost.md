@@ -89,6 +89,30 @@ the request, about 3% by the profile; decoding on the connections' thread, which
 hand over 20 cold objects instead of one; and a request format that carries many operations and needs no parsing, the
 only change that we see for another factor of two.
 
+### Result
+
+Commits `6956334` and `cfe050c`, alternated five times on a quiet machine with 32 cores; the median and the range.
+The first got a copy of the benchmark. The rates are those of a closed loop that includes its start and its drain,
+with 8 writers and not 300.
+
+| Case | `6956334` | `cfe050c` |
+|---|---|---|
+| Leader's thread, with merges and resolves | 37.6 us (35.3 to 42.3) | 22.6 (20.8 to 23.3) |
+| Parts/s | 25,200 (22,400 to 26,200) | 39,400 (38,300 to 41,100) |
+| Leader's thread, with `--merge-sources 0` | 20.7 us (20.2 to 22.4) | 15.0 (14.5 to 16.5) |
+| Parts/s | 40,100 (38,700 to 42,200) | 54,300 (51,700 to 55,800) |
+| One embedded node on `express`, parts per CPU-second | 9,380 (8,860 to 9,700) | 9,550 (8,650 to 10,330) |
+| Its resident memory | 217 to 227 MiB | 124 to 137 MiB |
+
+So the embedded node gained nothing measurable. Its parts have 27 KB, and the leader's work was a tenth of its time.
+Half of that time is on the caller's thread: SHA-256 40% of it, and the allocator 22%. On the node's thread, sending
+takes 22%, the request's CRC32C 11%, and execution 15%; the rest is spread over the frames and messages of a call,
+which stay allocated during the round trip because it may be sent again. jemalloc gave 10,250 to 10,490 against
+9,310 to 10,550. Not tried: combining the blocks' checksums into the request's, which would save at most 6%.
+
+The four changes after `28e161b` gained about 5% in each of two steps on the loaded machine, but the quiet machine does not
+resolve them: that commit took 21.7 to 23.2 us in a separate run.
+
 ### Receipts under a backlog
 
 On the fleet, an overloaded leader never recovered, although the benchmark above showed nothing. A backlog delivers
