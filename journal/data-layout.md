@@ -1,6 +1,7 @@
 # The layout of file bytes, and their path through memory
 
-The current figures and their commands are in `docs/library.md`. All runs shared a 32-core virtual
+The current figures and their commands are in `docs/library.md`. [large-parts.md](large-parts.md) and
+[duplicate-parts.md](duplicate-parts.md) have the later changes to buffers, packs and reads. All runs shared a 32-core virtual
 machine with builds (load average 20 to 48), so differences below about 20% are noise. An option with
 no number was rejected by argument and not built.
 
