@@ -1,5 +1,6 @@
 """The output directory of `deed fetch` and of the Python client's `fetch`."""
 
+import hashlib
 import os
 import signal
 import stat
@@ -28,16 +29,18 @@ def test_existing_output_directory_keeps_its_mode(cluster, namespace, tmp_path, 
 def test_terminated_fetch_leaves_no_file(start_cluster, tmp_path):
     cluster = start_cluster(1, "--in-memory")
     # The first file fills a read batch, and the store then withholds the blob of the second.
-    files = {f"a{index}": os.urandom(1 << 19) for index in range(10)} | {"b": os.urandom(2 << 20)}
+    files = {"a": os.urandom(5 << 20), "b": os.urandom(2 << 20)}
     cluster.nodes[0].publish("table", "part", files).expect(200)
-    cluster.set_faults(read_error=1, key_prefix="pool/blobs/")
+    cluster.set_faults(
+        read_error=1, key_prefix=f"pool/blobs/{hashlib.sha256(files['b']).hexdigest()}"
+    )
     parent = tmp_path / "parent"
     command = [DEED, "fetch", "table", "part", parent / "output", "--dir", cluster.directory]
     with subprocess.Popen(
         [*command, f"--timeout={TIMEOUT_S}"], env=create_environment()
     ) as process:
         wait_until(
-            lambda: process.poll() is not None or list(parent.glob(".deed-incomplete-*/part/a0"))
+            lambda: process.poll() is not None or list(parent.glob(".deed-incomplete-*/part/a"))
         )
         process.terminate()
     assert process.returncode == -signal.SIGTERM
