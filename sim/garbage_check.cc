@@ -1,11 +1,14 @@
 #include "sim/garbage_check.h"
 
+#include <algorithm>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "format/keys.h"
 #include "gc/index_root.h"
+#include "log/log_options.h"
 #include "sim/stored_message.h"
 
 namespace deed::sim {
@@ -16,6 +19,25 @@ namespace {
 constexpr Duration kCollectionTimeout = 10min;
 constexpr int kMaxIdleRoundCount = 20;
 
+// Returns an empty root before the first round.
+pb::IndexRoot GetCommittedRoot(Context& context) {
+  const pb::CollectorObject& name = context.store_oracle.collector_state().index();
+  if (name.attempt_id().empty()) {
+    return {};
+  }
+  return DecodeOrAbort<pb::IndexRoot>(
+      context.cluster.server().objects().Get(GetCollectorKey(name))->body);
+}
+
+uint64_t CountCandidates(Context& context) {
+  const pb::IndexRoot root = GetCommittedRoot(context);
+  uint64_t count = 0;
+  for (const pb::GarbageList& list : root.candidates()) {
+    count += list.run().entry_count();
+  }
+  return count;
+}
+
 // Returns the keys of the committed index.
 std::set<std::string> GetIndexKeys(Context& context) {
   const pb::CollectorObject& name = context.store_oracle.collector_state().index();
@@ -23,8 +45,7 @@ std::set<std::string> GetIndexKeys(Context& context) {
     return {};
   }
   std::set<std::string> keys = {GetCollectorKey(name)};
-  const Cord root = context.cluster.server().objects().Get(*keys.begin())->body;
-  for (const pb::CollectorObject& object : GetNamedObjects(DecodeOrAbort<pb::IndexRoot>(root))) {
+  for (const pb::CollectorObject& object : GetNamedObjects(GetCommittedRoot(context))) {
     keys.insert(GetCollectorKey(object));
   }
   return keys;
@@ -87,13 +108,25 @@ void CheckGarbageIsCollected(Context& context) {
                                                     CollectorTuning().max_idle_interval_factor *
                                                     interval;
   TimePoint deadline = context.GetTime() + timeout;
+  // The slots after each seal become candidates although most are empty. A backlog that shrinks
+  // counts as progress for that many entries, and no more.
+  uint64_t empty_slot_budget = 0;
+  for (const auto& [id, log] : context.store_oracle.logs()) {
+    empty_slot_budget += log.is_sealed ? kMaxPipelineDepth : 0;
+  }
+  uint64_t candidate_count = 0;
   while (!scheduler.RunUntil(has_violation, 1s + interval)) {
     const std::string garbage = FindGarbage(context, old_keys);
     if (garbage.empty()) {
       return;
     }
-    if (std::erase_if(old_keys, [&](const std::string& key) { return !objects.Contains(key); }) >
-        0) {
+    const uint64_t previous_count = std::exchange(candidate_count, CountCandidates(context));
+    const uint64_t drained_count =
+        std::min(empty_slot_budget, previous_count - std::min(previous_count, candidate_count));
+    empty_slot_budget -= drained_count;
+    const size_t deleted_count =
+        std::erase_if(old_keys, [&](const std::string& key) { return !objects.Contains(key); });
+    if (deleted_count + drained_count > 0) {
       deadline = context.GetTime() + timeout;
     }
     context.reporter.Check(context.GetTime() < deadline,

@@ -119,11 +119,20 @@ class RecoveryCheck {
   Task<> Commit(SimNode& node, PlannedMutation mutation) {
     CheckedWriter writer(context_, node);
     Outcome outcome;
-    for (int id_count = 0; id_count < kMaxNewIdCount; ++id_count) {
+    const Duration retention = context_.settings.GetCommonOptions().pool_settings.receipt_retention;
+    const TimePoint deadline = context_.GetTime() + kCallTimeout;
+    TimePoint start_time = context_.GetTime();
+    for (int id_count = 0; id_count < kMaxNewIdCount;) {
+      const TimePoint previous_start_time = std::exchange(start_time, context_.GetTime());
       outcome = co_await SubmitUntilAdmitted(writer, writer.CreateOperation({mutation}));
       if (outcome.reason != Reason::kBelowHorizon && outcome.reason != Reason::kUploadLost) {
         break;
       }
+      // The id came from the horizon that the previous try saw, which is valid for one retention.
+      const TimePoint now = context_.GetTime();
+      const bool has_expired = outcome.reason == Reason::kBelowHorizon &&
+                               now - previous_start_time > retention && now < deadline;
+      id_count += has_expired ? 0 : 1;
     }
     reporter_.Check(outcome.kind == OutcomeKind::kCommitted,
                     "liveness: {} cannot commit to {}: {}: {}", node.address(),
