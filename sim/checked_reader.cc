@@ -1,7 +1,6 @@
 #include "sim/checked_reader.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 #include <utility>
 
@@ -9,6 +8,11 @@
 
 namespace deed::sim {
 namespace {
+
+// S3 rejects the requests of a node whose clock is further off.
+constexpr Duration kMaxSupportedClockError = 15min;
+// Two wall clocks and the monotonic one are each read in whole milliseconds.
+constexpr Duration kClockRounding = 3ms;
 
 history::ObservedPart ConvertPart(const PartInfo& info) {
   return {info.name, info.version, info.owner, GetCanonicalId(info.operation_id), info.manifest_id};
@@ -177,17 +181,28 @@ void CheckedReader::CheckVersionFailure(const Part& part, const Status& error) {
     return;
   }
   node_.runtime().Count<"sim.expired_reads">();
-  const auto& times_ms = context_.catalog.GetNamespace(part.namespace_name).removal_times_ms;
-  const auto entry = times_ms.find(part.info.version);
-  // Wall clocks measure the retention of a version's metadata. StoreOracle checks that of its data.
-  const uint64_t max_removal_time_ms =
-      context_.settings.faults.HasFault(FaultKind::kClockJump)
-          ? std::numeric_limits<uint64_t>::max()
-          : node_.runtime().GetWallTimeMs() - node_.config().options.collector.retention.count();
   context_.reporter.Check(
-      entry != times_ms.end() && entry->second <= max_removal_time_ms,
+      MayHaveExpired(part),
       "promise 4: version {} of {}/{} expired before the end of its retention period: {}",
       part.info.version, part.namespace_name, part.info.name, error.message());
+}
+
+// Wall clocks measure the retention of a version's metadata. StoreOracle checks that of its data.
+bool CheckedReader::MayHaveExpired(const Part& part) {
+  const auto retention = node_.config().options.collector.retention;
+  const auto& times_ms = context_.catalog.GetNamespace(part.namespace_name).removal_times_ms;
+  const auto entry = times_ms.find(part.info.version);
+  if (entry == times_ms.end()) {
+    return false;
+  }
+  if (context_.max_clock_error == Duration::zero()) {
+    return entry->second <= node_.runtime().GetWallTimeMs() - retention.count();
+  }
+  const std::optional<int64_t> removal_ns =
+      context_.catalog.transactions().FindEarliestRemovalNs(part.namespace_name, part.info.version);
+  return context_.max_clock_error > kMaxSupportedClockError ||
+         Duration(context_.reporter.TakeTimestamp() - removal_ns.value()) + kClockRounding >=
+             retention;
 }
 
 }  // namespace deed::sim

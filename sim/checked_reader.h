@@ -31,6 +31,7 @@ class CheckedReader {
   // Checks a read error that claims nothing about the pool's contents.
   void CheckFailure(std::string_view call_name, const Status& error);
   void CheckVersionFailure(const Part& part, const Status& error);
+  bool MayHaveExpired(const Part& part);
 
   Context& context_;
   SimNode& node_;

@@ -76,6 +76,7 @@ struct Context {
   std::map<std::string, FileMap> files_by_manifest_id;  // From reads.
   // The most by which any process's wall clock has been ahead of true time.
   Duration max_clock_lead{};
+  Duration max_clock_error{};  // The same in either direction.
   bool may_collector_be_paused = false;
 };
 

@@ -82,7 +82,8 @@ void FaultDriver::InjectFault(FaultKind kind, Host& host, Duration duration) {
     case FaultKind::kStoreFaultBurst:
       return tasks_.Spawn(AddStoreRule(DrawBurst(), duration));
     case FaultKind::kClockJump:
-      return host.ShiftWallClock(random_.DrawDuration(10ms, 600min) * random_.DrawOneOf({-1, 1}));
+      return host.ShiftWallClock(random_.DrawDuration(10ms, mix_.max_clock_jump) *
+                                 random_.DrawOneOf({-1, 1}));
     case FaultKind::kSlowReplies:
     case FaultKind::kKeyOutage:
       return DelayStoreRequests(kind, host, duration);

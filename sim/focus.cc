@@ -134,4 +134,20 @@ void FocusOnSteps(RandomSource& random, Settings& settings) {
   workload.clients_per_node *= 2;
 }
 
+// A replaced version can expire early only if it is resolved within its retention period, on a
+// leader whose clock is further ahead than that of the removal, but within the supported error.
+void FocusOnClockJumps(Settings& settings) {
+  for (NodeConfig& node : settings.nodes) {
+    node.options.collector.retention =
+        std::chrono::ceil<std::chrono::milliseconds>(settings.duration / 2);
+  }
+  for (const Action action : {Action::kOverwrite, Action::kResolve, Action::kResolveOldVersion}) {
+    settings.workload.action_weights[std::to_underlying(action)] += 20;
+  }
+  settings.faults.weights[std::to_underlying(FaultKind::kClockJump)] += 20;
+  settings.faults.weights[std::to_underlying(FaultKind::kCrash)] += 5;
+  settings.faults.mean_interval = settings.duration / 20;
+  settings.faults.max_clock_jump = 2min;
+}
+
 }  // namespace deed::sim

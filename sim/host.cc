@@ -74,6 +74,7 @@ void Host::ShiftWallClock(Duration shift) {
     node_->runtime().ShiftWallClock(shift);
     clock_offset_ += shift;
     context_.max_clock_lead = std::max(context_.max_clock_lead, clock_offset_);
+    context_.max_clock_error = std::max(context_.max_clock_error, std::chrono::abs(clock_offset_));
   }
 }
 

@@ -160,7 +160,8 @@ std::vector<NodeConfig> DrawNodes(RandomSource& random, Duration duration) {
   return nodes;
 }
 
-WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
+// Also raises the tuning values that must grow with the workload.
+WorkloadSettings DrawWorkload(RandomSource& random, Settings& settings) {
   WorkloadSettings workload;
   DrawWeights(random, random.DrawOneOf({0.3, 0.6, 0.9}), workload.action_weights);
   workload.action_weights[std::to_underlying(Action::kCreate)] += random.DrawSize(4, 16);
@@ -191,6 +192,11 @@ WorkloadSettings DrawWorkload(RandomSource& random, const Settings& settings) {
     workload.clients_per_node *= 8;
     workload.namespace_names.resize(1);
     workload.name_count = 64;
+  }
+  // Each object of a checkpoint lists the earlier ones, so thousands of them take minutes of CPU.
+  for (NodeConfig& node : settings.nodes) {
+    size_t& object_bytes = node.tuning.log.checkpoint_object_bytes;
+    object_bytes = std::max(object_bytes, action_count > 200 ? 2 * action_count : action_count / 2);
   }
   const uint64_t client_count = workload.clients_per_node * settings.nodes.size();
   workload.mean_think_time = settings.duration * client_count / action_count;
@@ -269,6 +275,8 @@ Settings DrawSettings(RandomSource& random) {
     FocusOnBackgroundWork(random, settings);
   } else if (!has_collector_focus && random.DrawBool(0.04)) {
     FocusOnSteps(random, settings);
+  } else if (!has_collector_focus && random.DrawBool(0.02)) {
+    FocusOnClockJumps(settings);
   }
   return settings;
 }

@@ -101,6 +101,7 @@ struct FaultMix {
   Duration mean_interval{};
   Duration min_duration{};
   Duration max_duration{};
+  Duration max_clock_jump = 600min;
   std::string slow_reply_key_fragment;  // The keys that kSlowReplies affects; empty for all.
   // Reads of data wait for the next multiple of this time, as in a saturated connection pool.
   Duration bulk_read_period{};

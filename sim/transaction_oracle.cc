@@ -166,6 +166,7 @@ OperationId GetCanonicalId(const OperationId& id) {
 
 void TransactionOracle::AddOperation(const OperationId& id, std::vector<Mutation> mutations) {
   operations_.emplace(GetCanonicalId(id), std::move(mutations));
+  creation_times_ns_.emplace(GetCanonicalId(id), reporter_.TakeTimestamp());
 }
 
 void TransactionOracle::ApplyChange(const pb::Change& change) {
@@ -174,6 +175,7 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
     PartMap& parts = edited_namespaces_.try_emplace(name, namespaces_[name]).first->second;
     for (const pb::Part& part : change.removed()) {
       parts.erase(part.name());
+      removed_versions_.emplace_back(name, FormatVersion(part.version()));
     }
     for (const pb::Part& part : change.added()) {
       const std::string version = FormatVersion(part.version());
@@ -186,6 +188,10 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
   }
   if (change.has_receipt()) {
     CheckRecord(change.receipt());
+    const OperationId id = GetCanonicalId({CopyBytes<16>(change.receipt().operation_id())});
+    for (VersionKey& key : std::exchange(removed_versions_, {})) {
+      earliest_removals_ns_.emplace(std::move(key), creation_times_ns_[id]);
+    }
     for (auto& [edited_name, parts] : std::exchange(edited_namespaces_, {})) {
       namespaces_[edited_name] = std::move(parts);
     }
@@ -231,6 +237,12 @@ void TransactionOracle::CheckRecord(const pb::Receipt& receipt) {
         "promise 2: operation {} leaves other parts in {} than its mutations specify",
         id.ToString(), name);
   }
+}
+
+std::optional<int64_t> TransactionOracle::FindEarliestRemovalNs(const std::string& namespace_name,
+                                                                const std::string& version) const {
+  const auto entry = earliest_removals_ns_.find({namespace_name, version});
+  return entry == earliest_removals_ns_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void TransactionOracle::CheckAttributes(const Part& part) {

@@ -44,17 +44,25 @@ class TransactionOracle {
   // Promise 1: a read returns the attributes that were committed with the version.
   void CheckAttributes(const Part& part);
 
+  // Returns the timestamp at which a client created the operation that removed `version`.
+  std::optional<int64_t> FindEarliestRemovalNs(const std::string& namespace_name,
+                                               const std::string& version) const;
+
  private:
+  using VersionKey = std::pair<std::string, std::string>;  // A namespace and a version.
+
   void CheckRecord(const pb::Receipt& receipt);
 
   Reporter& reporter_;
   std::map<OperationId, std::vector<Mutation>> operations_;
+  std::map<OperationId, int64_t> creation_times_ns_;
   std::set<std::string> refusals_without_id_;  // Their messages.
   NamespaceMap namespaces_;
   // The namespaces that the changes of an unfinished record have edited.
   NamespaceMap edited_namespaces_;
-  // By namespace and version.
-  std::map<std::pair<std::string, std::string>, Attributes> committed_attributes_;
+  std::vector<VersionKey> removed_versions_;  // By that record.
+  std::map<VersionKey, Attributes> committed_attributes_;
+  std::map<VersionKey, int64_t> earliest_removals_ns_;
 };
 
 }  // namespace deed::sim
