@@ -43,6 +43,7 @@ models, the S3 user guide, and the source of botocore and aws-c-s3. All tests us
 | Multipart, delete and error replies repeated keys that XML cannot hold. | The client could not parse the answer to a request that had taken effect. | `test_replies_are_valid_xml_for_any_key` |
 | ListBuckets ignored `prefix` and paging, and an unknown `x-amz-metadata-directive` meant COPY. | Wrong lists; lost metadata. | `test_list_buckets_filters_and_pages`, `ObjectTest` |
 | `response-*` parameters, and the two headers that current presigners move into the query, got 501. Errors had no `Date`. | Such presigned URLs failed, and an SDK could not correct its clock. | `ObjectTest` |
+| The retention clock sampled the wall clock only when it expired versions. | A version that was replaced between a backward and a forward jump of its leader's clock could be reported `expired` early. No data was lost. | Reading the code, while extending the simulator's retention check to clock jumps. | Each record's timestamp is a sample too. `VersionThatWasReplacedDuringABriefBackwardClockJumpIsReadable`. |
 
 ## Malformed input that passed its checksums
 
@@ -67,6 +68,7 @@ done so on every node that took over.
 | 174 | A final commit was refused with `upload_lost`, because its node learned of a seal during the upload. That is the specified outcome (S19). | The final commit takes a new id, up to four times. |
 | 693 | The check counted a version's retention from the instant at which its removal took effect. The metadata counts it from the append. | The metadata is checked against the record's time, and each delete of data against the true time. |
 | 1359 | The bound on collection was 30 minutes, which was three rounds of that seed's idle collector. | The bound is in rounds, and applies to each deletion. |
+| 806327 | It drew checkpoint objects of a few bytes for a long workload. Each object lists the earlier ones, so thousands of them exceeded the limit of 120 s of CPU. | The least object size grows with the workload. |
 
 ## The command and the Python client
 

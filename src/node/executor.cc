@@ -137,7 +137,7 @@ Task<pb::Reply> Executor::Execute(LeaderPointer leader, const PeerRequest& reque
 std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
                                                      const PeerRequest& request) {
   PlannerInput& input = preparation.input;
-  input.time_ms = context_.runtime.GetWallTimeMs();
+  input.time_ms = context_.retention_clock.CreateTimestampMs();
   Leader& leader = preparation.leader;
   if (!IsLarge(request.message.execute(), input)) {
     return leader.AppendOperation(PlanRecord(request, input));

@@ -15,13 +15,21 @@ class RetentionClock {
   explicit RetentionClock(Runtime& runtime)
       : runtime_(runtime),
         window_start_time_(runtime.GetTime()),
-        min_offset_ms_(GetOffsetMs()),
+        min_offset_ms_(GetOffsetMs(runtime.GetWallTimeMs())),
         previous_min_offset_ms_(min_offset_ms_) {}
+
+  // Returns the wall clock for the timestamp of a removal. The clock may jump forward again before
+  // the next call of GetTimeMs, so this records its offset too.
+  uint64_t CreateTimestampMs() {
+    const uint64_t wall_time_ms = runtime_.GetWallTimeMs();
+    min_offset_ms_ = std::min(min_offset_ms_, GetOffsetMs(wall_time_ms));
+    return wall_time_ms;
+  }
 
   // Ignores a forward jump for at least `delay`.
   uint64_t GetTimeMs(Duration delay) {
     const TimePoint now = runtime_.GetTime();
-    const int64_t offset_ms = GetOffsetMs();
+    const int64_t offset_ms = GetOffsetMs(runtime_.GetWallTimeMs());
     if (now - window_start_time_ >= delay) {
       window_start_time_ = now;
       previous_min_offset_ms_ = std::exchange(min_offset_ms_, offset_ms);
@@ -32,9 +40,8 @@ class RetentionClock {
   }
 
  private:
-  int64_t GetOffsetMs() const {
-    return static_cast<int64_t>(runtime_.GetWallTimeMs()) -
-           runtime_.GetTime().time_since_epoch() / 1ms;
+  int64_t GetOffsetMs(uint64_t wall_time_ms) const {
+    return static_cast<int64_t>(wall_time_ms) - runtime_.GetTime().time_since_epoch() / 1ms;
   }
 
   Runtime& runtime_;

@@ -165,6 +165,21 @@ TEST_F(OperationTest, ReplacedVersionIsReadableAfterAForwardJumpOfTheLeadersCloc
   EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kExpired);
 }
 
+TEST_F(OperationTest, VersionThatWasReplacedDuringABriefBackwardClockJumpIsReadable) {
+  cluster.scheduler().RunFor(20min);  // Ends the allowance for the clocks of earlier leaders.
+  const uint64_t retention_ms = NodeOptions().collector.retention.count();
+  const Duration jump = std::chrono::milliseconds(retention_ms) + 1min;
+  const OperationId id = leader.core().CreateOperationId();
+  leader.runtime().ShiftWallClock(-jump);
+  const Future<Result<Outcome>> outcome =
+      SpawnFuture(leader.tasks(), leader.core().Commit({{Remove{"table", "first"}}, id}));
+  cluster.scheduler().RunFor(1us);
+  leader.runtime().ShiftWallClock(jump);
+  ASSERT_THAT(ExpectOutcome(leader.Run(outcome.Take())), IsCommitted());
+  const PartRequest request{"table", "first", first_outcome.parts[0].version};
+  EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kOk);
+}
+
 TEST_F(OperationTest, ReplacedVersionIsReadableForTheGreatestRetentionOfTheServers) {
   cluster.default_config().options.collector.retention = 0s;
   sim::SimNode& other_leader = cluster.StartNode("other-leader");
