@@ -164,6 +164,18 @@ TEST_P(FailoverTest, WriterUploadsAPackWhileItWaitsForATakeover) {
   EXPECT_EQ(peer.Run(peer.Fetch({"shared", "large"}))->at("data.bin"), content);
 }
 
+// The takeover from a killed leader skips the release request, so the wait for it is shorter.
+TEST_P(FailoverTest, WriterUploadsAPackWhileItWaitsForATakeoverFromAKilledLeader) {
+  const BackgroundLoad load(peer, "shared");
+  WarmUp();
+  cluster.CrashNode(leader);
+  const std::string content(100'000, 'x');
+  EXPECT_THAT(Publish(other_peer, "shared", "large", content), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed_without_leader"], 1);
+  EXPECT_EQ(cluster.GetCounters()["node.terms_bound"], 2);
+  EXPECT_EQ(peer.Run(peer.Fetch({"shared", "large"}))->at("data.bin"), content);
+}
+
 TEST_P(FailoverTest, DelayedReadsShareTheirRequestsForTheBinding) {
   WarmUp();
   cluster.CrashNode(leader);
