@@ -37,7 +37,9 @@ bool IsPageOfState(const PartPage& page, const ListOptions& options, const Versi
   for (const std::string& prefix : page.common_prefixes) {
     listed.emplace(prefix, "");
   }
-  return listed.size() == page.parts.size() + page.common_prefixes.size() &&
+  return std::ranges::is_sorted(page.parts, {}, &PartInfo::name) &&
+         std::ranges::is_sorted(page.common_prefixes) &&
+         listed.size() == page.parts.size() + page.common_prefixes.size() &&
          page.is_truncated == (expected.size() > options.limit) &&
          std::ranges::equal(listed, expected | std::views::take(options.limit));
 }
