@@ -53,15 +53,16 @@ def wait_until(
     description: str = "",
     timeout_s: float = TIMEOUT_S,
     poll_interval_s: float = 0.02,
+    retried_errors: tuple[type[Exception], ...] = (OSError,),
 ) -> Value:
-    """Returns the first true value of `predicate`, for which an OSError counts as false."""
+    """Returns the first true value of `predicate`, for which `retried_errors` count as false."""
     deadline = time.monotonic() + timeout_s
     last_error = None
     while time.monotonic() < deadline:
         try:
             if value := predicate():
                 return value
-        except OSError as error:
+        except retried_errors as error:
             last_error = error
         time.sleep(poll_interval_s)
     message = f"timeout after {timeout_s} s while waiting for: {description or predicate}"

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import http.client
 import io
 import json
@@ -16,16 +17,15 @@ import urllib.parse
 import uuid
 from pathlib import Path
 
+import deed_processes
+
 # The tests import these from this module.
-from deed_processes import (  # noqa: F401
-    BINARY_DIRECTORY,
-    DEED,
-    REPOSITORY_ROOT,
-    TIMEOUT_S,
-    create_environment,
-    run_deed,
-    wait_until,
-)
+from deed_processes import BINARY_DIRECTORY, DEED, REPOSITORY_ROOT, create_environment  # noqa: F401
+
+# Stricter than the defaults of the fault runs: a shorter timeout, and no retry of an OSError.
+TIMEOUT_S = 120
+run_deed = functools.partial(deed_processes.run_deed, timeout_s=TIMEOUT_S)
+wait_until = functools.partial(deed_processes.wait_until, timeout_s=TIMEOUT_S, retried_errors=())
 
 
 def is_running(pid):
