@@ -87,3 +87,15 @@ At commit dd53785, with two more mutants for records that span segments, 75 of 7
 `checkpoint_within_record` survived 100,000: a step of a large append takes no virtual time, so no checkpoint fell between two
 steps. At first only the mutant was changed, to make each step take 20 ms. Now the simulator delays yields
 ([simulator.md](simulator.md#slow-steps-and-the-rest-of-the-api)), and the mutant has no delay of its own.
+
+## Third full run
+
+At commit f49eb59, all 102 mutants were caught by a checker, within 3,893 seeds; the median first seed was 22. The new ones break the
+net deltas and multi-object checkpoints, frozen namespaces, blobs of small files, derived ids and the retention of versions under clock jumps.
+
+| Survivor at first | Seeds that it passed | Change | First failing seed |
+|---|---|---|---|
+| `unfinished_checkpoint_drops_holds` | 4,000 | Smaller checkpoint objects: 9% of the seeds name an unfinished checkpoint, instead of 0.5%. | 2,178 |
+| `retention_ignores_clock_skew`, `retention_ignores_clock_jump` | 6,000 | 2% of the seeds have a long retention, jumps of up to 2 minutes and many reads of old versions. | 930, 3,893 |
+
+[simulator.md](simulator.md#slow-steps-and-the-rest-of-the-api) has three more survivors.

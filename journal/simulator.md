@@ -71,6 +71,11 @@ one call. It fails at seed 305 now that such calls have long timeouts, and are f
 have only slow steps, changes of one or two parts, and many listings. `sealer_ignores_floor` survived 12,000 once false seals had become
 rarer. A new fault seals a log from an old view, and checks where the sealer believes that the log ends: seed 82.
 
+Seeds ran on the main branch while the fast paths landed. One in 40,000 found the late seal again, after a merge had dropped
+its fix. One exceeded the CPU limit with checkpoint objects of a few bytes. At commit `f49eb59`, seeds 1,100,001 to 1,160,000 pass and reach
+every probe; the rarest are `repack.stale_pins` (1 seed), `node.late_bindings_adopted` (2) and `fsck.collected_parts` (3). About one seed
+in 6,000 takes more than 6 s of CPU on a loaded machine, and the slowest of four such seeds took 13 s.
+
 ## Cost
 
 Without the collector a seed took 16 ms of CPU, and with it 30 ms. `malloc` and `free` were 30% of the first profile, so
