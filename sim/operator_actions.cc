@@ -1,5 +1,6 @@
 #include "sim/operator_actions.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "fsck/fsck.h"
@@ -7,6 +8,11 @@
 #include "gc/control.h"
 
 namespace deed::sim {
+namespace {
+
+constexpr uint64_t kMaxFsckPassCount = 32;
+
+}  // namespace
 
 Task<> RunCompetingCollector(Context& context, SimNode& node) {
   RandomSource& random = context.random;
@@ -24,7 +30,10 @@ Task<> RunFsck(Context& context, SimNode& node, bool must_succeed) {
   RandomSource& random = context.random;
   FsckOptions options{.verify_data = random.DrawBool(0.3), .rebuild_index = random.DrawBool(0.4)};
   if (random.DrawBool(0.3)) {
-    options.max_objects_per_pass = random.DrawSize(16, 256);
+    // The timeout applies to each step, so only a bound on the passes bounds the whole run.
+    options.max_objects_per_pass = std::max<uint64_t>(
+        random.DrawSize(16, 256),
+        context.cluster.server().objects().ListKeys().size() / kMaxFsckPassCount);
   }
   context.may_collector_be_paused = true;
   context.reporter.Trace("{} fsck starts, rebuild={}", node.address(), options.rebuild_index);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "catalog/horizon.h"
 #include "gc/control.h"
 #include "sim/checked_reader.h"
 #include "sim/checked_writer.h"
@@ -119,7 +120,8 @@ class RecoveryCheck {
   Task<> Commit(SimNode& node, PlannedMutation mutation) {
     CheckedWriter writer(context_, node);
     Outcome outcome;
-    const Duration retention = context_.settings.GetCommonOptions().pool_settings.receipt_retention;
+    const std::chrono::milliseconds step_interval(GetServiceIntervalMs(
+        context_.settings.GetCommonOptions().pool_settings.receipt_retention.count()));
     const TimePoint deadline = context_.GetTime() + kCallTimeout;
     TimePoint start_time = context_.GetTime();
     for (int id_count = 0; id_count < kMaxNewIdCount;) {
@@ -128,10 +130,11 @@ class RecoveryCheck {
       if (outcome.reason != Reason::kBelowHorizon && outcome.reason != Reason::kUploadLost) {
         break;
       }
-      // The id came from the horizon that the previous try saw, which is valid for one retention.
+      // The id came from the horizon that the previous try saw. After an idle period, the horizon's
+      // next step may pass that id.
       const TimePoint now = context_.GetTime();
       const bool has_expired = outcome.reason == Reason::kBelowHorizon &&
-                               now - previous_start_time > retention && now < deadline;
+                               now - previous_start_time > step_interval && now < deadline;
       id_count += has_expired ? 0 : 1;
     }
     reporter_.Check(outcome.kind == OutcomeKind::kCommitted,
