@@ -47,7 +47,11 @@ class Resolution {
                                     GetTimeAfter(backoff.TakeDelay()));
       }
       if (outcome_) {
-        policy_.latency.Record(runtime_.GetTime() - start_time, attempt_.request.body.size());
+        // The wait for an outage to end is not the store's latency. As a sample, it would postpone
+        // hedges and flushes by seconds once the store is back.
+        policy_.latency.Record(
+            std::min(runtime_.GetTime() - start_time, initial_delay + last_request_latency_),
+            attempt_.request.body.size());
         co_return std::move(*outcome_);
       }
       if (runtime_.GetTime() >= deadline_) {
@@ -101,8 +105,10 @@ class Resolution {
   }
 
   Task<> Transmit() {
+    const TimePoint start_time = runtime_.GetTime();
     Result<VersionToken> reply = co_await TransmitAttempt(
         pool_, attempt_, GetTimeAfter(GetRequestTimeout(attempt_.request.body.size())));
+    RecordRequestLatency(start_time);
     if (reply.ok()) {
       runtime_.Count<"attempt.committed_by_reply">();
       Finish(Committed{*std::move(reply)});
@@ -125,8 +131,10 @@ class Resolution {
     if (attempt_.revision == 0) {
       request.range = ByteRange{.length = kTrailerBytes};
     }
+    const TimePoint start_time = runtime_.GetTime();
     const Result<GetReply> object =
         co_await pool_.store.Get(std::move(request), GetTimeAfter(GetRequestTimeout(0)));
+    RecordRequestLatency(start_time);
     if (object.code() == StatusCode::kNotFound) {
       runtime_.Count<"attempt.read_back_absent">();  // S2: the write may still be applied.
       co_return;
@@ -157,6 +165,12 @@ class Resolution {
     }
   }
 
+  void RecordRequestLatency(TimePoint start_time) {
+    if (!outcome_) {
+      last_request_latency_ = runtime_.GetTime() - start_time;
+    }
+  }
+
   void RecordError(const Status& error) {
     last_error_message_ = error.message();
     if (!IsTransient(error.code()) && error.code() != StatusCode::kPreconditionFailed) {
@@ -177,6 +191,7 @@ class Resolution {
   const Attempt attempt_;
   const TimePoint deadline_;
   TimePoint last_transmission_time_;
+  Duration last_request_latency_{};  // In the end, of the request that decided the outcome.
   std::string last_error_message_ = "no reply";
   CorruptionDetector corruption_;
   bool has_new_failure_ = false;

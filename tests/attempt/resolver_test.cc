@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "attempt/corruption_detector.h"
 #include "runtime/combinators.h"
 #include "tests/attempt/store_fixture.h"
 
@@ -125,6 +126,38 @@ TEST_F(ResolverTest, RetryBudgetBoundsTheAddedWritesOfABrownout) {
   }
   // The budget is 16 retransmissions, and one more for every 8 writes.
   EXPECT_LE(GetRequestCount(StoreMethod::kPut), kWriteCount + 16 + kWriteCount / 8);
+}
+
+TEST_F(ResolverTest, OutageDoesNotCountAsLatencyButASlowStoreDoes) {
+  TaskScope scope(first_.runtime);
+  const auto start_writes = [&](const std::string& key_prefix) {
+    for (int index = 0; index < 64; ++index) {
+      const Attempt attempt = CreateAttempt(first_, key_prefix + std::to_string(index));
+      SpawnFuture(scope, ResolveAttemptToEnd(first_.pool, attempt));
+    }
+  };
+  server_.SetFaults({{.error_before_apply = 1, .read_error = 1}});
+  start_writes("outage");
+  scheduler_.RunFor(20s);
+  server_.SetFaults({});
+  ASSERT_TRUE(first_.runtime.Run(scope.Join()));
+  EXPECT_LT(first_.pool.control_writes.latency.median(), 500ms);
+
+  server_.SetFaults({{.latency_multiplier = 50}});
+  start_writes("slow");
+  ASSERT_TRUE(first_.runtime.Run(scope.Join()));
+  EXPECT_GT(first_.pool.control_writes.latency.median(), 1s);
+}
+
+TEST(CorruptionDetectorTest, TinyReplyMustRepeatMoreOften) {
+  for (const auto& [size, expected_count] : {std::pair(31, 12), std::pair(32, 6)}) {
+    CorruptionDetector detector;
+    int reply_count = 1;
+    while (!detector.RecordCorruptReply(Cord(std::string(size, 'x')))) {
+      ++reply_count;
+    }
+    EXPECT_EQ(reply_count, expected_count);
+  }
 }
 
 TEST_F(ResolverTest, ResolutionToEndOutlastsAnOutage) {
