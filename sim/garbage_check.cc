@@ -52,11 +52,12 @@ std::set<std::string> GetIndexKeys(Context& context) {
 }
 
 // Open logs and the collector keep writing, so only their objects in `old_keys` count.
-bool IsGarbage(const std::string& key, Context& context, const std::set<std::string>& old_keys) {
+bool IsGarbage(const std::string& key, Context& context, const std::set<std::string>& old_keys,
+               const std::set<std::string>& index_keys) {
   const std::optional<ObjectId> id = ObjectId::ParseKey(key);
   if (!id) {
-    return key.starts_with("probe/") || (ParseCollectorKey(key) && old_keys.contains(key) &&
-                                         !GetIndexKeys(context).contains(key));
+    return key.starts_with("probe/") ||
+           (ParseCollectorKey(key) && old_keys.contains(key) && !index_keys.contains(key));
   }
   if (id->kind() == ObjectId::Kind::kPack || id->kind() == ObjectId::Kind::kBlob) {
     return true;
@@ -82,8 +83,9 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
       }
     }
   }
+  const std::set<std::string> index_keys = GetIndexKeys(context);
   for (const std::string& key : objects.ListKeys()) {
-    if (IsGarbage(key, context, old_keys)) {
+    if (IsGarbage(key, context, old_keys, index_keys)) {
       return key;
     }
   }
