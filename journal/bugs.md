@@ -20,6 +20,8 @@ each bug that matters also has a scenario test.
 | Leaders took namespaces from each other for every transaction across namespaces. | Such renames took up to 101 s under faults, and delayed publishes. | Fault runs on real processes. | Namespaces move towards the most active leader. `CrossNamespaceTest`; see [cross-namespace.md](cross-namespace.md). |
 | A takeover counted the duration of a slow refresh as time in which the leader's log stood still. | A healthy leader could be sealed across a cut. | `BothHalvesOfAPartitionCommitWithoutASeal`, seed 16, once turns were shorter. | The grace period starts at or near the end of the refresh. |
 | A leader expired replaced versions by comparing another node's wall clock with its own, and by its own `gc-retention`. | `expired` within the retention period, while the bytes were still stored. | `tests/audit` on 13 machines whose clocks differed by a minute: one of 123,253 calls. | See finding 12 of [independent-check.md](independent-check.md). `OperationTest.ReplacedVersionIsReadable*` |
+| The latency estimate included the writes that had waited for a store outage. | After an outage of 14 s, flushes and hedges came seconds late, and a healthy leader was sealed as stalled. This probably also explains an earlier seal that we had put down to a starved machine. | `test_store_faults_stop_and_seal_no_node`, whose commits fell to zero 4 s after the outage. | A sample is at most the hedge delay plus the deciding request's latency. `OutageDoesNotCountAsLatencyButASlowStoreDoes`. |
+| Six identical damaged replies proved a damaged object, whatever their size. | A resolve failed with `corrupt`, when the network flipped the same bit of a tiny checkpoint section six times. | Seed 21773221. | Replies below 32 bytes need twelve. `TinyReplyMustRepeatMoreOften`. |
 
 ## Mismatches with the S3 API
 
@@ -69,6 +71,10 @@ done so on every node that took over.
 | 693 | The check counted a version's retention from the instant at which its removal took effect. The metadata counts it from the append. | The metadata is checked against the record's time, and each delete of data against the true time. |
 | 1359 | The bound on collection was 30 minutes, which was three rounds of that seed's idle collector. | The bound is in rounds, and applies to each deletion. |
 | 806327 | It drew checkpoint objects of a few bytes for a long workload. Each object lists the earlier ones, so thousands of them exceeded the limit of 120 s of CPU. | The least object size grows with the workload. |
+| 20338576 | The 64 slots after each of 84 seals became candidates, and rounds of a few entries drained them for longer than the bound, with nothing to delete. | A shrinking backlog counts as progress, for 64 entries per sealed log. |
+| 20325485, 21566135 | With a receipt retention of 0.2 and 0.6 s, the horizon passed four new ids of a node with a slow clock, each during its try. | Such a try does not count if the horizon could step meanwhile. The commit must still come within 90 s. |
+| 21254982 | An fsck of 270 passes outlasted the wait for all calls. Its timeout applies to each step, and it did end. | The simulator's fsck has about 32 passes at most. |
+| 23079473 and three more | The garbage check decoded the index root again for each of thousands of keys. | It decodes it once. |
 
 ## The command and the Python client
 

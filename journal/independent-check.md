@@ -85,8 +85,9 @@ servers and of the store, a frozen machine and 10% packet loss. The servers' clo
 | `a5e6313` | `express` | 123,253 | 1: finding 12 |
 | `28e161b` | `s3` | 70,067 | 0 |
 | `deb927f`, which fixes finding 12 | `express` | 103,028 | 0 |
+| `68c6e84`, the last change to the product before 0.2.0 | `express` | 116,233 | 0 |
 
-In the last run, 4,293 operations had an unresolved try first, and the collector deleted at least 5,505 blobs.
+In the third run, 4,293 operations had an unresolved try first, and the collector deleted at least 5,505 blobs.
 
 ## Findings
 

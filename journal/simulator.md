@@ -94,6 +94,16 @@ Commit `6b5cc79`, seeds 10,000,001 to 11,000,000, on 40 machines of 8 cores in u
 hours. All 107 probes were reached. The rarest were `repack.stale_pins` (8 seeds), `fsck.collected_parts` (17),
 `repack.failed_reads` (20) and `node.late_bindings_adopted` (31).
 
+For 0.2, with slow steps and the larger workload, it took three runs. [bugs.md](bugs.md) has each failure.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `cb41b10` | 360,000 from 20,000,001 | 2, both of liveness checks |
+| `ddfcfed` | 1,000,008 from 21,000,001 | 3: one bug, and two of liveness checks |
+| `68c6e84` | 1,000,008 from 23,000,001, 7,875 virtual hours | No violation. 4 seeds exceeded the CPU limit inside the garbage check, and pass at `a082bab`, which changes only that check's speed. |
+
+The last run reached all 129 probes. The rarest were `repack.stale_pins` (14 seeds) and `node.late_bindings_adopted` (22).
+
 ## Not covered
 
 Damaged or lost objects, permanent store errors, a derived id whose timestamp falls between tries, a concatenation onto one of its
