@@ -78,7 +78,7 @@ thread was close to saturation, and the profile was flat, mostly cache misses an
 | Return freed memory to the kernel after 1 s instead of 25 ms | Zeroing new pages had been 14% of the profile. Same test: 31,000 page faults instead of 114,000 on the three busiest threads, and 263 MiB instead of 201. |
 | tcmalloc, or huge pages, instead of mimalloc's defaults | No gain at saturation: 7,600 and 6,900 against 7,200 parts/s, and later 9,600 (tcmalloc) against 11,500. The reads above disturbed these runs. Not adopted. |
 
-## Results
+## Version 0.1
 
 Commit `a3a2d9b`, 300 nodes on 30 machines, `s3` latency with prefix rates, the collector on with 20 s of
 retention. Each row is one run, while other fleets ran beside it: the median machine had 0.15 to 0.4 cores
@@ -115,7 +115,7 @@ generator, whose lag had a p99 of 5 ms.
 | One namespace, publishes only | Offered 40,000, it committed 33,500 at 441 / 711 / 786. |
 | 1,000 nodes on 124 machines, `headroom.json` (2% in the shared table), 25 s after 12 s of warm-up | 199,800 parts/s at 112 / 271 / 549, shared table 149 / 285 / 583, cost 1.08. In the first attempt one machine lost up to 3.4 cores and fell behind: 105 of 125 generators reported, with p99 755 ms and 9,893 unresolved operations. The second attempt left that machine out. |
 
-## What still fails
+## What failed in version 0.1
 
 - **Five minutes at 40,000 parts/s.** The one attempt ran at full traffic for 168 s. Then the emulator shard
   of the shared table's leader reached its memory limit and spread that log over the tunnels, where it got
@@ -131,6 +131,39 @@ generator, whose lag had a p99 of 5 ms.
   20,000 parts/s. The leader's thread takes about 30 µs for a publish. Its profile is flat; the largest entry
   is cache misses in the allocator (15%).
 
-Not tried: admission control that drops expired and repeated operations before they cost the leader
-anything, choosing an idle node as the successor of a busy table, arenas for the leader's messages, and
-packing several forwarded operations into one message or one pack.
+[overload.md](overload.md) has the causes and the fixes.
+
+## Version 0.2
+
+The same command, with `--event faults --faults bench/fleet/brownout.json`, `--event kill --kill-offset 0` or `--event restart`,
+or with `--workload` and `--rate` for the generators. `68c6e84` is the final product code; `ddfcfed` lacks three fixes for
+outages, tiny corrupt replies and clock jumps. *Stolen* is the mean number of cores that the worst machine lost to other tenants.
+No run had a violation.
+
+| Case | Commit | Machines | Stolen | Result |
+|---|---|---|---|---|
+| Five minutes | `8f5a380` | 38 | 1.1 | 98 / 213 / 288, cost 1.43 |
+| | `68c6e84` | 38 | 2.0 | **Failed:** p99 17.7 s, and 78,675 operations unresolved. From 165 s on, two machines lost 3 to 4.8 of their 8 cores, and their load needed about 4.4. Until then the p99 of a second was mostly 200 to 250 ms. |
+| | `68c6e84` | 51 | 3.7 | 99 / 233 / 408, cost 1.42; 10 rounds deleted 194 GB |
+| Brownout of 30 s | `ddfcfed` | 38 | 3.7 | 195 / 478 / 677 |
+| | `68c6e84` | 38 | 3.9 | 209 / 1,147 / 4,854; p99 was 921 before the brownout began |
+| | `68c6e84` | 51 | 4.2 | 193 / 487 / 690; p99 was 697 before the brownout began |
+| Every tenth node killed, the shared table's leader too | `ddfcfed` | 38 | 3.7 | First commit after 1.3 s (median) and 2.7 s (worst); others' p99 213 before and 292 after |
+| | `68c6e84` | 38 | 4.0 | 1.3 and 2.3 s; 234 and 240 |
+| | `68c6e84` | 51 | 3.9 | 1.2 and 1.9 s; 202 and 214. The shared table's p99 was back to normal after 3 s. |
+| All nodes restarted | `ddfcfed` | 38 | 3.7 | More than the full rate from the second second on |
+| 1% large parts, 22,000 parts/s: parts up to 1 MiB | `ddfcfed` | 38 | | 106 / 334 / 726 |
+| | `68c6e84` | 38 | 3.3 | 105 / 497 / 1,170 |
+| | `68c6e84` | 51 | 3.2 | 98 / 205 / 266 |
+| One namespace | `ddfcfed` | 38 | | 25,000 parts/s at 266 / 437 / 468. Offered 40,000, it committed 29,700. |
+
+The plot of latency against load is from `ddfcfed` on 38 machines, 15 s for each rate. Its p99 rises from 201 ms at 5,000
+parts/s to 233 ms at 40,000 and 279 ms at 50,000.
+
+Nothing moves load away from a machine that is short of CPU: its nodes keep their tables as long as they answer pings at all.
+
+With large parts, the tail of the small ones comes from the reads. On 14 machines at 10,000 parts/s it was 255 ms for 0.1, 285
+and 400 ms for this version, whose read-ahead is wider, and 209 ms without reads. We take it for bursts that fill the tunnels.
+
+In one namespace the leader's thread is the limit: 28 us for an operation on these machines, where 40,000 parts/s with their merges
+and reads allow 19. About 45% is our own code with no hot spot, 20% the allocator and 15% the kernel. Huge pages gained nothing.

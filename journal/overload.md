@@ -18,6 +18,7 @@ nothing: there every version collapsed before the kill.
 | The first guess: the successor drowns in bytes, and hundreds of pollers make the store throttle the binding. Operations that wait for a leader upload packs, waiting nodes ask the claimant, and delayed reads share one probe. | Wrong, or not enough: p99 36 s and 62,054 unresolved. The successor received only about 10 MB/s more than before, used a whole core, and wrote few segments. The changes stayed, and were not measured alone. |
 | A queue between the peer thread and the node's thread, which starts 32 requests at a time, and lets short ones overtake. | Small fleet: nothing unresolved, usual p99 after 8 s, worst publish 6.4 s. |
 | A faster leader ([node-cost.md](node-cost.md)), and a queue of 2 s instead of 1 s | Small fleet, after 220 s of load: usual p99 after 4 s, worst publish 5.3 s. |
+| The final code, 300 nodes, every tenth killed | Usual p99 after 3 s, worst publish 1.9 s. |
 
 The cause was a receive livelock. Each request was posted to the node's event loop, up to 8,000 at a time, and each
 step of a write to the store waited behind all of them. So the leader admitted operations at full speed and
