@@ -156,6 +156,7 @@ No run had a violation.
 | | `68c6e84` | 38 | 3.3 | 105 / 497 / 1,170 |
 | | `68c6e84` | 51 | 3.2 | 98 / 205 / 266 |
 | One namespace | `ddfcfed` | 38 | | 25,000 parts/s at 266 / 437 / 468. Offered 40,000, it committed 29,700. |
+| 1,000 nodes, `headroom.json`, 25 s | `68c6e84` | 144 | 4.7 | 199,900 parts/s at 110 / 704 / 13,800, cost 1.12, and 148 operations unresolved on one machine. The median machine's p99 was 223 ms. Six had lost over 2 cores, which probably explains the gap to 0.1; we did not run the two side by side. |
 
 The plot of latency against load is from `ddfcfed` on 38 machines, 15 s for each rate. Its p99 rises from 201 ms at 5,000
 parts/s to 233 ms at 40,000 and 279 ms at 50,000.
