@@ -72,7 +72,7 @@ done so on every node that took over.
 | 1359 | The bound on collection was 30 minutes, which was three rounds of that seed's idle collector. | The bound is in rounds, and applies to each deletion. |
 | 806327 | It drew checkpoint objects of a few bytes for a long workload. Each object lists the earlier ones, so thousands of them exceeded the limit of 120 s of CPU. | The least object size grows with the workload. |
 | 20338576 | The 64 slots after each of 84 seals became candidates, and rounds of a few entries drained them for longer than the bound, with nothing to delete. | A shrinking backlog counts as progress, for 64 entries per sealed log. |
-| 20325485, 21566135 | With a receipt retention of 0.2 and 0.6 s, the horizon passed four new ids of a node with a slow clock, each during its try. | Such a try does not count if the horizon could step meanwhile. The commit must still come within 90 s. |
+| 20325485, 21566135 | With a receipt retention of 0.2 and 0.6 s, the horizon passed four new ids of a node with a slow clock, each during its try. | For 90 s, a try does not count if the horizon moved by more than the retention since the previous one. Two earlier versions excused tries by their duration; the second was too lax. |
 | 21254982 | An fsck of 270 passes outlasted the wait for all calls. Its timeout applies to each step, and it did end. | The simulator's fsck has about 32 passes at most. |
 | 23079473 and three more | The garbage check decoded the index root again for each of thousands of keys. | It decodes it once. |
 

@@ -102,6 +102,7 @@ For 0.2, with slow steps and the larger workload, it took three runs. [bugs.md](
 | `ddfcfed` | 1,000,008 from 21,000,001 | 3: one bug, and two of liveness checks |
 | `68c6e84` | 1,000,008 from 23,000,001, 7,875 virtual hours | No violation. 4 seeds exceeded the CPU limit inside the garbage check, and pass at `a082bab`, which changes only that check's speed. |
 
+The check of the final commits was tightened after the last run, and has passed 40,000 seeds since.
 The last run reached all 129 probes. The rarest were `repack.stale_pins` (14 seeds) and `node.late_bindings_adopted` (22).
 
 ## Not covered

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "catalog/horizon.h"
 #include "gc/control.h"
 #include "sim/checked_reader.h"
 #include "sim/checked_writer.h"
@@ -120,21 +119,20 @@ class RecoveryCheck {
   Task<> Commit(SimNode& node, PlannedMutation mutation) {
     CheckedWriter writer(context_, node);
     Outcome outcome;
-    const std::chrono::milliseconds step_interval(GetServiceIntervalMs(
-        context_.settings.GetCommonOptions().pool_settings.receipt_retention.count()));
+    const uint64_t retention_ms =
+        context_.settings.GetCommonOptions().pool_settings.receipt_retention.count();
     const TimePoint deadline = context_.GetTime() + kCallTimeout;
-    TimePoint start_time = context_.GetTime();
     for (int id_count = 0; id_count < kMaxNewIdCount;) {
-      const TimePoint previous_start_time = std::exchange(start_time, context_.GetTime());
+      const uint64_t previous_horizon_ms = outcome.horizon_ms;
       outcome = co_await SubmitUntilAdmitted(writer, writer.CreateOperation({mutation}));
       if (outcome.reason != Reason::kBelowHorizon && outcome.reason != Reason::kUploadLost) {
         break;
       }
-      // The id came from the horizon that the previous try saw. After an idle period, the horizon's
-      // next step may pass that id.
-      const TimePoint now = context_.GetTime();
-      const bool has_expired = outcome.reason == Reason::kBelowHorizon &&
-                               now - previous_start_time > step_interval && now < deadline;
+      // A node takes its id one retention above the horizon that the previous try saw. A horizon
+      // that catches up after an idle period may pass even that.
+      const bool has_expired = previous_horizon_ms != 0 &&
+                               outcome.horizon_ms > previous_horizon_ms + retention_ms &&
+                               context_.GetTime() < deadline;
       id_count += has_expired ? 0 : 1;
     }
     reporter_.Check(outcome.kind == OutcomeKind::kCommitted,
