@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxNodeCount = 2000;
+constexpr size_t kMaxEmulatorThreadCount = 1024;
 
 struct UpArguments {
   size_t node_count = 3;
@@ -141,12 +142,13 @@ void AddClusterCommands(Program& program) {
       "up", "Start an emulator (unless --endpoint names a store) and nodes in --dir",
       [arguments](const CommonOptions& options) { return RunUp(options, *arguments); }, &group);
   up.add_option("--nodes", arguments->node_count, "Number of nodes")
-      ->check(CLI::Range(size_t{1}, kMaxNodeCount))
+      ->transform(RequireInteger(1, kMaxNodeCount))
       ->capture_default_str();
   up.add_option("--latency", arguments->latency_model, "The emulator's latency model (default: s3)")
       ->check(CLI::IsMember({"s3", "express", "none"}));
   up.add_flag("--in-memory", arguments->is_in_memory, "Keep the pool in memory, not in DIR/store");
-  up.add_option("--emulator-threads", arguments->emulator_thread_count, "The emulator's threads");
+  up.add_option("--emulator-threads", arguments->emulator_thread_count, "The emulator's threads")
+      ->transform(RequireInteger(1, kMaxEmulatorThreadCount));
   arguments->settings.AddOptions(up);
   program.AddCommand("down", "End the processes of the cluster in --dir", RunDown, &group);
 }

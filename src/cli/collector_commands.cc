@@ -12,6 +12,8 @@
 namespace deed {
 namespace {
 
+constexpr uint64_t kMaxRoundCount = 1'000'000;
+
 struct RunArguments {
   CollectRequest request;
   std::chrono::milliseconds retention{};
@@ -111,12 +113,14 @@ void AddCollectorCommands(Program& program) {
                "Write and delete nothing, and estimate the reclaimable objects");
   run.add_option("--rounds", arguments->request.max_round_count,
                  "Most rounds to run; the run ends earlier if nothing is left to do")
+      ->transform(RequireInteger(1, kMaxRoundCount))
       ->capture_default_str();
   arguments->retention_option =
       AddSecondsOption(run, "--retention", arguments->retention,
                        "Replaces the servers' retention period, so running queries may fail")
           ->default_str("");
-  AddSecondsOption(run, "--max-duration", arguments->request.timeout, "Bound on the whole run");
+  AddSecondsOption(run, "--max-duration", arguments->request.timeout, "Bound on the whole run",
+                   kMinTimeout);
 
   program.AddCommand("status", "Show sizes, and what delays reclamation", PrintCollectorStatus,
                      &group);

@@ -66,6 +66,7 @@ Result<std::string> GetToken(const CommonOptions& options) {
 
 Result<NodeOptions> GetNodeOptions(const CommonOptions& options, NodeMode mode) {
   NodeOptions node{.mode = mode, .server_id = options.server_id, .open_timeout = options.timeout};
+  node.creates_missing_pool = options.creates_missing_pool;
   DEED_ASSIGN_OR_RETURN(node.store, GetStoreOptions(options));
   if (node.server_id.empty()) {
     std::array<char, HOST_NAME_MAX + 1> host_name{};

@@ -21,6 +21,9 @@ struct CommonOptions {
   std::string server_id;          // --server-id
   std::chrono::milliseconds timeout = kDefaultTimeout;
   bool is_json = false;
+  // Set by a command, not by a flag. With a mistyped --pool, most commands would otherwise succeed
+  // on a new, empty pool.
+  bool creates_missing_pool = false;
 };
 
 // Returns the store options of the flags, completed from cluster.json if --dir is given. The

@@ -120,7 +120,7 @@ void AddFsckCommands(Program& program) {
                 "First replace the collector's index, which restarts a stopped collector");
   fsck.add_option("--max-objects-per-pass", fsck_options->max_objects_per_pass,
                   "Bounds memory; a pool with more objects is traced several times")
-      ->check(CLI::PositiveNumber.description(""))
+      ->transform(RequireInteger(1, uint64_t{1} << 40))
       ->capture_default_str();
 
   const auto arguments = std::make_shared<InspectArguments>();

@@ -67,7 +67,9 @@ class MutationCommand {
  public:
   MutationCommand(Program& program, const std::string& name, const std::string& type,
                   const std::string& description)
-      : command_(program.AddCommand(name, description, [state = state_](const auto& options) {
+      : command_(program.AddCommand(name, description, [state = state_](CommonOptions options) {
+          options.creates_missing_pool =
+              state->mutation["type"] == "put" && !state->mutation.contains("if_version");
           return RunTransaction(options, {{"mutations", Json::array({state->mutation})}},
                                 state->operation_id);
         })) {

@@ -53,6 +53,7 @@ Result<ApiServerOptions> GetServerOptions(const CommonOptions& options,
 Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeArguments& arguments,
                                        const TerminationSignals& signals) {
   DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kServer));
+  node.creates_missing_pool = true;
   node.peer_listen = arguments.peer_listen;
   node.peer_advertise = arguments.peer_advertise;
   node.buffer_limit_bytes = arguments.settings.buffer_limit_bytes;
@@ -134,27 +135,20 @@ void AddNodeCommand(Program& program) {
   CLI::App& command = program.AddCommand(
       "node", "Run a node with the HTTP API",
       [arguments](const CommonOptions& options) { return RunNode(options, *arguments); });
-  command.add_option("--listen", arguments->listen_address, "API address; port 0 is any free port")
-      ->type_name("HOST:PORT")
+  AddTextOption(command, "--listen", arguments->listen_address, "HOST:PORT",
+                "API address; port 0 is any free port")
       ->capture_default_str();
-  command
-      .add_option("--peer-listen", arguments->peer_listen,
-                  "Address for other nodes (default: the private address that leads to the store, "
-                  "else loopback)")
-      ->type_name("HOST:PORT");
-  command
-      .add_option("--peer-advertise", arguments->peer_advertise, "Address that other nodes dial")
-      ->type_name("HOST[:PORT]");
-  command
-      .add_option("--tls-certificate-file", arguments->tls.certificate_file,
-                  "PEM certificate chain; enables HTTPS")
-      ->type_name("FILE");
+  AddTextOption(command, "--peer-listen", arguments->peer_listen, "HOST:PORT",
+                "Address for other nodes (default: the private address that leads to the store, "
+                "else loopback)");
+  AddTextOption(command, "--peer-advertise", arguments->peer_advertise, "HOST[:PORT]",
+                "Address that other nodes dial");
+  AddTextOption(command, "--tls-certificate-file", arguments->tls.certificate_file, "FILE",
+                "PEM certificate chain; enables HTTPS");
   command.add_option("--tls-key-file", arguments->tls.key_file, "Its unencrypted PEM key")
       ->type_name("FILE");
-  command
-      .add_option("--read-token-file", arguments->read_token_file,
-                  "API bearer token that permits only reads")
-      ->type_name("FILE");
+  AddTextOption(command, "--read-token-file", arguments->read_token_file, "FILE",
+                "API bearer token that permits only reads");
   arguments->gateway.AddOptions(command);
   arguments->settings.AddOptions(command);
 }

@@ -1,5 +1,7 @@
 #include "cli/node_settings.h"
 
+#include <limits>
+
 #include "cli/program.h"
 
 namespace deed {
@@ -22,13 +24,14 @@ void NodeSettings::AddOptions(CLI::App& command) {
       command
           .add_option("--member-shards", pool.member_shard_count,
                       "Objects that list the nodes; fixed when the pool is created")
+          ->transform(RequireInteger(0, std::numeric_limits<uint32_t>::max()))
           ->capture_default_str(),
       AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
                      "Bound on the file bytes that the node buffers"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
       command.add_option("--http-threads", http_thread_count, "Threads that serve the API")
-          ->check(CLI::Range(size_t{1}, kMaxHttpThreadCount))
+          ->transform(RequireInteger(1, kMaxHttpThreadCount))
           ->capture_default_str(),
   };
 }

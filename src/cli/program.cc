@@ -77,9 +77,10 @@ void Program::AddCommonOptions(CLI::App& command) {
   const std::string group = "Common options";
   const auto add_text = [&](const char* name, std::string& value, const char* type_name,
                             const char* description) {
-    return command.add_option(name, value, description)->type_name(type_name)->group(group);
+    return AddTextOption(command, name, value, type_name, description)->group(group);
   };
   command.add_option("--config", config_path_, "TOML file of node options; flags override it")
+      ->check(RequireNonEmpty())
       ->type_name("FILE")
       ->group(group)
       ->configurable(false);
@@ -104,35 +105,40 @@ void Program::AddCommonOptions(CLI::App& command) {
   add_text("--node-ca-file", options_.node_ca_file, "FILE", "Trust anchors for an https:// --node");
   add_text("--token-file", options_.token_file, "FILE", "API bearer token (default: DEED_TOKEN)");
   add_text("--server-id", options_.server_id, "ID", "Owner of the parts that this process binds");
-  AddSecondsOption(command, "--timeout", options_.timeout, "Bound on each wait")->group(group);
+  AddSecondsOption(command, "--timeout", options_.timeout, "Bound on each wait", kMinTimeout)
+      ->group(group);
   command.add_flag("--json", options_.is_json, "Print the result as JSON")->group(group);
 }
 
 CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name,
-                              std::chrono::milliseconds& duration, const std::string& description) {
-  static constexpr double kMaxSeconds = 365.0 * 24 * 3600;
-  const auto set_duration = [&duration, name](const double& seconds) {
-    if (std::isnan(seconds) || seconds < 0 || seconds > kMaxSeconds) {
-      throw CLI::ValidationError(name, fmt::format("must be 0 to {} seconds", kMaxSeconds));
-    }
-    duration = std::chrono::milliseconds(std::llround(seconds * 1000));
+                              std::chrono::milliseconds& duration, const std::string& description,
+                              std::chrono::milliseconds min_duration) {
+  using Seconds = std::chrono::duration<double>;
+  constexpr Seconds kMaxDuration = std::chrono::days(365);
+  const auto set_duration = [&duration](const double& seconds) {
+    // A positive value is never rounded to 0, which some options give a meaning of its own.
+    duration =
+        std::chrono::milliseconds(seconds > 0 ? std::max(1LL, std::llround(seconds * 1000)) : 0);
   };
   return command.add_option_function<double>(name, set_duration, description)
+      ->check(RequireDecimal(Seconds(min_duration).count(), kMaxDuration.count()))
       ->type_name("SECONDS")
-      ->default_str(fmt::format("{}", std::chrono::duration<double>(duration).count()));
+      ->default_str(fmt::format("{}", Seconds(duration).count()));
 }
 
 CLI::Option* AddBytesOption(CLI::App& command, const std::string& name, uint64_t& bytes,
-                            const std::string& description) {
-  // CLI11 would wrap a negative number around.
-  const auto reject_negative = [](const std::string& text) {
-    return std::string(text.find('-') != std::string::npos ? "must not be negative" : "");
-  };
+                            const std::string& description, uint64_t min_bytes) {
   return command.add_option(name, bytes, description)
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
-      ->transform(CLI::Validator(reject_negative, ""))  // Runs first.
+      ->transform(RequireByteCount(min_bytes))
       ->type_name("BYTES")
       ->capture_default_str();
+}
+
+CLI::Option* AddTextOption(CLI::App& command, const std::string& name, std::string& text,
+                           const std::string& type_name, const std::string& description) {
+  return command.add_option(name, text, description)
+      ->check(RequireNonEmpty())
+      ->type_name(type_name);
 }
 
 }  // namespace deed

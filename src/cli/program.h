@@ -9,6 +9,7 @@
 #include <string>
 
 #include "cli/common_options.h"
+#include "cli/option_validators.h"
 #include "cli/output.h"
 #include "deed/status.h"
 
@@ -43,12 +44,19 @@ class Program {
   Action selected_action_;
 };
 
-// Adds an option in seconds, with fractions, that sets `duration`.
+inline constexpr std::chrono::milliseconds kMinTimeout{1};
+
+// Adds an option in seconds, with fractions, that sets `duration` to at most a year.
 CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name,
-                              std::chrono::milliseconds& duration, const std::string& description);
+                              std::chrono::milliseconds& duration, const std::string& description,
+                              std::chrono::milliseconds min_duration = {});
 
 // Adds an option in bytes that accepts suffixes such as KiB and MiB.
 CLI::Option* AddBytesOption(CLI::App& command, const std::string& name, uint64_t& bytes,
-                            const std::string& description);
+                            const std::string& description, uint64_t min_bytes = 0);
+
+// Adds an option whose value must not be empty.
+CLI::Option* AddTextOption(CLI::App& command, const std::string& name, std::string& text,
+                           const std::string& type_name, const std::string& description);
 
 }  // namespace deed

@@ -137,7 +137,7 @@ void AddListCommand(Program& program) {
   command.add_option("--prefix", arguments->page.prefix, "Only names with this prefix");
   command.add_option("--start-after", arguments->page.start_after, "Only names after this one");
   command.add_option("--page-size", arguments->page.limit, "Names per request")
-      ->check(CLI::Range(size_t{1}, kMaxListLimit))
+      ->transform(RequireInteger(1, kMaxListLimit))
       ->capture_default_str();
 }
 
@@ -153,8 +153,7 @@ void AddReadCommands(Program& program) {
       AddReadCommand(program, "cat", "Write one file to standard output", arguments, PrintFile);
   cat.add_option("PATH", arguments->range.path, "File within the part")->required();
   AddBytesOption(cat, "--offset", arguments->range.offset, "First byte");
-  AddBytesOption(cat, "--length", arguments->range.length, "Most bytes to write")
-      ->check(CLI::PositiveNumber.description(""))
+  AddBytesOption(cat, "--length", arguments->range.length, "Most bytes to write", /*min_bytes=*/1)
       ->default_str("");
 
   AddReadCommand(program, "resolve", "Show a part's version, owner and files", arguments,

@@ -1,10 +1,8 @@
 #include "server/api_request.h"
 
-#include <absl/strings/numbers.h>
-
 #include <utility>
 
-#include "base/names.h"
+#include "base/numbers.h"
 #include "server/error_encoding.h"
 
 namespace deed {
@@ -21,12 +19,13 @@ Result<uint64_t> ApiRequest::GetIntegerParameter(std::string_view parameter_name
                                                  uint64_t default_value, uint64_t min_value,
                                                  uint64_t max_value) const {
   const std::optional<std::string_view> text = target.FindParameter(parameter_name);
-  uint64_t value = default_value;
-  if (text &&
-      (!absl::SimpleAtoi(ToAbslView(*text), &value) || value < min_value || value > max_value)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "query parameter {} must be an integer from {} to {}, not {}", parameter_name,
-                     min_value, max_value, QuoteText(*text));
+  if (!text) {
+    return default_value;
+  }
+  Result<uint64_t> value = ParseInteger(*text, min_value, max_value);
+  if (!value.ok()) {
+    return MakeError(value.code(), "query parameter {} {}", parameter_name,
+                     value.status().message());
   }
   return value;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "base/logging.h"
@@ -166,6 +167,9 @@ Task<Status> HandleReadFile(ApiRequest& request) {
 
 Task<Status> HandleReadArchive(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, co_await ResolvePart(request));
+  const std::string start_after = request.FindParameter("start_after").value_or("");
+  const std::span files(std::ranges::upper_bound(part->files, start_after, {}, &FileInfo::path),
+                        part->files.end());
   TarWriter writer;
   const auto encode = [&writer](const ReadBatch& batch, BatchContents contents,
                                 bool is_last) -> Result<Cord> {
@@ -175,8 +179,8 @@ Task<Status> HandleReadArchive(ApiRequest& request) {
   };
   HttpResponse response{
       .headers = {{"ETag", QuoteEtag(part->info.version)}, {"Content-Type", "application/x-tar"}}};
-  co_return co_await StreamResponse(request, *part, ReadPlan(part->files), std::move(response),
-                                    GetTarSize(part->files), encode);
+  co_return co_await StreamResponse(request, *part, ReadPlan(files), std::move(response),
+                                    GetTarSize(files), encode);
 }
 
 }  // namespace deed

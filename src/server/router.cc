@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <span>
 #include <vector>
 
@@ -11,6 +10,7 @@
 #include "deed/limits.h"
 #include "s3_server/object_headers.h"
 #include "server/handlers.h"
+#include "server/route_inputs.h"
 
 namespace deed {
 namespace {
@@ -24,14 +24,9 @@ struct Route {
   // "{namespace}" and "{name}" match one segment, and "{path}" matches all that remain.
   Names pattern;
   Task<Status> (*handler)(ApiRequest&);
-  Names parameters = {};         // Besides timeout_ms.
-  Names condition_headers = {};  // Those of kConditionHeaders that a mutation evaluates.
+  RouteInputs inputs = {};
   bool has_operation_id = false;
 };
-
-// A mutation that ignored one of these would be less conditional than its client expects.
-constexpr std::array<std::string_view, 3> kConditionHeaders = {"If-Match", "If-None-Match",
-                                                               "If-Unmodified-Since"};
 
 Names InNamespace(const Names& suffix) {
   Names pattern = {"v1", "namespaces", "{namespace}"};
@@ -42,34 +37,42 @@ Names InNamespace(const Names& suffix) {
 std::vector<Route> CreateRoutes() {
   const Names part = InNamespace({"parts", "{name}"});
   const Names operation = InNamespace({"operations", "{name}"});
-  const Names list_parameters = {"prefix", "start_after", "limit"};
   return {
-      {"PUT", part, HandlePublish, {"overwrite"}, {"If-Match", "If-None-Match"}, true},
-      {"POST", {"v1", "transactions"}, HandleTransaction, {}, {}, true},
-      {"DELETE", part, HandleRemove, {}, {"If-Match"}, true},
-      {"DELETE", InNamespace({}), HandleDrop, {}, {}, true},
-      {"POST", InNamespace({"snapshots"}), HandleSnapshot, {}, {}, true},
-      {"POST", InNamespace({"uploads"}), HandleCreateUpload},
+      {"PUT",
+       part,
+       HandlePublish,
+       {.parameters = {"overwrite"}, .headers = {"If-Match", "If-None-Match"}, .has_body = true},
+       true},
+      {"POST", {"v1", "transactions"}, HandleTransaction, {.has_body = true}, true},
+      {"DELETE", part, HandleRemove, {.headers = {"If-Match"}}, true},
+      {"DELETE", InNamespace({}), HandleDrop, {}, true},
+      {"POST", InNamespace({"snapshots"}), HandleSnapshot, {.has_body = true}, true},
+      {"POST", InNamespace({"uploads"}), HandleCreateUpload, {.has_body = true}},
       {"DELETE", InNamespace({"uploads", "{name}"}), HandleDeleteUpload},
       {"GET", operation, HandleWaitForOperation},
       {"DELETE", operation, HandleAbortOperation},
-      {"GET", part, HandleResolve, {"version"}},
-      {"GET", InNamespace({"parts", "{name}", "files", "{path}"}), HandleReadFile, {"version"}},
-      {"GET", InNamespace({"parts", "{name}", "archive"}), HandleReadArchive, {"version"}},
+      {"GET", part, HandleResolve, {.parameters = {"version"}, .headers = {"If-Match"}}},
+      {"GET",
+       InNamespace({"parts", "{name}", "files", "{path}"}),
+       HandleReadFile,
+       {.parameters = {"version"}, .headers = {"If-Match", "Range", "If-Range"}}},
+      {"GET",
+       InNamespace({"parts", "{name}", "archive"}),
+       HandleReadArchive,
+       {.parameters = {"version", "start_after"}, .headers = {"If-Match"}}},
       {"GET",
        InNamespace({"parts"}),
        HandleListParts,
-       {"prefix", "start_after", "limit", "delimiter"}},
-      {"GET", {"v1", "namespaces"}, HandleListNamespaces, list_parameters},
+       {.parameters = {"prefix", "start_after", "limit", "delimiter"}}},
+      {"GET",
+       {"v1", "namespaces"},
+       HandleListNamespaces,
+       {.parameters = {"prefix", "start_after", "limit"}}},
       {"GET", {"v1", "status"}, HandleStatus},
       {"GET", {"v1", "fleet"}, HandleFleet},
       {"GET", {"healthz"}, HandleHealth},
       {"GET", {"metrics"}, HandleMetrics},
   };
-}
-
-bool Contains(const Names& names, std::string_view name) {
-  return std::ranges::find(names, name) != names.end();
 }
 
 bool MatchesPath(const Names& pattern, std::span<const std::string> segments) {
@@ -96,30 +99,7 @@ Status BindPath(const Route& route, ApiRequest& request) {
   return {};
 }
 
-Status CheckParameters(const Route& route, const RequestTarget& target) {
-  Names seen_names;
-  for (const auto& [name, value] : target.parameters) {
-    if (name != "timeout_ms" && !Contains(route.parameters, name)) {
-      return MakeError(StatusCode::kInvalidArgument,
-                       "unknown query parameter {}; expected one of: timeout_ms{}{}",
-                       QuoteText(name), route.parameters.empty() ? "" : ", ",
-                       fmt::join(route.parameters, ", "));
-    }
-    if (Contains(seen_names, name)) {
-      return MakeError(StatusCode::kInvalidArgument, "duplicate query parameter {}", name);
-    }
-    seen_names.push_back(name);
-  }
-  return {};
-}
-
-Status BindOperationId(const Route& route, ApiRequest& request) {
-  for (const std::string_view header : kConditionHeaders) {
-    if (request.FindHeader(header) && !Contains(route.condition_headers, header)) {
-      return MakeError(StatusCode::kInvalidArgument, "this request does not support the {} header",
-                       header);
-    }
-  }
+Status BindOperationId(ApiRequest& request) {
   const std::optional<std::string_view> key = request.FindHeader("Idempotency-Key");
   const Result<OperationId> id =
       key ? OperationId::Parse(UnquoteEtag(*key)) : request.context.node.CreateOperationId();
@@ -132,12 +112,11 @@ Status BindOperationId(const Route& route, ApiRequest& request) {
 
 Status BindArguments(const Route& route, ApiRequest& request) {
   DEED_RETURN_IF_ERROR(BindPath(route, request));
-  DEED_RETURN_IF_ERROR(CheckParameters(route, request.target));
   DEED_ASSIGN_OR_RETURN(
       const uint64_t timeout_ms,
       request.GetIntegerParameter("timeout_ms", kDefaultTimeout.count(), 0, kMaxTimeoutMs));
   request.timeout = std::chrono::milliseconds(timeout_ms);
-  return route.has_operation_id ? BindOperationId(route, request) : Status();
+  return route.has_operation_id ? BindOperationId(request) : Status();
 }
 
 }  // namespace
@@ -153,6 +132,7 @@ Task<Status> RouteRequest(ApiRequest& request) {
       continue;
     }
     if (route.method == method) {
+      DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
       co_return co_await route.handler(request);
     }

@@ -105,6 +105,13 @@ def test_body_that_ends_after_a_complete_archive_but_before_its_length(node, nam
         ("p", {"If-Match": "*"}, 400, "If-Match"),
         ("p", {"If-Match": ""}, 400, "If-Match"),
         ("p", {"If-Unmodified-Since": "x"}, 400, "If-Unmodified-Since"),
+        ("p?timeout_ms=%2B5", {}, 400, "timeout_ms"),
+        ("p?timeout_ms=", {}, 400, "timeout_ms"),
+        ("p", {"If-Version": "1"}, 400, "If-Version"),
+        ("p", {"content-range": "bytes 0-9/20"}, 400, "ange"),
+        ("p", {"Content-Encoding": "gzip"}, 400, "Content-Encoding"),
+        ("p", {"Content-MD5": "AAAA"}, 400, "Content-MD5"),
+        ("p", {"X-HTTP-Method-Override": "GET"}, 400, "Override"),
         ("p", {"Idempotency-Key": "123"}, 400, "UUIDv7"),
         ("p", {"Origin": "http://localhost"}, 403, "Origin"),
         ("p", {"Host": "rebound.invalid"}, 403, "Host"),
@@ -115,6 +122,24 @@ def test_bad_publish_request(node, namespace, suffix, headers, status, expected_
     path = f"{format_path(namespace, 'parts')}/{suffix}"
     response = node.request("PUT", path, create_tar({"f": b"1"}), headers)
     assert expected_text in response.expect(status).json["message"]
+
+
+def test_removal_with_an_undeclared_input_removes_nothing(cluster, namespace):
+    node = cluster.nodes[0]
+    version = node.publish(namespace, "p", {"f": b"1"}).get_version()
+    part_path, body = format_path(namespace, "parts", "p"), b'{"prefix": "other"}'
+    for path in (format_path(namespace), part_path):
+        assert "no body" in node.request("DELETE", path, body).expect(400).json["message"]
+        node.request("DELETE", path, iter([body])).expect(400)  # Chunked.
+        node.request("DELETE", path, None, {"Range": "bytes=0-0"}).expect(400)
+        node.request("DELETE", path, prefix="other").expect(400)
+    repeated = {"If-Match": f'"{version}"', "if-match": '"9-9"'}
+    assert b"duplicate" in node.request("DELETE", part_path, None, repeated).expect(400).body
+    node.request("GET", f"{part_path}/archive", None, {"Range": "bytes=1-"}).expect(400)
+
+    harmless = {"If-None-Match": '"9-9"', "X-Forwarded-For": "127.0.0.1"}
+    node.request("GET", part_path, None, harmless).expect(200)
+    node.request("DELETE", part_path, iter([])).expect(200)
 
 
 def test_other_bad_requests(node, namespace):

@@ -2,10 +2,31 @@
 
 #include "base/bytes.h"
 #include "base/names.h"
+#include "base/numbers.h"
 #include "deed/operation_id.h"
 
 namespace deed {
 namespace {
+
+TEST(NumbersTest, ParsesDecimalDigitsAndUnits) {
+  EXPECT_EQ(*ParseInteger("010", 10, 10), 10);
+  EXPECT_EQ(*ParseDecimal("010.5", 0, 11), 10.5);
+  EXPECT_EQ(*ParseDecimal("1e3", 0, 1000), 1000);
+  for (const char* text : {"010240", "10240B", "010KiB", "10 kb", "10K"}) {
+    EXPECT_EQ(*ParseByteCount(text, 10'240, 10'240), 10'240) << text;
+  }
+}
+
+TEST(NumbersTest, RejectsOtherSyntaxAndValuesOutOfRange) {
+  for (const char* text : {"", " ", " 1", "1 ", "+1", "-0", "-1", "0x1", "1,5", "1s", "nan", "inf",
+                           "true", "KiB", "101", "1KiB", "16EiB", "18446744073709551617"}) {
+    EXPECT_FALSE(ParseInteger(text, 0, 100).ok()) << text;
+    EXPECT_FALSE(ParseDecimal(text, 0, 100).ok()) << text;
+    EXPECT_FALSE(ParseByteCount(text, 0, 100).ok()) << text;
+  }
+  EXPECT_FALSE(ParseInteger("1.0", 0, 100).ok());
+  EXPECT_FALSE(ParseByteCount("0KiB", 1, 4096).ok());
+}
 
 TEST(OperationIdTest, ParsesTheExampleOfRfc9562InAnyCase) {
   const Result<OperationId> id = OperationId::Parse("017F22E2-79B0-7CC3-98C4-DC0C0C07398F");
