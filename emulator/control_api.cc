@@ -20,6 +20,8 @@ constexpr double kMaxLateApplyMs = 86'400'000;
 constexpr double kMaxLatencyMultiplier = 10'000;
 constexpr double kMinRequestRate = 0.001;
 constexpr double kMaxRequestRate = 1e9;
+constexpr double kMaxByteRate = 1e12;
+constexpr double kMaxSplitDelayS = 86'400;
 
 template <typename Number>
 Status ParseNumber(const std::string& name, const Json& value, double min, double max,
@@ -30,6 +32,11 @@ Status ParseNumber(const std::string& name, const Json& value, double min, doubl
   }
   output = value.get<Number>();
   return {};
+}
+
+// 0 is unlimited.
+Status ParseRequestRate(const std::string& name, const Json& value, double& output) {
+  return ParseNumber(name, value, value == 0 ? 0 : kMinRequestRate, kMaxRequestRate, output);
 }
 
 Status ParseCount(const std::string& name, const Json& value, std::optional<uint64_t>& output) {
@@ -79,8 +86,10 @@ Status ParseSetting(const std::string& name, const Json& value, FaultSettings& s
     return ParseNumber(name, value, 0, kMaxLatencyMultiplier, settings.latency_multiplier);
   }
   if (name == "max_requests_per_second") {
-    return ParseNumber(name, value, value == 0 ? 0 : kMinRequestRate, kMaxRequestRate,
-                       settings.max_requests_per_second);
+    return ParseRequestRate(name, value, settings.max_requests_per_second);
+  }
+  if (name == "client_bytes_per_second") {
+    return ParseNumber(name, value, 0, kMaxByteRate, settings.client_bytes_per_second);
   }
   const auto* fault = std::ranges::find(kFaultDescriptions, name, &FaultDescription::name);
   if (fault == kFaultDescriptions.end() || fault->probability == nullptr) {
@@ -89,9 +98,28 @@ Status ParseSetting(const std::string& name, const Json& value, FaultSettings& s
   return ParseNumber(name, value, 0, 1, settings.*fault->probability);
 }
 
+Status ParseLimit(const std::string& name, const Json& value, RequestLimits& limits) {
+  if (name == "split_delay_s") {
+    double delay_s = 0;
+    DEED_RETURN_IF_ERROR(ParseNumber(name, value, 0, kMaxSplitDelayS, delay_s));
+    limits.split_delay = std::chrono::duration_cast<Duration>(1s * delay_s);
+    return {};
+  }
+  for (const auto& [rate_name, rate] :
+       {std::pair("writes_per_second", &limits.writes_per_second),
+        std::pair("reads_per_second", &limits.reads_per_second),
+        std::pair("key_writes_per_second", &limits.key_writes_per_second)}) {
+    if (name == rate_name) {
+      return ParseRequestRate(name, value, *rate);
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument, "{} is not a request limit", QuoteText(name));
+}
+
 Json EncodeCounters(const StoreCounters& counters) {
   Json json = {{"object_count", counters.object_count},
                {"stored_bytes", counters.stored_bytes},
+               {"delete_key_count", counters.delete_key_count},
                {"deleted_object_count", counters.deleted_object_count},
                {"uploaded_bytes", counters.uploaded_bytes},
                {"downloaded_bytes", counters.downloaded_bytes}};
@@ -119,6 +147,7 @@ Result<Json> GetStatistics(StoreModel& model, std::string prefix) {
     }
   }
   Json json = EncodeCounters(total);
+  json["partition_count"] = model.limiter().GetPartitionCount();
   json["prefixes"] = std::move(groups);
   for (size_t index = 0; index < kFaultDescriptions.size(); ++index) {
     json["faults"][std::string(kFaultDescriptions[index].name)] = total.fault_counts[index];
@@ -139,8 +168,15 @@ Task<Result<Json>> DispatchRequest(StoreModel& model, HttpExchange& exchange) {
     model.SetFaults(rules);
     co_return Json::object();
   }
-  co_return Status(StatusCode::kNotFound,
-                   "the endpoints are PUT /_emulator/faults and GET /_emulator/stats");
+  if (head.method == "PUT" && endpoint == "limits") {
+    DEED_CO_ASSIGN_OR_RETURN(const Cord body, co_await exchange.ReadBody(kMaxBodyBytes));
+    DEED_CO_ASSIGN_OR_RETURN(const RequestLimits limits, ParseRequestLimits(std::string(body)));
+    model.limiter().SetLimits(limits);
+    co_return Json::object();
+  }
+  co_return Status(
+      StatusCode::kNotFound,
+      "the endpoints are PUT /_emulator/faults, PUT /_emulator/limits and GET /_emulator/stats");
 }
 
 HttpResponse MakeJsonResponse(int status, const Json& json) {
@@ -174,6 +210,21 @@ Result<std::vector<FaultSettings>> ParseFaultRules(std::string_view json_text) {
     }
   }
   return rules;
+}
+
+Result<RequestLimits> ParseRequestLimits(std::string_view text) {
+  if (text == "s3") {
+    return kS3RequestLimits;
+  }
+  const Json json = Json::parse(text, nullptr, false);
+  if (!json.is_object()) {
+    return MakeError(StatusCode::kInvalidArgument, "the limits must be s3 or a JSON object");
+  }
+  RequestLimits limits;
+  for (const auto& setting : json.items()) {
+    DEED_RETURN_IF_ERROR(ParseLimit(setting.key(), setting.value(), limits));
+  }
+  return limits;
 }
 
 Task<> ServeControlRequest(StoreModel& model, const std::optional<std::string>& token,

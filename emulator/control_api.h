@@ -16,6 +16,9 @@ inline constexpr std::string_view kControlPathPrefix = "/_emulator/";
 // Parses a JSON object of fault settings, or an array of such objects.
 Result<std::vector<FaultSettings>> ParseFaultRules(std::string_view json_text);
 
+// Parses a JSON object of request limits, or "s3" for kS3RequestLimits.
+Result<RequestLimits> ParseRequestLimits(std::string_view text);
+
 // Requires "Authorization: Bearer `token`" if `token` is set.
 Task<> ServeControlRequest(StoreModel& model, const std::optional<std::string>& token,
                            HttpExchange& exchange);

@@ -32,9 +32,12 @@ Result<std::unique_ptr<Emulator>> Emulator::Start(const EmulatorOptions& options
     }
   }
   DEED_RETURN_IF_ERROR(emulator->CreateBackend(options));
-  const HttpServerOptions http_options{.listen_address = options.listen_address,
-                                       .thread_count = options.thread_count,
-                                       .max_connection_count = kMaxConnectionCount};
+  HttpServerOptions http_options{.listen_address = options.listen_address,
+                                 .thread_count = options.thread_count,
+                                 .max_connection_count = kMaxConnectionCount};
+  if (!options.tls.certificate_file.empty()) {
+    http_options.tls = options.tls;
+  }
   DEED_ASSIGN_OR_RETURN(
       emulator->http_server_,
       HttpServer::Start(http_options, std::bind_front(&Emulator::ServeRequest, emulator.get())));

@@ -20,6 +20,7 @@ namespace deed {
 struct EmulatorOptions {
   std::string listen_address = "127.0.0.1:0";
   size_t thread_count = 1;
+  TlsFiles tls;                          // Without a certificate, the emulator serves plain HTTP.
   std::filesystem::path data_directory;  // Empty keeps the objects in memory.
   std::vector<std::string> buckets = {"deed"};
   EmulatorCredentials credentials;
@@ -36,8 +37,8 @@ class Emulator {
 
   ~Emulator();
 
-  // Returns http://HOST:PORT.
-  std::string GetEndpoint() const { return "http://" + http_server_->GetAddress(); }
+  // Returns http(s)://HOST:PORT.
+  std::string GetEndpoint() const { return http_server_->GetUrl(); }
 
   StoreModel& model() { return model_; }
   BucketRegistry& buckets() { return *buckets_; }

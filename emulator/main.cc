@@ -11,6 +11,7 @@
 #include <string>
 #include <thread>
 
+#include "emulator/control_api.h"
 #include "emulator/emulator.h"
 #include "runtime/file_limit.h"
 #include "runtime/termination_signals.h"
@@ -33,6 +34,12 @@ void AddServerOptions(CLI::App& app, EmulatorOptions& options) {
   app.add_option("--access-key-id", credentials.access_key_id, "Also accepted as ID.CLIENT")
       ->check(non_empty);
   app.add_option("--secret-access-key", credentials.secret_access_key)->check(non_empty);
+  CLI::Option* certificate = app.add_option("--tls-certificate-file", options.tls.certificate_file,
+                                            "PEM certificate chain; enables HTTPS")
+                                 ->check(non_empty);
+  certificate->needs(
+      app.add_option("--tls-key-file", options.tls.key_file, "Its unencrypted PEM key")
+          ->needs(certificate));
 }
 
 void AddShardOptions(CLI::App& app, ShardOptions& options) {
@@ -44,6 +51,26 @@ void AddShardOptions(CLI::App& app, ShardOptions& options) {
                  "Above this stored size, new keys are spread over all shards")
       ->default_str("unlimited")
       ->needs(urls);
+  app.add_option("--shard-ca-file", options.ca_file, "PEM trust anchors for HTTPS shards")
+      ->needs(urls);
+}
+
+void AddLimitOptions(CLI::App& app, StoreModelOptions& options) {
+  const auto set_limits = [&](const std::string& text) {
+    const Result<RequestLimits> limits = ParseRequestLimits(text);
+    if (!limits.ok()) {
+      throw CLI::ValidationError("--limits", limits.status().message());
+    }
+    options.limits = *limits;
+  };
+  app.add_option_function<std::string>("--limits", set_limits,
+                                       "Request limits: `s3` for those of a new bucket, or JSON");
+  app.add_flag("--enforce-prefix-rates", options.enforces_prefix_rates,
+               "Throttle each key prefix above 3,500 writes or 5,500 reads per second");
+  app.add_option("--client-bandwidth", options.client_bytes_per_second,
+                 "Bytes per second of each client, in each direction")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->default_str("unlimited");
 }
 
 void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
@@ -55,12 +82,20 @@ void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
          "Latency model")
       ->check(CLI::IsMember(kLatencyModels))
       ->default_str("s3");
+  // CLI11 applies options in the order of their definition, so these two modify --latency.
+  app.add_option("--connection-bandwidth", options.latency.bytes_per_second,
+                 "Bytes per second of each connection")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->default_str("by --latency");
+  app.add_option("--latency-correlation", options.latency.correlation,
+                 "Fraction of the variance that a client's requests share for 250 ms")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_flag("--late-visibility", options.has_late_visibility,
+               "Apply each write only just before its reply");
   app.add_option("--seed", options.seed, "Seed of the latencies and of faults without their own");
   app.add_option("--stats-depth", options.statistics_group_depth,
                  "Number of leading path components by which statistics are grouped")
       ->check(CLI::Range(0, 16));
-  app.add_flag("--enforce-prefix-rates", options.enforces_prefix_rates,
-               "Throttle each key prefix above 3,500 writes or 5,500 reads per second");
   app.add_flag("--ignore-conditions", options.defects.ignores_conditions,
                "Defect: ignore If-None-Match and If-Match in writes");
   app.add_flag("--racing-creates-win", options.defects.lets_racing_creates_win,
@@ -99,6 +134,7 @@ int main(int argc, char** argv) {
   deed::AddServerOptions(app, options);
   deed::AddShardOptions(app, options.shards);
   deed::AddModelOptions(app, options.model);
+  deed::AddLimitOptions(app, options.model);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

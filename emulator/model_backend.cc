@@ -182,7 +182,8 @@ Task<Result<std::vector<DeleteFailure>>> ModelBackend::DeleteObjects(
   StoreRequest deletion{.method = StoreMethod::kDelete, .keys = std::move(keys)};
   DEED_CO_ASSIGN_OR_RETURN(const StoreReply reply, co_await Execute(request, std::move(deletion)));
   co_return ListDeleteFailures(reply,
-                               MakeS3Error(S3ErrorCode::kInternalError, "the key was not deleted"));
+                               MakeS3Error(S3ErrorCode::kInternalError, "the key was not deleted"),
+                               ConvertOutcome(StoreOutcome::kSlowDown));
 }
 
 Task<Result<S3ListPage>> ModelBackend::ListObjects(const S3Request& request, S3ListQuery query) {
@@ -261,6 +262,11 @@ Task<Status> ModelBackend::AbortUpload(const S3Request& request, std::string upl
   return RunBlockingWork(request, [upload] { return upload.Remove(); });
 }
 
+Task<Result<KeyPermits>> ModelBackend::FetchPermits(EventLoop& /*loop*/,
+                                                    const StoreRequest& /*request*/) {
+  co_return KeyPermits();
+}
+
 Task<Result<StoreReply>> ModelBackend::Execute(const S3Request& request,
                                                StoreRequest store_request) {
   EventLoop& loop = request.exchange.GetLoop();
@@ -269,6 +275,9 @@ Task<Result<StoreReply>> ModelBackend::Execute(const S3Request& request,
   store_request.client =
       request.access_key_id.substr(std::min(client_offset, request.access_key_id.size()));
   store_request.arrival_time = request.arrival_time;
+  if (model_.limiter().HasLimits()) {
+    DEED_CO_ASSIGN_OR_RETURN(store_request.permits, co_await FetchPermits(loop, store_request));
+  }
   StoreReply reply = co_await model_.Execute(loop, store_request);
   if (reply.late_apply_time) {
     late_write_loop_.Post([this, write = std::move(store_request), time = *reply.late_apply_time] {

@@ -52,6 +52,9 @@ class ModelBackend : public S3Backend {
   Task<Status> AbortUpload(const S3Request& request, std::string upload_id) override;
 
  private:
+  // Returns another process's decision of the request limits, or nothing if the model decides.
+  virtual Task<Result<KeyPermits>> FetchPermits(EventLoop& loop, const StoreRequest& request);
+
   // Completes `store_request` from `request`, executes it and maps its outcome to an S3 error.
   Task<Result<StoreReply>> Execute(const S3Request& request, StoreRequest store_request);
   Task<Result<S3ObjectInfo>> ExecutePut(const S3Request& request, StoredObject object,

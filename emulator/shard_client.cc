@@ -14,32 +14,21 @@ constexpr Duration kCallTimeout = 30s;
 
 }  // namespace
 
-Result<std::unique_ptr<ShardClient>> ShardClient::Create(
-    const std::vector<std::string>& shard_urls) {
+Result<std::unique_ptr<ShardClient>> ShardClient::Create(const std::vector<std::string>& shard_urls,
+                                                         const std::string& ca_file) {
   auto client = std::make_unique<ShardClient>();
   DEED_RETURN_IF_ERROR(client->loop_.RunBlocking([&]() -> Task<Status> {
     for (const std::string& url : shard_urls) {
       DEED_CO_ASSIGN_OR_RETURN(
           client->clients_.emplace_back(),
           HttpClient::Create(client->loop_, {.base_url = url,
+                                             .ca_file = ca_file,
                                              .max_connection_count = kMaxConnectionsPerShard,
                                              .max_response_bytes = kMaxS3BodyBytes}));
     }
     co_return Status();
   }));
   return client;
-}
-
-Task<Result<HttpResponse>> ShardClient::Send(EventLoop& caller_loop, ShardIndex shard,
-                                             HttpRequestHead head, Cord body) {
-  const Future<Result<HttpResponse>> future;
-  loop_.Post([this, call = RunCall(caller_loop, shard, std::move(head), std::move(body),
-                                   future)]() mutable {
-    if (!clients_.empty()) {
-      calls_.Spawn(std::move(call));
-    }
-  });
-  return future.Take();
 }
 
 void ShardClient::Close() {
@@ -50,14 +39,10 @@ void ShardClient::Close() {
   });
 }
 
-// `future` belongs to the thread of `caller_loop`, so this thread only moves it.
-Task<> ShardClient::RunCall(EventLoop& caller_loop, ShardIndex shard, HttpRequestHead head,
-                            Cord body, Future<Result<HttpResponse>> future) {
-  Result<HttpResponse> response = co_await clients_[std::to_underlying(shard)]->Send(
-      std::move(head), std::move(body), loop_.GetTime() + kCallTimeout);
-  caller_loop.Post([future = std::move(future), response = std::move(response)]() mutable {
-    future.Set(std::move(response));
-  });
+Task<Result<HttpResponse>> ShardClient::SendOnOwnThread(ShardIndex shard, HttpRequestHead head,
+                                                        Cord body) {
+  co_return co_await clients_[std::to_underlying(shard)]->Send(std::move(head), std::move(body),
+                                                               loop_.GetTime() + kCallTimeout);
 }
 
 }  // namespace deed

@@ -16,7 +16,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr size_t kGroupSuffixBytes = 3;
-constexpr size_t kMaxCallBytes = size_t{4} << 20;
+constexpr size_t kMaxCallBytes = size_t{256} << 20;
+constexpr ShardIndex kLimiterShard{0};
+// More than one, so that a lost packet does not delay all requests.
+constexpr size_t kMaxPermitCallCount = 2;
 
 std::string_view GetGroup(std::string_view key) {
   return key.substr(0, key.size() - std::min(key.size(), kGroupSuffixBytes));
@@ -68,6 +71,12 @@ S3ListPage DecodePage(const Json& json) {
 
 }  // namespace
 
+// The requests that share one call to the limiter's shard.
+struct ShardSet::PermitBatch {
+  Json requests = Json::array();
+  Future<Result<Json>> reply;
+};
+
 Result<std::unique_ptr<ShardSet>> ShardSet::Create(const ShardOptions& options,
                                                    const std::string& token, StoreModel& model,
                                                    BucketRegistry& buckets) {
@@ -77,7 +86,7 @@ Result<std::unique_ptr<ShardSet>> ShardSet::Create(const ShardOptions& options,
                      options.index, options.urls.size());
   }
   std::unique_ptr<ShardSet> shards(new ShardSet(options, token, model, buckets));
-  DEED_ASSIGN_OR_RETURN(shards->client_, ShardClient::Create(options.urls));
+  DEED_ASSIGN_OR_RETURN(shards->client_, ShardClient::Create(options.urls, options.ca_file));
   return shards;
 }
 
@@ -111,6 +120,36 @@ Task<Result<ShardIndex>> ShardSet::GetOwner(EventLoop& loop, std::string_view ke
     candidate = DecodeShard(owner, size());
   }
   co_return AssignOwner(group, candidate).value_or(local);
+}
+
+Task<Result<KeyPermits>> ShardSet::FetchPermits(EventLoop& loop, const StoreRequest& request) {
+  if (IsLocal(kLimiterShard)) {
+    co_return KeyPermits();
+  }
+  co_return co_await client_->RunTask(loop, JoinPermitBatch(IsWrite(request.method), request.keys));
+}
+
+// The first request of a batch sends it.
+Task<Result<KeyPermits>> ShardSet::JoinPermitBatch(bool is_write, std::vector<std::string> keys) {
+  if (!open_permit_batch_) {
+    open_permit_batch_ = std::make_shared<PermitBatch>();
+  }
+  const std::shared_ptr<PermitBatch> batch = open_permit_batch_;
+  const size_t index = batch->requests.size();
+  batch->requests.push_back({{"is_write", is_write}, {"keys", keys}});
+  if (index == 0) {
+    co_await permit_call_ended_.WaitUntil(
+        [this] { return permit_call_count_ < kMaxPermitCallCount; });
+    open_permit_batch_.reset();
+    ++permit_call_count_;
+    batch->reply.Set(
+        co_await Call(client_->loop(), kLimiterShard, "admit", std::move(batch->requests)));
+    --permit_call_count_;
+    permit_call_ended_.NotifyAll();
+  }
+  co_await batch->reply.Wait();
+  DEED_CO_RETURN_IF_ERROR(batch->reply.Get().status());
+  co_return batch->reply.Get()->at(index).get<KeyPermits>();
 }
 
 Task<Result<S3ListPage>> ShardSet::ListObjects(const S3Request& request, ShardIndex shard,
@@ -174,6 +213,15 @@ Result<Json> ShardSet::ExecuteCall(std::string_view name, const Json& arguments)
   if (name == "assign") {
     return EncodeShard(AssignOwner(arguments.at("group").get<std::string>(),
                                    DecodeShard(arguments.at("candidate"), size())));
+  }
+  if (name == "admit") {
+    Json permits = Json::array();
+    for (const Json& request : arguments) {
+      permits.push_back(model_.limiter().AcquirePermits(
+          request.at("is_write"), request.at("keys").get<std::vector<std::string>>(),
+          std::chrono::steady_clock::now()));
+    }
+    return permits;
   }
   DEED_ASSIGN_OR_RETURN(auto table, buckets_.FindBucket(arguments.at("bucket")));
   if (name == "list") {

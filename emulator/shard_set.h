@@ -27,6 +27,7 @@ struct ShardOptions {
   size_t index = 0;
   // A shard that stores more than this leaves new key groups to their directory shards.
   uint64_t max_local_bytes = std::numeric_limits<uint64_t>::max();
+  std::string ca_file = {};  // For HTTPS URLs. Empty selects the system's trust anchors.
 };
 
 // A key group is the keys that differ only in their last three bytes. The first write to a group
@@ -49,6 +50,10 @@ class ShardSet {
   // key was absent at the time of that lookup, and this shard's table says the same.
   Task<Result<ShardIndex>> GetOwner(EventLoop& loop, std::string_view key, bool may_create);
 
+  // The first shard decides the request limits of all, so that they hold for the whole store.
+  // Returns nothing on that shard.
+  Task<Result<KeyPermits>> FetchPermits(EventLoop& loop, const StoreRequest& request);
+
   // These act on another shard's table at once, with no latency, fault or request count.
   Task<Result<S3ListPage>> ListObjects(const S3Request& request, ShardIndex shard,
                                        const S3ListQuery& query);
@@ -59,12 +64,15 @@ class ShardSet {
   Task<> ServeCall(HttpExchange& exchange);
 
  private:
+  struct PermitBatch;
+
   ShardSet(ShardOptions options, const std::string& token, StoreModel& model,
            BucketRegistry& buckets);
 
   // Returns the owner of `group`, which becomes `candidate` if it has none.
   std::optional<ShardIndex> AssignOwner(std::string_view group,
                                         std::optional<ShardIndex> candidate);
+  Task<Result<KeyPermits>> JoinPermitBatch(bool is_write, std::vector<std::string> keys);
   Task<Result<nlohmann::json>> Call(EventLoop& loop, ShardIndex shard, std::string name,
                                     nlohmann::json arguments);
   Result<nlohmann::json> ExecuteCall(std::string_view name, const nlohmann::json& arguments);
@@ -73,6 +81,10 @@ class ShardSet {
   const std::string authorization_;
   StoreModel& model_;
   BucketRegistry& buckets_;
+  // These three belong to the thread of `client_`.
+  std::shared_ptr<PermitBatch> open_permit_batch_;
+  size_t permit_call_count_ = 0;
+  Condition permit_call_ended_;
   std::unique_ptr<ShardClient> client_;
   std::mutex mutex_;
   // Authoritative for the groups whose directory shard this is, and a cache for the others.

@@ -1,6 +1,7 @@
 #include "emulator/sharded_backend.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <map>
@@ -35,7 +36,10 @@ Task<> ShardedBackend::ServeRequest(const S3ServerOptions& options, HttpExchange
     std::ignore = co_await exchange.Respond(MakeErrorResponse(DescribeS3Error(owner.status())));
   } else if (const std::optional<ShardIndex> shard = *owner) {
     // After an error the connection is reset, as the owner's was.
-    std::ignore = co_await ForwardRequest(*shard, exchange);
+    if (const Status status = co_await ForwardRequest(*shard, exchange); !status.ok()) {
+      spdlog::warn("resetting a connection, because shard {} gave no response: {}",
+                   std::to_underlying(*shard), status.message());
+    }
   } else {
     co_await ServeS3Request(*this, options, exchange);
   }
@@ -108,19 +112,24 @@ Task<Result<std::optional<ShardIndex>>> ShardedBackend::FindRemoteOwner(
   co_return shards_.IsLocal(*owner) ? std::nullopt : owner;
 }
 
-// The Host header is kept, so the owner verifies the client's own signature.
+// The Host header is kept, so the owner verifies the client's own signature. Returns only the
+// errors of the owner's connection, not those of the client's.
 Task<Status> ShardedBackend::ForwardRequest(ShardIndex owner, HttpExchange& exchange) {
-  DEED_CO_ASSIGN_OR_RETURN(Cord body, co_await exchange.ReadBody(kMaxS3BodyBytes));
+  Result<Cord> body = co_await exchange.ReadBody(kMaxS3BodyBytes);
+  if (!body.ok()) {
+    co_return Status();
+  }
   DEED_CO_ASSIGN_OR_RETURN(HttpResponse response,
                            co_await shards_.client().Send(exchange.GetLoop(), owner,
-                                                          exchange.GetRequest(), std::move(body)));
+                                                          exchange.GetRequest(), *std::move(body)));
   // The response to a HEAD has a length without a body.
   uint64_t length = 0;
   const std::string_view header = FindHeader(response.headers, "Content-Length").value_or("");
   if (!absl::SimpleAtoi(ToAbslView(header), &length) || exchange.GetRequest().method != "HEAD") {
     length = response.body.size();
   }
-  co_return co_await exchange.StartResponse(std::move(response), length);
+  std::ignore = co_await exchange.StartResponse(std::move(response), length);
+  co_return Status();
 }
 
 S3ListPage MergePages(std::vector<S3ListPage> pages, size_t max_entry_count) {

@@ -25,6 +25,10 @@ class ShardedBackend final : public ModelBackend {
   Task<Result<S3ListPage>> ListObjects(const S3Request& request, S3ListQuery query) override;
 
  private:
+  Task<Result<KeyPermits>> FetchPermits(EventLoop& loop, const StoreRequest& request) override {
+    return shards_.FetchPermits(loop, request);
+  }
+
   Task<Result<std::optional<ShardIndex>>> FindRemoteOwner(const S3ServerOptions& options,
                                                           HttpExchange& exchange);
   Task<Status> ForwardRequest(ShardIndex owner, HttpExchange& exchange);

@@ -46,6 +46,7 @@ std::optional<StoreOutcome> GetRejection(const FaultDecision& decision,
     case Fault::kThrottle:
     case Fault::kMaxRequestsPerSecond:
     case Fault::kPrefixRateLimit:
+    case Fault::kRequestLimit:
       return StoreOutcome::kSlowDown;
     default:
       return std::nullopt;

@@ -55,6 +55,9 @@ class FaultInjector::Rule {
       return;
     }
     decision.latency_multiplier *= settings_.latency_multiplier;
+    if (settings_.client_bytes_per_second > 0) {
+      decision.client_bytes_per_second = settings_.client_bytes_per_second;
+    }
     if (decision.fault) {
       return;
     }

@@ -17,6 +17,7 @@ struct FaultDecision {
   std::optional<Fault> fault;
   uint64_t fault_seed = 0;  // Selects the details of the fault, such as the corrupt byte.
   double latency_multiplier = 1;
+  uint64_t client_bytes_per_second = 0;  // Of the last matching rule that sets it.
   Duration late_apply_delay{};
   std::vector<std::string> undeleted_keys;  // For kDeleteKeyError.
 };

@@ -41,6 +41,8 @@ struct FaultSettings {
   uint64_t late_apply_ms = 1000;
   double latency_multiplier = 1;
   double max_requests_per_second = 0;  // 0 is unlimited.
+  // If positive, replaces StoreModelOptions::client_bytes_per_second.
+  uint64_t client_bytes_per_second = 0;
 
   // The rule injects no fault after this many. Its latency and rate settings remain in effect.
   std::optional<uint64_t> max_fault_count;
@@ -65,6 +67,7 @@ enum class Fault {
   kDeleteKeyError,
   kMaxRequestsPerSecond,
   kPrefixRateLimit,
+  kRequestLimit,
 };
 
 struct FaultDescription {
@@ -90,6 +93,7 @@ inline constexpr auto kFaultDescriptions = std::to_array<FaultDescription>({
     {"delete_key_error", &FaultSettings::delete_key_error},
     {"max_requests_per_second", nullptr},
     {"prefix_rate_limit", nullptr},
+    {"request_limit", nullptr},
 });
 
 }  // namespace deed

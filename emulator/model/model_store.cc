@@ -107,7 +107,8 @@ Task<Result<std::vector<DeleteFailure>>> ModelStore::Delete(std::vector<std::str
   DEED_CHECK(!keys.empty() && keys.size() <= kMaxKeysPerDelete);
   StoreRequest request{.method = StoreMethod::kDelete, .keys = std::move(keys)};
   DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(request), deadline));
-  co_return ListDeleteFailures(reply, {StatusCode::kUnavailable, "InternalError"});
+  co_return ListDeleteFailures(reply, {StatusCode::kUnavailable, "InternalError"},
+                               {StatusCode::kOverloaded, "SlowDown"});
 }
 
 Task<Result<bool>> ModelStore::IsVersioningEnabled(TimePoint /*deadline*/) {

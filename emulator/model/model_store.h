@@ -34,6 +34,9 @@ class ModelServer {
   // Replaces the fault rules; an empty vector clears them.
   void SetFaults(const std::vector<FaultSettings>& rules) { model_.SetFaults(rules); }
 
+  // Replaces the request limits, and makes the bucket one partition again.
+  void SetLimits(const RequestLimits& limits) { model_.limiter().SetLimits(limits); }
+
   void SetObserver(StoreModel::Observer observer) { model_.SetObserver(std::move(observer)); }
 
   // Counts the keys whose first path component, with its slash, starts with `prefix`.

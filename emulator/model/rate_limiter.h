@@ -11,10 +11,22 @@
 
 namespace deed {
 
-// A token bucket per name, each with a capacity of one second of requests. Thread-safe.
+// A token bucket with a capacity of one second of requests, and of at least one. It starts full.
+class TokenBucket {
+ public:
+  // Takes a token. Returns false if there is none.
+  bool TryAcquire(double requests_per_second, TimePoint now);
+
+  bool IsFull(TimePoint now) const { return refill_time_ <= now; }
+
+ private:
+  TimePoint refill_time_ = TimePoint::min();  // When the bucket is full again.
+};
+
+// A TokenBucket per name. Thread-safe.
 class RateLimiter {
  public:
-  explicit RateLimiter(double requests_per_second);
+  explicit RateLimiter(double requests_per_second) : requests_per_second_(requests_per_second) {}
 
   // Takes a token of the bucket `name`. Returns false if it has none.
   bool TryAcquire(std::string_view name, TimePoint now);
@@ -22,11 +34,11 @@ class RateLimiter {
  private:
   struct Shard {
     std::mutex mutex;
-    absl::flat_hash_map<std::string, TimePoint> refill_times;  // When each bucket is full again.
+    absl::flat_hash_map<std::string, TokenBucket> buckets;
     TimePoint next_cleanup_time;
   };
 
-  Duration token_interval_;
+  double requests_per_second_;
   std::array<Shard, 16> shards_;
 };
 

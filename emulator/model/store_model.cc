@@ -53,9 +53,20 @@ StoreReply ApplyGet(const StoreRequest& request) {
   return reply;
 }
 
+std::vector<std::string> SelectKeys(const StoreRequest& request, bool is_permitted) {
+  std::vector<std::string> keys;
+  for (size_t index = 0; index < request.keys.size(); ++index) {
+    if (request.permits[index] == is_permitted) {
+      keys.push_back(request.keys[index]);
+    }
+  }
+  return keys;
+}
+
 // Returns the part of `request` that takes effect.
 StoreRequest GetEffectiveRequest(StoreRequest request, const FaultDecision& decision,
                                  const StoreDefects& defects) {
+  request.keys = SelectKeys(request, /*is_permitted=*/true);
   std::erase_if(request.keys, [&](const std::string& key) {
     return std::ranges::count(decision.undeleted_keys, key) > 0;
   });
@@ -72,23 +83,16 @@ StoreRequest GetEffectiveRequest(StoreRequest request, const FaultDecision& deci
 StoreModel::StoreModel(const StoreModelOptions& options)
     : options_(options),
       fault_injector_(options.seed),
-      statistics_(options.shard_count, options.statistics_group_depth) {}
+      statistics_(options.shard_count, options.statistics_group_depth),
+      limiter_(options.limits) {}
 
-Task<StoreReply> StoreModel::Execute(Runtime& runtime, const StoreRequest& request) {
+Task<StoreReply> StoreModel::Execute(Runtime& runtime, StoreRequest& request) {
   const FaultDecision decision = AdmitRequest(request);
-  const LatencyModel& model = options_.latency;
-  SeededRandom random(options_.seed, request_count_++);
-  Duration latency =
-      ScaleDuration((IsWrite(request.method) ? model.write : model.read).Sample(random),
-                    decision.latency_multiplier);
-  if (options_.defects.lets_racing_creates_win && request.condition.requires_absence) {
-    latency = std::max(latency, kMinRaceLatency);
-  }
-  const TimePoint upload_end_time =
-      request.arrival_time + model.GetTransferTime(request.GetUploadedBytes());
-  const TimePoint apply_time =
-      upload_end_time + ScaleDuration(latency, 0.1 + 0.8 * random.GenerateFraction());
-  TimePoint reply_time = upload_end_time + latency;
+  const Timing timing = DrawTiming(request, decision);
+  const TimePoint upload_end_time = co_await TransferBytes(
+      runtime, request, decision, request.GetUploadedBytes(), request.arrival_time);
+  const TimePoint apply_time = upload_end_time + timing.apply_delay;
+  TimePoint reply_time = upload_end_time + timing.latency;
 
   StoreReply reply;
   if (const std::optional<StoreOutcome> rejection = GetRejection(decision, request)) {
@@ -101,11 +105,12 @@ Task<StoreReply> StoreModel::Execute(Runtime& runtime, const StoreRequest& reque
       co_await WaitForTime(runtime, apply_time + (reply_time - apply_time) / 2);
     }
     reply = co_await Apply(runtime, std::move(effective_request));
+    reply.throttled_keys = SelectKeys(request, /*is_permitted=*/false);
     InjectReplyFault(decision, request, reply);
   }
   if (request.method == StoreMethod::kGet) {
     const uint64_t byte_count = reply.object.body.size();
-    reply_time += model.GetTransferTime(byte_count);
+    reply_time = co_await TransferBytes(runtime, request, decision, byte_count, reply_time);
     statistics_.UpdateCounters(request.keys.front(), [&](StoreCounters& counters) {
       counters.downloaded_bytes += byte_count;
     });
@@ -122,17 +127,27 @@ Task<> StoreModel::ApplyLate(Runtime& runtime, StoreRequest request, TimePoint t
   co_await Apply(runtime, GetEffectiveRequest(std::move(request), {}, options_.defects));
 }
 
-FaultDecision StoreModel::AdmitRequest(const StoreRequest& request) {
+FaultDecision StoreModel::AdmitRequest(StoreRequest& request) {
   DEED_CHECK(!request.keys.empty());
+  const bool is_write = IsWrite(request.method);
+  if (request.permits.empty()) {
+    request.permits = limiter_.AcquirePermits(is_write, request.keys, request.arrival_time);
+  }
+  DEED_CHECK(request.permits.size() == request.keys.size());
   const std::string_view key = request.keys.front();
-  RateLimiter& limiter = IsWrite(request.method) ? prefix_write_limiter_ : prefix_read_limiter_;
-  const bool is_admitted =
-      !options_.enforces_prefix_rates ||
-      limiter.TryAcquire(key.substr(0, key.rfind('/') + 1), request.arrival_time);
-  FaultDecision decision = is_admitted ? fault_injector_.Decide(request)
-                                       : FaultDecision{.fault = Fault::kPrefixRateLimit};
+  RateLimiter& prefix_limiter = is_write ? prefix_write_limiter_ : prefix_read_limiter_;
+  FaultDecision decision;
+  if (std::ranges::count(request.permits, true) == 0) {
+    decision.fault = Fault::kRequestLimit;
+  } else if (options_.enforces_prefix_rates &&
+             !prefix_limiter.TryAcquire(key.substr(0, key.rfind('/') + 1), request.arrival_time)) {
+    decision.fault = Fault::kPrefixRateLimit;
+  } else {
+    decision = fault_injector_.Decide(request);
+  }
   statistics_.UpdateCounters(key, [&](StoreCounters& counters) {
     ++counters.request_counts[std::to_underlying(request.method)];
+    counters.delete_key_count += request.method == StoreMethod::kDelete ? request.keys.size() : 0;
     counters.uploaded_bytes += request.GetUploadedBytes();
     if (decision.fault) {
       counters.fault_counts[std::to_underlying(*decision.fault)] +=
@@ -140,6 +155,38 @@ FaultDecision StoreModel::AdmitRequest(const StoreRequest& request) {
     }
   });
   return decision;
+}
+
+StoreModel::Timing StoreModel::DrawTiming(const StoreRequest& request,
+                                          const FaultDecision& decision) {
+  const LatencyModel& model = options_.latency;
+  const bool is_write = IsWrite(request.method);
+  SeededRandom random(options_.seed, request_count_++);
+  const double z_score =
+      model.DrawZScore(random, options_.seed, request.client, request.arrival_time);
+  Duration latency = ScaleDuration((is_write ? model.write : model.read).GetLatency(z_score),
+                                   decision.latency_multiplier);
+  if (options_.defects.lets_racing_creates_win && request.condition.requires_absence) {
+    latency = std::max(latency, kMinRaceLatency);
+  }
+  const double apply_fraction =
+      is_write && options_.has_late_visibility ? 0.99 : 0.1 + (0.8 * random.GenerateFraction());
+  return {ScaleDuration(latency, apply_fraction), latency};
+}
+
+Task<TimePoint> StoreModel::TransferBytes(Runtime& runtime, const StoreRequest& request,
+                                          const FaultDecision& decision, uint64_t byte_count,
+                                          TimePoint start_time) {
+  const uint64_t rate = decision.client_bytes_per_second > 0 ? decision.client_bytes_per_second
+                                                             : options_.client_bytes_per_second;
+  const TimePoint end_time = start_time + options_.latency.GetTransferTime(byte_count);
+  if (rate == 0 || byte_count == 0) {
+    co_return end_time;
+  }
+  co_await WaitForTime(runtime, start_time);
+  ClientLinks& links = IsWrite(request.method) ? upload_links_ : download_links_;
+  co_await links.Transfer(runtime, request.client, byte_count, rate);
+  co_return std::max(end_time, runtime.GetTime());
 }
 
 Task<StoreReply> StoreModel::Apply(Runtime& runtime, StoreRequest request) {

@@ -9,8 +9,10 @@
 #include <string>
 #include <vector>
 
+#include "emulator/model/client_links.h"
 #include "emulator/model/fault_injector.h"
 #include "emulator/model/latency_model.h"
+#include "emulator/model/partition_limiter.h"
 #include "emulator/model/rate_limiter.h"
 #include "emulator/model/store_request.h"
 #include "emulator/model/store_statistics.h"
@@ -33,6 +35,11 @@ struct StoreModelOptions {
   StoreDefects defects;
   // Limits each key prefix (up to the last slash) to 3,500 writes and 5,500 reads per second.
   bool enforces_prefix_rates = false;
+  RequestLimits limits;
+  // A write takes effect at 99% of its latency, instead of at a random point from 10% to 90%.
+  bool has_late_visibility = false;
+  // Bounds the sum of each client's uploads, and that of its downloads. 0 is unlimited.
+  uint64_t client_bytes_per_second = 0;
   size_t shard_count = 1;
   size_t statistics_group_depth = 1;
 };
@@ -54,6 +61,7 @@ class StoreModel {
 
   const StoreModelOptions& options() const { return options_; }
   StoreStatistics& statistics() { return statistics_; }
+  PartitionLimiter& limiter() { return limiter_; }
 
   // Replaces the fault rules. Requests that have arrived keep their faults.
   void SetFaults(const std::vector<FaultSettings>& rules) { fault_injector_.SetRules(rules); }
@@ -63,7 +71,7 @@ class StoreModel {
 
   // Ends when the reply is due. The request takes effect strictly between its arrival and then.
   // Run it in a Task that outlives the sender, because cancelling it discards the request.
-  Task<StoreReply> Execute(Runtime& runtime, const StoreRequest& request);
+  Task<StoreReply> Execute(Runtime& runtime, StoreRequest& request);
 
   // Applies `request` at `time`, checking its condition then.
   Task<> ApplyLate(Runtime& runtime, StoreRequest request, TimePoint time);
@@ -72,7 +80,17 @@ class StoreModel {
   StoreReply ApplyNow(const StoreRequest& request);
 
  private:
-  FaultDecision AdmitRequest(const StoreRequest& request);
+  struct Timing {
+    Duration apply_delay;
+    Duration latency;
+  };
+
+  FaultDecision AdmitRequest(StoreRequest& request);
+  Timing DrawTiming(const StoreRequest& request, const FaultDecision& decision);
+  // Returns the time at which a transfer from `start_time` on ends. May wait until then.
+  Task<TimePoint> TransferBytes(Runtime& runtime, const StoreRequest& request,
+                                const FaultDecision& decision, uint64_t byte_count,
+                                TimePoint start_time);
   Task<StoreReply> Apply(Runtime& runtime, StoreRequest request);
   StoreReply ApplyPut(const StoreRequest& request);
   StoreReply ApplyDelete(const StoreRequest& request);
@@ -82,6 +100,9 @@ class StoreModel {
   StoreStatistics statistics_;
   RateLimiter prefix_write_limiter_{3500};
   RateLimiter prefix_read_limiter_{5500};
+  PartitionLimiter limiter_;
+  ClientLinks upload_links_;
+  ClientLinks download_links_;
   Observer observer_;
   std::atomic<uint64_t> request_count_ = 0;
 };

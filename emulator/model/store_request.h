@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "emulator/model/object_table.h"
+#include "emulator/model/partition_limiter.h"
 #include "runtime/runtime.h"
 #include "store/object_store.h"
 
@@ -40,6 +41,8 @@ struct StoreRequest {
   std::vector<std::string> keys;
   // When the first byte arrived. The latency counts from then.
   TimePoint arrival_time;
+  // The decision of the request limits. StoreModel::Execute sets it unless another process did.
+  KeyPermits permits;
 
   StoredObject object;       // PUT.
   WriteCondition condition;  // PUT.
@@ -67,16 +70,21 @@ struct StoreReply {
   uint64_t body_offset = 0;
   ObjectPage page;
   std::vector<std::string> undeleted_keys;
+  std::vector<std::string> throttled_keys;  // Of a DELETE that the limits admitted in part.
   // When set, the caller must run StoreModel::ApplyLate, whatever happens to the sender.
   std::optional<TimePoint> late_apply_time;
 };
 
-// Pairs each of the reply's undeleted keys with `error`.
-inline std::vector<DeleteFailure> ListDeleteFailures(const StoreReply& reply, const Status& error) {
+// Pairs the reply's undeleted keys with `error`, and its throttled keys with `throttle_error`.
+inline std::vector<DeleteFailure> ListDeleteFailures(const StoreReply& reply, const Status& error,
+                                                     const Status& throttle_error) {
   std::vector<DeleteFailure> failures;
-  failures.reserve(reply.undeleted_keys.size());
+  failures.reserve(reply.undeleted_keys.size() + reply.throttled_keys.size());
   for (const std::string& key : reply.undeleted_keys) {
     failures.push_back({key, error});
+  }
+  for (const std::string& key : reply.throttled_keys) {
+    failures.push_back({key, throttle_error});
   }
   return failures;
 }

@@ -26,6 +26,7 @@ struct StoreCounters {
 
   std::array<uint64_t, kStoreMethodNames.size()> request_counts{};
   std::array<uint64_t, kFaultDescriptions.size()> fault_counts{};
+  uint64_t delete_key_count = 0;  // Keys in DELETE requests, whatever their result.
   uint64_t deleted_object_count = 0;
   uint64_t uploaded_bytes = 0;
   uint64_t downloaded_bytes = 0;

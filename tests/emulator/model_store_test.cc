@@ -1,5 +1,7 @@
 // The store model without faults: the ObjectStore contract, timing and defects.
 #include <algorithm>
+#include <cmath>
+#include <map>
 
 #include "tests/emulator/model_fixture.h"
 
@@ -106,6 +108,65 @@ TEST(LatencyTest, BandwidthAppliesToTheTransferredBytes) {
   EXPECT_EQ(fixture.scheduler.GetElapsedTime() / 1ms, 100);
   ASSERT_TRUE(fixture.Get("key", ByteRange{0, 9 << 19}).ok());
   EXPECT_EQ(fixture.scheduler.GetElapsedTime() / 1ms, 150);
+}
+
+TEST(LatencyTest, CorrelationKeepsThePercentilesAndMakesNeighboursSimilar) {
+  const auto get_mean_step = [](double correlation) {
+    StoreModelOptions options{.latency = kExpressLatency};
+    options.latency.correlation = correlation;
+    ModelFixture fixture(options);
+    double sum = 0;
+    double previous_logarithm = std::log(7.0);
+    for (int count = 0; count < 2000; ++count) {
+      const TimePoint start_time = fixture.scheduler.GetTime();
+      fixture.Create("key");
+      const double logarithm = std::log((fixture.scheduler.GetTime() - start_time) / (1.0 * 1ms));
+      sum += std::abs(logarithm - std::exchange(previous_logarithm, logarithm));
+    }
+    return sum / 2000;
+  };
+  // The step's standard deviation is proportional to the root of the unshared variance.
+  EXPECT_NEAR(get_mean_step(0.75) / get_mean_step(0), 0.5, 0.06);
+
+  const LatencyModel model{.correlation = 0.5};
+  SeededRandom random(0, 0);
+  std::vector<double> z_scores(50'000);
+  TimePoint time;
+  std::ranges::generate(z_scores, [&] { return model.DrawZScore(random, 0, "a", time += 100ms); });
+  std::ranges::sort(z_scores);
+  EXPECT_NEAR(z_scores[25'000], 0, 0.03);
+  EXPECT_NEAR(z_scores[49'500], 2.326, 0.08);
+}
+
+TEST(LatencyTest, LateVisibilityAppliesAWriteJustBeforeItsReply) {
+  ModelFixture fixture({.latency = {.write = {100ms}}, .has_late_visibility = true});
+  Duration apply_time{};
+  fixture.server.SetObserver(
+      [&](const AppliedChange&) { apply_time = fixture.scheduler.GetElapsedTime(); });
+  fixture.Create("key");
+  EXPECT_EQ(apply_time / 1ms, 99);
+  EXPECT_EQ(fixture.scheduler.GetElapsedTime() / 1ms, 100);
+}
+
+TEST(LatencyTest, TransfersOfOneClientShareItsBandwidth) {
+  ModelFixture fixture({.client_bytes_per_second = 1 << 20});
+  ModelStore other_store(fixture.server, "other");
+  std::map<std::string, int64_t> end_times_ms;
+  const auto put = [&](ModelStore& store, std::string key, size_t size) -> Task<> {
+    const PutRequest request{.key = key, .body = Cord(std::string(size, 'x'))};
+    EXPECT_TRUE((co_await store.Put(request, fixture.GetDeadline())).ok());
+    end_times_ms[key] = fixture.scheduler.GetElapsedTime() / 1ms;
+  };
+  TaskScope scope(fixture.runtime);
+  scope.Spawn(put(fixture.store, "large", 3 << 20));
+  scope.Spawn(put(fixture.store, "small", 1 << 20));
+  scope.Spawn(put(other_store, "other", 1 << 20));
+  fixture.runtime.Run(scope.Join());
+  EXPECT_THAT(end_times_ms, ElementsAre(testing::Pair("large", 4000), testing::Pair("other", 1000),
+                                        testing::Pair("small", 2000)));
+  fixture.server.SetFaults({{.client = "client", .client_bytes_per_second = 1 << 19}});
+  ASSERT_TRUE(fixture.Get("small").ok());
+  EXPECT_EQ(fixture.scheduler.GetElapsedTime() / 1ms, 6000);
 }
 
 TEST(ModelStoreTest, EnforcesTheWriteRateOfEachPrefix) {

@@ -151,6 +151,32 @@ TEST_F(ShardTest, OwnersFaultsReachTheClientsOfOtherShards) {
   EXPECT_EQ(Get(1, {.key = key}).code(), StatusCode::kUnavailable);
 }
 
+TEST_F(ShardTest, RequestLimitsHoldForAllShardsTogether) {
+  StartShards();
+  const std::vector<std::string> keys = PutKeys(kShardCount);
+  for (const auto& shard : shards) {
+    shard->model().limiter().SetLimits({.writes_per_second = 0.001});
+  }
+  size_t success_count = 0;
+  const auto create = [&](size_t index) -> Task<Status> {
+    const PutRequest request{.key = fmt::format("new/{}/key", index)};
+    const Result<VersionToken> reply =
+        co_await stores[index % kShardCount]->Put(request, GetDeadline());
+    success_count += reply.ok() ? 1 : 0;
+    co_return reply.code() == StatusCode::kOverloaded ? Status() : reply.status();
+  };
+  ASSERT_TRUE(loop.RunBlocking([&] { return RunInParallel(loop, 90, 30, create); }).ok());
+  EXPECT_EQ(success_count, 1);
+  EXPECT_EQ(GetValue(Get(1, {.key = keys[2]})).body, "body");
+
+  shards[0]->model().limiter().SetLimits({.writes_per_second = 0.001});
+  const auto failures =
+      GetValue(loop.RunBlocking([&] { return stores[1]->Delete(keys, GetDeadline()); }));
+  ASSERT_EQ(failures.size(), 2);
+  EXPECT_EQ(Get(1, {.key = keys[0]}).code(), StatusCode::kNotFound);
+  EXPECT_TRUE(Get(1, {.key = keys[2]}).ok());
+}
+
 TEST_F(ShardTest, MissingShardIsAnErrorAndNeverAnAbsentKey) {
   StartShards();
   const std::vector<std::string> keys = PutKeys(30, 1);

@@ -1,0 +1,36 @@
+#include "emulator/model/client_links.h"
+
+#include <algorithm>
+
+#include "emulator/model/latency_model.h"
+#include "runtime/condition.h"
+
+namespace deed {
+namespace {
+
+// Transfers alternate in slices of this size, so that a small one does not wait for a large one.
+constexpr uint64_t kSliceBytes = uint64_t{64} << 10;
+
+}  // namespace
+
+Task<> ClientLinks::Transfer(Runtime& runtime, std::string client, uint64_t byte_count,
+                             uint64_t bytes_per_second) {
+  const LatencyModel link{.bytes_per_second = bytes_per_second};
+  // Continues from the scheduled time, so that a late timer costs no bandwidth.
+  TimePoint time = runtime.GetTime();
+  for (uint64_t offset = 0; offset < byte_count; offset += kSliceBytes) {
+    time =
+        ReserveLink(client, time, link.GetTransferTime(std::min(kSliceBytes, byte_count - offset)));
+    co_await SleepUntil(time);
+  }
+}
+
+TimePoint ClientLinks::ReserveLink(const std::string& client, TimePoint earliest_start,
+                                   Duration duration) {
+  const std::scoped_lock lock(mutex_);
+  TimePoint& idle_time = idle_times_[client];
+  idle_time = std::max(idle_time, earliest_start) + duration;
+  return idle_time;
+}
+
+}  // namespace deed

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <mutex>
+#include <string>
+
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// One direction of the network links between the clients and the store. Thread-safe.
+class ClientLinks {
+ public:
+  // Ends when `byte_count` bytes have crossed the link of `client`. Concurrent transfers get equal
+  // shares of `bytes_per_second`, which must be positive.
+  Task<> Transfer(Runtime& runtime, std::string client, uint64_t byte_count,
+                  uint64_t bytes_per_second);
+
+ private:
+  // Returns the end of the next free period of `duration` on the link.
+  TimePoint ReserveLink(const std::string& client, TimePoint earliest_start, Duration duration);
+
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, TimePoint> idle_times_;  // When each link becomes idle.
+};
+
+}  // namespace deed
