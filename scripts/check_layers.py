@@ -7,7 +7,11 @@ from pathlib import Path
 
 PUBLIC_LAYER = "include/deed"
 PROTOCOL_LAYERS = {
-    f"src/{name}" for name in ("attempt", "log", "catalog", "data", "gc", "node", "fsck")
+    f"src/{name}"
+    for name in (
+        *("attempt", "catalog", "log", "pool", "data", "gc", "replica", "peer", "leader"),
+        *("placement", "routing", "repack", "node", "fsck"),
+    )
 }
 
 # The simulator cannot control or replay what these patterns match.

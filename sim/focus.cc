@@ -14,7 +14,7 @@ void FocusOnCollectorRaces(RandomSource& random, Settings& settings) {
     node.options.collector.retention = 1ms;
     node.options.pool_settings.pack_threshold_bytes = pack_threshold_bytes;
     node.runtime = {};
-    node.tuning.maintenance_interval = 40ms;
+    node.tuning.leader.maintenance_interval = 40ms;
     node.tuning.collector.max_round_entry_count = CollectorTuning().max_round_entry_count;
     node.tuning.collector.max_idle_interval_factor = 1;
     node.tuning.collector.unreachable_seal_delay = 10ms;
@@ -121,8 +121,8 @@ void FocusOnBackgroundWork(RandomSource& random, Settings& settings) {
 // many steps, each of them is slow, and calls are frequent.
 void FocusOnSteps(RandomSource& random, Settings& settings) {
   for (NodeConfig& node : settings.nodes) {
-    node.tuning.max_parts_per_change = static_cast<int>(random.DrawInteger(1, 2));
-    node.tuning.parts_per_capture_step = 1;
+    node.tuning.leader.max_parts_per_change = static_cast<int>(random.DrawInteger(1, 2));
+    node.tuning.leader.parts_per_capture_step = 1;
     node.runtime.slow_step_probability = 1;
     node.runtime.max_slow_step_duration = 50ms;
   }

@@ -13,9 +13,9 @@ constexpr double kMeanCheckedReceiptCount = 100;
 }  // namespace
 
 Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
-  std::unique_ptr<NamespaceLoader>& loader = loaders_[namespace_name];
+  std::unique_ptr<ReplicaLoader>& loader = loaders_[namespace_name];
   if (loader == nullptr || context_.random.DrawBool(0.2)) {
-    loader = std::make_unique<NamespaceLoader>(node_.pool(), tails_, namespace_name);
+    loader = std::make_unique<ReplicaLoader>(node_.pool(), tails_, ShardId(namespace_name));
   }
   const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
   const uint64_t min_horizon_ms = model.horizon_ms;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "node/namespace_loader.h"
+#include "replica/replica_loader.h"
 #include "sim/context.h"
 
 namespace deed::sim {
@@ -29,7 +29,7 @@ class LoadCheck {
   Context& context_;
   SimNode& node_;
   LogTailCache tails_{node_.pool()};
-  std::map<std::string, std::unique_ptr<NamespaceLoader>> loaders_;
+  std::map<std::string, std::unique_ptr<ReplicaLoader>> loaders_;
 };
 
 }  // namespace deed::sim

@@ -76,38 +76,38 @@ CollectorTuning DrawCollectorTuning(RandomSource& random) {
 }
 
 NodeTuning DrawTuning(RandomSource& random) {
-  NodeTuning tuning{.log = DrawLogOptions(random)};
+  NodeTuning tuning{.leader = {.log = DrawLogOptions(random)}};
   tuning.collector = DrawCollectorTuning(random);
-  VaryDuration(random, tuning.ping_delay, 20ms, 500ms);
-  VaryDuration(random, tuning.ping_timeout, 20ms, 500ms);
-  VaryDuration(random, tuning.seal_grace, 1ms, 1s);
-  VaryDuration(random, tuning.stall_threshold, 500ms, 4s);
-  VaryDuration(random, tuning.stall_grace, 100ms, 4s);
-  VaryDuration(random, tuning.max_release_wait, 500ms, 10s);
-  VaryDuration(random, tuning.busy_release_delay, 1ms, 2s);
-  VaryDuration(random, tuning.serving_release_delay, 1ms, 5s);
-  VaryDuration(random, tuning.unshared_release_delay, 1ms, 1s);
-  VarySize(random, tuning.shedding_unproven_bytes, 1, 8192);
-  VarySize(random, tuning.min_inline_limit_bytes, 1, 1024);
-  VaryDuration(random, tuning.store_read_delay, 1ms, 500ms);
-  VaryDuration(random, tuning.claimed_read_delay, 1ms, 3s);
-  VarySize(random, tuning.batching_request_count, 1, 8);
-  VaryDuration(random, tuning.pack_delay, 1ms, 250ms);
-  VaryDuration(random, tuning.claim_timeout, 1ms, 2s);
-  VarySize(random, tuning.min_gather_rank, 1, 4);
-  VaryDuration(random, tuning.maintenance_interval, 50ms, 500ms);
-  VaryDuration(random, tuning.adoption_checkpoint_delay, 1ms, 5s);
-  VarySize(random, tuning.parts_per_capture_step, 1, 8);
-  VarySize(random, tuning.min_offloaded_part_count, 1, 16);
+  VaryDuration(random, tuning.peer.ping_delay, 20ms, 500ms);
+  VaryDuration(random, tuning.peer.ping_timeout, 20ms, 500ms);
+  VaryDuration(random, tuning.placement.seal_grace, 1ms, 1s);
+  VaryDuration(random, tuning.peer.stall_threshold, 500ms, 4s);
+  VaryDuration(random, tuning.placement.stall_grace, 100ms, 4s);
+  VaryDuration(random, tuning.placement.max_release_wait, 500ms, 10s);
+  VaryDuration(random, tuning.leader.busy_release_delay, 1ms, 2s);
+  VaryDuration(random, tuning.leader.serving_release_delay, 1ms, 5s);
+  VaryDuration(random, tuning.leader.unshared_release_delay, 1ms, 1s);
+  VarySize(random, tuning.peer.shedding_unproven_bytes, 1, 8192);
+  VarySize(random, tuning.peer.min_inline_limit_bytes, 1, 1024);
+  VaryDuration(random, tuning.routing.store_read_delay, 1ms, 500ms);
+  VaryDuration(random, tuning.routing.claimed_read_delay, 1ms, 3s);
+  VarySize(random, tuning.peer.batching_request_count, 1, 8);
+  VaryDuration(random, tuning.peer.pack_delay, 1ms, 250ms);
+  VaryDuration(random, tuning.placement.claim_timeout, 1ms, 2s);
+  VarySize(random, tuning.placement.min_colocation_rank, 1, 4);
+  VaryDuration(random, tuning.leader.maintenance_interval, 50ms, 500ms);
+  VaryDuration(random, tuning.leader.adoption_checkpoint_delay, 1ms, 5s);
+  VarySize(random, tuning.leader.parts_per_capture_step, 1, 8);
+  VarySize(random, tuning.leader.min_offloaded_part_count, 1, 16);
   tuning.repack = {.min_delay = random.DrawDuration(50ms, 2s),
                    .max_garbage_fraction = random.DrawLogUniform(0.001, 0.3),
                    .payback_factor = random.DrawOneOf({0.0, 0.0, 0.1}),
                    .request_cost_bytes = random.DrawSize(1, 64),
                    .batch_bytes = random.DrawSize(1, 16'384),
                    .record_manifest_bytes = random.DrawSize(1, 1024)};
-  VarySize(random, tuning.max_parts_per_change, 1, 4);
-  VarySize(random, tuning.resolve_budget_bytes, 1, 4096);
-  VarySize(random, tuning.max_small_part_bytes, 1, 512);
+  VarySize(random, tuning.leader.max_parts_per_change, 1, 4);
+  VarySize(random, tuning.routing.resolve_budget_bytes, 1, 4096);
+  VarySize(random, tuning.routing.max_small_part_bytes, 1, 512);
   return tuning;
 }
 
@@ -195,7 +195,7 @@ WorkloadSettings DrawWorkload(RandomSource& random, Settings& settings) {
   }
   // Each object of a checkpoint lists the earlier ones, so thousands of them take minutes of CPU.
   for (NodeConfig& node : settings.nodes) {
-    size_t& object_bytes = node.tuning.log.checkpoint_object_bytes;
+    size_t& object_bytes = node.tuning.leader.log.checkpoint_object_bytes;
     object_bytes = std::max(object_bytes, action_count > 200 ? 2 * action_count : action_count / 2);
   }
   const uint64_t client_count = workload.clients_per_node * settings.nodes.size();

@@ -96,7 +96,7 @@ class Load {
   Task<> Commit(size_t size) {
     Record record{{Change()}, payload_.Subcord(0, size)};
     const uint64_t position = writer_.Append(record, [](const auto&, const auto&) {});
-    DEED_CHECK((co_await writer_.WaitUntilProven(position, kNoDeadline)).ok());
+    DEED_CHECK((co_await writer_.WaitUntilEffective(position, kNoDeadline)).ok());
   }
 
   const Options options_;

@@ -75,6 +75,8 @@ struct NodeOptions {
   CollectorOptions collector;
   // If false, or in kReadOnly mode, Node::Open fails with kMisconfigured if the pool is missing.
   bool creates_missing_pool = true;
+  // The availability zone of this machine. Traffic between zones is counted separately.
+  std::string zone = {};
 };
 
 }  // namespace deed

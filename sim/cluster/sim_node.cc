@@ -4,7 +4,7 @@
 
 #include "data/part_reader.h"
 #include "data/upload_session.h"
-#include "node/pool_setup.h"
+#include "pool/pool_setup.h"
 
 namespace deed::sim {
 

@@ -1,7 +1,7 @@
 #include "cli/evidence_check.h"
 
 #include "base/errors.h"
-#include "node/evidence.h"
+#include "routing/evidence.h"
 #include "store/s3_store.h"
 
 namespace deed {

@@ -23,6 +23,7 @@ struct NodeArguments {
   std::string listen_address = "127.0.0.1:9100";
   std::string peer_listen;
   std::string peer_advertise;
+  std::string zone;
   TlsFiles tls;
   std::string read_token_file;
   GatewayArguments gateway;
@@ -56,6 +57,7 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.creates_missing_pool = true;
   node.peer_listen = arguments.peer_listen;
   node.peer_advertise = arguments.peer_advertise;
+  node.zone = arguments.zone;
   node.buffer_limit_bytes = arguments.settings.buffer_limit_bytes;
   node.pool_settings = arguments.settings.pool;
   node.collector = arguments.settings.collector;

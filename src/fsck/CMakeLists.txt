@@ -1,1 +1,1 @@
-deed_add_layer(fsck deed_node)
+deed_add_layer(fsck deed_data deed_gc deed_replica)

@@ -7,7 +7,7 @@
 
 #include "attempt/pool_access.h"
 #include "deed/admin.h"
-#include "node/log_tail_cache.h"
+#include "replica/log_tail_cache.h"
 
 namespace deed {
 

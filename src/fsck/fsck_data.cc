@@ -11,7 +11,7 @@
 #include "catalog/manifest.h"
 #include "data/extent_reader.h"
 #include "fsck/fsck_objects.h"
-#include "node/namespace_loader.h"
+#include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -66,7 +66,7 @@ class DataVerifier {
   }
 
   Task<Status> VerifyNamespace(const std::string& name) {
-    NamespaceLoader loader(context_.pool, context_.tails, name);
+    ReplicaLoader loader(context_.pool, context_.tails, ShardId(name));
     Status status = co_await loader.Refresh(context_.GetDeadline());
     if (status.ok()) {
       const auto view = std::views::values(loader.state().parts());
@@ -81,7 +81,7 @@ class DataVerifier {
 
  private:
   // Follows the part's name while its objects are collected.
-  Task<Status> VerifyPart(NamespaceLoader& loader, const std::string& namespace_name,
+  Task<Status> VerifyPart(ReplicaLoader& loader, const std::string& namespace_name,
                           PartPointer part) {
     while (part != nullptr) {
       const FsckProblem location{.namespace_name = namespace_name,
@@ -104,7 +104,7 @@ class DataVerifier {
   }
 
   // A loader's state is valid only while no refresh runs, so refreshes do not overlap.
-  Task<Result<PartPointer>> ResolveAgain(NamespaceLoader& loader, std::string name) {
+  Task<Result<PartPointer>> ResolveAgain(ReplicaLoader& loader, std::string name) {
     const auto permit = co_await refresh_lock_.Acquire(1);
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
     co_return loader.state().FindPart(name);

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "attempt/reader.h"
-#include "node/namespace_loader.h"
+#include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -55,7 +55,7 @@ void ObjectProblems::Add(const std::string& object_id, FsckProblemKind kind, std
 
 Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& namespace_names) {
   const auto search = [&](size_t index) -> Task<Status> {
-    NamespaceLoader loader(context_.pool, context_.tails, namespace_names[index]);
+    ReplicaLoader loader(context_.pool, context_.tails, ShardId(namespace_names[index]));
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
     for (const auto& [name, part] : loader.state().parts()) {
       ReportPart(namespace_names[index], part->Decode());

@@ -7,8 +7,8 @@
 #include "base/names.h"
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
-#include "node/namespace_listing.h"
-#include "node/namespace_loader.h"
+#include "pool/namespace_listing.h"
+#include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -141,7 +141,7 @@ class Tracer {
   }
 
   Task<Status> TraceNamespace(const std::string& name, Namespace& traced) {
-    NamespaceLoader loader(pool_, context_.tails, name);
+    ReplicaLoader loader(pool_, context_.tails, ShardId(name));
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
     traced.traced_term = GetCurrentTerm(loader.binding().value).term();
     if (traced.traced_term < traced.logged_term) {

@@ -56,9 +56,8 @@ class PoolAdmin final : public Admin {
 
   Result<FsckReport> CheckPool(const FsckOptions& options) override {
     return reader_->RunBlocking([&](LibraryComponents& node) {
-      return deed::CheckPool(node.pool,
-                             node.core->components().context.settings.member_shard_count(), options,
-                             ClampTimeout(options_.open_timeout));
+      return deed::CheckPool(node.pool, node.core->components().settings.member_shard_count(),
+                             options, ClampTimeout(options_.open_timeout));
     });
   }
 

@@ -8,7 +8,7 @@
 #include "library/buffered_part_writer.h"
 #include "net/local_address.h"
 #include "net/tls_peer_transport.h"
-#include "node/pool_setup.h"
+#include "pool/pool_setup.h"
 #include "store/s3_store.h"
 
 namespace deed {

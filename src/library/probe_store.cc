@@ -1,7 +1,7 @@
 #include "base/errors.h"
 #include "deed/node.h"
 #include "library/node_thread.h"
-#include "node/store_probe.h"
+#include "pool/store_probe.h"
 #include "store/s3_store.h"
 
 namespace deed {

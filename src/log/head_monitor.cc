@@ -46,7 +46,7 @@ Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
 
 Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t position,
                                          Epoch min_epoch) {
-  DEED_CHECK(position <= writer_.proven_position());
+  DEED_CHECK(position <= writer_.effective_position());
   const auto edit = [&](pb::Head& head) {
     // A request is answered by a release record, so it can leave the head once it is handled.
     for (const pb::NamespaceTerm& request : head.release_requests()) {

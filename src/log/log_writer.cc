@@ -86,7 +86,7 @@ uint64_t LogWriter::GetAppendedPosition() const {
   return open_batch_.segment.slot().sequence() + (IsOpenBatchEmpty() ? 0 : 1);
 }
 
-Task<Status> LogWriter::WaitUntilProven(uint64_t position, TimePoint deadline) {
+Task<Status> LogWriter::WaitUntilEffective(uint64_t position, TimePoint deadline) {
   if (position > open_batch_.segment.slot().sequence() && !std::exchange(is_flush_needed_, true)) {
     flusher_wakeup_.NotifyAll();
   }

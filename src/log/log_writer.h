@@ -52,7 +52,7 @@ class LogWriter {
 
   // Returns once every slot below `position` is proven and in effect (S5). An error decides nothing
   // about the records in those slots (S9).
-  Task<Status> WaitUntilProven(uint64_t position, TimePoint deadline);
+  Task<Status> WaitUntilEffective(uint64_t position, TimePoint deadline);
 
   // Lets the next record start a segment. Requires that no record is open.
   void CloseOpenBatch();
@@ -66,8 +66,8 @@ class LogWriter {
 
   LogId log() const { return log_; }
   bool is_ended() const { return is_ended_; }
-  // Returns the greatest position for which WaitUntilProven returns at once.
-  uint64_t proven_position() const { return effective_position_; }
+  // Returns the greatest position for which WaitUntilEffective returns at once.
+  uint64_t effective_position() const { return effective_position_; }
   size_t unproven_bytes() const { return unproven_bytes_; }
   bool IsOverloaded() const { return unproven_bytes_ > options_.max_unproven_bytes; }
   bool IsCheckpointDue() const;

@@ -1,1 +1,1 @@
-deed_add_layer(node deed_catalog deed_data deed_gc deed_log)
+deed_add_layer(node deed_repack deed_routing)

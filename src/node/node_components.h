@@ -2,34 +2,62 @@
 
 #include <memory>
 
+#include "gc/collector.h"
+#include "leader/log_references.h"
 #include "node/collector_host.h"
-#include "node/executor.h"
-#include "node/node_references.h"
-#include "node/part_decoder.h"
-#include "node/peer_service.h"
-#include "node/submitter.h"
+#include "node/node_tuning.h"
+#include "placement/fleet.h"
+#include "routing/executor.h"
+#include "routing/part_decoder.h"
+#include "routing/peer_service.h"
+#include "routing/submitter.h"
 
 namespace deed {
 
-// The parts of a node, in dependency order.
+// The wiring of a node, in dependency order. No component has access to this struct.
 struct NodeComponents {
-  NodeContext context;
-  PeerTransport* transport = nullptr;
-  EpochTracker epochs{context};
-  HoldTable holds{context.runtime};
-  LogTailCache tails{context.pool};
-  OwnLog own_log{context, epochs, holds, tails};
-  PeerClient peers{context, transport};
-  LeaderDirectory directory{context, own_log, peers, tails};
-  NamespaceReader reader{context, own_log, peers, tails, directory};
-  PartDecoder part_decoder{context};
-  Executor executor{context, own_log, epochs, peers, directory, reader};
-  PeerService peer_service{context, own_log, epochs, directory, executor};
-  NodeReferences references{context.pool, own_log, epochs, holds};
-  Submitter submitter{context, own_log, epochs, holds, peers, directory, executor, references};
-  NodeCollectorHost collector_host{context, peers, directory};
+  // The actor must be destroyed before the components.
+  std::unique_ptr<Collector> CreateCollector() {
+    return std::make_unique<Collector>(pool, collector_host, settings.member_shard_count(),
+                                       options.collector, tuning.collector);
+  }
+
+  PoolAccess& pool;
+  PeerTransport* const transport;
+  const pb::Pool settings;
+  const NodeOptions options;
+  const NodeTuning tuning;
+
+  Runtime& runtime = pool.runtime;
+  const NodeIdentity identity{options.server_id, options.zone,
+                              transport == nullptr ? "" : transport->GetAddress(), options.mode};
+  LogTailCache tails{pool};
+  PeerClient peers{pool, identity, tuning.peer, transport};
+
+  RetentionClock retention{runtime, options.collector.retention};
+  EpochTracker epochs{pool, options.mode, options.collector.interval, retention};
+  HoldTable holds{runtime};
+  OwnLog own_log{pool, settings, identity, tuning.leader, retention, epochs, holds, tails};
+  LogReferences references{pool, own_log, epochs, holds};
+
+  PlacementPolicy placement{tuning.placement};
+  RouteTable routes = {};
+  LeaderDirectory directory{{pool, identity, placement, own_log, peers, tails}, routes};
+  Fleet fleet{pool, settings, identity, own_log, peers, routes};
+
+  PendingOperations pending_operations = {};
+  NamespaceReader reader{pool, identity, tuning.routing, routes, own_log, peers, tails, directory};
+  PartDecoder part_decoder{runtime, tuning.routing};
+  OperationPreparer preparer{runtime, routes, epochs, peers, directory, reader};
+  Executor executor{runtime, own_log, retention, placement, preparer};
+  PeerService peer_service{runtime, identity, tuning.peer, placement, pending_operations,
+                           own_log, epochs,   directory,   executor};
+  Submitter submitter{pool,  settings, identity,  routes,   own_log,   epochs,
+                      holds, peers,    directory, executor, references};
+
+  NodeCollectorHost collector_host{identity, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
-  TaskScope repacker{context.runtime};
+  TaskScope repacker{runtime};
 };
 
 }  // namespace deed

@@ -1,18 +1,16 @@
 #include "node/node_core.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "base/names.h"
 #include "catalog/queries.h"
 #include "deed/limits.h"
-#include "node/fleet.h"
-#include "node/namespace_listing.h"
 #include "node/node_components.h"
-#include "node/outcome_decoding.h"
-#include "node/repacker.h"
+#include "placement/fleet.h"
+#include "pool/namespace_listing.h"
+#include "repack/repacker.h"
+#include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
 #include "runtime/timeout.h"
 
@@ -37,10 +35,8 @@ Status ValidateListOptions(const ListOptions& options) {
 
 NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings,
                    NodeOptions options, NodeTuning tuning)
-    : components_(new NodeComponents{
-          .context = {pool.runtime, pool, std::move(settings), std::move(options), tuning,
-                      transport == nullptr ? "" : transport->GetAddress()},
-          .transport = transport}) {
+    : components_(
+          new NodeComponents{pool, transport, std::move(settings), std::move(options), tuning}) {
   if (transport != nullptr) {
     transport->SetHandler(
         [this](Cord request) { return components_->peer_service.ServePeer(std::move(request)); });
@@ -54,31 +50,36 @@ NodeCore::~NodeCore() {
 }
 
 Task<Status> NodeCore::Start(TimePoint deadline) {
-  const NodeOptions& options = components_->context.options;
+  const NodeOptions& options = components_->options;
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("server id", options.server_id, kMaxServerIdBytes));
   }
+  if (!options.zone.empty()) {
+    DEED_CO_RETURN_IF_ERROR(ValidateName("zone", options.zone, kMaxServerIdBytes));
+  }
   if (options.mode == NodeMode::kServer) {
-    DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForLeader(deadline)).status());
+    DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
-    components_->collector = components_->collector_host.CreateActor();
+    components_->collector = components_->CreateCollector();
     components_->collector->Start();
-    components_->repacker.Spawn(RunRepacker(*components_));
+    NodeComponents& node = *components_;
+    node.repacker.Spawn(RunRepacker(node.pool, node.tuning.repack, options.collector.interval,
+                                    node.own_log, node.epochs, node.holds, node.references));
   }
   co_return Status();
 }
 
 Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
   components_->collector = nullptr;  // It would adopt namespaces.
-  components_->context.is_leaving = true;
-  if (components_->context.options.mode == NodeMode::kServer) {
-    co_await HandOverToPeers(*components_, deadline);
+  components_->placement.StartLeaving();
+  if (components_->options.mode == NodeMode::kServer) {
+    co_await components_->fleet.HandOverShards(deadline);
   }
 }
 
 Task<Result<std::vector<MemberStatus>>> NodeCore::ListMembers(TimePoint deadline) {
-  co_return co_await RunUntilClosed(DescribeMembers(*components_, deadline));
+  co_return co_await RunUntilClosed(components_->fleet.DescribeMembers(deadline));
 }
 
 Task<> NodeCore::Close(TimePoint deadline) {
@@ -161,37 +162,35 @@ Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePo
     co_return MakeError(StatusCode::kInvalidArgument, "a listing of namespaces takes no delimiter");
   }
   co_return co_await RunUntilClosed(
-      ListBoundNamespaces(components_->context.pool, std::move(options), deadline));
+      ListBoundNamespaces(components_->pool, std::move(options), deadline));
 }
 
 Task<Result<CollectorRunReport>> NodeCore::RunCollector(CollectorRunOptions options,
                                                         TimePoint deadline) {
-  if (components_->context.options.mode == NodeMode::kReadOnly && !options.is_dry_run) {
+  if (components_->options.mode == NodeMode::kReadOnly && !options.is_dry_run) {
     co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
   }
-  const std::unique_ptr<Collector> actor = components_->collector_host.CreateActor();
+  const std::unique_ptr<Collector> actor = components_->CreateCollector();
   co_return co_await RunUntilClosed(actor->RunOnce(options, deadline));
 }
 
 NodeStatus NodeCore::GetStatus() const {
-  const NodeContext& context = components_->context;
-  NodeStatus status{.server_id = context.options.server_id,
-                    .pool_id = EncodeHex(context.settings.pool_id()),
-                    .peer_address = context.peer_address,
-                    .epoch = components_->epochs.epoch(),
-                    .pending_operation_count = context.pending_start_times.size(),
-                    .counters = context.runtime.counters().GetAll()};
-  if (!context.pending_start_times.empty()) {
-    status.oldest_pending_operation_age_ms =
-        (context.runtime.GetTime() - context.pending_start_times.front()) / 1ms;
-  }
-  if (const LeaderPointer leader = components_->own_log.GetLeader()) {
-    const LogWriter& writer = leader->writer();
-    status.unresolved_segment_count = writer.GetAppendedPosition() - writer.proven_position();
+  const NodeComponents& node = *components_;
+  NodeStatus status{.server_id = node.identity.server_id,
+                    .pool_id = EncodeHex(node.settings.pool_id()),
+                    .peer_address = node.identity.peer_address,
+                    .epoch = node.epochs.epoch(),
+                    .pending_operation_count = node.pending_operations.size(),
+                    .counters = node.runtime.counters().GetAll()};
+  status.oldest_pending_operation_age_ms =
+      node.pending_operations.GetMaxAge(node.runtime.GetTime()) / 1ms;
+  if (const SessionPointer session = components_->own_log.GetSession()) {
+    const LogWriter& writer = session->writer();
+    status.unresolved_segment_count = writer.GetAppendedPosition() - writer.effective_position();
     status.oldest_unresolved_segment_age_ms = writer.GetStallDuration() / 1ms;
-    status.log_id = leader->log().ToString();
-    for (const auto& [name, led] : leader->namespaces()) {
-      status.led_namespaces.push_back(name);
+    status.log_id = session->log().ToString();
+    for (const auto& [id, shard] : session->shards()) {
+      status.led_namespaces.push_back(id.namespace_name());
     }
   }
   return status;
@@ -211,18 +210,16 @@ Task<Result<T>> NodeCore::RunUntilClosed(Task<Result<T>> task) {
 
 Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
                                        std::optional<OperationId> given_id, TimePoint deadline) {
-  Runtime& runtime = components_->context.runtime;
-  if (components_->context.options.mode == NodeMode::kReadOnly) {
+  Runtime& runtime = components_->runtime;
+  if (components_->options.mode == NodeMode::kReadOnly) {
     co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
   }
   OperationId id = given_id ? *given_id : CreateOperationId();
   const std::string home = transaction.home;
   Result<Outcome> outcome = MakeError(StatusCode::kOverloaded, "the node has {} pending operations",
                                       kMaxPendingOperationCount);
-  std::list<TimePoint>& start_times = components_->context.pending_start_times;
-  if (start_times.size() < kMaxPendingOperationCount) {
-    const auto entry = start_times.insert(start_times.end(), runtime.GetTime());
-    const absl::Cleanup on_end = [&] { start_times.erase(entry); };
+  if (components_->pending_operations.size() < kMaxPendingOperationCount) {
+    const auto pending_entry = components_->pending_operations.Add(runtime.GetTime());
     outcome = co_await RunUntilClosed(
         components_->submitter.Submit(std::move(transaction), id, !given_id, deadline));
   }
@@ -248,7 +245,7 @@ Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) 
   pb::Request query;
   query.set_namespace_name(request.home_namespace);
   query.set_find_operation_id(std::string(ViewBytes(request.operation_id.bytes)));
-  Backoff backoff(components_->context.runtime, 20ms);
+  Backoff backoff(components_->runtime, 20ms);
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
                              co_await components_->reader.Query(query, query_deadline));
@@ -259,7 +256,7 @@ Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) 
 }
 
 TimePoint NodeCore::GetDeadline(std::chrono::milliseconds timeout) const {
-  return components_->context.runtime.GetTime() + ClampTimeout(timeout);
+  return components_->runtime.GetTime() + ClampTimeout(timeout);
 }
 
 }  // namespace deed

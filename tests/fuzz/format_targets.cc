@@ -13,7 +13,7 @@
 #include "format/control.pb.h"
 #include "format/keys.h"
 #include "gc/index_root.h"
-#include "node/span_relocation.h"
+#include "repack/span_relocation.h"
 #include "tests/catalog/snapshot_pieces.h"
 #include "tests/fuzz/fuzz_target.h"
 

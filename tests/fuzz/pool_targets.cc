@@ -12,7 +12,7 @@
 #include "gc/index_root.h"
 #include "gc/index_scanner.h"
 #include "gc/run_format.h"
-#include "node/namespace_loader.h"
+#include "replica/replica_loader.h"
 #include "sim/cluster/cluster.h"
 #include "sim/world/store_client.h"
 #include "tests/fuzz/fuzz_target.h"
@@ -76,7 +76,7 @@ Status FuzzLoader(std::string_view input) {
   FuzzedPool pool;
   DEED_RETURN_IF_ERROR(StoreLog(SplitFields(input, 5), pool));
   LogTailCache tails(pool.client.pool);
-  NamespaceLoader loader(pool.client.pool, tails, "t");
+  ReplicaLoader loader(pool.client.pool, tails, ShardId("t"));
   DEED_RETURN_IF_ERROR(pool.client.runtime.Run(loader.Refresh(pool.GetDeadline())));
   DEED_RETURN_IF_ERROR(pool.client.runtime.Run(loader.Refresh(pool.GetDeadline())));
   std::ignore = loader.IsTermEnded();
@@ -204,7 +204,7 @@ Status FuzzPeerRequest(std::string_view input) {
   const Result<Outcome> outcome = leader.Run(leader.Publish({"t", "a", {}, {}, true}, {}));
   DEED_CHECK(outcome.ok() && outcome->kind == OutcomeKind::kCommitted);
   LogTailCache tails(leader.pool());
-  NamespaceLoader loader(leader.pool(), tails, "t");
+  ReplicaLoader loader(leader.pool(), tails, ShardId("t"));
   DEED_CHECK(leader.Run(loader.Refresh(kNoDeadline)).ok());
   pb::Reply reply;
   DEED_CHECK(reply.ParseFromString(std::string(reply_bytes)));

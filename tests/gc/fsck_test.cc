@@ -58,7 +58,7 @@ class FsckTest : public CollectorFixture {
   std::string GetKey(const std::string& name) {
     return ObjectId::Decode(GetSpan(name).object_id())->ToKey();
   }
-  LogId GetLog() { return node_->core().components().own_log.GetLeader()->log(); }
+  LogId GetLog() { return node_->core().components().own_log.GetSession()->log(); }
 
   // Replaces the index with a copy in which the count of the first object of `name` differs.
   void ChangeCount(const std::string& name, int64_t change) {
@@ -244,15 +244,15 @@ TEST_F(FsckTest, FindsAFlippedBitOnlyByVerifyingData) {
 }
 
 TEST_F(FsckTest, FindsAWrongManifestId) {
-  const LeaderPointer leader = node_->core().components().own_log.GetLeader();
-  Change change = CreateChange(*leader->Find("table"));
+  const SessionPointer leader = node_->core().components().own_log.GetSession();
+  Change change = leader->Find(ShardId("table"))->CreateChange();
   change.header.set_is_relocation(true);
-  change.removed = {leader->Find("table")->state.FindPart("inline")};
+  change.removed = {leader->Find(ShardId("table"))->state().FindPart("inline")};
   pb::Part damaged = change.removed.front()->Decode();
   damaged.mutable_content()->mutable_manifest_id()->front() ^= 1;
   change.added = {SerializePart(damaged)};
   const uint64_t position = leader->Append({.changes = {change}});
-  ASSERT_TRUE(node_->Run(leader->writer().WaitUntilProven(position, GetDeadline())).ok());
+  ASSERT_TRUE(node_->Run(leader->writer().WaitUntilEffective(position, GetDeadline())).ok());
   EXPECT_THAT(DescribeProblems(Check({.verify_data = true})),
               ElementsAre(Describe(kCorruptManifest, "", "inline")));
 }
@@ -282,7 +282,7 @@ TEST_F(FsckTest, AnOvercountIsReportedAndStopsNothing) {
 TEST_F(FsckTest, ARebuildVoidsAMarkerThatNamesAReachableObject) {
   const std::string key = GetKey("blob");
   const pb::Span span = GetSpan("blob");
-  const LeaderPointer leader = node_->core().components().own_log.GetLeader();
+  const SessionPointer leader = node_->core().components().own_log.GetSession();
   pb::ReferenceDelta delta;
   delta.set_object_id(span.object_id());
   delta.set_count(-2);

@@ -198,7 +198,7 @@ TEST_F(ReclamationTest, RefusedKeysAreReportedAndDeletedLater) {
 
 TEST_F(ReclamationTest, BacklogIsFoldedInBoundedRoundsThatCondemnNothing) {
   tuning().max_round_entry_count = 10;
-  cluster_.default_config().tuning.log.checkpoint_segment_count = 1;
+  cluster_.default_config().tuning.leader.log.checkpoint_segment_count = 1;
   sim::SimNode& node = cluster_.StartNode("node");
   sim::SimNode& other = cluster_.StartNode("other");
   Publish(node, "source", MakeBlobFiles("a"));

@@ -1,10 +1,10 @@
-#include "node/pool_setup.h"
+#include "pool/pool_setup.h"
 
 #include <deque>
 
 #include "emulator/model/model_store.h"
 #include "format/keys.h"
-#include "node/store_probe.h"
+#include "pool/store_probe.h"
 #include "runtime/combinators.h"
 #include "sim/world/scheduler.h"
 #include "tests/data/random_faults.h"

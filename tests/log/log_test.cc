@@ -34,13 +34,13 @@ class LogTest : public StoreFixture {
     return writer_->Append(record, [](const auto&, const auto&) {});
   }
 
-  Status WaitUntilProven(uint64_t position, Duration timeout = 30s) {
-    return first_.runtime.Run(writer_->WaitUntilProven(position, GetDeadline(timeout)));
+  Status WaitUntilEffective(uint64_t position, Duration timeout = 30s) {
+    return first_.runtime.Run(writer_->WaitUntilEffective(position, GetDeadline(timeout)));
   }
 
   void CommitSegments(int count) {
     for (int index = 0; index < count; ++index) {
-      ASSERT_TRUE(WaitUntilProven(Append()).ok());
+      ASSERT_TRUE(WaitUntilEffective(Append()).ok());
     }
   }
 
@@ -91,7 +91,7 @@ TEST_F(LogTest, ConcurrentRecordsShareASegment) {
   OpenLog();
   EXPECT_EQ(Append(), 1);
   EXPECT_EQ(Append(), 1);
-  ASSERT_TRUE(WaitUntilProven(1).ok());
+  ASSERT_TRUE(WaitUntilEffective(1).ok());
   const LogView view = Refresh();
   ASSERT_EQ(view.segments.size(), 1);
   EXPECT_EQ(view.segments[0]->changes_size(), 2);
@@ -111,11 +111,11 @@ TEST_F(LogTest, SegmentIsAcknowledgedOnlyAfterAllEarlierOnes) {
   BlockSlot(0);
   Append();
   const uint64_t position = Append();
-  EXPECT_FALSE(WaitUntilProven(position, 5s).ok());
+  EXPECT_FALSE(WaitUntilEffective(position, 5s).ok());
   EXPECT_TRUE(server_.objects().Contains(GetSlotKey(1)));
   EXPECT_TRUE(Refresh().segments.empty());
   server_.SetFaults({});
-  EXPECT_TRUE(WaitUntilProven(position).ok());
+  EXPECT_TRUE(WaitUntilEffective(position).ok());
   EXPECT_EQ(Refresh().segments.size(), 2);
 }
 
@@ -125,7 +125,7 @@ TEST_F(LogTest, WaitEndsAtItsDeadlineWhetherOrNotItsTimerIsDeferred) {
   const uint64_t position = Append();
   for (const Duration timeout : {300ms, 1000ms, 1001ms, 1500ms, 20'000ms}) {
     const TimePoint deadline = GetDeadline(timeout);
-    EXPECT_FALSE(WaitUntilProven(position, timeout).ok());
+    EXPECT_FALSE(WaitUntilEffective(position, timeout).ok());
     EXPECT_EQ(first_.runtime.GetTime(), deadline);
   }
 }
@@ -138,7 +138,7 @@ TEST_F(LogTest, SegmentAfterTheSealNeverTakesEffect) {
   scheduler_.RunFor(1s);
   EXPECT_EQ(Seal().end_position, 0);
   server_.SetFaults({});
-  EXPECT_FALSE(WaitUntilProven(position).ok());
+  EXPECT_FALSE(WaitUntilEffective(position).ok());
   EXPECT_TRUE(writer_->is_ended());
   EXPECT_TRUE(Refresh().segments.empty());
 }
@@ -154,7 +154,7 @@ TEST_F(LogTest, PipelineDepthBoundsTheUnprovenSegments) {
   EXPECT_FALSE(server_.objects().Contains(GetSlotKey(3)));
   EXPECT_TRUE(writer_->IsOverloaded());
   server_.SetFaults({});
-  EXPECT_TRUE(WaitUntilProven(10).ok());
+  EXPECT_TRUE(WaitUntilEffective(10).ok());
   EXPECT_FALSE(writer_->IsOverloaded());
 }
 
@@ -174,7 +174,7 @@ TEST_F(LogTest, BusyWriterIsSealedAndLosesNoAcknowledgedSegment) {
   EXPECT_LT(scheduler_.GetTime() - start_time, 2s);
   scheduler_.RunFor(5s);
   EXPECT_TRUE(view.is_sealed && writer_->is_ended());
-  EXPECT_EQ(writer_->proven_position(), view.end_position);
+  EXPECT_EQ(writer_->effective_position(), view.end_position);
 }
 
 TEST_F(LogTest, PausedWriterCannotCommitAfterItsLogWasSealedAndTrimmed) {
@@ -185,9 +185,9 @@ TEST_F(LogTest, PausedWriterCannotCommitAfterItsLogWasSealedAndTrimmed) {
   // The writer must not depend on its head for this.
   server_.SetFaults({{.key_prefix = GetHeadKey(kLog), .client = "first", .read_error = 1}});
   first_.runtime.Resume();
-  EXPECT_FALSE(WaitUntilProven(Append()).ok());
+  EXPECT_FALSE(WaitUntilEffective(Append()).ok());
   EXPECT_TRUE(writer_->is_ended());
-  EXPECT_EQ(writer_->proven_position(), 3);
+  EXPECT_EQ(writer_->effective_position(), 3);
 }
 
 TEST_F(LogTest, FencedHeadGivesNoReadProofAndNamesNoCheckpoint) {
@@ -256,7 +256,7 @@ TEST_F(LogTest, ContinuedRecordTakesEffectOnlyWithItsLastSegment) {
   EXPECT_EQ(view.end_position, 2);
   EXPECT_TRUE(view.segments.empty());
   server_.SetFaults({});
-  ASSERT_TRUE(WaitUntilProven(3).ok());
+  ASSERT_TRUE(WaitUntilEffective(3).ok());
   EXPECT_EQ(Refresh().segments.size(), 3);
 }
 
@@ -265,10 +265,10 @@ TEST_F(LogTest, RecordInAContinuedSegmentIsAcknowledgedOnlyWithTheLastSegment) {
   BlockSlot(1);
   const uint64_t position = Append();
   Append(2);
-  EXPECT_FALSE(WaitUntilProven(position).ok());
+  EXPECT_FALSE(WaitUntilEffective(position).ok());
   EXPECT_TRUE(Refresh().segments.empty());
   server_.SetFaults({});
-  EXPECT_TRUE(WaitUntilProven(position).ok());
+  EXPECT_TRUE(WaitUntilEffective(position).ok());
 }
 
 TEST_F(LogTest, SealDiscardsAnUnfinishedRecord) {

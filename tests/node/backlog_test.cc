@@ -1,4 +1,4 @@
-#include "node/inline_limit.h"
+#include "peer/inline_limit.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -6,10 +6,10 @@ namespace {
 
 TEST(InlineLimitTest, FallsWithTheSquareOfTheBacklog) {
   const NodeTuning tuning;
-  EXPECT_EQ(GetInlineLimit(tuning, 4 << 20), std::nullopt);
-  EXPECT_EQ(GetInlineLimit(tuning, 8 << 20), 64 << 10);
-  EXPECT_EQ(GetInlineLimit(tuning, 16 << 20), 16 << 10);
-  EXPECT_EQ(GetInlineLimit(tuning, 256 << 20), tuning.min_inline_limit_bytes);
+  EXPECT_EQ(GetInlineLimit(tuning.peer, 4 << 20), std::nullopt);
+  EXPECT_EQ(GetInlineLimit(tuning.peer, 8 << 20), 64 << 10);
+  EXPECT_EQ(GetInlineLimit(tuning.peer, 16 << 20), 16 << 10);
+  EXPECT_EQ(GetInlineLimit(tuning.peer, 256 << 20), tuning.peer.min_inline_limit_bytes);
 }
 
 TEST(RecentRemovalsTest, ReadOfAJustReplacedVersionReadsNoSegment) {
@@ -44,7 +44,7 @@ TEST(SlowLeaderTest, PayloadGoesToAPackWhileAnEarlierOneIsLate) {
 
 TEST(BusyLeaderTest, CallersBatchOnlyWhileTheLeaderServesManyRequests) {
   sim::Cluster cluster{{.latency = kS3Latency}};
-  cluster.default_config().tuning.batching_request_count = 3;
+  cluster.default_config().tuning.peer.batching_request_count = 3;
   sim::SimNode& leader = cluster.StartNode("leader");
   sim::SimNode& peer = cluster.StartNode("peer");
   EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted());
@@ -71,7 +71,7 @@ class BacklogTest : public ::testing::Test {
   }
 
   sim::SimNode& StartLeader() {
-    cluster.default_config().tuning.shedding_unproven_bytes = 1;
+    cluster.default_config().tuning.peer.shedding_unproven_bytes = 1;
     return cluster.StartNode("leader");
   }
 

@@ -1,4 +1,4 @@
-#include "node/call_window.h"
+#include "peer/call_window.h"
 
 #include <deque>
 
@@ -14,7 +14,7 @@ class CallWindowTest : public ::testing::Test {
  public:
   CallWindowTest() {
     for (int count = 0; count < 20; ++count) {
-      slots.emplace_back(window);
+      slots.emplace_back(window, runtime.GetTime());
     }
     while (slots.size() > 10) {
       slots.front().RecordRejection();
@@ -24,7 +24,7 @@ class CallWindowTest : public ::testing::Test {
 
   Task<> TakeSlot(int id, Duration timeout) {
     if (co_await window.WaitForSlot(runtime.GetTime() + timeout)) {
-      slots.emplace_back(window);
+      slots.emplace_back(window, runtime.GetTime());
       admitted_ids.push_back(id);
     }
   }

@@ -1,5 +1,5 @@
 // Net deltas and checkpoints of several objects, as their writer and their readers see them.
-#include "node/namespace_loader.h"
+#include "replica/replica_loader.h"
 #include "sim/world/store_client.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -10,9 +10,9 @@ using ::testing::ElementsAreArray;
 
 class CheckpointLoadTest : public ::testing::Test {
  protected:
-  LogOptions& GetLogOptions() { return cluster_.default_config().tuning.log; }
+  LogOptions& GetLogOptions() { return cluster_.default_config().tuning.leader.log; }
 
-  std::vector<std::string> LoadNames(NamespaceLoader& loader) {
+  std::vector<std::string> LoadNames(ReplicaLoader& loader) {
     const Status status = client_.runtime.Run(loader.Refresh(kNoDeadline));
     EXPECT_TRUE(status.ok()) << status.message();
     std::vector<std::string> names;
@@ -48,7 +48,7 @@ TEST_F(CheckpointLoadTest, FollowerMatchesTheLeaderWhenDeltasOverlapItsSegments)
   for (int index = 0; index < 300; ++index) {
     ASSERT_THAT(Publish(leader, "table", fmt::format("cold_{}", index)), IsCommitted());
   }
-  NamespaceLoader follower(client_.pool, tails_, "table");
+  ReplicaLoader follower(client_.pool, tails_, ShardId("table"));
   for (int index = 0; index < 200; ++index) {
     Transaction merge{{CreatePut(leader, "table", fmt::format("new_{}", index)),
                        Remove{"table", fmt::format("cold_{}", index)}}};
@@ -61,7 +61,7 @@ TEST_F(CheckpointLoadTest, FollowerMatchesTheLeaderWhenDeltasOverlapItsSegments)
     }
   }
   EXPECT_GT(client_.runtime.counters().GetAll().at("node.overlapping_deltas_read"), 0);
-  NamespaceLoader loader(client_.pool, tails_, "table");
+  ReplicaLoader loader(client_.pool, tails_, ShardId("table"));
   EXPECT_THAT(LoadNames(loader), ElementsAreArray(ListNames(leader, "table")));
 }
 
@@ -78,7 +78,7 @@ TEST_F(CheckpointLoadTest, SuccessorWritesItsSnapshotInBoundedObjects) {
   ASSERT_THAT(Publish(successor, "table", "last"), IsCommitted());
   cluster_.scheduler().RunFor(10s);
 
-  NamespaceLoader loader(client_.pool, tails_, "table");
+  ReplicaLoader loader(client_.pool, tails_, ShardId("table"));
   EXPECT_EQ(LoadNames(loader).size(), 201);
   EXPECT_EQ(loader.binding().value.terms_size(), 1);
   EXPECT_GT(loader.GetCurrentView().checkpoint->retained_size(), 2 * kMaxUnnamedCheckpointCount);

@@ -101,7 +101,7 @@ TEST_F(OperationTest, RenameAcrossLeadersCompletesOnceOrLeavesTheSource) {
 TEST(LargeRecordTest, OtherNamespaceCommitsWhileTheRecordIsPlanned) {
   sim::Cluster cluster({.latency = kExpressLatency});
   cluster.default_config().runtime.max_offload_delay = 10s;
-  cluster.default_config().tuning.max_parts_per_change = 2;
+  cluster.default_config().tuning.leader.max_parts_per_change = 2;
   sim::SimNode& node = cluster.StartNode("node");
   for (const std::string name : {"a", "b", "c"}) {
     ASSERT_THAT(Publish(node, "table", name), IsCommitted());

@@ -1,4 +1,4 @@
-#include "node/resolve_budget.h"
+#include "routing/resolve_budget.h"
 
 #include <list>
 
@@ -9,15 +9,16 @@ namespace {
 
 TEST(ResolveBudgetTest, AllowancesShrinkToTheMinimumAndAreReturned) {
   const NodeTuning tuning;
-  ResolveBudget budget(tuning);
+  ResolveBudget budget(tuning.routing);
   std::list<ResolveBudget::Reservation> reservations;
   uint64_t total_bytes = 0;
   for (int index = 0; index < 2000; ++index) {
     total_bytes += reservations.emplace_back(budget).size_bytes();
   }
   EXPECT_EQ(reservations.front().size_bytes(), 512 << 10);
-  EXPECT_EQ(reservations.back().size_bytes(), tuning.max_small_part_bytes);
-  EXPECT_LE(total_bytes, tuning.resolve_budget_bytes + 2000 * tuning.max_small_part_bytes);
+  EXPECT_EQ(reservations.back().size_bytes(), tuning.routing.max_small_part_bytes);
+  EXPECT_LE(total_bytes,
+            tuning.routing.resolve_budget_bytes + 2000 * tuning.routing.max_small_part_bytes);
   reservations.clear();
   EXPECT_EQ(ResolveBudget::Reservation(budget).size_bytes(), 512 << 10);
 }
@@ -28,7 +29,7 @@ class LargeResolveTest : public testing::Test {
 
   // The manifest of "large" has about 1 MB.
   void SetUp() override {
-    cluster_.default_config().tuning.resolve_budget_bytes = 1'500'000;
+    cluster_.default_config().tuning.routing.resolve_budget_bytes = 1'500'000;
     leader_ = &cluster_.StartNode("leader");
     peer_ = &cluster_.StartNode("peer");
     sim::FileMap files;

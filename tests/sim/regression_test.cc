@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "format/envelope.h"
-#include "node/evidence.h"
+#include "routing/evidence.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 
@@ -15,7 +15,7 @@ Task<Result<Outcome>> PublishPart(SimNode& node, std::string name) {
 
 TEST(RegressionTest, TakeoverSlowerThanTheClaimTimeoutEnds) {
   Cluster cluster;
-  cluster.default_config().tuning.claim_timeout = 50ms;
+  cluster.default_config().tuning.placement.claim_timeout = 50ms;
   SimNode& leader = cluster.StartNode("leader");
   ASSERT_EQ(leader.Run(PublishPart(leader, "first"))->kind, OutcomeKind::kCommitted);
   cluster.CrashNode(leader);

@@ -1,0 +1,231 @@
+#include "leader/checkpointer.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "pool/binding.h"
+#include "replica/part_scan.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kBindingTimeout = 5s;
+constexpr size_t kTypicalChangeBytes = 512;
+// Encoding a run of receipts takes as long as encoding this many parts.
+constexpr size_t kPartsPerReceiptRun = 8;
+
+Status MakeSealedError(LogId log) {
+  return MakeError(StatusCode::kUnavailable, "log {} is sealed", log.ToString());
+}
+
+}  // namespace
+
+Checkpointer::Checkpointer(PoolAccess& pool, LogSession& session, EpochTracker& epochs,
+                           HoldTable& holds)
+    : pool_(pool), session_(session), epochs_(epochs), holds_(holds), runs_(runtime_, [this] {
+        return RunCheckpoint();
+      }) {}
+
+bool Checkpointer::IsCheckpointDue() const {
+  return session_.writer().IsCheckpointDue() ||
+         std::max(session_.min_epoch(), session_.LimitEpoch(epochs_.GetSettledEpoch())) >
+             named_epoch_ ||
+         session_.first_adoption_time() <= runtime_.GetTime() - tuning_.adoption_checkpoint_delay;
+}
+
+Task<Status> Checkpointer::RunCheckpoint() {
+  ScanMap scans = co_await ScanLargeSnapshots();
+  DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(kNoDeadline));
+  if (session_.writer().is_ended()) {
+    co_return MakeSealedError(session_.log());
+  }
+  // Nothing suspends between the raise and the capture, so every later record obeys the new epoch.
+  const Epoch epoch =
+      std::max(session_.min_epoch(), session_.LimitEpoch(epochs_.GetSettledEpoch()));
+  holds_.LogHoldsBelow(epoch);
+  session_.RaiseMinEpoch(epoch);
+  CheckpointInput input = CaptureInput(std::move(scans));
+  if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await NameLatest(epoch));
+  co_return co_await PruneBindings();
+}
+
+Task<Status> Checkpointer::NameLatest(Epoch epoch) {
+  // The capture included unproven records. It is the fold of proven slots only from here on (S8).
+  DEED_CO_RETURN_IF_ERROR(
+      co_await session_.writer().WaitUntilEffective(latest_.position(), kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await session_.head().NameCheckpoint(latest_.number(), latest_.position(), epoch));
+  named_epoch_ = epoch;
+  co_return Status();
+}
+
+// Returns no scan if all snapshots that are due fit in one step.
+Task<Checkpointer::ScanMap> Checkpointer::ScanLargeSnapshots() {
+  const size_t parts_per_step = tuning_.parts_per_capture_step;
+  const bool is_full = IsFullCheckpointDue(latest_);
+  std::vector<ShardLeaderPointer> due_terms;
+  size_t part_count = 0;
+  for (const auto& [id, shard] : session_.shards()) {
+    if (NeedsSnapshot(*shard, is_full)) {
+      due_terms.push_back(shard);
+      part_count += shard->state().parts().size();
+    }
+  }
+  ScanMap scans;
+  if (part_count <= parts_per_step) {
+    co_return scans;
+  }
+  for (const ShardLeaderPointer& shard : due_terms) {
+    runtime_.Count<"node.snapshot_scans">();
+    Scan& scan = scans[{shard->namespace_name(), shard->term()}];
+    scan.first_sequence = std::max<uint64_t>(session_.writer().GetAppendedPosition(), 1) - 1;
+    scan.parts.reserve(shard->state().parts().size() + parts_per_step);
+    co_await ScanParts(runtime_, shard->state(), parts_per_step, Duration::zero(),
+                       [&](const PartPointer& part) { scan.parts.push_back(part); });
+    co_await Sleep(runtime_, Duration::zero());
+  }
+  co_return scans;
+}
+
+CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
+  CheckpointInput input{.log = session_.log(),
+                        .previous = latest_,
+                        .segments = session_.writer().TakeSegments(),
+                        .dropped_terms = std::exchange(unlisted_terms_, {})};
+  const bool has_scans = !scans.empty();
+  const auto capture = [&](const ShardLeader& shard) {
+    const TermKey key(shard.namespace_name(), shard.term());
+    if (auto scan = scans.extract(key)) {
+      input.snapshots[key] = shard.state().TakeSnapshotWithoutParts();
+      input.snapshots[key].parts = std::move(scan.mapped().parts);
+      input.scan_starts[key] = scan.mapped().first_sequence;
+    } else if (!input.snapshots.contains(key)) {
+      input.snapshots[key] = shard.state().TakeSnapshot();
+    }
+  };
+  for (const ShardLeaderPointer& shard : session_.TakeAdoptedTerms()) {
+    capture(*shard);
+    if (shard->term() > 1) {
+      unpruned_terms_.emplace(shard->namespace_name(), shard->term());
+    }
+  }
+  const bool is_full = IsFullCheckpointDue(latest_);
+  for (const auto& [id, shard] : session_.shards()) {
+    // After a scan, a snapshot that has only become due since then waits for the next checkpoint.
+    if (has_scans ? scans.contains({id.namespace_name(), shard->term()})
+                  : NeedsSnapshot(*shard, is_full)) {
+      capture(*shard);
+    }
+  }
+  return input;
+}
+
+bool Checkpointer::NeedsSnapshot(const ShardLeader& shard, bool is_full) const {
+  const pb::Checkpoint::TermState* term = FindTerm(latest_, {shard.namespace_name(), shard.term()});
+  return term == nullptr || is_full ||
+         (shard.appended_position() > latest_.position() &&
+          IsSnapshotDue(*term, shard.state().EstimateEncodedBytes(), tuning_.log));
+}
+
+Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
+  size_t part_count = 0;
+  for (const auto& [key, snapshot] : input.snapshots) {
+    part_count += snapshot.parts.size() + snapshot.receipt_runs.size() * kPartsPerReceiptRun;
+  }
+  for (const Cord& segment : input.segments) {
+    part_count += segment.size() / kTypicalChangeBytes;
+  }
+  const auto builder = std::make_shared<CheckpointBuilder>(std::move(input), tuning_.log);
+  while (true) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await WriteObjects(builder, part_count >= tuning_.min_offloaded_part_count));
+    if (builder->is_finished()) {
+      runtime_.Count<"node.checkpoints">();
+      co_return Status();
+    }
+    // This only tells the collector about the objects. While the log is open, the builder must
+    // finish whatever the result, because it holds the only copy of its input.
+    runtime_.Count<"node.overflow_checkpoints_named">();
+    std::ignore = co_await NameLatest(named_epoch_);
+    if (session_.writer().is_ended()) {
+      co_return MakeSealedError(session_.log());
+    }
+  }
+}
+
+// Writes the next few objects in parallel, which bounds the memory of a checkpoint of any size.
+Task<Status> Checkpointer::WriteObjects(std::shared_ptr<CheckpointBuilder> builder,
+                                        bool is_offloaded) {
+  const auto build = [builder] {
+    BuiltCheckpoint checkpoint = builder->BuildNext();
+    ObjectBody body{ObjectKind::kCheckpoint, checkpoint.metadata.SerializeAsString(),
+                    std::move(checkpoint.payload)};
+    // Only the collector reads them, and a large record has millions.
+    ReferenceDeltaList().Swap(checkpoint.metadata.mutable_reference_deltas());
+    return std::pair(std::move(checkpoint.metadata), std::move(body));
+  };
+  Status error;
+  TaskScope writes(runtime_);
+  for (uint64_t count = 0; count < kMaxUnnamedCheckpointCount && !builder->is_finished(); ++count) {
+    ObjectBody body;
+    if (is_offloaded) {
+      std::tie(latest_, body) = co_await RunOnWorker(runtime_, build);
+    } else {
+      std::tie(latest_, body) = build();
+    }
+    writes.Spawn(WriteObject(latest_.number(), std::move(body), error));
+  }
+  co_await writes.Join();
+  co_return error;
+}
+
+Task<> Checkpointer::WriteObject(uint64_t number, ObjectBody body, Status& error) {
+  const std::string key = ObjectId::ForCheckpoint(session_.log(), number).ToKey();
+  Attempt attempt =
+      Attempt::Create(key, std::move(body), pool_.CreateAttemptId(), TrafficClass::kBulk);
+  if (!co_await ResolveAttemptToEnd(pool_, std::move(attempt))) {
+    session_.writer().End();
+    error = MakeError(StatusCode::kCorrupt, "{} holds a foreign object", key);
+  }
+}
+
+Task<Status> Checkpointer::PruneBindings() {
+  std::set<TermKey> key_set = unpruned_terms_;
+  for (const pb::Checkpoint::TermState& term : latest_.terms()) {
+    if (term.is_released()) {
+      key_set.emplace(term.namespace_name(), term.term());
+    }
+  }
+  const std::vector<TermKey> keys(key_set.begin(), key_set.end());
+  co_return co_await RunInParallel(runtime_, keys.size(), 32,
+                                   [&](size_t index) { return PruneBinding(keys[index]); });
+}
+
+// Drops the predecessors of a term that the named checkpoint contains (S11).
+Task<Status> Checkpointer::PruneBinding(TermKey key) {
+  const auto prune = [&](pb::Binding& binding) {
+    const uint64_t oldest_term = GetOldestTermNumber(binding);
+    if (oldest_term == 0 || oldest_term >= key.second) {
+      return false;
+    }
+    binding.mutable_terms()->DeleteSubrange(0, static_cast<int>(key.second - oldest_term));
+    return true;
+  };
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await UpdateBinding(pool_, ShardId(key.first), prune,
+                                                  runtime_.GetTime() + kBindingTimeout));
+  unpruned_terms_.erase(key);
+  // The checkpoint must hold the release, or a later segment would name a term that it lacks.
+  if (GetOldestTermNumber(binding.value) > key.second && FindTerm(latest_, key)->is_released()) {
+    unlisted_terms_.insert(std::move(key));
+  }
+  co_return Status();
+}
+
+}  // namespace deed

@@ -1,0 +1,48 @@
+#include "leader/epoch_tracker.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "attempt/register.h"
+#include "format/collector.pb.h"
+#include "format/keys.h"
+
+namespace deed {
+
+// Every round waits for each open log, and a command does not know the servers' interval.
+EpochTracker::EpochTracker(PoolAccess& pool, NodeMode mode, Duration collector_interval,
+                           RetentionClock& retention)
+    : pool_(pool),
+      poll_interval_(std::clamp<Duration>(collector_interval / 4, 10ms,
+                                          mode == NodeMode::kServer ? 5s : 250ms)),
+      retention_(retention) {}
+
+Epoch EpochTracker::GetSettledEpoch() const {
+  return runtime_.GetTime() >= observed_time_ + poll_interval_ ? epoch_ : previous_epoch_;
+}
+
+void EpochTracker::Observe(Epoch epoch) {
+  if (epoch > epoch_) {
+    previous_epoch_ = std::exchange(epoch_, epoch);
+    observed_time_ = runtime_.GetTime();
+  }
+}
+
+Task<Status> EpochTracker::Refresh(TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Revision<pb::CollectorState> state,
+      co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
+  retention_.SetPoolRetention(std::chrono::milliseconds(state.value.retention_ms()));
+  Observe(state.value.announced_round());
+  co_return Status();
+}
+
+Task<> EpochTracker::Poll() {
+  while (true) {
+    co_await Sleep(runtime_, poll_interval_);
+    // A missed announcement only delays the collector, which reports it.
+    std::ignore = co_await Refresh(runtime_.GetTime() + 3s);
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "attempt/pool_access.h"
+#include "deed/options.h"
+#include "leader/retention_clock.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Follows the collector's announcements (S16).
+class EpochTracker {
+ public:
+  EpochTracker(PoolAccess& pool, NodeMode mode, Duration collector_interval,
+               RetentionClock& retention);
+
+  // Returns the newest round that the node has seen announced.
+  Epoch epoch() const { return epoch_; }
+
+  // Returns an epoch that the other nodes have had time to see, so that few of their pins are
+  // older.
+  Epoch GetSettledEpoch() const;
+
+  // Records that round `epoch` is announced.
+  void Observe(Epoch epoch);
+
+  Task<Status> Refresh(TimePoint deadline);
+
+  // Refreshes periodically, for ever.
+  Task<> Poll();
+
+  // Returns a bound on the time from an announcement until it is the settled epoch.
+  Duration GetMaxDelay() const { return 2 * poll_interval_; }
+
+ private:
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const Duration poll_interval_;
+  RetentionClock& retention_;
+  Epoch epoch_ = 0;
+  Epoch previous_epoch_ = 0;
+  TimePoint observed_time_;
+};
+
+}  // namespace deed

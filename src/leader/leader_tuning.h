@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+
+#include "log/log_options.h"
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// See NodeTuning.
+struct LeaderTuning {
+  LogOptions log;
+
+  // A busy leader answers a release request in its head after this delay, and only if the claim
+  // still stands. So one writer's lost packets do not move a table that hundreds of nodes write.
+  Duration busy_release_delay = 2s;
+  // The same while other nodes still forward to it, which suggests overload instead of a partition.
+  Duration serving_release_delay = 10s;
+  // The same if no node has forwarded to it for `serving_release_delay`. It is the length of a turn
+  // when two nodes that cannot reach each other write one namespace.
+  Duration unshared_release_delay = 250ms;
+
+  // Period of checkpoint, epoch and horizon checks.
+  Duration maintenance_interval = 100ms;
+  // A checkpoint follows an adoption after this delay, so that the predecessors can be dropped.
+  Duration adoption_checkpoint_delay = 2s;
+  // A smaller checkpoint is encoded on the node's thread in about a millisecond.
+  size_t min_offloaded_part_count = 2000;
+  // Capturing this many parts for a snapshot takes about a millisecond. More are captured in steps.
+  size_t parts_per_capture_step = 4096;
+  // A large record is split into changes of at most this many parts.
+  int max_parts_per_change = 1000;
+};
+
+}  // namespace deed

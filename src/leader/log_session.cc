@@ -1,0 +1,269 @@
+#include "leader/log_session.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/logging.h"
+#include "base/names.h"
+#include "catalog/queries.h"
+#include "pool/binding.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kMinReleaseDelay = 5ms;
+constexpr Duration kBindingReadTimeout = 1s;
+
+}  // namespace
+
+LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
+                       LogId log, Revision<pb::Head> head, Epoch min_epoch)
+    : pool_(pool),
+      tuning_(tuning),
+      retention_(retention),
+      min_epoch_(min_epoch),
+      writer_(pool, log, tuning.log),
+      head_(pool, writer_, tuning.log, std::move(head),
+            std::bind_front(&LogSession::HandleHeadRequest, this)),
+      large_append_(runtime_),
+      deferred_releases_(runtime_) {}
+
+ShardLeaderPointer LogSession::Find(const ShardId& id) const {
+  const auto entry = shards_.find(id);
+  return IsServing() && entry != shards_.end() ? entry->second : nullptr;
+}
+
+void LogSession::Adopt(ShardReplica replica, uint64_t term) {
+  const TimePoint now = runtime_.GetTime();
+  const auto shard = std::make_shared<ShardLeader>(std::move(replica), term, retention_, now);
+  DEED_CHECK(!HasReleased(shard->id(), term));
+  adopted_terms_.push_back(shard);
+  first_adoption_time_ = std::min(first_adoption_time_, now);
+  DEED_CHECK(shards_.emplace(shard->id(), shard).second);
+}
+
+uint64_t LogSession::Append(Record record) {
+  return AppendRecord(record, std::bind_front(&LogSession::ApplyChange, this));
+}
+
+pb::Receipt LogSession::AppendOperation(Record record) {
+  pb::Slot last_slot;
+  AppendRecord(record, [&](const Change& change, const pb::Slot& slot) {
+    ApplyChange(change, slot);
+    last_slot = slot;
+  });
+  pb::Receipt& receipt = *record.changes.back().header.mutable_receipt();
+  *receipt.mutable_slot() = std::move(last_slot);
+  return std::move(receipt);
+}
+
+uint64_t LogSession::AppendRecord(Record& record, LogWriter::ChangeVisitor visit) {
+  DEED_CHECK(!is_busy() || std::ranges::all_of(record.changes, [this](const Change& change) {
+    return CanAppend(ShardId(change.header.namespace_name()));
+  }));
+  runtime_.Count<"node.appends_during_planning">(is_busy() ? 1 : 0);
+  return writer_.Append(record, visit);
+}
+
+bool LogSession::CanAppend(const ShardId& id) const {
+  return large_append_phase_ != LargeAppendPhase::kAppending && !frozen_shards_.contains(id);
+}
+
+void LogSession::StartLargeAppend(std::set<ShardId> frozen,
+                                  std::move_only_function<Record()> plan) {
+  DEED_CHECK(!is_busy());
+  large_append_phase_ = LargeAppendPhase::kPlanning;
+  frozen_shards_ = std::move(frozen);
+  large_append_.Spawn(RunLargeAppend(std::move(plan)));
+}
+
+Task<Status> LogSession::WaitUntilIdle(TimePoint deadline) {
+  if (!co_await idle_.WaitUntil([this] { return !is_busy(); }, deadline)) {
+    co_return MakeError(StatusCode::kUnavailable, "log {} is appending a large record",
+                        log().ToString());
+  }
+  co_return Status();
+}
+
+Task<> LogSession::RunLargeAppend(std::move_only_function<Record()> plan) {
+  runtime_.Count<"node.large_appends">();
+  Record record = co_await RunOnWorker(runtime_, std::move(plan));
+  if (!writer_.is_ended()) {
+    large_append_phase_ = LargeAppendPhase::kAppending;
+    writer_.CloseOpenBatch();  // Its records would otherwise take effect only with this one (S5).
+    writer_.BeginRecord(std::move(record.payload));
+    for (Change& change : record.changes) {
+      writer_.AppendChange(change, std::bind_front(&LogSession::ApplyChange, this));
+      change = {};  // Frees its removed parts within this step.
+      co_await Sleep(runtime_, Duration::zero());
+    }
+    writer_.EndRecord();
+  }
+  frozen_shards_.clear();
+  large_append_phase_ = LargeAppendPhase::kNone;
+  idle_.NotifyAll();
+  // A release erases its entry.
+  for (auto entry = shards_.begin(); entry != shards_.end();) {
+    const ShardLeaderPointer shard = (entry++)->second;
+    ReleaseIfUnlocked(*shard);
+  }
+}
+
+void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
+  ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
+  shard.Apply(change, slot, writer_.effective_position());
+  if (change_observer_) {
+    change_observer_(shard, change);
+  }
+}
+
+Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& request,
+                                  TimePoint deadline, PartPointer* shared_part) {
+  if (large_append_phase_ == LargeAppendPhase::kAppending && frozen_shards_.contains(shard->id())) {
+    const Status status = co_await WaitUntilIdle(deadline);
+    if (!status.ok() || Find(shard->id()) != shard) {
+      co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the leader is busy"));
+    }
+  }
+  const pb::Request::Resolve& resolve = request.resolve();
+  auto [reply, part, position] = shard->AnswerUnproven(request);
+  if (request.has_find_operation_id()) {
+    const Status status =
+        co_await writer_.WaitUntilEffective(GetOutcomePosition(*shard, reply), deadline);
+    co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+  }
+  if (part != nullptr && reply.has_removal_slot()) {
+    runtime_.Count<"node.recent_removals_read">();
+    reply.clear_removal_slot();
+  }
+  if (part != nullptr && resolve.has_max_part_bytes() &&
+      part->bytes().size() > resolve.max_part_bytes()) {
+    reply.set_oversized_part_bytes(part->bytes().size());
+    co_return reply;
+  }
+
+  Status status = co_await head_.ProveOpen(deadline);
+  if (status.ok()) {
+    status = co_await writer_.WaitUntilEffective(position, deadline);
+  }
+  if (status.ok() && shared_part != nullptr) {
+    *shared_part = std::move(part);
+  } else if (status.ok() && part != nullptr) {
+    *reply.add_parts() = part->Decode();
+  }
+  co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+}
+
+uint64_t LogSession::GetOutcomePosition(const ShardLeader& shard, const pb::Reply& reply) const {
+  if (reply.code() == pb::Reply::OK && !reply.receipt().has_slot()) {
+    return shard.appended_position();
+  }
+  const pb::Slot& slot = reply.receipt().slot();
+  return slot.log_id() == log().value ? slot.sequence() + 1 : 0;
+}
+
+void LogSession::RequestRelease(const ShardId& id, uint64_t term) {
+  if (const ShardLeaderPointer shard = Find(id); shard != nullptr && shard->term() == term) {
+    shard->RequestRelease();
+    ReleaseIfUnlocked(*shard);
+  }
+}
+
+void LogSession::Unlock(ShardLeader& shard) {
+  shard.Unlock();
+  ReleaseIfUnlocked(shard);
+}
+
+Task<Status> LogSession::Release(ShardLeaderPointer shard, TimePoint deadline) {
+  RequestRelease(shard->id(), shard->term());
+  if (!co_await released_.WaitUntil([&] { return shard->is_released() || !IsServing(); },
+                                    deadline) ||
+      !shard->is_released()) {
+    co_return MakeError(StatusCode::kUnavailable, "log {} has not released the namespace",
+                        log().ToString());
+  }
+  co_return co_await writer_.WaitUntilEffective(shard->appended_position(), deadline);
+}
+
+bool LogSession::HasReleased(const ShardId& id, uint64_t term) const {
+  const auto entry = released_terms_.find(id);
+  return entry != released_terms_.end() && entry->second >= term;
+}
+
+Duration LogSession::GetStallDuration() const {
+  return std::max(writer_.GetStallDuration(), head_.GetStallDuration());
+}
+
+Epoch LogSession::LimitEpoch(Epoch epoch) const {
+  return active_pins_.empty() ? epoch : std::min(epoch, *active_pins_.begin());
+}
+
+void LogSession::RaiseMinEpoch(Epoch epoch) {
+  DEED_CHECK(epoch >= min_epoch_);
+  min_epoch_ = epoch;
+}
+
+std::vector<ShardLeaderPointer> LogSession::TakeAdoptedTerms() {
+  first_adoption_time_ = kNoDeadline;
+  return std::exchange(adopted_terms_, {});
+}
+
+void LogSession::HandleHeadRequest(const pb::NamespaceTerm& request) {
+  const ShardLeaderPointer shard = Find(ShardId(request.namespace_name()));
+  if (shard != nullptr && shard->term() == request.term() &&
+      deferred_terms_.emplace(request.namespace_name(), request.term()).second) {
+    deferred_releases_.Spawn(ReleaseIfStillClaimed(shard));
+  }
+}
+
+// The requester seals a log that stands still, so only an advancing log can afford the delay.
+Task<> LogSession::ReleaseIfStillClaimed(ShardLeaderPointer shard) {
+  const TimePoint start_time = runtime_.GetTime();
+  const auto get_wait_end = [&] {
+    const Duration max_send_gap = 2 * pool_.control_writes.latency.median();
+    const bool is_shared =
+        shard->last_peer_request_time() > start_time - tuning_.serving_release_delay;
+    const TimePoint release_time =
+        std::min(start_time + tuning_.serving_release_delay,
+                 std::max(start_time, shard->last_peer_request_time()) +
+                     (is_shared ? tuning_.busy_release_delay : tuning_.unshared_release_delay));
+    return std::min(release_time, writer_.last_send_time() + max_send_gap);
+  };
+  do {
+    co_await SleepUntil(get_wait_end());
+    // After a pause, the queued requests show that the log is busy.
+    co_await Sleep(runtime_, kMinReleaseDelay);
+  } while (runtime_.GetTime() < get_wait_end());
+  const Result<BindingRevision> binding =
+      co_await ReadBinding(pool_, shard->id(), runtime_.GetTime() + kBindingReadTimeout);
+  deferred_terms_.erase({shard->namespace_name(), shard->term()});
+  if (binding.ok() && binding->value.claimant_log_id() == 0) {
+    runtime_.Count<"node.release_requests_dismissed">();
+  } else if (!shard->is_released() && !shard->is_release_requested()) {
+    GetLogger().warn(
+        "releasing namespace {} to a node that got no answer from this node; if this "
+        "repeats, check peer-listen, peer-advertise and the firewall",
+        QuoteText(shard->namespace_name()));
+    RequestRelease(shard->id(), shard->term());
+  }
+}
+
+void LogSession::ReleaseIfUnlocked(ShardLeader& shard) {
+  if (!shard.IsReleaseDue() || is_busy()) {
+    return;
+  }
+  if (IsServing()) {
+    runtime_.Count<"node.releases">();
+    Change release = shard.CreateChange();
+    release.header.set_is_release(true);
+    Append({.changes = {std::move(release)}});
+    // S10: the leader stops serving when it appends the release.
+    released_terms_[shard.id()] = shard.term();
+    shards_.erase(shard.id());
+  }
+  released_.NotifyAll();
+}
+
+}  // namespace deed

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "format/peer.pb.h"
+#include "leader/leader_tuning.h"
+#include "leader/shard_leader.h"
+#include "log/checkpoint.h"
+#include "log/head_monitor.h"
+#include "log/log_writer.h"
+
+namespace deed {
+
+// One open log and the shards that it leads. Once the log has ended it leads none.
+class LogSession {
+ public:
+  LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention, LogId log,
+             Revision<pb::Head> head, Epoch min_epoch);
+
+  // Returns null unless the shard is being served.
+  ShardLeaderPointer Find(const ShardId& id) const;
+
+  // Starts serving a term whose binding is proven to name this log (S10).
+  void Adopt(ShardReplica replica, uint64_t term);
+
+  // Applies `record` to its shards and appends it. Returns its position. Requires that
+  // CanAppend holds for each of them.
+  uint64_t Append(Record record);
+
+  // The same for the record of an operation. Returns its receipt, with the slot that holds it.
+  pb::Receipt AppendOperation(Record record);
+  bool CanAppend(const ShardId& id) const;
+
+  // Runs `plan`, which reads the `frozen` shards, on a worker thread, and appends its record in
+  // steps, so that the node keeps answering pings. Meanwhile the leader is busy. Its other
+  // shards are read throughout, and changed until the first step. Requires that it is not busy.
+  void StartLargeAppend(std::set<ShardId> frozen, std::move_only_function<Record()> plan);
+  bool is_busy() const { return large_append_phase_ != LargeAppendPhase::kNone; }
+  Task<Status> WaitUntilIdle(TimePoint deadline);
+
+  // `observer` is called after each change is applied to its shard. It may be null.
+  using ChangeObserver = std::function<void(const ShardLeader&, const Change&)>;
+  void SetChangeObserver(ChangeObserver observer) { change_observer_ = std::move(observer); }
+
+  // Answers a query after the proofs that S15 requires. With `shared_part`, a resolved part is
+  // stored there instead of being copied into the reply.
+  Task<pb::Reply> Query(ShardLeaderPointer shard, const pb::Request& request, TimePoint deadline,
+                        PartPointer* shared_part = nullptr);
+
+  // Returns the position that must be proven for `reply`, a result of FindOutcome on `led`.
+  uint64_t GetOutcomePosition(const ShardLeader& shard, const pb::Reply& reply) const;
+
+  // Releases `term` as soon as it is not locked. Does nothing unless it is being served.
+  void RequestRelease(const ShardId& id, uint64_t term);
+  void Unlock(ShardLeader& shard);
+  // Requests the release and waits until it is in effect.
+  Task<Status> Release(ShardLeaderPointer shard, TimePoint deadline);
+  bool HasReleased(const ShardId& id, uint64_t term) const;
+
+  // Serves no further request. Appended records are still proven and answered.
+  void StopServing() { is_stopped_ = true; }
+  bool IsServing() const { return !is_stopped_ && !writer_.is_ended(); }
+
+  // Returns the time for which a write or a head read has been waiting for the store.
+  Duration GetStallDuration() const;
+
+  // Returns the least of `epoch` and the active pins.
+  Epoch LimitEpoch(Epoch epoch) const;
+  void RaiseMinEpoch(Epoch epoch);
+  Epoch min_epoch() const { return min_epoch_; }
+  // The pins of this leader's own reads for copies, which would otherwise become stale.
+  void AddPin(Epoch pin) { active_pins_.insert(pin); }
+  void RemovePin(Epoch pin) { active_pins_.erase(active_pins_.find(pin)); }
+
+  // Returns the terms adopted since the previous call, including those already released.
+  std::vector<ShardLeaderPointer> TakeAdoptedTerms();
+  // Returns the time of the oldest adoption that TakeAdoptedTerms has not returned.
+  TimePoint first_adoption_time() const { return first_adoption_time_; }
+
+  const std::map<ShardId, ShardLeaderPointer>& shards() const { return shards_; }
+  const LeaderTuning& tuning() const { return tuning_; }
+  LogId log() const { return writer_.log(); }
+  LogWriter& writer() { return writer_; }
+  HeadMonitor& head() { return head_; }
+
+ private:
+  enum class LargeAppendPhase { kNone, kPlanning, kAppending };
+
+  Task<> RunLargeAppend(std::move_only_function<Record()> plan);
+  uint64_t AppendRecord(Record& record, LogWriter::ChangeVisitor visit);
+  void ApplyChange(const Change& change, const pb::Slot& slot);
+  void HandleHeadRequest(const pb::NamespaceTerm& request);
+  Task<> ReleaseIfStillClaimed(ShardLeaderPointer shard);
+  void ReleaseIfUnlocked(ShardLeader& shard);
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const LeaderTuning& tuning_;
+  RetentionClock& retention_;
+  Epoch min_epoch_;
+  std::multiset<Epoch> active_pins_;
+  bool is_stopped_ = false;
+  LargeAppendPhase large_append_phase_ = LargeAppendPhase::kNone;
+  // The shards that the large record reads or changes. Their states are immutable while it is
+  // planned.
+  std::set<ShardId> frozen_shards_;
+  Condition idle_;
+  ChangeObserver change_observer_;
+  std::map<ShardId, ShardLeaderPointer> shards_;
+  std::vector<ShardLeaderPointer> adopted_terms_;
+  TimePoint first_adoption_time_ = kNoDeadline;
+  // The newest released term of each shard.
+  std::map<ShardId, uint64_t> released_terms_;
+  // The terms whose release request in the head is being checked.
+  std::set<TermKey> deferred_terms_;
+  Condition released_;
+  LogWriter writer_;
+  HeadMonitor head_;
+  TaskScope large_append_;
+  TaskScope deferred_releases_;
+};
+
+using SessionPointer = std::shared_ptr<LogSession>;
+
+}  // namespace deed

@@ -1,0 +1,181 @@
+#include "leader/own_log.h"
+
+#include <limits>
+#include <tuple>
+#include <utility>
+
+#include "base/logging.h"
+#include "catalog/horizon.h"
+#include "log/members.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// The horizon advances only while the store answers within this time.
+constexpr Duration kMaxHealthyStall = 1s;
+
+}  // namespace
+
+OwnLog::OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
+               const LeaderTuning& tuning, RetentionClock& retention, EpochTracker& epochs,
+               HoldTable& holds, LogTailCache& tails)
+    : pool_(pool),
+      settings_(settings),
+      identity_(identity),
+      tuning_(tuning),
+      retention_(retention),
+      epochs_(epochs),
+      holds_(holds),
+      tails_(tails),
+      tasks_(runtime_) {}
+
+SessionPointer OwnLog::GetSession() const {
+  return session_ != nullptr && session_->IsServing() ? session_ : nullptr;
+}
+
+Task<Result<SessionPointer>> OwnLog::WaitForSession(TimePoint deadline) {
+  if (tasks_.size() == 0 && !is_closed_) {
+    tasks_.Spawn(Run());
+    tasks_.Spawn(epochs_.Poll());
+  }
+  while (GetSession() == nullptr) {
+    if (is_closed_) {
+      co_return MakeError(StatusCode::kUnavailable, "the node is closed");
+    }
+    if (!co_await changed_.Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout while opening a log in the store");
+    }
+    if (!open_error_.ok() && !IsTransient(open_error_.code())) {
+      co_return open_error_;
+    }
+  }
+  co_return session_;
+}
+
+ShardLeaderPointer OwnLog::Find(const ShardId& id) const {
+  return session_ == nullptr ? nullptr : session_->Find(id);
+}
+
+Task<> OwnLog::Close(TimePoint deadline) {
+  is_closed_ = true;
+  changed_.NotifyAll();
+  const SessionPointer session = session_;
+  const std::shared_ptr<Checkpointer> checkpointer = checkpointer_;
+  if (session == nullptr) {
+    co_return;
+  }
+  // Each step only saves work for the successors, so the next follows even if it fails.
+  std::ignore = co_await checkpointer->Checkpoint(deadline);
+  session->StopServing();
+  LogWriter& writer = session->writer();
+  std::ignore = co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline);
+  writer.End();
+  const std::shared_ptr<LogTail> tail = tails_.Get(session->log());
+  std::ignore = co_await tail->Seal(deadline);
+}
+
+Task<> OwnLog::Run() {
+  Backoff backoff(runtime_, 50ms, 2s);
+  while (!is_closed_) {
+    open_error_ = co_await OpenLog();
+    changed_.NotifyAll();
+    if (!open_error_.ok()) {
+      GetLogger().warn("cannot open a log: {}", open_error_.message());
+      co_await backoff.Wait();
+      continue;
+    }
+    {
+      TaskScope maintenance(runtime_);
+      maintenance.Spawn(Maintain());
+      co_await session_->writer().WaitUntilEnded();
+    }
+    if (!is_closed_) {
+      GetLogger().warn("log {} was sealed by another node; opening a new log",
+                       session_->log().ToString());
+    }
+    holds_.SetLeader(nullptr);
+    checkpointer_ = nullptr;
+    session_ = nullptr;
+  }
+}
+
+Task<Status> OwnLog::OpenLog() {
+  const LogId log{1 + runtime_.GenerateBelow(std::numeric_limits<uint64_t>::max())};
+  pb::Member member;
+  member.set_log_id(log.value);
+  member.set_server_id(identity_.server_id);
+  member.set_peer_address(identity_.peer_address);
+  member.set_epoch_delay_ms(epochs_.GetMaxDelay() / 1ms);
+  if (identity_.mode == NodeMode::kServer) {
+    member.set_retention_ms(retention_.own_retention().count());
+  }
+
+  TaskScope scope(runtime_);
+  const auto head_future = SpawnFuture(scope, CreateHead(pool_, log, kNoDeadline));
+  // S20: the log registers before it reads its first min_epoch.
+  DEED_CO_ASSIGN_OR_RETURN(
+      const std::vector<LogId> earlier_logs,
+      co_await RegisterLog(pool_, settings_.member_shard_count(), member, kNoDeadline));
+  // Only the first log of a process seals others, so two processes with one server id cannot seal
+  // each other in a loop.
+  if (!std::exchange(has_opened_, true) && identity_.mode == NodeMode::kServer) {
+    for (const LogId earlier_log : earlier_logs) {
+      tasks_.Spawn(SealEarlierLog(earlier_log));
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await epochs_.Refresh(kNoDeadline));
+  DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await head_future.Take());
+
+  runtime_.Count<"node.logs_opened">();
+  session_ = std::make_shared<LogSession>(pool_, tuning_, retention_, log, std::move(head),
+                                          epochs_.epoch());
+  checkpointer_ = std::make_shared<Checkpointer>(pool_, *session_, epochs_, holds_);
+  holds_.SetLeader(session_);
+  if (is_closed_) {
+    session_->writer().End();
+  }
+  co_return Status();
+}
+
+Task<> OwnLog::SealEarlierLog(LogId log) {
+  // After a failure, a takeover or the collector seals it.
+  const std::shared_ptr<LogTail> tail = tails_.Get(log);
+  std::ignore = co_await tail->Seal(kNoDeadline);
+}
+
+Task<> OwnLog::Maintain() {
+  const uint64_t interval_ms = GetServiceIntervalMs(settings_.receipt_retention_ms());
+  uint64_t last_interval = 0;
+  while (true) {
+    co_await Sleep(runtime_, tuning_.maintenance_interval);
+    const uint64_t interval = runtime_.GetWallTimeMs() / interval_ms;
+    if (interval != last_interval && session_->IsServing() && !session_->is_busy() &&
+        session_->GetStallDuration() < kMaxHealthyStall) {
+      last_interval = interval;
+      AdvanceHorizons();
+    }
+    if (checkpointer_->IsCheckpointDue()) {
+      const Status status = co_await checkpointer_->Checkpoint(kNoDeadline);
+      if (!status.ok() && !IsTransient(status.code())) {
+        GetLogger().warn("cannot checkpoint log {}: {}", session_->log().ToString(),
+                         status.message());
+        co_await Sleep(runtime_, 1s);
+      }
+    }
+  }
+}
+
+void OwnLog::AdvanceHorizons() {
+  const uint64_t now_ms = runtime_.GetWallTimeMs();
+  for (const auto& [id, shard] : session_->shards()) {
+    shard->ExpireRemovals();
+    if (auto horizon = AdvanceHorizon(shard->state(), now_ms, settings_.receipt_retention_ms())) {
+      Change change = shard->CreateChange();
+      *change.header.mutable_horizon() = std::move(*horizon);
+      session_->Append({.changes = {std::move(change)}});
+    }
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "leader/checkpointer.h"
+#include "pool/node_identity.h"
+#include "replica/log_tail_cache.h"
+
+namespace deed {
+
+// The life cycle of this node's log: opens it, maintains it, and opens another after a seal (S9).
+class OwnLog {
+ public:
+  OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
+         const LeaderTuning& tuning, RetentionClock& retention, EpochTracker& epochs,
+         HoldTable& holds, LogTailCache& tails);
+
+  // Returns the session of the open log, or null.
+  SessionPointer GetSession() const;
+
+  // Returns the session of the open log. The first call opens one.
+  Task<Result<SessionPointer>> WaitForSession(TimePoint deadline);
+
+  // Returns null unless this node serves the shard.
+  ShardLeaderPointer Find(const ShardId& id) const;
+
+  // Checkpoints and seals the log, and opens no other.
+  Task<> Close(TimePoint deadline);
+
+ private:
+  Task<> Run();
+  Task<Status> OpenLog();
+  Task<> SealEarlierLog(LogId log);
+  Task<> Maintain();
+  void AdvanceHorizons();
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const pb::Pool& settings_;
+  const NodeIdentity& identity_;
+  const LeaderTuning tuning_;
+  RetentionClock& retention_;
+  EpochTracker& epochs_;
+  HoldTable& holds_;
+  LogTailCache& tails_;
+  SessionPointer session_;
+  std::shared_ptr<Checkpointer> checkpointer_;
+  Status open_error_;
+  bool has_opened_ = false;
+  bool is_closed_ = false;
+  Condition changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace deed

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "format/peer.pb.h"
+#include "leader/recent_removals.h"
+#include "leader/retention_clock.h"
+#include "leader/unproven_edits.h"
+#include "replica/shard_replica.h"
+
+namespace deed {
+
+// One term of a shard, at its leader. Its state includes the records that are appended but not yet
+// proven. The LogSession that adopted it appends these records and proves its answers.
+class ShardLeader {
+ public:
+  // The answer to a query, which holds once `position` is in effect (S15).
+  struct Answer {
+    pb::Reply reply;
+    PartPointer part;  // The result of a resolve.
+    uint64_t position = 0;
+  };
+
+  // Promotes `replica`.
+  ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& retention, TimePoint now);
+
+  // Returns a change of this term that has no effect yet.
+  Change CreateChange() const;
+  // `effective_position` is that of the log.
+  void Apply(const Change& change, const pb::Slot& slot, uint64_t effective_position);
+  Answer AnswerUnproven(const pb::Request& request) const;
+  // Forgets the replaced versions whose retention period has ended.
+  void ExpireRemovals();
+
+  // Transactions that wait for other shards hold a lock, which defers a release (S12).
+  void Lock() { ++lock_count_; }
+  void Unlock();
+  void RequestRelease() { is_release_requested_ = true; }
+  bool IsReleaseDue() const { return is_release_requested_ && lock_count_ == 0; }
+
+  void RecordPeerRequest(TimePoint now) { last_peer_request_time_ = now; }
+
+  const ShardId& id() const { return replica_.id(); }
+  const std::string& namespace_name() const { return id().namespace_name(); }
+  uint64_t term() const { return replica_.term(); }
+  const NamespaceState& state() const { return replica_.state(); }
+  uint64_t appended_position() const { return replica_.position(); }
+  bool is_release_requested() const { return is_release_requested_; }
+  bool is_released() const { return replica_.is_released(); }
+  TimePoint last_peer_request_time() const { return last_peer_request_time_; }
+
+ private:
+  ShardReplica replica_;
+  RetentionClock& retention_;
+  const TimePoint adoption_time_;
+  UnprovenEdits unproven_edits_;
+  RecentRemovals recent_removals_;
+  int lock_count_ = 0;
+  bool is_release_requested_ = false;
+  TimePoint last_peer_request_time_ = TimePoint::min();
+};
+
+using ShardLeaderPointer = std::shared_ptr<ShardLeader>;
+
+}  // namespace deed

@@ -1,0 +1,1 @@
+deed_add_layer(peer deed_pool)

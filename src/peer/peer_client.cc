@@ -1,0 +1,221 @@
+#include "peer/peer_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "catalog/queries.h"
+#include "format/envelope.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// A request is the size of its message, the message, and the payload.
+constexpr size_t kSizeBytes = 4;
+// A failed ping counts for this many ping timeouts, which covers a takeover, unless a reply comes.
+constexpr int kFailureLifetimeFactor = 6;
+// A reply counts up to this many ping timeouts late. It extends the peer's timeout for
+// kSlowPingLifetime.
+constexpr int kMaxPingTimeoutFactor = 16;
+constexpr Duration kSlowPingLifetime = 10s;
+constexpr Duration kExitDetectionPeriod = 5s;
+constexpr Duration kInlineLimitLifetime = 2s;
+// A leader that keeps up rarely needs more store round trips than this for a commit.
+constexpr int kPackDelayRoundTrips = 3;
+// A batch of operations waits for the median write latency divided by this.
+constexpr int kBatchesPerWrite = 4;
+constexpr size_t kMaxIdlePeerCount = 4096;
+
+Cord EncodePeerRequest(const PeerRequest& request) {
+  std::string head;
+  AppendBigEndian(request.message.ByteSizeLong(), kSizeBytes, head);
+  request.message.AppendToString(&head);
+  Cord bytes(std::move(head));
+  bytes.Append(request.payload);
+  return bytes;
+}
+
+Status GetUnreachableError(const std::string& address) {
+  return MakeError(StatusCode::kUnavailable, "the node at {} is unreachable", address);
+}
+
+}  // namespace
+
+Result<PeerRequest> DecodePeerRequest(const Cord& bytes) {
+  const size_t size = ParseBigEndian(std::string(bytes.Subcord(0, kSizeBytes)));
+  if (bytes.size() < kSizeBytes + size) {
+    return MakeError(StatusCode::kCorrupt, "truncated peer request of {} bytes", bytes.size());
+  }
+  PeerRequest request{.payload = bytes.Subcord(kSizeBytes + size, bytes.size())};
+  Cord message = bytes.Subcord(kSizeBytes, size);
+  DEED_RETURN_IF_ERROR(ParseMessage(ToStdView(message.Flatten()), request.message));
+  return request;
+}
+
+Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& request,
+                                         TimePoint deadline) {
+  const PeerPointer peer = GetPeer(address);
+  const TimePoint now = runtime_.GetTime();
+  if (now < peer->failed_until) {
+    StartPing(peer);
+    co_return GetUnreachableError(address);
+  }
+  request.message.set_timeout_ms(deadline > now ? (deadline - now) / 1ms : 0);
+  co_return co_await Race(runtime_, Send(peer, EncodePeerRequest(request), deadline),
+                          WaitForFailure(peer));
+}
+
+Task<Result<pb::Reply>> PeerClient::Forward(std::string address, PeerRequest& request,
+                                            TimePoint deadline) {
+  const PeerPointer peer = GetPeer(address);
+  if (peer->asks_for_batches) {
+    runtime_.Count<"node.operations_batched">();
+    if (const TimePoint now = runtime_.GetTime(); now >= peer->next_batch_time) {
+      peer->next_batch_time = now + write_latency_.median() / kBatchesPerWrite;
+    }
+    co_await SleepUntil(std::min(peer->next_batch_time, deadline));
+  }
+  if (peer->window.IsFull()) {
+    runtime_.Count<"node.operations_throttled">();
+    if (!co_await peer->window.WaitForSlot(deadline)) {
+      co_return MakeErrorReply(
+          MakeError(StatusCode::kOverloaded, "the leader at {} has a backlog", address));
+    }
+  }
+  CallWindow::Slot slot(peer->window, runtime_.GetTime());
+  Result<pb::Reply> reply = co_await Call(std::move(address), request, deadline);
+  if (reply.ok()) {
+    GetReplyError(*reply).code() == StatusCode::kOverloaded ? slot.RecordRejection()
+                                                            : slot.RecordReply();
+  }
+  co_return reply;
+}
+
+Task<bool> PeerClient::IsReachable(std::string address) {
+  const Future<bool> ping = StartPing(GetPeer(address));
+  co_await ping.Wait();
+  co_return ping.Get();
+}
+
+bool PeerClient::IsStalled(const std::string& address) { return GetPeer(address)->is_stalled; }
+
+// A firewall or a wrong address refuses too, but for longer than kExitDetectionPeriod.
+bool PeerClient::AppearsExited(const std::string& address) {
+  const PeerPointer peer = GetPeer(address);
+  return peer->is_refusing && runtime_.GetTime() < peer->last_reply_time + kExitDetectionPeriod;
+}
+
+bool PeerClient::IsSlow(const std::string& address) {
+  return runtime_.GetTime() < GetPeer(address)->slow_until;
+}
+
+bool PeerClient::ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes) {
+  const PeerPointer peer = GetPeer(address);
+  const TimePoint now = runtime_.GetTime();
+  // Payloads that queue in the network, or in front of the leader's thread, are not in its log.
+  const Duration max_delay = tuning_.pack_delay + kPackDelayRoundTrips * write_latency_.median();
+  if (now - max_delay > peer->window.GetOldestSendTime()) {
+    return payload_bytes > tuning_.min_inline_limit_bytes;
+  }
+  return payload_bytes > peer->inline_limit_bytes.value_or(payload_bytes) &&
+         now < peer->last_reply_time + kInlineLimitLifetime;
+}
+
+PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
+  if (const auto entry = peers_.find(address); entry != peers_.end()) {
+    return entry->second;
+  }
+  if (peers_.size() >= kMaxIdlePeerCount) {
+    std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  }
+  return peers_[address] = std::make_shared<Peer>(address);
+}
+
+Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {
+  runtime_.Count<"peer.sent_bytes">(request.size());
+  CountTransfer(*peer, request.size());
+  Result<Cord> bytes = co_await transport_->Call(peer->address, std::move(request), deadline);
+  peer->is_refusing = bytes.code() == StatusCode::kNotFound;
+  if (bytes.code() == StatusCode::kOverloaded) {
+    // The route is right, but the transport's rejection does not show that the node itself runs.
+    runtime_.Count<"node.calls_rejected">();
+    StartPing(peer);
+    co_return MakeErrorReply(bytes.status());
+  }
+  if (!bytes.ok()) {
+    // Whatever the cause, another leader or a later try may serve the request.
+    co_return Status(StatusCode::kUnavailable, bytes.status().message());
+  }
+  pb::Reply reply;
+  DEED_CO_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes->Flatten()), reply));
+  peer->last_reply_time = runtime_.GetTime();
+  peer->failed_until = TimePoint::min();
+  peer->is_in_other_zone = reply.zone() != identity_.zone;
+  CountTransfer(*peer, bytes->size());
+  peer->is_stalled = reply.is_stalled();
+  peer->asks_for_batches = reply.asks_for_batches();
+  peer->inline_limit_bytes =
+      reply.has_inline_limit_bytes() ? std::optional(reply.inline_limit_bytes()) : std::nullopt;
+  co_return reply;
+}
+
+void PeerClient::CountTransfer(const Peer& peer, size_t size_bytes) {
+  runtime_.Count<"peer.cross_zone_bytes">(peer.is_in_other_zone ? size_bytes : 0);
+}
+
+Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
+  const Duration delay = tuning_.ping_delay;
+  TimePoint silence_start_time = runtime_.GetTime();
+  do {
+    co_await SleepUntil(silence_start_time + delay);
+    if (peer->last_reply_time <= silence_start_time && !co_await IsReachable(peer->address)) {
+      co_return GetUnreachableError(peer->address);
+    }
+    silence_start_time = peer->last_reply_time;
+  } while (!peer->is_stalled);
+  co_return MakeError(StatusCode::kUnavailable, "the node at {} cannot reach the store",
+                      peer->address);
+}
+
+Future<bool> PeerClient::StartPing(const PeerPointer& peer) {
+  if (!peer->ping) {
+    pings_.Spawn(RunPing(peer, peer->ping.emplace()));
+  }
+  return *peer->ping;
+}
+
+// Outlives the ping's timeout, because a late reply tells an overloaded peer from a dead one.
+Task<bool> PeerClient::SendPing(PeerPointer peer) {
+  const TimePoint start_time = runtime_.GetTime();
+  const Duration max_wait = kMaxPingTimeoutFactor * tuning_.ping_timeout;
+  const Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
+  const bool is_answered = reply.ok() && reply->code() == pb::Reply::OK;
+  const TimePoint now = runtime_.GetTime();
+  if (is_answered && now - start_time > tuning_.ping_timeout / 2) {
+    runtime_.Count<"node.slow_pings">();
+    peer->slow_round_trip =
+        std::max(now - start_time, now < peer->slow_until ? peer->slow_round_trip : Duration());
+    peer->slow_until = now + kSlowPingLifetime;
+  }
+  co_return is_answered;
+}
+
+Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
+  const TimePoint start_time = runtime_.GetTime();
+  const Duration timeout = tuning_.ping_timeout;
+  const Duration slack = start_time < peer->slow_until ? 2 * peer->slow_round_trip : Duration();
+  const Future<bool> reply = SpawnFuture(pings_, SendPing(peer));
+  // A reply to any other call is as good as the reply to the ping.
+  const bool is_reachable = (co_await reply.Wait(start_time + timeout + slack) && reply.Get()) ||
+                            peer->last_reply_time > start_time;
+  if (!is_reachable) {
+    runtime_.Count<"node.ping_failures">();
+    peer->failed_until = runtime_.GetTime() + kFailureLifetimeFactor * timeout;
+    peer->is_stalled = false;
+  }
+  peer->ping.reset();
+  result.Set(is_reachable);
+}
+
+}  // namespace deed

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "attempt/pool_access.h"
+#include "format/peer.pb.h"
+#include "peer/call_window.h"
+#include "peer/peer_tuning.h"
+#include "pool/node_identity.h"
+#include "runtime/peer_transport.h"
+#include "runtime/task_scope.h"
+
+namespace deed {
+
+// A request and the file bytes that its contents refer to.
+struct PeerRequest {
+  pb::Request message;
+  Cord payload = {};
+};
+
+Result<PeerRequest> DecodePeerRequest(const Cord& bytes);
+
+// Calls other nodes. A call may wait for the store for a long time, so pings and not timeouts tell
+// a slow leader from one that is paused or cut off.
+class PeerClient {
+ public:
+  PeerClient(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
+             PeerTransport* transport)
+      : runtime_(pool.runtime),
+        write_latency_(pool.control_writes.latency),
+        identity_(identity),
+        tuning_(tuning),
+        transport_(transport),
+        pings_(runtime_) {}
+
+  // Fails as soon as the peer is unreachable or reports that it is stalled.
+  Task<Result<pb::Reply>> Call(std::string address, PeerRequest& request, TimePoint deadline);
+
+  // The same for an operation, which first waits while the peer has a backlog.
+  Task<Result<pb::Reply>> Forward(std::string address, PeerRequest& request, TimePoint deadline);
+
+  // Returns true if the peer answers a ping.
+  Task<bool> IsReachable(std::string address);
+
+  // Returns true if the peer is reachable and reported that it cannot reach the store.
+  bool IsStalled(const std::string& address);
+
+  // Returns true if the peer answered recently, and now refuses connections.
+  bool AppearsExited(const std::string& address);
+
+  // Returns true if the peer was recently slow to answer a ping, which suggests overload.
+  bool IsSlow(const std::string& address);
+
+  // Returns true if the peer recently asked not to be sent a payload of this size, or if it is too
+  // far behind with earlier operations to ask.
+  bool ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes);
+
+  const PeerTuning& tuning() const { return tuning_; }
+
+ private:
+  struct Peer {
+    std::string address;
+    TimePoint last_reply_time = TimePoint::min();
+    // Until this time, calls fail without waiting for another ping timeout.
+    TimePoint failed_until = TimePoint::min();
+    // The round trip of the latest ping that was slow, and the time until which it counts.
+    Duration slow_round_trip{};
+    TimePoint slow_until = TimePoint::min();
+    std::optional<uint64_t> inline_limit_bytes;
+    CallWindow window;
+    TimePoint next_batch_time = TimePoint::min();
+    bool asks_for_batches = false;
+    bool is_stalled = false;
+    bool is_refusing = false;
+    bool is_in_other_zone = false;
+    std::optional<Future<bool>> ping;
+  };
+  using PeerPointer = std::shared_ptr<Peer>;
+
+  PeerPointer GetPeer(const std::string& address);
+  Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline);
+  Task<Result<pb::Reply>> WaitForFailure(PeerPointer peer);
+  Future<bool> StartPing(const PeerPointer& peer);
+  Task<bool> SendPing(PeerPointer peer);
+  Task<> RunPing(PeerPointer peer, Future<bool> result);
+  void CountTransfer(const Peer& peer, size_t size_bytes);
+
+  Runtime& runtime_;
+  const LatencyTracker& write_latency_;
+  const NodeIdentity& identity_;
+  const PeerTuning tuning_;
+  PeerTransport* transport_;
+  std::map<std::string, PeerPointer> peers_;
+  TaskScope pings_;
+};
+
+}  // namespace deed

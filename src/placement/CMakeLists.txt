@@ -1,0 +1,1 @@
+deed_add_layer(placement deed_leader deed_peer)

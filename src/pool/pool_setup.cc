@@ -1,0 +1,156 @@
+#include "pool/pool_setup.h"
+
+#include <string_view>
+#include <utility>
+#include <variant>
+
+#include "attempt/reader.h"
+#include "attempt/resolver.h"
+#include "base/errors.h"
+#include "base/logging.h"
+#include "format/keys.h"
+#include "pool/store_probe.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kPoolIdBytes = 16;
+constexpr size_t kSecretBytes = 32;
+constexpr uint64_t kMaxPackThresholdBytes = uint64_t{16} << 20;
+constexpr uint64_t kMinChunkBytes = uint64_t{1} << 10;
+constexpr uint64_t kMaxChunkBytes = uint64_t{256} << 20;
+constexpr uint64_t kMaxMemberShardCount = 1024;
+constexpr uint64_t kMaxReceiptRetentionMs = std::chrono::days(7) / 1ms;
+
+Status CheckRange(std::string_view field, uint64_t value, uint64_t min, uint64_t max) {
+  if (value < min || value > max) {
+    return MakeError(StatusCode::kInvalidArgument, "pool setting {} is {}; it must be {} to {}",
+                     field, value, min, max);
+  }
+  return {};
+}
+
+Status ValidateSettings(const pb::Pool& pool) {
+  DEED_RETURN_IF_ERROR(
+      CheckRange("pack_threshold_bytes", pool.pack_threshold_bytes(), 0, kMaxPackThresholdBytes));
+  DEED_RETURN_IF_ERROR(
+      CheckRange("chunk_bytes", pool.chunk_bytes(), kMinChunkBytes, kMaxChunkBytes));
+  DEED_RETURN_IF_ERROR(
+      CheckRange("member_shard_count", pool.member_shard_count(), 1, kMaxMemberShardCount));
+  return CheckRange("receipt_retention (ms)", pool.receipt_retention_ms(), 1,
+                    kMaxReceiptRetentionMs);
+}
+
+pb::Pool EncodeSettings(Runtime& runtime, const PoolSettings& settings) {
+  pb::Pool pool;
+  pool.set_pool_id(std::string(ViewBytes(runtime.GenerateBytes<kPoolIdBytes>())));
+  pool.set_pack_threshold_bytes(settings.pack_threshold_bytes);
+  pool.set_chunk_bytes(settings.chunk_bytes);
+  pool.set_member_shard_count(settings.member_shard_count);
+  pool.set_receipt_retention_ms(std::max(settings.receipt_retention, 0ms).count());
+  return pool;
+}
+
+// A setting that has its default value was probably not chosen by the user.
+void WarnAboutIgnoredSettings(const pb::Pool& stored, const PoolSettings& requested) {
+  const auto check = [](std::string_view field, uint64_t stored_value, uint64_t value,
+                        uint64_t default_value) {
+    if (value != stored_value && value != default_value) {
+      GetLogger().warn("pool setting {} is ignored: it is {}, but the pool was created with {}",
+                       field, value, stored_value);
+    }
+  };
+  const PoolSettings defaults;
+  check("pack_threshold_bytes", stored.pack_threshold_bytes(), requested.pack_threshold_bytes,
+        defaults.pack_threshold_bytes);
+  check("chunk_bytes", stored.chunk_bytes(), requested.chunk_bytes, defaults.chunk_bytes);
+  check("member_shard_count", stored.member_shard_count(), requested.member_shard_count,
+        defaults.member_shard_count);
+  check("receipt_retention (ms)", stored.receipt_retention_ms(),
+        requested.receipt_retention.count(), defaults.receipt_retention.count());
+}
+
+// Creates `key` with `message`. Returns the stored message, which may be another node's.
+template <typename Message>
+Task<Result<Message>> CreateOrAdopt(PoolAccess& pool, std::string key, ObjectKind kind,
+                                    Message message, TimePoint deadline) {
+  const AttemptOutcome outcome = co_await CreateObject(
+      pool, key, {.kind = kind, .metadata = message.SerializeAsString()}, deadline);
+  if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+    co_return unresolved->cause;
+  }
+  if (std::holds_alternative<Committed>(outcome)) {
+    co_return message;
+  }
+  pool.runtime.Count<"pool.adopted_objects">();
+  co_return co_await ReadMessage<Message>(pool, key, kind, deadline);
+}
+
+// `secret` precedes `pool`, so that every existing pool has one.
+Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report, co_await RunStoreProbe(pool, deadline));
+  for (const std::string& warning : report.warnings) {
+    GetLogger().warn("{}", warning);
+  }
+  pb::PeerSecret secret;
+  secret.set_secret(std::string(ViewBytes(pool.runtime.GenerateBytes<kSecretBytes>())));
+  DEED_CO_ASSIGN_OR_RETURN(
+      secret,
+      co_await CreateOrAdopt(pool, kPeerSecretKey, ObjectKind::kPeerSecret, secret, deadline));
+  co_return co_await CreateOrAdopt(pool, kPoolKey, ObjectKind::kPool, std::move(settings),
+                                   deadline);
+}
+
+Task<Result<std::string>> ReadSecret(PoolAccess& pool, TimePoint deadline) {
+  const Result<pb::PeerSecret> stored =
+      co_await ReadMessage<pb::PeerSecret>(pool, kPeerSecretKey, ObjectKind::kPeerSecret, deadline);
+  if (!stored.ok() && stored.code() != StatusCode::kNotFound) {
+    co_return stored.status();
+  }
+  if (!stored.ok() || stored->secret().size() != kSecretBytes) {
+    co_return MakeError(StatusCode::kCorrupt, "the pool's object `{}` is missing or invalid",
+                        kPeerSecretKey);
+  }
+  co_return stored->secret();
+}
+
+}  // namespace
+
+Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline) {
+  const bool is_read_only = options.mode == NodeMode::kReadOnly;
+  const pb::Pool requested = EncodeSettings(pool.runtime, options.pool_settings);
+  DEED_CO_RETURN_IF_ERROR(ValidateSettings(requested));
+
+  TaskScope scope(pool.runtime);
+  const Future<Result<pb::Pool>> first_read =
+      SpawnFuture(scope, ReadMessage<pb::Pool>(pool, kPoolKey, ObjectKind::kPool, deadline));
+  // A server may be restarted during an outage. The other modes serve commands that a user awaits.
+  const OutagePolicy policy =
+      options.mode == NodeMode::kServer ? OutagePolicy::kWarnAndWait : OutagePolicy::kFail;
+  DEED_CO_RETURN_IF_ERROR(co_await CheckStoreIsReachable(pool, policy, deadline));
+  Result<pb::Pool> settings = co_await first_read.Take();
+  if (settings.code() == StatusCode::kNotFound) {
+    if (is_read_only || !options.creates_missing_pool) {
+      co_return MakeError(StatusCode::kMisconfigured,
+                          "the pool does not exist; correct the pool URL, or start a node or "
+                          "publish a part to create it");
+    }
+    settings = co_await CreatePool(pool, requested, deadline);
+  }
+  if (!settings.ok()) {
+    co_return AddContext(settings.status(), "cannot open the pool");
+  }
+  if (const Status status = ValidateSettings(*settings); !status.ok()) {
+    co_return MakeError(StatusCode::kCorrupt, "the object `{}` is corrupt: {}", kPoolKey,
+                        status.message());
+  }
+  WarnAboutIgnoredSettings(*settings, options.pool_settings);
+  OpenedPool opened{.settings = *std::move(settings)};
+  if (!is_read_only) {
+    DEED_CO_ASSIGN_OR_RETURN(opened.peer_secret, co_await ReadSecret(pool, deadline));
+  }
+  co_return opened;
+}
+
+}  // namespace deed

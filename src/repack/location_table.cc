@@ -1,0 +1,95 @@
+#include "repack/location_table.h"
+
+#include <ranges>
+#include <utility>
+
+#include "gc/run_format.h"
+#include "replica/part_scan.h"
+
+namespace deed {
+namespace {
+
+// A step takes well under a millisecond, and commits run between steps.
+constexpr size_t kPartsPerStep = 500;
+constexpr Duration kStepInterval = 1ms;
+
+}  // namespace
+
+LocationTable::LocationTable(Runtime& runtime, LogSession& session, ChangeHandler on_change)
+    : runtime_(runtime), session_(session), on_change_(std::move(on_change)) {
+  session_.SetChangeObserver(std::bind_front(&LocationTable::ApplyChange, this));
+}
+
+LocationTable::~LocationTable() { session_.SetChangeObserver(nullptr); }
+
+Task<> LocationTable::SynchronizeNamespaces() {
+  for (auto entry = namespaces_.begin(); entry != namespaces_.end();) {
+    const ShardLeader& shard = *entry->second;
+    if (shard.is_released()) {
+      co_await VisitParts(shard, [&](const PartPointer& part) { RemovePart(shard, part); });
+      entry = namespaces_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  const auto served = std::views::values(session_.shards());
+  for (const ShardLeaderPointer& shard : std::vector(served.begin(), served.end())) {
+    // Adding and removing are idempotent, so changes may interleave with the scan.
+    if (namespaces_.emplace(shard->namespace_name(), shard).second) {
+      co_await VisitParts(*shard, [&](const PartPointer& part) { AddPart(*shard, part); });
+    }
+  }
+}
+
+void LocationTable::FindReferences(std::string_view object_id,
+                                   std::vector<PartReference>& references) const {
+  if (const auto object = references_.find(ToAbslView(object_id)); object != references_.end()) {
+    for (const auto& [key, part] : object->second) {
+      references.push_back({std::string(key.second), part});
+    }
+  }
+}
+
+void LocationTable::ApplyChange(const ShardLeader& shard, const Change& change) {
+  const auto entry = namespaces_.find(shard.namespace_name());
+  if (entry == namespaces_.end() || entry->second.get() != &shard) {
+    return;
+  }
+  for (const PartPointer& part : change.removed) {
+    RemovePart(shard, part);
+  }
+  for (const PartPointer& part : change.added) {
+    AddPart(shard, part);
+  }
+}
+
+void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part) {
+  for (const SpanFields& span : part->GetSpans()) {
+    // A part uses all of a chunk, but a derived part may use only some files of a packed blob.
+    if (!HasKind(span.object_id, ObjectId::Kind::kBlob) || IsPackedBlob(span.object_id)) {
+      references_[ToAbslView(span.object_id)].try_emplace(
+          {part->version().index(), shard.namespace_name()}, part);
+      on_change_(span.object_id);
+    }
+  }
+}
+
+void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part) {
+  for (const SpanFields& span : part->GetSpans()) {
+    const auto object = references_.find(ToAbslView(span.object_id));
+    if (object != references_.end() &&
+        object->second.erase({part->version().index(), shard.namespace_name()}) > 0) {
+      if (object->second.empty()) {
+        references_.erase(object);
+      }
+      on_change_(span.object_id);
+    }
+  }
+}
+
+Task<> LocationTable::VisitParts(const ShardLeader& shard,
+                                 std::function<void(const PartPointer&)> visit) {
+  return ScanParts(runtime_, shard.state(), kPartsPerStep, kStepInterval, std::move(visit));
+}
+
+}  // namespace deed

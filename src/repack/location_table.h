@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "leader/log_session.h"
+#include "repack/span_relocation.h"
+
+namespace deed {
+
+// Maps each segment and pack to the parts of one LogSession that have a span in it.
+class LocationTable {
+ public:
+  // Receives the encoded id of an object whose references changed.
+  using ChangeHandler = std::function<void(std::string_view)>;
+
+  // Observes `session`, which must outlive the table.
+  LocationTable(Runtime& runtime, LogSession& session, ChangeHandler on_change);
+  LocationTable(const LocationTable&) = delete;
+  LocationTable& operator=(const LocationTable&) = delete;
+  ~LocationTable();
+
+  // Adds the namespaces that were adopted since the previous call, and removes the released ones.
+  // Other changes take effect at once. Calls must not overlap.
+  Task<> SynchronizeNamespaces();
+
+  // Appends the parts that have a span in the object to `references`.
+  void FindReferences(std::string_view object_id, std::vector<PartReference>& references) const;
+
+ private:
+  // By version index and namespace, which is a view of a member of `namespaces_`. No key points
+  // into a part, where each comparison would miss the CPU's cache.
+  using PartMap = absl::btree_map<std::pair<uint64_t, std::string_view>, PartPointer>;
+
+  void ApplyChange(const ShardLeader& shard, const Change& change);
+  void AddPart(const ShardLeader& shard, const PartPointer& part);
+  void RemovePart(const ShardLeader& shard, const PartPointer& part);
+  Task<> VisitParts(const ShardLeader& shard, std::function<void(const PartPointer&)> visit);
+
+  Runtime& runtime_;
+  LogSession& session_;
+  ChangeHandler on_change_;
+  std::map<std::string, ShardLeaderPointer> namespaces_;
+  absl::flat_hash_map<std::string, PartMap> references_;  // By encoded object id.
+};
+
+}  // namespace deed

@@ -1,0 +1,283 @@
+#include "repack/repacker.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "gc/index_lookup.h"
+#include "gc/index_root.h"
+#include "repack/location_table.h"
+#include "repack/repack_queue.h"
+#include "repack/span_copier.h"
+#include "runtime/combinators.h"
+#include "store/counting_store.h"
+
+namespace deed {
+namespace {
+
+// Bounds on the work and the memory of one step.
+constexpr size_t kMaxReviewCount = 1024;
+constexpr size_t kMaxMeasuredCount = 16;
+constexpr size_t kMaxRepackCount = 256;
+constexpr size_t kIndexCacheBytes = size_t{4} << 20;
+constexpr Duration kStepTimeout = 30s;
+// A rename or a clone between two records leaves a part for the next pass over the references.
+constexpr int kMaxRelocationPassCount = 4;
+// A slower store gets no load from repacking.
+constexpr Duration kMaxHealthyStall = 500ms;
+// The collector intervals until the index includes a change.
+constexpr int kIndexDelayIntervals = 2;
+
+// The repacker of one log.
+class LogRepacker {
+ public:
+  LogRepacker(PoolAccess& pool, const RepackTuning& tuning, Duration collector_interval,
+              LogSession& session, EpochTracker& epochs, HoldTable& holds,
+              ReferenceSource& references)
+      : tuning_(tuning),
+        runtime_(pool.runtime),
+        session_(session),
+        epochs_(epochs),
+        holds_(holds),
+        interval_(collector_interval),
+        settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
+        store_(runtime_, pool.store),
+        queue_(runtime_, settle_delay_, tuning_),
+        table_(runtime_, session, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
+        index_cache_(pool_, kIndexCacheBytes),
+        copier_(pool_, references) {}
+
+  Task<> Run() {
+    while (true) {
+      // Each pass reads the index, and no object's review can be due more often.
+      co_await Sleep(runtime_, runtime_.AddJitter(settle_delay_));
+      co_await table_.SynchronizeNamespaces();
+      if (!(co_await RunPass()).ok()) {
+        runtime_.Count<"repack.failed_passes">();
+      }
+    }
+  }
+
+ private:
+  Task<Status> RunPass() {
+    std::optional<CommittedIndex> index;
+    const TimePoint start_time = runtime_.GetTime();
+    while (queue_.HasDueReviews(start_time) && IsHealthy()) {
+      DEED_CO_RETURN_IF_ERROR(co_await ReviewObjects(start_time, index));
+    }
+    while (queue_.HasExcessGarbage() && IsHealthy()) {
+      DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
+      // Without deletions, a repack only adds bytes.
+      if (index->state.is_paused() || !index->state.stop_reason().empty()) {
+        break;
+      }
+      co_await table_.SynchronizeNamespaces();
+      DEED_CO_RETURN_IF_ERROR(co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount)));
+    }
+    co_return Status();
+  }
+
+  bool IsHealthy() const {
+    return session_.IsServing() && !session_.writer().IsOverloaded() &&
+           session_.GetStallDuration() < kMaxHealthyStall;
+  }
+
+  TimePoint GetDeadline() const { return runtime_.GetTime() + kStepTimeout; }
+
+  // The runs of an index are deleted two rounds after it.
+  Task<Status> RefreshIndex(std::optional<CommittedIndex>& index) {
+    if (!index || runtime_.GetTime() > index_read_time_ + interval_) {
+      index_read_time_ = runtime_.GetTime();
+      DEED_CO_ASSIGN_OR_RETURN(index, co_await ReadCommittedIndex(pool_, GetDeadline()));
+      index_cache_.RetainRuns(index->root->tiers());
+    }
+    co_return Status();
+  }
+
+  std::vector<PartReference> FindReferences(std::span<const std::string> object_ids) const {
+    std::vector<PartReference> references;
+    for (const std::string& object_id : object_ids) {
+      table_.FindReferences(object_id, references);
+    }
+    return references;
+  }
+
+  // Decodes the manifests on a worker thread. The extents of dense objects would take much memory,
+  // so the result has none unless `keeps_spans` is set.
+  Task<UsageMap> MeasureObjects(std::vector<std::string> object_ids, bool keeps_spans) {
+    UsageMap usages;
+    for (std::span<const std::string> rest = object_ids; !rest.empty();) {
+      const auto ids = rest.first(std::min(rest.size(), kMaxMeasuredCount));
+      rest = rest.subspan(ids.size());
+      auto measure = [keeps_spans, ids = std::vector(ids.begin(), ids.end()),
+                      references = FindReferences(ids)] {
+        UsageMap measured = MeasureUsage(ids, references);
+        if (!keeps_spans) {
+          std::ranges::for_each(measured, [](auto& entry) { entry.second.spans.clear(); });
+        }
+        return measured;
+      };
+      usages.merge(co_await RunOnWorker(runtime_, std::move(measure)));
+    }
+    co_return usages;
+  }
+
+  Task<Status> ReviewObjects(TimePoint due_time, std::optional<CommittedIndex>& index) {
+    const TimePoint start_time = runtime_.GetTime();
+    const UsageMap usages = co_await MeasureObjects(
+        queue_.TakeDueReviews(due_time, kMaxReviewCount), /*keeps_spans=*/false);
+    std::vector<std::string_view> sparse_ids;
+    for (const auto& [object_id, usage] : usages) {
+      if (usage.used_bytes == 0 || usage.used_bytes == usage.object_size) {
+        queue_.RecordReview(object_id, start_time, {.used_bytes = usage.used_bytes});
+      } else {
+        sparse_ids.push_back(object_id);
+      }
+    }
+    if (sparse_ids.empty()) {
+      co_return Status();
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
+    std::vector<IndexValue> values(sparse_ids.size());
+    DEED_CO_RETURN_IF_ERROR(co_await LookUpEntries(
+        index_cache_, index->root->tiers(), sparse_ids,
+        [&](size_t position, const IndexEntry& entry) { values[position] += entry.value; },
+        GetDeadline()));
+    for (size_t position = 0; position < sparse_ids.size(); ++position) {
+      const std::string object_id(sparse_ids[position]);
+      queue_.RecordReview(object_id, start_time,
+                          CreateReview(usages.at(object_id), values[position], index->state));
+    }
+    co_return Status();
+  }
+
+  ObjectReview CreateReview(const ObjectUsage& usage, const IndexValue& indexed,
+                            const pb::CollectorState& state) const {
+    // A span that another leader shares counts twice, because each leader would copy it.
+    const int64_t foreign_bytes =
+        std::max<int64_t>(0, indexed.referenced_bytes - usage.referenced_bytes);
+    const int64_t garbage_bytes =
+        indexed.object_size - static_cast<int64_t>(usage.used_bytes) - foreign_bytes;
+    const uint64_t now_ms = runtime_.GetWallTimeMs();
+    return {.used_bytes = usage.used_bytes,
+            .garbage_bytes = static_cast<uint64_t>(std::max<int64_t>(0, garbage_bytes)),
+            .is_provisional = indexed.count != usage.reference_count || foreign_bytes > 0,
+            .data_age =
+                std::chrono::milliseconds(now_ms - std::min(now_ms, usage.oldest_commit_time_ms)),
+            .deletion_delay = std::chrono::milliseconds(state.retention_ms()) + interval_};
+  }
+
+  Task<Status> RepackObjects(std::vector<std::string> object_ids) {
+    const UsageMap usages = co_await MeasureObjects(object_ids, /*keeps_spans=*/true);
+    DEED_CO_ASSIGN_OR_RETURN(const CopiedSpans copied,
+                             co_await copier_.CopySpans(usages, GetDeadline()));
+    runtime_.Count<"repack.objects">(object_ids.size());
+    // The references are found after the copy, so they include renames and clones made during it.
+    for (int pass = 0; pass < kMaxRelocationPassCount && !copied.moves.empty(); ++pass) {
+      const std::vector<PartReference> references = FindReferences(object_ids);
+      for (std::span<const PartReference> remaining = references; !remaining.empty();) {
+        DEED_CO_RETURN_IF_ERROR(co_await PrepareAppend(copied));
+        if (const std::optional<uint64_t> position = AppendRelocation(remaining, copied.moves)) {
+          DEED_CO_RETURN_IF_ERROR(
+              co_await session_.writer().WaitUntilEffective(*position, GetDeadline()));
+        }
+      }
+    }
+    co_return Status();
+  }
+
+  // After it succeeds, a record may reference the packs until the caller suspends (S16).
+  Task<Status> PrepareAppend(const CopiedSpans& copied) {
+    std::vector<Hold*> holds;
+    for (const std::unique_ptr<Hold>& hold : copied.holds) {
+      holds.push_back(hold.get());
+    }
+    while (session_.IsServing()) {
+      const Epoch pin = epochs_.epoch();
+      DEED_CO_RETURN_IF_ERROR(co_await holds_.Renew(holds, pin, GetDeadline()));
+      DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(GetDeadline()));
+      if (session_.IsServing() && pin >= session_.min_epoch()) {
+        co_return Status();
+      }
+      runtime_.Count<"repack.stale_pins">();
+    }
+    co_return MakeError(StatusCode::kUnavailable, "log {} has ended", session_.log().ToString());
+  }
+
+  // Appends one record for a prefix of `references`, and removes that prefix. Returns the record's
+  // position, or nullopt if none of these parts moves.
+  std::optional<uint64_t> AppendRelocation(std::span<const PartReference>& references,
+                                           const MoveMap& moves) {
+    Record record;
+    absl::flat_hash_set<const SerializedPart*> visited_parts;
+    size_t manifest_bytes = 0;
+    for (; !references.empty() && manifest_bytes < tuning_.record_manifest_bytes;
+         references = references.subspan(1)) {
+      const auto& [namespace_name, part] = references.front();
+      const ShardLeaderPointer shard = session_.Find(ShardId(namespace_name));
+      // S23: the part is still the one whose locations are replaced.
+      if (shard == nullptr || shard->state().FindPart(part->name()) != part ||
+          !visited_parts.insert(part.get()).second) {
+        continue;
+      }
+      pb::Part added = part->Decode();
+      std::optional<pb::Content> content = RelocateContent(added.content(), moves);
+      if (!content) {
+        continue;
+      }
+      if (record.changes.empty() ||
+          record.changes.back().header.namespace_name() != namespace_name) {
+        pb::Change& change = record.changes.emplace_back(shard->CreateChange()).header;
+        change.set_time_ms(runtime_.GetWallTimeMs());
+        change.set_is_relocation(true);
+      }
+      manifest_bytes += content->files().size();
+      *added.mutable_content() = *std::move(content);
+      record.changes.back().removed.push_back(part);
+      record.changes.back().added.push_back(SerializePart(added));
+      runtime_.Count<"repack.relocated_parts">();
+    }
+    if (record.changes.empty()) {
+      return std::nullopt;
+    }
+    return session_.Append(std::move(record));
+  }
+
+  const RepackTuning& tuning_;
+  Runtime& runtime_;
+  LogSession& session_;
+  EpochTracker& epochs_;
+  HoldTable& holds_;
+  const Duration interval_;  // Of the collector.
+  const Duration settle_delay_;
+  CountingStore<"repack.store_requests"> store_;
+  // Separate from the node's, so that repacking spends none of the writers' retry budget.
+  PoolAccess pool_{runtime_, store_};
+  RepackQueue queue_;
+  LocationTable table_;
+  RunCache index_cache_;
+  TimePoint index_read_time_;
+  SpanCopier copier_;
+};
+
+}  // namespace
+
+Task<> RunRepacker(PoolAccess& pool, RepackTuning tuning, Duration collector_interval,
+                   OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
+                   ReferenceSource& references) {
+  while (true) {
+    const Result<SessionPointer> session = co_await own_log.WaitForSession(kNoDeadline);
+    if (!session.ok()) {
+      co_await Sleep(pool.runtime, 1s);
+      continue;
+    }
+    LogRepacker repacker(pool, tuning, collector_interval, **session, epochs, holds, references);
+    TaskScope scope(pool.runtime);
+    scope.Spawn(repacker.Run());
+    co_await (*session)->writer().WaitUntilEnded();
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,134 @@
+#include "repack/span_copier.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/logging.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kConcurrentObjectCount = 8;
+constexpr uint64_t kMaxPackBytes = uint64_t{8} << 20;
+// A pack of this size ends with its namespace, whose parts tend to be removed and to change their
+// leader together.
+constexpr uint64_t kMinPackBytes = uint64_t{1} << 20;
+
+std::vector<Cord> EncodeExtents(std::vector<std::string> contents) {
+  std::vector<Cord> stored_extents;
+  ExtentBuilder builder;
+  for (std::string& content : contents) {
+    builder.Append(std::exchange(content, {}));
+    stored_extents.push_back(builder.Finish().stored_bytes);
+  }
+  return stored_extents;
+}
+
+}  // namespace
+
+struct SpanCopier::SpanCopy {
+  SpanKey source;
+  std::string namespace_name;
+  SpanMove move = {};
+  Cord bytes = {};
+};
+
+Task<Result<CopiedSpans>> SpanCopier::CopySpans(const UsageMap& usages, TimePoint read_deadline) {
+  Runtime& runtime = reader_.runtime();
+  std::vector<SpanCopy> copies;
+  auto next_usage = usages.begin();
+  const auto read_object = [&](size_t /*index*/) -> Task<Status> {
+    Result<std::vector<SpanCopy>> spans = co_await ReadSpans((next_usage++)->second, read_deadline);
+    if (spans.ok()) {
+      std::ranges::move(*spans, std::back_inserter(copies));
+    } else {
+      // An object is also missing if its parts were removed meanwhile.
+      runtime.Count<"repack.failed_reads">();
+      if (spans.code() == StatusCode::kCorrupt) {
+        GetLogger().warn("cannot repack: {}; run `deed fsck --verify-data`",
+                         spans.status().message());
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(runtime, usages.size(), kConcurrentObjectCount, read_object));
+
+  std::ranges::sort(
+      copies, {}, [](const SpanCopy& copy) { return std::tie(copy.namespace_name, copy.source); });
+  std::vector<std::span<SpanCopy>> packs;
+  uint64_t pack_bytes = 0;
+  for (auto first = copies.begin(), copy = first; copy != copies.end();) {
+    pack_bytes += (copy++)->bytes.size();
+    if (copy == copies.end() || pack_bytes >= kMaxPackBytes ||
+        (pack_bytes >= kMinPackBytes && copy->namespace_name != std::prev(copy)->namespace_name)) {
+      packs.emplace_back(std::exchange(first, copy), copy);
+      pack_bytes = 0;
+    }
+  }
+  CopiedSpans result;
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(runtime, packs.size(), kConcurrentObjectCount,
+                             [&](size_t index) { return WritePack(packs[index], result); }));
+  co_return result;
+}
+
+Task<Result<std::vector<SpanCopier::SpanCopy>>> SpanCopier::ReadSpans(const ObjectUsage& usage,
+                                                                      TimePoint deadline) {
+  std::vector<LocatedExtent> extents;
+  for (const auto& [key, span] : usage.spans) {
+    for (const auto& [offset, extent] : span.extents) {
+      extents.push_back(extent);
+    }
+  }
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<std::string> contents,
+                           co_await reader_.ReadExtents(std::move(extents), deadline));
+  std::vector<Cord> stored_extents = co_await RunOnWorker(
+      reader_.runtime(),
+      [contents = std::move(contents)]() mutable { return EncodeExtents(std::move(contents)); });
+
+  std::vector<SpanCopy> copies;
+  auto stored_extent = stored_extents.begin();
+  for (const auto& [key, span] : usage.spans) {
+    SpanCopy copy{.source = key, .namespace_name = span.namespace_name};
+    std::map<uint64_t, uint64_t> extent_offsets;
+    for (const auto& [offset, extent] : span.extents) {
+      extent_offsets.emplace(offset, copy.bytes.size());
+      copy.bytes.Append(std::move(*stored_extent++));
+    }
+    // Extents do not overlap, so they keep their offsets if they fill the span.
+    if (copy.bytes.size() != std::get<2>(key)) {
+      reader_.runtime().Count<"repack.reframed_spans">();
+      copy.move.extent_offsets = std::move(extent_offsets);
+    }
+    if (!copy.bytes.empty()) {
+      copies.push_back(std::move(copy));
+    }
+  }
+  co_return copies;
+}
+
+Task<Status> SpanCopier::WritePack(std::span<SpanCopy> copies, CopiedSpans& result) {
+  EncodedObject pack;
+  for (SpanCopy& copy : copies) {
+    copy.move.destination.set_offset(pack.payload.size());
+    copy.move.destination.set_size(copy.bytes.size());
+    pack.payload.Append(std::move(copy.bytes));
+  }
+  const uint64_t pack_size = pack.payload.size();
+  DEED_CO_ASSIGN_OR_RETURN(HeldObject stored, co_await uploader_.StoreObject(std::move(pack)));
+  reader_.runtime().Count<"repack.packs_written">();
+  reader_.runtime().Count<"repack.copied_bytes">(pack_size);
+  for (SpanCopy& copy : copies) {
+    copy.move.destination.set_object_id(stored.id.encoded());
+    copy.move.destination.set_object_size(pack_size);
+    result.moves.emplace(std::move(copy.source), std::move(copy.move));
+  }
+  result.holds.push_back(std::move(stored.hold));
+  co_return Status();
+}
+
+}  // namespace deed

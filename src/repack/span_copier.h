@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "data/extent_reader.h"
+#include "data/uploader.h"
+#include "repack/span_relocation.h"
+
+namespace deed {
+
+// Durable packs, and where the copied spans are in them.
+struct CopiedSpans {
+  MoveMap moves;
+  std::vector<std::unique_ptr<Hold>> holds;
+};
+
+// Copies the used extents of segments and packs into new packs.
+class SpanCopier {
+ public:
+  SpanCopier(PoolAccess& pool, ReferenceSource& references)
+      : reader_(pool), uploader_(pool, references) {}
+
+  // Verifies every extent's SHA-256, and omits the objects that it cannot read by `read_deadline`.
+  // The caller bounds the used bytes, which are all in memory at once.
+  Task<Result<CopiedSpans>> CopySpans(const UsageMap& usages, TimePoint read_deadline);
+
+ private:
+  struct SpanCopy;
+
+  Task<Result<std::vector<SpanCopy>>> ReadSpans(const ObjectUsage& usage, TimePoint deadline);
+  Task<Status> WritePack(std::span<SpanCopy> copies, CopiedSpans& result);
+
+  ExtentReader reader_;
+  Uploader uploader_;
+};
+
+}  // namespace deed

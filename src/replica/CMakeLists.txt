@@ -1,0 +1,1 @@
+deed_add_layer(replica deed_pool)

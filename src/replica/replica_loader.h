@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "catalog/namespace_state.h"
+#include "pool/binding.h"
+#include "replica/log_tail_cache.h"
+#include "replica/replica_loading.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// Loads a shard from the store alone, and follows its changes (S8, S11).
+//
+// The accessors describe the latest successful Refresh, and are valid until the caller suspends.
+class ReplicaLoader {
+ public:
+  ReplicaLoader(PoolAccess& pool, LogTailCache& tails, ShardId shard);
+
+  // Brings the state to an instant during this call. Reads only what is new, where it can.
+  Task<Status> Refresh(TimePoint deadline) { return refresher_.Run(deadline); }
+
+  const NamespaceState& state() const { return replica_.state(); }
+  const BindingRevision& binding() const { return binding_; }
+
+  // Returns true if the current term is released or its log is sealed, so the state is final (S10).
+  bool IsTermEnded() const;
+
+  // Returns the current term's log. Requires that the binding exists.
+  std::shared_ptr<LogTail> GetCurrentTail() const;
+  const LogView& GetCurrentView() const { return *current_view_; }
+
+  // Moves the replica out. The next Refresh starts over.
+  ShardReplica TakeReplica() { return std::exchange(replica_, ShardReplica(shard_)); }
+
+ private:
+  using ViewMap = std::map<uint64_t, std::shared_ptr<const LogView>>;  // By term.
+
+  Task<Status> LoadUntilStable();
+  Task<Status> Load(ShardReplica& replica, TimePoint deadline);
+  Task<Status> PreloadCurrentTerm(ShardReplica& replica, TimePoint deadline);
+  Task<Result<ViewMap>> RefreshViews(uint64_t first_term, TimePoint deadline);
+  Task<Status> LoadTerm(ShardReplica& replica, uint64_t term, const LogView& view,
+                        TimePoint deadline);
+
+  PoolAccess& pool_;
+  LogTailCache& tail_cache_;
+  const ShardId shard_;
+  BindingRevision binding_;
+  std::map<LogId, std::shared_ptr<LogTail>> tails_;
+  std::shared_ptr<const LogView> current_view_;
+  ShardReplica replica_{shard_};
+  Coalescer refresher_;
+};
+
+}  // namespace deed

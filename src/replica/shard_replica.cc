@@ -1,0 +1,86 @@
+#include "replica/shard_replica.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "log/segment.h"
+
+namespace deed {
+
+void ShardReplica::Reset(uint64_t term, uint64_t position) {
+  DEED_CHECK(role_ == Role::kFollower);
+  *this = ShardReplica(id_);
+  term_ = term;
+  position_ = position;
+}
+
+void ShardReplica::StartNextTerm() {
+  DEED_CHECK(role_ == Role::kFollower);
+  ++term_;
+  position_ = 0;
+  is_released_ = false;
+  tail_names_.clear();
+}
+
+Status ShardReplica::ApplyPiece(DecodedPiece piece) {
+  DEED_CHECK(role_ == Role::kFollower);
+  return state_.LoadPiece(std::move(piece));
+}
+
+Status ShardReplica::ApplySegment(const pb::Segment& segment) {
+  DEED_CHECK(role_ == Role::kFollower);
+  const uint64_t sequence = segment.slot().sequence();
+  if (sequence < position_) {
+    return {};
+  }
+  for (const pb::Change& change : segment.changes()) {
+    if (change.term() == term_ && change.namespace_name() == id_.namespace_name()) {
+      if (const Status status = state_.Apply(change, segment.slot()); !status.ok()) {
+        return AddContext(status, GetSegmentId(segment.slot()).ToKey());
+      }
+      is_released_ = is_released_ || change.is_release();
+      for (const pb::Part& part : change.added()) {
+        tail_names_.emplace_back(sequence, part.name());
+      }
+    }
+  }
+  position_ = sequence + 1;
+  return {};
+}
+
+std::vector<std::string> ShardReplica::TakeTailNames(uint64_t first_sequence) {
+  std::vector<std::string> names;
+  for (auto& [sequence, name] : std::exchange(tail_names_, {})) {
+    if (sequence >= first_sequence) {
+      names.push_back(std::move(name));
+    }
+  }
+  return names;
+}
+
+void ShardReplica::PassCheckpoint(uint64_t position, bool is_released) {
+  DEED_CHECK(role_ == Role::kFollower);
+  is_released_ = is_released_ || is_released;
+  position_ = std::max(position_, position);
+  std::erase_if(tail_names_, [&](const auto& added) { return added.first < position; });
+}
+
+void ShardReplica::Promote(uint64_t term) {
+  if (term != term_) {
+    StartNextTerm();
+  }
+  DEED_CHECK(role_ == Role::kFollower && term == term_ && !is_released_);
+  role_ = Role::kLeader;
+  position_ = 0;
+  tail_names_.shrink_to_fit();
+}
+
+void ShardReplica::ApplyAppended(const Change& change, const pb::Slot& slot) {
+  DEED_CHECK(role_ == Role::kLeader && !is_released_);
+  DEED_CHECK(change.header.term() == term_ && slot.sequence() + 1 >= position_);
+  DEED_CHECK(state_.Apply(change, slot).ok());
+  position_ = slot.sequence() + 1;
+  is_released_ = change.header.is_release();
+}
+
+}  // namespace deed

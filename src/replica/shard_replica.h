@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "catalog/namespace_state.h"
+#include "pool/shard_id.h"
+
+namespace deed {
+
+// The state of a shard at a cursor: the fold of all terms before `term`, and of that term's changes
+// below `position`. A follower applies what it reads from the store, and a leader what it appends.
+class ShardReplica {
+ public:
+  explicit ShardReplica(ShardId id) : id_(std::move(id)) {}
+
+  // The next methods are for a follower. After an error, the replica must be discarded.
+
+  // Empties the state, for a snapshot of `term` at `position`.
+  void Reset(uint64_t term = 0, uint64_t position = 0);
+  // Moves the cursor to the start of the next term.
+  void StartNextTerm();
+  // Applies a piece of a snapshot or of a net delta.
+  Status ApplyPiece(DecodedPiece piece);
+  // Applies the changes of the current term, unless the cursor has passed `segment`.
+  Status ApplySegment(const pb::Segment& segment);
+  // Returns the names that segments from `first_sequence` on added, and forgets all such names.
+  std::vector<std::string> TakeTailNames(uint64_t first_sequence);
+  // Records that the state includes a checkpoint at `position`.
+  void PassCheckpoint(uint64_t position, bool is_released);
+
+  // Makes the replica the leader's in `term`, which has no record yet (S10).
+  void Promote(uint64_t term);
+  // For a leader. The change need not be proven.
+  void ApplyAppended(const Change& change, const pb::Slot& slot);
+  void DropRemovalsBefore(uint64_t min_time_ms) { state_.DropRemovalsBefore(min_time_ms); }
+
+  const ShardId& id() const { return id_; }
+  const NamespaceState& state() const { return state_; }
+  uint64_t term() const { return term_; }
+  uint64_t position() const { return position_; }
+  bool is_released() const { return is_released_; }
+
+ private:
+  enum class Role { kFollower, kLeader };
+
+  ShardId id_;
+  Role role_ = Role::kFollower;
+  NamespaceState state_;
+  uint64_t term_ = 0;
+  uint64_t position_ = 0;
+  bool is_released_ = false;
+  // The names that segments after the last loaded checkpoint added, with the segments' sequence
+  // numbers. The next delta may overlap these segments.
+  std::vector<std::pair<uint64_t, std::string>> tail_names_;
+};
+
+}  // namespace deed

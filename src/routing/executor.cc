@@ -1,0 +1,164 @@
+#include "routing/executor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/planner.h"
+#include "catalog/queries.h"
+#include "routing/operation_encoding.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kMaxTryDurationMs = 20'000;
+
+Record PlanRecord(const PeerRequest& request, const PlannerInput& input) {
+  Record record{PlanOperation(request.message.execute(), input)};
+  if (record.changes.back().header.receipt().refusal() == pb::Receipt::NONE) {
+    record.payload = request.payload;
+  }
+  return record;
+}
+
+bool IsLarge(const pb::Operation& operation, const PlannerInput& input) {
+  return CountAffectedParts(operation, input) > static_cast<size_t>(input.max_parts_per_change);
+}
+
+// Returns true if `operation` is small, ready, and independent of the leader's large record.
+bool CanAppendDuringPlanning(Preparation& preparation, const pb::Operation& operation) {
+  const auto can_append = [&](const std::string& name) {
+    return preparation.session.CanAppend(ShardId(name));
+  };
+  return can_append(preparation.input.home) &&
+         std::ranges::all_of(preparation.mutated_names, can_append) &&
+         preparation.CollectNamespaces(operation) && !IsLarge(operation, preparation.input);
+}
+
+}  // namespace
+
+Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
+                   PlacementPolicy& placement, OperationPreparer& preparer)
+    : runtime_(runtime),
+      own_log_(own_log),
+      retention_(retention),
+      placement_(placement),
+      preparer_(preparer) {}
+
+TimePoint Executor::GetTryDeadline(uint64_t timeout_ms) const {
+  return runtime_.GetTime() + std::chrono::milliseconds(std::min(timeout_ms, kMaxTryDurationMs));
+}
+
+Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) {
+  RequiredProof proof;
+  pb::Reply reply =
+      co_await ServeUnproven(request, std::min(deadline, GetTryDeadline()), proof, nullptr);
+  const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status();
+  co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+}
+
+Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint deadline,
+                                        RequiredProof& proof, PartPointer* resolved_part) {
+  const pb::Request& message = request.message;
+  const ShardLeaderPointer shard = own_log_.Find(ShardId(message.namespace_name()));
+  if (shard == nullptr) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
+  const SessionPointer session = own_log_.GetSession();
+  if (message.has_execute()) {
+    co_return co_await Execute(session, request, deadline, proof);
+  }
+  if (message.has_resolve() || message.has_list() || message.has_find_operation_id()) {
+    co_return co_await session->Query(shard, message, deadline, resolved_part);
+  }
+  Status status;
+  if (message.has_release_term() && message.release_term() == shard->term()) {
+    status = co_await session->Release(shard, deadline);
+  }
+  pb::Reply reply = status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
+  reply.set_colocation_rank(placement_.GetColocationRank(runtime_.GetTime()));
+  co_return reply;
+}
+
+Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& request,
+                                  TimePoint deadline, RequiredProof& proof) {
+  const pb::Operation& operation = request.message.execute();
+  const ShardId home_id(request.message.namespace_name());
+  Preparation preparation(*session, operation);
+  preparation.input.home = home_id.namespace_name();
+  preparation.input.max_parts_per_change = session->tuning().max_parts_per_change;
+  if (preparation.mutated_names.size() > 1) {
+    placement_.RecordCrossShardTry(runtime_.GetTime());
+  }
+  bool is_appended = false;
+  const auto require_proof = [&](const ShardLeader& home, const pb::Reply& reply) {
+    proof = {session, session->GetOutcomePosition(home, reply), deadline};
+  };
+  // Every check is repeated after each suspension, and none lies between them and the append.
+  while (true) {
+    if (session->is_busy() && !CanAppendDuringPlanning(preparation, operation)) {
+      if (const Status status = co_await session->WaitUntilIdle(deadline); !status.ok()) {
+        co_return MakeErrorReply(status);
+      }
+    }
+    const ShardLeaderPointer home = session->Find(home_id);
+    if (home == nullptr) {
+      co_return MakeReply(pb::Reply::NOT_LEADER);
+    }
+    // S13, S16: the receipt comes first.
+    pb::Reply reply = FindOutcome(home->state(), operation);
+    if (is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
+      // On a first try, that reply would mean that the operation was not executed.
+      co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));
+    }
+    if (reply.code() != pb::Reply::NO_RECEIPT) {
+      runtime_.Count<"node.operations_repeated">(is_appended ? 0 : 1);
+      require_proof(*home, reply);
+      co_return reply;
+    }
+    if (operation.has_pin() && operation.pin() < session->min_epoch()) {
+      reply = MakeReply(pb::Reply::STALE_PIN);
+      reply.set_min_epoch(session->min_epoch());
+      co_return reply;
+    }
+    if (session->writer().IsOverloaded()) {
+      runtime_.Count<"node.log_overloads">();
+      co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));
+    }
+    if (preparation.CollectNamespaces(operation)) {
+      if (std::optional<pb::Receipt> receipt = AppendOperation(preparation, request)) {
+        reply.set_code(pb::Reply::OK);
+        *reply.mutable_receipt() = *std::move(receipt);
+        require_proof(*home, reply);
+        co_return reply;
+      }
+      is_appended = true;
+      continue;  // To the receipt.
+    }
+    Status status = co_await preparer_.ReadCopiedParts(preparation, operation, deadline);
+    if (status.ok()) {
+      status = co_await preparer_.ColocateNamespaces(preparation, deadline);
+    }
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
+}
+
+std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
+                                                     const PeerRequest& request) {
+  PlannerInput& input = preparation.input;
+  input.time_ms = retention_.CreateTimestampMs();
+  LogSession& session = preparation.session;
+  if (!IsLarge(request.message.execute(), input)) {
+    return session.AppendOperation(PlanRecord(request, input));
+  }
+  std::set<ShardId> frozen;
+  for (const auto& [name, source] : input.namespaces) {
+    frozen.emplace(name);
+  }
+  session.StartLargeAppend(std::move(frozen),
+                           [request, input] { return PlanRecord(request, input); });
+  return std::nullopt;
+}
+
+}  // namespace deed

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "leader/required_proof.h"
+#include "routing/operation_preparation.h"
+
+namespace deed {
+
+// The leader's side of requests, from this node's callers and from peers alike.
+class Executor {
+ public:
+  Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention, PlacementPolicy& placement,
+           OperationPreparer& preparer);
+
+  // Returns the deadline of a try whose caller waits for `timeout_ms`. Its bound limits the time
+  // for
+  // which one try can defer a release or hold back the collector.
+  TimePoint GetTryDeadline(uint64_t timeout_ms = UINT64_MAX) const;
+
+  // Answers NOT_LEADER unless this node leads the request's namespace.
+  Task<pb::Reply> Serve(const PeerRequest& request, TimePoint deadline);
+
+  // Serve without its last step: the reply holds only if a wait for `proof` is not needed or
+  // succeeds. `deadline` is from GetTryDeadline. For `resolved_part`, see LogSession::Query.
+  Task<pb::Reply> ServeUnproven(const PeerRequest& request, TimePoint deadline,
+                                RequiredProof& proof, PartPointer* resolved_part);
+
+ private:
+  Task<pb::Reply> Execute(SessionPointer session, const PeerRequest& request, TimePoint deadline,
+                          RequiredProof& proof);
+  // Returns the receipt, or nullopt for a large record, which is appended later.
+  std::optional<pb::Receipt> AppendOperation(Preparation& preparation, const PeerRequest& request);
+
+  Runtime& runtime_;
+  OwnLog& own_log_;
+  RetentionClock& retention_;
+  PlacementPolicy& placement_;
+  OperationPreparer& preparer_;
+};
+
+}  // namespace deed

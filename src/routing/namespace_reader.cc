@@ -1,0 +1,245 @@
+#include "routing/namespace_reader.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/queries.h"
+#include "catalog/version.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxLoaderCount = 256;
+constexpr size_t kMaxOutageCount = 100'000;
+constexpr Duration kLoaderIdleTimeout = 30s;
+// After this, the read goes to the store, which this node may reach although the leader does not.
+constexpr Duration kLeaderTimeout = 5s;
+// The delayed reads of a namespace share one search for its leader in this period. Otherwise their
+// requests for the binding would grow with the outage, until the store throttles the takeover.
+constexpr Duration kProbeInterval = 200ms;
+
+PartPointer FindRemovedPart(const pb::Segment& segment, const pb::Request& request) {
+  for (const pb::Change& change : segment.changes()) {
+    if (change.namespace_name() != request.namespace_name() || change.is_relocation()) {
+      continue;
+    }
+    for (const pb::Part& part : change.removed()) {
+      if (part.name() == request.resolve().name() &&
+          FormatVersion(part.version()) == request.resolve().version()) {
+        return SerializePart(part);
+      }
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
+                                 const RoutingTuning& tuning, RouteTable& routes, OwnLog& own_log,
+                                 PeerClient& peers, LogTailCache& tails, LeaderDirectory& directory)
+    : pool_(pool),
+      identity_(identity),
+      tuning_(tuning),
+      routes_(routes),
+      own_log_(own_log),
+      peers_(peers),
+      tails_(tails),
+      directory_(directory),
+      resolve_budget_(tuning),
+      evictor_(runtime_) {}
+
+Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint deadline) {
+  PeerRequest peer_request{std::move(request)};
+  Backoff backoff(runtime_, 10ms, 200ms);
+  while (true) {
+    Result<pb::Reply> reply =
+        co_await (peer_request.message.has_resolve() ? ResolveWithinBudget(peer_request, deadline)
+                                                     : QueryOnce(peer_request, deadline));
+    const Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
+    if (error.ok()) {
+      co_return reply;
+    }
+    if (!IsTransient(error.code()) || !co_await backoff.Wait(deadline)) {
+      co_return error;
+    }
+  }
+}
+
+Task<Result<PartPointer>> NamespaceReader::Resolve(std::string namespace_name, std::string name,
+                                                   std::optional<std::string> version,
+                                                   TimePoint deadline) {
+  pb::Request request;
+  request.set_namespace_name(std::move(namespace_name));
+  request.mutable_resolve()->set_name(std::move(name));
+  if (version) {
+    request.mutable_resolve()->set_version(std::move(*version));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await Query(request, deadline));
+  if (!reply.parts().empty()) {
+    co_return SerializePart(reply.parts(0));
+  }
+  if (!reply.has_removal_slot()) {
+    co_return PartPointer();
+  }
+  co_return co_await ReadReplacedVersion(request, reply.removal_slot(), deadline);
+}
+
+Task<Result<PartPointer>> NamespaceReader::ReadReplacedVersion(const pb::Request& request,
+                                                               const pb::Slot& slot,
+                                                               TimePoint deadline) {
+  ResolveBudget::Reservation reservation(resolve_budget_);
+  const auto admit = [&](size_t size_bytes) { return reservation.GrowTo(size_bytes, deadline); };
+  const Result<SegmentPointer> segment = co_await ReadSlot(pool_, {slot.log_id()}, slot.sequence(),
+                                                           deadline, kDefaultMetadataBytes, admit);
+  if (segment.code() == StatusCode::kNotFound || (segment.ok() && *segment == nullptr)) {
+    co_return MakeError(StatusCode::kExpired, "version {} of part {} was replaced and collected",
+                        QuoteText(request.resolve().version()),
+                        QuoteText(request.resolve().name()));
+  }
+  DEED_CO_RETURN_IF_ERROR(segment.status());
+  runtime_.Count<"node.replaced_versions_read">();
+  co_return FindRemovedPart(**segment, request);
+}
+
+Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadAllParts(std::string namespace_name,
+                                                                     TimePoint deadline) {
+  const std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));
+  DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+  const auto parts = std::views::values(loader->state().parts());
+  co_return std::vector<PartPointer>(parts.begin(), parts.end());
+}
+
+Task<Result<pb::Reply>> NamespaceReader::ResolveWithinBudget(PeerRequest& request,
+                                                             TimePoint deadline) {
+  ResolveBudget::Reservation reservation(resolve_budget_);
+  do {
+    request.message.mutable_resolve()->set_max_part_bytes(reservation.size_bytes());
+    Result<pb::Reply> reply = co_await QueryOnce(request, deadline);
+    if (!reply.ok() || reply->oversized_part_bytes() == 0) {
+      co_return reply;
+    }
+    runtime_.Count<"node.oversized_resolves">();
+    DEED_CO_RETURN_IF_ERROR(co_await reservation.GrowTo(reply->oversized_part_bytes(), deadline));
+  } while (runtime_.GetTime() < deadline);
+  co_return MakeError(StatusCode::kUnavailable,
+                      "timeout before the transfer of a manifest of {} bytes",
+                      reservation.size_bytes());
+}
+
+Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoint deadline) {
+  const ShardId id(request.message.namespace_name());
+  if (identity_.mode == NodeMode::kReadOnly) {
+    co_return co_await QueryStore(request.message, deadline);
+  }
+  if (const ShardLeaderPointer shard = own_log_.Find(id)) {
+    const SessionPointer session = own_log_.GetSession();
+    co_return co_await session->Query(shard, request.message, deadline);
+  }
+  const std::optional<std::string> route = routes_.Find(id);
+  if (route) {
+    if (std::optional<pb::Reply> reply = co_await AskLeader(*route, request, deadline)) {
+      co_return std::move(*reply);
+    }
+  }
+  if (const auto outage = outages_.find(id);
+      outage != outages_.end() && runtime_.GetTime() < outage->second.next_probe_time) {
+    co_return MakeError(StatusCode::kUnavailable, "the leader of {} does not answer",
+                        QuoteText(id.namespace_name()));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await ReadBinding(pool_, id, deadline));
+  if (!binding.exists()) {
+    co_return AnswerQuery({}, request.message, 0);
+  }
+  const std::string& address = binding.value.peer_address();
+  if (address != route && address != identity_.peer_address) {
+    if (std::optional<pb::Reply> reply = co_await AskLeader(address, request, deadline)) {
+      routes_.Set(id, address);
+      co_return std::move(*reply);
+    }
+  }
+  if (!IsStoreReadDue(id, binding.value)) {
+    runtime_.Count<"node.reads_delayed">();
+    outages_[id].next_probe_time = runtime_.GetTime() + kProbeInterval;
+    co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer", address);
+  }
+  co_return co_await QueryStore(request.message, deadline);
+}
+
+bool NamespaceReader::IsStoreReadDue(const ShardId& id, const pb::Binding& binding) {
+  const bool is_claimed = binding.claimant_log_id() != 0;
+  if (identity_.mode != NodeMode::kServer ||
+      (binding.peer_address() == identity_.peer_address && !is_claimed)) {
+    return true;
+  }
+  if (outages_.size() >= kMaxOutageCount) {
+    outages_.clear();
+  }
+  const TimePoint now = runtime_.GetTime();
+  Outage& outage = outages_[id];
+  if (outage.term != GetCurrentTerm(binding).term()) {
+    outage = {GetCurrentTerm(binding).term(), now};
+  }
+  return now - outage.start_time >= (is_claimed || peers_.IsSlow(binding.peer_address())
+                                         ? tuning_.claimed_read_delay
+                                         : tuning_.store_read_delay);
+}
+
+Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, PeerRequest& request,
+                                                          TimePoint deadline) {
+  const ShardId id(request.message.namespace_name());
+  Result<pb::Reply> reply = co_await peers_.Call(
+      address, request, std::min(deadline, runtime_.GetTime() + kLeaderTimeout));
+  if (reply.ok() && reply->code() != pb::Reply::NOT_LEADER &&
+      !IsTransient(GetReplyError(*reply).code())) {
+    outages_.erase(id);
+    co_return std::move(*reply);
+  }
+  routes_.Invalidate(id, address);
+  co_return std::nullopt;
+}
+
+Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
+                                                    TimePoint deadline) {
+  runtime_.Count<"node.reads_from_store">();
+  const ShardId id(request.namespace_name());
+  const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);
+  DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
+  // A server adopts a namespace that has no leader, so that later reads are fast again.
+  if (identity_.mode == NodeMode::kServer && loader->binding().exists() && loader->IsTermEnded()) {
+    directory_.EstablishInBackground(id);
+  }
+  // The removals have the times of other nodes' clocks. A version expires here once the collector
+  // has deleted the segment that removed it.
+  co_return AnswerQuery(loader->state(), request, /*min_removal_time_ms=*/0);
+}
+
+std::shared_ptr<ReplicaLoader> NamespaceReader::GetLoader(const ShardId& id) {
+  if (loaders_.size() >= kMaxLoaderCount && !loaders_.contains(id)) {
+    loaders_.erase(std::ranges::min_element(
+        loaders_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+  }
+  CachedLoader& cached = loaders_[id];
+  if (cached.loader == nullptr) {
+    cached.loader = std::make_shared<ReplicaLoader>(pool_, tails_, id);
+  }
+  cached.last_use_time = runtime_.GetTime();
+  if (evictor_.size() == 0) {
+    evictor_.Spawn(EvictIdleLoaders());
+  }
+  return cached.loader;
+}
+
+Task<> NamespaceReader::EvictIdleLoaders() {
+  while (!loaders_.empty()) {
+    const TimePoint start_time = runtime_.GetTime();
+    co_await Sleep(runtime_, kLoaderIdleTimeout);
+    std::erase_if(loaders_,
+                  [&](const auto& entry) { return entry.second.last_use_time <= start_time; });
+  }
+}
+
+}  // namespace deed

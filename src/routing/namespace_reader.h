@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "placement/leader_directory.h"
+#include "routing/resolve_budget.h"
+
+namespace deed {
+
+// Linearizable reads of any namespace: from this node's memory, through the leader, or from the
+// store when no leader answers. A read never disturbs a leader.
+class NamespaceReader {
+ public:
+  NamespaceReader(PoolAccess& pool, const NodeIdentity& identity, const RoutingTuning& tuning,
+                  RouteTable& routes, OwnLog& own_log, PeerClient& peers, LogTailCache& tails,
+                  LeaderDirectory& directory);
+
+  // Answers a request that AnswerQuery accepts. A FAILED reply becomes the error.
+  Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
+
+  // Returns the current version of a part, or `version` even if it was replaced. Returns null if
+  // there is no such part.
+  Task<Result<PartPointer>> Resolve(std::string namespace_name, std::string name,
+                                    std::optional<std::string> version, TimePoint deadline);
+
+  // Returns all parts of a namespace at one instant, from the store.
+  Task<Result<std::vector<PartPointer>>> ReadAllParts(std::string namespace_name,
+                                                      TimePoint deadline);
+
+ private:
+  // The period since the leader of a term last answered a read.
+  struct Outage {
+    uint64_t term = 0;
+    TimePoint start_time;
+    TimePoint next_probe_time = TimePoint::min();
+  };
+
+  struct CachedLoader {
+    std::shared_ptr<ReplicaLoader> loader;
+    TimePoint last_use_time;
+  };
+
+  Task<Result<PartPointer>> ReadReplacedVersion(const pb::Request& request, const pb::Slot& slot,
+                                                TimePoint deadline);
+  // Repeats QueryOnce until the reserved memory covers the part.
+  Task<Result<pb::Reply>> ResolveWithinBudget(PeerRequest& request, TimePoint deadline);
+  Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
+  bool IsStoreReadDue(const ShardId& id, const pb::Binding& binding);
+  Task<std::optional<pb::Reply>> AskLeader(std::string address, PeerRequest& request,
+                                           TimePoint deadline);
+  Task<Result<pb::Reply>> QueryStore(const pb::Request& request, TimePoint deadline);
+  std::shared_ptr<ReplicaLoader> GetLoader(const ShardId& id);
+  Task<> EvictIdleLoaders();
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const NodeIdentity& identity_;
+  const RoutingTuning tuning_;
+  RouteTable& routes_;
+  OwnLog& own_log_;
+  PeerClient& peers_;
+  LogTailCache& tails_;
+  LeaderDirectory& directory_;
+  ResolveBudget resolve_budget_;
+  std::map<ShardId, CachedLoader> loaders_;
+  std::map<ShardId, Outage> outages_;
+  TaskScope evictor_;
+};
+
+}  // namespace deed

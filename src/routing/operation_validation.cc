@@ -1,0 +1,111 @@
+#include "routing/operation_validation.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "catalog/planner.h"
+#include "deed/limits.h"
+#include "format/ids.h"
+
+namespace deed {
+namespace {
+
+Status ValidateLocation(std::string_view field_prefix, const std::string& namespace_name,
+                        const std::string* name) {
+  const std::string prefix(field_prefix);
+  DEED_RETURN_IF_ERROR(ValidateName(prefix + "namespace", namespace_name, kMaxNamespaceBytes));
+  return name == nullptr ? Status() : ValidateName(prefix + "name", *name, kMaxPartNameBytes);
+}
+
+Status ValidateSources(const pb::Mutation& mutation) {
+  if (mutation.sources().empty()) {
+    return MakeError(StatusCode::kInvalidArgument, "sources must not be empty");
+  }
+  for (const pb::Mutation::Source& source : mutation.sources()) {
+    DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(), &source.name()));
+    if (source.has_if_version()) {
+      DEED_RETURN_IF_ERROR(ValidateName("if_version", source.if_version(), kMaxVersionBytes));
+    }
+  }
+  return {};
+}
+
+Status ValidateAttributes(const pb::Mutation& mutation) {
+  size_t byte_count = 0;
+  for (const pb::Attribute& attribute : mutation.attributes()) {
+    DEED_RETURN_IF_ERROR(ValidateName("attribute key", attribute.key(), kMaxAttributeBytes));
+    byte_count += attribute.key().size() + attribute.value().size();
+  }
+  if (byte_count > kMaxAttributeBytes) {
+    return MakeError(StatusCode::kTooLarge, "the attributes have {} bytes; the limit is {}",
+                     byte_count, kMaxAttributeBytes);
+  }
+  return {};
+}
+
+Status ValidateSpan(const pb::Span& span, size_t payload_size) {
+  const bool is_valid =
+      span.object_id().empty()
+          ? span.size() <= payload_size && span.offset() <= payload_size - span.size()
+          : ObjectId::IsValid(span.object_id()) && span.size() <= kMaxPartBytes;
+  return is_valid ? Status()
+                  : MakeError(StatusCode::kInvalidArgument,
+                              "the span of {} bytes at offset {} has no valid location",
+                              span.size(), span.offset());
+}
+
+}  // namespace
+
+Status ValidateMutation(const pb::Mutation& mutation) {
+  const pb::Mutation::Type type = mutation.type();
+  const bool has_names = type != pb::Mutation::DROP && type != pb::Mutation::SNAPSHOT;
+  const bool has_source_name = has_names || !mutation.source_name().empty();
+  if (type == pb::Mutation::CONCATENATE) {
+    DEED_RETURN_IF_ERROR(ValidateSources(mutation));
+  } else if (type != pb::Mutation::PUT) {
+    DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(),
+                                          has_source_name ? &mutation.source_name() : nullptr));
+  }
+  if (type != pb::Mutation::REMOVE && type != pb::Mutation::REQUIRE && type != pb::Mutation::DROP) {
+    DEED_RETURN_IF_ERROR(ValidateLocation(type == pb::Mutation::PUT ? "" : "to_",
+                                          mutation.target_namespace(),
+                                          has_names ? &mutation.target_name() : nullptr));
+  }
+  if (mutation.has_if_version()) {
+    DEED_RETURN_IF_ERROR(ValidateName("if_version", mutation.if_version(), kMaxVersionBytes));
+    if (type == pb::Mutation::PUT && mutation.overwrite()) {
+      return MakeError(StatusCode::kInvalidArgument, "if_version and overwrite exclude each other");
+    }
+  }
+  for (const std::string& path : mutation.remove_paths()) {
+    DEED_RETURN_IF_ERROR(ValidateFilePath(path));
+  }
+  return ValidateAttributes(mutation);
+}
+
+Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
+                             size_t payload_size) {
+  if (operation.operation_id().size() != sizeof(OperationId::bytes)) {
+    return MakeError(StatusCode::kInvalidArgument, "the operation id has {} bytes instead of 16",
+                     operation.operation_id().size());
+  }
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (!pb::Mutation::Type_IsValid(mutation.type())) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "mutation type {} is unknown; upgrade deedstore",
+                       std::to_underlying(mutation.type()));
+    }
+    DEED_RETURN_IF_ERROR(ValidateMutation(mutation));
+    for (const pb::Span& span : mutation.content().spans()) {
+      DEED_RETURN_IF_ERROR(ValidateSpan(span, payload_size));
+    }
+  }
+  if (!operation.mutations().empty() && *GetMutatedNamespaces(operation).begin() != home) {
+    return MakeError(StatusCode::kInvalidArgument, "{} is not the home of the operation",
+                     QuoteText(home));
+  }
+  return {};
+}
+
+}  // namespace deed

@@ -1,0 +1,78 @@
+#include "routing/outcome_decoding.h"
+
+#include "base/errors.h"
+#include "catalog/version.h"
+#include "log/segment.h"
+
+namespace deed {
+namespace {
+
+Reason GetReason(pb::Receipt::Refusal refusal) {
+  switch (refusal) {
+    case pb::Receipt::ALREADY_EXISTS:
+      return Reason::kAlreadyExists;
+    case pb::Receipt::NOT_FOUND:
+      return Reason::kNotFound;
+    case pb::Receipt::VERSION_MISMATCH:
+      return Reason::kVersionMismatch;
+    case pb::Receipt::UPLOAD_LOST:
+      return Reason::kUploadLost;
+    case pb::Receipt::ABORTED:
+      return Reason::kAborted;
+    case pb::Receipt::INVALID_MANIFEST:
+      return Reason::kInvalidManifest;
+    default:
+      return Reason::kNone;
+  }
+}
+
+}  // namespace
+
+Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::Reply& reply) {
+  Outcome outcome{.operation_id = id, .home_namespace = home};
+  if (reply.code() == pb::Reply::BELOW_HORIZON) {
+    outcome.reason = Reason::kBelowHorizon;
+    outcome.horizon_ms = reply.horizon_ms();
+    outcome.message = fmt::format(
+        "the operation id has timestamp {}, and the namespace keeps receipts from {} on",
+        id.GetTimestampMs(), reply.horizon_ms());
+    return outcome;
+  }
+  if (reply.code() != pb::Reply::OK) {
+    outcome.reason = Reason::kTimeout;
+    outcome.message = "the namespace has no receipt for the operation yet";
+    return outcome;
+  }
+  const pb::Receipt& receipt = reply.receipt();
+  outcome.kind =
+      receipt.refusal() == pb::Receipt::NONE ? OutcomeKind::kCommitted : OutcomeKind::kRefused;
+  outcome.reason = GetReason(receipt.refusal());
+  outcome.message = receipt.message();
+  if (!receipt.operation_id().empty()) {  // It differs from `id` if another try derived it.
+    outcome.operation_id = {CopyBytes<16>(receipt.operation_id())};
+  }
+  if (receipt.has_mutation_index()) {
+    outcome.mutation_index = receipt.mutation_index();
+  }
+  for (const pb::Receipt::BoundName& bound : receipt.bound_names()) {
+    outcome.parts.push_back({bound.namespace_name().empty() ? home : bound.namespace_name(),
+                             bound.name(), FormatVersion(bound.version())});
+  }
+  if (receipt.has_slot()) {
+    outcome.evidence = {GetSegmentId(receipt.slot()).ToKey(),
+                        EncodeHex(receipt.slot().attempt_id())};
+  }
+  return outcome;
+}
+
+Outcome MakeUnresolvedOutcome(const OperationId& id, const std::string& home, const Status& cause) {
+  Outcome outcome{.operation_id = id, .home_namespace = home, .message = cause.message()};
+  if (cause.code() == StatusCode::kOverloaded) {
+    outcome.reason = Reason::kOverloaded;
+  } else {
+    outcome.reason = IsTransient(cause.code()) ? Reason::kTimeout : Reason::kStoreError;
+  }
+  return outcome;
+}
+
+}  // namespace deed

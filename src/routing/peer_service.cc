@@ -1,0 +1,135 @@
+#include "routing/peer_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/queries.h"
+#include "format/wire.h"
+#include "peer/inline_limit.h"
+#include "routing/operation_validation.h"
+
+namespace deed {
+namespace {
+
+// The reply shares the stored bytes, so any number of pending replies hold one copy of a manifest.
+void AppendPartField(PartPointer part, Cord& reply_bytes) {
+  const std::string_view bytes = part->bytes();
+  reply_bytes.Append(EncodeFieldHeader(pb::Reply::kPartsFieldNumber, bytes.size()));
+  reply_bytes.Append(absl::MakeCordFromExternal(ToAbslView(bytes), [owner = std::move(part)] {}));
+}
+
+}  // namespace
+
+PeerService::PeerService(Runtime& runtime, const NodeIdentity& identity, const PeerTuning& tuning,
+                         const PlacementPolicy& placement,
+                         const PendingOperations& pending_operations, OwnLog& own_log,
+                         EpochTracker& epochs, LeaderDirectory& directory, Executor& executor)
+    : runtime_(runtime),
+      identity_(identity),
+      tuning_(tuning),
+      placement_(placement),
+      pending_operations_(pending_operations),
+      own_log_(own_log),
+      epochs_(epochs),
+      directory_(directory),
+      executor_(executor) {}
+
+Task<Cord> PeerService::ServePeer(Cord bytes) {
+  ++request_count_;
+  const absl::Cleanup on_end = [this] { --request_count_; };
+  RequiredProof proof;
+  PartPointer resolved_part;
+  Cord reply_bytes(
+      (co_await ServeDecoded(std::move(bytes), proof, resolved_part)).SerializeAsString());
+  if (resolved_part != nullptr) {
+    AppendPartField(std::move(resolved_part), reply_bytes);
+  }
+  if (const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status(); !status.ok()) {
+    reply_bytes = MakeErrorReply(status).SerializeAsString();
+  }
+  AppendLoadFields(reply_bytes);
+  co_return reply_bytes;
+}
+
+// Concatenated protobuf messages parse as their union.
+void PeerService::AppendLoadFields(Cord& reply_bytes) const {
+  pb::Reply reply;
+  const SessionPointer session = own_log_.GetSession();
+  reply.set_is_stalled(session && session->GetStallDuration() > tuning_.stall_threshold);
+  if (const auto limit =
+          GetInlineLimit(tuning_, session ? session->writer().unproven_bytes() : 0)) {
+    reply.set_inline_limit_bytes(*limit);
+  }
+  reply.set_zone(identity_.zone);
+  reply.set_asks_for_batches(request_count_ > tuning_.batching_request_count);
+  reply_bytes.Append(reply.SerializeAsString());
+}
+
+Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
+                                          PartPointer& resolved_part) {
+  const Result<PeerRequest> request = DecodePeerRequest(bytes);
+  if (!request.ok()) {
+    co_return MakeErrorReply(request.status());
+  }
+  const std::string& name = request->message.namespace_name();
+  if (name.empty()) {
+    co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
+  }
+  if (request->message.has_execute()) {
+    const Status status =
+        ValidatePeerOperation(request->message.execute(), name, request->payload.size());
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
+  const ShardId id(name);
+  const TimePoint deadline = executor_.GetTryDeadline(request->message.timeout_ms());
+  if (request->message.adopt() && placement_.is_leaving()) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
+  if (request->message.await_takeover()) {
+    co_await directory_.WaitForSearch(id, deadline);
+  } else if (own_log_.Find(id) == nullptr) {
+    const auto goal = request->message.adopts_by_rank() ? LeaderDirectory::Goal::kHigherRank
+                                                        : LeaderDirectory::Goal::kSuccessor;
+    const Status status =
+        co_await (request->message.adopt() ? directory_.Establish(id, goal, deadline)
+                                           : directory_.AdoptIfBoundHere(id, deadline));
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
+  if (const ShardLeaderPointer shard = own_log_.Find(id)) {
+    shard->RecordPeerRequest(runtime_.GetTime());
+    if (IsPayloadRejected(request->payload.size())) {
+      runtime_.Count<"node.payloads_rejected">();
+      co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader has a backlog"));
+    }
+  }
+  co_return co_await executor_.ServeUnproven(*request, deadline, proof, &resolved_part);
+}
+
+// Keeps the second half of the log's capacity for the requests that obey the inline limit.
+bool PeerService::IsPayloadRejected(size_t payload_bytes) const {
+  const SessionPointer session = own_log_.GetSession();
+  const size_t unproven_bytes = session->writer().unproven_bytes();
+  return unproven_bytes > session->tuning().log.max_unproven_bytes / 2 &&
+         payload_bytes > GetInlineLimit(tuning_, unproven_bytes).value_or(payload_bytes);
+}
+
+pb::Reply PeerService::DescribeNode() const {
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  pb::NodeReport& report = *reply.mutable_report();
+  report.set_epoch(epochs_.epoch());
+  report.set_pending_operation_count(pending_operations_.size());
+  report.set_is_leaving(placement_.is_leaving());
+  if (const SessionPointer session = own_log_.GetSession()) {
+    report.set_log_id(session->log().value);
+    report.set_led_namespace_count(session->shards().size());
+  }
+  return reply;
+}
+
+}  // namespace deed

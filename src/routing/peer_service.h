@@ -1,0 +1,38 @@
+#pragma once
+
+#include "routing/executor.h"
+#include "routing/pending_operations.h"
+
+namespace deed {
+
+// Decodes, validates and admits the requests of other nodes, and passes them to the Executor.
+class PeerService {
+ public:
+  PeerService(Runtime& runtime, const NodeIdentity& identity, const PeerTuning& tuning,
+              const PlacementPolicy& placement, const PendingOperations& pending_operations,
+              OwnLog& own_log, EpochTracker& epochs, LeaderDirectory& directory,
+              Executor& executor);
+
+  // The handler of the PeerTransport.
+  Task<Cord> ServePeer(Cord bytes);
+
+ private:
+  // Stores the part of a resolve's reply in `resolved_part`.
+  Task<pb::Reply> ServeDecoded(Cord bytes, RequiredProof& proof, PartPointer& resolved_part);
+  void AppendLoadFields(Cord& reply_bytes) const;
+  bool IsPayloadRejected(size_t payload_bytes) const;
+  pb::Reply DescribeNode() const;
+
+  Runtime& runtime_;
+  const NodeIdentity& identity_;
+  const PeerTuning tuning_;
+  const PlacementPolicy& placement_;
+  const PendingOperations& pending_operations_;
+  OwnLog& own_log_;
+  EpochTracker& epochs_;
+  LeaderDirectory& directory_;
+  Executor& executor_;
+  uint64_t request_count_ = 0;  // Of those that are being served.
+};
+
+}  // namespace deed

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// See NodeTuning.
+struct RoutingTuning {
+  // A server loads a namespace from the store once its reads have found no leader for this long, or
+  // for `claimed_read_delay` while a takeover is claimed or the leader is slow. Otherwise every
+  // reader of a table would load it whenever the leader is slow.
+  Duration store_read_delay = 500ms;
+  Duration claimed_read_delay = 10s;
+
+  // Bounds the large manifests that resolves transfer at once, and separately the sum of the other
+  // resolves' allowances. See journal/resolve-memory.md.
+  uint64_t resolve_budget_bytes = uint64_t{128} << 20;
+  // A serialized part up to this size never waits for that budget, and is decoded for each caller.
+  uint64_t max_small_part_bytes = uint64_t{16} << 10;
+};
+
+}  // namespace deed

@@ -1,0 +1,249 @@
+#include "routing/submitter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/queries.h"
+#include "data/staged_upload.h"
+#include "routing/outcome_decoding.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxRequestBytes = kMaxPeerMessageBytes / 2;
+// After this, the bytes go to the leader, which may reach the store although this node does not.
+constexpr Duration kPackTimeout = 2s;
+
+bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
+
+void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& payload) {
+  *mutation.mutable_content() = staged.content;
+  for (pb::Span& span : *mutation.mutable_content()->mutable_spans()) {
+    if (span.object_id().empty()) {
+      span.set_offset(span.offset() + payload.size());
+    }
+  }
+  payload.Append(staged.inline_bytes);
+}
+
+}  // namespace
+
+Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
+                     RouteTable& routes, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
+                     PeerClient& peers, LeaderDirectory& directory, Executor& executor,
+                     ReferenceSource& references)
+    : pool_(pool),
+      settings_(settings),
+      identity_(identity),
+      routes_(routes),
+      own_log_(own_log),
+      epochs_(epochs),
+      holds_(holds),
+      peers_(peers),
+      directory_(directory),
+      executor_(executor),
+      uploader_(pool, references) {}
+
+OperationId Submitter::CreateOperationId() {
+  return OperationId::Create(std::max(runtime_.GetWallTimeMs(), min_timestamp_ms_.load()),
+                             runtime_.GenerateBytes<16>());
+}
+
+Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, OperationId& id,
+                                        bool may_replace_id, TimePoint deadline) {
+  const std::string& home = transaction.home;
+  Submission submission{.home = ShardId(home)};
+  submission.request.message.set_namespace_name(home);
+  pb::Operation& operation = *submission.request.message.mutable_execute();
+  operation = std::move(transaction.operation);
+  operation.set_owner(identity_.server_id);
+  if (const Status status = co_await AttachUploads(submission, transaction.uploads, deadline);
+      !status.ok()) {
+    co_return MakeUnresolvedOutcome(id, home, status);
+  }
+  if (operation.ByteSizeLong() + submission.request.payload.size() > kMaxRequestBytes) {
+    co_return MakeError(
+        StatusCode::kTooLarge,
+        "the manifests and small files of the transaction exceed the limit of {} bytes",
+        kMaxRequestBytes);
+  }
+  submission.start_time = runtime_.GetTime();
+  while (true) {
+    operation.set_operation_id(std::string(ViewBytes(id.bytes)));
+    const Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
+    if (!reply.ok()) {
+      co_return MakeUnresolvedOutcome(id, home, reply.status());
+    }
+    if (reply->code() == pb::Reply::BELOW_HORIZON) {
+      runtime_.Count<"node.operations_below_horizon">();
+      // An id at the horizon itself would fall below it with the horizon's next step.
+      min_timestamp_ms_ = std::max(min_timestamp_ms_.load(),
+                                   reply->horizon_ms() + settings_.receipt_retention_ms());
+      // The only copy of the operation was not executed, and nobody else knows its id.
+      if (may_replace_id && submission.try_count == 1) {
+        id = CreateOperationId();
+        continue;
+      }
+    }
+    if (!AreDigestsCompatible(reply->receipt().mutation_digest(), operation.mutation_digest()) ||
+        !AreDigestsCompatible(reply->receipt().content_digest(), operation.content_digest())) {
+      co_return MakeError(StatusCode::kOperationIdReused,
+                          "operation id {} was already used with other mutations or content",
+                          id.ToString());
+    }
+    co_return DecodeOutcome(id, home, *reply);
+  }
+}
+
+Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
+                                      TimePoint deadline) {
+  pb::Operation& operation = *submission.request.message.mutable_execute();
+  // One upload can be named many times, so stop copying once Submit is certain to reject the size.
+  size_t manifest_bytes = 0;
+  for (int index = 0; index < operation.mutations_size() && manifest_bytes <= kMaxRequestBytes;
+       ++index) {
+    if (uploads[index] == nullptr) {
+      continue;
+    }
+    // A failed upload stays unresolved: a refusal would hide its cause and prevent a retry.
+    DEED_CO_ASSIGN_OR_RETURN(const StagedContent* staged,
+                             co_await uploads[index]->WaitForContent(deadline));
+    AttachContent(*staged, *operation.mutable_mutations(index), submission.request.payload);
+    manifest_bytes += operation.mutations(index).content().ByteSizeLong();
+    for (const std::unique_ptr<Hold>& hold : staged->holds) {
+      submission.holds.push_back(hold.get());
+    }
+  }
+  if (!operation.mutations().empty()) {
+    operation.set_content_digest(ComputeContentDigest(operation));
+  }
+  co_return Status();
+}
+
+// Returns false, and changes nothing, if the upload fails.
+Task<bool> Submitter::PackPayload(Submission& submission, TimePoint deadline) {
+  Cord& payload = submission.request.payload;
+  std::optional<Result<HeldObject>> pack =
+      co_await RunWithDeadline(runtime_, uploader_.StoreObject({.payload = payload}),
+                               std::min(deadline, runtime_.GetTime() + kPackTimeout));
+  if (!pack || !pack->ok()) {
+    co_return false;
+  }
+  runtime_.Count<"node.payloads_packed">();
+  auto& mutations = *submission.request.message.mutable_execute()->mutable_mutations();
+  const PackedPayload& packed =
+      submission.packed.emplace(**std::move(pack), std::exchange(payload, {}), mutations);
+  for (pb::Mutation& mutation : mutations) {
+    for (int index = 0; index < mutation.content().spans_size(); ++index) {
+      if (pb::Span& span = *mutation.mutable_content()->mutable_spans(index);
+          span.object_id().empty()) {
+        span.set_object_id(packed.pack.id.encoded());
+        span.set_object_size(packed.payload.size());
+      }
+    }
+  }
+  submission.holds.push_back(packed.pack.hold.get());
+  co_return true;
+}
+
+Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR((co_await own_log_.WaitForSession(deadline)).status());
+  pb::Operation& operation = *submission.request.message.mutable_execute();
+  const Epoch pin = epochs_.epoch();
+  const Status status = co_await holds_.Renew(submission.holds, pin, deadline);
+  if (status.ok()) {
+    operation.set_pin(pin);
+  }
+  if (status.code() != StatusCode::kNotFound) {
+    co_return status;
+  }
+  if (submission.packed) {
+    // The lost hold may be the pack's, whose bytes are still here.
+    submission.request.payload = std::move(submission.packed->payload);
+    *operation.mutable_mutations() = std::move(submission.packed->mutations);
+    operation.clear_pin();
+    submission.holds.pop_back();
+    submission.packed.reset();
+    co_return Status(StatusCode::kUnavailable, status.message());
+  }
+  // S13: an earlier copy may have committed, so only the home can refuse the operation.
+  for (pb::Mutation& mutation : *operation.mutable_mutations()) {
+    mutation.clear_content();
+  }
+  operation.clear_pin();
+  submission.request.payload.Clear();
+  submission.holds.clear();
+  co_return Status();
+}
+
+// Returns an OK or BELOW_HORIZON reply.
+Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, TimePoint deadline) {
+  Backoff backoff(runtime_, 1ms, 250ms);
+  while (true) {
+    Result<pb::Reply> reply = co_await SendOnce(submission, deadline);
+    Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
+    if (error.ok()) {
+      if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
+        co_return reply;
+      }
+      if (reply->code() == pb::Reply::STALE_PIN) {
+        runtime_.Count<"node.stale_pins">();
+        epochs_.Observe(reply->min_epoch());
+      }
+      error = MakeError(StatusCode::kUnavailable, "the leader answered {}",
+                        pb::Reply::Code_Name(reply->code()));
+    }
+    if (!IsTransient(error.code()) || !co_await backoff.Wait(deadline)) {
+      co_return error;
+    }
+    runtime_.Count<"node.resubmissions">();
+  }
+}
+
+// Uses a long wait to replace the payload with a pack.
+Task<Status> Submitter::WaitForRoute(Submission& submission, TimePoint deadline) {
+  TaskScope scope(runtime_);
+  const Future<Status> search = SpawnFuture(
+      scope, directory_.Establish(submission.home, LeaderDirectory::Goal::kAnyLeader, deadline));
+  const bool is_packed =
+      submission.request.payload.size() > peers_.tuning().min_inline_limit_bytes &&
+      !co_await search.Wait(submission.start_time + peers_.tuning().pack_delay) &&
+      co_await PackPayload(submission, deadline);
+  DEED_CO_RETURN_IF_ERROR(co_await search.Take());
+  if (!is_packed) {
+    co_return Status();
+  }
+  runtime_.Count<"node.payloads_packed_without_leader">();
+  co_return co_await PinReferences(submission, deadline);
+}
+
+Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint deadline) {
+  if (!submission.holds.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
+  }
+  const ShardId& home = submission.home;
+  while (own_log_.Find(home) == nullptr) {
+    const std::optional<std::string> address = routes_.Find(home);
+    if (!address) {
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForRoute(submission, deadline));
+      continue;
+    }
+    if (peers_.ExceedsInlineLimit(*address, submission.request.payload.size()) &&
+        co_await PackPayload(submission, deadline)) {
+      DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
+      continue;
+    }
+    ++submission.try_count;
+    runtime_.Count<"node.operations_forwarded">();
+    Result<pb::Reply> reply = co_await peers_.Forward(*address, submission.request, deadline);
+    if (!reply.ok() || reply->code() == pb::Reply::NOT_LEADER || reply->is_stalled()) {
+      routes_.Invalidate(home, *address);
+    }
+    co_return reply;
+  }
+  ++submission.try_count;
+  co_return co_await executor_.Serve(submission.request, deadline);
+}
+
+}  // namespace deed

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "data/uploader.h"
+#include "deed/node.h"
+#include "routing/executor.h"
+#include "routing/operation_encoding.h"
+
+namespace deed {
+
+// The caller's side of operations: sends each to the leader of its home until a receipt answers it.
+class Submitter {
+ public:
+  Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
+            RouteTable& routes, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
+            PeerClient& peers, LeaderDirectory& directory, Executor& executor,
+            ReferenceSource& references);
+
+  // Thread-safe if the Runtime's wall clock and random generator are.
+  OperationId CreateOperationId();
+
+  // Executes `transaction`, or aborts the operation if it has no mutations. Fails only with
+  // kOperationIdReused or kTooLarge. If `may_replace_id` is set, an `id` that is below the horizon
+  // on its first try is replaced.
+  Task<Result<Outcome>> Submit(EncodedTransaction transaction, OperationId& id, bool may_replace_id,
+                               TimePoint deadline);
+
+ private:
+  // A pack that replaces the payload of a request, and what it replaced.
+  struct PackedPayload {
+    HeldObject pack;
+    Cord payload;
+    google::protobuf::RepeatedPtrField<pb::Mutation> mutations;
+  };
+
+  struct Submission {
+    ShardId home;
+    PeerRequest request;
+    std::vector<Hold*> holds;
+    std::optional<PackedPayload> packed;
+    TimePoint start_time;
+    int try_count = 0;
+  };
+
+  Task<Status> AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
+                             TimePoint deadline);
+  Task<bool> PackPayload(Submission& submission, TimePoint deadline);
+  Task<Status> PinReferences(Submission& submission, TimePoint deadline);
+  Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
+  Task<Status> WaitForRoute(Submission& submission, TimePoint deadline);
+  Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const pb::Pool& settings_;
+  const NodeIdentity& identity_;
+  RouteTable& routes_;
+  OwnLog& own_log_;
+  EpochTracker& epochs_;
+  HoldTable& holds_;
+  PeerClient& peers_;
+  LeaderDirectory& directory_;
+  Executor& executor_;
+  Uploader uploader_;
+  // One retention period after the greatest horizon that a leader has reported (S14).
+  std::atomic<uint64_t> min_timestamp_ms_ = 0;
+};
+
+}  // namespace deed
