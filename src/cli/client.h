@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "cli/common_options.h"
@@ -20,8 +19,10 @@ class Client {
   // Returns the upload id. The upload is released with the client, unless a commit consumes it.
   virtual Result<std::string> Stage(const std::string& namespace_name, const LocalPart& part) = 0;
 
+  virtual OperationId CreateOperationId() = 0;
+
   // These return an outcome. After an error, this call has changed nothing.
-  virtual Result<Json> Commit(const Json& transaction, std::optional<OperationId> operation_id) = 0;
+  virtual Result<Json> Commit(const Json& transaction, const OperationRequest& operation) = 0;
   virtual Result<Json> WaitForOperation(const OperationRequest& request) = 0;
   virtual Result<Json> AbortOperation(const OperationRequest& request) = 0;
 

@@ -31,10 +31,12 @@ class EmbeddedClient final : public Client {
     return upload_id;
   }
 
-  Result<Json> Commit(const Json& transaction, std::optional<OperationId> operation_id) override {
+  OperationId CreateOperationId() override { return node_->CreateOperationId(); }
+
+  Result<Json> Commit(const Json& transaction, const OperationRequest& operation) override {
     const auto find_upload = [this](const std::string& upload_id) { return uploads_[upload_id]; };
     DEED_ASSIGN_OR_RETURN(auto mutations, DecodeMutations(transaction, find_upload));
-    return Encode(node_->Commit({std::move(mutations), operation_id, timeout_}));
+    return Encode(node_->Commit({std::move(mutations), operation.operation_id, timeout_}));
   }
 
   Result<Json> WaitForOperation(const OperationRequest& request) override {
@@ -114,7 +116,6 @@ Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& option
 // A leader answers from memory, whereas a node in kReadOnly mode loads the whole namespace.
 Result<std::unique_ptr<Client>> CreateEmbeddedReadClient(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kTransient));
-  node.creates_missing_pool = false;
   node.peer_listen = "127.0.0.1:0";  // It leads nothing, so no node dials it.
   Result<std::unique_ptr<Client>> client = OpenClient(node);
   if (client.ok() || IsTransient(client.code())) {

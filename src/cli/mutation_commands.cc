@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/evidence_check.h"
 #include "cli/file_io.h"
+#include "cli/signal_report.h"
 #include "server/transaction_json.h"
 
 namespace deed {
@@ -38,9 +39,16 @@ Result<std::map<size_t, LocalPart>> TakeDirectories(Json& transaction) {
   return parts;
 }
 
+void ReportUnresolvedOnSignal(const OperationRequest& operation) {
+  SetSignalReport(DescribeOutcome({{"outcome", GetOutcomeName(OutcomeKind::kUnresolved)},
+                                   {"operation_id", operation.operation_id.ToString()},
+                                   {"namespace", operation.home_namespace}}));
+}
+
 // Checks all local input before it opens a node or uploads anything.
 Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
                                 const std::optional<std::string>& operation_id_text) {
+  SetSignalReport("this run has changed nothing");
   std::optional<OperationId> operation_id;
   if (operation_id_text) {
     DEED_ASSIGN_OR_RETURN(operation_id, OperationId::Parse(*operation_id_text));
@@ -53,7 +61,11 @@ Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
     DEED_ASSIGN_OR_RETURN(transaction["mutations"][index]["upload_id"],
                           client->Stage(GetHomeNamespace(mutations), part));
   }
-  DEED_ASSIGN_OR_RETURN(const Json outcome, client->Commit(transaction, operation_id));
+  // A new id is created only now, because a long upload could leave it below the horizon.
+  const OperationRequest operation{GetHomeNamespace(mutations),
+                                   operation_id.value_or(client->CreateOperationId())};
+  ReportUnresolvedOnSignal(operation);
+  DEED_ASSIGN_OR_RETURN(const Json outcome, client->Commit(transaction, operation));
   return PrintOutcome(options, outcome);
 }
 
@@ -156,6 +168,7 @@ void AddOperationCommand(Program& program) {
   const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
     DEED_ASSIGN_OR_RETURN(const OperationId id, OperationId::Parse(arguments->operation_id));
     const OperationRequest request{arguments->home_namespace, id, options.timeout};
+    ReportUnresolvedOnSignal(request);
     DEED_ASSIGN_OR_RETURN(const auto client,
                           arguments->is_abort ? CreateClient(options) : CreateReadClient(options));
     DEED_ASSIGN_OR_RETURN(Json outcome, arguments->is_abort ? client->AbortOperation(request)

@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstdio>
 
+#include "cli/signal_report.h"
 #include "server/error_encoding.h"
 
 namespace deed {
@@ -69,12 +70,17 @@ std::string FormatBytes(uint64_t byte_count) {
                      std::string_view("KMGTPE")[exponent - 1]);
 }
 
+std::string DescribeOutcome(const Json& outcome) {
+  return "the outcome is " + FormatCompactJson(outcome);
+}
+
 ExitCode PrintOutcome(const CommonOptions& options, const Json& outcome) {
+  SetSignalReport(DescribeOutcome(outcome));
   PrintResult(options, outcome, FormatFields(outcome));
   // The exit code must remain the outcome's, because kFailure would claim that nothing has changed.
   if (std::ferror(stdout) != 0) {
     std::clearerr(stdout);
-    WriteText(stderr, "deed: cannot write standard output; the outcome is " + FormatJson(outcome));
+    WriteText(stderr, "deed: cannot write standard output; " + DescribeOutcome(outcome) + '\n');
   }
   const std::string kind = GetString(outcome, "outcome");
   if (kind == "committed") {

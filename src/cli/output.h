@@ -31,6 +31,9 @@ std::string FormatValue(const Json& value);
 // Returns a size for people, such as "512 B" or "1.5 MiB".
 std::string FormatBytes(uint64_t byte_count);
 
+// Returns the text that gives an outcome object on standard error.
+std::string DescribeOutcome(const Json& outcome);
+
 // Prints an outcome object, and returns its exit code.
 ExitCode PrintOutcome(const CommonOptions& options, const Json& outcome);
 

@@ -112,6 +112,7 @@ def test_failure_in_the_middle_of_a_download_leaves_no_output(start_cluster, tmp
     request_object(cluster.env, "PUT", key, stored.replace(files["b_small"], bytes(100)))
 
     arguments = ["fetch", NAMESPACE, "part", tmp_path / "output/part"]
-    assert "incomplete" in get_error([*arguments, "--node", cluster.nodes[1].url], {})["message"]
+    error = get_error([*arguments, "--node", cluster.nodes[1].url], {})
+    assert error["error"] == "corrupt" and key in error["message"]
     assert key in cluster.read_log(cluster.nodes[1])
     assert not list((tmp_path / "output").iterdir())

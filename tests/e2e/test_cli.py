@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 
 import pytest
@@ -12,6 +13,7 @@ from harness import (
     create_operation_id,
     read_directory,
     run_deed,
+    wait_until,
     write_directory,
 )
 
@@ -182,3 +184,36 @@ def test_exit_code_is_the_outcome_if_standard_output_is_full(deed, namespace, sm
         result = run_with_full_output("publish", namespace, "part", small_directory)
         assert result.returncode == exit_code and outcome in result.stderr, result
     assert run_with_full_output("resolve", namespace, "part").returncode == 1
+
+
+def test_outcome_goes_to_standard_error_if_the_pipe_is_closed(deed, namespace, small_directory):
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    command = [DEED, "publish", namespace, "part", small_directory, *deed.route]
+    with open(write_descriptor, "wb") as pipe:
+        result = subprocess.run(
+            command, env=create_environment(), stdout=pipe, stderr=subprocess.PIPE
+        )
+    assert result.returncode == 0 and b'"outcome":"committed"' in result.stderr, result
+
+
+@pytest.mark.parametrize(
+    ("route", "signal_number"),
+    [("--node", signal.SIGTERM), ("--node", signal.SIGHUP), ("--dir", signal.SIGINT)],
+)
+def test_signalled_mutation_prints_its_operation_id(start_cluster, route, signal_number):
+    cluster = start_cluster(1, "--in-memory", "--no-gc")
+    (node,) = cluster.nodes
+    node.publish("t", "p", {"f": b"1"}).expect(200)
+    cluster.set_faults(error_before_apply=1)
+    target = node.url if route == "--node" else cluster.directory
+    # The tests may run with SIGINT or SIGHUP ignored.
+    command = ["env", "--default-signal", DEED, "rm", "t", "p", route, target]
+    with subprocess.Popen(command, env=create_environment(), stderr=subprocess.PIPE) as process:
+        wait_until(lambda: node.get_status()["unresolved_segment_count"])
+        process.send_signal(signal_number)
+        report = json.loads(process.stderr.read().partition(b"the outcome is ")[2].splitlines()[0])
+    assert (process.returncode, report["outcome"]) == (-signal_number, "unresolved")
+    cluster.set_faults()
+    cluster.run_deed("operation", report["namespace"], report["operation_id"])
+    assert node.list_names("t") == []

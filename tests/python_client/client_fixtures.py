@@ -56,13 +56,31 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         pass
 
 
+class AlteringProxyHandler(ProxyHandler):
+    def forward_request(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.alter_request(self)
+        headers = dict(self.headers)
+        response = send_request(self.server.node_url, self.command, self.path, body, headers)
+        del response.headers["Content-Length"]
+        self.server.alter_response(response)
+        self.send_response(response.status)
+        # A Content-Length that `alter_response` sets makes a shorter body a broken transfer.
+        self.close_connection = "Content-Length" in response.headers
+        for header in {"Content-Length": len(response.body), **response.headers}.items():
+            self.send_header(*header)
+        with contextlib.suppress(ConnectionError):  # A client may reject the head.
+            self.end_headers()
+            self.wfile.write(response.body)
+
+    do_GET = do_PUT = do_POST = do_DELETE = forward_request  # noqa: N815
+
+
 @contextlib.contextmanager
-def run_proxy(node, damaged_text=None, sent_body_bytes=None, on_damage=lambda: None):
-    """Forwards every request. If its target has `damaged_text`, cuts or drops the response."""
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
+def serve_proxy(handler, node, **attributes):
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as proxy:
         proxy.url, proxy.node_url = f"http://127.0.0.1:{proxy.server_port}", node.url
-        proxy.damaged_text, proxy.sent_body_bytes = damaged_text, sent_body_bytes
-        proxy.on_damage, proxy.requests = on_damage, []
+        vars(proxy).update(attributes)
         thread = threading.Thread(target=proxy.serve_forever, args=(0.02,))
         thread.start()
         try:
@@ -70,3 +88,16 @@ def run_proxy(node, damaged_text=None, sent_body_bytes=None, on_damage=lambda: N
         finally:
             proxy.shutdown()
             thread.join()
+
+
+def run_proxy(node, damaged_text=None, sent_body_bytes=None, on_damage=lambda: None):
+    """Forwards every request. If its target has `damaged_text`, cuts or drops the response."""
+    damage = {"damaged_text": damaged_text, "sent_body_bytes": sent_body_bytes}
+    return serve_proxy(ProxyHandler, node, on_damage=on_damage, requests=[], **damage)
+
+
+def run_altering_proxy(node, alter_request=lambda _: None, alter_response=lambda _: None):
+    """The functions may modify the request's handler and the harness.Response."""
+    return serve_proxy(
+        AlteringProxyHandler, node, alter_request=alter_request, alter_response=alter_response
+    )

@@ -234,6 +234,19 @@ def test_calls_share_a_connection_but_not_with_a_forked_child(cluster, namespace
     assert [address == addresses[0] for address in addresses] == [True, True, True, False, True]
 
 
+def test_threads_share_one_upload(client, namespace):
+    expect_committed(client.publish(namespace, "source", {"old": b"1"}))
+    upload = client.stage({"new": b"2"})
+
+    def clone_with_upload(index):
+        clone = deed.Clone(namespace, "source", f"clone_{index}", files=upload)
+        expect_committed(client.commit([clone, deed.Put(namespace, f"put_{index}", {"f": b""})]))
+        return sorted(client.resolve(namespace, clone.to_name).files)
+
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        assert list(executor.map(clone_with_upload, range(64))) == [["new", "old"]] * 64
+
+
 def test_racing_threads_commit_one_owner(client, namespace):
     with concurrent.futures.ThreadPoolExecutor(8) as executor:
         outcomes = executor.map(

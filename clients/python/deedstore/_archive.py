@@ -1,15 +1,11 @@
-"""The files of a part as a tar stream, in both directions."""
+"""The files of a part as a tar stream."""
 
 import os
-import shutil
 import stat
 import tarfile
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import AbstractContextManager
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import IO, Any
 
-from ._connection import NodeError
 from .errors import create_error
 
 Content = bytes | bytearray | memoryview | os.PathLike[str]
@@ -154,20 +150,3 @@ class Archive:
         if differences:
             path, _ = min(differences)
             raise create_error("invalid_argument", f"{path!r} changed during the upload")
-
-
-def extract_archive(
-    stream: Any, open_output: Callable[[str], AbstractContextManager[IO[bytes]]]
-) -> None:
-    """Copies each file of a tar stream to `open_output(path)`."""
-    try:
-        with tarfile.open(fileobj=stream, mode="r|", bufsize=1 << 16, encoding="utf-8") as archive:
-            for entry in archive:
-                check_path(entry.name)
-                content = archive.extractfile(entry) if entry.isreg() else None
-                if content is None:
-                    raise tarfile.ReadError(f"{entry.name!r} is not a regular file")
-                with open_output(entry.name) as output:
-                    shutil.copyfileobj(content, output, _PIECE_BYTES)
-    except tarfile.TarError as error:
-        raise NodeError(f"the archive is invalid: {error}") from error

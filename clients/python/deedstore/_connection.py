@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import json
 import os
 import select
 import ssl
@@ -10,7 +9,7 @@ import threading
 import urllib.parse
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import Any, Protocol
+from typing import Protocol
 
 from .errors import create_error
 
@@ -61,29 +60,22 @@ class Response:
     def __init__(self, response: http.client.HTTPResponse) -> None:
         self._response = response
         self.status = response.status
+        self.received_bytes = 0
 
-    def read(self, size: int | None = None) -> bytes:
+    def get_header(self, name: str) -> str | None:
+        return self._response.getheader(name)
+
+    def read_all(self) -> bytes:
         with _convert_socket_errors():
-            content = self._response.read(size)
-        if size and not content and self._response.length:
-            raise NodeError(f"the last {self._response.length} bytes of the response are missing")
-        return content
+            return self._response.read()
 
-    def read_json(self) -> dict[str, Any]:
-        """Returns a result or an outcome. Raises the error that any other body describes."""
-        content = self.read()
-        try:
-            body = json.loads(content)
-        except ValueError:
-            body = None
-        if isinstance(body, dict) and "error" in body:
-            raise create_error(str(body["error"]), str(body.get("message")))
-        if isinstance(body, dict) and (self.status < 300 or "outcome" in body):
-            return body
-        description = f"HTTP status {self.status} with the body {content[:200]!r}"
-        if self.status in (400, 413, 414, 431):  # The request did not reach the API.
-            raise create_error("invalid_argument", description)
-        raise NodeError(description)
+    def read(self, size: int) -> bytes:
+        """Returns 1 to `size` bytes, or none at the end. A reset loses none that have arrived."""
+        with _convert_socket_errors():
+            # Only read() marks the response as complete, which lets the connection be reused.
+            content = self._response.read1(size) or self._response.read()
+        self.received_bytes += len(content)
+        return content
 
 
 class NodeConnections:

@@ -3,36 +3,43 @@
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
-from typing import Any, TypeVar
+from dataclasses import dataclass, field
+from typing import Any
 
 from ._connection import ConnectError, NodeConnections, NodeError, Request, Response
+from ._replies import ProxyRejectionError, T, read_outcome, read_result
 from .errors import DeedError, UnavailableError
-from .outcomes import Outcome, Unresolved, decode_outcome
-
-T = TypeVar("T")
+from .outcomes import Outcome, Unresolved
 
 _MIN_DELAY_S = 0.05
 _MAX_DELAY_S = 1.0
 _TRANSIENT_REASONS = ("timeout", "overloaded", "unavailable")
 
 
-@dataclass(frozen=True)
+@dataclass
 class Try:
     """One turn of one node."""
 
     node: NodeConnections
     timeout_s: float
+    start_time: float = field(default_factory=time.monotonic)
+    transfer_duration_s: float = 0
+    """The time until a download last made progress, which does not count toward the timeout."""
+
+    def record_progress(self) -> None:
+        self.transfer_duration_s = time.monotonic() - self.start_time
 
     def send(self, request: Request, read_body: Callable[[Response], T]) -> T:
         with self.node.send(request, self.timeout_s) as response:
-            if response.status >= 300:
-                raise NodeError(f"unexpected response {response.read_json()}")
             return read_body(response)
 
-    def request_json(self, request: Request) -> dict[str, Any]:
-        with self.node.send(request, self.timeout_s) as response:
-            return response.read_json()
+    def request_result(self, request: Request, decode: Callable[[Any], T | None]) -> T:
+        return self.send(request, lambda response: read_result(response, decode))
+
+    def request_outcome(self, request: Request, operation_id: str, home_namespace: str) -> Outcome:
+        return self.send(
+            request, lambda response: read_outcome(response, operation_id, home_namespace)
+        )
 
 
 class Failover:
@@ -58,7 +65,7 @@ class Failover:
 
     def mutate(
         self,
-        run_try: Callable[[Try], dict[str, Any]],
+        run_try: Callable[[Try], Outcome],
         operation_id: str,
         home_namespace: str,
         first_url: str | None = None,
@@ -68,12 +75,13 @@ class Failover:
         reason, may_have_committed = "unavailable", False
         for current in self._iterate_tries(first_url):
             try:
-                outcome = decode_outcome(run_try(current), operation_id, home_namespace)
+                outcome = run_try(current)
             except ConnectError as error:
                 failures[current.node.url] = str(error)
                 continue
             except (NodeError, DeedError, OSError) as error:
                 is_transient = isinstance(error, NodeError | UnavailableError)
+                may_have_committed |= isinstance(error, ProxyRejectionError)
                 # After an ambiguous try, an exception would wrongly mean that nothing has changed.
                 if not is_transient and not may_have_committed:
                     raise
@@ -95,7 +103,9 @@ class Failover:
         remaining_s, delay_s = self._timeout_s, _MIN_DELAY_S
         while True:
             for url, next_url in zip(urls, urls[1:] + urls[:1], strict=True):
-                yield Try(self.nodes[url], min(self.try_timeout_s, remaining_s))
+                current = Try(self.nodes[url], min(self.try_timeout_s, remaining_s))
+                yield current
+                deadline += current.transfer_duration_s
                 if self._preferred_url == url:
                     self._preferred_url = next_url
                 if next_url == urls[0]:

@@ -9,16 +9,19 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any, BinaryIO, Self
 
-from ._archive import Archive, Files, extract_archive
-from ._connection import NodeConnections, NodeError, Request, Response, format_path
+from ._archive import Archive, Files
+from ._connection import NodeConnections, NodeError, Request, format_path
 from ._directory import create_directory_atomically, create_file
-from ._failover import Failover, T, Try
+from ._download import FileDownload, OutputOpener, PartDownload, PartVersion
+from ._failover import Failover, Try
 from ._part_file import PartFile
-from ._transaction import Transaction, release_upload, stage_upload
+from ._queries import ListQuery, resolve_part
+from ._replies import T, read_metrics
+from ._transaction import Transaction, release_upload, stage_archive
 from .errors import DeedError, create_error
 from .mutations import Mutation, Upload
 from .outcomes import Outcome, create_operation_id
-from .parts import CommonPrefix, Part, PartInfo, decode_part, decode_part_info
+from .parts import CommonPrefix, Part, PartInfo
 
 _MAX_TRY_TIMEOUT_S = 3600
 
@@ -27,8 +30,9 @@ class Client:
     """A thread-safe client of the nodes of one pool.
 
     It uses the first of `urls`, and moves on to the next when a try fails. Each URL names one node.
-    No try starts after `timeout_s`. Within a try, `try_timeout_s` bounds each wait, but not a
-    transfer that makes progress. `token` defaults to DEED_TOKEN.
+    No try starts after `timeout_s`, plus the time in which a download made progress. Within a try,
+    `try_timeout_s` bounds each wait, but not a transfer that makes progress. `token` defaults to
+    DEED_TOKEN.
     """
 
     def __init__(
@@ -99,13 +103,15 @@ class Client:
 
     def stage(self, files: Files) -> Upload:
         """Sends the files of a Put or a Clone ahead of its commit. Nothing is saved yet."""
-        upload = Upload(Archive(files))
-        return self._failover.call(lambda current: stage_upload(current, upload))
+        archive = Archive(files)
+        return self._failover.call(
+            lambda current: Upload(archive, current.node.url, stage_archive(current, archive))
+        )
 
     def release(self, upload: Upload) -> None:
         """Frees an upload that will not be committed."""
-        if upload.node_url is not None:
-            release_upload(self._create_try(upload.node_url), upload)
+        if upload.node_url and (upload_id := upload.take_upload_id(upload.node_url)):
+            release_upload(self._create_try(upload.node_url), upload_id)
 
     def wait_for_operation(self, home_namespace: str, operation_id: str) -> Outcome:
         request = Request("GET", format_path(home_namespace, "operations", operation_id))
@@ -118,20 +124,21 @@ class Client:
 
     def resolve(self, namespace: str, name: str, *, version: str | None = None) -> Part:
         """Returns the current version of a part, or a retained `version`."""
-        path = format_path(namespace, "parts", name)
-        return decode_part(namespace, self._get_json(path, version=version))
+        return self._failover.call(lambda current: resolve_part(current, namespace, name, version))
 
     def list_namespaces(
         self, *, prefix: str = "", start_after: str = "", page_size: int = 1000
     ) -> Iterator[str]:
         """Yields every namespace that was ever written, in byte order."""
-        query = {"prefix": prefix, "limit": page_size}
+        query = ListQuery(prefix, start_after, page_size)
         while True:
-            page = self._get_json("/v1/namespaces", start_after=start_after, **query)
-            yield from page["namespaces"]
-            if not page["truncated"]:
+            names, is_truncated = self._get_json(
+                "/v1/namespaces", query.decode_namespaces, **vars(query)
+            )
+            yield from names
+            if not is_truncated:
                 return
-            start_after = page["namespaces"][-1]
+            query.start_after = names[-1]
 
     def list_parts(
         self, namespace: str, *, prefix: str = "", start_after: str = "", page_size: int = 1000
@@ -152,20 +159,18 @@ class Client:
         page_size: int = 1000,
     ) -> Iterator[PartInfo | CommonPrefix]:
         """Like `list_parts`, but groups the names that contain `delimiter` after `prefix`."""
-        query = {"prefix": prefix, "limit": page_size, "delimiter": delimiter}
+        query = ListQuery(prefix, start_after, page_size, delimiter)
+        path = format_path(namespace, "parts")
+        decode = functools.partial(query.decode_entries, namespace)
         while True:
-            page = self._get_json(format_path(namespace, "parts"), start_after=start_after, **query)
-            entries: list[PartInfo | CommonPrefix] = []
-            entries += (decode_part_info(namespace, entry) for entry in page["parts"])
-            entries += map(CommonPrefix, page.get("common_prefixes", ()))
-            entries.sort(key=lambda entry: entry.name)
+            entries, is_truncated = self._get_json(path, decode, **vars(query))
             yield from entries
-            if not page["truncated"]:
+            if not is_truncated:
                 return
-            start_after = entries[-1].name
+            query.start_after = entries[-1].name
 
     def read_file(self, part: PartInfo, path: str) -> bytes:
-        return self._read(part, ("files", path), Response.read)
+        return self._read_range(part, path)
 
     def open_file(self, part: Part, path: str, *, buffer_bytes: int = 1 << 18) -> BinaryIO:
         """Returns a seekable file of that version. A request reads at least `buffer_bytes`."""
@@ -173,8 +178,7 @@ class Client:
             raise create_error("not_found", f"part {part.name!r} has no file {path!r}")
 
         def read_range(offset: int, length: int) -> bytes:
-            headers = {"Range": f"bytes={offset}-{offset + length - 1}"}
-            return self._read(part, ("files", path), Response.read, headers)
+            return self._read_range(part, path, offset=offset, end_offset=offset + length)
 
         return io.BufferedReader(PartFile(part.files[path], read_range), buffer_bytes)
 
@@ -188,35 +192,39 @@ class Client:
             yield output
             contents[path] = output.getvalue()
 
-        self._read(part, ("archive",), lambda response: extract_archive(response, open_output))
+        self._download_part(part, open_output)
         return contents
 
     def fetch(self, part: PartInfo, directory: str | os.PathLike[str]) -> None:
         """Streams all files into an absent or empty directory, which is complete or unchanged."""
         with create_directory_atomically(Path(directory).resolve()) as incomplete:
             open_output = functools.partial(create_file, incomplete)
-            self._read(part, ("archive",), lambda response: extract_archive(response, open_output))
+            self._download_part(part, open_output)
 
     def get_fleet(self) -> dict[str, Any]:
         """Describes the pool's nodes and its collector."""
-        return self._get_json("/v1/fleet")
+        return self._get_json("/v1/fleet", lambda body: dict(body) if "members" in body else None)
 
     def get_status(self) -> dict[str, Any]:
         """Describes the node that answers."""
-        return self._get_json("/v1/status")
+        return self._get_json(
+            "/v1/status", lambda body: dict(body) if "server_id" in body else None
+        )
 
     def get_metrics(self) -> str:
         """Returns the Prometheus metrics of the node that answers."""
         request = Request("GET", "/metrics")
-        return self._failover.call(lambda current: current.send(request, Response.read)).decode()
+        return self._failover.call(lambda current: current.send(request, read_metrics))
 
     def is_ready(self, url: str) -> bool:
         """Asks the node at one of the client's URLs, without retries."""
         try:
-            self._create_try(url).send(Request("GET", "/healthz"), Response.read)
+            request = Request("GET", "/healthz")
+            return self._create_try(url).request_result(
+                request, lambda body: bool(body["status"] == "ready")
+            )
         except (NodeError, DeedError):
             return False
-        return True
 
     def _create_try(self, url: str) -> Try:
         if url not in self._failover.nodes:
@@ -225,20 +233,20 @@ class Client:
 
     def _request_outcome(self, request: Request, home_namespace: str, operation_id: str) -> Outcome:
         return self._failover.mutate(
-            lambda current: current.request_json(request), operation_id, home_namespace
+            lambda current: current.request_outcome(request, operation_id, home_namespace),
+            operation_id,
+            home_namespace,
         )
 
-    def _get_json(self, path: str, **query: Any) -> dict[str, Any]:
+    def _get_json(self, path: str, decode: Callable[[Any], T | None], **query: Any) -> T:
         request = Request("GET", path, query)
-        return self._failover.call(lambda current: current.send(request, Response.read_json))
+        return self._failover.call(lambda current: current.request_result(request, decode))
 
-    def _read(
-        self,
-        part: PartInfo,
-        segments: tuple[str, ...],
-        read_body: Callable[[Response], T],
-        headers: dict[str, str] | None = None,
-    ) -> T:
-        path = format_path(part.namespace, "parts", part.name, *segments)
-        request = Request("GET", path, {"version": part.version}, headers or {})
-        return self._failover.call(lambda current: current.send(request, read_body))
+    def _read_range(self, part: PartInfo, path: str, **offsets: int) -> bytes:
+        output = io.BytesIO()
+        self._failover.call(FileDownload(PartVersion(part), path, output, **offsets).run_try)
+        return output.getvalue()
+
+    def _download_part(self, part: PartInfo, open_output: OutputOpener) -> None:
+        with contextlib.closing(PartDownload(part, open_output)) as download:
+            self._failover.call(download.run_try)

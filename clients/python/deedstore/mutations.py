@@ -8,14 +8,28 @@ from ._archive import Archive, Files
 from .errors import create_error
 
 
-@dataclass(eq=False)
 class Upload:
-    """Files that `Client.stage` has sent to one node. A retry elsewhere reads them again."""
+    """Files that `Client.stage` has sent to one node.
 
-    archive: Archive
-    node_url: str | None = None
-    upload_id: str | None = None
-    """None unless the files are known to be staged on `node_url`."""
+    A commit consumes the staged copy, so only one try gets it. Every other sends the files again.
+    """
+
+    def __init__(
+        self, archive: Archive, node_url: str | None = None, upload_id: str | None = None
+    ) -> None:
+        self.archive = archive
+        self.node_url = node_url
+        self._staged_ids = {node_url: upload_id}  # Unlike a lock, an atomic pop is safe in a fork.
+
+    @property
+    def upload_id(self) -> str | None:
+        """None unless the files are staged on `node_url`, and no try has taken them."""
+        return self._staged_ids.get(self.node_url)
+
+    def take_upload_id(self, node_url: str) -> str | None:
+        """Returns the id of the copy on `node_url`, to at most one caller."""
+        upload_id = self._staged_ids.pop(self.node_url, None)
+        return upload_id if node_url == self.node_url else None
 
 
 @dataclass(frozen=True)
@@ -132,10 +146,10 @@ def get_upload(mutation: Mutation) -> Upload | None:
     return files if files is None or isinstance(files, Upload) else Upload(Archive(files))
 
 
-def encode_mutation(mutation: Mutation, upload: Upload | None) -> dict[str, Any]:
+def encode_mutation(mutation: Mutation, upload_id: str | None) -> dict[str, Any]:
     encoded: dict[str, Any] = {**vars(mutation), "files": None}
     encoded["type"] = type(mutation).__name__.lower()
-    encoded["upload_id"] = upload.upload_id if upload else None
+    encoded["upload_id"] = upload_id
     if isinstance(mutation, Concatenate):
         encoded["sources"] = [vars(source) for source in mutation.sources]
     if isinstance(mutation, Put | Clone) and mutation.attributes is not None:

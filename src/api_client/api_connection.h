@@ -8,14 +8,8 @@
 #include "net/blocking_http_call.h"
 #include "net/url.h"
 #include "runtime/event_loop.h"
-#include "server/json.h"
 
 namespace deed {
-
-struct JsonResponse {
-  int status = 0;
-  Json body;
-};
 
 struct ApiEndpoint {
   OriginUrl url;
@@ -34,24 +28,20 @@ class ApiConnection {
   Result<std::unique_ptr<BlockingHttpCall>> Start(HttpRequestHead head,
                                                   uint64_t content_length = 0);
 
-  // Reads a JSON response with any status code.
-  Result<JsonResponse> ReadJson(BlockingHttpCall& call) const;
+  // Reads a whole response, with any status code.
+  Result<HttpResponse> ReadResponse(BlockingHttpCall& call) const;
 
-  // Returns the body of a 200 response, or the error in any other.
-  Result<Json> ReadResult(BlockingHttpCall& call) const;
-
-  // Returns the head of a response with file content, or the error in a JSON response.
+  // Like ReadResponse, but leaves the body of a 200 or 206 response to the caller.
   Result<HttpResponse> ReadContentHead(BlockingHttpCall& call) const;
 
-  // Returns the next piece of a response with file content, or an empty one at its end.
-  Result<Cord> ReadContentPiece(BlockingHttpCall& call) const;
+  // Sends a request without a body, and reads the whole response.
+  Result<HttpResponse> Call(HttpRequestHead head);
 
   OperationId CreateOperationId();
 
  private:
   template <typename T>
   Result<T> NameNodeInError(Result<T> result) const;
-  Result<Json> ReadJsonBody(BlockingHttpCall& call, int status) const;
 
   EventLoop loop_;
   ApiEndpoint endpoint_;

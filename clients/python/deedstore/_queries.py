@@ -1,0 +1,53 @@
+"""Resolves and listings, with the checks that a reply answers them."""
+
+import itertools
+from dataclasses import dataclass
+from typing import Any
+
+from ._connection import Request, format_path
+from ._failover import Try
+from .parts import CommonPrefix, Part, PartInfo, decode_part, decode_part_info
+
+
+def resolve_part(current: Try, namespace: str, name: str, version: str | None) -> Part:
+    def decode_reply(body: Any) -> Part | None:
+        is_same_name = (body["namespace"], body["name"]) == (namespace, name)
+        is_answer = is_same_name and version in (None, body["version"])
+        return decode_part(namespace, body) if is_answer else None
+
+    request = Request("GET", format_path(namespace, "parts", name), {"version": version})
+    return current.request_result(request, decode_reply)
+
+
+@dataclass
+class ListQuery:
+    """The query parameters of one page. The decoders return its entries and `truncated`."""
+
+    prefix: str
+    start_after: str
+    limit: int
+    delimiter: str | None = None
+
+    def decode_namespaces(self, page: Any) -> tuple[list[str], bool] | None:
+        names = page["namespaces"]
+        return (names, page["truncated"]) if self._matches_page(names, page) else None
+
+    def decode_entries(
+        self, namespace: str, page: Any
+    ) -> tuple[list[PartInfo | CommonPrefix], bool] | None:
+        entries: list[PartInfo | CommonPrefix] = []
+        entries += (decode_part_info(namespace, entry) for entry in page["parts"])
+        suffixes = (entry.name.removeprefix(self.prefix) for entry in entries)
+        if self.delimiter and any(self.delimiter in suffix for suffix in suffixes):
+            return None
+        entries += map(CommonPrefix, page.get("common_prefixes", ()))
+        entries.sort(key=lambda entry: entry.name)
+        names = [entry.name for entry in entries]
+        return (entries, page["truncated"]) if self._matches_page(names, page) else None
+
+    def _matches_page(self, names: list[str], page: Any) -> bool:
+        return (
+            (bool(names) or not page["truncated"])
+            and all(name.startswith(self.prefix) for name in names)
+            and all(left < right for left, right in itertools.pairwise([self.start_after, *names]))
+        )

@@ -1,0 +1,162 @@
+#include "api_client/replies.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "s3_server/object_headers.h"
+#include "server/error_encoding.h"
+#include "server/json_encoding.h"
+
+namespace deed {
+namespace {
+
+Json ParseReplyBody(const HttpResponse& response) {
+  return Json::parse(std::string(response.body), nullptr, /*allow_exceptions=*/false);
+}
+
+bool HasField(const Json& object, std::string_view key, Json::value_t type) {
+  const auto field = object.find(key);
+  return field != object.end() && field->type() == type;
+}
+
+// `is_answer` checks the body of a 200 response.
+Result<Json> DecodeResult(const HttpResponse& response, const auto& is_answer) {
+  Json body = ParseReplyBody(response);
+  if (response.status != 200 || !is_answer(std::as_const(body))) {
+    return DecodeErrorReply(response);
+  }
+  return body;
+}
+
+bool IsStatusOfCode(int status, StatusCode code) {
+  return status == GetHttpStatus(code) ||
+         (code == StatusCode::kPermissionDenied && (status == 401 || status == 403)) ||
+         (code == StatusCode::kInvalidArgument && (status == 405 || status == 416));
+}
+
+bool IsOutcome(int status, const Json& body) {
+  const std::string kind = GetString(body, "outcome");
+  if (status == 200) {
+    return kind == GetOutcomeName(OutcomeKind::kCommitted) &&
+           HasField(body, "parts", Json::value_t::array);
+  }
+  if (status == 412) {
+    return kind == GetOutcomeName(OutcomeKind::kRefused);
+  }
+  return kind == GetOutcomeName(OutcomeKind::kUnresolved) && body.contains("namespace");
+}
+
+// The entries of `page[key]` are names, or objects with a name.
+bool IsPage(const Json& page, std::string_view key, const ListOptions& options) {
+  if (!HasField(page, key, Json::value_t::array) ||
+      !HasField(page, "truncated", Json::value_t::boolean)) {
+    return false;
+  }
+  std::string previous_name = options.start_after;
+  for (const Json& entry : page[key]) {
+    std::string name = entry.is_string() ? entry.get<std::string>() : GetString(entry, "name");
+    if (name <= previous_name || !name.starts_with(options.prefix)) {
+      return false;
+    }
+    previous_name = std::move(name);
+  }
+  return page["truncated"] == false || !page[key].empty() || page.contains("common_prefixes");
+}
+
+}  // namespace
+
+Status MakeReplyMismatchError(std::string_view description) {
+  return MakeError(StatusCode::kUnavailable, "the reply does not answer the request: {}",
+                   description);
+}
+
+Status DecodeErrorReply(const HttpResponse& response) {
+  Status error = DecodeError(ParseReplyBody(response));
+  if (!error.message().empty() && IsStatusOfCode(response.status, error.code())) {
+    return error;
+  }
+  const std::string description = fmt::format("HTTP status {} with the body {}", response.status,
+                                              QuoteText(std::string(response.body)));
+  // These reject the head of a request, so no handler has run. A node sends them as plain text too.
+  if (response.status == 414 || response.status == 431) {
+    return {StatusCode::kInvalidArgument, description};
+  }
+  return MakeReplyMismatchError(description);
+}
+
+Result<Json> DecodeOutcomeReply(const Result<HttpResponse>& response,
+                                const OperationRequest& operation) {
+  Status error = response.status();
+  if (response.ok()) {
+    Json body = ParseReplyBody(*response);
+    if (GetString(body, "operation_id") == operation.operation_id.ToString() &&
+        IsOutcome(response->status, body)) {
+      return body;
+    }
+    error = DecodeErrorReply(*response);
+    if (response->status < 500 && error.code() != StatusCode::kUnavailable) {
+      return error;
+    }
+  }
+  Json outcome = EncodeResult(Outcome{.kind = OutcomeKind::kUnresolved,
+                                      .operation_id = operation.operation_id,
+                                      .home_namespace = operation.home_namespace,
+                                      .message = error.message()});
+  outcome["reason"] = GetCodeName(error.code());
+  return outcome;
+}
+
+Result<std::string> DecodeUploadReply(const HttpResponse& response) {
+  std::string upload_id = GetString(ParseReplyBody(response), "upload_id");
+  if (response.status != 200 || upload_id.empty()) {
+    return DecodeErrorReply(response);
+  }
+  return upload_id;
+}
+
+Result<Json> DecodeResolveReply(const HttpResponse& response, const PartRequest& part) {
+  return DecodeResult(response, [&](const Json& body) {
+    return GetString(body, "namespace") == part.namespace_name &&
+           GetString(body, "name") == part.name &&
+           (!part.version || GetString(body, "version") == *part.version);
+  });
+}
+
+Result<Json> DecodeListPartsReply(const HttpResponse& response, const ListOptions& options) {
+  return DecodeResult(response, [&](const Json& body) { return IsPage(body, "parts", options); });
+}
+
+Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListOptions& options) {
+  return DecodeResult(response,
+                      [&](const Json& body) { return IsPage(body, "namespaces", options); });
+}
+
+Result<Json> DecodeStatusReply(const HttpResponse& response) {
+  return DecodeResult(response, [](const Json& body) { return body.contains("server_id"); });
+}
+
+Result<Json> DecodeFleetReply(const HttpResponse& response) {
+  return DecodeResult(response, [](const Json& body) {
+    return HasField(body, "members", Json::value_t::array) &&
+           HasField(body, "collector", Json::value_t::object);
+  });
+}
+
+Result<std::string> DecodeContentVersion(const HttpResponse& response, const PartRequest& part) {
+  if (response.status != 200 && response.status != 206) {
+    return DecodeErrorReply(response);
+  }
+  if (FindHeader(response.headers, "Content-Encoding").value_or("identity") != "identity") {
+    return MakeReplyMismatchError("it has a Content-Encoding");
+  }
+  const std::string_view etag = FindHeader(response.headers, "ETag").value_or("");
+  std::string version = UnquoteEtag(etag.substr(etag.starts_with("W/") ? 2 : 0));
+  if (version.empty() || version != part.version.value_or(version)) {
+    return MakeReplyMismatchError(
+        fmt::format("its ETag {} is not the version", QuoteText(version)));
+  }
+  return version;
+}
+
+}  // namespace deed

@@ -1,0 +1,37 @@
+// The requests of the HTTP API, for any transport. replies.h decodes their replies.
+#pragma once
+
+#include <chrono>
+#include <string_view>
+
+#include "deed/node.h"
+#include "net/http_message.h"
+
+namespace deed {
+
+// The body of these two is a tar archive. `put.upload` is not used.
+HttpRequestHead CreatePublishRequest(const Put& put, const OperationId& operation_id);
+HttpRequestHead CreateUploadRequest(std::string_view namespace_name);
+
+HttpRequestHead CreateReleaseRequest(std::string_view namespace_name, std::string_view upload_id);
+// The body is {"mutations": [...]}.
+HttpRequestHead CreateTransactionRequest(const OperationId& operation_id);
+HttpRequestHead CreateWaitRequest(const OperationRequest& operation);
+HttpRequestHead CreateAbortRequest(const OperationRequest& operation);
+
+HttpRequestHead CreateResolveRequest(const PartRequest& part);
+// `range.length` must be positive.
+HttpRequestHead CreateFileRequest(const PartRequest& part, const FileRange& range);
+HttpRequestHead CreateArchiveRequest(const PartRequest& part, std::string_view start_after = "");
+HttpRequestHead CreateListPartsRequest(std::string_view namespace_name, const ListOptions& options);
+HttpRequestHead CreateListNamespacesRequest(const ListOptions& options);
+
+inline HttpRequestHead CreateStatusRequest() { return {"GET", "/v1/status", {}}; }
+inline HttpRequestHead CreateFleetRequest() { return {"GET", "/v1/fleet", {}}; }
+inline HttpRequestHead CreateHealthRequest() { return {"GET", "/healthz", {}}; }
+
+void AddTimeout(std::chrono::milliseconds timeout, HttpRequestHead& head);
+// Adds nothing if `token` is empty.
+void AddBearerToken(std::string_view token, HttpRequestHead& head);
+
+}  // namespace deed
