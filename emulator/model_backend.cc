@@ -226,6 +226,16 @@ Task<Result<S3ObjectInfo>> ModelBackend::UploadPart(const S3Request& request, st
   co_return info;
 }
 
+Task<Result<std::unique_ptr<S3BodyStream>>> ModelBackend::OpenPart(const S3Request& request,
+                                                                   std::string upload_id,
+                                                                   S3PartReference part) {
+  const MultipartUpload upload(buckets_.uploads(), request, upload_id);
+  DEED_CO_ASSIGN_OR_RETURN(
+      const StoredObject stored_part,
+      co_await RunBlockingWork(request, [upload, part] { return upload.GetPart(part); }));
+  co_return std::unique_ptr<S3BodyStream>(new CordStream(stored_part.body, /*is_truncated=*/false));
+}
+
 Task<Result<std::vector<S3Part>>> ModelBackend::ListParts(const S3Request& request,
                                                           std::string upload_id) {
   const MultipartUpload upload(buckets_.uploads(), request, upload_id);

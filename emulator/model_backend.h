@@ -44,6 +44,9 @@ class ModelBackend : public S3Backend {
   Task<Result<std::string>> CreateUpload(const S3Request& request, HttpHeaders metadata) override;
   Task<Result<S3ObjectInfo>> UploadPart(const S3Request& request, std::string upload_id,
                                         uint64_t part_number, S3BodyStream& body) override;
+  Task<Result<std::unique_ptr<S3BodyStream>>> OpenPart(const S3Request& request,
+                                                       std::string upload_id,
+                                                       S3PartReference part) override;
   Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
                                               std::string upload_id) override;
   Task<Result<S3ObjectInfo>> CompleteUpload(const S3Request& request, std::string upload_id,

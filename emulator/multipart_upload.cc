@@ -38,6 +38,14 @@ Status MultipartUpload::PutPart(uint64_t number, StoredObject part) const {
   return status;
 }
 
+Result<StoredObject> MultipartUpload::GetPart(const S3PartReference& reference) const {
+  Result<StoredObject> part = table_->Get(GetPartKey(reference.number));
+  if (!part.ok() || part->etag != reference.etag) {
+    return MakeInvalidPartError(reference.number);
+  }
+  return part;
+}
+
 Result<std::vector<S3Part>> MultipartUpload::ListParts() const {
   DEED_RETURN_IF_ERROR(GetRecord().status());
   const ObjectPage page = table_->List({.prefix = record_key_,
@@ -57,12 +65,9 @@ Result<StoredObject> MultipartUpload::Assemble(const std::vector<S3Part>& parts)
   DEED_ASSIGN_OR_RETURN(StoredObject object, GetRecord());
   std::vector<S3PartReference> references;
   for (const S3Part& part : parts) {
-    const Result<StoredObject> stored_part = table_->Get(GetPartKey(part.number));
-    if (!stored_part.ok() || stored_part->etag != part.info.etag) {
-      return MakeS3Error(S3ErrorCode::kInvalidPart, "part {} has changed", part.number);
-    }
-    object.body.Append(stored_part->body);
     references.push_back({part.number, part.info.etag});
+    DEED_ASSIGN_OR_RETURN(const StoredObject stored_part, GetPart(references.back()));
+    object.body.Append(stored_part.body);
   }
   object.size = object.body.size();
   object.etag = ComputeMultipartEtag(references);

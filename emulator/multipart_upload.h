@@ -23,6 +23,7 @@ class MultipartUpload {
 
   Status Create(std::string metadata) const;
   Status PutPart(uint64_t number, StoredObject part) const;
+  Result<StoredObject> GetPart(const S3PartReference& reference) const;
   Result<std::vector<S3Part>> ListParts() const;
 
   // Returns the concatenation of `parts`.

@@ -50,6 +50,28 @@ no rule can be exact without a record of every call for all time.
 
 docs/s3-gateway.md states the case that remains.
 
+## Conditional writes without an invocation id
+
+Delta Lake and Lance retry a commit after a 503 or a broken connection. The retry got 412 from its own first try,
+and both committed again under the next version. `tests/engines/test_table_formats.py` hides one success in three
+ways: a store outage of 25 s, a proxy's 503, and a closed connection. Each gave the same result for three appends:
+
+| Version | Lance 0.38 | Delta Lake 1.5 |
+|---|---|---|
+| 0.2.0 | 4 commits, one row twice, no error | 4 commits, no row twice, no error |
+| With write markers | 3 commits, one reported as failed | 3 commits, one reported as failed |
+
+| Option | Result |
+|---|---|
+| Answer 200 if the object has the same bytes | Not built: two clients that race for a lock with equal bytes would both win. |
+| Each gateway remembers its undelivered replies | Not built: the retry may reach another node, and a reply can be lost after it was sent. |
+| Compare with the current object | Built, for unconditional first writes. Alone, it answers 412 once a third writer has replaced the object, which is the usual case for a compare-and-swap register. |
+| An operation id derived from the content | Not built: a refusal is a receipt too, so a client that polls for a lock would need an unbounded chain of generations. |
+| A marker part in the same transaction | Chosen. It adds no round trip to a write that commits, but it makes that write span two namespaces. |
+
+Medians of 150 sequential conditional PUTs on one node, one run each, at a load average of up to 32: a 200 took 65 ms
+with the 0.2.0 release and 69 ms with markers in an unoptimized build, and a 412 took 67 and 140 ms. The 412 waits for two reads.
+
 ## ETags
 
 | Option | Result |
@@ -78,6 +100,21 @@ Completion first read the parts and then the upload's record. The record matters
 match, so that read (25 ms in the model) left the usual path. Its gain alone is within the noise of the wide
 ClickHouse insert: 1,544 ms before, and 1,254, 1,612 and 1,641 ms after.
 
+### Repeated requests and checksums
+
+A part's ETag was its version, so a resent part invalidated the ETag that the client held. A completion compared
+the stated checksums only with one another, so it accepted those of other bytes.
+
+| Option | Result |
+|---|---|
+| A content ETag, which the completion translates into a version | Not built: a duplicate part between the listing and the commit fails the completion, and a retry cannot rebuild its mutations. |
+| The content ETag in the part's name, and a Drop of the number's other names | Chosen. The leader had counted every Drop as the whole namespace, which would have planned each UploadPart on a worker; it counts the prefix now. |
+| Checksums as attributes | Not built: listings have none, so a completion would resolve up to 10,000 parts. |
+| Each checksum as the name of an empty part | Chosen. |
+
+A repeated completion finds its first outcome through a write marker. A retried UploadPartCopy cannot rebuild its
+mutations after its source has changed, so it aborts the earlier tries, which returns their receipt.
+
 ### Expiry
 
 Abandoned uploads stayed forever, and the gateway has no lifecycle rules to remove them.
@@ -86,7 +123,10 @@ Abandoned uploads stayed forever, and the gateway has no lifecycle rules to remo
 |---|---|
 | The leader of the upload namespace expires them | Not built: after a restart, an abandoned namespace has no leader. |
 | Age since creation, as in S3's lifecycle rule | Not built: it aborts a slow upload that still makes progress. |
-| Every gateway sweeps at random times, by the age of the newest part | Chosen. A candidate is read again an hour later, so that a wrong clock does not abort an upload in progress. |
+| Every gateway sweeps at random times, by the age of the newest part | Chosen. A candidate is aborted an hour later, so that a wrong clock does not abort an upload in progress. |
+
+The last check and the abort were first two operations, and a part that was acknowledged between them was lost. Each
+UploadPart now rebinds one entry of its upload, and the abort is conditional on that entry's version.
 
 ## Where the gateway is slower than the store
 
@@ -128,4 +168,15 @@ followed to 127 MiB.
 ## Headers that were ignored
 
 The first version answered 200 to a PUT with `x-amz-server-side-encryption` or `x-amz-tagging`, and would
-have replaced an object on `x-amz-write-offset-bytes`. Such headers are 501 now.
+have replaced an object on `x-amz-write-offset-bytes`. A denylist fixed those and missed the next ones:
+`x-amz-expected-bucket-owner`, `If-None-Match` on CreateBucket, `x-amz-copy-source-range` on CopyObject. Each
+operation now lists what it honors and which values are harmless. The lists were compared with the S3 service
+model of the AWS CLI 2.36. They apply only to the headers that S3 interprets, since proxies add others.
+
+A virtual-host PUT under an unknown domain was read as CreateBucket, and got 200.
+
+| Option | Result |
+|---|---|
+| Parse the body of CreateBucket | Built, but the PUT of an empty object is byte for byte a CreateBucket. |
+| Refuse every `Host` that is not configured | Not built: it stops each path-style client behind a DNS name. It is the only way to also catch a key with a slash. |
+| Answer CreateBucket under such a `Host` with 409 `BucketAlreadyOwnedByYou` | Chosen. It is true, and it fails a PutObject. |

@@ -260,7 +260,13 @@ size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& in
     if (const auto copied = input.copied_parts.find(index); copied != input.copied_parts.end()) {
       count += copied->second.size();
     } else if (mutation.type() == pb::Mutation::DROP || mutation.type() == pb::Mutation::SNAPSHOT) {
-      count += input.namespaces.at(mutation.source_namespace()).state->parts().size();
+      const auto& parts = input.namespaces.at(mutation.source_namespace()).state->parts();
+      for (auto part = parts.lower_bound(mutation.source_name());
+           part != parts.end() && part->second->name().starts_with(mutation.source_name()) &&
+           std::cmp_less_equal(count, input.max_parts_per_change);
+           ++part) {
+        ++count;
+      }
     }
   }
   return count;

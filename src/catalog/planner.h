@@ -29,7 +29,8 @@ struct PlannerInput {
   int max_parts_per_change = 0;
 };
 
-// Returns about the number of parts that `operation` adds or removes.
+// Returns about the number of parts that `operation` adds or removes. It may stop counting above
+// `input.max_parts_per_change`.
 size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& input);
 
 // Returns the changes of the record that executes `operation`. The last one holds the receipt, and

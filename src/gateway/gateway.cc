@@ -21,9 +21,7 @@ Result<std::unique_ptr<Gateway>> Gateway::Start(Node& node, const GatewayOptions
   DEED_ASSIGN_OR_RETURN(
       gateway->http_server_,
       HttpServer::Start(options.http, std::bind_front(&Gateway::HandleExchange, gateway.get())));
-  if (options.upload_expiry > 0ms) {
-    gateway->upload_expirer_.emplace(node, options.upload_expiry, options.timeout);
-  }
+  gateway->upload_expirer_.emplace(node, options.upload_expiry, options.timeout);
   return gateway;
 }
 

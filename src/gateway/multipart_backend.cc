@@ -1,10 +1,13 @@
 // The multipart operations of PoolBackend. upload_names.h describes how an upload is stored.
-#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 
+#include "deed/limits.h"
 #include "gateway/invocation.h"
 #include "gateway/pool_backend.h"
 #include "gateway/upload_names.h"
+#include "gateway/write_markers.h"
 #include "runtime/hash.h"
+#include "s3_server/completion_check.h"
 
 namespace deed {
 namespace {
@@ -21,25 +24,25 @@ std::string CreateUploadId(const S3Request& request) {
 Task<Result<std::vector<S3Part>>> ListUploadedParts(const PoolClient& client,
                                                     const UploadNames& names,
                                                     const EtagCodec& codec) {
-  DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
-                           co_await client.ListParts(names.namespace_name, names.GetPartRange()));
   std::vector<S3Part> parts;
-  for (const PartInfo& part : page.parts) {
-    uint64_t number = 0;
-    if (absl::SimpleAtoi(part.name.substr(names.part_prefix.size()), &number)) {
-      parts.push_back({number, codec.DescribePart(part)});
+  ListOptions options{.prefix = names.part_prefix, .limit = kMaxListLimit};
+  for (bool is_truncated = true; is_truncated;) {
+    DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
+                             co_await client.ListParts(names.namespace_name, options));
+    for (const PartInfo& entry : page.parts) {
+      names.AddEntry(entry, codec, parts);
+      options.start_after = entry.name;
     }
+    is_truncated = page.is_truncated;
   }
   co_return parts;
 }
 
 // A record that exists after a listing shows that no completion or abort preceded the listing.
 Task<Result<bool>> HasRecord(const PoolClient& client, const UploadNames& names) {
-  const Result<Part> record = co_await client.Resolve(names.namespace_name, names.record_name);
-  if (!record.ok() && record.code() != StatusCode::kNotFound) {
-    co_return record.status();
-  }
-  co_return record.ok();
+  DEED_CO_ASSIGN_OR_RETURN(const auto record,
+                           co_await client.FindPart(names.namespace_name, names.record_name));
+  co_return record.has_value();
 }
 
 // Commits `mutations`, the first of which needs the record of the upload.
@@ -51,6 +54,22 @@ Task<Result<Outcome>> CommitToUpload(PoolClient client, std::vector<Mutation> mu
   co_return outcome;
 }
 
+// Returns the fields of a completion's marker. They include the stated checksums, which cannot be
+// verified again once the upload has ended.
+std::vector<std::string> DescribeCompletion(const S3Request& request, const UploadNames& names,
+                                            const std::vector<S3PartReference>& references) {
+  const auto join_headers = [](const HttpHeaders& headers) {
+    return absl::StrJoin(headers, "\n", absl::PairFormatter(":"));
+  };
+  std::vector<std::string> fields = {
+      "complete", names.record_name,
+      join_headers(SelectObjectHeaders(request.exchange.GetRequest().headers))};
+  for (const auto& [number, etag, checksums] : references) {
+    fields.insert(fields.end(), {std::to_string(number), etag, join_headers(checksums)});
+  }
+  return fields;
+}
+
 }  // namespace
 
 Task<Result<std::string>> PoolBackend::CreateUpload(const S3Request& request,
@@ -58,7 +77,7 @@ Task<Result<std::string>> PoolBackend::CreateUpload(const S3Request& request,
   const std::string upload_id = CreateUploadId(request);
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
                            UploadNames::Create(request.bucket, request.key, upload_id));
-  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, node_.CreatePartWriter()->Finish());
+  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, GetClient(request).CreateEmptyUpload());
   const Put record{.namespace_name = names.namespace_name,
                    .name = names.record_name,
                    .upload = std::move(no_files),
@@ -75,15 +94,55 @@ Task<Result<S3ObjectInfo>> PoolBackend::UploadPart(const S3Request& request, std
   DEED_CO_ASSIGN_OR_RETURN(
       StagedPart part,
       co_await StageObjectBody(stager_, request.exchange.GetLoop(), body, options_.timeout));
-  const Put put{.namespace_name = names.namespace_name,
-                .name = names.GetPartName(part_number),
-                .upload = std::move(part.upload),
-                .overwrite = true};
+  const PoolClient client = GetClient(request);
+  DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id,
+                           co_await client.GetManifestId(part.upload));
+  DEED_CO_ASSIGN_OR_RETURN(const Upload no_files, client.CreateEmptyUpload());
+  const S3PartReference reference{part_number, FormatPartEtag(part_number, manifest_id),
+                                  body.GetVerifiedChecksums()};
   DEED_CO_ASSIGN_OR_RETURN(
       const Outcome outcome,
-      co_await CommitToUpload(GetClient(request),
-                              {Require{names.namespace_name, names.record_name}, put}));
-  co_return DescribeWrite(request, outcome);
+      co_await CommitToUpload(client, names.BuildPartWrite(reference, part.upload, no_files)));
+  DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
+  co_return S3ObjectInfo{.etag = reference.etag,
+                         .modified_time_ms = client.GetRuntime().GetWallTimeMs()};
+}
+
+Task<Result<std::optional<S3ObjectInfo>>> PoolBackend::ResolveEarlierPartCopy(
+    const S3Request& request, std::string upload_id) {
+  DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
+                           UploadNames::Create(request.bucket, request.key, upload_id));
+  const PoolClient client = GetClient(request);
+  DEED_CO_ASSIGN_OR_RETURN(const auto outcome,
+                           co_await client.AbortEarlierTries(names.namespace_name));
+  std::vector<S3Part> parts;
+  for (const BoundName& bound : outcome ? outcome->parts : std::vector<BoundName>()) {
+    names.AddEntry({.name = bound.name,
+                    .version = bound.version,
+                    .commit_time_ms = client.GetRuntime().GetWallTimeMs()},
+                   GetCodec(names.namespace_name), parts);
+  }
+  co_return parts.empty() ? std::nullopt : std::optional(parts.front().info);
+}
+
+Task<Result<std::unique_ptr<S3BodyStream>>> PoolBackend::OpenPart(const S3Request& request,
+                                                                  std::string upload_id,
+                                                                  S3PartReference part) {
+  DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
+                           UploadNames::Create(request.bucket, request.key, upload_id));
+  // The content of a name never changes.
+  const Concatenate::Source source = names.GetSource(part, GetCodec(names.namespace_name));
+  DEED_CO_ASSIGN_OR_RETURN(auto content,
+                           co_await GetClient(request).FindPart(names.namespace_name, source.name));
+  if (!content) {
+    // Another try of the same completion may have removed it, so this is no client error.
+    co_return MakeError(StatusCode::kUnavailable, "part {} changed during the request",
+                        part.number);
+  }
+  const ByteInterval interval{0, content->info.size};
+  co_return std::unique_ptr<S3BodyStream>(new ObjectStream(node_, request.exchange.GetLoop(),
+                                                           response_budget_, *std::move(content),
+                                                           interval, options_.timeout));
 }
 
 Task<Result<std::vector<S3Part>>> PoolBackend::ListParts(const S3Request& request,
@@ -121,16 +180,22 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
                           .to_name = request.key,
                           .to_namespace = request.bucket,
                           .overwrite = !condition.requires_absence};
-  for (const auto& [number, etag] : references) {
-    concatenate.sources.push_back({names.GetPartName(number), codec.ParseVersion(etag)});
+  for (const S3PartReference& reference : references) {
+    concatenate.sources.push_back(names.GetSource(reference, codec));
   }
   std::vector<Mutation> mutations = {Require{names.namespace_name, names.record_name}};
   AppendMatchCondition(request, condition, mutations);
   const size_t concatenate_index = mutations.size();
   mutations.emplace_back(std::move(concatenate));
   mutations.emplace_back(Drop{names.namespace_name, names.part_prefix});
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await CommitToUpload(client, std::move(mutations)));
+  const WriteMarker marker(client, request.bucket, DescribeCompletion(request, names, references));
+  DEED_CO_RETURN_IF_ERROR(marker.AppendTo(mutations));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit(std::move(mutations)));
+  if (outcome.mutation_index == 0) {
+    // An upload is completed once, so its id proves that the marker is of this completion.
+    DEED_CO_ASSIGN_OR_RETURN(const auto earlier_outcome, co_await marker.FindOutcome());
+    co_return earlier_outcome ? DescribeWrite(request, *earlier_outcome) : MakeNoSuchUploadError();
+  }
   if (outcome.mutation_index == concatenate_index && outcome.reason != Reason::kAlreadyExists) {
     co_return MakeS3Error(S3ErrorCode::kInvalidPart, outcome.message);
   }

@@ -14,6 +14,8 @@ namespace deed {
 namespace {
 
 constexpr std::string_view kUploadNamespaceSuffix = "/s3-uploads";
+constexpr std::string_view kMarkerNamespaceSuffix = "/s3-writes";
+static_assert(kMarkerNamespaceSuffix.size() <= kUploadNamespaceSuffix.size());
 constexpr size_t kMaxBucketNameBytes = kMaxNamespaceBytes - kUploadNamespaceSuffix.size();
 constexpr size_t kEtagDigestBytes = 6;
 constexpr std::string_view kNoVersion = "none";
@@ -40,6 +42,10 @@ Status CheckBucketName(const std::string& bucket) {
 
 std::string GetUploadNamespace(const std::string& bucket) {
   return bucket + std::string(kUploadNamespaceSuffix);
+}
+
+std::string GetMarkerNamespace(const std::string& bucket) {
+  return bucket + std::string(kMarkerNamespaceSuffix);
 }
 
 EtagCodec::EtagCodec(std::string_view pool_id, std::string_view namespace_name) {

@@ -17,6 +17,10 @@ Status CheckBucketName(const std::string& bucket);
 // and it sorts after `bucket`, which is therefore the home of a completion.
 std::string GetUploadNamespace(const std::string& bucket);
 
+// Returns the namespace of the markers of `bucket` (write_markers.h), which has the same
+// properties.
+std::string GetMarkerNamespace(const std::string& bucket);
+
 // An ETag is a digest of the pool and the namespace, a hyphen and the version. So it changes with
 // every write, never repeats elsewhere, and does not have the form of an MD5 digest.
 class EtagCodec {

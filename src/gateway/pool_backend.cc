@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/names.h"
-#include "deed/limits.h"
+#include "gateway/write_markers.h"
 
 namespace deed {
 
@@ -13,18 +13,12 @@ std::optional<std::string> PoolBackend::FindSecretKey(std::string_view access_ke
 }
 
 Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request& request) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto names, co_await GetClient(request).ListBuckets(
+                                                 [](const std::string& bucket) { return bucket; }));
   std::vector<S3BucketInfo> buckets;
-  ListOptions options{.limit = kMaxListLimit};
-  for (bool is_truncated = true; is_truncated;) {
-    DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
-                             co_await GetClient(request).ListNamespaces(options));
-    for (const std::string& name : page.namespace_names) {
-      if (CheckBucketName(name).ok()) {
-        buckets.push_back({name});
-      }
-      options.start_after = name;
-    }
-    is_truncated = page.is_truncated;
+  buckets.reserve(names.size());
+  for (const std::string& name : names) {
+    buckets.push_back({name});
   }
   co_return buckets;
 }
@@ -36,6 +30,12 @@ Task<Result<S3BucketInfo>> PoolBackend::GetBucket(const S3Request& request) {
 
 // Any operation makes ListBuckets show the namespace.
 Task<Status> PoolBackend::CreateBucket(const S3Request& request) {
+  if (request.has_unknown_domain) {
+    // A 200 could acknowledge the PutObject of an empty object. This error fails that call, and
+    // clients that create a bucket before they write to it accept it.
+    co_return MakeS3Error(S3ErrorCode::kBucketAlreadyOwnedByYou,
+                          "every bucket exists; set --s3-domain to the gateway's host name");
+  }
   // It changes no part, so its outcome does not matter.
   co_return (co_await GetClient(request).Commit({Require{request.bucket, "any"}})).status();
 }
@@ -62,7 +62,7 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
                              .overwrite = !condition.requires_absence,
                              .attributes = EncodeMetadata(metadata)});
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await GetClient(request).Commit(std::move(mutations)));
+                           co_await CommitObjectWrite(GetClient(request), std::move(mutations)));
   co_return DescribeWrite(request, outcome);
 }
 
@@ -102,7 +102,7 @@ Task<Result<S3ObjectInfo>> PoolBackend::CopyObject(const S3Request& request, S3C
   AppendMatchCondition(request, condition, mutations);
   mutations.emplace_back(std::move(clone));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await GetClient(request).Commit(std::move(mutations)));
+                           co_await CommitObjectWrite(GetClient(request), std::move(mutations)));
   co_return DescribeWrite(request, outcome);
 }
 

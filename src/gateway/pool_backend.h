@@ -42,6 +42,11 @@ class PoolBackend final : public S3Backend {
   Task<Result<std::string>> CreateUpload(const S3Request& request, HttpHeaders metadata) override;
   Task<Result<S3ObjectInfo>> UploadPart(const S3Request& request, std::string upload_id,
                                         uint64_t part_number, S3BodyStream& body) override;
+  Task<Result<std::optional<S3ObjectInfo>>> ResolveEarlierPartCopy(const S3Request& request,
+                                                                   std::string upload_id) override;
+  Task<Result<std::unique_ptr<S3BodyStream>>> OpenPart(const S3Request& request,
+                                                       std::string upload_id,
+                                                       S3PartReference part) override;
   Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
                                               std::string upload_id) override;
   Task<Result<S3ObjectInfo>> CompleteUpload(const S3Request& request, std::string upload_id,

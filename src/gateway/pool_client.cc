@@ -4,6 +4,9 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "deed/limits.h"
+#include "gateway/object_mapping.h"
+#include "library/upload_manifest.h"
 #include "server/loop_signal.h"
 
 namespace deed {
@@ -16,6 +19,20 @@ bool IsRetryableRefusal(const Outcome& outcome) {
 
 Status MakeRetryError() {
   return MakeError(StatusCode::kUnavailable, "the operation was aborted or its upload was lost");
+}
+
+Result<Outcome> RequireFinalOutcome(Result<Outcome> outcome) {
+  if (outcome.code() == StatusCode::kOperationIdReused) {
+    return MakeS3Error(S3ErrorCode::kInvalidRequest,
+                       "amz-sdk-invocation-id was already used for another request on this key");
+  }
+  if (outcome.ok() && outcome->kind == OutcomeKind::kUnresolved) {
+    return MakeError(
+        outcome->reason == Reason::kOverloaded ? StatusCode::kOverloaded : StatusCode::kUnavailable,
+        "operation {} is unresolved ({}) and may have taken effect: {}",
+        outcome->operation_id.ToString(), GetReasonName(outcome->reason), outcome->message);
+  }
+  return outcome;
 }
 
 // Returns the name that a mutation of the gateway binds, without a version.
@@ -53,6 +70,27 @@ Task<Result<Part>> PoolClient::Resolve(std::string namespace_name, std::string n
   co_return co_await pending.Take();
 }
 
+Task<Result<std::optional<Part>>> PoolClient::FindPart(std::string namespace_name,
+                                                       std::string name) const {
+  Result<Part> part = co_await Resolve(std::move(namespace_name), std::move(name));
+  if (part.code() == StatusCode::kNotFound) {
+    co_return std::optional<Part>();
+  }
+  DEED_CO_RETURN_IF_ERROR(part.status());
+  co_return std::optional(*std::move(part));
+}
+
+Task<Result<std::string>> PoolClient::GetManifestId(Upload upload) const {
+  PendingResult<std::string> pending(loop_);
+  GetManifestIdAsync(node_, std::move(upload), timeout_, pending.GetCallback());
+  Result<std::string> manifest_id = co_await pending.Take();
+  if (!manifest_id.ok() && !IsTransient(manifest_id.code())) {
+    // As in a commit, a failed transfer says nothing about the request.
+    co_return Status(StatusCode::kUnavailable, manifest_id.status().message());
+  }
+  co_return manifest_id;
+}
+
 Task<Result<PartPage>> PoolClient::ListParts(std::string namespace_name,
                                              ListOptions options) const {
   PendingResult<PartPage> pending(loop_);
@@ -65,6 +103,24 @@ Task<Result<NamespacePage>> PoolClient::ListNamespaces(ListOptions options) cons
   PendingResult<NamespacePage> pending(loop_);
   node_.ListNamespacesAsync(std::move(options), timeout_, pending.GetCallback());
   co_return co_await pending.Take();
+}
+
+Task<Result<std::vector<std::string>>> PoolClient::ListBuckets(
+    std::string (*get_namespace)(const std::string& bucket)) const {
+  std::vector<std::string> buckets;
+  ListOptions options{.limit = kMaxListLimit};
+  for (bool is_truncated = true; is_truncated;) {
+    DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page, co_await ListNamespaces(options));
+    for (const std::string& name : page.namespace_names) {
+      std::string bucket = name.substr(0, name.find('/'));
+      if (name == get_namespace(bucket) && CheckBucketName(bucket).ok()) {
+        buckets.push_back(std::move(bucket));
+      }
+      options.start_after = name;
+    }
+    is_truncated = page.is_truncated;
+  }
+  co_return buckets;
 }
 
 Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const {
@@ -105,18 +161,17 @@ Task<Result<Outcome>> PoolClient::CommitOnce(const Invocation& invocation,
   co_return MakeRetryError();
 }
 
-// Returns the operation id of the part that `mutations` bind, if an earlier try has bound it.
+// Returns the operation id of the first part that `mutations` bind, if an earlier try has bound it.
 Task<Result<std::optional<OperationId>>> PoolClient::FindEarlierCommit(
     const Invocation& invocation, const std::vector<Mutation>& mutations) const {
   for (const Mutation& mutation : mutations) {
     if (const std::optional<BoundName> target = FindTarget(mutation)) {
-      const Result<Part> part = co_await Resolve(target->namespace_name, target->name);
-      if (!part.ok() && part.code() != StatusCode::kNotFound) {
-        co_return part.status();
-      }
-      if (part.ok() && invocation.HasOperationId(part->info.operation_id)) {
+      DEED_CO_ASSIGN_OR_RETURN(const auto part,
+                               co_await FindPart(target->namespace_name, target->name));
+      if (part && invocation.HasOperationId(part->info.operation_id)) {
         co_return std::optional(part->info.operation_id);
       }
+      break;
     }
   }
   co_return std::optional<OperationId>();
@@ -126,18 +181,34 @@ Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
   PendingResult<Outcome> pending(loop_);
   transaction.timeout = timeout_;
   node_.CommitAsync(std::move(transaction), pending.GetCallback());
-  Result<Outcome> outcome = co_await pending.Take();
-  if (outcome.code() == StatusCode::kOperationIdReused) {
-    co_return MakeS3Error(S3ErrorCode::kInvalidRequest,
-                          "amz-sdk-invocation-id was already used for another request on this key");
+  co_return RequireFinalOutcome(co_await pending.Take());
+}
+
+Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {
+  PendingResult<Outcome> pending(loop_);
+  request.timeout = timeout_;
+  node_.AbortOperationAsync(std::move(request), pending.GetCallback());
+  co_return RequireFinalOutcome(co_await pending.Take());
+}
+
+Task<Result<std::optional<Outcome>>> PoolClient::AbortEarlierTries(
+    std::string home_namespace) const {
+  if (!invocation_) {
+    co_return std::optional<Outcome>();
   }
-  if (outcome.ok() && outcome->kind == OutcomeKind::kUnresolved) {
-    co_return MakeError(
-        outcome->reason == Reason::kOverloaded ? StatusCode::kOverloaded : StatusCode::kUnavailable,
-        "operation {} is unresolved ({}) and may have taken effect: {}",
-        outcome->operation_id.ToString(), GetReasonName(outcome->reason), outcome->message);
+  // Try number n uses at most the first n generations.
+  const uint32_t generation_count =
+      std::min(invocation_->try_number.value_or(kMaxGenerationCount + 1) - 1, kMaxGenerationCount);
+  for (uint32_t generation = 0; generation < generation_count; ++generation) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        Outcome outcome, co_await Abort({.home_namespace = home_namespace,
+                                         .operation_id = invocation_->DeriveOperationId(generation),
+                                         .min_try_time_ms = min_try_time_ms_}));
+    if (outcome.kind == OutcomeKind::kCommitted) {
+      co_return std::optional(std::move(outcome));
+    }
   }
-  co_return outcome;
+  co_return std::optional<Outcome>();
 }
 
 }  // namespace deed

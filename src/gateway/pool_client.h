@@ -22,15 +22,34 @@ class PoolClient {
   PoolClient(Node& node, const S3Request& request, RetryTable& retries,
              std::chrono::milliseconds timeout);
 
+  Runtime& GetRuntime() const { return loop_; }
+  bool HasInvocationId() const { return invocation_.has_value(); }
+
+  Result<Upload> CreateEmptyUpload() const { return node_.CreatePartWriter()->Finish(); }
+  // Waits for the transfers of `upload`.
+  Task<Result<std::string>> GetManifestId(Upload upload) const;
+
   Task<Result<Part>> Resolve(std::string namespace_name, std::string name) const;
+  // Returns nullopt if the part is proven absent.
+  Task<Result<std::optional<Part>>> FindPart(std::string namespace_name, std::string name) const;
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
-  Task<Result<NamespacePage>> ListNamespaces(ListOptions options) const;
+  // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.
+  Task<Result<std::vector<std::string>>> ListBuckets(
+      std::string (*get_namespace)(const std::string& bucket)) const;
 
   // Returns an outcome that is kCommitted or kRefused; anything unproven is a transient error.
   // Every try of an invocation must pass equal mutations, and then they execute once.
   Task<Result<Outcome>> Commit(std::vector<Mutation> mutations) const;
 
+  // Refuses the operation unless it has an outcome, and returns its outcome as Commit does.
+  Task<Result<Outcome>> Abort(OperationRequest request) const;
+
+  // For a try that cannot repeat the mutations of the earlier ones. Returns their outcome if one
+  // has committed, and otherwise ensures that none will.
+  Task<Result<std::optional<Outcome>>> AbortEarlierTries(std::string home_namespace) const;
+
  private:
+  Task<Result<NamespacePage>> ListNamespaces(ListOptions options) const;
   Task<Result<Outcome>> CommitOnce(const Invocation& invocation,
                                    const std::vector<Mutation>& mutations) const;
   Task<Result<std::optional<OperationId>>> FindEarlierCommit(

@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "deed/limits.h"
 #include "gateway/object_mapping.h"
+#include "gateway/write_markers.h"
 #include "runtime/condition.h"
 
 namespace deed {
@@ -31,7 +32,12 @@ void LogFailure(const Status& status) {
 UploadExpirer::UploadExpirer(Node& node, std::chrono::milliseconds expiry,
                              std::chrono::milliseconds timeout)
     : expiry_(expiry), client_(node, loop_, timeout) {
-  loop_.Post([this] { tasks_.Spawn(RunSweeps()); });
+  loop_.Post([this] {
+    tasks_.Spawn(RunMarkerSweeps());
+    if (expiry_ > 0ms) {
+      tasks_.Spawn(RunSweeps());
+    }
+  });
 }
 
 UploadExpirer::~UploadExpirer() {
@@ -39,6 +45,15 @@ UploadExpirer::~UploadExpirer() {
     tasks_.CancelAll();
     co_return;
   });
+}
+
+Task<> UploadExpirer::RunMarkerSweeps() {
+  while (true) {
+    co_await Sleep(loop_, Duration(loop_.GenerateBelow(Duration(kMarkerLifetime).count())));
+    if (const Status status = co_await ExpireMarkers(client_, kMarkerLifetime); !status.ok()) {
+      GetLogger().warn("cannot expire write markers: {}", status.message());
+    }
+  }
 }
 
 Task<> UploadExpirer::RunSweeps() {
@@ -63,17 +78,9 @@ Task<> UploadExpirer::RunSweeps() {
 }
 
 Task<Status> UploadExpirer::FindIdleUploads(std::vector<IdleUpload>& uploads) {
-  ListOptions options{.limit = kMaxListLimit};
-  for (bool is_truncated = true; is_truncated;) {
-    DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page, co_await client_.ListNamespaces(options));
-    for (const std::string& name : page.namespace_names) {
-      if (const std::string bucket = name.substr(0, name.find('/'));
-          name == GetUploadNamespace(bucket)) {
-        LogFailure(co_await FindIdleUploadsOfBucket(bucket, uploads));
-      }
-      options.start_after = name;
-    }
-    is_truncated = page.is_truncated;
+  DEED_CO_ASSIGN_OR_RETURN(const auto buckets, co_await client_.ListBuckets(GetUploadNamespace));
+  for (const std::string& bucket : buckets) {
+    LogFailure(co_await FindIdleUploadsOfBucket(bucket, uploads));
   }
   co_return Status();
 }
@@ -91,10 +98,7 @@ Task<Status> UploadExpirer::FindIdleUploadsOfBucket(std::string bucket,
       if (!names.ok() || !IsExpired(upload.creation_time_ms)) {
         continue;
       }
-      DEED_CO_ASSIGN_OR_RETURN(const uint64_t write_time_ms, co_await ReadLastWriteTime(*names));
-      if (IsExpired(write_time_ms)) {
-        uploads.push_back({upload, *std::move(names), write_time_ms});
-      }
+      DEED_CO_RETURN_IF_ERROR(co_await AddIfIdle({upload, *std::move(names)}, uploads));
     }
     is_truncated = page.is_truncated;
   }
@@ -102,13 +106,11 @@ Task<Status> UploadExpirer::FindIdleUploadsOfBucket(std::string bucket,
 }
 
 Task<Status> UploadExpirer::AbortIfUnchanged(const IdleUpload& upload) {
-  DEED_CO_ASSIGN_OR_RETURN(const uint64_t write_time_ms, co_await ReadLastWriteTime(upload.names));
-  if (write_time_ms != upload.last_write_time_ms) {
-    co_return Status();
-  }
-  // A refusal means that the upload has ended.
+  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, client_.CreateEmptyUpload());
+  // A refusal means that the upload has ended or has received a part.
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await client_.Commit(upload.names.BuildAbort()));
+                           co_await client_.Commit(upload.names.BuildExpiry(upload.activity_version,
+                                                                            std::move(no_files))));
   if (outcome.kind == OutcomeKind::kCommitted) {
     GetLogger().info("aborted the expired multipart upload {} of key {} in {}",
                      upload.info.upload_id, QuoteText(upload.info.key),
@@ -117,14 +119,22 @@ Task<Status> UploadExpirer::AbortIfUnchanged(const IdleUpload& upload) {
   co_return Status();
 }
 
-Task<Result<uint64_t>> UploadExpirer::ReadLastWriteTime(const UploadNames& names) {
+Task<Status> UploadExpirer::AddIfIdle(IdleUpload upload, std::vector<IdleUpload>& uploads) {
+  // The newest entry is the activity entry, which sorts first. Without it, one page has all parts.
+  static_assert(kMaxS3PartNumber <= kMaxListLimit);
+  const ListOptions options{.prefix = upload.names.part_prefix, .limit = kMaxListLimit};
   DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
-                           co_await client_.ListParts(names.namespace_name, names.GetPartRange()));
-  uint64_t time_ms = 0;
-  for (const PartInfo& part : page.parts) {
-    time_ms = std::max(time_ms, part.commit_time_ms);
+                           co_await client_.ListParts(upload.names.namespace_name, options));
+  for (const PartInfo& entry : page.parts) {
+    if (!IsExpired(entry.commit_time_ms)) {
+      co_return Status();
+    }
+    if (entry.name == upload.names.part_prefix) {
+      upload.activity_version = entry.version;
+    }
   }
-  co_return time_ms;
+  uploads.push_back(std::move(upload));
+  co_return Status();
 }
 
 bool UploadExpirer::IsExpired(uint64_t write_time_ms) {

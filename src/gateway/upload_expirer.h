@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,11 +13,13 @@
 
 namespace deed {
 
-// Aborts the multipart uploads of all buckets that have received no part for `expiry`. Every
-// gateway runs one, on a thread of its own; two that abort the same upload do no harm.
+// Aborts the multipart uploads of all buckets that have received no part for `expiry`, and removes
+// old write markers. Every gateway runs one, on a thread of its own; two that abort the same upload
+// do no harm.
 class UploadExpirer {
  public:
-  // `expiry` is positive. `timeout` bounds each call to `node`, which must outlive this.
+  // An `expiry` of zero keeps all uploads. `timeout` bounds each call to `node`, which must outlive
+  // this.
   UploadExpirer(Node& node, std::chrono::milliseconds expiry, std::chrono::milliseconds timeout);
   ~UploadExpirer();
 
@@ -24,15 +27,15 @@ class UploadExpirer {
   struct IdleUpload {
     S3UploadInfo info;
     UploadNames names;
-    uint64_t last_write_time_ms = 0;
+    std::optional<std::string> activity_version = {};
   };
 
+  Task<> RunMarkerSweeps();
   Task<> RunSweeps();
   Task<Status> FindIdleUploads(std::vector<IdleUpload>& uploads);
   Task<Status> FindIdleUploadsOfBucket(std::string bucket, std::vector<IdleUpload>& uploads);
   Task<Status> AbortIfUnchanged(const IdleUpload& upload);
-  // Returns 0 for an upload without parts.
-  Task<Result<uint64_t>> ReadLastWriteTime(const UploadNames& names);
+  Task<Status> AddIfIdle(IdleUpload upload, std::vector<IdleUpload>& uploads);
   bool IsExpired(uint64_t write_time_ms);
 
   const std::chrono::milliseconds expiry_;

@@ -1,13 +1,21 @@
-// An unfinished upload is a set of parts in the bucket's upload namespace: a record without files
-// whose attributes are the object's metadata, and one part for each acknowledged UploadPart. Every
-// transaction requires the record first, so no part outlives it.
+// An unfinished upload is a set of parts in the bucket's upload namespace:
+//
+//   key/KEY\1ID                         The record. Its attributes are the object's metadata.
+//   part/ID/                            Each UploadPart binds it, so its version shows activity.
+//   part/ID/NUMBER/ETAG                 The content of a part. The ETag is a digest of it.
+//   part/ID/NUMBER/ETAG/HEADER/VALUE    A checksum that UploadPart has verified.
+//   part/ID/NUMBER                      Content stored in format 2. Its version is in its ETag.
+//
+// Only content has a file. Every transaction requires the record first, so no part outlives it.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "deed/transaction.h"
+#include "gateway/object_mapping.h"
 #include "s3_server/s3_backend.h"
 
 namespace deed {
@@ -23,18 +31,31 @@ S3UploadInfo DescribeRecord(const PartInfo& record);
 
 Status MakeNoSuchUploadError();
 
+// A part that is resent with equal content keeps its ETag, as on S3.
+std::string FormatPartEtag(uint64_t number, std::string_view manifest_id);
+
 struct UploadNames {
   // Fails with an S3 error if `key` is too long or `upload_id` is malformed.
   static Result<UploadNames> Create(const std::string& bucket, const std::string& key,
                                     const std::string& upload_id);
 
-  std::string GetPartName(uint64_t number) const;
+  // Returns the content that `part` names. For a malformed ETag, that content does not exist.
+  Concatenate::Source GetSource(const S3PartReference& part, const EtagCodec& codec) const;
 
-  // Selects all parts in one page.
-  ListOptions GetPartRange() const;
+  // Adds what an entry under `part_prefix` states to `parts`. Call it in the order of the names.
+  void AddEntry(const PartInfo& entry, const EtagCodec& codec, std::vector<S3Part>& parts) const;
+
+  // Returns the mutations that replace the entries of `part.number`. `no_files` is an empty upload.
+  std::vector<Mutation> BuildPartWrite(const S3PartReference& part, const Upload& content,
+                                       const Upload& no_files) const;
 
   // Returns the mutations that remove the record and then the parts.
   std::vector<Mutation> BuildAbort() const;
+
+  // Like BuildAbort, but refused if a part was written since the activity entry had
+  // `activity_version`, or was absent.
+  std::vector<Mutation> BuildExpiry(std::optional<std::string> activity_version,
+                                    Upload no_files) const;
 
   std::string namespace_name;
   std::string record_name;

@@ -79,6 +79,9 @@ class EmbeddedNode final : public Node {
   void GetCollectorStatusAsync(std::chrono::milliseconds timeout,
                                Callback<CollectorStatus> callback) override;
 
+  // See library/upload_manifest.h.
+  void GetManifestIdAsync(Upload upload, TimePoint deadline, Callback<std::string> callback);
+
   // Runs the Task that `create_task(LibraryComponents&)` returns on the node's thread, and blocks
   // until it ends. The node must not be destroyed meanwhile.
   template <typename CreateTask>

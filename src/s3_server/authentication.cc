@@ -82,7 +82,7 @@ Result<Authorization> ParseQueryAuthorization(const RequestTarget& target) {
   uint32_t lifetime_s = 0;
   if (ToStdView(get("X-Amz-Algorithm")) != kSigningAlgorithm || !authorization.IsComplete() ||
       !absl::SimpleAtoi(get("X-Amz-Expires"), &lifetime_s) || lifetime_s > kMaxUrlLifetimeSeconds) {
-    return MakeS3Error(S3ErrorCode::kInvalidArgument,
+    return MakeS3Error(S3ErrorCode::kAuthorizationQueryParametersError,
                        "a presigned URL needs X-Amz-Algorithm={}, X-Amz-Credential={}, "
                        "X-Amz-SignedHeaders, X-Amz-Signature and X-Amz-Expires of at most {}",
                        kSigningAlgorithm, kCredentialForm, kMaxUrlLifetimeSeconds);

@@ -1,4 +1,5 @@
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 #include <limits>
@@ -9,24 +10,27 @@
 #include "base/names.h"
 #include "s3_server/handlers.h"
 #include "s3_server/s3_server.h"
+#include "s3_server/xml_request.h"
 #include "s3_server/xml_response.h"
 
 namespace deed {
 namespace {
 
-constexpr uint64_t kMaxListEntryCount = 1000;
+constexpr uint64_t kMaxBucketCount = 10'000;
+// The region of an empty LocationConstraint.
+constexpr const char* kRegion = "us-east-1";
 // A continuation token starts with a nonce, because SDKs reject a token that equals the previous
 // one, which it would after an empty page.
 constexpr size_t kTokenNonceBytes = 8;
 constexpr int kMaxEmptyPageCount = 64;
 
 Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
-  DEED_ASSIGN_OR_RETURN(const uint64_t max_keys,
-                        call.ParseNumberParameter("max-keys", kMaxListEntryCount));
+  DEED_RETURN_IF_ERROR(call.CheckEncodingType());
+  DEED_ASSIGN_OR_RETURN(const uint64_t max_keys, call.ParsePageSize("max-keys"));
   S3ListQuery query{.prefix = call.GetParameter("prefix"),
                     .delimiter = call.GetParameter("delimiter"),
                     .start_after = call.GetParameter(is_version_2 ? "start-after" : "marker"),
-                    .max_entry_count = std::min(max_keys, kMaxListEntryCount)};
+                    .max_entry_count = max_keys};
   if (const std::string token = call.GetParameter("continuation-token");
       is_version_2 && !token.empty()) {
     if (!absl::Base64Unescape(token, &query.start_after) ||
@@ -35,9 +39,6 @@ Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
                          "continuation-token is not from this server");
     }
     query.start_after.erase(0, kTokenNonceBytes);
-  }
-  if (call.target.FindParameter("encoding-type").value_or("url") != "url") {
-    return MakeS3Error(S3ErrorCode::kInvalidArgument, "encoding-type must be url");
   }
   return query;
 }
@@ -81,12 +82,18 @@ void AppendPosition(const S3Call& call, const S3ListPage& page, bool is_version_
   }
 }
 
-void AppendEntries(const S3Call& call, const S3ListPage& page, XmlResponse& xml) {
+void AppendEntries(const S3Call& call, const S3ListPage& page, bool is_version_2,
+                   XmlResponse& xml) {
+  const bool lists_owner =
+      !is_version_2 || absl::EqualsIgnoreCase(call.GetParameter("fetch-owner"), "true");
   for (const S3ListedObject& object : page.objects) {
     const pugi::xml_node contents = xml.root().append_child("Contents");
     AppendElement(contents, "Key", call.EncodeKey(object.key));
     AppendObjectInfo(contents, object.info);
     AppendElement(contents, "StorageClass", "STANDARD");
+    if (lists_owner) {
+      AppendAccount(contents, "Owner");
+    }
   }
   for (const std::string& prefix : page.common_prefixes) {
     AppendElement(xml.root().append_child("CommonPrefixes"), "Prefix", call.EncodeKey(prefix));
@@ -94,25 +101,12 @@ void AppendEntries(const S3Call& call, const S3ListPage& page, XmlResponse& xml)
 }
 
 Result<std::vector<std::string>> ParseDeletedKeys(pugi::xml_node root) {
+  DEED_RETURN_IF_ERROR(CheckChildElements(root, {"Quiet"}, "Object"));
   std::vector<std::string> keys;
   for (const pugi::xml_node object : root.children("Object")) {
-    // Every other element is a condition or a version, so ignoring it would delete too much.
-    for (const pugi::xml_node element : object.children()) {
-      if (element.type() == pugi::node_element && element != object.child("Key")) {
-        return MakeS3Error(S3ErrorCode::kNotImplemented,
-                           "Object supports only one Key, but has the element {}",
-                           QuoteText(element.name()));
-      }
-    }
-    // A comment or a CDATA section splits the text into several nodes.
-    std::string& key = keys.emplace_back();
-    for (const pugi::xml_node text : object.child("Key").children()) {
-      if (text.type() == pugi::node_element) {
-        return MakeS3Error(S3ErrorCode::kMalformedXml, "Key must contain only text");
-      }
-      key += text.value();
-    }
-    DEED_RETURN_IF_ERROR(ValidateObjectKey(key));
+    DEED_RETURN_IF_ERROR(CheckChildElements(object, {"Key"}));
+    DEED_ASSIGN_OR_RETURN(keys.emplace_back(), GetElementText(object.child("Key")));
+    DEED_RETURN_IF_ERROR(ValidateObjectKey(keys.back()));
   }
   if (keys.empty() || keys.size() > kMaxKeysPerDelete) {
     return MakeS3Error(S3ErrorCode::kMalformedXml, "Delete must have 1 to {} Object elements",
@@ -127,8 +121,9 @@ Task<Status> HandleListBuckets(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(
       const uint64_t max_count,
       call.ParseNumberParameter("max-buckets", std::numeric_limits<uint64_t>::max()));
-  if (max_count == 0) {
-    co_return MakeS3Error(S3ErrorCode::kInvalidArgument, "max-buckets must be at least 1");
+  if (call.target.FindParameter("max-buckets") && (max_count < 1 || max_count > kMaxBucketCount)) {
+    co_return MakeS3Error(S3ErrorCode::kInvalidArgument, "max-buckets must be 1 to {}",
+                          kMaxBucketCount);
   }
   const std::string prefix = call.GetParameter("prefix");
   const std::string start_after = call.GetParameter("continuation-token");
@@ -147,10 +142,12 @@ Task<Status> HandleListBuckets(const S3Call& call) {
   if (!prefix.empty()) {
     AppendEcho(xml.root(), "Prefix", prefix);
   }
+  AppendAccount(xml.root(), "Owner");
   pugi::xml_node list = xml.root().append_child("Buckets");
   for (const S3BucketInfo& bucket : buckets) {
     const pugi::xml_node entry = list.append_child("Bucket");
     AppendElement(entry, "Name", bucket.name);
+    AppendElement(entry, "BucketRegion", kRegion);
     // Backends keep no creation time, but clients require the element.
     AppendElement(entry, "CreationDate", "1970-01-01T00:00:00.000Z");
   }
@@ -159,13 +156,20 @@ Task<Status> HandleListBuckets(const S3Call& call) {
 
 Task<Status> HandleCreateBucket(const S3Call& call) {
   DEED_CO_RETURN_IF_ERROR(ValidateBucketName(call.request.bucket));
+  if (call.request.exchange.GetContentLength() != 0) {
+    pugi::xml_document document;
+    DEED_CO_ASSIGN_OR_RETURN(const pugi::xml_node root,
+                             co_await call.ReadXml("CreateBucketConfiguration", {}, document));
+    // The server is in every region.
+    DEED_CO_RETURN_IF_ERROR(CheckChildElements(root, {"LocationConstraint"}));
+  }
   DEED_CO_RETURN_IF_ERROR(co_await call.backend.CreateBucket(call.request));
   co_return co_await call.Respond({.headers = {{"Location", "/" + call.request.bucket}}});
 }
 
 Task<Status> HandleHeadBucket(const S3Call& call) {
   DEED_CO_RETURN_IF_ERROR((co_await call.backend.GetBucket(call.request)).status());
-  co_return co_await call.Respond({});
+  co_return co_await call.Respond({.headers = {{"x-amz-bucket-region", kRegion}}});
 }
 
 Task<Status> HandleDeleteBucket(const S3Call& call) {
@@ -202,7 +206,7 @@ Task<Status> HandleListObjects(const S3Call& call) {
     xml.Append("EncodingType", "url");
   }
   AppendPosition(call, page, is_version_2, xml);
-  AppendEntries(call, page, xml);
+  AppendEntries(call, page, is_version_2, xml);
   co_return co_await call.Respond(xml.Serialize());
 }
 

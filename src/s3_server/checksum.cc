@@ -1,5 +1,6 @@
 #include "s3_server/checksum.h"
 
+#include <absl/strings/ascii.h>
 #include <isa-l/crc.h>
 #include <openssl/evp.h>
 
@@ -100,6 +101,15 @@ uint64_t ComputeCrc64Nvme(std::string_view bytes, uint64_t previous_crc) {
 bool IsAmzChecksumHeader(std::string_view header_name) {
   return header_name.starts_with(kAmzChecksumPrefix) && !header_name.ends_with("-algorithm") &&
          !header_name.ends_with("-mode") && !header_name.ends_with("-type");
+}
+
+std::string GetChecksumElementName(std::string_view header_name) {
+  return "Checksum" +
+         absl::AsciiStrToUpper(ToAbslView(header_name.substr(kAmzChecksumPrefix.size())));
+}
+
+std::string GetChecksumHeaderName(std::string_view algorithm) {
+  return std::string(kAmzChecksumPrefix) + absl::AsciiStrToLower(ToAbslView(algorithm));
 }
 
 std::unique_ptr<Checksum> Checksum::CreateForHeader(std::string_view header_name) {

@@ -12,6 +12,12 @@ inline constexpr std::string_view kAmzChecksumPrefix = "x-amz-checksum-";
 // Returns true if the lowercase `header_name` carries a checksum, of any algorithm.
 bool IsAmzChecksumHeader(std::string_view header_name);
 
+// Returns the XML element for a header: ChecksumCRC32 for x-amz-checksum-crc32.
+std::string GetChecksumElementName(std::string_view header_name);
+
+// Returns the header for an algorithm: x-amz-checksum-crc32 for CRC32.
+std::string GetChecksumHeaderName(std::string_view algorithm);
+
 // A running checksum of a request body.
 class Checksum {
  public:

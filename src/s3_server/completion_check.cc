@@ -2,23 +2,22 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
-#include <functional>
+#include <memory>
+#include <string>
 
 #include "base/errors.h"
 #include "base/names.h"
-#include "s3_server/checksum.h"
+#include "runtime/combinators.h"
+#include "s3_server/checksum_pipeline.h"
 
 namespace deed {
 namespace {
 
 constexpr std::string_view kObjectSizeHeader = "x-amz-mp-object-size";
-
-bool DescribesObject(const HttpHeaders::value_type& header) {
-  const std::string name = absl::AsciiStrToLower(header.first);
-  return name == kObjectSizeHeader || IsAmzChecksumHeader(name);
-}
+constexpr size_t kReadConcurrency = 4;
 
 Status CheckSize(std::string_view declared_size, const std::vector<S3Part>& parts) {
   uint64_t size = 0;
@@ -32,54 +31,93 @@ Status CheckSize(std::string_view declared_size, const std::vector<S3Part>& part
   return {};
 }
 
-// Accepts both checksum types: FULL_OBJECT, and COMPOSITE, which is the checksum of the parts'
-// checksums with an optional "-PART_COUNT". `parts` has one entry for each Part of `root`.
-Status CheckChecksum(const std::string& header_name, const std::string& declared_checksum,
-                     pugi::xml_node root, const std::vector<S3Part>& parts) {
+// Afterwards, `part.checksums` has an entry for `header_name`.
+Task<Status> AddMissingChecksum(const S3Call& call, const std::string& header_name, S3Part& part) {
+  if (FindHeader(part.checksums, header_name)) {
+    co_return Status();
+  }
+  const std::shared_ptr<Checksum> checksum = Checksum::CreateForHeader(header_name);
+  ChecksumPipeline pipeline(call.request.exchange.GetLoop());
+  pipeline.AddChecksum(checksum);
+  DEED_CO_ASSIGN_OR_RETURN(
+      const auto body, co_await call.backend.OpenPart(call.request, call.GetParameter("uploadId"),
+                                                      {part.number, part.info.etag}));
+  for (bool has_ended = false; !has_ended;) {
+    DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await body->ReadPiece());
+    has_ended = piece.empty();
+    co_await pipeline.Append(std::move(piece));
+  }
+  co_await pipeline.Flush();
+  part.checksums.emplace_back(header_name, absl::Base64Escape(checksum->Finish()));
+  co_return Status();
+}
+
+// Also adds the checksums that CheckObjectChecksum needs for `object_headers`.
+Task<Status> CheckPart(const S3Call& call, const HttpHeaders& object_headers,
+                       const S3PartReference& reference, S3Part& part) {
+  for (const auto& [name, value] : reference.checksums) {
+    DEED_CO_RETURN_IF_ERROR(co_await AddMissingChecksum(call, name, part));
+    const std::string_view actual = FindHeader(part.checksums, name).value_or("");
+    if (value != actual) {
+      co_return MakeS3Error(
+          value.size() == actual.size() ? S3ErrorCode::kInvalidPart : S3ErrorCode::kInvalidDigest,
+          "{} of part {} is {}, but the uploaded part has {}", GetChecksumElementName(name),
+          part.number, QuoteText(value), QuoteText(actual));
+    }
+  }
+  for (const auto& [name, value] : object_headers) {
+    if (name != kObjectSizeHeader) {
+      DEED_CO_RETURN_IF_ERROR(co_await AddMissingChecksum(call, name, part));
+    }
+  }
+  co_return Status();
+}
+
+// A COMPOSITE checksum is that of the parts' checksums, with an optional "-PART_COUNT". An empty
+// `type` accepts it and FULL_OBJECT.
+Status CheckObjectChecksum(const std::string& header_name, const std::string& declared_checksum,
+                           absl::string_view type, const std::vector<S3Part>& parts) {
   const std::unique_ptr<Checksum> full_object = Checksum::CreateForHeader(header_name);
   const std::unique_ptr<Checksum> composite = Checksum::CreateForHeader(header_name);
-  DEED_CHECK(composite != nullptr);  // RequestBody has rejected other algorithms.
-  const size_t checksum_size = Checksum::CreateForHeader(header_name)->Finish().size();
-  const std::string element_name =
-      "Checksum" + absl::AsciiStrToUpper(header_name.substr(kAmzChecksumPrefix.size()));
-  // The elements are optional, and without them only a read of the whole object could tell.
-  const auto lacks_checksum = [&](pugi::xml_node part) {
-    return !part.child(element_name.c_str());
-  };
-  if (std::ranges::any_of(root.children("Part"), lacks_checksum)) {
-    return {};
-  }
   bool is_combinable = true;
-  auto part = parts.begin();
-  for (const pugi::xml_node element : root.children("Part")) {
+  for (const S3Part& part : parts) {
     std::string checksum;
-    if (!absl::Base64Unescape(element.child_value(element_name.c_str()), &checksum) ||
-        checksum.size() != checksum_size) {
-      return MakeS3Error(S3ErrorCode::kInvalidDigest,
-                         "{} of part {} must be the base64 encoding of {} bytes", element_name,
-                         part->number, checksum_size);
-    }
+    absl::Base64Unescape(ToAbslView(FindHeader(part.checksums, header_name).value_or("")),
+                         &checksum);
     composite->Update(checksum);
-    is_combinable = full_object->Combine(checksum, part->info.size);
-    ++part;
+    is_combinable = full_object->Combine(checksum, part.info.size);
   }
   const std::string composite_text = absl::Base64Escape(composite->Finish());
-  if (declared_checksum == composite_text ||
-      declared_checksum == fmt::format("{}-{}", composite_text, parts.size()) ||
-      (is_combinable && declared_checksum == absl::Base64Escape(full_object->Finish()))) {
+  const bool is_composite = declared_checksum == composite_text ||
+                            declared_checksum == fmt::format("{}-{}", composite_text, parts.size());
+  const bool is_full_object =
+      is_combinable && declared_checksum == absl::Base64Escape(full_object->Finish());
+  if ((is_composite && !absl::EqualsIgnoreCase(type, "FULL_OBJECT")) ||
+      (is_full_object && !absl::EqualsIgnoreCase(type, "COMPOSITE"))) {
     return {};
   }
-  return MakeS3Error(S3ErrorCode::kBadDigest, "{} does not match the checksums of the parts",
-                     header_name);
+  return MakeS3Error(S3ErrorCode::kBadDigest, "{} does not match the uploaded parts", header_name);
 }
 
 }  // namespace
 
-Task<Status> CheckCompletedObject(const S3Call& call, pugi::xml_node root,
+HttpHeaders SelectObjectHeaders(const HttpHeaders& request_headers) {
+  HttpHeaders headers;
+  for (const auto& [original_name, value] : request_headers) {
+    std::string name = absl::AsciiStrToLower(original_name);
+    if (name == kObjectSizeHeader || IsAmzChecksumHeader(name)) {
+      headers.emplace_back(std::move(name), value);
+    }
+  }
+  std::ranges::sort(headers);
+  return headers;
+}
+
+Task<Status> CheckCompletedObject(const S3Call& call,
                                   const std::vector<S3PartReference>& references) {
-  HttpHeaders headers = call.request.exchange.GetRequest().headers;
-  std::erase_if(headers, std::not_fn(DescribesObject));
-  if (headers.empty()) {
+  const HttpHeaders headers = SelectObjectHeaders(call.request.exchange.GetRequest().headers);
+  const auto has_checksum = [](const S3PartReference& part) { return !part.checksums.empty(); };
+  if (headers.empty() && std::ranges::none_of(references, has_checksum)) {
     co_return Status();
   }
   const auto uploaded_parts =
@@ -90,11 +128,15 @@ Task<Status> CheckCompletedObject(const S3Call& call, pugi::xml_node root,
         DescribeS3Error(uploaded_parts.status()).error == S3ErrorCode::kNoSuchUpload;
     co_return has_ended ? Status() : uploaded_parts.status();
   }
-  DEED_CO_ASSIGN_OR_RETURN(const auto parts, SelectParts(references, *uploaded_parts));
-  for (auto& [name, value] : headers) {
-    absl::AsciiStrToLower(&name);
-    DEED_CO_RETURN_IF_ERROR(name == kObjectSizeHeader ? CheckSize(value, parts)
-                                                      : CheckChecksum(name, value, root, parts));
+  DEED_CO_ASSIGN_OR_RETURN(auto parts, SelectParts(references, *uploaded_parts));
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+      call.request.exchange.GetLoop(), parts.size(), kReadConcurrency,
+      [&](size_t index) { return CheckPart(call, headers, references[index], parts[index]); }));
+  const absl::string_view type = ToAbslView(call.FindHeader("x-amz-checksum-type").value_or(""));
+  for (const auto& [name, value] : headers) {
+    DEED_CO_RETURN_IF_ERROR(name == kObjectSizeHeader
+                                ? CheckSize(value, parts)
+                                : CheckObjectChecksum(name, value, type, parts));
   }
   co_return Status();
 }

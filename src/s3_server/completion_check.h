@@ -1,17 +1,19 @@
+// Verification of what a CompleteMultipartUpload states about its parts and its object.
 #pragma once
 
-#include <pugixml.hpp>
 #include <vector>
 
 #include "s3_server/s3_call.h"
 
 namespace deed {
 
-// Checks what the headers of a CompleteMultipartUpload state about the whole object: its size, and
-// its checksum. `root` is the request's document, and `references` its parts. No content is read:
-// the checksum is derived from those of the parts in `root`, which UploadPart verified and
-// returned.
-Task<Status> CheckCompletedObject(const S3Call& call, pugi::xml_node root,
+// Returns the headers that state the size or a checksum of the object, sorted, with lowercase
+// names.
+HttpHeaders SelectObjectHeaders(const HttpHeaders& request_headers);
+
+// Compares those headers, and the checksums in `references`, with the uploaded parts. Content is
+// read only for a checksum that UploadPart did not verify.
+Task<Status> CheckCompletedObject(const S3Call& call,
                                   const std::vector<S3PartReference>& references);
 
 }  // namespace deed

@@ -18,6 +18,7 @@ Task<Status> HandleDeleteObjects(const S3Call& call);
 
 // object_handlers.cc
 Task<Status> HandlePutObject(const S3Call& call);
+Task<Status> HandleCopyObject(const S3Call& call);
 Task<Status> HandleGetObject(const S3Call& call);
 Task<Status> HandleGetObjectTagging(const S3Call& call);
 Task<Status> HandleDeleteObject(const S3Call& call);
@@ -25,6 +26,7 @@ Task<Status> HandleDeleteObject(const S3Call& call);
 // multipart_handlers.cc
 Task<Status> HandleCreateUpload(const S3Call& call);
 Task<Status> HandleUploadPart(const S3Call& call);
+Task<Status> HandleUploadPartCopy(const S3Call& call);
 Task<Status> HandleListParts(const S3Call& call);
 Task<Status> HandleCompleteUpload(const S3Call& call);
 Task<Status> HandleListUploads(const S3Call& call);

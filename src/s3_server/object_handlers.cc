@@ -94,11 +94,15 @@ Task<Status> SendObject(HttpExchange& exchange, HttpResponse response, const S3O
   if (exchange.GetRequest().method != "HEAD") {
     DEED_CO_ASSIGN_OR_RETURN(response.body, co_await object.body->ReadPiece());
   }
+  AddCommonHeaders(exchange, response);
   const Status status = co_await WriteResponse(exchange, std::move(response), object);
   co_return status.ok() ? status : MakeS3Error(S3ErrorCode::kResetConnection, status.message());
 }
 
-Task<Status> HandleCopyObject(const S3Call& call, S3WriteCondition condition) {
+}  // namespace
+
+Task<Status> HandleCopyObject(const S3Call& call) {
+  DEED_CO_ASSIGN_OR_RETURN(const S3WriteCondition condition, call.ParseWriteCondition());
   DEED_CO_ASSIGN_OR_RETURN(S3CopySource source, call.ParseCopySource());
   std::optional<HttpHeaders> metadata;
   const std::string_view directive = call.FindHeader("x-amz-metadata-directive").value_or("COPY");
@@ -120,13 +124,8 @@ Task<Status> HandleCopyObject(const S3Call& call, S3WriteCondition condition) {
   co_return co_await call.Respond(xml.Serialize());
 }
 
-}  // namespace
-
 Task<Status> HandlePutObject(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const S3WriteCondition condition, call.ParseWriteCondition());
-  if (call.FindHeader("x-amz-copy-source")) {
-    co_return co_await HandleCopyObject(call, condition);
-  }
   DEED_CO_ASSIGN_OR_RETURN(HttpHeaders metadata, call.ParseMetadata());
   DEED_CO_ASSIGN_OR_RETURN(const auto body,
                            RequestBody::Open(call.request.exchange, call.signature));
@@ -175,10 +174,6 @@ Task<Status> HandleGetObjectTagging(const S3Call& call) {
 }
 
 Task<Status> HandleDeleteObject(const S3Call& call) {
-  if (call.FindHeader("If-Match") || call.FindHeader("If-None-Match") ||
-      call.FindHeader("If-Unmodified-Since")) {
-    co_return MakeS3Error(S3ErrorCode::kNotImplemented, "DELETE supports no condition header");
-  }
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
                            co_await call.backend.DeleteObjects(call.request, {call.request.key}));
   if (!failures.empty()) {

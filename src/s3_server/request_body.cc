@@ -51,16 +51,19 @@ Status RequestBody::SelectEncoding() {
   const std::string& payload_hash = signature_.payload_hash;
   const bool has_signed_chunks = payload_hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" ||
                                  payload_hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER";
+  // Without a streaming payload hash, this length detects framing that would be stored as content.
+  const auto length = FindHeader(exchange_.GetRequest().headers, "x-amz-decoded-content-length");
+  if (length && !absl::SimpleAtoi(ToAbslView(*length), &declared_size_.emplace())) {
+    return MakeS3Error(S3ErrorCode::kInvalidArgument,
+                       "x-amz-decoded-content-length {} is not a number", QuoteText(*length));
+  }
   if (has_signed_chunks || payload_hash == "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {
     decoder_.emplace(exchange_, signature_, has_signed_chunks);
-    const auto length = FindHeader(exchange_.GetRequest().headers, "x-amz-decoded-content-length");
-    if (length && !absl::SimpleAtoi(ToAbslView(*length), &declared_size_.emplace())) {
-      return MakeS3Error(S3ErrorCode::kInvalidArgument,
-                         "x-amz-decoded-content-length {} is not a number", QuoteText(*length));
-    }
     return {};
   }
-  declared_size_ = exchange_.GetContentLength();
+  if (!length) {
+    declared_size_ = exchange_.GetContentLength();
+  }
   if (payload_hash.size() == 64 && std::ranges::all_of(payload_hash, absl::ascii_isxdigit)) {
     payload_hasher_ = Checksum::CreateForHeader("x-amz-checksum-sha256");
     pipeline_.AddChecksum(payload_hasher_);
@@ -80,11 +83,7 @@ Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
       return MakeS3Error(S3ErrorCode::kInvalidRequest, "x-amz-trailer {} is not supported",
                          QuoteText(value));
     }
-    if (!checksum && IsAmzChecksumHeader(header_name)) {
-      return MakeS3Error(S3ErrorCode::kNotImplemented, "header {} is not supported",
-                         QuoteText(name));
-    }
-    if (std::ranges::count(checksums_, header_name, &ExpectedChecksum::header_name) > 0) {
+    if (ExpectsChecksum(header_name)) {
       return MakeS3Error(S3ErrorCode::kInvalidRequest, "header {} is repeated", header_name);
     }
     if (checksum && !(options.ignores_amz_checksums && IsAmzChecksumHeader(header_name))) {
@@ -92,11 +91,23 @@ Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
       pipeline_.AddChecksum(checksums_.back().checksum);
     }
   }
+  const auto algorithm = FindHeader(exchange_.GetRequest().headers, "x-amz-sdk-checksum-algorithm");
+  if (algorithm && !options.ignores_amz_checksums &&
+      !ExpectsChecksum(GetChecksumHeaderName(*algorithm))) {
+    return MakeS3Error(
+        S3ErrorCode::kInvalidRequest,
+        "x-amz-sdk-checksum-algorithm is {}, but no header or trailer has that checksum",
+        QuoteText(*algorithm));
+  }
   if (options.requires_checksum && checksums_.empty()) {
     return MakeS3Error(S3ErrorCode::kInvalidRequest,
                        "the request needs a Content-MD5 or x-amz-checksum-* header");
   }
   return {};
+}
+
+bool RequestBody::ExpectsChecksum(std::string_view header_name) const {
+  return std::ranges::count(checksums_, header_name, &ExpectedChecksum::header_name) > 0;
 }
 
 Status RequestBody::CheckSize(uint64_t byte_count) const {
@@ -115,6 +126,14 @@ Status RequestBody::VerifyEnd() {
       !absl::EqualsIgnoreCase(EncodeHex(payload_hasher_->Finish()), signature_.payload_hash)) {
     return MakeS3Error(S3ErrorCode::kXAmzContentSha256Mismatch,
                        "x-amz-content-sha256 does not match the body");
+  }
+  const std::string_view trailer_name =
+      FindHeader(exchange_.GetRequest().headers, "x-amz-trailer").value_or("");
+  for (const auto& [name, value] : decoder_ ? decoder_->trailer() : HttpHeaders()) {
+    if (!absl::EqualsIgnoreCase(name, ToAbslView(trailer_name))) {
+      return MakeS3Error(S3ErrorCode::kMalformedTrailerError,
+                         "x-amz-trailer does not declare the trailer {}", QuoteText(name));
+    }
   }
   for (const ExpectedChecksum& expected : checksums_) {
     DEED_RETURN_IF_ERROR(VerifyChecksum(expected));

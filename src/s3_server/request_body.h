@@ -31,9 +31,7 @@ class RequestBody final : public S3BodyStream {
 
   Task<Result<Cord>> ReadPiece() override;
   std::optional<uint64_t> GetDeclaredSize() const override { return declared_size_; }
-
-  // The x-amz-checksum-* headers and trailers, once the end has been returned.
-  const HttpHeaders& verified_checksums() const { return verified_checksums_; }
+  HttpHeaders GetVerifiedChecksums() const override { return verified_checksums_; }
 
  private:
   struct ExpectedChecksum {
@@ -46,6 +44,7 @@ class RequestBody final : public S3BodyStream {
 
   Status SelectEncoding();
   Status SelectChecksums(const RequestBodyOptions& options);
+  bool ExpectsChecksum(std::string_view header_name) const;
   Status CheckSize(uint64_t byte_count) const;
   Status VerifyEnd();
   Status VerifyChecksum(const ExpectedChecksum& expected);

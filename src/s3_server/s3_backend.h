@@ -27,6 +27,9 @@ struct S3Request {
   std::string key;
   // When the client signed this try, by its own clock. Unset for a presigned URL.
   std::optional<uint64_t> signing_time_ms = {};
+  // The request was read in path style, but its Host may be BUCKET.DOMAIN for another domain than
+  // the server's. The client would then mean a key by `bucket`.
+  bool has_unknown_domain = false;
 };
 
 class S3BodyStream {
@@ -38,6 +41,9 @@ class S3BodyStream {
   virtual Task<Result<Cord>> ReadPiece() = 0;
 
   virtual std::optional<uint64_t> GetDeclaredSize() const { return std::nullopt; }
+
+  // Returns the x-amz-checksum-* headers and trailers that matched, once the end has been returned.
+  virtual HttpHeaders GetVerifiedChecksums() const { return {}; }
 };
 
 struct S3BucketInfo {
@@ -92,12 +98,14 @@ struct S3ListPage {
 struct S3Part {
   uint64_t number = 0;
   S3ObjectInfo info;
+  HttpHeaders checksums = {};  // The verified checksums of its body, if the backend keeps them.
 };
 
 // A part as CompleteMultipartUpload names it.
 struct S3PartReference {
   uint64_t number = 0;
   std::string etag;
+  HttpHeaders checksums = {};  // As stated, by the name of the x-amz-checksum-* header.
 };
 
 struct S3UploadInfo {
@@ -118,6 +126,8 @@ struct S3UploadPage {
   std::vector<S3UploadInfo> uploads;  // In the order of key and id.
   bool is_truncated = false;
 };
+
+Status MakeInvalidPartError(uint64_t part_number);
 
 // Returns the entries of `uploaded_parts`, which ascend, that `references` names. Fails if one is
 // missing or has another ETag, or if any but the last is too small.
@@ -166,6 +176,16 @@ class S3Backend {
                                                  HttpHeaders metadata) = 0;
   virtual Task<Result<S3ObjectInfo>> UploadPart(const S3Request& request, std::string upload_id,
                                                 uint64_t part_number, S3BodyStream& body) = 0;
+  // Called before an UploadPartCopy is answered with a client error. Returns the part if an earlier
+  // try of the request has copied it, and otherwise ensures that none will.
+  virtual Task<Result<std::optional<S3ObjectInfo>>> ResolveEarlierPartCopy(
+      const S3Request& /*request*/, std::string /*upload_id*/) {
+    co_return std::optional<S3ObjectInfo>();
+  }
+  // Returns the content of a part that ListParts has returned.
+  virtual Task<Result<std::unique_ptr<S3BodyStream>>> OpenPart(const S3Request& request,
+                                                               std::string upload_id,
+                                                               S3PartReference part) = 0;
   // Returns all parts in ascending order.
   virtual Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
                                                       std::string upload_id) = 0;

@@ -14,10 +14,12 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "s3_server/s3_error.h"
+#include "s3_server/xml_response.h"
 
 namespace deed {
 namespace {
 
+constexpr uint64_t kMaxPageSize = 1000;
 constexpr size_t kMaxMetadataBytes = 8192;
 // Holds 1,000 keys of the greatest length with every character escaped.
 constexpr size_t kMaxXmlBytes = size_t{8} << 20;
@@ -30,8 +32,7 @@ constexpr auto kStoredHeaders =
 std::string RemoveAwsChunkedEncoding(const std::string& encodings) {
   std::vector<std::string> names =
       absl::StrSplit(encodings, absl::ByAnyChar(", "), absl::SkipEmpty());
-  std::erase(names, "aws-chunked");
-  return absl::StrJoin(names, ", ");
+  return std::erase(names, "aws-chunked") == 0 ? encodings : absl::StrJoin(names, ", ");
 }
 
 // pugixml would end a text at a NUL, which turns one key into another. It also reads a character
@@ -63,14 +64,23 @@ Result<uint64_t> S3Call::ParseNumberParameter(std::string_view name, uint64_t de
   return value;
 }
 
+Result<uint64_t> S3Call::ParsePageSize(std::string_view name) const {
+  DEED_ASSIGN_OR_RETURN(const uint64_t size, ParseNumberParameter(name, kMaxPageSize));
+  return std::min(size, kMaxPageSize);
+}
+
+Status S3Call::CheckEncodingType() const {
+  return target.FindParameter("encoding-type").value_or("url") == "url"
+             ? Status()
+             : MakeS3Error(S3ErrorCode::kInvalidArgument, "encoding-type must be url");
+}
+
 Result<S3WriteCondition> S3Call::ParseWriteCondition() const {
-  const std::optional<std::string_view> if_none_match = FindHeader("If-None-Match");
   const std::optional<std::string_view> if_match = FindHeader("If-Match");
-  if (if_none_match.value_or("*") != "*" || if_match == "*" || FindHeader("If-Unmodified-Since")) {
-    return MakeS3Error(S3ErrorCode::kNotImplemented,
-                       "a write supports only If-None-Match: * and If-Match with one ETag");
+  if (if_match && (*if_match == "*" || if_match->contains(','))) {
+    return MakeS3Error(S3ErrorCode::kNotImplemented, "If-Match of a write must be one ETag");
   }
-  return S3WriteCondition{if_none_match.has_value(), if_match.transform(UnquoteEtag)};
+  return S3WriteCondition{FindHeader("If-None-Match").has_value(), if_match.transform(UnquoteEtag)};
 }
 
 Result<HttpHeaders> S3Call::ParseMetadata() const {
@@ -97,18 +107,16 @@ Result<HttpHeaders> S3Call::ParseMetadata() const {
 
 Result<S3CopySource> S3Call::ParseCopySource() const {
   const std::string_view header = FindHeader("x-amz-copy-source").value_or("");
-  if (header.contains("?versionId=") || FindHeader("x-amz-copy-source-if-none-match") ||
-      FindHeader("x-amz-copy-source-if-modified-since") ||
-      FindHeader("x-amz-copy-source-if-unmodified-since")) {
+  const std::optional<std::string_view> if_match = FindHeader("x-amz-copy-source-if-match");
+  if (header.contains("?versionId=") || if_match.value_or("").contains(',')) {
     return MakeS3Error(S3ErrorCode::kNotImplemented,
-                       "a copy source supports no version and no condition but if-match");
+                       "a copy source supports no versionId, and one ETag in its if-match header");
   }
   DEED_ASSIGN_OR_RETURN(const std::string path, PercentDecode(header));
   const std::pair<std::string, std::string> fields =
       absl::StrSplit(absl::StripPrefix(path, "/"), absl::MaxSplits('/', 1));
-  DEED_RETURN_IF_ERROR(ValidateName("the key of x-amz-copy-source", fields.second, kMaxS3KeyBytes));
+  DEED_RETURN_IF_ERROR(ValidateObjectKey(fields.second, "the key of x-amz-copy-source"));
   DEED_RETURN_IF_ERROR(backend.CheckBucket(fields.first));
-  const std::optional<std::string_view> if_match = FindHeader("x-amz-copy-source-if-match");
   return S3CopySource{fields.first, fields.second,
                       if_match == "*" ? std::nullopt : if_match.transform(UnquoteEtag)};
 }
@@ -128,7 +136,7 @@ Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyO
   if (HasInvalidCharacter(text) ||
       !document.load_buffer(text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata,
                             pugi::encoding_utf8) ||
-      !document.child(root_name)) {
+      !document.child(root_name) || document.select_nodes("*").size() != 1) {
     co_return MakeS3Error(S3ErrorCode::kMalformedXml,
                           "the body is not an XML document with the root {}", root_name);
   }
@@ -136,12 +144,13 @@ Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyO
 }
 
 Task<Status> S3Call::Respond(HttpResponse response) const {
+  AddCommonHeaders(request.exchange, response);
   const Status status = co_await request.exchange.Respond(std::move(response));
   co_return status.ok() ? status : MakeS3Error(S3ErrorCode::kResetConnection, status.message());
 }
 
 Task<Status> S3Call::RespondToUpload(const S3ObjectInfo& info, const RequestBody& body) const {
-  HttpResponse response{.headers = body.verified_checksums()};
+  HttpResponse response{.headers = body.GetVerifiedChecksums()};
   response.headers.emplace_back("ETag", QuoteEtag(info.etag));
   return Respond(std::move(response));
 }
@@ -159,11 +168,11 @@ std::optional<std::string_view> FindOverriddenHeader(std::string_view parameter_
   return header == kStoredHeaders.end() ? std::nullopt : std::optional(*header);
 }
 
-Status ValidateObjectKey(std::string_view key) {
+Status ValidateObjectKey(std::string_view key, std::string_view field) {
   if (key.size() > kMaxS3KeyBytes) {
-    return MakeS3Error(S3ErrorCode::kKeyTooLongError, "the key exceeds {} bytes", kMaxS3KeyBytes);
+    return MakeS3Error(S3ErrorCode::kKeyTooLongError, "{} exceeds {} bytes", field, kMaxS3KeyBytes);
   }
-  return ValidateName("key", key, kMaxS3KeyBytes);
+  return ValidateName(field, key, kMaxS3KeyBytes);
 }
 
 }  // namespace deed

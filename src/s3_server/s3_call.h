@@ -28,6 +28,9 @@ struct S3Call {
   }
 
   Result<uint64_t> ParseNumberParameter(std::string_view name, uint64_t default_value) const;
+  // Returns the value of a parameter such as max-keys, which is at most, and by default, 1,000.
+  Result<uint64_t> ParsePageSize(std::string_view name) const;
+  Status CheckEncodingType() const;
   // Applies the request's encoding-type.
   std::string EncodeKey(const std::string& key) const {
     return target.FindParameter("encoding-type") ? PercentEncodePath(key) : key;
@@ -58,6 +61,7 @@ bool IsMetadataHeader(std::string_view name);
 // Returns the response header that a query parameter such as response-content-type replaces.
 std::optional<std::string_view> FindOverriddenHeader(std::string_view parameter_name);
 
-Status ValidateObjectKey(std::string_view key);
+// The error message names `field`.
+Status ValidateObjectKey(std::string_view key, std::string_view field = "key");
 
 }  // namespace deed

@@ -17,6 +17,7 @@ struct ErrorType {
 constexpr auto kErrorTypes = std::to_array<ErrorType>({
     {S3ErrorCode::kAccessDenied, 403, "AccessDenied"},
     {S3ErrorCode::kAuthorizationHeaderMalformed, 400, "AuthorizationHeaderMalformed"},
+    {S3ErrorCode::kAuthorizationQueryParametersError, 400, "AuthorizationQueryParametersError"},
     {S3ErrorCode::kBadDigest, 400, "BadDigest"},
     {S3ErrorCode::kBucketAlreadyOwnedByYou, 409, "BucketAlreadyOwnedByYou"},
     {S3ErrorCode::kBucketNotEmpty, 409, "BucketNotEmpty"},
@@ -33,7 +34,9 @@ constexpr auto kErrorTypes = std::to_array<ErrorType>({
     {S3ErrorCode::kInvalidPartOrder, 400, "InvalidPartOrder"},
     {S3ErrorCode::kInvalidRange, 416, "InvalidRange"},
     {S3ErrorCode::kInvalidRequest, 400, "InvalidRequest"},
+    {S3ErrorCode::kInvalidUri, 400, "InvalidURI"},
     {S3ErrorCode::kKeyTooLongError, 400, "KeyTooLongError"},
+    {S3ErrorCode::kMalformedTrailerError, 400, "MalformedTrailerError"},
     {S3ErrorCode::kMalformedXml, 400, "MalformedXML"},
     {S3ErrorCode::kMetadataTooLarge, 400, "MetadataTooLarge"},
     {S3ErrorCode::kMethodNotAllowed, 405, "MethodNotAllowed"},
@@ -48,6 +51,7 @@ constexpr auto kErrorTypes = std::to_array<ErrorType>({
     {S3ErrorCode::kSignatureDoesNotMatch, 403, "SignatureDoesNotMatch"},
     {S3ErrorCode::kSlowDown, 503, "SlowDown"},
     {S3ErrorCode::kTooManyBuckets, 400, "TooManyBuckets"},
+    {S3ErrorCode::kUnexpectedContent, 400, "UnexpectedContent"},
     {S3ErrorCode::kXAmzContentSha256Mismatch, 400, "XAmzContentSHA256Mismatch"},
     {S3ErrorCode::kResetConnection, 0, "ResetConnection"},
 });

@@ -14,6 +14,7 @@ namespace deed {
 enum class S3ErrorCode {
   kAccessDenied,
   kAuthorizationHeaderMalformed,
+  kAuthorizationQueryParametersError,
   kBadDigest,
   kBucketAlreadyOwnedByYou,
   kBucketNotEmpty,
@@ -30,7 +31,9 @@ enum class S3ErrorCode {
   kInvalidPartOrder,
   kInvalidRange,
   kInvalidRequest,
+  kInvalidUri,
   kKeyTooLongError,
+  kMalformedTrailerError,
   kMalformedXml,
   kMetadataTooLarge,
   kMethodNotAllowed,
@@ -45,6 +48,7 @@ enum class S3ErrorCode {
   kSignatureDoesNotMatch,
   kSlowDown,
   kTooManyBuckets,
+  kUnexpectedContent,
   kXAmzContentSha256Mismatch,
   kResetConnection,  // The server sends no response.
 };

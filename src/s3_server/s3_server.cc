@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
+#include <arpa/inet.h>
 
 #include <algorithm>
 #include <array>
@@ -10,108 +12,40 @@
 
 #include "base/errors.h"
 #include "base/names.h"
-#include "s3_server/handlers.h"
+#include "s3_server/operations.h"
 #include "s3_server/xml_response.h"
 
 namespace deed {
 namespace {
 
-enum class Resource { kService, kBucket, kObject };
+constexpr std::array kReservedPrefixes = {"amzn-s3-demo-", "sthree-", "xn--"};
+constexpr std::array kReservedSuffixes = {"--ol-s3", "--table-s3", "-s3alias", ".mrap"};
 
-struct Route {
-  Resource resource;
-  std::string_view method;
-  std::string_view subresource;
-  Task<Status> (*handler)(const S3Call&);
-};
-
-constexpr auto kRoutes = std::to_array<Route>({
-    {Resource::kObject, "PUT", "", HandlePutObject},
-    {Resource::kObject, "GET", "", HandleGetObject},
-    {Resource::kObject, "HEAD", "", HandleGetObject},
-    {Resource::kObject, "DELETE", "", HandleDeleteObject},
-    {Resource::kObject, "GET", "tagging", HandleGetObjectTagging},
-    {Resource::kObject, "POST", "uploads", HandleCreateUpload},
-    {Resource::kObject, "PUT", "uploadId", HandleUploadPart},
-    {Resource::kObject, "GET", "uploadId", HandleListParts},
-    {Resource::kObject, "POST", "uploadId", HandleCompleteUpload},
-    {Resource::kObject, "DELETE", "uploadId", HandleAbortUpload},
-    {Resource::kBucket, "GET", "", HandleListObjects},
-    {Resource::kBucket, "GET", "uploads", HandleListUploads},
-    {Resource::kBucket, "POST", "delete", HandleDeleteObjects},
-    {Resource::kBucket, "PUT", "", HandleCreateBucket},
-    {Resource::kBucket, "HEAD", "", HandleHeadBucket},
-    {Resource::kBucket, "DELETE", "", HandleDeleteBucket},
-    {Resource::kBucket, "GET", "versioning", HandleGetBucketVersioning},
-    {Resource::kBucket, "GET", "location", HandleGetBucketLocation},
-    {Resource::kService, "GET", "", HandleListBuckets},
-});
-
-// Any other query parameter selects a subresource, so that an unsupported operation such as
-// PUT ?tagging is rejected instead of being executed as a plain PUT.
-constexpr auto kArgumentNames = std::to_array<std::string_view>(
-    {"continuation-token", "delimiter", "encoding-type", "fetch-owner", "key-marker", "list-type",
-     "marker", "max-buckets", "max-keys", "max-parts", "max-uploads", "part-number-marker",
-     "prefix", "start-after", "upload-id-marker", "x-id"});
-
-// Presigners move these headers into the query, in any case. Both have no effect here.
-constexpr auto kPresignedHeaderNames =
-    std::to_array<std::string_view>({"x-amz-checksum-mode", "x-amz-content-sha256"});
-
-// Ignoring one of these would do something else than the client asked for, such as storing
-// plaintext, or replacing an object instead of appending to it.
-constexpr auto kUnsupportedHeaderPrefixes =
-    std::to_array<absl::string_view>({"x-amz-if-match-", "x-amz-object-lock-",
-                                      "x-amz-server-side-encryption", "x-amz-write-offset-bytes"});
-
-Status CheckHeadersAreSupported(const HttpHeaders& headers) {
-  for (const auto& [name, value] : headers) {
-    const auto is_prefix = [&](absl::string_view prefix) {
-      return absl::StartsWithIgnoreCase(name, prefix);
-    };
-    if (std::ranges::any_of(kUnsupportedHeaderPrefixes, is_prefix) ||
-        (absl::EqualsIgnoreCase(name, "x-amz-tagging") && !value.empty())) {
-      return MakeS3Error(S3ErrorCode::kNotImplemented, "header {} is not supported",
-                         QuoteText(name));
-    }
-  }
-  return {};
+// Returns the Host without its port and without the dot that may end a DNS name.
+std::string GetHostName(const HttpRequestHead& head) {
+  const Result<HostPort> address = ParseHostPort(FindHeader(head.headers, "Host").value_or(""), 0);
+  return address.ok() ? std::string(absl::StripSuffix(address->host, ".")) : "";
 }
 
-std::string FindSubresource(const RequestTarget& target) {
-  if (target.FindParameter("uploadId")) {
-    return "uploadId";
-  }
-  for (const auto& [name, value] : target.parameters) {
-    if (std::ranges::count(kArgumentNames, name) == 0 && !IsSignatureParameter(name) &&
-        !FindOverriddenHeader(name) &&
-        std::ranges::count(kPresignedHeaderNames, absl::AsciiStrToLower(name)) == 0) {
-      return name;
-    }
-  }
-  return "";
-}
-
-// Returns the bucket of a virtual-host style request.
-std::optional<std::string> FindHostBucket(const HttpRequestHead& head, const std::string& domain) {
-  const std::string_view authority = FindHeader(head.headers, "Host").value_or("");
-  const std::string_view host = authority.substr(0, authority.find(':'));
-  if (!host.ends_with("." + domain)) {
-    return std::nullopt;
-  }
-  return std::string(host.substr(0, host.size() - domain.size() - 1));
+bool IsIpv4Address(const std::string& text) {
+  in_addr address{};
+  return inet_pton(AF_INET, text.c_str(), &address) == 1;
 }
 
 Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
                          HttpExchange& exchange) {
   const HttpRequestHead& head = exchange.GetRequest();
   S3Request request{.exchange = exchange, .arrival_time = exchange.GetLoop().GetTime()};
-  DEED_ASSIGN_OR_RETURN(RequestTarget target, ParseRequestTarget(head.target));
+  Result<RequestTarget> parsed_target = ParseRequestTarget(head.target);
+  if (!parsed_target.ok()) {
+    return MakeS3Error(S3ErrorCode::kInvalidUri, parsed_target.status().message());
+  }
+  RequestTarget& target = *parsed_target;
   DEED_ASSIGN_OR_RETURN(
       RequestSignature signature,
       AuthenticateRequest(backend, head, target, exchange.GetLoop().GetWallTimeMs()));
   S3Resource resource = GetResource(options, head, target);
-  DEED_RETURN_IF_ERROR(CheckHeadersAreSupported(head.headers));
+  request.has_unknown_domain = resource.has_unknown_domain;
   request.access_key_id = signature.access_key_id;
   request.signing_time_ms = signature.signing_time_ms;
   request.bucket = std::move(resource.bucket);
@@ -128,30 +62,31 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
 Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
                              HttpExchange& exchange) {
   DEED_CO_ASSIGN_OR_RETURN(const S3Call call, ParseCall(backend, options, exchange));
-  const std::string& method = exchange.GetRequest().method;
-  const std::string subresource = FindSubresource(call.target);
-  const Resource container = call.request.bucket.empty() ? Resource::kService : Resource::kBucket;
-  const Resource resource = call.request.key.empty() ? container : Resource::kObject;
-  for (const Route& route : kRoutes) {
-    if (route.resource == resource && route.method == method && route.subresource == subresource) {
-      co_return co_await route.handler(call);
-    }
+  const Status status = co_await ExecuteOperation(call);
+  if (status.ok() || !call.request.has_unknown_domain || !call.request.key.empty()) {
+    co_return status;
   }
-  if (subresource.empty()) {
-    co_return MakeS3Error(S3ErrorCode::kMethodNotAllowed, "the resource does not allow {}", method);
-  }
-  co_return MakeS3Error(S3ErrorCode::kNotImplemented, "{} with the parameter {} is not supported",
-                        method, QuoteText(subresource));
+  const S3ErrorDescription error = DescribeS3Error(status);
+  co_return MakeS3Error(error.error,
+                        "{}; the request was read in path style, because its Host {} is not under "
+                        "the server's domain {}",
+                        error.message, QuoteText(GetHostName(exchange.GetRequest())),
+                        QuoteText(options.domain));
 }
 
 }  // namespace
 
 S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& head,
                        const RequestTarget& target) {
-  const std::optional<std::string> host_bucket = FindHostBucket(head, options.domain);
-  return {
-      host_bucket.value_or(target.segments.front()),
-      absl::StrJoin(target.segments.begin() + (host_bucket ? 0 : 1), target.segments.end(), "/")};
+  const std::string host = GetHostName(head);
+  if (absl::EndsWithIgnoreCase(host, "." + options.domain)) {
+    return {host.substr(0, host.size() - options.domain.size() - 1),
+            absl::StrJoin(target.segments, "/")};
+  }
+  return {.bucket = target.segments.front(),
+          .key = absl::StrJoin(target.segments.begin() + 1, target.segments.end(), "/"),
+          .has_unknown_domain = host.contains('.') && !IsIpv4Address(host) &&
+                                !absl::EqualsIgnoreCase(host, options.domain)};
 }
 
 Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpExchange& exchange) {
@@ -161,11 +96,8 @@ Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpEx
   }
   if (const S3ErrorDescription error = DescribeS3Error(status);
       error.error != S3ErrorCode::kResetConnection) {
-    HttpResponse response = MakeErrorResponse(error);
-    // SDKs correct the skew of their clock with it.
-    response.headers.emplace_back("Date", FormatHttpDate(exchange.GetLoop().GetWallTimeMs()));
     // A failure here means that the client has disconnected.
-    std::ignore = co_await exchange.Respond(std::move(response));
+    std::ignore = co_await exchange.Respond(BuildErrorResponse(exchange, error));
   }
 }
 
@@ -175,10 +107,17 @@ Status ValidateBucketName(const std::string& name) {
   };
   const auto is_allowed = [&](char c) { return is_alphanumeric(c) || c == '.' || c == '-'; };
   if (name.size() < 3 || name.size() > 63 || !std::ranges::all_of(name, is_allowed) ||
-      !is_alphanumeric(name.front()) || !is_alphanumeric(name.back())) {
+      !is_alphanumeric(name.front()) || !is_alphanumeric(name.back()) || name.contains("..") ||
+      IsIpv4Address(name)) {
     return MakeS3Error(S3ErrorCode::kInvalidBucketName,
-                       "bucket name {} must be 3 to 63 lowercase letters, digits, dots and hyphens",
+                       "bucket name {} must be 3 to 63 lowercase letters, digits, single dots and "
+                       "hyphens, start and end with a letter or digit, and be no IP address",
                        QuoteText(name));
+  }
+  if (std::ranges::any_of(kReservedPrefixes, [&](auto text) { return name.starts_with(text); }) ||
+      std::ranges::any_of(kReservedSuffixes, [&](auto text) { return name.ends_with(text); })) {
+    return MakeS3Error(S3ErrorCode::kInvalidBucketName,
+                       "bucket name {} has a prefix or suffix that S3 reserves", QuoteText(name));
   }
   return {};
 }

@@ -19,6 +19,7 @@ struct S3ServerOptions {
 struct S3Resource {
   std::string bucket;
   std::string key;
+  bool has_unknown_domain = false;  // See S3Request.
 };
 
 // `target` is the parsed target of `head`.
@@ -28,7 +29,7 @@ S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& he
 // Authenticates, executes and answers one request. Thread-safe.
 Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpExchange& exchange);
 
-// Requires 3 to 63 lowercase letters, digits, dots and hyphens, with a letter or digit at each end.
+// Applies S3's rules for the name of a new bucket.
 Status ValidateBucketName(const std::string& name);
 
 }  // namespace deed

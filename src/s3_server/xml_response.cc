@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "s3_server/checksum.h"
 #include "s3_server/object_headers.h"
 
 namespace deed {
@@ -40,6 +41,18 @@ void AppendObjectInfo(pugi::xml_node parent, const S3ObjectInfo& info) {
   AppendElement(parent, "Size", info.size);
 }
 
+void AppendAccount(pugi::xml_node parent, const char* name) {
+  AppendElement(parent.append_child(name), "ID", "deedstore");
+}
+
+void AppendChecksums(pugi::xml_node parent, const HttpHeaders& headers) {
+  for (const auto& [name, value] : headers) {
+    if (IsAmzChecksumHeader(name)) {
+      AppendElement(parent, GetChecksumElementName(name).c_str(), value);
+    }
+  }
+}
+
 XmlResponse::XmlResponse(const char* root_name) : root_(document_.append_child(root_name)) {
   root_.append_attribute("xmlns") = "http://s3.amazonaws.com/doc/2006-03-01/";
 }
@@ -65,6 +78,23 @@ HttpResponse MakeErrorResponse(const S3ErrorDescription& error,
   HttpResponse response = xml.Serialize();
   response.status = error.http_status;
   return response;
+}
+
+HttpResponse BuildErrorResponse(HttpExchange& exchange, const S3ErrorDescription& error) {
+  HttpResponse common;
+  AddCommonHeaders(exchange, common);
+  const std::string& target = exchange.GetRequest().target;
+  HttpResponse response =
+      MakeErrorResponse(error, {{"Resource", absl::CHexEscape(target.substr(0, target.find('?')))},
+                                {"RequestId", common.headers.front().second}});
+  response.headers.insert(response.headers.end(), common.headers.begin(), common.headers.end());
+  return response;
+}
+
+void AddCommonHeaders(HttpExchange& exchange, HttpResponse& response) {
+  EventLoop& loop = exchange.GetLoop();
+  response.headers.emplace_back("x-amz-request-id", EncodeHex(ViewBytes(loop.GenerateBytes<8>())));
+  response.headers.emplace_back("Date", FormatHttpDate(loop.GetWallTimeMs()));
 }
 
 }  // namespace deed

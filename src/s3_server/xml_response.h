@@ -35,6 +35,12 @@ void AppendObjectVersion(pugi::xml_node parent, const S3ObjectInfo& info);
 // Appends the elements LastModified, ETag and Size.
 void AppendObjectInfo(pugi::xml_node parent, const S3ObjectInfo& info);
 
+// Appends an element such as Owner or Initiator. One account owns everything.
+void AppendAccount(pugi::xml_node parent, const char* name);
+
+// Appends an element such as ChecksumCRC32 for each x-amz-checksum-* header in `headers`.
+void AppendChecksums(pugi::xml_node parent, const HttpHeaders& headers);
+
 class XmlResponse {
  public:
   // The root is in the S3 namespace.
@@ -59,5 +65,11 @@ class XmlResponse {
 HttpResponse MakeErrorResponse(
     const S3ErrorDescription& error,
     std::initializer_list<std::pair<const char*, std::string>> details = {});
+
+// Like MakeErrorResponse, with the resource, the request id and the common headers.
+HttpResponse BuildErrorResponse(HttpExchange& exchange, const S3ErrorDescription& error);
+
+// Adds x-amz-request-id, and the Date with which SDKs correct the skew of their clock.
+void AddCommonHeaders(HttpExchange& exchange, HttpResponse& response);
 
 }  // namespace deed

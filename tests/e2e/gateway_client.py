@@ -11,6 +11,7 @@ from harness import format_path, send_request
 from signed_request import sign_request
 
 MIB = 1 << 20
+IF_ABSENT = {"If-None-Match": "*"}
 
 
 def get_gateway_env(cluster, node):

@@ -12,10 +12,8 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from gateway_client import MIB, BucketClient, create_tries, find_texts, get_error
+from gateway_client import IF_ABSENT, MIB, BucketClient, create_tries, find_texts, get_error
 from harness import create_environment, run_deed, send_request, wait_until
-
-IF_ABSENT = {"If-None-Match": "*"}
 
 
 @pytest.fixture
@@ -231,7 +229,7 @@ def test_retries_of_multipart_requests_execute_once(clients):
     completed = clients[0].complete_upload("key", upload_id, etags, IF_ABSENT | first_try)
     repeated = clients[1].complete_upload("key", upload_id, etags, IF_ABSENT | retry)
     assert completed.expect(200).body == repeated.expect(200).body
-    assert get_error(clients[1].complete_upload("key", upload_id, etags)) == "404 NoSuchUpload"
+    assert clients[1].complete_upload("key", upload_id, etags).expect(200).body == completed.body
 
 
 def test_a_retry_that_may_predate_the_horizon_is_503(start_cluster):
@@ -448,3 +446,33 @@ def test_completion_needs_no_checksums_of_parts(clients):
     etags = {1: clients[0].put("key", b"123456789", partNumber=1, uploadId=upload_id)}
     checksum = {"x-amz-checksum-crc32": "y/Q5Jg==", "x-amz-checksum-type": "FULL_OBJECT"}
     clients[0].complete_upload("key", upload_id, etags, checksum).expect(200)
+
+
+@pytest.mark.parametrize("part_headers", [{}, {"x-amz-checksum-crc32": "y/Q5Jg=="}])
+def test_completion_refuses_the_checksum_of_other_bytes(clients, part_headers):
+    upload_id = clients[0].create_upload("key")
+    etags = {1: clients[0].put("key", b"123456789", part_headers, partNumber=1, uploadId=upload_id)}
+    listing = clients[1].request("GET", "key", uploadId=upload_id)
+    assert find_texts(listing, "Part/ChecksumCRC32") == list(part_headers.values())
+
+    def complete_upload(part_checksum, headers):
+        element = f"<ChecksumCRC32>{part_checksum}</ChecksumCRC32>" if part_checksum else ""
+        return clients[1].complete_upload("key", upload_id, etags, headers, {1: element})
+
+    valid, other = ({"x-amz-checksum-crc32": value} for value in ("y/Q5Jg==", "AAAAAA=="))
+    for headers in ({}, valid, other):
+        assert get_error(complete_upload("AAAAAA==", headers)) == "400 InvalidPart"
+    for headers in (other, valid | {"x-amz-checksum-type": "COMPOSITE"}):
+        assert get_error(complete_upload(None, headers)) == "400 BadDigest"
+    assert clients[1].list_keys() == []
+    assert find_texts(complete_upload("y/Q5Jg==", valid), "ChecksumCRC32") == ["y/Q5Jg=="]
+
+
+def test_a_virtual_host_put_is_stored_or_refused(cluster, namespace, clients):
+    root_key = BucketClient(cluster, cluster.nodes[0], "report.csv")
+    unknown_host = {"Host": f"{namespace}.gateway.test"}
+    for body, headers in ((b"1", {}), (b"1", IF_ABSENT), (b"", {})):
+        response = root_key.request("PUT", "", body, unknown_host | headers)
+        assert response.status >= 400 and b"path style" in response.body
+    root_key.put("", b"1", {"Host": f"{namespace}.LOCALHOST.:80"})
+    assert clients[1].request("GET", "report.csv", headers=unknown_host).expect(200).body == b"1"

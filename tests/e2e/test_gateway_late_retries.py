@@ -3,10 +3,8 @@
 import time
 
 import pytest
-from gateway_client import BucketClient, create_tries, find_texts, get_error
+from gateway_client import IF_ABSENT, BucketClient, create_tries, find_texts, get_error
 from harness import wait_until
-
-IF_ABSENT = {"If-None-Match": "*"}
 
 
 class BackdatedClient(BucketClient):

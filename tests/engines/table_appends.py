@@ -1,5 +1,6 @@
 """Concurrent appends to one Delta Lake or Lance table while the store loses replies."""
 
+import functools
 import json
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,12 +12,14 @@ APPENDS_PER_WRITER = 20
 LOST_REPLIES = {"reset_after_apply": 0.1, "error_after_apply": 0.1, "duplicate_apply": 0.1}
 
 
+def run_table_worker(table_format, uri, env, *arguments):
+    command = (PYTHONS[table_format], SCRIPT_DIRECTORY / "table_worker.py", table_format, uri)
+    return json.loads(run_program(env, *command, *arguments).stdout)
+
+
 def run_appends(cluster, table_format, uri, writer_envs):
     """Returns the errors by row id, the stored ids and the number of stored appends."""
-
-    def run_worker(env, *arguments):
-        command = (PYTHONS[table_format], SCRIPT_DIRECTORY / "table_worker.py", table_format, uri)
-        return json.loads(run_program(env, *command, *arguments).stdout)
+    run_worker = functools.partial(run_table_worker, table_format, uri)
 
     def append_rows(index):
         return run_worker(

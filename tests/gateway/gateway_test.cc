@@ -2,6 +2,9 @@
 // the S3 semantics.
 #include "gateway/gateway.h"
 
+#include "gateway/upload_names.h"
+#include "gateway/write_markers.h"
+#include "runtime/combinators.h"
 #include "tests/data/test_files.h"
 #include "tests/s3_server/s3_fixture.h"
 
@@ -94,6 +97,59 @@ TEST_F(GatewayTest, DrainRejectsNewRequests) {
   PutObject("key");
   EXPECT_TRUE(gateway_->Drain(5min));
   EXPECT_EQ(Send("GET", "/deed/key").GetError(), "503 ServiceUnavailable");
+}
+
+TEST_F(GatewayTest, AnExpiryIsRefusedAfterAPartThatItHasNotSeen) {
+  StartGateway();
+  const std::string upload_id = Send("POST", "/deed/key?uploads").SelectText("//UploadId");
+  const std::string target = "/deed/key?uploadId=" + upload_id;
+  const UploadNames names = GetValue(UploadNames::Create("deed", "key", upload_id));
+  const Upload no_files = GetValue(node_->CreatePartWriter()->Finish());
+  std::optional<std::string> version;
+  for (const char* parameter : {"&partNumber=1", "&partNumber=2", "&partNumber=2"}) {
+    ASSERT_EQ(Send("PUT", target + parameter, {}, "part").status, 200);
+    EXPECT_EQ(GetValue(node_->Commit({names.BuildExpiry(version, no_files)})).kind,
+              OutcomeKind::kRefused);
+    version = GetValue(node_->Resolve({names.namespace_name, names.part_prefix})).info.version;
+  }
+  EXPECT_EQ(GetValue(node_->Commit({names.BuildExpiry(version, no_files)})).kind,
+            OutcomeKind::kCommitted);
+  EXPECT_TRUE(GetValue(node_->ListParts(names.namespace_name)).parts.empty());
+}
+
+TEST_F(GatewayTest, CompletesAnUploadOfFormat2) {
+  StartGateway();
+  const std::string upload_id = Send("POST", "/deed/key?uploads").SelectText("//UploadId");
+  const std::string target = "/deed/key?uploadId=" + upload_id;
+  PutObject("source");
+  const Rename part{"deed", "source", "part/" + upload_id + "/00001", "deed/s3-uploads"};
+  const std::string version = GetValue(node_->Commit({{part}})).parts.at(0).version;
+  const std::string etag = Send("GET", target).SelectText("//ETag");
+  EXPECT_THAT(etag, testing::HasSubstr(version));
+  const std::string completion =
+      fmt::format("<{0}><Part><PartNumber>1</PartNumber><ETag>{1}</ETag></Part></{0}>",
+                  "CompleteMultipartUpload", etag);
+  EXPECT_EQ(Send("POST", target, {}, completion).status, 200);
+  EXPECT_EQ(Send("GET", "/deed/key").body, "body");
+}
+
+TEST_F(GatewayTest, AMarkerEndsWithItsLifetime) {
+  StartGateway();
+  const HttpHeaders condition = {{"If-None-Match", "*"}};
+  ASSERT_EQ(Send("PUT", "/deed/key", condition, "first").status, 200);
+  PutObject("key");
+  const Clone foreign{"deed", "key", "native", "deed/s3-writes"};
+  ASSERT_EQ(GetValue(node_->Commit({{foreign}})).kind, OutcomeKind::kCommitted);
+  const PoolClient client(*node_, loop, 5min);
+  loop.RunBlocking([&]() -> Task<> {
+    EXPECT_FALSE(co_await RunWithDeadline(loop, ExpireMarkers(client, kMarkerLifetime),
+                                          loop.GetTime() + 200ms));
+  });
+  EXPECT_EQ(Send("PUT", "/deed/key", condition, "first").status, 503);
+  EXPECT_TRUE(loop.RunBlocking([&] { return ExpireMarkers(client, 1ms); }).ok());
+  EXPECT_THAT(GetValue(node_->ListParts("deed/s3-writes")).parts,
+              testing::ElementsAre(testing::Field(&PartInfo::name, "native")));
+  EXPECT_EQ(Send("PUT", "/deed/key", condition, "first").status, 412);
 }
 
 TEST_F(GatewayTest, ExpiresOnlyUploadsWithoutARecentPart) {

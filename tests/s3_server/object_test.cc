@@ -165,6 +165,20 @@ TEST_F(MultipartTest, RejectsInvalidCompletions) {
   EXPECT_EQ(Complete(first).status, 200);
 }
 
+TEST_F(MultipartTest, IgnoresNoElementOfACompletion) {
+  const std::string part = UploadPart(1, "123456789");
+  const auto add_element = [&](const std::string& element) {
+    return "<Part>" + element + part.substr(sizeof("<Part>") - 1);
+  };
+  EXPECT_EQ(Complete(part + "<part/>").GetError(), "501 NotImplemented");
+  EXPECT_EQ(Complete(add_element("<ChecksumXXHASH3>a</ChecksumXXHASH3>")).status, 501);
+  EXPECT_EQ(Complete(add_element("<PartNumber>1</PartNumber>")).GetError(), "400 MalformedXML");
+  EXPECT_EQ(Complete("<Part><PartNumber>1a</PartNumber></Part>").GetError(), "400 MalformedXML");
+  EXPECT_EQ(Complete(add_element("<ChecksumCRC32>AAAAAA==</ChecksumCRC32>")).GetError(),
+            "400 InvalidPart");
+  EXPECT_EQ(Complete(add_element("<ChecksumCRC32>y/Q5Jg==</ChecksumCRC32>")).status, 200);
+}
+
 TEST_F(MultipartTest, RepeatsACompletionWhileItsObjectIsCurrent) {
   const std::string replaced = UploadPart(1, "old");
   const std::string part = UploadPart(1, "new");

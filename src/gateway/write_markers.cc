@@ -1,0 +1,216 @@
+#include "gateway/write_markers.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/errors.h"
+#include "gateway/object_mapping.h"
+#include "runtime/condition.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+// The timestamp is that of the writer's gateway. Signatures keep the clocks of gateways near those
+// of their clients, whereas nothing bounds the leader's commit time.
+bool IsRecentWrite(const PoolClient& client, const PartInfo& part) {
+  return part.operation_id.GetTimestampMs() + kMarkerLifetime.count() >
+         client.GetRuntime().GetWallTimeMs();
+}
+
+// What a write stores under a key.
+struct ObjectValue {
+  std::string manifest_id;
+  Attributes attributes;
+};
+
+// A Put or a Clone of an object.
+struct ObjectWrite {
+  std::string bucket;
+  std::string key;
+  std::vector<std::string> marker_fields;
+  std::optional<ObjectValue> value;  // Unset for a Clone.
+};
+
+void AppendAttributes(const Attributes& attributes, std::vector<std::string>& fields) {
+  for (const auto& [name, value] : attributes) {
+    fields.insert(fields.end(), {name, value});
+  }
+}
+
+Task<Result<ObjectWrite>> DescribeObjectWrite(const PoolClient& client, const Mutation& mutation) {
+  if (const auto* put = std::get_if<Put>(&mutation)) {
+    DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id,
+                             co_await client.GetManifestId(put->upload));
+    ObjectWrite write{put->namespace_name,
+                      put->name,
+                      {"put", put->name, manifest_id},
+                      ObjectValue{manifest_id, put->attributes}};
+    AppendAttributes(put->attributes, write.marker_fields);
+    co_return write;
+  }
+  // The source may change between tries, so its name identifies a copy.
+  const auto& clone = std::get<Clone>(mutation);
+  ObjectWrite write{clone.to_namespace,
+                    clone.to_name,
+                    {clone.attributes ? "replace" : "copy", clone.to_name, clone.namespace_name,
+                     clone.name, clone.if_version.value_or("")},
+                    std::nullopt};
+  AppendAttributes(clone.attributes.value_or(Attributes()), write.marker_fields);
+  co_return write;
+}
+
+// Returns true if a recent write without an invocation id stored the value of `write` as the
+// current object. An unconditional write leaves no marker, so that it involves one namespace.
+Task<Result<bool>> IsValueCurrent(const PoolClient& client, const Mutation& mutation,
+                                  ObjectWrite write) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto object, co_await client.FindPart(write.bucket, write.key));
+  if (!object || object->info.operation_id.GetKeyDigest() || !IsRecentWrite(client, object->info)) {
+    co_return false;
+  }
+  if (const auto* clone = std::get_if<Clone>(&mutation)) {
+    DEED_CO_ASSIGN_OR_RETURN(const auto source,
+                             co_await client.FindPart(clone->namespace_name, clone->name));
+    write.value = source.transform([&](const Part& part) {
+      return ObjectValue{part.info.manifest_id, clone->attributes.value_or(part.attributes)};
+    });
+  }
+  co_return write.value&& write.value->manifest_id ==
+      object->info.manifest_id&& write.value->attributes == object->attributes;
+}
+
+// A native writer may use the same namespace.
+bool IsMarker(const PartInfo& part) {
+  return part.size == 0 && DecodeHex(part.name).value_or("").size() == sizeof(Sha256Digest);
+}
+
+// Names are digests, so the first page is a uniform sample. Newer markers are left to a later call.
+Task<Result<uint64_t>> SampleNewestMarkerTime(const PoolClient& client,
+                                              const std::string& namespace_name) {
+  DEED_CO_ASSIGN_OR_RETURN(const PartPage page, co_await client.ListParts(namespace_name, {}));
+  uint64_t time_ms = 0;
+  for (const PartInfo& marker : page.parts) {
+    time_ms = std::max(time_ms, marker.operation_id.GetTimestampMs());
+  }
+  co_return std::min(time_ms, client.GetRuntime().GetWallTimeMs());
+}
+
+Task<Status> RemoveMarkers(const PoolClient& client, const std::string& namespace_name,
+                           uint64_t max_time_ms) {
+  ListOptions options;
+  for (bool is_truncated = true; is_truncated;) {
+    DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
+                             co_await client.ListParts(namespace_name, options));
+    std::vector<Mutation> mutations;
+    for (const PartInfo& marker : page.parts) {
+      if (IsMarker(marker) && marker.operation_id.GetTimestampMs() <= max_time_ms) {
+        mutations.emplace_back(
+            Remove{namespace_name, marker.name, marker.version, /*ignore_missing=*/true});
+      }
+      options.start_after = marker.name;
+    }
+    if (!mutations.empty()) {
+      // A refusal means that one marker was bound again. The next call removes the others.
+      DEED_CO_RETURN_IF_ERROR((co_await client.Commit(std::move(mutations))).status());
+    }
+    is_truncated = page.is_truncated;
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+WriteMarker::WriteMarker(const PoolClient& client, std::string bucket,
+                         const std::vector<std::string>& fields)
+    : client_(client), bucket_(std::move(bucket)) {
+  std::string text;
+  for (const std::string& field : fields) {
+    text += fmt::format("{}:{}", field.size(), field);
+  }
+  name_ = EncodeHex(ViewBytes(ComputeSha256(text)));
+}
+
+Status WriteMarker::AppendTo(std::vector<Mutation>& mutations) const {
+  DEED_ASSIGN_OR_RETURN(Upload no_files, client_.CreateEmptyUpload());
+  mutations.emplace_back(Put{.namespace_name = GetMarkerNamespace(bucket_),
+                             .name = name_,
+                             .upload = std::move(no_files),
+                             .overwrite = true});
+  return {};
+}
+
+Task<Result<bool>> WriteMarker::IsRecent() const {
+  DEED_CO_ASSIGN_OR_RETURN(const auto marker,
+                           co_await client_.FindPart(GetMarkerNamespace(bucket_), name_));
+  co_return marker&& IsRecentWrite(client_, marker->info);
+}
+
+Task<Result<std::optional<Outcome>>> WriteMarker::FindOutcome() const {
+  DEED_CO_ASSIGN_OR_RETURN(const auto marker,
+                           co_await client_.FindPart(GetMarkerNamespace(bucket_), name_));
+  if (!marker) {
+    co_return std::optional<Outcome>();
+  }
+  // The operation has committed, so the abort only returns its receipt.
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome,
+                           co_await client_.Abort({bucket_, marker->info.operation_id}));
+  co_return std::optional(std::move(outcome));
+}
+
+Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation> mutations) {
+  const Mutation mutation = mutations.back();
+  const auto* clone = std::get_if<Clone>(&mutation);
+  const bool has_target_condition =
+      mutations.size() > 1 ||
+      !(clone != nullptr ? clone->overwrite : std::get<Put>(mutation).overwrite);
+  const bool has_source_condition = clone != nullptr && clone->if_version;
+  if (client.HasInvocationId() || (!has_target_condition && !has_source_condition)) {
+    co_return co_await client.Commit(std::move(mutations));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const ObjectWrite write, co_await DescribeObjectWrite(client, mutation));
+  const WriteMarker marker(client, write.bucket, write.marker_fields);
+  DEED_CO_RETURN_IF_ERROR(marker.AppendTo(mutations));
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await client.Commit(std::move(mutations)));
+  if (outcome.kind == OutcomeKind::kCommitted) {
+    co_return outcome;
+  }
+  // These reads follow the refusal, so they see every write that can have caused it.
+  DEED_CO_ASSIGN_OR_RETURN(bool may_be_retry, co_await marker.IsRecent());
+  if (!may_be_retry && has_target_condition) {
+    DEED_CO_ASSIGN_OR_RETURN(may_be_retry, co_await IsValueCurrent(client, mutation, write));
+  }
+  if (may_be_retry) {
+    co_return MakeError(
+        StatusCode::kUnavailable,
+        "the condition does not hold, but an identical write committed within the last hour and "
+        "may "
+        "be an earlier try of this request, which has no amz-sdk-invocation-id; read the object");
+  }
+  co_return outcome;
+}
+
+Task<Status> ExpireMarkers(const PoolClient& client, Duration lifetime) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto buckets, co_await client.ListBuckets(GetMarkerNamespace));
+  Status last_error;  // One unavailable namespace does not delay the others.
+  std::map<std::string, uint64_t> max_times_ms;
+  for (const std::string& bucket : buckets) {
+    const std::string namespace_name = GetMarkerNamespace(bucket);
+    const Result<uint64_t> time_ms = co_await SampleNewestMarkerTime(client, namespace_name);
+    if (!time_ms.ok()) {
+      last_error = time_ms.status();
+    } else if (*time_ms > 0) {
+      max_times_ms[namespace_name] = *time_ms;
+    }
+  }
+  co_await Sleep(client.GetRuntime(), lifetime);
+  for (const auto& [namespace_name, max_time_ms] : max_times_ms) {
+    if (Status status = co_await RemoveMarkers(client, namespace_name, max_time_ms); !status.ok()) {
+      last_error = std::move(status);
+    }
+  }
+  co_return last_error;
+}
+
+}  // namespace deed
