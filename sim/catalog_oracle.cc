@@ -140,18 +140,26 @@ void CatalogOracle::CheckOutcome(const Outcome& outcome) {
   }
 }
 
-bool CatalogOracle::HasMatchingState(const std::string& namespace_name, history::Interval interval,
-                                     const std::function<bool(const VersionMap&)>& is_match) {
+std::vector<size_t> CatalogOracle::FindStates(const std::string& namespace_name,
+                                              history::Interval interval) {
   const std::vector<NamespaceModel::State>& states = namespaces_[namespace_name].states;
-  for (const NamespaceModel::State& state : std::views::reverse(states)) {
-    if (state.start_ns < interval.end_ns && is_match(state.versions)) {
-      return true;
+  std::vector<size_t> indexes;
+  for (size_t index = states.size(); index-- > 0;) {
+    if (states[index].start_ns < interval.end_ns) {
+      indexes.push_back(index);
     }
-    if (state.start_ns < interval.start_ns) {
+    if (states[index].start_ns < interval.start_ns) {
       break;
     }
   }
-  return false;
+  return indexes;
+}
+
+bool CatalogOracle::HasMatchingState(const std::string& namespace_name, history::Interval interval,
+                                     const std::function<bool(const VersionMap&)>& is_match) {
+  return std::ranges::any_of(FindStates(namespace_name, interval), [&](size_t index) {
+    return is_match(namespaces_[namespace_name].states[index].versions);
+  });
 }
 
 }  // namespace deed::sim

@@ -61,6 +61,9 @@ class CatalogOracle {
   // Promises 1 and 3: a final outcome repeats a receipt that has taken effect.
   void CheckOutcome(const Outcome& outcome);
 
+  // Returns the indexes of the states that were current at some time of `interval`, newest first.
+  std::vector<size_t> FindStates(const std::string& namespace_name, history::Interval interval);
+
   // Promise 5: returns true if a state that was current at some time of `interval` matches.
   bool HasMatchingState(const std::string& namespace_name, history::Interval interval,
                         const std::function<bool(const VersionMap&)>& is_match);

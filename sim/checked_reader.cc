@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "deed/limits.h"
 #include "sim/operation_planner.h"
 
 namespace deed::sim {
@@ -142,14 +143,73 @@ Task<Result<PartPage>> CheckedReader::ListParts(std::string namespace_name, List
   if (options.delimiter.empty()) {  // The history has no common prefixes.
     context_.Record(node_, event);
   }
-  const auto is_match = [&](const VersionMap& state) {
-    return IsPageOfState(*page, options, state);
-  };
-  context_.reporter.Check(
-      context_.catalog.HasMatchingState(namespace_name, event.interval, is_match),
-      "promise 5: {} listed a state that {} had at no time during the call", node_.address(),
-      namespace_name);
+  CheckPage({namespace_name, options, context_.catalog.FindStates(namespace_name, event.interval)},
+            *page);
   co_return page;
+}
+
+Task<> CheckedReader::ContinueListing(std::chrono::milliseconds timeout) {
+  std::vector<OpenListing>& listings = context_.open_listings;
+  std::swap(listings[context_.random.DrawInteger(0, listings.size() - 1)], listings.back());
+  OpenListing listing = std::move(listings.back());
+  listings.pop_back();
+  const Result<PartPage> page = co_await node_.core().ListParts(
+      listing.namespace_name,
+      {.limit = listing.options.limit, .page_token = listing.options.page_token},
+      context_.GetTime() + timeout);
+  if (!page.ok()) {
+    CheckPageFailure(std::move(listing), page.status());
+    co_return;
+  }
+  node_.runtime().Count<"sim.continued_listings">();
+  context_.reporter.Check(page->revision == listing.options.revision,
+                          "S15: the pages of a listing of {} have different revisions",
+                          listing.namespace_name);
+  CheckPage(std::move(listing), *page);
+}
+
+void CheckedReader::CheckPage(OpenListing listing, const PartPage& page) {
+  ListOptions& options = listing.options;
+  const NamespaceModel& model = context_.catalog.GetNamespace(listing.namespace_name);
+  std::erase_if(listing.state_indexes, [&](size_t index) {
+    return !IsPageOfState(page, options, model.states[index].versions);
+  });
+  if (!context_.reporter.Check(
+          !listing.state_indexes.empty(),
+          "{}: {} listed a state that {} had at no time during the call for the first page",
+          options.page_token.empty() ? "promise 5" : "S15", node_.address(),
+          listing.namespace_name) ||
+      !page.is_truncated) {
+    return;
+  }
+  options.start_after = page.parts.empty() ? "" : page.parts.back().name;
+  for (const std::string& prefix : page.common_prefixes) {
+    options.start_after = std::max(options.start_after, prefix);
+  }
+  options.limit = context_.random.DrawInteger(1, std::min(2 * options.limit, kMaxListLimit));
+  options.page_token = page.next_page_token;
+  options.revision = page.revision;
+  context_.open_listings.push_back(std::move(listing));
+}
+
+void CheckedReader::CheckPageFailure(OpenListing listing, const Status& error) {
+  if (error.code() != StatusCode::kExpired) {
+    CheckFailure("continued listing", error);
+    context_.open_listings.push_back(std::move(listing));
+    return;
+  }
+  node_.runtime().Count<"sim.expired_listings">();
+  const auto has_expired_version = [&](const NamespaceModel::State& state) {
+    return std::ranges::any_of(std::views::values(state.versions), [&](const std::string& version) {
+      return MayHaveExpired(listing.namespace_name, version);
+    });
+  };
+  const NamespaceModel& model = context_.catalog.GetNamespace(listing.namespace_name);
+  context_.reporter.Check(
+      std::ranges::any_of(model.states | std::views::drop(listing.state_indexes.back()),
+                          has_expired_version),
+      "S15: a revision of {} expired before the end of its retention period: {}",
+      listing.namespace_name, error.message());
 }
 
 Task<> CheckedReader::ListNamespaces(std::chrono::milliseconds timeout) {
@@ -184,16 +244,16 @@ void CheckedReader::CheckVersionFailure(const Part& part, const Status& error) {
   }
   node_.runtime().Count<"sim.expired_reads">();
   context_.reporter.Check(
-      MayHaveExpired(part),
+      MayHaveExpired(part.namespace_name, part.info.version),
       "promise 4: version {} of {}/{} expired before the end of its retention period: {}",
       part.info.version, part.namespace_name, part.info.name, error.message());
 }
 
 // Wall clocks measure the retention of a version's metadata. StoreOracle checks that of its data.
-bool CheckedReader::MayHaveExpired(const Part& part) {
+bool CheckedReader::MayHaveExpired(const std::string& namespace_name, const std::string& version) {
   const auto retention = node_.config().options.collector.retention;
-  const auto& times_ms = context_.catalog.GetNamespace(part.namespace_name).removal_times_ms;
-  const auto entry = times_ms.find(part.info.version);
+  const auto& times_ms = context_.catalog.GetNamespace(namespace_name).removal_times_ms;
+  const auto entry = times_ms.find(version);
   if (entry == times_ms.end()) {
     return false;
   }
@@ -201,7 +261,7 @@ bool CheckedReader::MayHaveExpired(const Part& part) {
     return entry->second <= node_.runtime().GetWallTimeMs() - retention.count();
   }
   const std::optional<int64_t> removal_ns =
-      context_.catalog.transactions().FindEarliestRemovalNs(part.namespace_name, part.info.version);
+      context_.catalog.transactions().FindEarliestRemovalNs(namespace_name, version);
   return context_.max_clock_error > kMaxSupportedClockError ||
          Duration(context_.reporter.TakeTimestamp() - removal_ns.value()) + kClockRounding >=
              retention;

@@ -24,6 +24,8 @@ class CheckedReader {
 
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    std::chrono::milliseconds timeout);
+  // Reads the next page of one of the open listings, which any node may have started.
+  Task<> ContinueListing(std::chrono::milliseconds timeout);
   Task<> ListNamespaces(std::chrono::milliseconds timeout);
 
  private:
@@ -31,7 +33,10 @@ class CheckedReader {
   // Checks a read error that claims nothing about the pool's contents.
   void CheckFailure(std::string_view call_name, const Status& error);
   void CheckVersionFailure(const Part& part, const Status& error);
-  bool MayHaveExpired(const Part& part);
+  // Keeps the states of `listing` that match `page`, and queues the listing if it has more pages.
+  void CheckPage(OpenListing listing, const PartPage& page);
+  void CheckPageFailure(OpenListing listing, const Status& error);
+  bool MayHaveExpired(const std::string& namespace_name, const std::string& version);
 
   Context& context_;
   SimNode& node_;

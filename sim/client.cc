@@ -161,6 +161,22 @@ Task<> Client::RunOnEarlierPart(Action action) {
   }
 }
 
+Task<> Client::RunPagedListings(TimePoint end_time) {
+  while (true) {
+    co_await SleepUntil(std::min(
+        context_.GetTime() + random_.DrawDuration(5ms, context_.settings.duration / 4), end_time));
+    if (context_.GetTime() >= end_time) {
+      co_return;
+    }
+    if (!context_.open_listings.empty() && random_.DrawBool(0.6)) {
+      co_await reader_.ContinueListing(DrawTimeout());
+    } else {
+      std::ignore =
+          co_await reader_.ListParts(planner_.DrawNamespace(), {.limit = 1}, DrawTimeout());
+    }
+  }
+}
+
 Task<> Client::RunList() {
   const std::string namespace_name = planner_.DrawNamespace();
   ListOptions options;

@@ -18,6 +18,8 @@ class Client {
 
   // Starts no action after `end_time`.
   Task<> Run(TimePoint end_time);
+  // Instead pages through namespaces, so slowly that changes and faults fall between the pages.
+  Task<> RunPagedListings(TimePoint end_time);
 
  private:
   Task<> RunAction(Action action);

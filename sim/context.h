@@ -38,6 +38,14 @@ struct PlannedOperation {
   bool is_final = false;  // A try has returned a committed or refused outcome.
 };
 
+// A listing whose next page any node may request.
+struct OpenListing {
+  std::string namespace_name;
+  ListOptions options;  // Of the next page, with all that its token implies.
+  // The indexes of the namespace's states that match all pages so far.
+  std::vector<size_t> state_indexes;
+};
+
 // The state that the parts of one simulation share.
 struct Context {
   Context(uint64_t seed, bool is_tracing)
@@ -70,6 +78,7 @@ struct Context {
 
   std::deque<PlannedOperation> operations;
   std::vector<Part> resolved_parts;
+  std::vector<OpenListing> open_listings;
   // Names that every node should resolve now, because a commit has changed them.
   std::vector<PartRequest> changed_names;
   Condition changed_name_added;

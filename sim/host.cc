@@ -140,13 +140,16 @@ Task<> Host::RunClients() {
     clients.Spawn(context_.attempt_oracle.RunWriter(
         node_->pool(), context_.settings.workload.mean_attempt_interval, end_time_));
   }
+  if (context_.random.DrawBool(0.5)) {
+    clients.Spawn(RunClient(/*is_lister=*/true));
+  }
   co_await clients.Join();
   is_idle_ = true;
 }
 
-Task<> Host::RunClient() {
+Task<> Host::RunClient(bool is_lister) {
   Client client(context_, *node_, node_index_);
-  co_await client.Run(end_time_);
+  co_await (is_lister ? client.RunPagedListings(end_time_) : client.Run(end_time_));
 }
 
 // A paused process sends these reads when it resumes, before it can learn what happened.

@@ -57,7 +57,7 @@ class Host {
   void StartProcess();
   Task<> RunProcess();
   Task<> RunClients();
-  Task<> RunClient();
+  Task<> RunClient(bool is_lister = false);
   Task<> ResolveChangedNames();
   Task<> ResolveName(PartRequest request);
   Task<> ResumeLater(uint64_t process_number, TimePoint time);

@@ -108,6 +108,8 @@ NodeTuning DrawTuning(RandomSource& random) {
   VarySize(random, tuning.leader.max_parts_per_change, 1, 4);
   VarySize(random, tuning.routing.resolve_budget_bytes, 1, 4096);
   VarySize(random, tuning.routing.max_small_part_bytes, 1, 512);
+  VarySize(random, tuning.routing.max_skipped_part_count, 1, 4);
+  VarySize(random, tuning.routing.listing_cache_bytes, 1, 2048);
   return tuning;
 }
 

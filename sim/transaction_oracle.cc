@@ -119,7 +119,14 @@ struct MutationModel {
         namespaces.at(snapshot.to_namespace)[name] = {};
       }
     }
-    return is_empty ? pb::Receipt::NONE : pb::Receipt::ALREADY_EXISTS;
+    if (!is_empty) {
+      return pb::Receipt::ALREADY_EXISTS;
+    }
+    const auto first_write = first_writes_ns.find(snapshot.namespace_name);
+    const bool is_unwritten =
+        first_write == first_writes_ns.end() ||
+        (first_write->second > creation_time_ns && logged_refusal == pb::Receipt::NOT_FOUND);
+    return is_unwritten ? pb::Receipt::NOT_FOUND : pb::Receipt::NONE;
   }
 
   Refusal CheckPresent(const std::string& namespace_name, const auto& condition) const {
@@ -145,6 +152,8 @@ struct MutationModel {
   // What the record states, for the cases in which several results are correct.
   const NamespaceMap& logged_namespaces;
   Refusal logged_refusal = pb::Receipt::NONE;  // Of the visited mutation.
+  const std::map<std::string, int64_t>& first_writes_ns;
+  int64_t creation_time_ns = 0;  // Of the operation.
 };
 
 bool IsExpectedState(const PartMap& previous, const PartMap& expected, const PartMap& logged) {
@@ -171,6 +180,9 @@ void TransactionOracle::AddOperation(const OperationId& id, std::vector<Mutation
 
 void TransactionOracle::ApplyChange(const pb::Change& change) {
   const std::string& name = change.namespace_name();
+  if (change.last_index() > 0) {
+    first_writes_ns_.try_emplace(name, reporter_.TakeTimestamp());
+  }
   if (!change.is_relocation() && change.removed_size() + change.added_size() > 0) {
     PartMap& parts = edited_namespaces_.try_emplace(name, namespaces_[name]).first->second;
     for (const pb::Part& part : change.removed()) {
@@ -213,7 +225,9 @@ void TransactionOracle::CheckRecord(const pb::Receipt& receipt) {
       receipt.refusal() == pb::Receipt::ABORTED || receipt.refusal() == pb::Receipt::UPLOAD_LOST) {
     return;
   }
-  MutationModel model{.logged_namespaces = edited_namespaces_};
+  MutationModel model{.logged_namespaces = edited_namespaces_,
+                      .first_writes_ns = first_writes_ns_,
+                      .creation_time_ns = creation_times_ns_[GetCanonicalId(id)]};
   for (const std::string& name : GetMutatedNamespaces(operation->second)) {
     model.namespaces.emplace(name, namespaces_[name]);
   }

@@ -58,6 +58,7 @@ class TransactionOracle {
   std::map<OperationId, int64_t> creation_times_ns_;
   std::set<std::string> refusals_without_id_;  // Their messages.
   NamespaceMap namespaces_;
+  std::map<std::string, int64_t> first_writes_ns_;  // By namespace.
   // The namespaces that the changes of an unfinished record have edited.
   NamespaceMap edited_namespaces_;
   std::vector<VersionKey> removed_versions_;  // By that record.

@@ -69,11 +69,23 @@ void IngestParts(deed::Node& node, const std::string& table) {
   }
 }
 
+// All pages show the instant of the first, so concurrent merges neither hide nor repeat a row.
+std::vector<deed::PartInfo> ListAllParts(deed::Node& node, const std::string& table) {
+  std::vector<deed::PartInfo> parts;
+  deed::ListOptions options;
+  do {
+    const deed::PartPage page = GetValueOrExit(node.ListParts(table, options));
+    parts.insert(parts.end(), page.parts.begin(), page.parts.end());
+    options.page_token = page.next_page_token;
+  } while (!options.page_token.empty());
+  return parts;
+}
+
 // One transaction replaces the sources, so a query sees each row exactly once.
 void MergeParts(deed::Node& node, const std::string& table) {
   std::vector<deed::Mutation> mutations;
   std::string column;
-  for (const deed::PartInfo& info : GetValueOrExit(node.ListParts(table)).parts) {
+  for (const deed::PartInfo& info : ListAllParts(node, table)) {
     column += ReadColumn(node, table, info);
     mutations.emplace_back(deed::Remove{table, info.name, info.version});
   }
@@ -82,15 +94,15 @@ void MergeParts(deed::Node& node, const std::string& table) {
 }
 
 void PrintSum(deed::Node& node, const std::string& table) {
-  const deed::PartPage page = GetValueOrExit(node.ListParts(table));
+  const std::vector<deed::PartInfo> parts = ListAllParts(node, table);
   int64_t sum = 0;
-  for (const deed::PartInfo& info : page.parts) {
+  for (const deed::PartInfo& info : parts) {
     std::istringstream column(ReadColumn(node, table, info));
     for (int64_t value = 0; column >> value;) {
       sum += value;
     }
   }
-  std::cout << "part_count=" << page.parts.size() << " sum=" << sum << '\n';
+  std::cout << "part_count=" << parts.size() << " sum=" << sum << '\n';
 }
 
 }  // namespace

@@ -17,8 +17,10 @@ using Attributes = std::map<std::string, std::string>;
 
 struct PartInfo {
   std::string name;
-  std::string version;  // Opaque, and never reused within a namespace.
-  std::string owner;    // Server id of the node whose operation bound the name.
+  // Opaque. It is never reused within a namespace, and matches no version of another pool, or one
+  // that is written after the pool is restored.
+  std::string version;
+  std::string owner;  // Server id of the node whose operation bound the name.
   OperationId operation_id;
   // Hexadecimal SHA-256. Parts with equal ids have equal files. Parts with equal files have equal
   // ids, unless a Concatenate has joined a file at other offsets.
@@ -58,6 +60,12 @@ struct ListOptions {
   // and including its first occurrence. A common prefix counts toward `limit`, and is omitted
   // unless it is greater than `start_after`.
   std::string delimiter = {};
+  // For parts only. A PartPage::next_page_token: continues that listing, at its instant and with
+  // its `prefix` and `delimiter`. It is valid for the retention period; then it may give kExpired.
+  std::string page_token = {};
+  // For parts only. A PartPage::revision: lists that instant instead of the current one. It expires
+  // like `page_token`.
+  std::string revision = {};
 };
 
 // The names in one range at one instant, in byte order.
@@ -65,6 +73,8 @@ struct PartPage {
   std::vector<PartInfo> parts;
   bool is_truncated = false;
   std::vector<std::string> common_prefixes = {};
+  std::string revision = {};  // Opaque. Identifies the instant in this namespace of this pool.
+  std::string next_page_token = {};  // Empty unless `is_truncated`.
 };
 
 struct NamespacePage {

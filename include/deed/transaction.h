@@ -91,7 +91,8 @@ struct Drop {
   std::string prefix = {};
 };
 
-// Clones every part of a namespace, as of one instant, into the empty `to_namespace`.
+// Clones every part of a namespace, as of one instant, into the empty `to_namespace`. It is
+// refused with kNotFound if the source has never had a part, nor been the target of a snapshot.
 struct Snapshot {
   std::string namespace_name;
   std::string to_namespace;

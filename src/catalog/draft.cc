@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/errors.h"
+
 namespace deed {
 namespace {
 
@@ -9,10 +11,12 @@ constexpr size_t kMaxPartBytesPerChange = size_t{2} << 20;
 
 }  // namespace
 
-std::vector<PartPointer> Draft::GetParts(std::string_view prefix) const {
+std::vector<PartPointer> Draft::GetParts(std::string_view prefix, size_t max_count) const {
   std::vector<PartPointer> parts;
-  for (auto part = state_.parts().lower_bound(prefix);
-       part != state_.parts().end() && part->second->name().starts_with(prefix); ++part) {
+  for (auto part = view_.parts.map().lower_bound(prefix);
+       part != view_.parts.map().end() && part->second->name().starts_with(prefix) &&
+       parts.size() <= max_count;
+       ++part) {
     if (const auto entry = entries_.find(part->second->name());
         entry == entries_.end() || !entry->second.is_edited) {
       parts.push_back(part->second);
@@ -28,7 +32,9 @@ std::vector<PartPointer> Draft::GetParts(std::string_view prefix) const {
 }
 
 pb::Version Draft::Bind(PartFields fields) {
-  fields.term = term_;
+  is_changed_ = true;
+  fields.term = view_.term;
+  fields.term_nonce = static_cast<uint32_t>(view_.log.value);
   fields.index = ++last_index_;
   Entry& entry = GetEntry(fields.name);
   entry.current = SerializePart(fields);
@@ -38,6 +44,8 @@ pb::Version Draft::Bind(PartFields fields) {
 
 void Draft::Remove(std::string_view name) {
   Entry& entry = GetEntry(name);
+  DEED_CHECK(entry.current != nullptr);
+  is_changed_ = true;
   entry.current = nullptr;
   entry.is_edited = true;
 }
@@ -45,13 +53,20 @@ void Draft::Remove(std::string_view name) {
 Change Draft::CreateChange(uint64_t time_ms) const {
   Change change;
   change.header.set_namespace_name(name_.data(), name_.size());
-  change.header.set_term(term_);
+  change.header.set_term(view_.term);
   change.header.set_time_ms(time_ms);
   return change;
 }
 
 void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int max_part_count) {
-  int part_count = max_part_count;
+  DEED_CHECK(max_part_count > 0 && last_index_ >= view_.last_index);
+  if (!std::exchange(is_changed_, false)) {
+    return;
+  }
+  // S15: a transaction that only removes parts also leads to a new position.
+  last_index_ = std::max(last_index_, view_.last_index + 1);
+  changes.emplace_back(CreateChange(time_ms)).header.set_last_index(last_index_);
+  int part_count = 0;
   size_t part_bytes = 0;
   for (auto& [name, entry] : entries_) {
     if (!entry.is_edited) {
@@ -78,7 +93,7 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
 Draft::Entry& Draft::GetEntry(std::string_view name) {
   auto entry = entries_.lower_bound(name);
   if (entry == entries_.end() || entry->first != name) {
-    const PartPointer part = state_.FindPart(name);
+    const PartPointer part = view_.parts.Find(name);
     entry = entries_.emplace_hint(entry, name, Entry{part, part});
   }
   return entry->second;

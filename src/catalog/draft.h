@@ -1,25 +1,43 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "catalog/namespace_state.h"
+#include "catalog/part_table.h"
 #include "format/change.h"
 
 namespace deed {
 
-// A namespace with the mutations of one transaction laid over it. The state stays unchanged.
+// What planning reads of a namespace. It is a value, which no later change affects. Release it
+// before the namespace changes; see PartTable.
+struct NamespaceView {
+  uint64_t term = 0;
+  LogId log = {};  // Of the term.
+  PartTable parts = {};
+  uint64_t last_index = 0;
+};
+
+// A namespace with the mutations of one transaction laid over it.
 class Draft {
  public:
-  Draft(std::string_view name, uint64_t term, const NamespaceState& state)
-      : name_(name), term_(term), state_(state), last_index_(state.last_index()) {}
+  Draft(std::string_view name, const NamespaceView& view)
+      : name_(name), view_(view), last_index_(view.last_index) {}
 
   // Returns null for an absent name.
   PartPointer FindPart(std::string_view name) { return GetEntry(name).current; }
-  std::vector<PartPointer> GetParts(std::string_view prefix = {}) const;
+  // May stop once it has more than `max_count` parts.
+  std::vector<PartPointer> GetParts(std::string_view prefix, size_t max_count) const;
+
+  // A namespace is written once it has had a part, or MarkWritten was called.
+  bool IsWritten() const { return last_index_ > 0; }
+  void MarkWritten() {
+    is_changed_ = true;
+    last_index_ = std::max<uint64_t>(last_index_, 1);
+  }
 
   // Binds `fields.name` to a part with these fields and the next version, which it returns.
   pb::Version Bind(PartFields fields);
@@ -43,9 +61,9 @@ class Draft {
   Entry& GetEntry(std::string_view name);
 
   std::string_view name_;
-  uint64_t term_;
-  const NamespaceState& state_;
+  const NamespaceView& view_;
   uint64_t last_index_;
+  bool is_changed_ = false;
   std::map<std::string, Entry, std::less<>> entries_;
 };
 

@@ -16,6 +16,8 @@ namespace deed {
 namespace {
 
 constexpr size_t kTypicalEntryBytes = 80;
+constexpr uint64_t kAmbiguityFlag = uint64_t{1} << 63;
+static_assert(kMaxPartBytes < kAmbiguityFlag);
 
 // `files` is sorted by path.
 Status CheckPathCollisions(const pb::FileList& files) {
@@ -39,11 +41,16 @@ Status CheckPathCollisions(const pb::FileList& files) {
   return {};
 }
 
-// A file is named by its SHA-256, and a chunked file by the SHA-256 of its chunk hashes.
-void AppendManifestEntry(const pb::File& file, std::string& manifest) {
+// A file is named by its SHA-256, and a chunked file by the SHA-256 of its chunk hashes. The latter
+// also names a file that contains those hashes. Only their sizes distinguish the two, so if these
+// are equal, the size of the chunked file gets `ambiguity_flag`.
+void AppendManifestEntry(const pb::File& file, uint64_t ambiguity_flag, std::string& manifest) {
+  const uint64_t size = GetFileSize(file);
+  const bool is_ambiguous =
+      file.extents_size() > 1 && size == file.extents_size() * sizeof(Sha256Digest);
   AppendBigEndian(file.path().size(), 4, manifest);
   manifest += file.path();
-  AppendBigEndian(GetFileSize(file), 8, manifest);
+  AppendBigEndian(is_ambiguous ? size | ambiguity_flag : size, 8, manifest);
   if (file.extents_size() == 1) {
     manifest += file.extents(0).hash();
     return;
@@ -53,6 +60,15 @@ void AppendManifestEntry(const pb::File& file, std::string& manifest) {
     chunk_hashes += extent.hash();
   }
   manifest += ViewBytes(ComputeSha256(chunk_hashes));
+}
+
+std::string ComputeManifestId(const pb::FileList& files, uint64_t ambiguity_flag) {
+  std::string manifest;
+  manifest.reserve(files.files_size() * kTypicalEntryBytes);
+  for (const pb::File& file : files.files()) {
+    AppendManifestEntry(file, ambiguity_flag, manifest);
+  }
+  return std::string(ViewBytes(ComputeSha256(manifest)));
 }
 
 }  // namespace
@@ -75,8 +91,6 @@ Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>
   DEED_RETURN_IF_ERROR(CheckPathCollisions(files));
 
   pb::Content content;
-  std::string manifest;
-  manifest.reserve(files.files_size() * kTypicalEntryBytes);
   std::vector<std::optional<uint32_t>> new_span_indexes(spans.size());
   for (pb::File& file : *files.mutable_files()) {
     uint64_t file_offset = 0;
@@ -90,16 +104,19 @@ Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>
       }
       extent.set_span_index(*span_index);
     }
-    AppendManifestEntry(file, manifest);
     content.set_size(content.size() + file_offset);
   }
   if (content.size() > kMaxPartBytes) {
     return MakeError(StatusCode::kTooLarge, "the part has {} bytes; the limit is {}",
                      content.size(), kMaxPartBytes);
   }
-  content.set_manifest_id(std::string(ViewBytes(ComputeSha256(manifest))));
+  content.set_manifest_id(ComputeManifestId(files, kAmbiguityFlag));
   content.set_files(files.SerializeAsString());
   return content;
+}
+
+std::string ComputeLegacyManifestId(const pb::FileList& files) {
+  return ComputeManifestId(files, /*ambiguity_flag=*/0);
 }
 
 Result<pb::FileList> DecodeFiles(const pb::Content& content) {

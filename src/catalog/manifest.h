@@ -17,6 +17,10 @@ uint64_t GetFileSize(const pb::File& file);
 // a path occurs twice or is the directory of another, or if the part exceeds a limit.
 Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>& spans);
 
+// Returns the id that format versions 1 and 2 gave to the sorted `files`. It differs from the
+// current id only if it is also the id of other bytes.
+std::string ComputeLegacyManifestId(const pb::FileList& files);
+
 // Fails with kCorrupt unless each extent indexes a span of `content`.
 Result<pb::FileList> DecodeFiles(const pb::Content& content);
 

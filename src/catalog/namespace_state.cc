@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "catalog/version.h"
-#include "deed/limits.h"
 
 namespace deed {
 
@@ -21,21 +20,25 @@ DecodedPiece::DecodedPiece(pb::SnapshotPiece piece) : other_fields(std::move(pie
 
 Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
                              std::vector<std::string>* unbound_names) {
+  Removals removals;
   for (const pb::Part& part : change.removed()) {
-    DEED_RETURN_IF_ERROR(RemovePart(part.name(), part.version(), change, slot, unbound_names));
+    DEED_RETURN_IF_ERROR(RemovePart(part.name(), part.version(), removals, unbound_names));
   }
+  ExtendHistory(removals, change, slot);
   for (const pb::Part& part : change.added()) {
-    DEED_RETURN_IF_ERROR(InsertPart(SerializePart(part)));
+    DEED_RETURN_IF_ERROR(parts_.Insert(SerializePart(part)));
   }
   return ApplyHeader(change, slot);
 }
 
 Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
+  Removals removals;
   for (const PartPointer& part : change.removed) {
-    DEED_RETURN_IF_ERROR(RemovePart(part->name(), part->version(), change.header, slot, nullptr));
+    DEED_RETURN_IF_ERROR(RemovePart(part->name(), part->version(), removals, nullptr));
   }
+  ExtendHistory(removals, change.header, slot);
   for (const PartPointer& part : change.added) {
-    DEED_RETURN_IF_ERROR(InsertPart(part));
+    DEED_RETURN_IF_ERROR(parts_.Insert(part));
   }
   return ApplyHeader(change.header, slot);
 }
@@ -47,12 +50,10 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
     SetHorizon(piece.horizon());
   }
   for (const std::string& name : piece.removed_names()) {
-    if (const auto entry = parts_.find(name); entry != parts_.end()) {
-      ErasePart(entry);
-    }
+    parts_.Extract(name);
   }
   for (PartPointer& part : decoded.parts) {
-    DEED_RETURN_IF_ERROR(InsertPart(std::move(part)));
+    DEED_RETURN_IF_ERROR(parts_.Insert(std::move(part)));
   }
   for (pb::ReceiptRun& run : *piece.mutable_receipt_runs()) {
     DEED_RETURN_IF_ERROR(receipts_.InsertRun(std::move(run)));
@@ -63,12 +64,21 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   for (pb::ReplacedVersions& versions : *piece.mutable_replaced_versions()) {
     replaced_versions_.AddEntry(std::move(versions));
   }
+  const auto is_ahead = [this](const pb::ShardPosition& start) {
+    return start.index() > last_index_;
+  };
+  if (piece.lineage().min_index() > last_index_ ||
+      std::ranges::any_of(piece.lineage().log_starts(), is_ahead)) {
+    return MakeError(StatusCode::kCorrupt,
+                     "corrupt checkpoint: its lineage exceeds version index {}", last_index_);
+  }
+  lineage_.Merge(piece.lineage());
   return {};
 }
 
 NamespaceSnapshot NamespaceState::TakeSnapshot() const {
   NamespaceSnapshot snapshot = TakeSnapshotWithoutParts();
-  const auto parts = std::views::values(parts_);
+  const auto parts = std::views::values(parts_.map());
   snapshot.parts.assign(parts.begin(), parts.end());
   return snapshot;
 }
@@ -79,37 +89,13 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .horizon = horizon_,
           .receipt_runs = receipts_.GetRuns(),
           .receipts = {receipts.begin(), receipts.end()},
-          .replaced_versions = replaced_versions_};
+          .replaced_versions = replaced_versions_,
+          .lineage = lineage_.message()};
 }
 
 size_t NamespaceState::EstimateEncodedBytes() const {
-  return part_bytes_ + receipts_.GetEncodedBytes() + replaced_versions_.EstimateEncodedBytes();
-}
-
-PartPointer NamespaceState::FindPart(std::string_view name) const {
-  const auto entry = parts_.find(name);
-  return entry == parts_.end() ? nullptr : entry->second;
-}
-
-Status NamespaceState::InsertPart(PartPointer part) {
-  // Sums of these sizes must not overflow.
-  if (std::ranges::any_of(part->GetSpans(),
-                          [](const SpanFields& span) { return span.size > kMaxPartBytes; })) {
-    return MakeError(StatusCode::kCorrupt, "corrupt record: a span of part {} exceeds {} bytes",
-                     QuoteText(part->name()), kMaxPartBytes);
-  }
-  part_bytes_ += part->bytes().size();
-  const std::string_view name = part->name();
-  if (!parts_.try_emplace(NameKey(name), std::move(part)).second) {
-    return MakeError(StatusCode::kCorrupt, "corrupt record: it binds part {}, which is bound",
-                     QuoteText(name));
-  }
-  return {};
-}
-
-void NamespaceState::ErasePart(PartMap::iterator entry) {
-  part_bytes_ -= entry->second->bytes().size();
-  parts_.erase(entry);
+  return parts_.serialized_bytes() + receipts_.GetEncodedBytes() +
+         replaced_versions_.EstimateEncodedBytes();
 }
 
 void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
@@ -118,22 +104,34 @@ void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
 }
 
 Status NamespaceState::RemovePart(std::string_view name, const pb::Version& version,
-                                  const pb::Change& header, const pb::Slot& slot,
-                                  std::vector<std::string>* unbound_names) {
-  const auto entry = parts_.find(name);
-  if (entry != parts_.end() && entry->second->version().index() == version.index()) {
-    ErasePart(entry);
-  } else if (entry == parts_.end() && unbound_names != nullptr) {
+                                  Removals& removals, std::vector<std::string>* unbound_names) {
+  const PartPointer part = parts_.Extract(name);
+  if (part == nullptr && unbound_names != nullptr) {
     unbound_names->emplace_back(name);
-  } else {
+  } else if (part == nullptr || part->version().index() != version.index()) {
     return MakeError(StatusCode::kCorrupt,
                      "corrupt record: it removes version {} of part {}, which is not bound",
                      FormatVersion(version), QuoteText(name));
   }
-  if (!header.is_relocation()) {
-    replaced_versions_.AddRemoval(version.index(), header.time_ms(), slot);
+  // A change lists its parts in name order.
+  if (removals.version_indexes.empty()) {
+    removals.first_name = name;
   }
+  removals.last_name = name;
+  removals.version_indexes.push_back(version.index());
   return {};
+}
+
+void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
+                                   const pb::Slot& slot) {
+  if (header.last_index() > last_index_) {
+    lineage_.Advance(header.last_index(), slot.log_id());
+  }
+  if (!removals.version_indexes.empty() && !header.is_relocation()) {
+    removals.position = header.last_index();
+    removals.time_ms = header.time_ms();
+    replaced_versions_.AddRemovals(removals, slot);
+  }
 }
 
 Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slot) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -10,7 +9,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "catalog/name_key.h"
+#include "catalog/lineage.h"
+#include "catalog/part_table.h"
 #include "catalog/receipt_table.h"
 #include "catalog/removal_index.h"
 #include "deed/status.h"
@@ -29,6 +29,7 @@ struct NamespaceSnapshot {
   std::vector<ReceiptTable::RunPointer> receipt_runs;
   std::vector<std::string> receipts;  // Serialized.
   RemovalIndex replaced_versions;
+  pb::Lineage lineage;
 };
 
 // A piece whose parts are in their in-memory form, so that pieces can be decoded in parallel.
@@ -42,7 +43,7 @@ struct DecodedPiece {
 // The fold of a namespace's changes.
 class NamespaceState {
  public:
-  using PartMap = absl::btree_map<NameKey, PartPointer, NameKey::Compare>;
+  using PartMap = PartTable::Map;
 
   // `slot` is the segment that holds `change`. Fails with kCorrupt if `change` does not follow from
   // this state. After an error here or in LoadPiece, the state must be discarded.
@@ -63,7 +64,7 @@ class NamespaceState {
   size_t EstimateEncodedBytes() const;
 
   // Returns null for an absent name.
-  PartPointer FindPart(std::string_view name) const;
+  PartPointer FindPart(std::string_view name) const { return parts_.Find(name); }
 
   // Returns the segment that records the removal of the version with `index`, if that happened at
   // or after `min_time_ms`.
@@ -71,26 +72,32 @@ class NamespaceState {
     return replaced_versions_.Find(index, min_time_ms);
   }
 
-  // Forgets the removals before `min_time_ms`. This is not logged, since it only ends retention.
-  void DropRemovalsBefore(uint64_t min_time_ms) { replaced_versions_.DropBefore(min_time_ms); }
+  // Forgets the removals before `min_time_ms`, and the positions that precede them. This is not
+  // logged, since it only ends retention.
+  void DropRemovalsBefore(uint64_t min_time_ms) {
+    lineage_.Trim(std::min(replaced_versions_.DropBefore(min_time_ms), last_index_));
+  }
 
-  const PartMap& parts() const { return parts_; }
+  // The reference is valid until the next change.
+  const PartMap& parts() const { return parts_.map(); }
+  const PartTable& part_table() const { return parts_; }
+  const RemovalIndex& replaced_versions() const { return replaced_versions_; }
+  const Lineage& lineage() const { return lineage_; }
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
   uint64_t last_index() const { return last_index_; }
 
  private:
-  Status InsertPart(PartPointer part);
-  void ErasePart(PartMap::iterator entry);
   void SetHorizon(const pb::Horizon& horizon);
-  Status RemovePart(std::string_view name, const pb::Version& version, const pb::Change& header,
-                    const pb::Slot& slot, std::vector<std::string>* unbound_names);
+  Status RemovePart(std::string_view name, const pb::Version& version, Removals& removals,
+                    std::vector<std::string>* unbound_names);
+  void ExtendHistory(Removals& removals, const pb::Change& header, const pb::Slot& slot);
   Status ApplyHeader(const pb::Change& header, const pb::Slot& slot);
 
-  PartMap parts_;
-  size_t part_bytes_ = 0;
+  PartTable parts_;
   ReceiptTable receipts_;
   RemovalIndex replaced_versions_;
+  Lineage lineage_;
   pb::Horizon horizon_;
   uint64_t last_index_ = 0;
 };

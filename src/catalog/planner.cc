@@ -10,6 +10,7 @@
 #include "catalog/draft.h"
 #include "catalog/manifest.h"
 #include "catalog/refusal.h"
+#include "catalog/work_budget.h"
 #include "format/wire.h"
 
 namespace deed {
@@ -23,20 +24,26 @@ std::string EncodeAttributes(const pb::Mutation& mutation) {
   return bytes;
 }
 
+// A step that exceeds the work budget returns early, and Plan then discards the drafts.
 class Planner {
  public:
-  Planner(const pb::Operation& operation, const PlannerInput& input)
-      : operation_(operation), input_(input) {
-    for (const auto& [name, entry] : input.namespaces) {
-      drafts_.try_emplace(name, name, entry.term, *entry.state);
+  Planner(const pb::Operation& operation, const PlannerInput& input, WorkBudget work)
+      : operation_(operation), input_(input), work_(work) {
+    DEED_CHECK(input.namespaces.contains(input.home));
+    for (const auto& [name, view] : input.namespaces) {
+      drafts_.try_emplace(name, name, view);
     }
   }
 
-  std::vector<Change> Plan() {
+  std::optional<std::vector<Change>> Plan() {
     receipt_.set_operation_id(operation_.operation_id());
     receipt_.set_mutation_digest(operation_.mutation_digest());
     receipt_.set_content_digest(operation_.content_digest());
-    if (MaybeRefusal refusal = ApplyMutations()) {
+    MaybeRefusal refusal = ApplyMutations();
+    if (work_.IsExceeded()) {
+      return std::nullopt;
+    }
+    if (refusal) {
       receipt_.clear_bound_names();
       receipt_.set_refusal(refusal->reason);
       receipt_.set_message(std::move(refusal->message));
@@ -50,10 +57,21 @@ class Planner {
       changes_.push_back(drafts_.at(input_.home).CreateChange(input_.time_ms));
     }
     *changes_.back().header.mutable_receipt() = std::move(receipt_);
-    return std::move(changes_);
+    return SpendOnRemovedParts() ? std::optional(std::move(changes_)) : std::nullopt;
   }
 
  private:
+  // The record repeats their manifests.
+  bool SpendOnRemovedParts() {
+    size_t manifest_bytes = 0;
+    for (const Change& change : changes_) {
+      for (const PartPointer& part : change.removed) {
+        manifest_bytes += part->bytes().size();
+      }
+    }
+    return work_.SpendOnCopying(manifest_bytes);
+  }
+
   MaybeRefusal ApplyMutations() {
     if (operation_.mutations().empty()) {
       return Refusal{pb::Receipt::ABORTED, "the operation was aborted"};
@@ -65,7 +83,8 @@ class Planner {
       return Refusal{pb::Receipt::UPLOAD_LOST,
                      "an upload is unknown or was lost; stage it again and use a new operation id"};
     }
-    for (int index = 0; index < operation_.mutations_size(); ++index) {
+    work_.SpendOnParts(operation_.mutations_size());
+    for (int index = 0; index < operation_.mutations_size() && !work_.IsExceeded(); ++index) {
       if (MaybeRefusal refusal = ApplyMutation(index)) {
         receipt_.set_mutation_index(index);
         return refusal;
@@ -136,15 +155,18 @@ class Planner {
     if (MaybeRefusal refusal = copy_budget_.Spend(source)) {
       return refusal;
     }
-    const PartFields fields = source.GetFields();
+    const PartFields fields = GetFieldsForCopy(source, span_buffer_);
     const std::string attributes = mutation.replaces_attributes() ? EncodeAttributes(mutation)
                                                                   : std::string(fields.attributes);
     if (!mutation.has_upload() && mutation.remove_paths().empty()) {
       BindTarget(mutation, fields.content, attributes);
       return std::nullopt;
     }
+    if (!work_.SpendOnRebuilding(source.bytes().size() + mutation.ByteSizeLong())) {
+      return std::nullopt;
+    }
     const Result<pb::Content> derived =
-        DeriveContent(source.DecodeContent(), mutation.content(),
+        DeriveContent(SerializePart(fields)->DecodeContent(), mutation.content(),
                       {mutation.remove_paths().begin(), mutation.remove_paths().end()});
     if (!derived.ok()) {
       return Refusal{derived.code() == StatusCode::kNotFound ? pb::Receipt::NOT_FOUND
@@ -168,7 +190,10 @@ class Planner {
       if (MaybeRefusal refusal = copy_budget_.Spend(*part)) {
         return refusal;
       }
-      contents.push_back(part->DecodeContent());
+      if (!work_.SpendOnRebuilding(part->bytes().size())) {
+        return std::nullopt;
+      }
+      contents.push_back(SerializePart(GetFieldsForCopy(*part, span_buffer_))->DecodeContent());
       draft.Remove(source.name());
     }
     if (MaybeRefusal refusal = CheckTargetAbsent(mutation)) {
@@ -185,28 +210,42 @@ class Planner {
 
   MaybeRefusal ApplyDrop(const pb::Mutation& mutation) {
     Draft& draft = drafts_.at(mutation.source_namespace());
-    for (const PartPointer& part : draft.GetParts(mutation.source_name())) {
+    const std::vector<PartPointer> parts =
+        draft.GetParts(mutation.source_name(), work_.max_part_count());
+    work_.SpendOnParts(parts.size());
+    for (const PartPointer& part : parts) {
       draft.Remove(part->name());
     }
     return std::nullopt;
   }
 
   MaybeRefusal ApplySnapshot(const pb::Mutation& mutation, int index) {
+    const std::string& source = mutation.source_namespace();
     Draft& target = drafts_.at(mutation.target_namespace());
-    if (!target.GetParts().empty()) {
+    if (!target.GetParts("", 0).empty()) {
       return Refusal{
           pb::Receipt::ALREADY_EXISTS,
           fmt::format("namespace {} is not empty", QuoteText(mutation.target_namespace()))};
     }
     const auto copied = input_.copied_parts.find(index);
-    for (const PartPointer& part : copied == input_.copied_parts.end()
-                                       ? drafts_.at(mutation.source_namespace()).GetParts()
-                                       : copied->second) {
-      if (MaybeRefusal refusal = has_snapshot_ ? snapshot_budget_.Spend(*part) : std::nullopt) {
+    const bool is_local = copied == input_.copied_parts.end();
+    if (is_local ? !drafts_.at(source).IsWritten() : input_.unwritten_sources.contains(source)) {
+      return Refusal{pb::Receipt::NOT_FOUND,
+                     fmt::format("namespace {} was never written", QuoteText(source))};
+    }
+    return is_local ? CopyParts(drafts_.at(source).GetParts("", work_.max_part_count()), target)
+                    : CopyParts(copied->second, target);
+  }
+
+  MaybeRefusal CopyParts(const std::vector<PartPointer>& parts, Draft& target) {
+    work_.SpendOnParts(parts.size());
+    for (auto part = parts.begin(); part != parts.end() && !work_.IsExceeded(); ++part) {
+      if (MaybeRefusal refusal = has_snapshot_ ? snapshot_budget_.Spend(**part) : std::nullopt) {
         return refusal;
       }
-      Bind(target, part->GetFields());
+      Bind(target, GetFieldsForCopy(**part, span_buffer_));
     }
+    target.MarkWritten();  // The snapshot of an empty table can be restored.
     has_snapshot_ = true;
     return std::nullopt;
   }
@@ -233,7 +272,9 @@ class Planner {
              {.name = mutation.target_name(), .content = content, .attributes = attributes});
   }
 
-  pb::Version Bind(Draft& draft, PartFields fields) const {
+  pb::Version Bind(Draft& draft, PartFields fields) {
+    work_.SpendOnCopying(fields.content.files.size() + fields.content.spans.size() +
+                         fields.attributes.size());
     fields.owner = operation_.owner();
     fields.operation_id = operation_.operation_id();
     fields.commit_time_ms = input_.time_ms;
@@ -242,6 +283,7 @@ class Planner {
 
   const pb::Operation& operation_;
   const PlannerInput& input_;
+  WorkBudget work_;
   std::map<std::string_view, Draft> drafts_;
   pb::Receipt receipt_;
   std::vector<Change> changes_;
@@ -253,27 +295,15 @@ class Planner {
 
 }  // namespace
 
-size_t CountAffectedParts(const pb::Operation& operation, const PlannerInput& input) {
-  size_t count = operation.mutations_size();
-  for (int index = 0; index < operation.mutations_size(); ++index) {
-    const pb::Mutation& mutation = operation.mutations(index);
-    if (const auto copied = input.copied_parts.find(index); copied != input.copied_parts.end()) {
-      count += copied->second.size();
-    } else if (mutation.type() == pb::Mutation::DROP || mutation.type() == pb::Mutation::SNAPSHOT) {
-      const auto& parts = input.namespaces.at(mutation.source_namespace()).state->parts();
-      for (auto part = parts.lower_bound(mutation.source_name());
-           part != parts.end() && part->second->name().starts_with(mutation.source_name()) &&
-           std::cmp_less_equal(count, input.max_parts_per_change);
-           ++part) {
-        ++count;
-      }
-    }
-  }
-  return count;
+std::vector<Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input) {
+  std::optional<std::vector<Change>> changes = Planner(operation, input, WorkBudget()).Plan();
+  DEED_CHECK(changes.has_value());
+  return *std::move(changes);
 }
 
-std::vector<Change> PlanOperation(const pb::Operation& operation, const PlannerInput& input) {
-  return Planner(operation, input).Plan();
+std::optional<std::vector<Change>> PlanSmallOperation(const pb::Operation& operation,
+                                                      const PlannerInput& input) {
+  return Planner(operation, input, WorkBudget(input.max_parts_per_change)).Plan();
 }
 
 }  // namespace deed

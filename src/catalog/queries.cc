@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/listing.h"
 #include "catalog/version.h"
 
 namespace deed {
@@ -30,50 +31,6 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
   return MakeErrorReply(MakeError(StatusCode::kExpired,
                                   "version {} of part {} is not current and is no longer retained",
                                   QuoteText(resolve.version()), QuoteText(resolve.name())));
-}
-
-void CopyWithoutLocations(const PartFields& part, pb::Part& copy) {
-  copy.set_name(std::string(part.name));
-  copy.mutable_version()->set_term(part.term);
-  copy.mutable_version()->set_index(part.index);
-  copy.set_owner(std::string(part.owner));
-  copy.set_operation_id(std::string(part.operation_id));
-  copy.set_commit_time_ms(part.commit_time_ms);
-  copy.mutable_content()->set_manifest_id(std::string(part.content.manifest_id));
-  copy.mutable_content()->set_size(part.content.size);
-}
-
-// Returns an empty string if `name`, which starts with the prefix, is listed as a part.
-std::string GetCommonPrefix(std::string_view name, const pb::Request::List& list) {
-  const size_t position = name.find(list.delimiter(), list.prefix().size());
-  return list.delimiter().empty() || position == std::string_view::npos
-             ? ""
-             : std::string(name.substr(0, position + list.delimiter().size()));
-}
-
-pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list) {
-  pb::Reply reply = MakeReply(pb::Reply::OK);
-  const NamespaceState::PartMap& parts = state.parts();
-  auto entry = list.start_after() < list.prefix() ? parts.lower_bound(list.prefix())
-                                                  : parts.upper_bound(list.start_after());
-  while (entry != parts.end() && entry->second->name().starts_with(list.prefix())) {
-    if (std::cmp_equal(reply.parts_size() + reply.common_prefixes_size(), list.limit())) {
-      reply.set_is_truncated(true);
-      break;
-    }
-    const std::string common_prefix = GetCommonPrefix(entry->second->name(), list);
-    if (common_prefix.empty()) {
-      CopyWithoutLocations(entry->second->GetFields(), *reply.add_parts());
-      ++entry;
-      continue;
-    }
-    if (common_prefix > list.start_after()) {
-      reply.add_common_prefixes(common_prefix);
-    }
-    // Names are UTF-8, which has no byte 0xff.
-    entry = parts.lower_bound(common_prefix + '\xff');
-  }
-  return reply;
 }
 
 // Without a receipt there are no digests, so only this detects an id that is reused for another
@@ -167,7 +124,7 @@ pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
     case pb::Request::kResolve:
       return AnswerResolve(state, request, min_removal_time_ms);
     case pb::Request::kList:
-      return AnswerList(state, request.list());
+      return AnswerList(state, request.list(), {.min_removal_time_ms = min_removal_time_ms});
     default:
       return FindOutcome(state, request.find_operation_id());
   }

@@ -38,6 +38,9 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     if (snapshot_.horizon) {
       *header.mutable_horizon() = *snapshot_.horizon;
     }
+    if (snapshot_.lineage.ByteSizeLong() > 0) {
+      *header.mutable_lineage() = snapshot_.lineage;
+    }
     piece = header.SerializeAsString();
   }
   const size_t first_index = entry_index_;

@@ -15,14 +15,17 @@
 namespace deed {
 
 inline std::string FormatVersion(const pb::Version& version) {
-  return fmt::format("{}-{}", version.term(), version.index());
+  return version.term_nonce() == 0
+             ? fmt::format("{}-{}", version.term(), version.index())
+             : fmt::format("{}-{}-{:08x}", version.term(), version.index(), version.term_nonce());
 }
 
 inline std::optional<uint64_t> ParseVersionIndex(std::string_view text) {
   const size_t separator = text.find('-');
+  const std::string_view suffix = text.substr(separator + 1);
   uint64_t index = 0;
   if (separator == std::string_view::npos ||
-      !absl::SimpleAtoi(ToAbslView(text.substr(separator + 1)), &index)) {
+      !absl::SimpleAtoi(ToAbslView(suffix.substr(0, suffix.find('-'))), &index)) {
     return std::nullopt;
   }
   return index;

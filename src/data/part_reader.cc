@@ -18,6 +18,13 @@ std::string DescribePart(const PartVersion& part) {
                      QuoteText(part.name), QuoteText(part.namespace_name));
 }
 
+Status MakeExpiredError(const PartVersion& part) {
+  return MakeError(StatusCode::kExpired,
+                   "{} was replaced and its retention period has ended, or it is from another pool "
+                   "or from before a restore",
+                   DescribePart(part));
+}
+
 Result<const pb::File*> FindFile(const PartVersion& part, const std::string& path) {
   if (part.locations == nullptr) {
     return MakeError(StatusCode::kInvalidArgument, "the part has no locations; use Resolve");
@@ -98,6 +105,10 @@ Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, Par
                               const Status& absence, TimePoint deadline) {
   Result<Part> resolved = co_await ResolveAgain(runtime, resolve, part, part.version, deadline);
   if (resolved.ok()) {
+    // The versions of format versions 1 and 2 repeat in other pools and after a restore.
+    if (resolved->info.manifest_id != part.manifest_id) {
+      co_return MakeExpiredError(part);
+    }
     if (!HasSpans(*resolved->locations, part.locations->spans)) {
       runtime.Count<"data.relocated_reads">();
       part.locations = std::move(resolved->locations);
@@ -112,8 +123,7 @@ Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, Par
                         DescribePart(part), absence.message());
   }
   if (resolved.ok() || resolved.code() == StatusCode::kNotFound) {
-    co_return MakeError(StatusCode::kExpired, "{} was replaced and its retention period has ended",
-                        DescribePart(part));
+    co_return MakeExpiredError(part);
   }
   co_return resolved.status();
 }

@@ -15,13 +15,15 @@ namespace deed {
 // What a read needs of a Part. Copying it does not copy the list of files.
 struct PartVersion {
   static PartVersion Of(const Part& part) {
-    return {part.namespace_name, part.info.name, part.info.version, part.locations};
+    return {part.namespace_name, part.info.name, part.info.version, part.locations,
+            part.info.manifest_id};
   }
 
   std::string namespace_name;
   std::string name;
   std::string version;
   std::shared_ptr<const PartLocations> locations;
+  std::string manifest_id = {};
 };
 
 // NodeCore::Resolve.

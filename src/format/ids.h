@@ -76,4 +76,10 @@ Sha256Digest DerivePackedBlobHash(Sha256Digest digest);
 // true for one in 2^32 chunks, so it must decide only whether to examine a blob.
 bool IsPackedBlob(std::string_view encoded_id);
 
+// For the object id of a span. A part uses all of a chunk, but may use only some of another object.
+inline bool MayHoldSeveralExtents(std::string_view encoded_id) {
+  return !encoded_id.starts_with(std::to_underlying(ObjectId::Kind::kBlob)) ||
+         IsPackedBlob(encoded_id);
+}
+
 }  // namespace deed

@@ -17,7 +17,8 @@ SpanFields ReadSpan(std::string_view bytes) {
   return {.object_id = reader.ReadBytes(pb::Span::kObjectIdFieldNumber),
           .offset = reader.ReadInteger(pb::Span::kOffsetFieldNumber),
           .size = reader.ReadInteger(pb::Span::kSizeFieldNumber),
-          .object_size = reader.ReadInteger(pb::Span::kObjectSizeFieldNumber)};
+          .object_size = reader.ReadInteger(pb::Span::kObjectSizeFieldNumber),
+          .write_time_ms = reader.ReadInteger(pb::Span::kWriteTimeMsFieldNumber)};
 }
 
 void AppendSpan(const SpanFields& span, std::string& output) {
@@ -26,6 +27,7 @@ void AppendSpan(const SpanFields& span, std::string& output) {
   AppendInteger(pb::Span::kOffsetFieldNumber, span.offset, output);
   AppendInteger(pb::Span::kSizeFieldNumber, span.size, output);
   AppendInteger(pb::Span::kObjectSizeFieldNumber, span.object_size, output);
+  AppendInteger(pb::Span::kWriteTimeMsFieldNumber, span.write_time_ms, output);
   EndField(start, output);
 }
 
@@ -41,9 +43,11 @@ ContentFields ReadContent(std::string_view bytes) {
 PartFields ReadIdentity(FieldReader& reader) {
   const std::string_view name = reader.ReadBytes(pb::Part::kNameFieldNumber);
   FieldReader version(reader.ReadBytes(pb::Part::kVersionFieldNumber));
-  return {.name = name,
-          .term = version.ReadInteger(pb::Version::kTermFieldNumber),
-          .index = version.ReadInteger(pb::Version::kIndexFieldNumber)};
+  return {
+      .name = name,
+      .term = version.ReadInteger(pb::Version::kTermFieldNumber),
+      .index = version.ReadInteger(pb::Version::kIndexFieldNumber),
+      .term_nonce = static_cast<uint32_t>(version.ReadInteger(pb::Version::kTermNonceFieldNumber))};
 }
 
 // Returns the bytes that precede those of the files.
@@ -54,6 +58,7 @@ std::string EncodeHead(const PartFields& fields) {
   const size_t version_start = BeginField(pb::Part::kVersionFieldNumber, head);
   AppendInteger(pb::Version::kTermFieldNumber, fields.term, head);
   AppendInteger(pb::Version::kIndexFieldNumber, fields.index, head);
+  AppendInteger(pb::Version::kTermNonceFieldNumber, fields.term_nonce, head);
   EndField(version_start, head);
   AppendBytes(pb::Part::kOwnerFieldNumber, fields.owner, head);
   AppendBytes(pb::Part::kOperationIdFieldNumber, fields.operation_id, head);
@@ -88,6 +93,7 @@ pb::Version SerializedPart::version() const {
   pb::Version version;
   version.set_term(fields.term);
   version.set_index(fields.index);
+  version.set_term_nonce(fields.term_nonce);
   return version;
 }
 
@@ -143,6 +149,26 @@ ContentFields GetContentFields(const pb::Content& content, std::string& span_buf
     AppendField(pb::Content::kSpansFieldNumber, span, span_buffer);
   }
   return {content.manifest_id(), content.size(), content.files(), span_buffer};
+}
+
+PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer) {
+  PartFields fields = part.GetFields();
+  span_buffer.clear();
+  for (FieldReader reader(fields.content.spans); !reader.IsAtEnd();) {
+    SpanFields span = ReadSpan(reader.ReadBytes(pb::Content::kSpansFieldNumber));
+    if (span.write_time_ms == 0 && MayHoldSeveralExtents(span.object_id)) {
+      span.write_time_ms = fields.commit_time_ms;
+    }
+    AppendSpan(span, span_buffer);
+  }
+  fields.content.spans = span_buffer;
+  return fields;
+}
+
+PartPointer SummarizePart(const SerializedPart& part) {
+  PartFields fields = part.GetFields();
+  fields.content.files = fields.content.spans = fields.attributes = {};
+  return SerializePart(fields);
 }
 
 PartPointer LocateSpans(PartPointer part, const ObjectId& object, uint64_t offset) {

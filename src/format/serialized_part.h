@@ -21,6 +21,7 @@ struct SpanFields {
   uint64_t offset = 0;
   uint64_t size = 0;
   uint64_t object_size = 0;
+  uint64_t write_time_ms = 0;
 };
 
 struct ContentFields {
@@ -34,6 +35,7 @@ struct PartFields {
   std::string_view name;
   uint64_t term = 0;
   uint64_t index = 0;
+  uint32_t term_nonce = 0;
   std::string_view owner;
   std::string_view operation_id;
   uint64_t commit_time_ms = 0;
@@ -81,6 +83,13 @@ PartPointer SerializePart(const PartFields& fields);
 
 // Returns views of `content`, and of `span_buffer`, into which it serializes the spans.
 ContentFields GetContentFields(const pb::Content& content, std::string& span_buffer);
+
+// Returns the fields of `part` for a copy with another commit time. Its spans, which are serialized
+// into `span_buffer`, keep their write times.
+PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer);
+
+// Returns `part` without files, spans and attributes, as a listing has it.
+PartPointer SummarizePart(const SerializedPart& part);
 
 // Returns `part`, with each span that has no object id moved to `offset` in `object`.
 PartPointer LocateSpans(PartPointer part, const ObjectId& object, uint64_t offset);

@@ -30,8 +30,9 @@ Result<pb::FileList> VerifyManifest(const pb::Content& content) {
   DEED_ASSIGN_OR_RETURN(pb::FileList files, DecodeFiles(content));
   const Result<pb::Content> rebuilt =
       BuildContent(files, {content.spans().begin(), content.spans().end()});
-  if (!rebuilt.ok() || rebuilt->manifest_id() != content.manifest_id() ||
-      rebuilt->size() != content.size()) {
+  if (!rebuilt.ok() || rebuilt->size() != content.size() ||
+      (rebuilt->manifest_id() != content.manifest_id() &&
+       ComputeLegacyManifestId(files) != content.manifest_id())) {
     return MakeError(StatusCode::kCorrupt, "the files do not match the manifest id {}",
                      EncodeHex(content.manifest_id()));
   }

@@ -26,6 +26,9 @@ bool HasStatelessCause(const MutationRow& mutation, std::string_view reason) {
   if (reason == "upload_lost") {
     return mutation.type == MutationType::kPut || mutation.is_derived;
   }
+  if (reason == "not_found" && mutation.type == MutationType::kSnapshot) {
+    return true;  // The source may be unwritten.
+  }
   if (reason == "invalid_manifest" || reason == "not_found") {  // A path to drop may be missing.
     return mutation.is_derived;
   }

@@ -134,6 +134,9 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
         co_await writer_.WaitUntilEffective(GetOutcomePosition(*shard, reply), deadline);
     co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
   }
+  if (shard->IsProvenPage(request, reply)) {
+    co_return std::move(reply);
+  }
   if (part != nullptr && reply.has_removal_slot()) {
     runtime_.Count<"node.recent_removals_read">();
     reply.clear_removal_slot();
@@ -147,6 +150,9 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   Status status = co_await head_.ProveOpen(deadline);
   if (status.ok()) {
     status = co_await writer_.WaitUntilEffective(position, deadline);
+  }
+  if (status.ok()) {
+    shard->RecordProof(reply);
   }
   if (status.ok() && shared_part != nullptr) {
     *shared_part = std::move(part);

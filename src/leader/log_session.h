@@ -35,9 +35,10 @@ class LogSession {
   pb::Receipt AppendOperation(Record record);
   bool CanAppend(const ShardId& id) const;
 
-  // Runs `plan`, which reads the `frozen` shards, on a worker thread, and appends its record in
-  // steps, so that the node keeps answering pings. Meanwhile the leader is busy. Its other
-  // shards are read throughout, and changed until the first step. Requires that it is not busy.
+  // Runs `plan`, which owns views of the `frozen` shards, on a worker thread, and appends its
+  // record in steps, so that the node keeps answering pings. Meanwhile the leader is busy. Its
+  // other shards are read throughout, and changed until the first step. Requires that it is not
+  // busy.
   void StartLargeAppend(std::set<ShardId> frozen, std::move_only_function<Record()> plan);
   bool is_busy() const { return large_append_phase_ != LargeAppendPhase::kNone; }
   Task<Status> WaitUntilIdle(TimePoint deadline);
@@ -105,8 +106,8 @@ class LogSession {
   std::multiset<Epoch> active_pins_;
   bool is_stopped_ = false;
   LargeAppendPhase large_append_phase_ = LargeAppendPhase::kNone;
-  // The shards that the large record reads or changes. Their states are immutable while it is
-  // planned.
+  // The shards that the large record reads or changes. No other record changes them until it is
+  // appended.
   std::set<ShardId> frozen_shards_;
   Condition idle_;
   ChangeObserver change_observer_;

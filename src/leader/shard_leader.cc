@@ -1,11 +1,18 @@
 #include "leader/shard_leader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
 #include "catalog/queries.h"
 
 namespace deed {
+namespace {
+
+// History outlasts the retention period by this time, so that a listing can finish without one.
+constexpr uint64_t kListingGraceMs = 10'000;
+
+}  // namespace
 
 ShardLeader::ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& retention,
                          TimePoint now)
@@ -29,6 +36,10 @@ void ShardLeader::Apply(const Change& change, const pb::Slot& slot, uint64_t eff
 ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) const {
   const pb::Request::Resolve& resolve = request.resolve();
   Answer answer{.position = appended_position()};
+  if (request.has_list()) {
+    answer.reply = AnswerListing(request.list());
+    return answer;
+  }
   if (request.has_resolve()) {
     answer.part = FindCurrentPart(state(), resolve);
     answer.position = unproven_edits_.GetLastPosition(resolve.name());
@@ -44,8 +55,37 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) cons
   return answer;
 }
 
+pb::Reply ShardLeader::AnswerListing(const pb::Request::List& list) const {
+  pb::Reply reply =
+      AnswerList(state(), list, {GetMinHistoryTimeMs(), recent_removals_.max_uncached_position()});
+  if (reply.has_listing()) {
+    RemovedEntries entries(list);
+    recent_removals_.CollectPartsAt(reply.listing().position().index(), entries);
+    entries.CopyTo(*reply.mutable_listing());
+  }
+  return reply;
+}
+
+// A segment that the reply names may still be unproven.
+bool ShardLeader::IsProvenPage(const pb::Request& request, const pb::Reply& reply) const {
+  return request.list().has_position() && request.list().position().index() <= proven_index_ &&
+         reply.has_listing() && reply.listing().removal_segments().empty();
+}
+
+void ShardLeader::RecordProof(const pb::Reply& reply) {
+  proven_index_ = std::max(proven_index_, reply.listing().position().index());
+  DEED_CHECK(proven_index_ <= state().last_index());
+}
+
+uint64_t ShardLeader::GetMinHistoryTimeMs() const {
+  const uint64_t time_ms = retention_.GetMinRemovalTimeMs(adoption_time_);
+  return time_ms - std::min(time_ms, kListingGraceMs);
+}
+
 void ShardLeader::ExpireRemovals() {
-  replica_.DropRemovalsBefore(retention_.GetMinRemovalTimeMs(adoption_time_));
+  const uint64_t min_time_ms = GetMinHistoryTimeMs();
+  replica_.DropRemovalsBefore(min_time_ms);
+  recent_removals_.DropBefore(min_time_ms);
 }
 
 void ShardLeader::Unlock() {

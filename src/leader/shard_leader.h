@@ -31,6 +31,10 @@ class ShardLeader {
   // `effective_position` is that of the log.
   void Apply(const Change& change, const pb::Slot& slot, uint64_t effective_position);
   Answer AnswerUnproven(const pb::Request& request) const;
+  // Returns true if `reply` is a page that holds without a proof (S15).
+  bool IsProvenPage(const pb::Request& request, const pb::Reply& reply) const;
+  // Records that the proof of `reply` has succeeded.
+  void RecordProof(const pb::Reply& reply);
   // Forgets the replaced versions whose retention period has ended.
   void ExpireRemovals();
 
@@ -52,11 +56,16 @@ class ShardLeader {
   TimePoint last_peer_request_time() const { return last_peer_request_time_; }
 
  private:
+  pb::Reply AnswerListing(const pb::Request::List& list) const;
+  uint64_t GetMinHistoryTimeMs() const;
+
   ShardReplica replica_;
   RetentionClock& retention_;
   const TimePoint adoption_time_;
   UnprovenEdits unproven_edits_;
-  RecentRemovals recent_removals_;
+  RecentRemovals recent_removals_{state().last_index()};
+  // The positions up to this version index are known to be in effect.
+  uint64_t proven_index_ = state().last_index();
   int lock_count_ = 0;
   bool is_release_requested_ = false;
   TimePoint last_peer_request_time_ = TimePoint::min();

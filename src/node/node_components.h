@@ -9,6 +9,7 @@
 #include "placement/fleet.h"
 #include "routing/executor.h"
 #include "routing/part_decoder.h"
+#include "routing/part_lister.h"
 #include "routing/peer_service.h"
 #include "routing/submitter.h"
 
@@ -48,6 +49,7 @@ struct NodeComponents {
   PendingOperations pending_operations = {};
   NamespaceReader reader{pool, identity, tuning.routing, routes, own_log, peers, tails, directory};
   PartDecoder part_decoder{runtime, tuning.routing};
+  PartLister lister{runtime, settings.pool_id(), tuning.routing, reader};
   OperationPreparer preparer{runtime, routes, epochs, peers, directory, reader};
   Executor executor{runtime, own_log, retention, placement, preparer};
   PeerService peer_service{runtime, identity, tuning.peer, placement, pending_operations,

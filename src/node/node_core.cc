@@ -141,25 +141,15 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
                                            TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
-  pb::Request request;
-  request.set_namespace_name(std::move(namespace_name));
-  request.mutable_list()->set_prefix(std::move(options.prefix));
-  request.mutable_list()->set_start_after(std::move(options.start_after));
-  request.mutable_list()->set_limit(options.limit);
-  request.mutable_list()->set_delimiter(std::move(options.delimiter));
-  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await RunUntilClosed(components_->reader.Query(
-                                                      std::move(request), deadline)));
-  PartPage page{
-      .is_truncated = reply.is_truncated(),
-      .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()}};
-  std::ranges::transform(reply.parts(), std::back_inserter(page.parts), GetPartInfo);
-  co_return page;
+  co_return co_await RunUntilClosed(
+      components_->lister.ListPage(std::move(namespace_name), std::move(options), deadline));
 }
 
 Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
-  if (!options.delimiter.empty()) {
-    co_return MakeError(StatusCode::kInvalidArgument, "a listing of namespaces takes no delimiter");
+  if (!options.delimiter.empty() || !options.page_token.empty() || !options.revision.empty()) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "a listing of namespaces takes no delimiter, page_token or revision");
   }
   co_return co_await RunUntilClosed(
       ListBoundNamespaces(components_->pool, std::move(options), deadline));

@@ -13,14 +13,13 @@ namespace deed {
 template <typename Visit>
 Task<> ScanParts(Runtime& runtime, const NamespaceState& state, size_t parts_per_step,
                  Duration step_interval, Visit visit) {
-  const NamespaceState::PartMap& parts = state.parts();
   size_t visited_count = 0;
-  for (auto entry = parts.begin(); entry != parts.end();) {
+  for (auto entry = state.parts().begin(); entry != state.parts().end();) {
     const PartPointer part = (entry++)->second;
     visit(part);
     if (++visited_count % parts_per_step == 0) {
       co_await Sleep(runtime, step_interval);
-      entry = parts.upper_bound(part->name());
+      entry = state.parts().upper_bound(part->name());
     }
   }
 }

@@ -12,16 +12,20 @@ namespace {
 
 constexpr uint64_t kMaxTryDurationMs = 20'000;
 
-Record PlanRecord(const PeerRequest& request, const PlannerInput& input) {
-  Record record{PlanOperation(request.message.execute(), input)};
+Record CreateRecord(const PeerRequest& request, std::vector<Change> changes) {
+  Record record{std::move(changes)};
   if (record.changes.back().header.receipt().refusal() == pb::Receipt::NONE) {
     record.payload = request.payload;
   }
   return record;
 }
 
-bool IsLarge(const pb::Operation& operation, const PlannerInput& input) {
-  return CountAffectedParts(operation, input) > static_cast<size_t>(input.max_parts_per_change);
+// Releases `input.namespaces`.
+std::optional<std::vector<Change>> PlanIfSmall(const pb::Operation& operation,
+                                               PlannerInput& input) {
+  std::optional<std::vector<Change>> changes = PlanSmallOperation(operation, input);
+  input.namespaces.clear();
+  return changes;
 }
 
 // Returns true if `operation` is small, ready, and independent of the leader's large record.
@@ -31,7 +35,8 @@ bool CanAppendDuringPlanning(Preparation& preparation, const pb::Operation& oper
   };
   return can_append(preparation.input.home) &&
          std::ranges::all_of(preparation.mutated_names, can_append) &&
-         preparation.CollectNamespaces(operation) && !IsLarge(operation, preparation.input);
+         preparation.CollectNamespaces(operation) &&
+         PlanIfSmall(operation, preparation.input).has_value();
 }
 
 }  // namespace
@@ -149,15 +154,20 @@ std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
   PlannerInput& input = preparation.input;
   input.time_ms = retention_.CreateTimestampMs();
   LogSession& session = preparation.session;
-  if (!IsLarge(request.message.execute(), input)) {
-    return session.AppendOperation(PlanRecord(request, input));
+  if (std::optional<std::vector<Change>> changes = PlanIfSmall(request.message.execute(), input)) {
+    return session.AppendOperation(CreateRecord(request, *std::move(changes)));
   }
+  DEED_CHECK(preparation.CollectNamespaces(request.message.execute()));
   std::set<ShardId> frozen;
   for (const auto& [name, source] : input.namespaces) {
     frozen.emplace(name);
   }
-  session.StartLargeAppend(std::move(frozen),
-                           [request, input] { return PlanRecord(request, input); });
+  // The worker releases its views before the record is appended.
+  session.StartLargeAppend(std::move(frozen), [request, input]() mutable {
+    return CreateRecord(request,
+                        PlanOperation(request.message.execute(), std::exchange(input, {})));
+  });
+  input.namespaces.clear();
   return std::nullopt;
 }
 

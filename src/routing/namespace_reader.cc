@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "catalog/queries.h"
 #include "catalog/version.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -20,19 +21,21 @@ constexpr Duration kLeaderTimeout = 5s;
 // requests for the binding would grow with the outage, until the store throttles the takeover.
 constexpr Duration kProbeInterval = 200ms;
 
-PartPointer FindRemovedPart(const pb::Segment& segment, const pb::Request& request) {
+std::vector<PartPointer> SelectRemovedParts(const pb::Segment& segment,
+                                            const std::string& namespace_name,
+                                            const NamespaceReader::RemovalSelector& select) {
+  std::vector<PartPointer> parts;
   for (const pb::Change& change : segment.changes()) {
-    if (change.namespace_name() != request.namespace_name() || change.is_relocation()) {
+    if (change.namespace_name() != namespace_name || change.is_relocation()) {
       continue;
     }
     for (const pb::Part& part : change.removed()) {
-      if (part.name() == request.resolve().name() &&
-          FormatVersion(part.version()) == request.resolve().version()) {
-        return SerializePart(part);
+      if (PartPointer selected = select(change, part)) {
+        parts.push_back(std::move(selected));
       }
     }
   }
-  return nullptr;
+  return parts;
 }
 
 }  // namespace
@@ -90,26 +93,53 @@ Task<Result<PartPointer>> NamespaceReader::Resolve(std::string namespace_name, s
 Task<Result<PartPointer>> NamespaceReader::ReadReplacedVersion(const pb::Request& request,
                                                                const pb::Slot& slot,
                                                                TimePoint deadline) {
-  ResolveBudget::Reservation reservation(resolve_budget_);
-  const auto admit = [&](size_t size_bytes) { return reservation.GrowTo(size_bytes, deadline); };
-  const Result<SegmentPointer> segment = co_await ReadSlot(pool_, {slot.log_id()}, slot.sequence(),
-                                                           deadline, kDefaultMetadataBytes, admit);
-  if (segment.code() == StatusCode::kNotFound || (segment.ok() && *segment == nullptr)) {
+  const auto select = [resolve = request.resolve()](const pb::Change&, const pb::Part& part) {
+    return part.name() == resolve.name() && FormatVersion(part.version()) == resolve.version()
+               ? SerializePart(part)
+               : nullptr;
+  };
+  const Result<std::vector<PartPointer>> parts = co_await ReadRemovedParts(
+      request.namespace_name(), {slot.log_id()}, slot.sequence(), select, deadline);
+  if (parts.code() == StatusCode::kExpired) {
     co_return MakeError(StatusCode::kExpired, "version {} of part {} was replaced and collected",
                         QuoteText(request.resolve().version()),
                         QuoteText(request.resolve().name()));
   }
-  DEED_CO_RETURN_IF_ERROR(segment.status());
+  DEED_CO_RETURN_IF_ERROR(parts.status());
   runtime_.Count<"node.replaced_versions_read">();
-  co_return FindRemovedPart(**segment, request);
+  co_return parts->empty() ? PartPointer() : parts->front();
 }
 
-Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadAllParts(std::string namespace_name,
-                                                                     TimePoint deadline) {
+Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadRemovedParts(std::string namespace_name,
+                                                                         LogId log,
+                                                                         uint64_t sequence,
+                                                                         RemovalSelector select,
+                                                                         TimePoint deadline) {
+  ResolveBudget::Reservation reservation(resolve_budget_);
+  const auto admit = [&](size_t size_bytes) { return reservation.GrowTo(size_bytes, deadline); };
+  Result<SegmentPointer> segment =
+      co_await ReadSlot(pool_, log, sequence, deadline, kDefaultMetadataBytes, admit);
+  if (segment.code() == StatusCode::kNotFound || (segment.ok() && *segment == nullptr)) {
+    co_return MakeError(StatusCode::kExpired, "the history of namespace {} is no longer retained",
+                        QuoteText(namespace_name));
+  }
+  DEED_CO_RETURN_IF_ERROR(segment.status());
+  // The worker also frees the segment.
+  auto work = [segment = *std::move(segment), name = std::move(namespace_name),
+               select = std::move(select)]() mutable {
+    return SelectRemovedParts(*std::exchange(segment, nullptr), name, select);
+  };
+  co_return co_await RunOnWorker(runtime_, std::move(work));
+}
+
+Task<Result<std::optional<std::vector<PartPointer>>>> NamespaceReader::ReadAllParts(
+    std::string namespace_name, TimePoint deadline) {
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
   const auto parts = std::views::values(loader->state().parts());
-  co_return std::vector<PartPointer>(parts.begin(), parts.end());
+  co_return loader->state().last_index() == 0
+      ? std::nullopt
+      : std::optional(std::vector<PartPointer>(parts.begin(), parts.end()));
 }
 
 Task<Result<pb::Reply>> NamespaceReader::ResolveWithinBudget(PeerRequest& request,

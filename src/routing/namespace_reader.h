@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -27,9 +28,17 @@ class NamespaceReader {
   Task<Result<PartPointer>> Resolve(std::string namespace_name, std::string name,
                                     std::optional<std::string> version, TimePoint deadline);
 
-  // Returns all parts of a namespace at one instant, from the store.
-  Task<Result<std::vector<PartPointer>>> ReadAllParts(std::string namespace_name,
-                                                      TimePoint deadline);
+  // Returns all parts of a namespace at one instant, from the store, or nullopt if it was never
+  // written.
+  Task<Result<std::optional<std::vector<PartPointer>>>> ReadAllParts(std::string namespace_name,
+                                                                     TimePoint deadline);
+
+  // Returns the parts of `namespace_name` that a segment removed, after `select` has converted each
+  // or returned null. `select` runs on a worker thread. Fails with kExpired if the segment is gone.
+  using RemovalSelector = std::function<PartPointer(const pb::Change&, const pb::Part&)>;
+  Task<Result<std::vector<PartPointer>>> ReadRemovedParts(std::string namespace_name, LogId log,
+                                                          uint64_t sequence, RemovalSelector select,
+                                                          TimePoint deadline);
 
  private:
   // The period since the leader of a term last answered a read.

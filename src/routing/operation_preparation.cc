@@ -39,10 +39,14 @@ bool Preparation::CollectNamespaces(const pb::Operation& operation) {
   input.namespaces.clear();
   const auto add = [&](const std::string& name) {
     const ShardLeaderPointer shard = session.Find(ShardId(name));
-    if (shard != nullptr) {
-      input.namespaces[name] = {shard->term(), {shard, &shard->state()}};
+    if (shard == nullptr) {
+      input.namespaces.clear();
+      return false;
     }
-    return shard != nullptr;
+    const NamespaceState& state = shard->state();
+    input.namespaces.try_emplace(name, shard->term(), session.log(), state.part_table(),
+                                 state.last_index());
+    return true;
   };
   for (int index = 0; index < operation.mutations_size(); ++index) {
     const pb::Mutation& mutation = operation.mutations(index);
@@ -93,7 +97,13 @@ Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation,
     std::vector<PartPointer>& parts = preparation.input.copied_parts[indexes[position]];
     if (mutation.type() == pb::Mutation::SNAPSHOT) {
       DEED_CO_ASSIGN_OR_RETURN(
-          parts, co_await reader_.ReadAllParts(mutation.source_namespace(), deadline));
+          std::optional<std::vector<PartPointer>> source_parts,
+          co_await reader_.ReadAllParts(mutation.source_namespace(), deadline));
+      if (source_parts) {
+        parts = *std::move(source_parts);
+      } else {
+        preparation.input.unwritten_sources.insert(mutation.source_namespace());
+      }
       co_return Status();
     }
     DEED_CO_ASSIGN_OR_RETURN(PartPointer part,

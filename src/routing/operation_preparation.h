@@ -26,7 +26,8 @@ class Preparation {
   void Lock(ShardLeaderPointer shard);
   void UnlockAll();
 
-  // Adds the namespaces that planning reads to `input`. Returns false if one is not led here.
+  // Sets `input.namespaces`, which the caller must release before it suspends or appends. Returns
+  // false, and leaves it empty, if a namespace is not led here.
   bool CollectNamespaces(const pb::Operation& operation);
 
   LogSession& session;

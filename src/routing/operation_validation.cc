@@ -6,6 +6,7 @@
 #include "base/names.h"
 #include "catalog/planner.h"
 #include "deed/limits.h"
+#include "deed/operation_id.h"
 #include "format/ids.h"
 
 namespace deed {

@@ -124,6 +124,9 @@ class Transaction:
 
 def is_refusal_possible(state: State, call: Call, answer: Answer) -> bool:
     """The gateway names no mutation, and its 412 names no reason."""
+    copy = find_copy_mutation(call)
+    if copy and copy["type"] == "snapshot" and answer.reason == "not_found":
+        return not select_parts(state, copy["namespace"])  # The source may be unwritten.
     return any(
         answer.mutation_index in (None, index) and answer.reason in ("", reason)
         for index, reason in Transaction(state, state, call, []).refusals

@@ -54,9 +54,14 @@ struct MutationStep {
     if (!target.parts.empty()) {
       return pb::Receipt::ALREADY_EXISTS;
     }
+    if (source.last_index == 0) {
+      return pb::Receipt::NOT_FOUND;
+    }
     for (const auto& [name, part] : source.parts) {
       target.parts[name] = {++target.last_index, owner, part.files};
     }
+    target.last_index = std::max<uint64_t>(target.last_index, 1);
+    target.is_snapshot_target = true;
     return pb::Receipt::NONE;
   }
 
@@ -137,6 +142,12 @@ Refusal CatalogModel::Execute(const pb::Operation& operation) {
                       draft[mutation.target_namespace()]};
     if (const Refusal refusal = step.Apply()) {
       return refusal;
+    }
+  }
+  for (auto& [name, changed] : draft) {
+    if (std::exchange(changed.is_snapshot_target, false) ||
+        changed.parts != namespaces[name].parts) {
+      changed.last_index = std::max(changed.last_index, namespaces[name].last_index + 1);
     }
   }
   namespaces = std::move(draft);

@@ -24,6 +24,7 @@ struct ModelPart {
 struct ModelNamespace {
   std::map<std::string, ModelPart> parts;
   uint64_t last_index = 0;
+  bool is_snapshot_target = false;  // In the transaction under execution.
 };
 
 ModelFiles DecodeModelFiles(const pb::Content& content);

@@ -8,13 +8,12 @@ namespace {
 
 // Plans `count` copies of a namespace whose only part has 16 MiB of attributes.
 pb::Receipt::Refusal PlanCopies(pb::Mutation::Type type, int count) {
-  pb::Change change;
-  change.add_added()->set_name("part");
-  change.mutable_added(0)->add_attributes()->set_value(std::string(size_t{16} << 20, 'x'));
-  const auto source = std::make_shared<NamespaceState>();
-  EXPECT_TRUE(source->Apply(change, {}).ok());
-  PlannerInput input{
-      .home = "0", .namespaces = {{"source", {1, source}}}, .max_parts_per_change = 1};
+  pb::Part part;
+  part.set_name("part");
+  part.add_attributes()->set_value(std::string(size_t{16} << 20, 'x'));
+  NamespaceView source{.term = 1, .last_index = 1};
+  EXPECT_TRUE(source.parts.Insert(SerializePart(part)).ok());
+  PlannerInput input{.home = "0", .namespaces = {{"source", source}}, .max_parts_per_change = 1};
   pb::Operation operation;
   for (int index = 0; index < count; ++index) {
     pb::Mutation& mutation = *operation.add_mutations();
@@ -23,7 +22,7 @@ pb::Receipt::Refusal PlanCopies(pb::Mutation::Type type, int count) {
     mutation.set_source_name("part");
     mutation.set_target_namespace(std::to_string(index));
     mutation.set_target_name("copy");
-    input.namespaces[mutation.target_namespace()] = {1, std::make_shared<NamespaceState>()};
+    input.namespaces[mutation.target_namespace()] = {.term = 1};
   }
   return PlanOperation(operation, input).back().header.receipt().refusal();
 }

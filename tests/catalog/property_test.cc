@@ -109,7 +109,8 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
     PlannerInput input{.home = *GetMutatedNamespaces(operation).begin(),
                        .max_parts_per_change = static_cast<int>(1 + random_() % 3)};
     for (const auto& [name, state] : states_) {
-      input.namespaces[name] = {1, state};
+      input.namespaces[name] = {
+          .term = 1, .parts = state->part_table(), .last_index = state->last_index()};
     }
     pb::Slot slot;
     slot.set_sequence(sequence);

@@ -10,7 +10,7 @@ void AddRemovals(RemovalIndex& index, uint64_t begin, uint64_t end) {
   for (uint64_t version_index = begin; version_index < end; ++version_index) {
     pb::Slot slot;
     slot.set_sequence(version_index / 2);
-    index.AddRemoval(version_index, version_index / 2, slot);
+    index.AddRemovals({.time_ms = version_index / 2, .version_indexes = {version_index}}, slot);
   }
 }
 

@@ -27,6 +27,7 @@ class SerializedPartTest : public testing::Test {
     part.set_name(DrawText());
     part.mutable_version()->set_term(DrawInteger());
     part.mutable_version()->set_index(DrawInteger());
+    part.mutable_version()->set_term_nonce(static_cast<uint32_t>(DrawInteger()));
     part.set_owner(DrawText());
     part.set_operation_id(DrawText());
     part.set_commit_time_ms(DrawInteger());
@@ -40,6 +41,7 @@ class SerializedPartTest : public testing::Test {
       span.set_offset(DrawInteger());
       span.set_size(DrawInteger());
       span.set_object_size(DrawInteger());
+      span.set_write_time_ms(DrawInteger());
     }
     for (size_t count = random_() % 3; count > 0; --count) {
       part.add_attributes()->set_key(DrawText());

@@ -129,6 +129,14 @@ TEST_F(ReadTest, FollowsRelocations) {
   EXPECT_EQ(GetCounter("data.relocated_reads"), 2);
 }
 
+TEST_F(ReadTest, IgnoresTheLocationsOfAnotherManifestWithTheSameVersion) {
+  const PartVersion part = PublishAndDeleteObject();
+  Part other = MakePart(Publish(GenerateFiles({10, 20, 30})), "v1");
+  other.info.manifest_id = "other";
+  resolve_ = [&](const PartRequest&) { return other; };
+  EXPECT_THAT(Read(part, {{"file-0"}}), FailsWith(StatusCode::kExpired, "another pool"));
+}
+
 TEST_F(ReadTest, ClassifiesAMissingObject) {
   const PartVersion part = PublishAndDeleteObject();
   const auto read = [&](const Result<Part>& by_version, const Result<Part>& current) {

@@ -1,0 +1,183 @@
+#include "catalog/listing.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+#include "catalog/queries.h"
+
+namespace deed {
+namespace {
+
+using List = pb::Request::List;
+
+// Names are UTF-8, which has no such byte.
+constexpr char kMaxByte = '\xff';
+
+void CopyWithoutLocations(const PartFields& part, pb::Part& copy) {
+  copy.set_name(std::string(part.name));
+  copy.mutable_version()->set_term(part.term);
+  copy.mutable_version()->set_index(part.index);
+  copy.mutable_version()->set_term_nonce(part.term_nonce);
+  copy.set_owner(std::string(part.owner));
+  copy.set_operation_id(std::string(part.operation_id));
+  copy.set_commit_time_ms(part.commit_time_ms);
+  copy.mutable_content()->set_manifest_id(std::string(part.content.manifest_id));
+  copy.mutable_content()->set_size(part.content.size);
+}
+
+// Returns nullopt if `name`, which starts with the prefix, is listed as a part.
+std::optional<std::string_view> FindCommonPrefix(std::string_view name, const List& list) {
+  const size_t offset = name.find(list.delimiter(), list.prefix().size());
+  if (list.delimiter().empty() || offset == std::string_view::npos) {
+    return std::nullopt;
+  }
+  return name.substr(0, offset + list.delimiter().size());
+}
+
+size_t CountEntries(const pb::Reply& page) {
+  return page.parts().size() + page.common_prefixes().size();
+}
+
+// Adds the bound parts up to `max_index` to `reply`. Returns a bound on the names that it covers.
+std::string ScanBoundParts(const PartTable::Map& parts, const List& list, uint64_t max_index,
+                           pb::Reply& reply) {
+  const std::string& start = std::max(list.start_after(), list.scan_after());
+  auto entry = start < list.prefix() ? parts.lower_bound(list.prefix()) : parts.upper_bound(start);
+  uint64_t skipped_count = 0;
+  while (entry != parts.end() && entry->second->name().starts_with(list.prefix())) {
+    const PartFields part = (entry++)->second->GetFields();
+    if (part.index > max_index) {
+      if (++skipped_count >= list.max_skipped_count()) {
+        reply.mutable_listing()->set_scan_end(std::string(part.name));
+        return std::string(part.name);
+      }
+    } else if (CountEntries(reply) == list.limit()) {
+      reply.set_is_truncated(true);
+      return std::string(part.name);
+    } else if (const std::optional<std::string_view> prefix = FindCommonPrefix(part.name, list)) {
+      if (*prefix > list.start_after()) {
+        reply.add_common_prefixes(std::string(*prefix));
+      }
+      entry = parts.lower_bound(std::string(*prefix) + kMaxByte);
+    } else {
+      CopyWithoutLocations(part, *reply.add_parts());
+    }
+  }
+  return list.prefix() + kMaxByte;
+}
+
+bool MayHoldListedPart(const pb::ReplacedVersions& versions, const List& list,
+                       std::string_view end_name) {
+  if (!versions.last_name().empty() &&
+      (versions.first_name() > end_name || versions.last_name() < list.prefix() ||
+       versions.last_name() <= std::max(list.start_after(), list.scan_after()))) {
+    return false;
+  }
+  return std::ranges::any_of(
+      versions.indexes(),
+      [max_index = list.position().index()](uint64_t index) { return index <= max_index; });
+}
+
+pb::Reply MakeExpiredReply(std::string_view reason) {
+  return MakeErrorReply(
+      MakeError(StatusCode::kExpired, "the revision {}; start a new listing", reason));
+}
+
+}  // namespace
+
+pb::Reply AnswerList(const NamespaceState& state, const List& list, const HistoryBounds& bounds) {
+  const uint64_t index = list.has_position() ? list.position().index() : state.last_index();
+  if (index < state.lineage().min_index()) {
+    return MakeExpiredReply("is no longer retained");
+  }
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  pb::Reply::Listing& listing = *reply.mutable_listing();
+  *listing.mutable_position() = state.lineage().GetPosition(index);
+  if (index > state.last_index() ||
+      (list.has_position() && list.position().log_id() != listing.position().log_id())) {
+    return MakeExpiredReply("is from a copy of the pool, or from before a restore");
+  }
+  const std::string end_name = ScanBoundParts(state.parts(), list, index, reply);
+  DEED_CHECK(CountEntries(reply) <= list.limit());
+
+  bool is_expired = false;
+  state.replaced_versions().VisitEntriesAfter(index, [&](const pb::ReplacedVersions& versions) {
+    is_expired = is_expired || versions.time_ms() < bounds.min_removal_time_ms;
+    if (versions.min_position() <= bounds.max_uncached_position &&
+        index < bounds.max_uncached_position && MayHoldListedPart(versions, list, end_name)) {
+      (*listing.add_removal_segments() = versions).clear_indexes();
+    }
+  });
+  return is_expired ? MakeExpiredReply("is no longer retained") : std::move(reply);
+}
+
+void RemovedEntries::Add(const PartPointer& part) {
+  const std::string_view name = part->name();
+  if (!name.starts_with(list_.prefix())) {
+    return;
+  }
+  const std::string_view key = FindCommonPrefix(name, list_).value_or(name);
+  if (key <= list_.start_after() || IsFullAt(key)) {
+    return;
+  }
+  parts_.try_emplace(std::string(key), part);
+  if (parts_.size() - 1 > list_.limit()) {
+    parts_.erase(std::prev(parts_.end()));
+  }
+}
+
+bool RemovedEntries::NeedsRange(std::string_view first_name, std::string_view last_name) const {
+  const std::optional<std::string_view> prefix =
+      first_name.starts_with(list_.prefix()) ? FindCommonPrefix(first_name, list_) : std::nullopt;
+  if (prefix && last_name.starts_with(*prefix) &&
+      (*prefix <= list_.start_after() || parts_.contains(ToAbslView(*prefix)))) {
+    return false;
+  }
+  return !IsFullAt(first_name);
+}
+
+bool RemovedEntries::IsFullAt(std::string_view name) const {
+  return parts_.size() > list_.limit() && parts_.rbegin()->first <= name;
+}
+
+void RemovedEntries::CopyTo(pb::Reply::Listing& listing) const {
+  for (const auto& [key, part] : parts_) {
+    const PartFields fields = part->GetFields();
+    DEED_CHECK(fields.index <= listing.position().index());
+    CopyWithoutLocations(fields, *listing.add_removed_parts());
+  }
+}
+
+void RemovedEntries::MergeInto(pb::Reply& page) const {
+  if (parts_.empty()) {
+    return;
+  }
+  auto& parts = *page.mutable_parts();
+  auto& prefixes = *page.mutable_common_prefixes();
+  for (const auto& [key, part] : parts_) {
+    if (FindCommonPrefix(key, list_)) {
+      *prefixes.Add() = key;
+    } else {
+      CopyWithoutLocations(part->GetFields(), *parts.Add());
+    }
+  }
+  // A part that was removed between two scans of the page occurs twice.
+  std::sort(parts.pointer_begin(), parts.pointer_end(),
+            [](const pb::Part* a, const pb::Part* b) { return a->name() < b->name(); });
+  parts.erase(
+      std::unique(parts.begin(), parts.end(),
+                  [](const pb::Part& a, const pb::Part& b) { return a.name() == b.name(); }),
+      parts.end());
+  std::sort(prefixes.begin(), prefixes.end());
+  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  while (CountEntries(page) > list_.limit()) {
+    page.set_is_truncated(true);
+    const bool is_part_last =
+        prefixes.empty() || (!parts.empty() && parts.rbegin()->name() > *prefixes.rbegin());
+    is_part_last ? parts.RemoveLast() : prefixes.RemoveLast();
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,105 @@
+#include "catalog/token_codec.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "format/token.pb.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kChecksumBytes = 8;
+
+pb::RevisionToken CreateRevision(const pb::ShardPosition& position) {
+  pb::RevisionToken revision;
+  *revision.add_shards()->mutable_position() = position;
+  return revision;
+}
+
+Result<pb::ShardPosition> GetPosition(const pb::RevisionToken& revision) {
+  if (revision.shards_size() != 1 || revision.shards(0).id() != 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the revision has other shards than the namespace");
+  }
+  return revision.shards(0).position();
+}
+
+}  // namespace
+
+std::string TokenCodec::EncodeRevision(const pb::ShardPosition& position) const {
+  return Encode(CreateRevision(position));
+}
+
+std::string TokenCodec::EncodePageToken(const pb::Request::List& list) const {
+  DEED_CHECK(list.has_position());
+  pb::PageToken token;
+  *token.mutable_revision() = CreateRevision(list.position());
+  token.set_start_after(list.start_after());
+  token.set_prefix_size(list.prefix().size());
+  token.set_delimiter(list.delimiter());
+  return Encode(token);
+}
+
+Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options) const {
+  pb::Request::List list;
+  list.set_prefix(options.prefix);
+  list.set_start_after(options.start_after);
+  list.set_limit(options.limit);
+  list.set_delimiter(options.delimiter);
+  if (!options.revision.empty()) {
+    pb::RevisionToken revision;
+    DEED_RETURN_IF_ERROR(Decode("revision", options.revision, revision));
+    DEED_ASSIGN_OR_RETURN(*list.mutable_position(), GetPosition(revision));
+  }
+  if (options.page_token.empty()) {
+    return list;
+  }
+  pb::PageToken token;
+  DEED_RETURN_IF_ERROR(Decode("page_token", options.page_token, token));
+  DEED_ASSIGN_OR_RETURN(*list.mutable_position(), GetPosition(token.revision()));
+  list.set_prefix(token.start_after().substr(0, token.prefix_size()));
+  list.set_start_after(std::max(options.start_after, token.start_after()));
+  list.set_delimiter(token.delimiter());
+  if ((!options.prefix.empty() && options.prefix != list.prefix()) ||
+      (!options.delimiter.empty() && options.delimiter != list.delimiter()) ||
+      (!options.revision.empty() && options.revision != Encode(token.revision()))) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "page_token is from a listing with another prefix, delimiter or revision");
+  }
+  return list;
+}
+
+std::string TokenCodec::Encode(const google::protobuf::MessageLite& token) const {
+  const std::string bytes = token.SerializeAsString();
+  return absl::WebSafeBase64Escape(bytes + ComputeChecksum(token.GetTypeName(), bytes));
+}
+
+Status TokenCodec::Decode(std::string_view option_name, std::string_view text,
+                          google::protobuf::MessageLite& token) const {
+  std::string decoded;
+  if (absl::WebSafeBase64Unescape(ToAbslView(text), &decoded) && decoded.size() >= kChecksumBytes) {
+    const std::string bytes = decoded.substr(0, decoded.size() - kChecksumBytes);
+    if (decoded.ends_with(ComputeChecksum(token.GetTypeName(), bytes)) &&
+        token.ParseFromString(bytes)) {
+      return {};
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is not from a listing of namespace {} in this pool", option_name,
+                   QuoteText(namespace_name_));
+}
+
+std::string TokenCodec::ComputeChecksum(std::string_view type_name, std::string_view bytes) const {
+  std::string input;
+  for (const std::string_view field : {type_name, pool_id_, namespace_name_, bytes}) {
+    AppendBigEndian(field.size(), 4, input);
+    input += field;
+  }
+  return std::string(ViewBytes(ComputeSha256(input)).substr(0, kChecksumBytes));
+}
+
+}  // namespace deed

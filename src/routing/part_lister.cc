@@ -1,0 +1,151 @@
+#include "routing/part_lister.h"
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <utility>
+
+#include "catalog/token_codec.h"
+#include "routing/part_decoder.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxSegmentsInFlight = 32;
+// Estimates of the memory besides the bytes of the parts.
+constexpr uint64_t kBytesPerCacheEntry = 256;
+constexpr uint64_t kBytesPerCachedPart = 32;
+
+}  // namespace
+
+PartLister::PartLister(Runtime& runtime, std::string pool_id, const RoutingTuning& tuning,
+                       NamespaceReader& reader)
+    : runtime_(runtime), pool_id_(std::move(pool_id)), tuning_(tuning), reader_(reader) {}
+
+Task<Result<PartPage>> PartLister::ListPage(std::string namespace_name, ListOptions options,
+                                            TimePoint deadline) {
+  const TokenCodec codec(pool_id_, namespace_name);
+  DEED_CO_ASSIGN_OR_RETURN(pb::Request::List list, codec.DecodeOptions(options));
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                           co_await ReadPage(namespace_name, list, deadline));
+  PartPage page{.is_truncated = reply.is_truncated(),
+                .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()},
+                .revision = codec.EncodeRevision(list.position())};
+  page.parts.reserve(reply.parts().size());
+  std::ranges::transform(reply.parts(), std::back_inserter(page.parts), GetPartInfo);
+  if (page.is_truncated) {
+    list.set_start_after(std::max(page.parts.empty() ? "" : page.parts.back().name,
+                                  page.common_prefixes.empty() ? "" : page.common_prefixes.back()));
+    page.next_page_token = codec.EncodePageToken(list);
+  }
+  co_return page;
+}
+
+Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
+                                             pb::Request::List& list, TimePoint deadline) {
+  pb::Request request;
+  request.set_namespace_name(namespace_name);
+  pb::Request::List& scan = *request.mutable_list() = list;
+  scan.set_max_skipped_count(tuning_.max_skipped_part_count);
+  pb::Reply page;
+  RemovedEntries removed(list);
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await reader_.Query(request, deadline));
+    const pb::Reply::Listing& listing = reply.listing();
+    DEED_CO_RETURN_IF_ERROR(co_await AddRemovedParts(namespace_name, listing, removed, deadline));
+    scan.set_limit(scan.limit() - reply.parts().size() - reply.common_prefixes().size());
+    if (page.parts().empty()) {
+      page.mutable_parts()->Swap(reply.mutable_parts());
+    } else {
+      page.mutable_parts()->MergeFrom(reply.parts());
+    }
+    page.mutable_common_prefixes()->MergeFrom(reply.common_prefixes());
+    if (!listing.has_scan_end() || removed.IsFullAt(listing.scan_end())) {
+      *list.mutable_position() = listing.position();
+      page.set_is_truncated(reply.is_truncated());
+      removed.MergeInto(page);
+      co_return page;
+    }
+    runtime_.Count<"node.listing_scans_continued">();
+    scan.set_scan_after(listing.scan_end());
+    co_await Sleep(runtime_, Duration::zero());  // A local leader answers without suspending.
+    if (runtime_.GetTime() >= deadline) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "timeout while skipping parts that are newer than the revision");
+    }
+  }
+}
+
+Task<Status> PartLister::AddRemovedParts(const std::string& namespace_name,
+                                         const pb::Reply::Listing& listing, RemovedEntries& entries,
+                                         TimePoint deadline) {
+  runtime_.Count<"node.listed_recent_removals">(listing.removed_parts().size());
+  for (const pb::Part& part : listing.removed_parts()) {
+    entries.Add(SerializePart(part));
+  }
+  std::vector<const pb::ReplacedVersions*> small_removals;
+  std::vector<const pb::ReplacedVersions*> large_removals;
+  for (const pb::ReplacedVersions& versions : listing.removal_segments()) {
+    (versions.last_name().empty() ? small_removals : large_removals).push_back(&versions);
+  }
+  std::set<std::pair<uint64_t, uint64_t>> added_slots;
+  const auto add = [&](const pb::ReplacedVersions* versions) -> Task<Status> {
+    if (!added_slots.emplace(versions->log_id(), versions->sequence()).second) {
+      co_return Status();
+    }
+    co_return co_await AddSegment(
+        {namespace_name, listing.position().index(), versions->log_id(), versions->sequence()},
+        entries, deadline);
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(runtime_, small_removals.size(), kMaxSegmentsInFlight,
+                             [&](size_t index) { return add(small_removals[index]); }));
+  // A drop may fill hundreds of segments, of which a page needs the first one or two.
+  std::ranges::sort(large_removals, {}, &pb::ReplacedVersions::first_name);
+  for (const pb::ReplacedVersions* versions : large_removals) {
+    if (entries.NeedsRange(versions->first_name(), versions->last_name())) {
+      DEED_CO_RETURN_IF_ERROR(co_await add(versions));
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> PartLister::AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline) {
+  const auto add = [&](const PartPointer& part) { entries.Add(part); };
+  if (const auto cached = cache_.find(key); cached != cache_.end()) {
+    std::ranges::for_each(cached->second.parts, add);
+    co_return Status();
+  }
+  const auto& [namespace_name, index, log_id, sequence] = key;
+  const auto select = [index](const pb::Change& change, const pb::Part& part) {
+    return part.version().index() <= index && change.last_index() > index
+               ? SummarizePart(*SerializePart(part))
+               : nullptr;
+  };
+  runtime_.Count<"node.listing_segments_read">();
+  DEED_CO_ASSIGN_OR_RETURN(
+      std::vector<PartPointer> parts,
+      co_await reader_.ReadRemovedParts(namespace_name, {log_id}, sequence, select, deadline));
+  std::ranges::for_each(parts, add);
+  AddToCache(std::move(key), std::move(parts));
+  co_return Status();
+}
+
+void PartLister::AddToCache(CacheKey key, std::vector<PartPointer> parts) {
+  uint64_t size_bytes = kBytesPerCacheEntry + std::get<std::string>(key).size();
+  for (const PartPointer& part : parts) {
+    size_bytes += kBytesPerCachedPart + part->bytes().size();
+  }
+  if (const auto [entry, is_new] = cache_.try_emplace(std::move(key), std::move(parts), size_bytes);
+      is_new) {
+    insertion_order_.push_back(entry);
+    cache_bytes_ += size_bytes;
+  }
+  for (; cache_bytes_ > tuning_.listing_cache_bytes; insertion_order_.pop_front()) {
+    cache_bytes_ -= insertion_order_.front()->second.size_bytes;
+    cache_.erase(insertion_order_.front());
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "catalog/listing.h"
+#include "deed/part.h"
+#include "routing/namespace_reader.h"
+
+namespace deed {
+
+// Assembles the pages of listings (S15). The leader supplies what it has in memory. The node that
+// serves the caller reads the other removed parts from the segments that removed them.
+class PartLister {
+ public:
+  PartLister(Runtime& runtime, std::string pool_id, const RoutingTuning& tuning,
+             NamespaceReader& reader);
+
+  Task<Result<PartPage>> ListPage(std::string namespace_name, ListOptions options,
+                                  TimePoint deadline);
+
+ private:
+  // The namespace, the version index of the listed position, the log and the sequence number.
+  using CacheKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t>;
+  struct CacheEntry {
+    std::vector<PartPointer> parts;
+    uint64_t size_bytes = 0;
+  };
+  using Cache = std::map<CacheKey, CacheEntry>;
+
+  // Also sets the position of `list`.
+  Task<Result<pb::Reply>> ReadPage(const std::string& namespace_name, pb::Request::List& list,
+                                   TimePoint deadline);
+  Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Reply::Listing& listing,
+                               RemovedEntries& entries, TimePoint deadline);
+  Task<Status> AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline);
+  void AddToCache(CacheKey key, std::vector<PartPointer> parts);
+
+  Runtime& runtime_;
+  const std::string pool_id_;
+  const RoutingTuning tuning_;
+  NamespaceReader& reader_;
+  Cache cache_;
+  std::deque<Cache::iterator> insertion_order_;
+  uint64_t cache_bytes_ = 0;
+};
+
+}  // namespace deed

@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include "catalog/listing.h"
+#include "catalog/queries.h"
+
+namespace deed {
+namespace {
+
+// Returns the new position.
+pb::ShardPosition Advance(NamespaceState& state, uint64_t log_id) {
+  pb::Change change;
+  change.set_last_index(state.last_index() + 1);
+  pb::Slot slot;
+  slot.set_log_id(log_id);
+  EXPECT_TRUE(state.Apply(change, slot).ok());
+  return AnswerList(state, {}, {}).listing().position();
+}
+
+StatusCode ListAt(const NamespaceState& state, const pb::ShardPosition& position) {
+  pb::Request::List list;
+  *list.mutable_position() = position;
+  return GetReplyError(AnswerList(state, list, {})).code();
+}
+
+TEST(LineageTest, PositionsThatARestoreDiscardedStayExpired) {
+  NamespaceState original;
+  NamespaceState restored;
+  const pb::ShardPosition common = Advance(original, 1);
+  const pb::ShardPosition discarded = Advance(original, 1);
+  Advance(restored, 1);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(ListAt(restored, common), StatusCode::kOk);
+    EXPECT_EQ(ListAt(restored, discarded), StatusCode::kExpired);
+    Advance(restored, 2);
+  }
+}
+
+TEST(LineageTest, RetainsABoundedNumberOfLogs) {
+  NamespaceState state;
+  std::vector<pb::ShardPosition> positions;
+  for (uint64_t log_id = 1; log_id <= Lineage::kMaxLogCount + 1; ++log_id) {
+    positions.push_back(Advance(state, log_id));
+  }
+  EXPECT_EQ(ListAt(state, positions[0]), StatusCode::kExpired);
+  EXPECT_EQ(ListAt(state, positions[1]), StatusCode::kOk);
+  EXPECT_EQ(state.lineage().message().log_starts_size(), Lineage::kMaxLogCount);
+}
+
+}  // namespace
+}  // namespace deed
