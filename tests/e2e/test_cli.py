@@ -13,9 +13,12 @@ from harness import (
     create_operation_id,
     read_directory,
     run_deed,
+    send_request,
     wait_until,
     write_directory,
 )
+from pool_objects import PoolObjects
+from signed_request import request_object
 
 
 class CommandLine:
@@ -201,19 +204,29 @@ def test_outcome_goes_to_standard_error_if_the_pipe_is_closed(deed, namespace, s
     ("route", "signal_number"),
     [("--node", signal.SIGTERM), ("--node", signal.SIGHUP), ("--dir", signal.SIGINT)],
 )
-def test_signalled_mutation_prints_its_operation_id(start_cluster, route, signal_number):
+def test_signalled_mutation_prints_its_operation_id(start_cluster, tmp_path, route, signal_number):
     cluster = start_cluster(1, "--in-memory", "--no-gc")
     (node,) = cluster.nodes
     node.publish("t", "p", {"f": b"1"}).expect(200)
-    cluster.set_faults(error_before_apply=1)
+    content = os.urandom(100)
+    directory = write_directory(tmp_path / "part", {"f": content})
+
+    def is_content_logged():
+        keys = PoolObjects(cluster).list_keys("logs/")
+        return any(content in request_object(cluster.env, "GET", key) for key in keys)
+
+    # The node's segments are stored but stay unproven, and no other process can take over.
+    node_faults = {"client": node.server_id, "error_after_apply": 1, "read_error": 1}
+    faults = json.dumps([node_faults, {"error_before_apply": 1}])
+    assert send_request(cluster.endpoint, "PUT", "/_emulator/faults", faults).status < 300
     target = node.url if route == "--node" else cluster.directory
     # The tests may run with SIGINT or SIGHUP ignored.
-    command = ["env", "--default-signal", DEED, "rm", "t", "p", route, target]
+    command = ["env", "--default-signal", DEED, "publish", "t", "q", directory, route, target]
     with subprocess.Popen(command, env=create_environment(), stderr=subprocess.PIPE) as process:
-        wait_until(lambda: node.get_status()["unresolved_segment_count"])
+        wait_until(is_content_logged)
         process.send_signal(signal_number)
         report = json.loads(process.stderr.read().partition(b"the outcome is ")[2].splitlines()[0])
     assert (process.returncode, report["outcome"]) == (-signal_number, "unresolved")
     cluster.set_faults()
     cluster.run_deed("operation", report["namespace"], report["operation_id"])
-    assert node.list_names("t") == []
+    assert node.resolve("t", "q").json["operation_id"] == report["operation_id"]
