@@ -50,7 +50,7 @@ Task<> AttemptOracle::RunWriter(PoolAccess& pool, Duration mean_think_time, Time
       if (const auto* committed = std::get_if<Committed>(&outcome)) {
         base.token = committed->token;
       }
-    } else if (auto current = co_await ReadRevision(pool, kRegisterKey, end_time); current.ok()) {
+    } else if (auto current = co_await FindRevision(pool, kRegisterKey, end_time); current.ok()) {
       base = *std::move(current);
       continue;
     }

@@ -15,7 +15,8 @@ Status ConvertOutcome(StoreOutcome outcome, StoreMethod method) {
     case StoreOutcome::kOk:
       return {};
     case StoreOutcome::kNoSuchKey:
-      return {method == StoreMethod::kPut ? StatusCode::kPreconditionFailed : StatusCode::kNotFound,
+      return {method == StoreMethod::kPut ? StatusCode::kPreconditionFailed
+                                          : StatusCode::kMissingObject,
               "404 NoSuchKey"};
     case StoreOutcome::kConflict:
       return {StatusCode::kPreconditionFailed, "409 ConditionalRequestConflict"};

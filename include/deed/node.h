@@ -54,6 +54,9 @@ struct NodeStatus {
   uint64_t buffered_bytes = 0;
   // Event counts since the node opened, such as "attempt.committed_by_read_back".
   std::map<std::string, uint64_t> counters;
+  // Not empty once the node has found that its pool or its store is unsafe. It then acknowledges,
+  // answers and deletes nothing.
+  std::string stop_reason = {};
 };
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.

@@ -77,6 +77,9 @@ struct NodeOptions {
   bool creates_missing_pool = true;
   // The availability zone of this machine. Traffic between zones is counted separately.
   std::string zone = {};
+  // If false, Node::Open fails with kMisconfigured instead of upgrading the pool's format. A node
+  // in kReadOnly mode needs no upgrade.
+  bool upgrades_pool = true;
 };
 
 }  // namespace deed

@@ -24,6 +24,9 @@ enum class StatusCode {
   kMisconfigured,       // The bucket, endpoint or store is unusable. Fix the configuration.
   kCorrupt,             // Stored bytes failed verification.
   kUnsupportedFormat,   // A stored object has a newer format version. Upgrade deedstore.
+  // The store has no such key, which proves nothing about a part. Callers of a node get kCorrupt or
+  // kExpired instead.
+  kMissingObject,
 };
 
 // Returns the snake_case name of `code`, such as "invalid_argument".

@@ -9,7 +9,13 @@ Result<std::optional<AttemptOutcome>> ClassifyReadBack(const Attempt& attempt,
                                                        const GetReply& object) {
   using Verdict = std::optional<AttemptOutcome>;
   DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(object.body));
-  if (trailer.attempt_id == attempt.id) {
+  // S1: the trailer holds the id and the checksum of the metadata. A process whose memory was
+  // restored may have used the same id for another body.
+  const Cord& body = attempt.request.body;
+  const bool has_own_body =
+      object.object_size == body.size() &&
+      object.body.EndsWith(body.Subcord(body.size() - kTrailerBytes, kTrailerBytes));
+  if (trailer.attempt_id == attempt.id && has_own_body) {
     return Verdict(Committed{object.token});
   }
   if (attempt.revision == 0) {

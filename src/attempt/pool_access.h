@@ -1,6 +1,12 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <memory>
+
 #include "attempt/latency_tracker.h"
+#include "attempt/pool_guard.h"
 #include "attempt/retry_budget.h"
 #include "format/ids.h"
 #include "runtime/runtime.h"
@@ -18,7 +24,21 @@ struct RequestPolicy {
 
 // A node's access to its pool: the injected interfaces, and what it has learned about the store.
 struct PoolAccess {
+  // The body of the attempt must be final (S1).
   AttemptId CreateAttemptId() { return {runtime.GenerateBytes<16>()}; }
+
+  // The same for an object whose metadata does not determine its `payload`. The id depends on the
+  // payload, so a random generator that repeats itself gives two payloads different ids.
+  AttemptId CreateAttemptId(const Cord& payload) {
+    auto words = std::bit_cast<std::array<uint32_t, 4>>(CreateAttemptId());
+    words.back() ^= ComputeCrc32c(payload);
+    return std::bit_cast<AttemptId>(words);
+  }
+
+  // Returns a random id that is not zero.
+  uint64_t CreateUniqueId() {
+    return std::max<uint64_t>(1, std::bit_cast<uint64_t>(runtime.GenerateBytes<8>()));
+  }
 
   RequestPolicy& GetWritePolicy(TrafficClass traffic_class) {
     return traffic_class == TrafficClass::kControl ? control_writes : bulk_writes;
@@ -29,6 +49,8 @@ struct PoolAccess {
 
   Runtime& runtime;
   ObjectStore& store;
+  // Shared by all accesses of one process.
+  std::shared_ptr<PoolGuard> guard = std::make_shared<PoolGuard>();
   RequestPolicy control_writes = {LatencyTracker(60ms)};
   RequestPolicy bulk_writes = {LatencyTracker(200ms)};
   RequestPolicy control_reads = {LatencyTracker(30ms)};

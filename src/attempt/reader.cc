@@ -41,6 +41,7 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
   Backoff backoff(pool.runtime, 2ms);
   CorruptionDetector corruption;
   while (true) {
+    DEED_CO_RETURN_IF_ERROR(pool.guard->status());
     Result<GetReply> reply = co_await SendHedged(pool, request, deadline);
     Status status = reply.ok() ? verify(*reply) : reply.status();
     if (status.ok()) {

@@ -9,23 +9,35 @@ constexpr int kHistoryLength = 8;
 
 }  // namespace
 
-Task<Result<StoredRevision>> ReadRevision(PoolAccess& pool, std::string key, TimePoint deadline) {
+Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key, TimePoint deadline) {
+  const PoolGuard::Watermark watermark = pool.guard->GetWatermark(key);
   Result<ObjectMetadata> object = co_await ReadMetadata(pool, key, deadline, size_t{256} << 10);
-  if (object.code() == StatusCode::kNotFound) {
+  if (object.code() == StatusCode::kMissingObject) {
+    if (watermark.revision > 0) {
+      co_return MakeMissingRegisterError(key);
+    }
     co_return StoredRevision();
   }
   DEED_CO_RETURN_IF_ERROR(object.status());
   StoredRevision revision{.attempt_id = object->trailer.attempt_id, .token = object->token};
   DEED_CO_RETURN_IF_ERROR(ParseMetadata(key, *object, ObjectKind::kRegister, revision.contents));
+  DEED_CO_RETURN_IF_ERROR(
+      pool.guard->ObserveRevision(key, watermark, revision.contents, revision.attempt_id));
   co_return revision;
+}
+
+Status MakeMissingRegisterError(const std::string& key) {
+  return MakeError(StatusCode::kCorrupt, "{}: the object is missing from the store", key);
 }
 
 std::pair<StoredRevision, Attempt> PrepareOverwrite(PoolAccess& pool, std::string key,
                                                     const StoredRevision& base, std::string value) {
-  DEED_CHECK(base.token.has_value() == (base.contents.revision() > 0));
-  StoredRevision next{.attempt_id = pool.CreateAttemptId()};
+  DEED_CHECK(!base.token || base.contents.revision() > 0);
+  // The history proves a write by its id alone, so the id depends on the value.
+  StoredRevision next{.attempt_id = pool.CreateAttemptId(Cord(value))};
   next.contents.set_revision(base.contents.revision() + 1);
   next.contents.set_value(std::move(value));
+  next.contents.set_pool_id(pool.guard->pool_id());
   if (base.token) {
     next.contents.add_earlier_attempt_ids(std::string(ViewBytes(base.attempt_id.bytes)));
   }

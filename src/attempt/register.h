@@ -24,10 +24,13 @@ struct StoredRevision {
   std::optional<VersionToken> token;
 };
 
-Task<Result<StoredRevision>> ReadRevision(PoolAccess& pool, std::string key, TimePoint deadline);
+// Fails with kCorrupt if the object is missing although this process has seen it (S26).
+Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key, TimePoint deadline);
+
+Status MakeMissingRegisterError(const std::string& key);
 
 // Returns the revision that follows `base` with a new attempt id, and the attempt that writes it.
-// `base` must be missing or have a token.
+// Without a token in `base`, the attempt creates the object.
 std::pair<StoredRevision, Attempt> PrepareOverwrite(PoolAccess& pool, std::string key,
                                                     const StoredRevision& base, std::string value);
 
@@ -41,14 +44,26 @@ struct Revision {
   bool is_own_write = false;
 };
 
+// Reads a register that need not exist yet.
 template <typename Message>
-Task<Result<Revision<Message>>> ReadRegister(PoolAccess& pool, std::string key,
+Task<Result<Revision<Message>>> FindRegister(PoolAccess& pool, std::string key,
                                              TimePoint deadline) {
   Revision<Message> revision;
-  DEED_CO_ASSIGN_OR_RETURN(revision.stored, co_await ReadRevision(pool, key, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(revision.stored, co_await FindRevision(pool, key, deadline));
   if (Status status = ParseMessage(revision.stored.contents.value(), revision.value);
       !status.ok()) {
     co_return AddContext(status, key);
+  }
+  co_return revision;
+}
+
+// Reads a register that must exist, and otherwise fails with kCorrupt (S26).
+template <typename Message>
+Task<Result<Revision<Message>>> ReadRegister(PoolAccess& pool, std::string key,
+                                             TimePoint deadline) {
+  Result<Revision<Message>> revision = co_await FindRegister<Message>(pool, key, deadline);
+  if (revision.ok() && !revision->exists() && pool.guard->is_upgraded()) {
+    co_return MakeMissingRegisterError(key);
   }
   co_return revision;
 }
@@ -58,7 +73,8 @@ Task<Result<Revision<Message>>> ReadRegister(PoolAccess& pool, std::string key,
 //
 // After a conflict, `edit` runs again on the newer value. That value may already contain the edit,
 // because an attempt that left the history is unresolved. After an error, an attempt may still be
-// applied. `base` saves the first read; `edit` must tolerate its age.
+// applied. `base` saves the first read; `edit` must tolerate its age. Only a `base` that does not
+// exist makes this create the register.
 template <typename Message>
 Task<Result<Revision<Message>>> UpdateRegister(
     PoolAccess& pool, std::string key, std::function<bool(Message&)> edit, TimePoint deadline,
@@ -77,6 +93,7 @@ Task<Result<Revision<Message>>> UpdateRegister(
     AttemptOutcome outcome = co_await ResolveAttempt(pool, std::move(attempt), deadline);
     if (auto* committed = std::get_if<Committed>(&outcome)) {
       next.token = std::move(committed->token);
+      DEED_CO_RETURN_IF_ERROR(pool.guard->ObserveRevision(key, {}, next.contents, next.attempt_id));
       co_return Revision<Message>{std::move(value), std::move(next), true};
     }
     const auto* unresolved = std::get_if<Unresolved>(&outcome);
@@ -88,6 +105,19 @@ Task<Result<Revision<Message>>> UpdateRegister(
     }
     base.reset();
   }
+}
+
+// Creates the register with `value` unless it exists. Returns its current revision.
+template <typename Message>
+Task<Result<Revision<Message>>> CreateRegister(PoolAccess& pool, std::string key, Message value,
+                                               TimePoint deadline) {
+  bool is_first_edit = true;
+  const auto edit = [&](Message& stored) {
+    stored = value;
+    return std::exchange(is_first_edit, false);
+  };
+  co_return co_await UpdateRegister<Message>(pool, std::move(key), edit, deadline,
+                                             Revision<Message>());
 }
 
 }  // namespace deed

@@ -31,6 +31,8 @@ class Resolution {
         hedges_(runtime_) {}
 
   Task<AttemptOutcome> Run() {
+    DEED_CHECK(attempt_.request.body.size() >= kTrailerBytes);
+    DEED_CHECK(!attempt_.request.if_match || attempt_.revision != 1);
     const TimePoint start_time = runtime_.GetTime();
     const Duration initial_delay = policy_.latency.GetHedgeDelay(attempt_.request.body.size());
     Duration hedge_delay = initial_delay;
@@ -135,7 +137,7 @@ class Resolution {
     const Result<GetReply> object =
         co_await pool_.store.Get(std::move(request), GetTimeAfter(GetRequestTimeout(0)));
     RecordRequestLatency(start_time);
-    if (object.code() == StatusCode::kNotFound) {
+    if (object.code() == StatusCode::kMissingObject) {
       runtime_.Count<"attempt.read_back_absent">();  // S2: the write may still be applied.
       co_return;
     }
@@ -215,12 +217,19 @@ Task<AttemptOutcome> CreateObject(PoolAccess& pool, std::string key, ObjectBody 
       deadline);
 }
 
+Task<Status> EnsureObject(PoolAccess& pool, std::string key, ObjectBody body, TimePoint deadline) {
+  const AttemptOutcome outcome =
+      co_await CreateObject(pool, std::move(key), std::move(body), deadline);
+  const auto* unresolved = std::get_if<Unresolved>(&outcome);
+  co_return unresolved == nullptr ? Status() : unresolved->cause;
+}
+
 Task<bool> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt) {
   Backoff backoff(pool.runtime, 100ms, 5s);
   while (true) {
     const AttemptOutcome outcome = co_await ResolveAttempt(pool, attempt, kNoDeadline);
     const auto* unresolved = std::get_if<Unresolved>(&outcome);
-    if (unresolved == nullptr) {
+    if (unresolved == nullptr || !pool.guard->status().ok()) {
       co_return std::holds_alternative<Committed>(outcome);
     }
     GetLogger().warn("retrying the write of {}: {}", attempt.request.key,
@@ -231,7 +240,8 @@ Task<bool> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt) {
 
 Task<Result<VersionToken>> TransmitAttempt(PoolAccess& pool, const Attempt& attempt,
                                            TimePoint deadline) {
-  return pool.store.Put(attempt.request, deadline);
+  DEED_CO_RETURN_IF_ERROR(pool.guard->status());
+  co_return co_await pool.store.Put(attempt.request, deadline);
 }
 
 }  // namespace deed

@@ -19,8 +19,11 @@ Task<AttemptOutcome> CreateObject(PoolAccess& pool, std::string key, ObjectBody 
                                   TimePoint deadline,
                                   TrafficClass traffic_class = TrafficClass::kControl);
 
+// The same for an object whose author does not matter. Returns OK once `key` exists.
+Task<Status> EnsureObject(PoolAccess& pool, std::string key, ObjectBody body, TimePoint deadline);
+
 // Resolves `attempt` however long that takes, and returns true if it is Committed. For the writer
-// of a log, which cannot continue before it knows.
+// of a log, which cannot continue before it knows. Returns false once the process is stopped (S27).
 Task<bool> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt);
 
 // Transmits `attempt` once and returns the store's reply, which proves no conflict. For ProbeStore.

@@ -13,6 +13,8 @@ std::string_view GetCodeName(StatusCode code) {
       return "invalid_argument";
     case StatusCode::kTooLarge:
       return "too_large";
+    case StatusCode::kMissingObject:
+      return "missing_object";
     case StatusCode::kNotFound:
       return "not_found";
     case StatusCode::kExpired:

@@ -231,7 +231,8 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
     // (S8).
     if (candidate.object_size == kTrailerBytes &&
         request.object->kind() == ObjectId::Kind::kSegment) {
-      return MakeError(StatusCode::kNotFound, "the segment does not exist; its slot holds a seal");
+      return MakeError(StatusCode::kMissingObject,
+                       "the segment does not exist; its slot holds a seal");
     }
     return DecodeReply(request.slices, candidate.body);
   };

@@ -52,8 +52,9 @@ class ExtentReader {
   Task<Result<ReadBuffers>> AllocateBuffers(std::vector<uint64_t> sizes, TimePoint deadline);
 
   // Fills the outputs, which lie in `buffers`, with checksummed bytes. Nearby reads of one object
-  // share a request, and a long read takes several in parallel. Fails with kNotFound if an object
-  // is missing, and with kCorrupt if a block fails repeatedly; the outputs are then unspecified.
+  // share a request, and a long read takes several in parallel. Fails with kMissingObject if an
+  // object is missing, and with kCorrupt if a block fails repeatedly; the outputs are then
+  // unspecified.
   Task<Status> ReadRanges(std::vector<ExtentRead> reads, const ReadBuffers& buffers,
                           TimePoint deadline);
 

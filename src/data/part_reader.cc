@@ -156,7 +156,7 @@ Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, Part
     if (status.ok()) {
       co_return std::move(*buffers.outputs);
     }
-    if (status.code() != StatusCode::kNotFound) {
+    if (status.code() != StatusCode::kMissingObject) {
       co_return status;
     }
     DEED_CO_RETURN_IF_ERROR(

@@ -61,7 +61,7 @@ Task<Result<HeldObject>> Uploader::StorePack(const EncodedObject& object) {
   Backoff backoff(runtime(), 1ms);
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const Epoch pin, co_await PinEpoch());
-    const AttemptId attempt_id = pool_.CreateAttemptId();
+    const AttemptId attempt_id = pool_.CreateAttemptId(object.payload);
     const ObjectId id = ObjectId::ForPack(pin, attempt_id);
     if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
       DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, attempt_id, object));

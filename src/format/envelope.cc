@@ -13,10 +13,6 @@ namespace {
 constexpr std::string_view kMagic = "DEED";
 constexpr size_t kChecksummedBytes = 28;
 
-// Returns the version in which objects of `kind` last changed, so that older builds refuse only
-// what they would misread.
-uint16_t GetWrittenVersion(ObjectKind kind) { return kind == ObjectKind::kCheckpoint ? 2 : 1; }
-
 }  // namespace
 
 Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
@@ -27,7 +23,7 @@ Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
   AppendBigEndian(ComputeCrc32c(metadata), 4, trailer);
   trailer += ViewBytes(attempt_id.bytes);
   AppendBigEndian(std::to_underlying(body.kind), 2, trailer);
-  AppendBigEndian(GetWrittenVersion(body.kind), 2, trailer);
+  AppendBigEndian(kFormatVersion, 2, trailer);
   AppendBigEndian(ComputeCrc32c(trailer), 4, trailer);
   trailer += kMagic;
 

@@ -21,7 +21,7 @@
 namespace deed {
 
 // The newest version that this build reads.
-inline constexpr uint16_t kFormatVersion = 2;
+inline constexpr uint16_t kFormatVersion = 3;
 inline constexpr size_t kTrailerBytes = 36;
 
 // Stored values: never renumber them.
@@ -37,6 +37,7 @@ enum class ObjectKind : uint16_t {
   kProbe = 9,
   kIndexRoot = 10,
   kRun = 11,  // A part of an index, a candidate list or a condemn marker.
+  kBindingMarker = 12,
 };
 
 struct Trailer {

@@ -34,6 +34,10 @@ std::string GetBindingKey(std::string_view namespace_name) {
   return GetBindingKeyPrefix(namespace_name) + kBindingSuffix;
 }
 
+std::string GetBindingMarkerKey(std::string_view namespace_name) {
+  return "created/" + GetBindingKey(namespace_name);
+}
+
 std::optional<std::string> ParseBindingKey(std::string_view key) {
   std::optional<std::string> name = DecodeHex(absl::StrReplaceAll(
       ToAbslView(key), {{kBindingDirectory, ""}, {kBindingSuffix, ""}, {"/", ""}}));

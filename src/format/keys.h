@@ -21,6 +21,9 @@ std::string GetHeadKey(LogId log);
 // Binding keys sort like their namespaces, and hold no character that a store treats specially.
 std::string GetBindingKey(std::string_view namespace_name);
 
+// The evidence that the binding of a namespace was created (S26).
+std::string GetBindingMarkerKey(std::string_view namespace_name);
+
 // Returns the common prefix of the binding keys of the namespaces that start with `prefix`.
 std::string GetBindingKeyPrefix(std::string_view prefix);
 

@@ -58,7 +58,7 @@ void FsckContext::AddProblem(FsckProblem problem) {
 }
 
 Status FsckContext::AddDamage(const Status& status, FsckProblem problem) {
-  if (status.code() != StatusCode::kCorrupt && status.code() != StatusCode::kNotFound) {
+  if (status.code() != StatusCode::kCorrupt && status.code() != StatusCode::kMissingObject) {
     return status;
   }
   problem.message = status.message();

@@ -30,7 +30,7 @@ Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed) {
   const auto advance = [&](size_t index) -> Task<Status> {
     const LogId log = logs[index];
     const Result<Revision<pb::Head>> head =
-        co_await ReadRegister<pb::Head>(context.pool, GetHeadKey(log), context.GetDeadline());
+        co_await FindRegister<pb::Head>(context.pool, GetHeadKey(log), context.GetDeadline());
     if (!head.ok()) {
       // The trace reports a damaged head.
       co_return head.code() == StatusCode::kCorrupt ? Status() : head.status();

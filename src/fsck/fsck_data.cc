@@ -143,7 +143,7 @@ class DataVerifier {
         co_return Status();
       }
       const Status status = co_await VerifyExtents(std::move((*spans)[index]));
-      if (status.code() == StatusCode::kNotFound) {
+      if (status.code() == StatusCode::kMissingObject) {
         missing_ids.insert(object_id);
         co_return Status();
       }

@@ -23,7 +23,7 @@ Task<Status> ReadUnknownSizes(FsckContext& context, std::vector<IndexEntry>& ent
     const Result<uint64_t> size = co_await ReadPayloadSize(context, entry.object_id);
     entry.value.object_size = size.ok() ? static_cast<int64_t>(*size) : 0;
     const bool is_damaged =
-        size.code() == StatusCode::kNotFound || size.code() == StatusCode::kCorrupt;
+        size.code() == StatusCode::kMissingObject || size.code() == StatusCode::kCorrupt;
     co_return is_damaged ? Status() : size.status();
   };
   co_return co_await RunInParallel(context.pool.runtime, entries.size(), kConcurrentTrailerCount,

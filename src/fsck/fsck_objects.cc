@@ -113,7 +113,7 @@ Task<Status> CheckObjectsExist(FsckContext& context, TracedCounts& counts,
   const auto check = [&](size_t index) -> Task<Status> {
     const auto& [object_id, object] = *unlisted[index];
     const Result<uint64_t> size = co_await ReadPayloadSize(context, object_id);
-    if (size.code() == StatusCode::kNotFound) {
+    if (size.code() == StatusCode::kMissingObject) {
       problems.Add(object_id, FsckProblemKind::kMissingObject, "the object does not exist");
     } else if (size.code() == StatusCode::kCorrupt) {
       problems.Add(object_id, FsckProblemKind::kCorruptData, size.status().message());

@@ -28,7 +28,7 @@ class Collector::Actor {
         const CollectorOptions& options, const CollectorTuning& tuning)
       : runtime_(pool.runtime),
         store_(runtime_, pool.store),
-        pool_{runtime_, store_},
+        pool_{runtime_, store_, pool.guard},
         context_{pool_, host, member_shard_count, options, tuning},
         state_(context_.state),
         renewal_interval_(std::max<Duration>(options.interval, kMinRenewalInterval)),

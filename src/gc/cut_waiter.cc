@@ -105,7 +105,7 @@ class CutWaiter {
   Task<Status> ReadHead(PendingLog& log) {
     const std::string key = GetHeadKey(log.status->log());
     DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
-                             co_await ReadRegister<pb::Head>(actor_.pool, key, deadline_));
+                             co_await FindRegister<pb::Head>(actor_.pool, key, deadline_));
     if (!head.exists() && log.status->parent_cut != nullptr) {
       co_return MakeError(StatusCode::kCorrupt, "{}: the head is missing from the store", key);
     }

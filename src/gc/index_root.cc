@@ -66,7 +66,7 @@ Task<Status> WriteCollectorObject(PoolAccess& pool, pb::CollectorObject object, 
 }
 
 Status RequireExistence(const Status& status, std::string_view key) {
-  return status.code() == StatusCode::kNotFound
+  return status.code() == StatusCode::kMissingObject
              ? MakeError(StatusCode::kCorrupt, "{}: the object is missing from the store", key)
              : status;
 }

@@ -43,7 +43,7 @@ inline bool IsSameObject(const pb::CollectorObject& a, const pb::CollectorObject
 Task<Status> WriteCollectorObject(PoolAccess& pool, pb::CollectorObject object, ObjectBody body,
                                   TimePoint deadline);
 
-// Returns `status`, with kNotFound turned into kCorrupt: `key` is named, so it must exist.
+// Returns `status`, with kMissingObject turned into kCorrupt: `key` is named, so it must exist.
 Status RequireExistence(const Status& status, std::string_view key);
 
 Status MakeMalformedRunError(const pb::Run& run);

@@ -14,9 +14,7 @@ constexpr size_t kMaxMessageBytes = 400;
 }  // namespace
 
 StateRegister::StateRegister(PoolAccess& pool)
-    : pool_(pool),
-      actor_id_(1 + pool.runtime.GenerateBelow(std::numeric_limits<uint64_t>::max())),
-      last_write_time_(pool.runtime.GetTime()) {}
+    : pool_(pool), actor_id_(pool.CreateUniqueId()), last_write_time_(pool.runtime.GetTime()) {}
 
 Task<Status> StateRegister::Read(TimePoint deadline) {
   const TimePoint request_time = pool_.runtime.GetTime();

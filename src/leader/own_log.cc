@@ -1,6 +1,5 @@
 #include "leader/own_log.h"
 
-#include <limits>
 #include <tuple>
 #include <utility>
 
@@ -35,6 +34,7 @@ SessionPointer OwnLog::GetSession() const {
 }
 
 Task<Result<SessionPointer>> OwnLog::WaitForSession(TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(pool_.guard->status());
   if (tasks_.size() == 0 && !is_closed_) {
     tasks_.Spawn(Run());
     tasks_.Spawn(epochs_.Poll());
@@ -77,7 +77,7 @@ Task<> OwnLog::Close(TimePoint deadline) {
 
 Task<> OwnLog::Run() {
   Backoff backoff(runtime_, 50ms, 2s);
-  while (!is_closed_) {
+  while (!is_closed_ && pool_.guard->status().ok()) {
     open_error_ = co_await OpenLog();
     changed_.NotifyAll();
     if (!open_error_.ok()) {
@@ -90,7 +90,7 @@ Task<> OwnLog::Run() {
       maintenance.Spawn(Maintain());
       co_await session_->writer().WaitUntilEnded();
     }
-    if (!is_closed_) {
+    if (!is_closed_ && pool_.guard->status().ok()) {
       GetLogger().warn("log {} was sealed by another node; opening a new log",
                        session_->log().ToString());
     }
@@ -101,9 +101,10 @@ Task<> OwnLog::Run() {
 }
 
 Task<Status> OwnLog::OpenLog() {
-  const LogId log{1 + runtime_.GenerateBelow(std::numeric_limits<uint64_t>::max())};
+  const LogId log{pool_.CreateUniqueId()};
   pb::Member member;
   member.set_log_id(log.value);
+  member.set_process_id(identity_.process_id);
   member.set_server_id(identity_.server_id);
   member.set_peer_address(identity_.peer_address);
   member.set_epoch_delay_ms(epochs_.GetMaxDelay() / 1ms);

@@ -43,6 +43,8 @@ std::string_view GetKindName(ObjectKind kind) {
       return "index_root";
     case ObjectKind::kRun:
       return "run";
+    case ObjectKind::kBindingMarker:
+      return "binding_marker";
   }
   return "unknown";
 }
@@ -165,7 +167,7 @@ Task<Result<Json>> ReadPayloadAsJson(PoolAccess& pool, const std::string& key,
 
 Task<Result<std::string>> DescribeObject(std::string key, PoolAccess& pool, TimePoint deadline) {
   const Result<ObjectMetadata> object = co_await ReadMetadata(pool, key, deadline);
-  if (object.code() == StatusCode::kNotFound) {
+  if (object.code() == StatusCode::kMissingObject) {
     co_return MakeError(StatusCode::kNotFound,
                         "the pool has no object {}; keys are relative to the pool's prefix",
                         QuoteText(key));

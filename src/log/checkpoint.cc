@@ -85,8 +85,8 @@ Task<Result<Cord>> ReadSection(PoolAccess& pool, LogId log, Section section,
                            .range = ByteRange{section.offset(), section.size()},
                            .traffic_class = traffic_class};
   Result<GetReply> reply = co_await ReadVerified(pool, request, verify, deadline);
-  if (reply.code() == StatusCode::kNotFound) {
-    co_return MakeError(StatusCode::kNotFound, "{} does not exist", request.key);
+  if (reply.code() == StatusCode::kMissingObject) {
+    co_return MakeError(StatusCode::kMissingObject, "{} does not exist", request.key);
   }
   DEED_CO_RETURN_IF_ERROR(reply.status());
   co_return std::move(reply->body);

@@ -31,7 +31,7 @@ bool IsSnapshotDue(const pb::Checkpoint::TermState& term, uint64_t snapshot_byte
 // Returns true if most bytes of the retained checkpoints are no longer in use.
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint);
 
-// Fails with kNotFound if the collector has deleted the checkpoint.
+// Fails with kMissingObject if the collector has deleted the checkpoint.
 Task<Result<pb::Checkpoint>> ReadCheckpoint(PoolAccess& pool, LogId log, uint64_t number,
                                             TimePoint deadline,
                                             size_t expected_bytes = kDefaultMetadataBytes);

@@ -123,14 +123,10 @@ Status HeadMonitor::GetSealedError() const {
 }
 
 Task<Result<Revision<pb::Head>>> CreateHead(PoolAccess& pool, LogId log, TimePoint deadline) {
-  bool is_first_edit = true;
-  const auto edit = [&](pb::Head& head) {
-    head.set_has_writer(true);
-    return std::exchange(is_first_edit, false);
-  };
+  pb::Head value;
+  value.set_has_writer(true);
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
-                           co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), edit, deadline,
-                                                             Revision<pb::Head>()));
+                           co_await CreateRegister(pool, GetHeadKey(log), value, deadline));
   if (!head.is_own_write) {
     co_return MakeError(StatusCode::kUnavailable, "log {} was sealed before it opened",
                         log.ToString());

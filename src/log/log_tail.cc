@@ -71,8 +71,11 @@ Task<Status> LogTail::CreateSeal() {
     head.set_state(pb::Head::FENCED);
     return is_open;
   };
+  // A writer may have crashed between its registration and the creation of its head.
+  DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> head,
+                           co_await FindRegister<pb::Head>(pool_, GetHeadKey(log_), deadline));
   DEED_CO_RETURN_IF_ERROR(
-      (co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(log_), fence, deadline)).status());
+      (co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(log_), fence, deadline, head)).status());
   if (!view_) {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   }
@@ -122,12 +125,12 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
   std::optional<uint64_t> missing_number;
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
-                             co_await ReadRegister<pb::Head>(pool_, GetHeadKey(log_), deadline));
+                             co_await FindRegister<pb::Head>(pool_, GetHeadKey(log_), deadline));
     const uint64_t number = head.value.checkpoint_number();
     if (head.value.state() != pb::Head::RETIRED && number != checkpoint_->number()) {
       Result<pb::Checkpoint> checkpoint =
           co_await ReadCheckpoint(pool_, log_, number, deadline, kExpectedCheckpointBytes);
-      if (checkpoint.code() == StatusCode::kNotFound) {
+      if (checkpoint.code() == StatusCode::kMissingObject) {
         if (std::exchange(missing_number, number) == number) {
           co_return MakeError(StatusCode::kCorrupt, "{}: the checkpoint is missing from the store",
                               ObjectId::ForCheckpoint(log_, number).ToKey());
@@ -161,7 +164,7 @@ Task<Status> LogTail::Walk(TimePoint deadline) {
     }
     Result<SegmentPointer> slot = co_await reads.front().Take();
     reads.pop_front();
-    if (slot.code() == StatusCode::kNotFound || (slot.ok() && *slot == nullptr)) {
+    if (slot.code() == StatusCode::kMissingObject || (slot.ok() && *slot == nullptr)) {
       is_at_seal_ = slot.ok();
       break;
     }

@@ -10,7 +10,7 @@ namespace deed {
 namespace {
 
 std::string GetShardKey(const pb::Member& member, uint32_t shard_count) {
-  return GetMemberShardKey(ComputeCrc32c(member.server_id()) % shard_count);
+  return GetMemberShardKey(GetMemberShardIndex(member.server_id(), shard_count));
 }
 
 auto FindMember(pb::MemberShard& shard, const pb::Member& member) {
@@ -19,6 +19,10 @@ auto FindMember(pb::MemberShard& shard, const pb::Member& member) {
 }
 
 }  // namespace
+
+uint32_t GetMemberShardIndex(std::string_view server_id, uint32_t shard_count) {
+  return ComputeCrc32c(server_id) % shard_count;
+}
 
 Task<Result<std::vector<LogId>>> RegisterLog(PoolAccess& pool, uint32_t shard_count,
                                              pb::Member member, TimePoint deadline) {

@@ -10,6 +10,8 @@
 
 namespace deed {
 
+uint32_t GetMemberShardIndex(std::string_view server_id, uint32_t shard_count);
+
 // Registers `member`, and returns the logs that the same server id registered before it.
 Task<Result<std::vector<LogId>>> RegisterLog(PoolAccess& pool, uint32_t shard_count,
                                              pb::Member member, TimePoint deadline);

@@ -16,8 +16,8 @@ inline ObjectId GetSegmentId(const pb::Slot& slot) {
   return ObjectId::ForSegment({slot.log_id()}, slot.sequence());
 }
 
-// Returns the records of the segment in a slot, or null for a seal. Fails with kNotFound for an
-// empty slot. The last two parameters are those of ReadMetadata.
+// Returns the records of the segment in a slot, or null for a seal. Fails with kMissingObject for
+// an empty slot. The last two parameters are those of ReadMetadata.
 Task<Result<SegmentPointer>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
                                       TimePoint deadline,
                                       size_t expected_bytes = kDefaultMetadataBytes,

@@ -4,6 +4,7 @@
 
 #include "gc/collector.h"
 #include "leader/log_references.h"
+#include "log/members.h"
 #include "node/collector_host.h"
 #include "node/node_tuning.h"
 #include "placement/fleet.h"
@@ -30,10 +31,16 @@ struct NodeComponents {
   const NodeTuning tuning;
 
   Runtime& runtime = pool.runtime;
-  const NodeIdentity identity{options.server_id, options.zone,
-                              transport == nullptr ? "" : transport->GetAddress(), options.mode};
+  const NodeIdentity identity{
+      options.server_id,
+      options.zone,
+      transport == nullptr ? "" : transport->GetAddress(),
+      options.mode,
+      pool.CreateUniqueId(),
+      GetMemberShardIndex(options.server_id, settings.member_shard_count())};
   LogTailCache tails{pool};
-  PeerClient peers{pool, identity, tuning.peer, transport};
+  PeerVerifier verifier{pool, identity, settings.member_shard_count()};
+  PeerClient peers{pool, identity, tuning.peer, verifier, transport};
 
   RetentionClock retention{runtime, options.collector.retention};
   EpochTracker epochs{pool, options.mode, options.collector.interval, retention};
@@ -52,8 +59,9 @@ struct NodeComponents {
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader};
   OperationPreparer preparer{runtime, routes, epochs, peers, directory, reader};
   Executor executor{runtime, own_log, retention, placement, preparer};
-  PeerService peer_service{runtime, identity, tuning.peer, placement, pending_operations,
-                           own_log, epochs,   directory,   executor};
+  PeerService peer_service{runtime,   *pool.guard,        identity, tuning.peer,
+                           placement, pending_operations, verifier, own_log,
+                           epochs,    directory,          executor};
   Submitter submitter{pool,  settings, identity,  routes,   own_log,   epochs,
                       holds, peers,    directory, executor, references};
 

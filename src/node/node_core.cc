@@ -1,6 +1,7 @@
 #include "node/node_core.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/names.h"
@@ -9,6 +10,7 @@
 #include "node/node_components.h"
 #include "placement/fleet.h"
 #include "pool/namespace_listing.h"
+#include "pool/pool_upgrade.h"
 #include "repack/repacker.h"
 #include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
@@ -29,6 +31,14 @@ Status ValidateListOptions(const ListOptions& options) {
                      kMaxListLimit);
   }
   return {};
+}
+
+// Only a process of format version 3 or later identifies itself.
+Task<bool> IsOldProcess(PeerClient& peers, TimePoint deadline, std::string address) {
+  PeerRequest request;
+  request.message.set_describe_node(true);
+  const Result<pb::Reply> reply = co_await peers.Call(std::move(address), request, deadline);
+  co_return reply.ok() && reply->has_report() && !reply->has_callee();
 }
 
 }  // namespace
@@ -56,6 +66,14 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   }
   if (!options.zone.empty()) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("zone", options.zone, kMaxServerIdBytes));
+  }
+  if (options.mode != NodeMode::kReadOnly && !components_->pool.guard->is_upgraded()) {
+    const Status status = co_await UpgradePool(
+        components_->pool, components_->settings,
+        std::bind_front(IsOldProcess, std::ref(components_->peers), deadline), deadline);
+    if (!status.ok()) {
+      co_return AddContext(status, "cannot upgrade the pool");
+    }
   }
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
@@ -172,6 +190,7 @@ NodeStatus NodeCore::GetStatus() const {
                     .epoch = node.epochs.epoch(),
                     .pending_operation_count = node.pending_operations.size(),
                     .counters = node.runtime.counters().GetAll()};
+  status.stop_reason = node.pool.guard->status().message();
   status.oldest_pending_operation_age_ms =
       node.pending_operations.GetMaxAge(node.runtime.GetTime()) / 1ms;
   if (const SessionPointer session = components_->own_log.GetSession()) {
@@ -190,8 +209,14 @@ ReferenceSource& NodeCore::GetReferenceSource() { return components_->references
 
 template <typename T>
 Task<Result<T>> NodeCore::RunUntilClosed(Task<Result<T>> task) {
+  const PoolGuard& guard = *components_->pool.guard;
+  DEED_CO_RETURN_IF_ERROR(guard.status());
   if (!is_closed_.IsReady()) {
     if (std::optional<Result<T>> result = co_await is_closed_.RunUntilReady(std::move(task))) {
+      DEED_CO_RETURN_IF_ERROR(guard.status());
+      if (result->code() == StatusCode::kMissingObject) {
+        co_return Status(StatusCode::kCorrupt, result->status().message());
+      }
       co_return *std::move(result);
     }
   }
@@ -213,7 +238,7 @@ Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
     outcome = co_await RunUntilClosed(
         components_->submitter.Submit(std::move(transaction), id, !given_id, deadline));
   }
-  if (IsTransient(outcome.code())) {
+  if (IsTransient(outcome.code()) || outcome.code() == StatusCode::kCorrupt) {
     outcome = MakeUnresolvedOutcome(id, home, outcome.status());
   }
   if (!outcome.ok()) {

@@ -25,6 +25,7 @@ constexpr Duration kInlineLimitLifetime = 2s;
 constexpr int kPackDelayRoundTrips = 3;
 // A batch of operations waits for the median write latency divided by this.
 constexpr int kBatchesPerWrite = 4;
+constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
 Cord EncodePeerRequest(const PeerRequest& request) {
@@ -62,8 +63,7 @@ Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& reque
     co_return GetUnreachableError(address);
   }
   request.message.set_timeout_ms(deadline > now ? (deadline - now) / 1ms : 0);
-  co_return co_await Race(runtime_, Send(peer, EncodePeerRequest(request), deadline),
-                          WaitForFailure(peer));
+  co_return co_await Race(runtime_, SendVerified(peer, request, deadline), WaitForFailure(peer));
 }
 
 Task<Result<pb::Reply>> PeerClient::Forward(std::string address, PeerRequest& request,
@@ -130,6 +130,34 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
     std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
   return peers_[address] = std::make_shared<Peer>(address);
+}
+
+// S25. A process that this one has not verified executes nothing, and replies with its id.
+Task<Result<pb::Reply>> PeerClient::SendVerified(PeerPointer peer, PeerRequest& request,
+                                                 TimePoint deadline) {
+  *request.message.mutable_caller() = verifier_.DescribeCaller();
+  for (bool is_first_try = true;; is_first_try = false) {
+    request.message.set_callee_process_id(peer->verified_process_id);
+    Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest(request), deadline);
+    if (!reply.ok() || reply->code() != pb::Reply::UNVERIFIED) {
+      co_return reply;
+    }
+    if (!is_first_try) {
+      co_return MakeError(
+          StatusCode::kUnavailable,
+          "the node at {} does not find this process in its pool; one of them may use a copy",
+          peer->address);
+    }
+    const pb::Process& callee = reply->callee();
+    const Future<Status> result = verifications_.Join(callee.id(), [&] {
+      return verifier_.VerifyCallee(callee, runtime_.GetTime() + kVerificationTimeout);
+    });
+    if (!co_await result.Wait(deadline) || !result.Get().ok()) {
+      co_return MakeError(StatusCode::kUnavailable, "cannot verify the node at {}: {}",
+                          peer->address, result.IsReady() ? result.Get().message() : "timeout");
+    }
+    peer->verified_process_id = callee.id();
+  }
 }
 
 Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {

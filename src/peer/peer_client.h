@@ -9,8 +9,10 @@
 #include "format/peer.pb.h"
 #include "peer/call_window.h"
 #include "peer/peer_tuning.h"
+#include "peer/peer_verifier.h"
 #include "pool/node_identity.h"
 #include "runtime/peer_transport.h"
+#include "runtime/single_flight.h"
 #include "runtime/task_scope.h"
 
 namespace deed {
@@ -28,11 +30,12 @@ Result<PeerRequest> DecodePeerRequest(const Cord& bytes);
 class PeerClient {
  public:
   PeerClient(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
-             PeerTransport* transport)
+             PeerVerifier& verifier, PeerTransport* transport)
       : runtime_(pool.runtime),
         write_latency_(pool.control_writes.latency),
         identity_(identity),
         tuning_(tuning),
+        verifier_(verifier),
         transport_(transport),
         pings_(runtime_) {}
 
@@ -63,6 +66,7 @@ class PeerClient {
  private:
   struct Peer {
     std::string address;
+    uint64_t verified_process_id = 0;
     TimePoint last_reply_time = TimePoint::min();
     // Until this time, calls fail without waiting for another ping timeout.
     TimePoint failed_until = TimePoint::min();
@@ -81,6 +85,7 @@ class PeerClient {
   using PeerPointer = std::shared_ptr<Peer>;
 
   PeerPointer GetPeer(const std::string& address);
+  Task<Result<pb::Reply>> SendVerified(PeerPointer peer, PeerRequest& request, TimePoint deadline);
   Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline);
   Task<Result<pb::Reply>> WaitForFailure(PeerPointer peer);
   Future<bool> StartPing(const PeerPointer& peer);
@@ -92,9 +97,11 @@ class PeerClient {
   const LatencyTracker& write_latency_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
+  PeerVerifier& verifier_;
   PeerTransport* transport_;
   std::map<std::string, PeerPointer> peers_;
   TaskScope pings_;
+  SingleFlight<uint64_t> verifications_{runtime_};  // By process id.
 };
 
 }  // namespace deed

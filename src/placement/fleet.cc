@@ -55,7 +55,7 @@ Task<Status> Fleet::DescribeMember(const pb::Member& member, MemberStatus& statu
                                    TimePoint deadline) {
   const LogId log{member.log_id()};
   DEED_CO_ASSIGN_OR_RETURN(const auto head,
-                           co_await ReadRegister<pb::Head>(pool_, GetHeadKey(log), deadline));
+                           co_await FindRegister<pb::Head>(pool_, GetHeadKey(log), deadline));
   status = {.server_id = member.server_id(),
             .log_id = log.ToString(),
             .peer_address = member.peer_address(),

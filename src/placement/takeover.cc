@@ -109,7 +109,10 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
   // A node that loses its claim continues. Otherwise, if a takeover is slower than `claim_timeout`,
   // nodes would displace one another for ever.
   observed_.has_claimed = observed_.has_claimed || claimant == session_->log().value;
-  if (!binding_.exists() || (IsBoundToOwnLog() && !session_->HasReleased(shard_, observed_.term)) ||
+  if (!binding_.exists()) {
+co_return State::kBinding;
+}
+if ((IsBoundToOwnLog() && !session_->HasReleased(shard_, observed_.term)) ||
       (observed_.has_claimed && claimant != 0)) {
     co_return State::kRequestingRelease;
   }
@@ -150,7 +153,7 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
   if (health_ == LeaderHealth::kServing && std::exchange(is_preload_due_, false)) {
     DEED_CO_RETURN_IF_ERROR(co_await loader_.Refresh(deadline));
   }
-  if (!binding_.exists() || IsBoundToOwnLog()) {
+  if (IsBoundToOwnLog()) {
     co_return State::kLoading;
   }
   SealPolicy& seal_policy = observed_.seal_policy;
@@ -193,8 +196,7 @@ Task<Result<Takeover::State>> Takeover::LoadReplica(TimePoint deadline) {
   if (IsBoundToOwnLog() && !session_->HasReleased(shard_, observed_.term)) {
     // An earlier attempt of this log was unresolved. No other writer stores this log's id.
     runtime_.Count<"node.late_bindings_adopted">();
-    session_->Adopt(loader_.TakeReplica(), observed_.term);
-    co_return State::kProbingLeader;
+    co_return co_await PromoteReplica(loader_.TakeReplica(), observed_.term, deadline);
   }
 
   const LogView& view = loader_.GetCurrentView();
@@ -246,10 +248,18 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
                            co_await UpdateBinding(pool_, shard_, add_term, deadline, binding_));
   if (binding_.is_own_write) {
     runtime_.Count<"node.terms_bound">();
-    session_->Adopt(std::move(replica), term);
-  } else {
-    runtime_.Count<"node.binding_conflicts">();
+    co_return co_await PromoteReplica(std::move(replica), term, deadline);
   }
+  runtime_.Count<"node.binding_conflicts">();
+  co_return State::kProbingLeader;
+}
+
+Task<Result<Takeover::State>> Takeover::PromoteReplica(ShardReplica replica, uint64_t term,
+                                                       TimePoint deadline) {
+  if (replica.state().last_index() == 0) {  // Otherwise an earlier leader created the marker.
+    DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarker(pool_, shard_, deadline));
+  }
+  session_->Adopt(std::move(replica), term);
   co_return State::kProbingLeader;
 }
 

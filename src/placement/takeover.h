@@ -86,6 +86,7 @@ class Takeover {
   Task<Result<State>> SealLog(TimePoint deadline);
   Task<Result<State>> BindNextTerm(TimePoint deadline);
 
+  Task<Result<State>> PromoteReplica(ShardReplica replica, uint64_t term, TimePoint deadline);
   TermObservation CreateObservation(uint64_t term) const;
   bool IsBoundToOwnLog() const;
   Task<LeaderHealth> CheckLeaderHealth(TimePoint deadline);

@@ -14,8 +14,11 @@ namespace deed {
 
 using BindingRevision = Revision<pb::Binding>;
 
-// Fails with kCorrupt if the binding exists and does not list consecutive terms.
+// Fails with kCorrupt if the binding is lost (S26) or does not list consecutive terms.
 Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, ShardId shard, TimePoint deadline);
+
+// Requires that the binding exists. No record of `shard` precedes its marker (S26).
+Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline);
 
 // See UpdateRegister.
 Task<Result<BindingRevision>> UpdateBinding(PoolAccess& pool, const ShardId& shard,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "deed/options.h"
@@ -12,6 +13,8 @@ struct NodeIdentity {
   std::string zone;
   std::string peer_address;  // Empty in kReadOnly mode.
   NodeMode mode = NodeMode::kServer;
+  uint64_t process_id = 0;    // Random and not zero.
+  uint32_t member_shard = 0;  // The index of the shard that registers its logs.
 };
 
 }  // namespace deed

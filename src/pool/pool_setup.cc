@@ -1,5 +1,6 @@
 #include "pool/pool_setup.h"
 
+#include <array>
 #include <string_view>
 #include <utility>
 #include <variant>
@@ -9,6 +10,7 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/keys.h"
+#include "pool/pool_upgrade.h"
 #include "pool/store_probe.h"
 #include "runtime/combinators.h"
 
@@ -46,6 +48,7 @@ pb::Pool EncodeSettings(Runtime& runtime, const PoolSettings& settings) {
   pb::Pool pool;
   pool.set_pool_id(std::string(ViewBytes(runtime.GenerateBytes<kPoolIdBytes>())));
   pool.set_pack_threshold_bytes(settings.pack_threshold_bytes);
+  pool.set_format_version(kFormatVersion);
   pool.set_chunk_bytes(settings.chunk_bytes);
   pool.set_member_shard_count(settings.member_shard_count);
   pool.set_receipt_retention_ms(std::max(settings.receipt_retention, 0ms).count());
@@ -87,8 +90,45 @@ Task<Result<Message>> CreateOrAdopt(PoolAccess& pool, std::string key, ObjectKin
   co_return co_await ReadMessage<Message>(pool, key, kind, deadline);
 }
 
-// `secret` precedes `pool`, so that every existing pool has one.
+// Returns a key that only a pool that was in use has. An unfinished creation leaves none.
+Task<Result<std::optional<std::string>>> FindUsedKey(PoolAccess& pool, TimePoint deadline) {
+  static constexpr std::array kDirectories = {"blobs/", "created/namespaces/", "logs/",
+                                              "namespaces/", "packs/"};
+  std::optional<std::string> used_key;
+  const auto search = [&](size_t index) -> Task<Status> {
+    ListRequest request{.prefix = kDirectories.at(index)};
+    do {
+      DEED_CO_ASSIGN_OR_RETURN(ListReply page, co_await ListPage(pool, request, deadline));
+      for (const ListedObject& object : page.objects) {
+        if (ObjectId::ParseKey(object.key) || object.key.ends_with(".ns") ||
+            object.key.ends_with("/head")) {
+          used_key = object.key;
+        }
+      }
+      request.continuation_token = std::move(page.continuation_token);
+    } while (!used_key && !request.continuation_token.empty());
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, kDirectories.size(), kDirectories.size(), search));
+  co_return used_key;
+}
+
+// `secret` and the registers precede `pool`, so that every existing pool has them (S26).
 Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<std::string> used_key,
+                           co_await FindUsedKey(pool, deadline));
+  if (used_key) {  // Another node may have created the pool meanwhile.
+    Result<pb::Pool> stored =
+        co_await ReadMessage<pb::Pool>(pool, kPoolKey, ObjectKind::kPool, deadline);
+    if (stored.code() == StatusCode::kMissingObject) {
+      co_return MakeError(StatusCode::kCorrupt,
+                          "the object `{}` is missing, but the prefix holds {}; finish restoring "
+                          "the pool, or use an empty prefix",
+                          kPoolKey, *used_key);
+    }
+    co_return stored;
+  }
   DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report, co_await RunStoreProbe(pool, deadline));
   for (const std::string& warning : report.warnings) {
     GetLogger().warn("{}", warning);
@@ -98,6 +138,8 @@ Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint
   DEED_CO_ASSIGN_OR_RETURN(
       secret,
       co_await CreateOrAdopt(pool, kPeerSecretKey, ObjectKind::kPeerSecret, secret, deadline));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await CreatePoolRegisters(pool, settings.member_shard_count(), deadline));
   co_return co_await CreateOrAdopt(pool, kPoolKey, ObjectKind::kPool, std::move(settings),
                                    deadline);
 }
@@ -105,7 +147,7 @@ Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint
 Task<Result<std::string>> ReadSecret(PoolAccess& pool, TimePoint deadline) {
   const Result<pb::PeerSecret> stored =
       co_await ReadMessage<pb::PeerSecret>(pool, kPeerSecretKey, ObjectKind::kPeerSecret, deadline);
-  if (!stored.ok() && stored.code() != StatusCode::kNotFound) {
+  if (!stored.ok() && stored.code() != StatusCode::kMissingObject) {
     co_return stored.status();
   }
   if (!stored.ok() || stored->secret().size() != kSecretBytes) {
@@ -130,7 +172,7 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
       options.mode == NodeMode::kServer ? OutagePolicy::kWarnAndWait : OutagePolicy::kFail;
   DEED_CO_RETURN_IF_ERROR(co_await CheckStoreIsReachable(pool, policy, deadline));
   Result<pb::Pool> settings = co_await first_read.Take();
-  if (settings.code() == StatusCode::kNotFound) {
+  if (settings.code() == StatusCode::kMissingObject) {
     if (is_read_only || !options.creates_missing_pool) {
       co_return MakeError(StatusCode::kMisconfigured,
                           "the pool does not exist; correct the pool URL, or start a node or "
@@ -145,12 +187,33 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
     co_return MakeError(StatusCode::kCorrupt, "the object `{}` is corrupt: {}", kPoolKey,
                         status.message());
   }
+  if (settings->format_version() == 0 && !is_read_only && !options.upgrades_pool) {
+    co_return MakeError(StatusCode::kMisconfigured,
+                        "the pool has a format version below {}, and upgrades_pool is false",
+                        kFormatVersion);
+  }
+  pool.guard->SetPool(settings->pool_id(), /*is_upgraded=*/settings->format_version() > 0);
+  UpgradeSettings(*settings);
   WarnAboutIgnoredSettings(*settings, options.pool_settings);
   OpenedPool opened{.settings = *std::move(settings)};
   if (!is_read_only) {
     DEED_CO_ASSIGN_OR_RETURN(opened.peer_secret, co_await ReadSecret(pool, deadline));
   }
   co_return opened;
+}
+
+Task<Status> CheckPoolExists(PoolAccess& pool, TimePoint deadline) {
+  if (pool.guard->pool_id().empty()) {
+    co_return Status();
+  }
+  const Result<pb::Pool> stored =
+      co_await ReadMessage<pb::Pool>(pool, kPoolKey, ObjectKind::kPool, deadline);
+  if (stored.code() == StatusCode::kMissingObject ||
+      (stored.ok() && stored->pool_id() != pool.guard->pool_id())) {
+    co_return pool.guard->Stop(
+        fmt::format("the object `{}` is missing or has another pool id", kPoolKey));
+  }
+  co_return stored.status();
 }
 
 }  // namespace deed

@@ -19,4 +19,7 @@ struct OpenedPool {
 // `options.pool_settings` after the store has passed the probe.
 Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline);
 
+// Reads the pool again, and stops the process if it is gone or has another id (S27).
+Task<Status> CheckPoolExists(PoolAccess& pool, TimePoint deadline);
+
 }  // namespace deed

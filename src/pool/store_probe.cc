@@ -192,7 +192,7 @@ class Probe {
     };
     const Result<GetReply> reply = co_await ReadVerified(
         pool_, {.key = key, .range = ByteRange{.length = kTrailerBytes}}, decode, deadline_);
-    if (!reply.ok() && reply.code() != StatusCode::kNotFound) {
+    if (!reply.ok() && reply.code() != StatusCode::kMissingObject) {
       co_return reply.status();
     }
     co_return attempt_id;
@@ -248,7 +248,7 @@ Task<Status> CheckStoreIsReachable(PoolAccess& pool, OutagePolicy policy, TimePo
     const Result<GetReply> reply = co_await ReadVerified(
         pool, {.key = kPoolKey}, [](const GetReply&) { return Status(); },
         std::min(deadline, pool.runtime.GetTime() + kReachabilityTimeout));
-    if (reply.ok() || reply.code() == StatusCode::kNotFound) {
+    if (reply.ok() || reply.code() == StatusCode::kMissingObject) {
       co_return Status();
     }
     const bool may_wait = reply.code() == StatusCode::kOverloaded ||

@@ -44,6 +44,7 @@ class LogRepacker {
         interval_(collector_interval),
         settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
         store_(runtime_, pool.store),
+        pool_{runtime_, store_, pool.guard},
         queue_(runtime_, settle_delay_, tuning_),
         table_(runtime_, session, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
@@ -254,7 +255,7 @@ class LogRepacker {
   const Duration settle_delay_;
   CountingStore<"repack.store_requests"> store_;
   // Separate from the node's, so that repacking spends none of the writers' retry budget.
-  PoolAccess pool_{runtime_, store_};
+  PoolAccess pool_;
   RepackQueue queue_;
   LocationTable table_;
   RunCache index_cache_;

@@ -49,7 +49,7 @@ Task<Status> ReplicaLoader::LoadUntilStable() {
     if (!is_stable) {
       continue;
     }
-    if (status.code() != StatusCode::kNotFound) {
+    if (status.code() != StatusCode::kMissingObject) {
       co_return status.ok() ? status
                             : AddContext(status, "namespace " + QuoteText(shard_.namespace_name()));
     }

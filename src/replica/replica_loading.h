@@ -17,7 +17,7 @@ namespace deed {
 // `replica` must be discarded.
 
 // Advances `replica` to the position of `checkpoint`, in which `entry` is the term to load. Fails
-// with kNotFound if the collector has deleted a section.
+// with kMissingObject if the collector has deleted a section.
 Task<Status> LoadCheckpoint(PoolAccess& pool, const pb::Checkpoint& checkpoint,
                             const pb::Checkpoint::TermState& entry, ShardReplica& replica,
                             TimePoint deadline);

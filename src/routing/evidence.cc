@@ -15,7 +15,7 @@ Task<Status> VerifyEvidence(PoolAccess& pool, Outcome outcome, TimePoint deadlin
   const std::string& key = outcome.evidence->segment_key;
   const Result<ObjectMetadata> object = co_await ReadMetadata(pool, key, deadline);
   // A late seal can be in the slot of a collected segment (S8).
-  if (object.code() == StatusCode::kNotFound ||
+  if (object.code() == StatusCode::kMissingObject ||
       (object.ok() && object->trailer.kind == ObjectKind::kSeal)) {
     co_return MakeError(StatusCode::kExpired,
                         "segment {} is not in this pool; the collector deletes a segment once a "

@@ -119,7 +119,7 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadRemovedParts(std::st
   const auto admit = [&](size_t size_bytes) { return reservation.GrowTo(size_bytes, deadline); };
   Result<SegmentPointer> segment =
       co_await ReadSlot(pool_, log, sequence, deadline, kDefaultMetadataBytes, admit);
-  if (segment.code() == StatusCode::kNotFound || (segment.ok() && *segment == nullptr)) {
+  if (segment.code() == StatusCode::kMissingObject || (segment.ok() && *segment == nullptr)) {
     co_return MakeError(StatusCode::kExpired, "the history of namespace {} is no longer retained",
                         QuoteText(namespace_name));
   }

@@ -22,15 +22,18 @@ void AppendPartField(PartPointer part, Cord& reply_bytes) {
 
 }  // namespace
 
-PeerService::PeerService(Runtime& runtime, const NodeIdentity& identity, const PeerTuning& tuning,
-                         const PlacementPolicy& placement,
-                         const PendingOperations& pending_operations, OwnLog& own_log,
-                         EpochTracker& epochs, LeaderDirectory& directory, Executor& executor)
+PeerService::PeerService(Runtime& runtime, const PoolGuard& guard, const NodeIdentity& identity,
+                         const PeerTuning& tuning, const PlacementPolicy& placement,
+                         const PendingOperations& pending_operations, PeerVerifier& verifier,
+                         OwnLog& own_log, EpochTracker& epochs, LeaderDirectory& directory,
+                         Executor& executor)
     : runtime_(runtime),
+      guard_(guard),
       identity_(identity),
       tuning_(tuning),
       placement_(placement),
       pending_operations_(pending_operations),
+      verifier_(verifier),
       own_log_(own_log),
       epochs_(epochs),
       directory_(directory),
@@ -69,6 +72,9 @@ void PeerService::AppendLoadFields(Cord& reply_bytes) const {
 
 Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
                                           PartPointer& resolved_part) {
+  if (!guard_.status().ok()) {  // The caller's pool may be intact, so it should take over.
+    co_return MakeErrorReply({StatusCode::kUnavailable, guard_.status().message()});
+  }
   const Result<PeerRequest> request = DecodePeerRequest(bytes);
   if (!request.ok()) {
     co_return MakeErrorReply(request.status());
@@ -76,6 +82,15 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
   const std::string& name = request->message.namespace_name();
   if (name.empty()) {
     co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
+  }
+  const TimePoint deadline = executor_.GetTryDeadline(request->message.timeout_ms());
+  const pb::Process& caller = request->message.caller();
+  if (request->message.callee_process_id() != identity_.process_id ||
+      (!verifier_.IsVerified(caller) &&
+       !(co_await verifier_.VerifyProcess(caller, deadline)).ok())) {
+    pb::Reply reply = MakeReply(pb::Reply::UNVERIFIED);  // S25
+    *reply.mutable_callee() = verifier_.DescribeCallee();
+    co_return reply;
   }
   if (request->message.has_execute()) {
     const Status status =
@@ -85,7 +100,6 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
     }
   }
   const ShardId id(name);
-  const TimePoint deadline = executor_.GetTryDeadline(request->message.timeout_ms());
   if (request->message.adopt() && placement_.is_leaving()) {
     co_return MakeReply(pb::Reply::NOT_LEADER);
   }
@@ -121,6 +135,7 @@ bool PeerService::IsPayloadRejected(size_t payload_bytes) const {
 
 pb::Reply PeerService::DescribeNode() const {
   pb::Reply reply = MakeReply(pb::Reply::OK);
+  *reply.mutable_callee() = verifier_.DescribeCallee();
   pb::NodeReport& report = *reply.mutable_report();
   report.set_epoch(epochs_.epoch());
   report.set_pending_operation_count(pending_operations_.size());

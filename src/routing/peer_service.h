@@ -8,10 +8,10 @@ namespace deed {
 // Decodes, validates and admits the requests of other nodes, and passes them to the Executor.
 class PeerService {
  public:
-  PeerService(Runtime& runtime, const NodeIdentity& identity, const PeerTuning& tuning,
-              const PlacementPolicy& placement, const PendingOperations& pending_operations,
-              OwnLog& own_log, EpochTracker& epochs, LeaderDirectory& directory,
-              Executor& executor);
+  PeerService(Runtime& runtime, const PoolGuard& guard, const NodeIdentity& identity,
+              const PeerTuning& tuning, const PlacementPolicy& placement,
+              const PendingOperations& pending_operations, PeerVerifier& verifier, OwnLog& own_log,
+              EpochTracker& epochs, LeaderDirectory& directory, Executor& executor);
 
   // The handler of the PeerTransport.
   Task<Cord> ServePeer(Cord bytes);
@@ -24,10 +24,12 @@ class PeerService {
   pb::Reply DescribeNode() const;
 
   Runtime& runtime_;
+  const PoolGuard& guard_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   const PlacementPolicy& placement_;
   const PendingOperations& pending_operations_;
+  PeerVerifier& verifier_;
   OwnLog& own_log_;
   EpochTracker& epochs_;
   LeaderDirectory& directory_;

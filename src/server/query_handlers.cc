@@ -69,7 +69,10 @@ Task<Status> HandleHealth(ApiRequest& request) {
     co_return MakeError(StatusCode::kUnavailable, "the node is shutting down");
   }
   // The answer shows that the node's thread is running too.
-  DEED_CO_RETURN_IF_ERROR((co_await GetNodeStatus(request)).status());
+  DEED_CO_ASSIGN_OR_RETURN(const NodeStatus status, co_await GetNodeStatus(request));
+  if (!status.stop_reason.empty()) {
+    co_return Status(StatusCode::kCorrupt, status.stop_reason);
+  }
   co_return co_await request.RespondWithJson({{"status", "ready"}});
 }
 

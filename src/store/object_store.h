@@ -80,7 +80,7 @@ inline constexpr size_t kMaxKeysPerDelete = 1000;
 // Each call sends at most one request, and ends by `deadline`. A write that failed, timed out or
 // was cancelled may still be applied at any later time.
 //
-// Errors: kNotFound only for a GET of a key that does not exist in an existing bucket;
+// Errors: kMissingObject only for a GET of a key that does not exist in an existing bucket;
 // kPreconditionFailed for a PUT answered with 412, 409 or 404 NoSuchKey; kOverloaded for
 // throttling; kPermissionDenied; kMisconfigured for a missing bucket, a wrong region, a rejected
 // certificate or an unimplemented request; kUnavailable for the rest.

@@ -86,7 +86,7 @@ Diagnosis Diagnose(S3Operation operation, const S3Error& error) {
   // A 404 without this code can come from a proxy or a missing bucket, and proves no absence.
   const bool is_key_absent = error.http_status == 404 && error.code == "NoSuchKey";
   if (operation == S3Operation::kGetObject && is_key_absent) {
-    return {StatusCode::kNotFound, ""};
+    return {StatusCode::kMissingObject, ""};
   }
   if (operation == S3Operation::kPutObject &&
       (is_key_absent || error.http_status == 409 || error.http_status == 412)) {

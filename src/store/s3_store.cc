@@ -201,7 +201,8 @@ class S3Store final : public ObjectStore {
 
   // Counts `error` unless it is an expected answer, and returns it with the request's identity.
   Status RecordError(S3Operation operation, const std::string& key, const Status& error) {
-    if (error.code() != StatusCode::kNotFound && error.code() != StatusCode::kPreconditionFailed) {
+    if (error.code() != StatusCode::kMissingObject &&
+        error.code() != StatusCode::kPreconditionFailed) {
       runtime_.Count<"store.errors">();
     }
     if (error.code() == StatusCode::kOverloaded) {

@@ -16,7 +16,9 @@ class RegisterTest : public StoreFixture {
       head.set_floor(head.floor() + 1);
       return true;
     };
-    return UpdateRegister<pb::Head>(client.pool, "key", increment, GetDeadline(10min));
+    const TimePoint deadline = GetDeadline(10min);
+DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> base, co_await FindRegister<pb::Head>(client.pool, "key", deadline));
+co_return co_await UpdateRegister<pb::Head>(client.pool, "key", increment, deadline, base);
   }
 
   void WriteRevisions(int count) {
@@ -26,7 +28,7 @@ class RegisterTest : public StoreFixture {
   }
 
   StoredRevision Read() {
-    return *first_.runtime.Run(ReadRevision(first_.pool, "key", GetDeadline()));
+    return *first_.runtime.Run(FindRevision(first_.pool, "key", GetDeadline()));
   }
 
   Attempt PrepareAttempt() { return PrepareOverwrite(first_.pool, "key", Read(), "").second; }
@@ -105,13 +107,37 @@ TEST_F(RegisterTest, ReadRetriesADamagedReplyAndReportsADamagedObject) {
   server_.SetFaults({{.corrupt_read = 1, .max_fault_count = 20}});
   EXPECT_EQ(Read().contents.revision(), 1);
   ASSERT_TRUE(server_.objects().Corrupt("key", 0).ok());
-  EXPECT_EQ(first_.runtime.Run(ReadRevision(first_.pool, "key", GetDeadline())).code(),
+  EXPECT_EQ(first_.runtime.Run(FindRevision(first_.pool, "key", GetDeadline())).code(),
             StatusCode::kCorrupt);
+}
+
+TEST_F(RegisterTest, MissingRegisterIsCorruptAndIsNotCreated) {
+const auto edit = [](pb::Head&) { return true; };
+EXPECT_EQ(first_.runtime.Run(UpdateRegister<pb::Head>(first_.pool, "key", edit, GetDeadline())).code(), StatusCode::kCorrupt);
+EXPECT_FALSE(server_.objects().Contains("key"));
+}
+
+TEST_F(RegisterTest, RevisionThatGoesBackwardsStopsAllRequests) {
+WriteRevisions(1);
+const Cord first_revision = server_.objects().Get("key")->body;
+WriteRevisions(1);
+const Attempt attempt = PrepareAttempt();
+ASSERT_TRUE(server_.objects().Overwrite("key", first_revision).ok());
+EXPECT_EQ(first_.runtime.Run(FindRevision(first_.pool, "key", GetDeadline())).code(), StatusCode::kCorrupt);
+const uint64_t put_count = GetRequestCount(StoreMethod::kPut);
+EXPECT_TRUE(std::holds_alternative<Unresolved>(Resolve(attempt)));
+EXPECT_EQ(GetRequestCount(StoreMethod::kPut), put_count);
+}
+
+TEST_F(RegisterTest, OwnIdWithAnotherBodyIsAConflict) {
+const AttemptId id = first_.pool.CreateAttemptId();
+ApplyAttempt(Attempt::Create("key", {ObjectKind::kSegment, "first"}, id));
+EXPECT_TRUE(std::holds_alternative<Conflict>(Resolve(Attempt::Create("key", {ObjectKind::kSegment, "other"}, id))));
 }
 
 TEST_F(RegisterTest, OutageIsNotReportedAsAbsence) {
   server_.SetFaults({{.read_error = 1}});
-  EXPECT_EQ(first_.runtime.Run(ReadRevision(first_.pool, "key", GetDeadline())).code(),
+  EXPECT_EQ(first_.runtime.Run(FindRevision(first_.pool, "key", GetDeadline())).code(),
             StatusCode::kUnavailable);
 }
 

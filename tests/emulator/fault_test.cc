@@ -48,7 +48,7 @@ TEST_F(FaultTest, LateWriteChecksItsConditionWhenItIsApplied) {
   EXPECT_EQ(Create("taken", "late"), StatusCode::kUnavailable);
   EXPECT_EQ(Create("taken", "prompt"), StatusCode::kOk);
   scheduler.RunFor(4990ms);
-  EXPECT_EQ(Get("free").code(), StatusCode::kNotFound);
+  EXPECT_EQ(Get("free").code(), StatusCode::kMissingObject);
   scheduler.RunFor(20ms);
   EXPECT_EQ(Get("free")->body, "late");
   EXPECT_EQ(Get("taken")->body, "prompt");
@@ -59,7 +59,7 @@ TEST_F(FaultTest, LateDeleteRemovesANewerObject) {
   EXPECT_EQ(Delete({"key"}).code(), StatusCode::kUnavailable);
   EXPECT_EQ(Create("key"), StatusCode::kOk);
   runtime.Run(server.WaitUntilIdle());
-  EXPECT_EQ(Get("key").code(), StatusCode::kNotFound);
+  EXPECT_EQ(Get("key").code(), StatusCode::kMissingObject);
 }
 
 TEST_F(FaultTest, ReadFaultsLeaveTheObjectIntact) {

@@ -16,7 +16,7 @@ TEST(ModelStoreTest, FollowsTheErrorContract) {
     return fixture.runtime.Run(
         fixture.store.Put({"key", Cord("new"), token}, fixture.GetDeadline()));
   };
-  EXPECT_EQ(fixture.Get("key").code(), StatusCode::kNotFound);
+  EXPECT_EQ(fixture.Get("key").code(), StatusCode::kMissingObject);
   EXPECT_EQ(overwrite({"token"}).code(), StatusCode::kPreconditionFailed);
   EXPECT_EQ(fixture.Create("key"), StatusCode::kOk);
   EXPECT_EQ(fixture.Create("key"), StatusCode::kPreconditionFailed);

@@ -96,7 +96,7 @@ class ShardTest : public ::testing::Test {
 
 TEST_F(ShardTest, FirstWriterOwnsAKeyAndEveryShardServesIt) {
   StartShards();
-  EXPECT_EQ(Get(2, {.key = "log/0000"}).code(), StatusCode::kNotFound);
+  EXPECT_EQ(Get(2, {.key = "log/0000"}).code(), StatusCode::kMissingObject);
   const VersionToken token = GetValue(Put(1, {.key = "log/0000", .body = Cord("first")}));
   EXPECT_EQ(GetValue(Get(2, {.key = "log/0000", .range = ByteRange{.length = 3}})).body, "rst");
   EXPECT_EQ(Put(0, {.key = "log/0000"}).code(), StatusCode::kPreconditionFailed);
@@ -173,7 +173,7 @@ TEST_F(ShardTest, RequestLimitsHoldForAllShardsTogether) {
   const auto failures =
       GetValue(loop.RunBlocking([&] { return stores[1]->Delete(keys, GetDeadline()); }));
   ASSERT_EQ(failures.size(), 2);
-  EXPECT_EQ(Get(1, {.key = keys[0]}).code(), StatusCode::kNotFound);
+  EXPECT_EQ(Get(1, {.key = keys[0]}).code(), StatusCode::kMissingObject);
   EXPECT_TRUE(Get(1, {.key = keys[2]}).ok());
 }
 

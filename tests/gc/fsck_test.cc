@@ -363,7 +363,8 @@ TEST_F(FsckTest, ReportsAMissingSegmentInATail) {
 
 TEST_F(FsckTest, AnUnregisteredLogStopsTheCollector) {
   for (const std::string& key : objects().ListKeys("members/")) {
-    ASSERT_TRUE(objects().Delete(key).ok());
+const auto clear = [](pb::MemberShard& shard) { shard.Clear(); return true; };
+ASSERT_TRUE(operator_.runtime.Run(UpdateRegister<pb::MemberShard>(operator_.pool, key, clear, GetDeadline())).ok());
   }
   const FsckReport report = Check();
   EXPECT_THAT(DescribeProblems(report),

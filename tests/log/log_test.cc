@@ -286,15 +286,16 @@ TEST_F(LogTest, ReleaseRequestReachesTheWriterAndCreatesNoHead) {
   pb::NamespaceTerm request;
   request.set_term(4);
   const auto send_request = [&] {
-    return *second_.runtime.Run(RequestRelease(second_.pool, kLog, request, GetDeadline()));
+    return second_.runtime.Run(RequestRelease(second_.pool, kLog, request, GetDeadline()));
   };
-  EXPECT_FALSE(send_request().exists());
+  EXPECT_EQ(send_request().code(), StatusCode::kCorrupt);
   OpenLog();
-  EXPECT_TRUE(send_request().is_own_write);
+  EXPECT_TRUE(send_request()->is_own_write);
   EXPECT_TRUE(scheduler_.RunUntil([&] { return released_term_ == 4; }, 2s));
 }
 
 TEST_F(LogTest, RegistrationReturnsTheEarlierLogsOfTheSameServer) {
+ASSERT_TRUE(first_.runtime.Run(CreateRegister(first_.pool, "members/0", pb::MemberShard(), GetDeadline())).ok());
   server_.SetFaults({{.drop_reply = 0.5}});
   const auto make_member = [](uint64_t log_id, const std::string& server_id) {
     pb::Member member;

@@ -45,7 +45,7 @@ TEST_F(S3ResponseTest, ClassifiesErrors) {
     std::string_view hint = "HTTP";
   };
   for (const ErrorCase& error : std::vector<ErrorCase>{
-           {404, "NoSuchKey", kNotFound, kPreconditionFailed},
+           {404, "NoSuchKey", kMissingObject, kPreconditionFailed},
            {500, "NoSuchKey", kUnavailable, kUnavailable},
            {404, "", kUnavailable, kUnavailable, "S3 API"},
            {404, "NoSuchBucket", kMisconfigured, kMisconfigured, "create the bucket"},

@@ -68,7 +68,7 @@ class ConformanceTest : public testing::Test {
 };
 
 TEST_F(ConformanceTest, CreatesOnlyIfAbsent) {
-  EXPECT_EQ(store_.Get({.key = "a"}).code(), StatusCode::kNotFound);
+  EXPECT_EQ(store_.Get({.key = "a"}).code(), StatusCode::kMissingObject);
   const VersionToken token = CreateObject("a", "first");
   EXPECT_EQ(store_.Put({.key = "a", .body = Cord("second")}).code(),
             StatusCode::kPreconditionFailed);
@@ -108,7 +108,8 @@ TEST_F(ConformanceTest, ReadsRanges) {
   CreateObject("empty", "");
   EXPECT_EQ(GetRange("empty", {0, 1}), "/0");
   EXPECT_EQ(GetRange("empty", {{}, 1}), "/0");
-  EXPECT_EQ(store_.Get({.key = "absent", .range = ByteRange{0, 1}}).code(), StatusCode::kNotFound);
+  EXPECT_EQ(store_.Get({.key = "absent", .range = ByteRange{0, 1}}).code(),
+            StatusCode::kMissingObject);
 }
 
 TEST_F(ConformanceTest, TransfersLargeFragmentedBody) {

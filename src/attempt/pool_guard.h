@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "deed/status.h"
+#include "format/ids.h"
+
+namespace deed {
+
+namespace pb {
+class Register;
+}  // namespace pb
+
+// Notices that the pool of a process was deleted, replaced or restored, and from then on fails all
+// of that process's store requests (S27).
+class PoolGuard {
+ public:
+  // The newest revision of a register that the process has seen; revision 0 for none.
+  struct Watermark {
+    uint64_t revision = 0;
+    AttemptId attempt_id;
+  };
+
+  // `is_upgraded` is false for a pool from before format version 3, which creates its registers
+  // on demand.
+  void SetPool(std::string pool_id, bool is_upgraded);
+
+  Watermark GetWatermark(const std::string& key) const;
+
+  // Records that a request, sent when `key` had `watermark`, showed the revision `stored`. Stops
+  // the process unless that revision belongs to this pool and descends from `watermark`.
+  Status ObserveRevision(const std::string& key, const Watermark& watermark,
+                         const pb::Register& stored, const AttemptId& attempt_id);
+
+  // Logs `evidence` and returns the status. Only the first call has an effect.
+  Status Stop(std::string_view evidence);
+
+  // kCorrupt once the process is stopped.
+  const Status& status() const { return status_; }
+  const std::string& pool_id() const { return pool_id_; }
+  bool is_upgraded() const { return is_upgraded_; }
+
+ private:
+  std::string pool_id_;
+  bool is_upgraded_ = true;
+  std::map<std::string, Watermark> watermarks_;
+  Status status_;
+};
+
+}  // namespace deed

@@ -1,0 +1,28 @@
+// The upgrade of a pool to format version 3. See docs/format.md.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "attempt/pool_access.h"
+#include "format/control.pb.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// Creates `gc/state` and the member shards, unless they exist.
+Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count, TimePoint deadline);
+
+// Changes stored `settings` to those that the pool has after its upgrade.
+void UpgradeSettings(pb::Pool& settings);
+
+// Returns true if a process of an earlier format version answers at a peer address.
+using OldProcessCheck = std::function<Task<bool>(std::string peer_address)>;
+
+// Stores `settings`, which are from UpgradeSettings, once every other step is done. Fails with
+// kMisconfigured, before any write, if an earlier version is running. Any number of processes may
+// run it, and each may stop at any step.
+Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldProcessCheck is_old_process,
+                         TimePoint deadline);
+
+}  // namespace deed
