@@ -9,13 +9,13 @@ each bug that matters also has a scenario test.
 | A node that waited `claim_timeout` took the claim on a takeover, and the displaced node discarded its progress. | Livelock: if a takeover took longer than `claim_timeout`, several nodes displaced one another and none sealed the dead leader. With the defaults, a tenfold brownout would be enough (calculated, not run). | Seed 92: an operation did not settle in 90 s without faults. | A displaced node continues. `RegressionTest.TakeoverSlowerThanTheClaimTimeoutEnds` |
 | After a below-horizon reply, a node used the horizon itself as the timestamp of new ids. | A node with a slow clock lost its receipts at the horizon's next step, and could stay below the horizon try after try. | Seed 6458: four new ids in a row were below the horizon. | New ids start one retention period above the horizon. `RegressionTest.NodeWithASlowClockGetsIdsWellAboveTheHorizon` |
 | A leader logged service intervals while it had any receipt. | One id from a clock that was hours ahead kept an idle namespace writing segments for those hours. | Seeds 9958, 16213 and 18012: the writes kept a collector with tiny rounds from catching up. | Only receipts that are not from the future count. `RegressionTest.IdFromTheFutureDoesNotKeepAnIdleNamespaceWriting` |
-| The sweep listed objects that were already waiting in the candidate backlog, and appended them again. | If a sweep added more than the rounds between two sweeps processed, the backlog grew, and deletions came ever later. The default round is far larger than a sweep, so this needs a small `max_round_entry_count`. | Seeds 106416, 233423 and 249289: garbage remained after hundreds of rounds. | No sweep while there is a backlog. It has no scenario test. |
-| An outcome proven by a live part, after its receipt expired, lists the parts that remain, by name. The header promised one entry for each mutation, in order. | A caller that indexed `Outcome::parts` by mutation could take the wrong version. | Seeds 122 and 760: the history checker saw two tries with different versions. | The header states the difference, which an unset `evidence` signals. The behaviour is unchanged, because the order is gone with the receipt. |
+| The sweep listed objects that were already waiting in the candidate backlog, and appended them again. | If a sweep added more than the rounds between two sweeps processed, the backlog grew, and deletions came ever later. The default round is far larger than a sweep, so this needs a small `max_round_entry_count`. | Seeds 106416, 233423 and 249289: garbage remained after hundreds of rounds. | No sweep while there is a backlog. `RegressionTest.SweepDoesNotListTheObjectsOfABacklogAgain` |
+| An outcome proven by a live part, after its receipt expired, lists the parts that remain, by name. The header promised one entry for each mutation, in order. | A caller that indexed `Outcome::parts` by mutation could take the wrong version. | Seeds 122 and 760: the history checker saw two tries with different versions. | The header states the difference, which an unset `evidence` signals. The behaviour is unchanged, because the order is gone with the receipt. `ExpiredReceiptTest` |
 | A starting node gave up if the store did not answer for 3 s, whatever its timeout. | A node that was restarted during an outage or a partition exited, and an embedded node failed to open. | The first `partitions` run on real processes. | A server logs the cause and tries until its timeout. `OpenPoolTest.ServerWaitsForAnOutageUntilTheDeadline` |
 | A command's embedded node followed announcements at the default interval. | While `deed gc run` or another command had a log, each round waited up to 10 s for it, and 15 s after it was killed. | The `every-fault` run with competing actors committed only 6 rounds. | A command polls every 250 ms. `SealingTest.CommandWithTheDefaultIntervalDelaysNoRound` |
 | The emulator answered a repeated CompleteMultipartUpload with 404. | A client that lost the first reply reported a failure for a stored object. | ceph/s3-tests. | It succeeds while that object is current. `MultipartTest.RepeatsACompletionWhileItsObjectIsCurrent` |
 | A read-back counted any five damaged replies as a damaged object. | Under a network that corrupts replies, a write of an intact object failed with `corrupt` instead of being retried. | Seed 2220 of a focused run: fsck reported an intact `gc/state`. | Reads and read-backs need six identical bad replies. `ResolverTest.CorruptReadBackOfOwnWriteIsNoConflict` |
-| An abort of a derived operation id could not state the time of the earliest try. | If an earlier try had committed and its receipt had expired, an abort with a later try's id was **reported as refused** (promise 3). | Writing the simulator's workload of derived ids. The mutant `abort_ignores_min_try_time` is the old code, and fails at seed 153. | `OperationRequest::min_try_time_ms`. The HTTP API has no such field, so the gateway's page says which id to abort. |
+| An abort of a derived operation id could not state the time of the earliest try. | If an earlier try had committed and its receipt had expired, an abort with a later try's id was **reported as refused** (promise 3). | Writing the simulator's workload of derived ids. The mutant `abort_ignores_min_try_time` is the old code, and fails at seed 153. | `OperationRequest::min_try_time_ms`. The HTTP API has no such field, so the gateway's page says which id to abort. `ExpiredReceiptTest` |
 | A sealer with an old view of a log can create a seal in a slot that was already collected. Readers of the log allow for that; readers of data did not. | A read with old locations failed with `corrupt`, where it should have followed a repacked part or reported a replaced version as `expired`. `fsck --verify-data` and the check of evidence could report false damage. No data was lost. | Seed 20970, once yields took virtual time. | A seal in a segment's slot counts as a missing object. `LateSealInACollectedSlotIsNoCorruption`. |
 | Leaders took namespaces from each other for every transaction across namespaces. | Such renames took up to 101 s under faults, and delayed publishes. | Fault runs on real processes. | Namespaces move towards the most active leader. `CrossNamespaceTest`; see [cross-namespace.md](cross-namespace.md). |
 | A takeover counted the duration of a slow refresh as time in which the leader's log stood still. | A healthy leader could be sealed across a cut. | `BothHalvesOfAPartitionCommitWithoutASeal`, seed 16, once turns were shorter. | The grace period starts at or near the end of the refresh. |
@@ -59,7 +59,7 @@ done so on every node that took over.
 | A peer's operation whose id is not 16 bytes: a failed check in the leader. | Fuzz target `peer_request`, within 1,000 inputs. | `ValidatePeerOperation`, which also checks names, the home and spans. |
 | Spans of about 2^62 bytes: a signed overflow in the repacker, under UBSan. | Fuzz target `manifest`, in a 100 s run. | `NamespaceState` bounds the size of a span. |
 | A loaded change that removes an unbound part or binds a bound one. A receipt run that is no zstd frame, or declares a huge size. | Reading the code for the targets. | `kCorrupt`; `MalformedStateTest`. |
-| A checkpoint term without a snapshot, an empty tier or block, an extent whose bounds wrap. | Reading the code for the targets. | `kCorrupt`. Only the fuzz targets test these. |
+| A checkpoint term without a snapshot, an empty tier or block, an extent whose bounds wrap. | Reading the code for the targets. | `kCorrupt`; `MalformedObjectTest`, `MalformedInputTest`. |
 
 ## Failures that were not bugs of the product
 

@@ -1,5 +1,6 @@
 add_subdirectory(world)
 add_subdirectory(cluster)
+add_subdirectory(load)
 deed_add_layer(sim deed_fsck deed_sim_cluster deed_history)
 add_executable(deed-sim main.cc)
 target_link_libraries(deed-sim PRIVATE deed_sim CLI11::CLI11)

@@ -66,10 +66,11 @@ Task<> ModelServer::Serve(StoreRequest request, Future<StoreReply> future) {
 }
 
 Task<Result<VersionToken>> ModelStore::Put(PutRequest request, TimePoint deadline) {
-  StoreRequest put{.method = StoreMethod::kPut,
-                   .keys = {std::move(request.key)},
-                   .object = MakeStoredObject(std::move(request.body)),
-                   .condition = {.requires_absence = !request.if_match}};
+  StoreRequest put{
+      .method = StoreMethod::kPut,
+      .keys = {std::move(request.key)},
+      .object = MakeStoredObject(std::move(request.body), server_.options().max_etag_input_bytes),
+      .condition = {.requires_absence = !request.if_match}};
   if (request.if_match) {
     put.condition.required_etag = request.if_match->value;
   }

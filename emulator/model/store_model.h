@@ -42,6 +42,8 @@ struct StoreModelOptions {
   uint64_t client_bytes_per_second = 0;
   size_t shard_count = 1;
   size_t statistics_group_depth = 1;
+  // ModelStore derives an ETag from at most this many final bytes of a body, which saves time.
+  size_t max_etag_input_bytes = SIZE_MAX;
 };
 
 struct AppliedChange {

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -26,10 +27,10 @@ std::string EtagHasher::Finish() {
   return EncodeHex(ViewBytes(digest));
 }
 
-StoredObject MakeStoredObject(Cord body) {
+StoredObject MakeStoredObject(Cord body, uint64_t max_etag_input_bytes) {
   EtagHasher hasher;
-  hasher.Update(body);
   const uint64_t size = body.size();
+  hasher.Update(body.Subcord(size - std::min(size, max_etag_input_bytes), size));
   return {.body = std::move(body), .size = size, .etag = hasher.Finish()};
 }
 

@@ -32,8 +32,8 @@ class EtagHasher {
   std::unique_ptr<evp_md_ctx_st, void (*)(evp_md_ctx_st*)> context_;
 };
 
-// Returns an object with the size and the ETag of `body`.
-StoredObject MakeStoredObject(Cord body);
+// Returns an object with the size of `body`, and the ETag of its last `max_etag_input_bytes`.
+StoredObject MakeStoredObject(Cord body, uint64_t max_etag_input_bytes = UINT64_MAX);
 
 // Returns `bytes` with the lowest bit of the byte at `offset` inverted.
 Cord FlipBit(const Cord& bytes, uint64_t offset);

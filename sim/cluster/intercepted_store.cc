@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <type_traits>
 
 #include "base/errors.h"
 #include "runtime/condition.h"
@@ -9,21 +10,37 @@
 namespace deed::sim {
 
 template <typename T>
-Task<Result<T>> InterceptedStore::Intercept(StoreMethod method, std::string key,
-                                            Task<Result<T>> request, TimePoint deadline,
-                                            bool is_bulk_read) {
+Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> request,
+                                            TimePoint deadline) {
+  const bool is_bulk = info.traffic_class == TrafficClass::kBulk;
+  const auto connection =
+      co_await (is_bulk ? bulk_connections_ : control_connections_).Acquire(1, deadline);
+  if (!connection) {
+    co_return MakeError(StatusCode::kUnavailable, "no connection for {} before the deadline",
+                        info.key);
+  }
+  StoreEvent event{info.method,     info.key,
+                   false,           is_bulk && info.method == StoreMethod::kGet,
+                   info.body_bytes, info.key_count};
   std::optional<Result<T>> reply;
   for (const bool is_reply : {false, true}) {
     if (is_reply) {
       reply = co_await request;
+      event.is_reply = true;
+      event.code = reply->code();
+      event.body_bytes = 0;
+      if constexpr (std::is_same_v<T, GetReply>) {
+        event.body_bytes = reply->ok() ? (*reply)->body.size() : 0;
+      }
     }
-    const Duration delay =
-        interceptor_ ? interceptor_({method, key, is_reply, is_bulk_read}) : Duration::zero();
+    runtime_.ChargeCpu(&CpuCosts::store_request, event.body_bytes);
+    const Duration delay = interceptor_ ? interceptor_(event) : Duration::zero();
     if (delay > Duration::zero()) {
       const TimePoint release_time = runtime_.GetTime() + delay;
       co_await SleepUntil(std::min(release_time, deadline));
       if (release_time > deadline) {
-        co_return MakeError(StatusCode::kUnavailable, "no reply for {} before the deadline", key);
+        co_return MakeError(StatusCode::kUnavailable, "no reply for {} before the deadline",
+                            info.key);
       }
     }
   }
@@ -31,29 +48,28 @@ Task<Result<T>> InterceptedStore::Intercept(StoreMethod method, std::string key,
 }
 
 Task<Result<VersionToken>> InterceptedStore::Put(PutRequest request, TimePoint deadline) {
-  std::string key = request.key;
-  return Intercept(StoreMethod::kPut, std::move(key), store_.Put(std::move(request), deadline),
-                   deadline);
+  RequestInfo info{.method = StoreMethod::kPut,
+                   .key = request.key,
+                   .traffic_class = request.traffic_class,
+                   .body_bytes = request.body.size()};
+  return Intercept(std::move(info), store_.Put(std::move(request), deadline), deadline);
 }
 
 Task<Result<GetReply>> InterceptedStore::Get(GetRequest request, TimePoint deadline) {
-  std::string key = request.key;
-  const bool is_bulk_read = request.traffic_class == TrafficClass::kBulk;
-  return Intercept(StoreMethod::kGet, std::move(key), store_.Get(std::move(request), deadline),
-                   deadline, is_bulk_read);
+  RequestInfo info{
+      .method = StoreMethod::kGet, .key = request.key, .traffic_class = request.traffic_class};
+  return Intercept(std::move(info), store_.Get(std::move(request), deadline), deadline);
 }
 
 Task<Result<ListReply>> InterceptedStore::List(ListRequest request, TimePoint deadline) {
-  std::string prefix = request.prefix;
-  return Intercept(StoreMethod::kList, std::move(prefix), store_.List(std::move(request), deadline),
-                   deadline);
+  RequestInfo info{.method = StoreMethod::kList, .key = request.prefix};
+  return Intercept(std::move(info), store_.List(std::move(request), deadline), deadline);
 }
 
 Task<Result<std::vector<DeleteFailure>>> InterceptedStore::Delete(std::vector<std::string> keys,
                                                                   TimePoint deadline) {
-  std::string first_key = keys.front();
-  return Intercept(StoreMethod::kDelete, std::move(first_key),
-                   store_.Delete(std::move(keys), deadline), deadline);
+  RequestInfo info{.method = StoreMethod::kDelete, .key = keys.front(), .key_count = keys.size()};
+  return Intercept(std::move(info), store_.Delete(std::move(keys), deadline), deadline);
 }
 
 }  // namespace deed::sim

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "data/semaphore.h"
 #include "emulator/model/store_request.h"
+#include "sim/world/scheduler.h"
 #include "store/object_store.h"
 
 namespace deed::sim {
@@ -16,15 +19,29 @@ struct StoreEvent {
   const std::string& key;
   bool is_reply;
   bool is_bulk_read;
+  size_t body_bytes = 0;  // Of the request or the reply.
+  size_t key_count = 1;
+  StatusCode code = StatusCode::kOk;  // Of a reply.
 };
 
-// Lets a test pause or crash a process, or delay one of its Tasks, at a chosen store request.
+// The most requests of each TrafficClass in flight. Further ones wait in arrival order.
+struct ConnectionLimits {
+  uint64_t control_count = UINT64_MAX;
+  uint64_t bulk_count = UINT64_MAX;
+};
+
+// Gives each store request a connection and charges its CPU time. Lets a test observe the request,
+// pause or crash the process at it, or delay it.
 class InterceptedStore final : public ObjectStore {
  public:
   // Returns the time for which the request or the reply is held back.
   using Interceptor = std::function<Duration(const StoreEvent&)>;
 
-  InterceptedStore(Runtime& runtime, ObjectStore& store) : runtime_(runtime), store_(store) {}
+  InterceptedStore(SimRuntime& runtime, ObjectStore& store, ConnectionLimits limits = {})
+      : runtime_(runtime),
+        store_(store),
+        control_connections_(limits.control_count),
+        bulk_connections_(limits.bulk_count) {}
 
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
 
@@ -38,12 +55,21 @@ class InterceptedStore final : public ObjectStore {
   }
 
  private:
-  template <typename T>
-  Task<Result<T>> Intercept(StoreMethod method, std::string key, Task<Result<T>> request,
-                            TimePoint deadline, bool is_bulk_read = false);
+  struct RequestInfo {
+    StoreMethod method;
+    std::string key;
+    TrafficClass traffic_class = TrafficClass::kBulk;
+    size_t body_bytes = 0;
+    size_t key_count = 1;
+  };
 
-  Runtime& runtime_;
+  template <typename T>
+  Task<Result<T>> Intercept(RequestInfo info, Task<Result<T>> request, TimePoint deadline);
+
+  SimRuntime& runtime_;
   ObjectStore& store_;
+  Semaphore control_connections_;
+  Semaphore bulk_connections_;
   Interceptor interceptor_;
 };
 

@@ -26,7 +26,8 @@ Task<Status> SimNode::Start() {
   config_.encoder.pack_threshold_bytes = opened.settings.pack_threshold_bytes();
   config_.encoder.chunk_bytes = opened.settings.chunk_bytes();
   if (config_.options.mode != NodeMode::kReadOnly) {
-    transport_.emplace(network_, runtime_, config_.address);
+    transport_.emplace(network_, runtime_, config_.address,
+                       InterfaceOptions{config_.options.zone, config_.peer_bytes_per_second});
   }
   core_.emplace(pool_, transport_ ? &*transport_ : nullptr, opened.settings, config_.options,
                 config_.tuning);

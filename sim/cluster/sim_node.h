@@ -27,6 +27,8 @@ struct NodeConfig {
   EncoderOptions encoder;
   uint64_t max_small_reply_bytes = 1024;  // See ExtentReader.
   SimRuntimeOptions runtime;
+  ConnectionLimits store_connections;
+  double peer_bytes_per_second = 0;  // See InterfaceOptions.
   // The peer address, and the client name in the store's fault rules. Default: the server id.
   std::string address;
 };
@@ -51,6 +53,7 @@ class SimNode {
 
   // The remaining methods require a successful Start.
   NodeCore& core() { return *core_; }
+  SimTransport& transport() { return *transport_; }
 
   // Encodes `files` and starts their transfers. Waits `file_delay` after each file.
   Task<Result<Upload>> StageFiles(FileMap files, Duration file_delay = {});
@@ -76,7 +79,7 @@ class SimNode {
   Network& network_;
   SimRuntime runtime_;
   ModelStore model_store_;
-  InterceptedStore store_{runtime_, model_store_};
+  InterceptedStore store_{runtime_, model_store_, config_.store_connections};
   PoolAccess pool_{runtime_, store_};
   std::optional<SimTransport> transport_;
   std::optional<NodeCore> core_;

@@ -1,1 +1,1 @@
-deed_add_layer(sim_world deed_attempt deed_store_model)
+deed_add_layer(sim_world deed_attempt deed_net deed_store_model)

@@ -1,10 +1,14 @@
 // The peer network of a simulation.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
 #include <map>
 #include <string>
 #include <utility>
 
+#include "net/peer_request_dispatcher.h"
 #include "runtime/condition.h"
 #include "runtime/peer_transport.h"
 #include "runtime/task_scope.h"
@@ -16,6 +20,7 @@ namespace deed::sim {
 struct NetworkOptions {
   Duration min_latency = 100us;
   Duration max_latency = 500us;
+  Duration cross_zone_latency{};  // Added to each message between two zones.
   double drop_probability = 0;
   // The caller gets an error at once. A request may still be served, at any time up to `max_delay`.
   // A request is rejected by a full queue with the same probability.
@@ -28,8 +33,14 @@ struct NetworkOptions {
 
 enum class LinkState {
   kConnected,
-  kDropping,  // Messages are lost silently.
-  kRefusing,  // Messages are lost, and the call fails at once.
+  kRetransmitting,  // As in TCP, messages wait for a retransmission, with exponential backoff.
+  kDropping,        // Messages are lost silently.
+  kRefusing,        // Messages are lost, and the call fails at once.
+};
+
+struct InterfaceOptions {
+  std::string zone;
+  double bytes_per_second = 0;  // In each direction; 0 is unlimited.
 };
 
 class SimTransport;
@@ -52,6 +63,7 @@ class Network {
   void RestoreLinks();
 
   uint64_t request_count() const { return request_count_; }
+  uint64_t cross_zone_bytes() const { return cross_zone_bytes_; }
 
  private:
   friend class SimTransport;
@@ -65,24 +77,31 @@ class Network {
   LinkState GetLink(const std::string& from, const std::string& to) const;
   // Waits for the travel time of one message. Returns false if the message is lost.
   Task<bool> Transmit(const Exchange& exchange, const std::string& from, const std::string& to,
-                      size_t size);
-  Task<> DeliverRequest(Exchange exchange, Cord request);
-  Task<> DeliverReply(Exchange exchange, Result<Cord> reply);
+                      size_t size, TimePoint send_time);
+  // Reserves the bandwidth of both interfaces.
+  TimePoint ScheduleArrival(const std::string& from, const std::string& to, size_t size,
+                            TimePoint send_time);
+  Task<> RetransmitUntilRestored(std::string from, std::string to);
+  Task<> DeliverRequest(Exchange exchange, Cord request, TimePoint send_time);
+  Task<> DeliverReply(Exchange exchange, Result<Cord> reply, TimePoint send_time);
 
   NetworkOptions options_;
   SeededRandom random_;
   SimRuntime runtime_;
   std::map<std::pair<std::string, std::string>, LinkState> links_;
   std::map<std::string, LinkState> address_links_;
-  std::map<std::string, SimTransport*> transports_;
+  std::map<std::pair<std::string, std::string>, Condition> stalled_links_;
+  absl::flat_hash_map<std::string, SimTransport*> transports_;
   uint64_t request_count_ = 0;
+  uint64_t cross_zone_bytes_ = 0;
   TaskScope messages_{runtime_};
 };
 
 // Destroying it resets the calls that it serves, and frees its address for another transport.
 class SimTransport final : public PeerTransport {
  public:
-  SimTransport(Network& network, Runtime& runtime, std::string address);
+  SimTransport(Network& network, SimRuntime& runtime, std::string address,
+               InterfaceOptions options = {});
   SimTransport(const SimTransport&) = delete;
   SimTransport& operator=(const SimTransport&) = delete;
   ~SimTransport() override;
@@ -91,18 +110,39 @@ class SimTransport final : public PeerTransport {
   void SetHandler(Handler handler) override;
   Task<Result<Cord>> Call(std::string address, Cord request, TimePoint deadline) override;
 
+  void SetBandwidth(double bytes_per_second) { options_.bytes_per_second = bytes_per_second; }
+
  private:
   friend class Network;
 
-  Task<> Serve(uint64_t exchange_id, Cord request);
-  void SendReply(uint64_t exchange_id, Result<Cord> reply);
+  // The requests of one caller that have arrived, and that the process has not read.
+  struct Connection {
+    struct Request {
+      Network::Exchange exchange;
+      Cord bytes;
+      bool is_cancellable;  // It is beyond the socket buffers, so it is in the caller's send queue.
+    };
+
+    std::list<Request> requests;
+    size_t size_bytes = 0;
+  };
+  using ConnectionMap = std::map<std::string, Connection>;
+
+  // Returns the end of a transfer that starts at or after `start_time`, and updates `busy_until`.
+  TimePoint ReserveBandwidth(TimePoint& busy_until, TimePoint start_time, size_t size) const;
+  void ReceiveRequest(Network::Exchange exchange, Cord request);
+  Task<> ReadRequests(ConnectionMap::iterator entry);
+  void SendReply(Network::Exchange exchange, Result<Cord> reply);
 
   Network& network_;
+  SimRuntime& runtime_;
   std::string address_;
-  Handler handler_;
-  std::map<uint64_t, Network::Exchange> exchanges_;  // The calls that are being served.
-  uint64_t next_exchange_id_ = 0;
-  TaskScope handlers_;
+  InterfaceOptions options_;
+  TimePoint sending_until_;
+  TimePoint receiving_until_;
+  ConnectionMap connections_;  // By the caller's address.
+  PeerRequestDispatcher dispatcher_{runtime_};
+  TaskScope readers_{runtime_};
 };
 
 }  // namespace deed::sim

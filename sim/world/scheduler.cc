@@ -30,6 +30,7 @@ bool Scheduler::RunUntil(const std::function<bool()>& predicate, Duration timeou
     steps_at_instant = wakeup.time == time_ ? steps_at_instant + 1 : 0;
     DEED_CHECK(steps_at_instant < kMaxStepsPerInstant);
     time_ = std::exchange(wakeup.time, kNoDeadline);
+    wakeup.runtime->ChargeCpu(&CpuCosts::wakeup);
     wakeup.runtime->RunDueWaiters();
   }
   return true;
@@ -41,7 +42,7 @@ SimRuntime::SimRuntime(Scheduler& scheduler, SimRuntimeOptions options)
 }
 
 uint64_t SimRuntime::GetWallTimeMs() {
-  return kStartWallTimeMs + (scheduler_.GetElapsedTime() + wall_clock_offset_) / 1ms;
+  return kStartWallTimeMs + (GetTime() - Scheduler::kStartTime + wall_clock_offset_) / 1ms;
 }
 
 void SimRuntime::FillRandom(std::span<uint8_t> output) {
@@ -58,8 +59,8 @@ void SimRuntime::Offload(std::move_only_function<void()> work,
 
 Task<> SimRuntime::RunOffloadedWork(std::move_only_function<void()> work,
                                     std::move_only_function<void()> on_done) {
-  co_await Sleep(*this,
-                 GenerateDuration(random_, options_.max_offload_delay) + GenerateStepDuration());
+  const auto max_delay = duration_cast<Duration>(options_.max_offload_delay * cpu_slowdown_);
+  co_await Sleep(*this, GenerateDuration(random_, max_delay) + GenerateStepDuration());
   work();
   if (const Duration duration = GenerateStepDuration(); duration > Duration::zero()) {
     co_await Sleep(*this, duration);
@@ -78,6 +79,13 @@ Duration SimRuntime::GenerateStepDuration() {
   const bool is_slow = options_.slow_step_probability > 0 &&
                        random_.GenerateFraction() < options_.slow_step_probability;
   return is_slow ? GenerateDuration(random_, options_.max_slow_step_duration) : Duration::zero();
+}
+
+void SimRuntime::ChargeCpu(CpuCost CpuCosts::* kind, size_t byte_count) {
+  const CpuCost& cost = options_.cpu_costs.*kind;
+  const auto duration = cost.per_event + Duration(byte_count) * cost.ns_per_byte;
+  cpu_time_ += duration_cast<Duration>(duration);
+  busy_until_ = GetTime() + duration_cast<Duration>(duration * cpu_slowdown_);
 }
 
 void SimRuntime::Pause() {

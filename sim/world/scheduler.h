@@ -6,6 +6,7 @@
 //   scheduler.RunFor(10s);
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/set.hpp>
 #include <cstdint>
 #include <functional>
@@ -18,6 +19,7 @@
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 #include "runtime/task_scope.h"
+#include "sim/world/cpu_costs.h"
 
 namespace deed::sim {
 
@@ -69,9 +71,11 @@ struct SimRuntimeOptions {
   // random duration of at most `max_slow_step_duration`, while the other Tasks run.
   double slow_step_probability = 0;
   Duration max_slow_step_duration{};
+  CpuCosts cpu_costs;
 };
 
-// The Runtime of one simulated process. All runtimes share the scheduler's monotonic clock.
+// The Runtime of one simulated process, on one core. Its monotonic clock is the scheduler's, except
+// that it is ahead by the CPU time that the process has been charged and has not yet waited for.
 class SimRuntime final : public Runtime {
  public:
   // The wall clock at the start of a simulation.
@@ -79,12 +83,19 @@ class SimRuntime final : public Runtime {
 
   explicit SimRuntime(Scheduler& scheduler, SimRuntimeOptions options = {});
 
-  TimePoint GetTime() override { return scheduler_.GetTime(); }
+  TimePoint GetTime() override { return std::max(scheduler_.GetTime(), busy_until_); }
   uint64_t GetWallTimeMs() override;
   void FillRandom(std::span<uint8_t> output) override;
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> on_done) override;
   void StartTimer(Waiter& waiter) override;
+
+  // Occupies the core, which delays all later Tasks. Call it from a Task of this runtime.
+  void ChargeCpu(CpuCost CpuCosts::* kind, size_t byte_count = 0);
+  // Multiplies all later CPU times, and the durations of offloaded work, by `factor`.
+  void SetCpuSlowdown(double factor) { cpu_slowdown_ = factor; }
+  // The sum of the charges, without the slowdown.
+  Duration cpu_time() const { return cpu_time_; }
 
   // No Task of a paused runtime runs, while its clocks advance.
   void Pause();
@@ -133,6 +144,9 @@ class SimRuntime final : public Runtime {
   Scheduler::Wakeup wakeup_;
   bool is_paused_ = false;
   Duration wall_clock_offset_{};
+  double cpu_slowdown_ = 1;
+  Duration cpu_time_{};
+  TimePoint busy_until_;
   TaskScope offloaded_work_{*this};
 };
 

@@ -1,4 +1,4 @@
-deed_add_test(sim deed_sim)
+deed_add_test(sim deed_sim deed_sim_load)
 
 # Each batch takes about 15 s on one core.
 if(DEED_SANITIZERS)
@@ -12,6 +12,13 @@ foreach(batch RANGE 7)
   add_test(NAME sim.seed_batch_${batch} COMMAND deed-sim --seeds ${first_seed}..${last_seed})
 endforeach()
 
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)
-file(STRINGS failed_seeds.txt failed_seeds REGEX "^[0-9]+$")
-add_test(NAME sim.seeds_that_once_failed COMMAND deed-sim --seeds ${failed_seeds})
+# The load scenarios take a few seconds each. Under the sanitizers, load_test.cc covers their code.
+if(NOT DEED_SANITIZERS)
+  set(scenario_file ${PROJECT_SOURCE_DIR}/sim/load/scenarios.toml)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scenario_file})
+  file(STRINGS ${scenario_file} section_headers REGEX "^\\[.+\\]$")
+  string(REGEX MATCHALL "[a-z0-9_]+" scenarios "${section_headers}")
+  foreach(scenario ${scenarios})
+    add_test(NAME load_sim.${scenario} COMMAND deed-load-sim ${scenario} --check)
+  endforeach()
+endif()

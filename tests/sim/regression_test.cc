@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "format/envelope.h"
+#include "gc/index_root.h"
 #include "routing/evidence.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
@@ -73,6 +74,79 @@ TEST(RegressionTest, IdFromTheFutureDoesNotKeepAnIdleNamespaceWriting) {
   leader.runtime().ShiftWallClock(-600min);
   cluster.scheduler().RunFor(1min);
   EXPECT_LE(cluster.GetCounters().at("log.segments"), 2);
+}
+
+TEST(RegressionTest, SweepDoesNotListTheObjectsOfABacklogAgain) {
+  constexpr size_t kOrphanCount = 200;
+  Cluster cluster;
+  cluster.default_config().options.collector = {
+      .is_enabled = false, .interval = 1s, .retention = 0s};
+  cluster.default_config().tuning.collector.max_round_entry_count = 10;
+  SimNode& node = cluster.StartNode("node");
+  for (size_t index = 0; index < kOrphanCount; ++index) {
+    const ObjectId orphan = ObjectId::ForPack(0, node.pool().CreateAttemptId());
+    ASSERT_TRUE(cluster.server().objects().Overwrite(orphan.ToKey(), Cord("bytes")).ok());
+  }
+  uint64_t max_backlog = 0;
+  for (int round = 0; round < 40; ++round) {
+    const TimePoint deadline = node.runtime().GetTime() + 5min;
+    ASSERT_TRUE(node.Run(node.core().RunCollector({}, deadline)).ok());
+    const CommittedIndex index = *node.Run(ReadCommittedIndex(node.pool(), deadline));
+    uint64_t backlog = 0;
+    for (const pb::GarbageList& list : index.root->candidates()) {
+      backlog += list.run().entry_count();
+    }
+    max_backlog = std::max(max_backlog, backlog);
+  }
+  EXPECT_GE(max_backlog, kOrphanCount);
+  EXPECT_LE(max_backlog, kOrphanCount + 10);
+  EXPECT_TRUE(cluster.server().objects().ListKeys("packs/").empty());
+}
+
+// A node whose receipts are kept for 10 s.
+class ExpiredReceiptTest : public testing::Test {
+ protected:
+  SimNode& StartNode() {
+    cluster_.default_config().options.pool_settings.receipt_retention = 10s;
+    return cluster_.StartNode("node");
+  }
+
+  Put CreatePut(std::string name) {
+    return {"table", std::move(name), *node_.Run(node_.StageFiles({{"file", "bytes"}}))};
+  }
+
+  Outcome Commit(Transaction transaction) {
+    return *node_.Run(node_.core().Commit(std::move(transaction)));
+  }
+
+  Cluster cluster_;
+  SimNode& node_ = StartNode();
+};
+
+TEST_F(ExpiredReceiptTest, OutcomeListsTheRemainingPartsByNameAndHasNoEvidence) {
+  const Outcome outcome = Commit({{CreatePut("c"), CreatePut("b"), CreatePut("a")}});
+  ASSERT_EQ(Commit({{Remove{"table", "b"}}}).kind, OutcomeKind::kCommitted);
+  cluster_.scheduler().RunFor(1min);
+  const Outcome late_outcome =
+      *node_.Run(node_.core().WaitForOperation({"table", outcome.operation_id}));
+  EXPECT_EQ(late_outcome.kind, OutcomeKind::kCommitted);
+  EXPECT_FALSE(late_outcome.evidence.has_value());
+  ASSERT_EQ(late_outcome.parts.size(), 2);
+  EXPECT_EQ(late_outcome.parts[0].version, outcome.parts[2].version);
+  EXPECT_EQ(late_outcome.parts[1].version, outcome.parts[0].version);
+}
+
+TEST_F(ExpiredReceiptTest, AbortOfALaterTryDoesNotRefuseACommittedOperation) {
+  const uint64_t first_try_time_ms = node_.runtime().GetWallTimeMs();
+  ASSERT_EQ(Commit({{CreatePut("part")}, OperationId::Derive(first_try_time_ms, "key")}).kind,
+            OutcomeKind::kCommitted);
+  ASSERT_EQ(Commit({{Remove{"table", "part"}}}).kind, OutcomeKind::kCommitted);
+  cluster_.scheduler().RunFor(1min);
+  const Result<Outcome> outcome = node_.Run(node_.core().AbortOperation(
+      {.home_namespace = "table",
+       .operation_id = OperationId::Derive(node_.runtime().GetWallTimeMs(), "key"),
+       .min_try_time_ms = first_try_time_ms}));
+  EXPECT_EQ(outcome->reason, Reason::kBelowHorizon);
 }
 
 }  // namespace

@@ -46,6 +46,25 @@ TEST(SchedulerTest, WallClockShiftAffectsOneProcess) {
   EXPECT_NE(first.GenerateBytes<16>(), second.GenerateBytes<16>());
 }
 
+TEST(SchedulerTest, CpuTimeDelaysTheOtherTasksOfItsRuntimeOnly) {
+  Scheduler scheduler;
+  SimRuntime busy(scheduler, {.cpu_costs = {.client_call = {1ms, 1000}}});
+  SimRuntime idle(scheduler);
+  busy.SetCpuSlowdown(10);
+  const TimePoint start_time = scheduler.GetTime();
+  const auto charge_call = [&]() -> Task<> {
+    busy.ChargeCpu(&CpuCosts::client_call, 2000);
+    co_return;
+  };
+  TaskScope scope(busy);
+  const Future<TimePoint> end_time = SpawnFuture(scope, SleepAndGetTime(busy, 5ms));
+  scope.Spawn(charge_call());
+  EXPECT_EQ(idle.Run(SleepAndGetTime(idle, 29ms)), start_time + 29ms);
+  EXPECT_FALSE(end_time.IsReady());
+  EXPECT_EQ(idle.Run(end_time.Take()), start_time + 30ms);
+  EXPECT_EQ(busy.cpu_time(), 3ms);
+}
+
 class NetworkTest : public testing::Test {
  protected:
   NetworkTest() { StartCallee(); }
@@ -96,6 +115,40 @@ TEST_F(NetworkTest, CrashResetsCallsAndFreesTheAddress) {
   ASSERT_TRUE(reply.IsReady());
   EXPECT_FALSE(reply.Get().ok());
   EXPECT_TRUE(runtime_.Run(Call()).ok());
+}
+
+TEST_F(NetworkTest, RetransmittingLinkDeliversAfterItIsRestored) {
+  network_.SetLink("caller", "callee", LinkState::kRetransmitting);
+  TaskScope scope(runtime_);
+  const Future<Result<Cord>> reply = SpawnFuture(scope, Call());
+  scheduler_.RunFor(1s);
+  EXPECT_EQ(served_count_, 0);
+  network_.RestoreLinks();
+  EXPECT_EQ(*runtime_.Run(reply.Take()), "x");
+}
+
+TEST_F(NetworkTest, MessagesTakeBandwidthAndCountBetweenZones) {
+  SimTransport remote(network_, runtime_, "remote", {.zone = "other", .bytes_per_second = 10'000});
+  ASSERT_TRUE(
+      runtime_.Run(remote.Call("callee", Cord(std::string(20'000, 'x')), kNoDeadline)).ok());
+  EXPECT_EQ(scheduler_.GetElapsedTime() / 10ms, 500);
+  ASSERT_TRUE(runtime_.Run(Call()).ok());
+  EXPECT_EQ(network_.cross_zone_bytes(), 40'000);
+}
+
+TEST_F(NetworkTest, BackloggedCalleeRejectsOperationsAndAnswersPings) {
+  SimRuntime slow_runtime(scheduler_, {.cpu_costs = {.peer_handler = {1ms}}});
+  SimTransport slow_callee(network_, slow_runtime, "slow");
+  slow_callee.SetHandler([](Cord request) -> Task<Cord> { co_return request; });
+  const Cord operation(std::string(200, 'x'));
+  TaskScope scope(runtime_);
+  for (int index = 0; index < 4000; ++index) {
+    SpawnFuture(scope, caller_.Call("slow", operation, kNoDeadline));
+  }
+  scheduler_.RunFor(2500ms);
+  EXPECT_EQ(runtime_.Run(caller_.Call("slow", operation, kNoDeadline)).code(),
+            StatusCode::kOverloaded);
+  EXPECT_TRUE(runtime_.Run(caller_.Call("slow", Cord(), runtime_.GetTime() + 200ms)).ok());
 }
 
 }  // namespace

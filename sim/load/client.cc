@@ -1,0 +1,187 @@
+#include "sim/load/client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "deed/limits.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace deed::sim::load {
+namespace {
+
+constexpr size_t kTriesPerNode = 3;
+constexpr size_t kReadTryCount = 2;
+constexpr Duration kResponseSlack = 1s;  // Lets the node's own timeout answer first.
+constexpr Duration kHealthProbeInterval = 100ms;
+constexpr Duration kHealthProbeTimeout = 2s;
+constexpr auto kVerificationTimeout = 2min;
+constexpr size_t kVerifiedPartsPerTable = 3;
+
+}  // namespace
+
+Client::Client(const Parameters& parameters, Fleet& fleet, Measurements& measurements)
+    : fleet_(fleet),
+      runtime_(fleet.runtime()),
+      measurements_(measurements),
+      request_timeout_(parameters.request_timeout_s * 1s),
+      is_node_down_(fleet.size()) {}
+
+// Each failover moves to the next machine, so the callers of one machine spread over its nodes.
+size_t Client::SelectNode(size_t caller, size_t failover_count) const {
+  for (size_t offset = 0; offset < fleet_.size(); ++offset) {
+    const size_t node =
+        (caller + (failover_count + offset) * fleet_.GetNodesPerMachine()) % fleet_.size();
+    if (!is_node_down_[node]) {
+      return node;
+    }
+  }
+  return caller;
+}
+
+template <typename Handler>
+std::invoke_result_t<Handler, SimNode&> Client::SendRequest(size_t node, size_t body_bytes,
+                                                            Handler handler) {
+  auto response = co_await fleet_.CallNode(
+      node, body_bytes, runtime_.GetTime() + request_timeout_ + kResponseSlack, std::move(handler));
+  if (response) {
+    co_return *std::move(response);
+  }
+  if (!is_node_down_[node]) {
+    is_node_down_[node] = true;
+    health_probes_.Spawn(ProbeUntilHealthy(node));
+  }
+  co_return Status(StatusCode::kUnavailable, "no response");
+}
+
+Task<> Client::ProbeUntilHealthy(size_t node) {
+  // Stands for /healthz, which succeeds whenever the node serves calls.
+  const auto check_health = [](SimNode& /*node*/) -> Task<bool> { co_return true; };
+  while (is_node_down_[node]) {
+    co_await Sleep(runtime_, kHealthProbeInterval);
+    const std::optional<bool> is_healthy =
+        co_await fleet_.CallNode(node, 0, runtime_.GetTime() + kHealthProbeTimeout, check_health);
+    is_node_down_[node] = !is_healthy.value_or(false);
+  }
+}
+
+Task<Outcome> Client::Commit(Operation operation) {
+  const TimePoint start_time = runtime_.GetTime();
+  const Transaction transaction{
+      .mutations = std::move(operation.mutations),
+      .operation_id = OperationId::Create(runtime_.GetWallTimeMs(), runtime_.GenerateBytes<16>()),
+      .timeout = request_timeout_};
+  ledger_.RecordStart(transaction.mutations);
+  Backoff backoff(runtime_, 20ms, 1s);
+  for (size_t try_index = 0;; ++try_index) {
+    Result<Outcome> outcome = co_await SendRequest(
+        SelectNode(operation.caller, try_index / kTriesPerNode), operation.payload_bytes,
+        [request = transaction](SimNode& node) mutable {
+          return node.core().Commit(std::move(request));
+        });
+    if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
+      ledger_.RecordOutcome(transaction.mutations, *outcome, operation.is_race);
+      RecordSuccess(measurements_.commit_probes, outcome->home_namespace, start_time);
+      co_return *std::move(outcome);
+    }
+    if (!outcome.ok() && !IsTransient(outcome.code())) {
+      ledger_.AddViolation("a commit failed: " + outcome.status().message());
+      break;
+    }
+    if (!co_await backoff.Wait(retry_deadline_)) {
+      break;
+    }
+    ++retry_count_;
+  }
+  ++unresolved_count_;
+  ledger_.RecordOutcome(transaction.mutations, {}, operation.is_race);
+  co_return Outcome();
+}
+
+template <typename Handler>
+std::invoke_result_t<Handler, SimNode&> Client::SendRead(size_t caller, size_t body_bytes,
+                                                         Handler handler) {
+  Backoff backoff(runtime_, 20ms);
+  for (size_t try_count = 1;; ++try_count) {
+    auto result = co_await SendRequest(SelectNode(caller, 0), body_bytes, handler);
+    read_timeout_count_ += result.code() == StatusCode::kUnavailable ? 1 : 0;
+    if (!IsTransient(result.code()) || try_count == kReadTryCount ||
+        !co_await backoff.Wait(retry_deadline_)) {
+      co_return result;
+    }
+  }
+}
+
+Task<Result<Part>> Client::Resolve(size_t caller, std::string table, std::string name) {
+  const TimePoint start_time = runtime_.GetTime();
+  const PartRequest request{
+      .namespace_name = table, .name = std::move(name), .timeout = request_timeout_};
+  Result<Part> part = co_await SendRead(
+      caller, 0, [request](SimNode& node) { return node.core().Resolve(request); });
+  if (part.ok() || part.code() == StatusCode::kNotFound) {
+    RecordSuccess(measurements_.resolve_probes, table, start_time);
+  } else if (!IsTransient(part.code())) {
+    ledger_.AddViolation("a resolve failed: " + part.status().message());
+  }
+  co_return part;
+}
+
+Task<Status> Client::Read(size_t caller, Part part) {
+  const size_t body_bytes = part.info.size;
+  const Result<FileMap> files = co_await SendRead(
+      caller, body_bytes, [part = std::move(part), timeout = request_timeout_](SimNode& node) {
+        return node.ReadFiles(part, timeout);
+      });
+  if (!files.ok() && !IsTransient(files.code()) && files.code() != StatusCode::kExpired) {
+    ledger_.AddViolation("a read failed: " + files.status().message());
+  }
+  co_return files.status();
+}
+
+void Client::RecordSuccess(ProbeMap& probes, const std::string& table, TimePoint start_time) {
+  const auto entry = probes.find(table);
+  if (entry != probes.end() && measurements_.ToSeconds(start_time) >= entry->second.start_s) {
+    entry->second.end_s =
+        std::min(entry->second.end_s, measurements_.ToSeconds(runtime_.GetTime()));
+  }
+}
+
+Task<> Client::VerifyTables() {
+  const std::vector<std::string> tables = ledger_.ListTables();
+  const Status status = co_await RunInParallel(
+      runtime_, tables.size(), 4 * fleet_.size(), [&](size_t index) -> Task<Status> {
+        SimNode& node = *fleet_.FindNode(index % fleet_.size());
+        co_return AddContext(
+            co_await SpawnFuture(node.tasks(), VerifyTable(node, tables[index])).Take(),
+            tables[index]);
+      });
+  if (!status.ok()) {
+    ledger_.AddViolation("the verification failed: " + status.message());
+  }
+}
+
+Task<Status> Client::VerifyTable(SimNode& node, std::string table) {
+  std::vector<PartInfo> parts;
+  for (bool is_truncated = true; is_truncated;) {
+    const ListOptions options{.start_after = parts.empty() ? "" : parts.back().name,
+                              .limit = kMaxListLimit};
+    DEED_CO_ASSIGN_OR_RETURN(PartPage page,
+                             co_await node.core().ListParts(
+                                 table, options, node.runtime().GetTime() + kVerificationTimeout));
+    std::ranges::move(page.parts, std::back_inserter(parts));
+    is_truncated = page.is_truncated;
+  }
+  ledger_.CheckListing(table, parts);
+  for (size_t index = 0; index < parts.size(); index += parts.size() / kVerifiedPartsPerTable + 1) {
+    const PartRequest request{.namespace_name = table,
+                              .name = parts[index].name,
+                              .version = parts[index].version,
+                              .timeout = kVerificationTimeout};
+    DEED_CO_RETURN_IF_ERROR((co_await node.Fetch(request)).status());
+  }
+  co_return Status();
+}
+
+}  // namespace deed::sim::load

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/load/fleet.h"
+#include "sim/load/ledger.h"
+#include "sim/load/measurements.h"
+
+namespace deed::sim::load {
+
+struct Operation {
+  size_t caller = 0;  // The index of the node that it tries first.
+  std::vector<Mutation> mutations;
+  size_t payload_bytes = 0;
+  bool is_race = false;
+};
+
+// The callers of all nodes. They retry and fail over like those of `deed bench`.
+class Client {
+ public:
+  Client(const Parameters& parameters, Fleet& fleet, Measurements& measurements);
+
+  // No try starts after `deadline`.
+  void SetRetryDeadline(TimePoint deadline) { retry_deadline_ = deadline; }
+
+  // Repeats the operation with one id until it is committed or refused.
+  Task<Outcome> Commit(Operation operation);
+  Task<Result<Part>> Resolve(size_t caller, std::string table, std::string name);
+  // Reads all files, whose checksums the node verifies.
+  Task<Status> Read(size_t caller, Part part);
+
+  // Lists every table, and resolves and reads a sample of its parts.
+  Task<> VerifyTables();
+
+  Ledger& ledger() { return ledger_; }
+
+ private:
+  size_t SelectNode(size_t caller, size_t failover_count) const;
+  template <typename Handler>
+  std::invoke_result_t<Handler, SimNode&> SendRequest(size_t node, size_t body_bytes,
+                                                      Handler handler);
+  template <typename Handler>
+  std::invoke_result_t<Handler, SimNode&> SendRead(size_t caller, size_t body_bytes,
+                                                   Handler handler);
+  Task<> ProbeUntilHealthy(size_t node);
+  void RecordSuccess(ProbeMap& probes, const std::string& table, TimePoint start_time);
+  Task<Status> VerifyTable(SimNode& node, std::string table);
+
+  Fleet& fleet_;
+  SimRuntime& runtime_;
+  Measurements& measurements_;
+  const std::chrono::milliseconds request_timeout_;
+  double& retry_count_ = measurements_.values["retries"];
+  double& unresolved_count_ = measurements_.values["unresolved"];
+  double& read_timeout_count_ = measurements_.values["read_timeouts"];
+  TimePoint retry_deadline_ = kNoDeadline;
+  Ledger ledger_;
+  std::vector<bool> is_node_down_;
+  TaskScope health_probes_{runtime_};
+};
+
+}  // namespace deed::sim::load

@@ -1,0 +1,358 @@
+#include "sim/load/faults.h"
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <numeric>
+#include <utility>
+
+#include "format/keys.h"
+#include "runtime/combinators.h"
+
+namespace deed::sim::load {
+namespace {
+
+constexpr Duration kRestartDelay = 300ms;
+constexpr Duration kMeanChurnFaultDuration = 10s;
+
+using NodeList = std::vector<size_t>;
+
+// Each public method is one fault.
+class FaultInjection {
+ public:
+  FaultInjection(const Parameters& parameters, Fleet& fleet, Generator& generator,
+                 Measurements& measurements)
+      : parameters_(parameters),
+        fleet_(fleet),
+        generator_(generator),
+        measurements_(measurements) {}
+
+  Task<> WaitForEnd() { co_await SleepUntil(end_time_); }
+
+  // The reference brownout of docs/benchmark.md.
+  Task<> DegradeStore() {
+    FaultSettings rule{.read_error = 0.01, .throttle = 0.01, .latency_multiplier = 2};
+    constexpr int kAmbiguousFaultCount = std::to_underlying(Fault::kSpurious412) + 1;
+    for (int index = 0; index < kAmbiguousFaultCount; ++index) {
+      rule.*kFaultDescriptions[index].probability = 0.02 / kAmbiguousFaultCount;
+    }
+    SetStoreFaults({rule});
+    return WaitForEnd();
+  }
+
+  Task<> LoseReadReplies() {
+    SetStoreFaults({{.methods = {StoreMethod::kGet}, .drop_reply = 1}});
+    return WaitForEnd();
+  }
+
+  Task<> SlowDownStorePath() {
+    SetNodeFaults(SelectVictims(), {.latency_multiplier = parameters_.fault_factor});
+    return WaitForEnd();
+  }
+
+  // Store requests get no connection, as during a DNS outage. The callers count as healthy.
+  Task<> StallStorePath() {
+    for (const size_t index : fleet_.ListMachineNodes(fleet_.GetMachine(FindVictim()))) {
+      fleet_.StallStoreRequests(index, end_time_);
+    }
+    return WaitForEnd();
+  }
+
+  Task<> FailCheckpoints() {
+    std::vector<FaultSettings> rules;
+    for (const size_t index : SelectVictims()) {
+      rules.push_back(
+          {.key_prefix = "logs/" + GetNode(index).core().GetStatus().log_id + "/checkpoints/",
+           .methods = {StoreMethod::kPut},
+           .error_before_apply = 1});
+    }
+    SetStoreFaults(rules);
+    return WaitForEnd();
+  }
+
+  Task<> SlowDownCpu() {
+    return ApplyFactor([this, victims = SelectVictims()](double factor) {
+      for (const size_t index : victims) {
+        GetNode(index).runtime().SetCpuSlowdown(parameters_.cpu_slowdown * factor);
+      }
+    });
+  }
+
+  Task<> SlowDownLink() {
+    return ApplyFactor([this, victims = SelectVictims()](double factor) {
+      const double bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib / factor;
+      SetNodeFaults(victims, {.client_bytes_per_second = static_cast<uint64_t>(bytes_per_second)});
+      for (const size_t index : victims) {
+        GetNode(index).transport().SetBandwidth(bytes_per_second);
+      }
+    });
+  }
+
+  Task<> MultiplyLoad() {
+    return ApplyFactor([this](double factor) { generator_.SetRateFactor(factor); });
+  }
+
+  Task<> KillMachine() { return KillNodes(ProbeTables(SelectVictims()), end_time_); }
+
+  Task<> PauseMachine() { return PauseNodes(ProbeTables(SelectVictims()), end_time_); }
+
+  Task<> StopMachine() { return RestartGracefully(SelectVictims()); }
+
+  Task<> KillZone() {
+    const size_t zone = fleet_.GetZone(FindVictim());
+    NodeList victims = ListAllNodes();
+    std::erase_if(victims, [&](size_t index) { return fleet_.GetZone(index) != zone; });
+    measurements_.affected_nodes.insert(victims.begin(), victims.end());
+    return KillNodes(ProbeTables(std::move(victims)), end_time_);
+  }
+
+  Task<> RestartAllNodes() {
+    return KillNodes(ProbeTables(ListAllNodes()), GetTime() + kRestartDelay);
+  }
+
+  Task<> RestartMachinesInTurn() {
+    for (size_t machine = 0; machine < machine_count_; ++machine) {
+      co_await SleepUntil(measurements_.origin +
+                          (end_time_ - measurements_.origin) * machine / machine_count_);
+      co_await RestartGracefully(fleet_.ListMachineNodes(machine));
+    }
+  }
+
+  // Both halves keep their callers and the store.
+  Task<> PartitionPeers() {
+    Network& network = fleet_.cluster().network();
+    for (size_t first = 0; first < fleet_.size() / 2; ++first) {
+      for (size_t second = fleet_.size() / 2; second < fleet_.size(); ++second) {
+        network.SetLink(GetNode(first).address(), GetNode(second).address(),
+                        LinkState::kRetransmitting);
+        network.SetLink(GetNode(second).address(), GetNode(first).address(),
+                        LinkState::kRetransmitting);
+      }
+    }
+    co_await WaitForEnd();
+    network.RestoreLinks();
+  }
+
+  // The leader of the first extra table and the node that has just claimed it both restart.
+  Task<> KillClaimant() {
+    const std::string table = kExtraTablePrefix + std::string("0");
+    const size_t leader = FindLeader(table);
+    const size_t claimant = (leader + 1) % fleet_.size();
+    measurements_.affected_nodes = {leader, claimant};
+    GetNode(leader).runtime().Pause();
+    SpawnFuture(GetNode(claimant).tasks(),
+                GetNode(claimant).core().Commit({{Require{table, "part_1"}}}));
+    const auto get_binding_etag = [&] {
+      return fleet_.cluster().server().objects().Get(GetBindingKey(table))->etag;
+    };
+    for (const std::string etag = get_binding_etag();
+         etag == get_binding_etag() && GetTime() < end_time_;) {
+      co_await Sleep(fleet_.runtime(), 5ms);
+    }
+    co_await KillNodes({leader, claimant}, GetTime() + kRestartDelay);
+    generator_.ProbeResolve(table, claimant);
+  }
+
+  // The dead node has just restarted and leads no table, so only the collector can seal its log.
+  Task<> SlowDownStorePathAndKill() {
+    const NodeList victims = SelectVictims();
+    SetNodeFaults(victims, {.latency_multiplier = parameters_.fault_factor});
+    const size_t dead_node = (victims.back() + 1) % fleet_.size();
+    measurements_.affected_nodes.insert(dead_node);
+    co_await RestartGracefully({dead_node});
+    co_await KillNodes({dead_node}, end_time_);
+  }
+
+  // At all times one node is down, one is paused, and one is cut off from its peers and the store.
+  Task<> FailNodesInTurn() {
+    const std::array faults = {&FaultInjection::KillNodes, &FaultInjection::PauseNodes,
+                               &FaultInjection::IsolateNodes};
+    NodeList healthy_nodes = ListAllNodes();
+    const auto repeat_fault = [&](auto fault) -> Task<> {
+      while (GetTime() < end_time_) {
+        const size_t index = healthy_nodes[fleet_.runtime().GenerateBelow(healthy_nodes.size())];
+        std::erase(healthy_nodes, index);
+        co_await (this->*fault)(
+            {index},
+            std::min(end_time_, GetTime() + fleet_.runtime().AddJitter(kMeanChurnFaultDuration)));
+        healthy_nodes.push_back(index);
+      }
+    };
+    TaskScope scope(fleet_.runtime());
+    for (const auto fault : faults) {
+      scope.Spawn(repeat_fault(fault));
+    }
+    co_await scope.Join();
+  }
+
+ private:
+  TimePoint GetTime() { return fleet_.runtime().GetTime(); }
+  SimNode& GetNode(size_t index) { return *fleet_.FindNode(index); }
+
+  NodeList ListAllNodes() const {
+    NodeList indexes(fleet_.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    return indexes;
+  }
+
+  // Returns node 0, which created the extra tables, if `table` has no leader.
+  size_t FindLeader(const std::string& table) const {
+    for (size_t index = 0; index < fleet_.size(); ++index) {
+      if (std::ranges::count(fleet_.ListLedTables(index), table) > 0) {
+        return index;
+      }
+    }
+    return 0;
+  }
+
+  size_t FindVictim() const {
+    return parameters_.victim == "collector" ? fleet_.meter().last_collector_node()
+                                             : FindLeader(parameters_.victim);
+  }
+
+  // Returns the nodes of the victim's machine, and records them as affected.
+  NodeList SelectVictims() {
+    NodeList victims = fleet_.ListMachineNodes(fleet_.GetMachine(FindVictim()));
+    measurements_.affected_nodes.insert(victims.begin(), victims.end());
+    return victims;
+  }
+
+  // Sends a commit and a resolve from healthy nodes to each table of `leaders`, which it returns.
+  NodeList ProbeTables(NodeList leaders) {
+    NodeList callers = ListAllNodes();
+    std::erase_if(callers,
+                  [&](size_t index) { return measurements_.affected_nodes.contains(index); });
+    const auto draw_caller = [&] {
+      return callers[fleet_.runtime().GenerateBelow(callers.size())];
+    };
+    for (const size_t leader : leaders) {
+      for (const std::string& table : fleet_.ListLedTables(leader)) {
+        generator_.ProbeCommit(table, draw_caller());
+        generator_.ProbeResolve(table, draw_caller());
+      }
+    }
+    return leaders;
+  }
+
+  void SetStoreFaults(const std::vector<FaultSettings>& rules) {
+    fleet_.cluster().server().SetFaults(rules);
+  }
+
+  void SetNodeFaults(const NodeList& indexes, const FaultSettings& rule) {
+    std::vector<FaultSettings> rules;
+    for (const size_t index : indexes) {
+      rules.emplace_back(rule).client = GetNode(index).address();
+    }
+    SetStoreFaults(rules);
+  }
+
+  Task<> ApplyFactor(std::function<void(double)> set_factor) {
+    set_factor(parameters_.fault_factor);
+    co_await WaitForEnd();
+    set_factor(1);
+  }
+
+  Task<> RunOnEachNode(NodeList indexes, Task<> (Fleet::*method)(size_t)) {
+    TaskScope scope(fleet_.runtime());
+    for (const size_t index : indexes) {
+      scope.Spawn((fleet_.*method)(index));
+    }
+    co_await scope.Join();
+  }
+
+  Task<> KillNodes(NodeList indexes, TimePoint restart_time) {
+    for (const size_t index : indexes) {
+      fleet_.KillNode(index);
+    }
+    co_await SleepUntil(restart_time);
+    co_await RunOnEachNode(indexes, &Fleet::StartNode);
+  }
+
+  Task<> PauseNodes(NodeList indexes, TimePoint resume_time) {
+    for (const size_t index : indexes) {
+      GetNode(index).runtime().Pause();
+    }
+    co_await SleepUntil(resume_time);
+    for (const size_t index : indexes) {
+      GetNode(index).runtime().Resume();
+    }
+  }
+
+  Task<> IsolateNodes(NodeList indexes, TimePoint end_time) {
+    Network& network = fleet_.cluster().network();
+    for (const size_t index : indexes) {
+      fleet_.StallStoreRequests(index, end_time);
+      network.SetAllLinks(GetNode(index).address(), LinkState::kRetransmitting);
+    }
+    co_await SleepUntil(end_time);
+    network.RestoreLinks();
+  }
+
+  Task<> RestartGracefully(NodeList indexes) {
+    const double start_s = measurements_.ToSeconds(GetTime());
+    co_await RunOnEachNode(indexes, &Fleet::StopNode);
+    max_shutdown_s_ = std::max(max_shutdown_s_, measurements_.ToSeconds(GetTime()) - start_s);
+    co_await RunOnEachNode(indexes, &Fleet::StartNode);
+  }
+
+  const Parameters& parameters_;
+  Fleet& fleet_;
+  Generator& generator_;
+  Measurements& measurements_;
+  double& max_shutdown_s_ = measurements_.values["shutdown_s"];
+  const TimePoint end_time_ = measurements_.origin + parameters_.GetFaultEndS() * 1s;
+  const size_t machine_count_ = fleet_.GetMachine(fleet_.size() - 1) + 1;
+};
+
+struct NamedFault {
+  std::string_view name;
+  Task<> (FaultInjection::*inject)();
+};
+
+constexpr auto kFaults = std::to_array<NamedFault>({
+    {"none", &FaultInjection::WaitForEnd},
+    {"brownout", &FaultInjection::DegradeStore},
+    {"lost_read_replies", &FaultInjection::LoseReadReplies},
+    {"slow_store", &FaultInjection::SlowDownStorePath},
+    {"stalled_store", &FaultInjection::StallStorePath},
+    {"failing_checkpoints", &FaultInjection::FailCheckpoints},
+    {"slow_cpu", &FaultInjection::SlowDownCpu},
+    {"slow_link", &FaultInjection::SlowDownLink},
+    {"burst", &FaultInjection::MultiplyLoad},
+    {"kill", &FaultInjection::KillMachine},
+    {"pause", &FaultInjection::PauseMachine},
+    {"stop", &FaultInjection::StopMachine},
+    {"kill_zone", &FaultInjection::KillZone},
+    {"restart_all", &FaultInjection::RestartAllNodes},
+    {"rolling_restart", &FaultInjection::RestartMachinesInTurn},
+    {"partition", &FaultInjection::PartitionPeers},
+    {"dead_claimant", &FaultInjection::KillClaimant},
+    {"slow_store_and_kill", &FaultInjection::SlowDownStorePathAndKill},
+    {"churn", &FaultInjection::FailNodesInTurn},
+});
+
+}  // namespace
+
+std::vector<std::string> ListFaultNames() {
+  std::vector<std::string> names(kFaults.size());
+  std::ranges::transform(kFaults, names.begin(), &NamedFault::name);
+  return names;
+}
+
+Task<> InjectFault(const Parameters& parameters, Fleet& fleet, Generator& generator,
+                   Measurements& measurements) {
+  const auto* const fault = std::ranges::find(kFaults, parameters.fault, &NamedFault::name);
+  DEED_CHECK(fault != kFaults.end());
+  ModelServer& store = fleet.cluster().server();
+  store.SetLimits({.writes_per_second = parameters.ScaleLimit(parameters.bucket_writes_per_second),
+                   .reads_per_second = parameters.ScaleLimit(parameters.bucket_reads_per_second),
+                   .key_writes_per_second = parameters.key_writes_per_second});
+  FaultInjection injection(parameters, fleet, generator, measurements);
+  co_await (injection.*fault->inject)();
+  co_await injection.WaitForEnd();
+  store.SetFaults({});
+  co_await SleepUntil(measurements.origin + parameters.duration_s * 1s);
+  store.SetLimits({});
+}
+
+}  // namespace deed::sim::load

@@ -1,0 +1,120 @@
+#include "sim/load/fleet.h"
+
+#include <fmt/core.h>
+
+#include "runtime/combinators.h"
+
+namespace deed::sim::load {
+namespace {
+
+// Those of deed::Node's destructor.
+constexpr Duration kHandoverTimeout = 10s;
+constexpr Duration kCloseTimeout = 5s;
+
+StoreModelOptions GetStoreOptions(const Parameters& parameters) {
+  StoreModelOptions options = parameters.store;
+  options.seed = parameters.seed;
+  options.client_bytes_per_second =
+      static_cast<uint64_t>(parameters.link_mib_per_second * kBytesPerMib);
+  options.max_etag_input_bytes = 64;  // The trailer has the attempt id.
+  return options;
+}
+
+}  // namespace
+
+Fleet::Fleet(const Parameters& parameters)
+    : parameters_(parameters),
+      servers_(parameters.node_count),
+      cluster_(GetStoreOptions(parameters)) {
+  cluster_.network().SetOptions({.cross_zone_latency = parameters.zone_latency_us * 1us});
+}
+
+std::vector<size_t> Fleet::ListMachineNodes(size_t machine) const {
+  std::vector<size_t> indexes;
+  for (size_t index = machine * GetNodesPerMachine();
+       index < size() && GetMachine(index) == machine; ++index) {
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::vector<std::string> Fleet::ListLedTables(size_t index) const {
+  SimNode* node = FindNode(index);
+  return node == nullptr ? std::vector<std::string>() : node->core().GetStatus().led_namespaces;
+}
+
+NodeConfig Fleet::CreateConfig(size_t index) {
+  NodeConfig config;
+  config.options.server_id = fmt::format("node{}", index);
+  config.options.zone = fmt::format("zone{}", GetZone(index));
+  config.options.collector = parameters_.collector;
+  config.options.pool_settings = parameters_.pool_settings;
+  config.address = fmt::format("node{}:{}", index, ++servers_[index].start_count);
+  config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.
+  config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
+  config.runtime.cpu_costs = kMeasuredCpuCosts;
+  config.peer_bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib;
+  return config;
+}
+
+Task<> Fleet::StartNode(size_t index) {
+  while (servers_[index].node == nullptr) {
+    SimNode& node = cluster_.AddNode(CreateConfig(index));
+    node.runtime().SetCpuSlowdown(parameters_.cpu_slowdown);
+    node.store().SetInterceptor([this, index](const StoreEvent& event) {
+      meter_.RecordEvent(index, event, runtime_.GetTime());
+      return event.is_reply ? Duration::zero()
+                            : servers_[index].stall_end_time - runtime_.GetTime();
+    });
+    if ((co_await SpawnFuture(node.tasks(), node.Start()).Take()).ok()) {
+      servers_[index].node = &node;
+    } else {
+      cluster_.CrashNode(node);
+      co_await Sleep(runtime_, 1s);
+    }
+  }
+}
+
+void Fleet::KillNode(size_t index) {
+  Server& server = servers_[index];
+  ended_node_cpu_time_ += server.node->runtime().cpu_time();
+  cluster_.CrashNode(*server.node);
+  server = {.start_count = server.start_count};
+}
+
+Task<> Fleet::StopNode(size_t index) {
+  SimNode& node = *servers_[index].node;
+  servers_[index].is_stopping = true;
+  const auto close_node = [&]() -> Task<Status> {
+    co_await node.core().HandOverNamespaces(node.runtime().GetTime() + kHandoverTimeout);
+    co_await node.core().Close(node.runtime().GetTime() + kCloseTimeout);
+    co_return Status();
+  };
+  co_await SpawnFuture(node.tasks(), close_node()).Wait();
+  KillNode(index);
+}
+
+// Like Listener::Accept, takes one connection in each iteration of the event loop.
+Task<> Fleet::AcceptConnection(Server& server) {
+  const auto permit = co_await server.acceptor->Acquire(1);
+  co_await SleepUntil(TimePoint::min());
+  --server.unaccepted_connection_count;
+}
+
+Metrics Fleet::GetTotals() {
+  const std::map<std::string, uint64_t> counters = cluster_.GetCounters();
+  Metrics totals(counters.begin(), counters.end());
+  meter_.AddTotals(totals);
+  Duration cpu_time = ended_node_cpu_time_;
+  for (const Server& server : servers_) {
+    cpu_time += server.node == nullptr ? Duration::zero() : server.node->runtime().cpu_time();
+  }
+  const StoreCounters store = cluster_.server().GetCounters();
+  totals["cpu_us"] = static_cast<double>(cpu_time / 1us);
+  totals["peer_calls"] = static_cast<double>(cluster_.network().request_count());
+  totals["cross_zone_bytes"] = static_cast<double>(cluster_.network().cross_zone_bytes());
+  totals["stored_bytes"] = static_cast<double>(store.stored_bytes);
+  return totals;
+}
+
+}  // namespace deed::sim::load

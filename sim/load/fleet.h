@@ -1,0 +1,149 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "data/semaphore.h"
+#include "sim/cluster/cluster.h"
+#include "sim/load/parameters.h"
+#include "sim/load/store_meter.h"
+
+namespace deed::sim::load {
+
+// The servers of a run, identified by their index, and the way from a client to each. Consecutive
+// servers form one of at most 30 machines, which is the unit of a fault. Each has its own core.
+class Fleet {
+ public:
+  static constexpr size_t kZoneCount = 3;
+
+  explicit Fleet(const Parameters& parameters);
+
+  Cluster& cluster() { return cluster_; }
+  StoreMeter& meter() { return meter_; }
+  // The runtime of the clients and the faults. All Tasks of this class run on it.
+  SimRuntime& runtime() { return runtime_; }
+  size_t size() const { return servers_.size(); }
+
+  size_t GetNodesPerMachine() const { return (size() + kMaxMachineCount - 1) / kMaxMachineCount; }
+  size_t GetMachine(size_t index) const { return index / GetNodesPerMachine(); }
+  size_t GetZone(size_t index) const { return GetMachine(index) % kZoneCount; }
+  std::vector<size_t> ListMachineNodes(size_t machine) const;
+
+  // Returns null unless the server's process has started.
+  SimNode* FindNode(size_t index) const { return servers_[index].node; }
+  std::vector<std::string> ListLedTables(size_t index) const;
+
+  // Starts a process on a new port, and again until one succeeds.
+  Task<> StartNode(size_t index);
+  void KillNode(size_t index);
+  // A shutdown as on SIGTERM.
+  Task<> StopNode(size_t index);
+  // Holds back the requests that the process sends to the store before `end_time`.
+  void StallStoreRequests(size_t index, TimePoint end_time) {
+    servers_[index].stall_end_time = end_time;
+  }
+
+  // Runs `handler(node)` on the server, as its HTTP API would. Returns nullopt if the connection is
+  // refused or reset, or at `deadline`. A handler continues when its caller has left.
+  template <
+      typename Handler,
+      typename T = decltype(std::declval<std::invoke_result_t<Handler, SimNode&>>().await_resume())>
+  Task<std::optional<T>> CallNode(size_t index, size_t body_bytes, TimePoint deadline,
+                                  Handler handler) {
+    Server& server = servers_[index];
+    if (server.node == nullptr || server.is_stopping) {
+      co_return std::nullopt;
+    }
+    const bool is_new = server.idle_connection_count == 0;
+    if (!is_new) {
+      --server.idle_connection_count;
+    } else if (server.unaccepted_connection_count < kAcceptBacklog) {
+      ++server.unaccepted_connection_count;
+    } else {
+      co_await SleepUntil(deadline);
+      co_return std::nullopt;
+    }
+    auto connection = std::make_unique<Connection<T>>(is_new, deadline);
+    const Future<Response<T>> response = connection->response;
+    server.node->tasks().Spawn(
+        ServeCall(server, body_bytes, std::move(handler), std::move(connection)));
+    if (!co_await response.Wait(deadline)) {
+      co_return std::nullopt;
+    }
+    co_await SleepUntil(response.Get().send_time);
+    co_return std::move(response.Get().value);
+  }
+
+  // Returns the cumulative counts of the store, the network and the nodes' counters.
+  Metrics GetTotals();
+
+  // The most bytes of calls that one process has read and not answered.
+  size_t max_pending_bytes() const { return max_pending_bytes_; }
+
+ private:
+  static constexpr size_t kMaxMachineCount = 30;
+  static constexpr size_t kAcceptBacklog = 4096;
+
+  struct Server {
+    SimNode* node = nullptr;
+    bool is_stopping = false;
+    int start_count = 0;
+    size_t pending_bytes = 0;
+    TimePoint stall_end_time;
+    size_t idle_connection_count = 0;
+    size_t unaccepted_connection_count = 0;
+    std::unique_ptr<Semaphore> acceptor = std::make_unique<Semaphore>(1);
+  };
+
+  template <typename T>
+  struct Response {
+    std::optional<T> value;
+    TimePoint send_time;
+  };
+
+  // The end of the process resets it.
+  template <typename T>
+  struct Connection {
+    ~Connection() { response.Set({}); }
+
+    bool is_new = false;
+    TimePoint close_time;  // When the caller gives up.
+    Future<Response<T>> response;
+  };
+
+  template <typename Handler, typename T>
+  Task<> ServeCall(Server& server, size_t body_bytes, Handler handler,
+                   std::unique_ptr<Connection<T>> connection) {
+    SimNode& node = *server.node;
+    if (connection->is_new) {
+      co_await AcceptConnection(server);
+    }
+    server.pending_bytes += body_bytes;
+    max_pending_bytes_ = std::max(max_pending_bytes_, server.pending_bytes);
+    node.runtime().ChargeCpu(&CpuCosts::client_call, body_bytes);
+    T value = co_await handler(node);
+    node.runtime().ChargeCpu(&CpuCosts::client_call);
+    server.pending_bytes -= body_bytes;
+    server.idle_connection_count += node.runtime().GetTime() < connection->close_time ? 1 : 0;
+    connection->response.Set({std::move(value), node.runtime().GetTime()});
+  }
+
+  static Task<> AcceptConnection(Server& server);
+  NodeConfig CreateConfig(size_t index);
+
+  const Parameters& parameters_;
+  StoreMeter meter_;
+  std::vector<Server> servers_;
+  size_t max_pending_bytes_ = 0;
+  Duration ended_node_cpu_time_{};
+  Cluster cluster_;
+  SimRuntime runtime_{cluster_.scheduler()};
+};
+
+}  // namespace deed::sim::load

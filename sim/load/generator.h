@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/topology.h"
+#include "sim/load/client.h"
+#include "sim/load/payloads.h"
+
+namespace deed::sim::load {
+
+inline constexpr const char* kSharedTableName = "shared";
+inline constexpr const char* kExtraTablePrefix = "extra";
+
+// The publishes, races, merges, reads and expiry of the workload in docs/benchmark.md.
+class Generator {
+ public:
+  Generator(const Parameters& parameters, Fleet& fleet, Client& client, Measurements& measurements);
+
+  // Has node 0 create, fill and drop the tables that the workload does not use.
+  Task<> CreateExtraTables();
+
+  // Starts calls until `end_time`, and then waits for them.
+  Task<> RunLoad(TimePoint end_time);
+
+  void SetRateFactor(double factor) { rate_factor_ = factor; }
+
+  // Each starts a call, so that the table's recovery time does not depend on its next arrival.
+  void ProbeCommit(const std::string& table, size_t caller);
+  void ProbeResolve(const std::string& table, size_t caller);
+
+ private:
+  struct GeneratedPart {
+    bench::Target target;
+    BoundName id;  // The version is empty before the commit.
+    const Payload* payload = nullptr;
+  };
+
+  Task<> RunArrivals();
+  Task<> RunClosedLoop();
+  GeneratedPart CreatePart(bench::Target target, std::string_view name_prefix, double size);
+  static Operation CreatePut(const GeneratedPart& part);
+  Task<> PublishNewPart(bench::Target target);
+  // Returns the version, which is empty unless the part was committed.
+  Task<std::string> PublishPart(GeneratedPart part, bool is_race);
+  Task<> MergeParts(std::vector<GeneratedPart> sources);
+  Task<> ExpirePart(GeneratedPart part);
+  void SampleReadBack(const GeneratedPart& part);
+  Task<> ReadBack(GeneratedPart part);
+  void RecordSample(CallKind kind, bench::Target target, TimePoint start_time, bool is_success);
+
+  const Parameters& parameters_;
+  const bench::Workload& workload_ = parameters_.workload;
+  SimRuntime& runtime_;
+  Client& client_;
+  Measurements& measurements_;
+  const bench::Topology topology_{workload_, parameters_.node_count, "", parameters_.seed};
+  // Arrivals have a generator of their own, so that they do not depend on the nodes' answers.
+  bench::Random arrival_random_{bench::CombineSeeds(parameters_.seed, 1)};
+  bench::Random random_{bench::CombineSeeds(parameters_.seed, 2)};
+  PayloadFactory payloads_;
+  double rate_factor_ = 1;
+  TimePoint end_time_;
+  uint64_t name_count_ = 0;
+  std::vector<std::vector<GeneratedPart>> merge_queues_{topology_.GetTableCount()};
+  TaskScope calls_{runtime_};
+  TaskScope expirations_{runtime_};
+};
+
+}  // namespace deed::sim::load

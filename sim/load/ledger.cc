@@ -1,0 +1,109 @@
+#include "sim/load/ledger.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace deed::sim::load {
+namespace {
+
+// Calls `visit(table, name)` for each name that `mutations` unbind.
+template <typename Visitor>
+void VisitRemovedNames(const std::vector<Mutation>& mutations, Visitor visit) {
+  for (const Mutation& mutation : mutations) {
+    if (const auto* remove = std::get_if<Remove>(&mutation)) {
+      visit(remove->namespace_name, remove->name);
+    } else if (const auto* rename = std::get_if<Rename>(&mutation)) {
+      visit(rename->namespace_name, rename->name);
+    }
+  }
+}
+
+}  // namespace
+
+void Ledger::RecordStart(const std::vector<Mutation>& mutations) {
+  VisitRemovedNames(mutations, [this](const std::string& table, const std::string& name) {
+    tables_[table][name].is_uncertain = true;
+  });
+}
+
+void Ledger::RecordOutcome(const std::vector<Mutation>& mutations, const Outcome& outcome,
+                           bool is_race) {
+  if (outcome.kind == OutcomeKind::kRefused) {
+    if (!is_race || outcome.reason != Reason::kAlreadyExists) {
+      AddViolation(fmt::format("an operation in {} was refused with {}: {}", outcome.home_namespace,
+                               GetReasonName(outcome.reason), outcome.message));
+    }
+    return;
+  }
+  if (outcome.kind == OutcomeKind::kUnresolved) {
+    for (const Mutation& mutation : mutations) {
+      if (const auto* put = std::get_if<Put>(&mutation)) {
+        tables_[put->namespace_name][put->name].is_uncertain = true;
+      } else if (const auto* rename = std::get_if<Rename>(&mutation)) {
+        tables_[rename->namespace_name][rename->to_name].is_uncertain = true;
+      }
+    }
+    return;
+  }
+  VisitRemovedNames(mutations, [this](const std::string& table, const std::string& name) {
+    tables_[table].erase(name);
+  });
+  if (const auto* drop = std::get_if<Drop>(&mutations.front())) {
+    tables_[drop->namespace_name].clear();
+  }
+  for (const BoundName& part : outcome.parts) {
+    Entry& entry = tables_[part.namespace_name][part.name];
+    if (!entry.version.empty()) {
+      AddViolation(fmt::format("{}/{} has two owners, with versions {} and {}", part.namespace_name,
+                               part.name, entry.version, part.version));
+    }
+    entry.version = part.version;
+  }
+}
+
+void Ledger::CheckResolve(const BoundName& part, const std::optional<std::string>& version) {
+  const Table& table = tables_[part.namespace_name];
+  const auto entry = table.find(part.name);
+  const bool may_be_absent = entry == table.end() || entry->second.is_uncertain;
+  if (version ? *version != part.version : !may_be_absent) {
+    AddViolation(fmt::format("{}/{} was acknowledged with version {}, and resolved as {}",
+                             part.namespace_name, part.name, part.version,
+                             version.value_or("absent")));
+  }
+}
+
+void Ledger::CheckListing(const std::string& table, const std::vector<PartInfo>& parts) {
+  Table unlisted = tables_[table];
+  for (const PartInfo& part : parts) {
+    const Entry& entry = unlisted[part.name];
+    if (entry.version.empty() ? !entry.is_uncertain : entry.version != part.version) {
+      AddViolation(
+          fmt::format("{}/{} is listed with version {}, which was removed or never committed",
+                      table, part.name, part.version));
+    }
+    unlisted.erase(part.name);
+  }
+  std::vector<std::string> lost_names;
+  for (const auto& [name, entry] : unlisted) {
+    if (!entry.is_uncertain) {
+      lost_names.push_back(name);
+    }
+  }
+  if (!lost_names.empty()) {
+    AddViolation(fmt::format("{} lacks {} acknowledged parts, such as {}", table, lost_names.size(),
+                             std::ranges::min(lost_names)));
+  }
+}
+
+std::vector<std::string> Ledger::ListTables() const {
+  std::vector<std::string> names;
+  names.reserve(tables_.size());
+  for (const auto& [name, table] : tables_) {
+    names.push_back(name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace deed::sim::load
