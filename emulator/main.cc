@@ -11,6 +11,7 @@
 #include <string>
 #include <thread>
 
+#include "cli/option_validators.h"
 #include "emulator/control_api.h"
 #include "emulator/emulator.h"
 #include "runtime/file_limit.h"
@@ -27,16 +28,14 @@ void AddServerOptions(CLI::App& app, EmulatorOptions& options) {
   app.add_option("--data-dir", options.data_directory, "Keep objects durably in this directory");
   app.add_option("--bucket", options.buckets, "Create this bucket if it is missing; repeatable");
   app.add_option("--threads", options.thread_count, "Number of I/O threads")
-      ->check(CLI::Range(1, 1024));
+      ->transform(RequireInteger(1, 1024));
   app.add_option("--domain", options.server.domain, "Serve BUCKET.DOMAIN in virtual-host style");
-  const CLI::Validator non_empty(
-      [](const std::string& value) { return value.empty() ? "must not be empty" : ""; }, "");
   app.add_option("--access-key-id", credentials.access_key_id, "Also accepted as ID.CLIENT")
-      ->check(non_empty);
-  app.add_option("--secret-access-key", credentials.secret_access_key)->check(non_empty);
+      ->check(RequireNonEmpty());
+  app.add_option("--secret-access-key", credentials.secret_access_key)->check(RequireNonEmpty());
   CLI::Option* certificate = app.add_option("--tls-certificate-file", options.tls.certificate_file,
                                             "PEM certificate chain; enables HTTPS")
-                                 ->check(non_empty);
+                                 ->check(RequireNonEmpty());
   certificate->needs(
       app.add_option("--tls-key-file", options.tls.key_file, "Its unencrypted PEM key")
           ->needs(certificate));
@@ -46,9 +45,11 @@ void AddShardOptions(CLI::App& app, ShardOptions& options) {
   CLI::Option* urls = app.add_option("--shard", options.urls,
                                      "The URL of each shard, this one included; repeatable");
   app.add_option("--shard-index", options.index, "The index of this process among --shard")
+      ->transform(RequireInteger())
       ->needs(urls);
   app.add_option("--max-local-bytes", options.max_local_bytes,
                  "Above this stored size, new keys are spread over all shards")
+      ->transform(RequireByteCount())
       ->default_str("unlimited")
       ->needs(urls);
   app.add_option("--shard-ca-file", options.ca_file, "PEM trust anchors for HTTPS shards")
@@ -65,11 +66,12 @@ void AddLimitOptions(CLI::App& app, StoreModelOptions& options) {
   };
   app.add_option_function<std::string>("--limits", set_limits,
                                        "Request limits: `s3` for those of a new bucket, or JSON");
+  app.add_option("--exempt-client", options.exempt_client, "A client that --limits ignores");
   app.add_flag("--enforce-prefix-rates", options.enforces_prefix_rates,
                "Throttle each key prefix above 3,500 writes or 5,500 reads per second");
   app.add_option("--client-bandwidth", options.client_bytes_per_second,
                  "Bytes per second of each client, in each direction")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->transform(RequireByteCount())
       ->default_str("unlimited");
 }
 
@@ -85,17 +87,18 @@ void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
   // CLI11 applies options in the order of their definition, so these two modify --latency.
   app.add_option("--connection-bandwidth", options.latency.bytes_per_second,
                  "Bytes per second of each connection")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->transform(RequireByteCount())
       ->default_str("by --latency");
   app.add_option("--latency-correlation", options.latency.correlation,
                  "Fraction of the variance that a client's requests share for 250 ms")
-      ->check(CLI::Range(0.0, 1.0));
+      ->check(RequireDecimal(0.0, 1.0));
   app.add_flag("--late-visibility", options.has_late_visibility,
                "Apply each write only just before its reply");
-  app.add_option("--seed", options.seed, "Seed of the latencies and of faults without their own");
+  app.add_option("--seed", options.seed, "Seed of the latencies and of faults without their own")
+      ->transform(RequireInteger());
   app.add_option("--stats-depth", options.statistics_group_depth,
                  "Number of leading path components by which statistics are grouped")
-      ->check(CLI::Range(0, 16));
+      ->transform(RequireInteger(0, 16));
   app.add_flag("--ignore-conditions", options.defects.ignores_conditions,
                "Defect: ignore If-None-Match and If-Match in writes");
   app.add_flag("--racing-creates-win", options.defects.lets_racing_creates_win,

@@ -285,7 +285,7 @@ Task<Result<StoreReply>> ModelBackend::Execute(const S3Request& request,
   store_request.client =
       request.access_key_id.substr(std::min(client_offset, request.access_key_id.size()));
   store_request.arrival_time = request.arrival_time;
-  if (model_.limiter().HasLimits()) {
+  if (model_.IsLimited(store_request)) {
     DEED_CO_ASSIGN_OR_RETURN(store_request.permits, co_await FetchPermits(loop, store_request));
   }
   StoreReply reply = co_await model_.Execute(loop, store_request);

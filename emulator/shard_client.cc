@@ -18,14 +18,11 @@ Result<std::unique_ptr<ShardClient>> ShardClient::Create(const std::vector<std::
                                                          const std::string& ca_file) {
   auto client = std::make_unique<ShardClient>();
   DEED_RETURN_IF_ERROR(client->loop_.RunBlocking([&]() -> Task<Status> {
-    for (const std::string& url : shard_urls) {
-      DEED_CO_ASSIGN_OR_RETURN(
-          client->clients_.emplace_back(),
-          HttpClient::Create(client->loop_, {.base_url = url,
-                                             .ca_file = ca_file,
-                                             .max_connection_count = kMaxConnectionsPerShard,
-                                             .max_response_bytes = kMaxS3BodyBytes}));
-    }
+    DEED_CO_ASSIGN_OR_RETURN(client->clients_, HttpClient::CreateForOrigins(
+                                                   client->loop_, shard_urls,
+                                                   {.ca_file = ca_file,
+                                                    .max_connection_count = kMaxConnectionsPerShard,
+                                                    .max_response_bytes = kMaxS3BodyBytes}));
     co_return Status();
   }));
   return client;

@@ -131,7 +131,9 @@ FaultDecision StoreModel::AdmitRequest(StoreRequest& request) {
   DEED_CHECK(!request.keys.empty());
   const bool is_write = IsWrite(request.method);
   if (request.permits.empty()) {
-    request.permits = limiter_.AcquirePermits(is_write, request.keys, request.arrival_time);
+    request.permits = IsLimited(request)
+                          ? limiter_.AcquirePermits(is_write, request.keys, request.arrival_time)
+                          : KeyPermits(request.keys.size(), true);
   }
   DEED_CHECK(request.permits.size() == request.keys.size());
   const std::string_view key = request.keys.front();

@@ -36,6 +36,7 @@ struct StoreModelOptions {
   // Limits each key prefix (up to the last slash) to 3,500 writes and 5,500 reads per second.
   bool enforces_prefix_rates = false;
   RequestLimits limits;
+  std::optional<std::string> exempt_client;  // `limits` neither counts nor throttles its requests.
   // A write takes effect at 99% of its latency, instead of at a random point from 10% to 90%.
   bool has_late_visibility = false;
   // Bounds the sum of each client's uploads, and that of its downloads. 0 is unlimited.
@@ -64,6 +65,10 @@ class StoreModel {
   const StoreModelOptions& options() const { return options_; }
   StoreStatistics& statistics() { return statistics_; }
   PartitionLimiter& limiter() { return limiter_; }
+
+  bool IsLimited(const StoreRequest& request) const {
+    return limiter_.HasLimits() && request.client != options_.exempt_client;
+  }
 
   // Replaces the fault rules. Requests that have arrived keep their faults.
   void SetFaults(const std::vector<FaultSettings>& rules) { fault_injector_.SetRules(rules); }

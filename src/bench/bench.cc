@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "bench/put_probe.h"
 #include "bench/worker.h"
 
 namespace deed::bench {
@@ -19,6 +20,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr double kPartsPerSecondPerThread = 2500;
+constexpr double kMaxRateFactor = 100;
 constexpr Duration kMaxLoadTime = std::chrono::hours(24);
 constexpr Duration kPollInterval = 100ms;
 // Lets all threads start before the first arrival.
@@ -26,9 +28,46 @@ constexpr Duration kStartDelay = 200ms;
 
 double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
+// Returns nullopt if `pids` is empty or one of the processes has ended.
+std::optional<double> SumCpuSeconds(const std::vector<pid_t>& pids) {
+  std::optional<double> sum;
+  for (const pid_t pid : pids) {
+    clockid_t clock{};
+    timespec time{};
+    if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+      return std::nullopt;
+    }
+    sum = sum.value_or(0) + ToSeconds((time.tv_sec * 1s) + Duration(time.tv_nsec));
+  }
+  return sum;
+}
+
 uint64_t DrawSeed() {
   std::random_device device;
   return std::bit_cast<uint64_t>(std::array{device(), device()});
+}
+
+Status ValidateOptions(const BenchOptions& options) {
+  if (options.node_urls.empty() || options.duration <= 0ms || options.request_timeout <= 0ms) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the node count, the duration and the request timeout must be positive");
+  }
+  if (options.warmup + options.duration > kMaxLoadTime) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the warm-up and the duration exceed {} s together", ToSeconds(kMaxLoadTime));
+  }
+  if (GetPeakFactor(options.rate_changes) > kMaxRateFactor) {
+    return MakeError(StatusCode::kInvalidArgument, "the factor of a rate change exceeds {}",
+                     kMaxRateFactor);
+  }
+  for (const size_t node : options.affected_nodes) {
+    if (node >= options.node_urls.size()) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the affected node {} must be below the node count, {}", node,
+                       options.node_urls.size());
+    }
+  }
+  return {};
 }
 
 Result<Schedule> CreateSchedule(const BenchOptions& options) {
@@ -81,7 +120,8 @@ GeneratorOptions CreateGeneratorOptions(const BenchOptions& options, const Shard
                                       static_cast<double>(options.node_urls.size());
   const double rate = total_rate * share;
   const size_t default_thread_count =
-      std::min<size_t>(std::llround(std::ceil(rate / kPartsPerSecondPerThread)),
+      std::min<size_t>(std::llround(std::ceil(rate * GetPeakFactor(options.rate_changes) /
+                                              kPartsPerSecondPerThread)),
                        std::max(std::thread::hardware_concurrency(), 1U));
   return {.workload = workload,
           .parts_per_second = rate,
@@ -89,8 +129,10 @@ GeneratorOptions CreateGeneratorOptions(const BenchOptions& options, const Shard
           .max_pending_bytes = options.max_pending_bytes,
           .thread_count = options.thread_count > 0 ? options.thread_count : default_thread_count,
           .seed = options.seed + (shard.first_node << 32),
-          .records_publishes = options.records_publishes,
-          .data_seed = DrawSeed()};
+          .records_calls = options.records_calls,
+          .data_seed = DrawSeed(),
+          .rate_changes = options.rate_changes,
+          .affected_nodes = options.affected_nodes};
 }
 
 Result<std::vector<std::string>> GetServerIds(const BenchOptions& options, Monitor& monitor) {
@@ -108,8 +150,9 @@ Result<std::vector<std::string>> GetServerIds(const BenchOptions& options, Monit
 // Runs the phases of one benchmark on the calling thread.
 class Run {
  public:
-  Run(const RunPlan& plan, Monitor& monitor, const std::function<bool()>& is_interrupted)
-      : plan_(plan), monitor_(monitor), is_interrupted_(is_interrupted) {
+  Run(const RunPlan& plan, const std::vector<pid_t>& node_pids, Monitor& monitor,
+      const std::function<bool()>& is_interrupted)
+      : plan_(plan), node_pids_(node_pids), monitor_(monitor), is_interrupted_(is_interrupted) {
     for (size_t index = 0; index < plan.generator.thread_count; ++index) {
       workers_.emplace_back(plan, index);
     }
@@ -158,6 +201,7 @@ class Run {
     const size_t warmup_count = result.statistics.GetWarmupSecondCount();
     const TimePoint origin = schedule.measure_start - std::chrono::seconds(warmup_count);
     std::future<std::vector<Result<NodeSample>>> first_samples;
+    std::optional<double> first_node_cpu_s;
     for (size_t second = 0; second <= result.statistics.GetSeconds().size(); ++second) {
       std::this_thread::sleep_until(
           std::min(origin + std::chrono::seconds(second), schedule.load_end));
@@ -165,11 +209,15 @@ class Run {
       result.store_samples.push_back(monitor_.SampleStore());
       if (second == warmup_count) {
         result.generator_cpu_s = -GetCpuSeconds();
+        first_node_cpu_s = SumCpuSeconds(node_pids_);
         // A paused node must not delay the next sample of the store.
         first_samples = std::async(std::launch::async, [this] { return SampleLoadedNodes(); });
       }
     }
     result.generator_cpu_s += GetCpuSeconds();
+    if (const std::optional<double> cpu_s = SumCpuSeconds(node_pids_); cpu_s && first_node_cpu_s) {
+      result.node_cpu_s = *cpu_s - *first_node_cpu_s;
+    }
     DEED_RETURN_IF_ERROR(monitor_.ClearFaults());
     const std::vector<Result<NodeSample>> after = SampleLoadedNodes();
     const std::vector<Result<NodeSample>> before = first_samples.get();
@@ -183,6 +231,7 @@ class Run {
   }
 
   const RunPlan& plan_;
+  const std::vector<pid_t>& node_pids_;
   Monitor& monitor_;
   const std::function<bool()>& is_interrupted_;
   std::deque<Worker> workers_;
@@ -192,18 +241,10 @@ class Run {
 
 Result<BenchResult> RunBench(const BenchOptions& options,
                              const std::function<bool()>& is_interrupted) {
-  if (options.node_urls.empty() || options.duration <= 0ms || options.request_timeout <= 0ms) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the node count, the duration and the request timeout must be positive");
-  }
-  if (options.warmup + options.duration > kMaxLoadTime) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the warm-up and the duration exceed {} s together", ToSeconds(kMaxLoadTime));
-  }
+  DEED_RETURN_IF_ERROR(ValidateOptions(options));
   DEED_ASSIGN_OR_RETURN(const Shard shard, CreateShard(options));
-  DEED_ASSIGN_OR_RETURN(
-      const auto monitor,
-      Monitor::Create(options.node_urls, options.token, options.endpoint, options.emulator_token));
+  const NodeAccess nodes{options.node_urls, options.token, options.node_ca_file};
+  DEED_ASSIGN_OR_RETURN(const auto monitor, Monitor::Create(nodes, options.emulator));
   DEED_ASSIGN_OR_RETURN(std::vector<std::string> server_ids, GetServerIds(options, *monitor));
   DEED_RETURN_IF_ERROR(options.faults.empty() ? Status() : monitor->SetFaults(options.faults));
   // The checker requires namespaces that start empty.
@@ -213,21 +254,32 @@ Result<BenchResult> RunBench(const BenchOptions& options,
   Topology topology(options.workload, server_ids.size(), namespace_prefix, options.seed);
   topology.RestrictTargets(shard);
   const GeneratorOptions generator = CreateGeneratorOptions(options, shard, topology);
+  std::unique_ptr<PutProbe> probe;
+  if (options.probed_store) {
+    DEED_ASSIGN_OR_RETURN(
+        probe, PutProbe::Create(*options.probed_store, options.workload.part_median_bytes));
+  }
   DEED_ASSIGN_OR_RETURN(const Schedule schedule, CreateSchedule(options));
   Recorder recorder(options.history_file);
   const RunPlan plan{
-      .node_urls = options.node_urls,
-      .token = options.token,
+      .nodes = nodes,
       .client = {std::move(server_ids), schedule, options.request_timeout, recorder, shard},
       .topology = std::move(topology),
       .generator = generator,
-      .max_verified_part_count = options.max_verified_part_count};
+      .max_verified_part_count = options.max_verified_part_count,
+      .verify_timeout = options.verify_timeout};
   BenchResult result{.namespace_prefix = namespace_prefix,
                      .node_count = options.node_urls.size(),
                      .thread_count = generator.thread_count,
                      .duration_s = ToSeconds(options.duration),
                      .statistics = Statistics(plan.client.schedule)};
-  DEED_RETURN_IF_ERROR(Run(plan, *monitor, is_interrupted).Execute(result));
+  if (probe) {
+    probe->Start(schedule, options.probe_puts_per_second);
+  }
+  DEED_RETURN_IF_ERROR(Run(plan, options.node_pids, *monitor, is_interrupted).Execute(result));
+  if (probe) {
+    result.statistics.Merge(probe->Finish());
+  }
   const TimePoint check_start = Clock::now();
   result.check = recorder.Finish();
   result.check_s = ToSeconds(Clock::now() - check_start);

@@ -22,6 +22,14 @@ constexpr size_t kRecentLargeSpecCount = 16;
 
 }  // namespace
 
+double GetPeakFactor(const std::vector<RateChange>& rate_changes) {
+  double factor = 1;
+  for (const RateChange& change : rate_changes) {
+    factor = std::max(factor, change.factor);
+  }
+  return factor;
+}
+
 Generator::Generator(Client& client, const Topology& topology, const GeneratorOptions& options,
                      size_t thread_index)
     : client_(client),
@@ -50,7 +58,12 @@ Task<> Generator::Run() {
 Task<> Generator::RunArrivals(double total_per_second,
                               Task<> (Generator::*run_arrival)(TimePoint)) {
   const Schedule& schedule = client_.GetSchedule();
-  const double mean_gap_s = static_cast<double>(options_.thread_count) / total_per_second;
+  // A changing rate is a random subset of the arrivals at the peak rate.
+  const bool is_thinned =
+      run_arrival == &Generator::PublishNewPart && !options_.rate_changes.empty();
+  const double peak_factor = is_thinned ? GetPeakFactor(options_.rate_changes) : 1;
+  const double mean_gap_s =
+      static_cast<double>(options_.thread_count) / (total_per_second * peak_factor);
   Random random(random_());
   for (double elapsed_s = 0;;) {
     elapsed_s += mean_gap_s * std::exponential_distribution()(random);
@@ -58,6 +71,9 @@ Task<> Generator::RunArrivals(double total_per_second,
       co_return;
     }
     const TimePoint scheduled_start = schedule.load_start + FromSeconds(elapsed_s);
+    if (is_thinned && !random.DrawBool(GetRateFactor(scheduled_start) / peak_factor)) {
+      continue;
+    }
     if (scheduled_start > loop_.GetTime()) {
       co_await SleepUntil(scheduled_start);
     }
@@ -71,6 +87,16 @@ Task<> Generator::RunArrivals(double total_per_second,
       statistics_.Count(Counter::kShed);
     }
   }
+}
+
+double Generator::GetRateFactor(TimePoint time) const {
+  const double time_s = ToSeconds(time - client_.GetSchedule().measure_start);
+  for (const RateChange& change : options_.rate_changes) {
+    if (change.start_s <= time_s && time_s < change.start_s + change.duration_s) {
+      return change.factor;
+    }
+  }
+  return 1;
 }
 
 Task<> Generator::PublishNewPart(TimePoint scheduled_start) {
@@ -125,8 +151,14 @@ Task<std::optional<Generator::Part>> Generator::PublishOnNode(Part part, Operati
   statistics_.RecordLatency(
       part.spec.size <= kMaxSmallPartBytes ? Latency::kSmallPublish : Latency::kLargePublish,
       scheduled_start);
-  if (options_.records_publishes) {
-    statistics_.RecordPublish(part.target, scheduled_start);
+  if (!options_.affected_nodes.empty()) {
+    const bool is_affected =
+        std::ranges::count(options_.affected_nodes, std::to_underlying(part.target.node)) > 0;
+    statistics_.RecordLatency(is_affected ? Latency::kAffectedPublish : Latency::kHealthyPublish,
+                              scheduled_start);
+  }
+  if (options_.records_calls) {
+    statistics_.RecordCall(Latency::kPublish, part.target, scheduled_start, is_committed);
   }
   if (part.target.table == kSharedTable) {
     statistics_.RecordLatency(Latency::kSharedPublish, scheduled_start);
@@ -177,6 +209,10 @@ Task<> Generator::ReadBack(Part part) {
   const std::optional<history::Resolve> resolve = co_await client_.Resolve(
       node, topology_.GetNamespace(part.target.table), part.name, kLoadReadTryCount);
   statistics_.RecordLatency(Latency::kResolve, start);
+  if (options_.records_calls) {
+    statistics_.RecordCall(Latency::kResolve, {part.target.table, node}, start,
+                           resolve.has_value());
+  }
   if (resolve && resolve->part) {
     start = loop_.GetTime();
     co_await client_.Read(node,

@@ -22,9 +22,14 @@ struct GeneratorOptions {
   uint64_t max_pending_bytes = 0;
   size_t thread_count = 1;
   uint64_t seed = 0;  // Of arrival times, sizes and choices.
-  bool records_publishes = false;
+  bool records_calls = false;
   uint64_t data_seed = 0;  // Differs in each run, so that all bytes are new to the pool.
+  std::vector<RateChange> rate_changes;
+  std::vector<size_t> affected_nodes;
 };
+
+// Returns the greatest factor, and at least 1.
+double GetPeakFactor(const std::vector<RateChange>& rate_changes);
 
 // Arrivals are a Poisson process that does not depend on the cluster's answers. Merges, reads and
 // the other operations on a part are scheduled at the time of its commit.
@@ -49,6 +54,7 @@ class Generator {
 
   // generator.cc
   Task<> RunArrivals(double total_per_second, Task<> (Generator::*run_arrival)(TimePoint));
+  double GetRateFactor(TimePoint time) const;
   Task<> PublishNewPart(TimePoint scheduled_start);
   Task<std::optional<Part>> PublishAndMeasure(Part part, TimePoint scheduled_start);
   Task<std::optional<Part>> PublishOnNode(Part part, Operation operation,

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "base/names.h"
+#include "bench/put_probe.h"
 #include "runtime/combinators.h"
 
 namespace deed::bench {
@@ -22,6 +23,12 @@ Counts DecodeCounts(const Json& object) {
     }
   }
   return counts;
+}
+
+void SubtractCounts(const Counts& part, Counts& total) {
+  for (const auto& [name, count] : part) {
+    total[name] -= count;
+  }
 }
 
 Result<Json> DecodeObject(const Result<HttpResponse>& response) {
@@ -51,20 +58,19 @@ void AddIncrease(const Counts& before, const Counts& after, Counts& sum) {
   }
 }
 
-Result<std::unique_ptr<Monitor>> Monitor::Create(const std::vector<std::string>& node_urls,
-                                                 const std::string& token,
-                                                 const std::string& endpoint,
-                                                 const std::string& emulator_token) {
+Result<std::unique_ptr<Monitor>> Monitor::Create(const NodeAccess& nodes,
+                                                 const EmulatorAccess& emulator) {
   auto monitor = std::make_unique<Monitor>();
-  if (!emulator_token.empty()) {
-    monitor->emulator_headers_ = {{"Authorization", "Bearer " + emulator_token}};
+  if (!emulator.token.empty()) {
+    monitor->emulator_headers_ = {{"Authorization", "Bearer " + emulator.token}};
   }
   DEED_RETURN_IF_ERROR(monitor->loop_.RunBlocking([&]() -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(
-        monitor->nodes_, NodePool::Create(monitor->loop_, node_urls, token, 1, node_urls.size()));
-    if (!endpoint.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(monitor->nodes_,
+                             NodePool::Create(monitor->loop_, nodes, 1, nodes.urls.size()));
+    if (!emulator.endpoint.empty()) {
       DEED_CO_ASSIGN_OR_RETURN(monitor->emulator_,
-                               HttpClient::Create(monitor->loop_, {.base_url = endpoint}));
+                               HttpClient::Create(monitor->loop_, {.base_url = emulator.endpoint,
+                                                                   .ca_file = emulator.ca_file}));
       if (!DecodeObject(co_await monitor->CallEmulator("GET", "/_emulator/stats", "")).ok()) {
         monitor->emulator_.reset();
       }
@@ -104,9 +110,16 @@ std::optional<StoreSample> Monitor::SampleStore() {
   if (!statistics.ok()) {
     return std::nullopt;
   }
+  Counts requests = DecodeCounts((*statistics)["requests"]);
   Counts totals = DecodeCounts(*statistics);
-  return StoreSample{DecodeCounts((*statistics)["requests"]), DecodeCounts((*statistics)["faults"]),
-                     totals["object_count"], totals["stored_bytes"]};
+  for (const auto& [prefix, group] : (*statistics)["prefixes"].items()) {
+    if (prefix.starts_with(kProbeKeyPrefix)) {
+      SubtractCounts(DecodeCounts(group["requests"]), requests);
+      SubtractCounts(DecodeCounts(group), totals);
+    }
+  }
+  return StoreSample{std::move(requests), DecodeCounts((*statistics)["faults"]),
+                     totals["object_count"], totals["stored_bytes"], totals["uploaded_bytes"]};
 }
 
 Status Monitor::SetFaults(const std::string& settings) {

@@ -17,11 +17,19 @@ using Counts = std::map<std::string, uint64_t>;
 // Adds the increase from `before` to `after` to `sum`. A count that fell was reset by a restart.
 void AddIncrease(const Counts& before, const Counts& after, Counts& sum);
 
+struct EmulatorAccess {
+  std::string endpoint;  // May be empty, or a store that is not the emulator.
+  std::string token;     // Required by an emulator that is not on loopback.
+  std::string ca_file;
+};
+
+// Excludes the probe, except from `faults`.
 struct StoreSample {
   Counts requests;
   Counts faults;
   uint64_t object_count = 0;
   uint64_t stored_bytes = 0;
+  uint64_t uploaded_bytes = 0;
 };
 
 struct NodeSample {
@@ -32,11 +40,8 @@ struct NodeSample {
 // All methods block.
 class Monitor {
  public:
-  // `endpoint` may be empty, or a store that is not the emulator.
-  static Result<std::unique_ptr<Monitor>> Create(const std::vector<std::string>& node_urls,
-                                                 const std::string& token,
-                                                 const std::string& endpoint,
-                                                 const std::string& emulator_token);
+  static Result<std::unique_ptr<Monitor>> Create(const NodeAccess& nodes,
+                                                 const EmulatorAccess& emulator);
   // Clears the faults that SetFaults set.
   ~Monitor();
 

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMinConnectionsPerNode = 2;
 constexpr size_t kMaxConnectionsPerNode = 4096;
+// One thread runs the handshakes with all nodes.
+constexpr size_t kMaxHandshakesPerNode = 1;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kProbeTimeout = 2s;
 
@@ -30,19 +32,19 @@ Json ParseBody(const HttpResponse& response) {
   return Json::parse(std::string(response.body), nullptr, /*allow_exceptions=*/false);
 }
 
-Result<std::unique_ptr<NodePool>> NodePool::Create(EventLoop& loop,
-                                                   const std::vector<std::string>& urls,
-                                                   const std::string& token, size_t thread_count,
-                                                   size_t loaded_node_count) {
+Result<std::unique_ptr<NodePool>> NodePool::Create(EventLoop& loop, const NodeAccess& access,
+                                                   size_t thread_count, size_t loaded_node_count) {
   auto pool = std::make_unique<NodePool>(loop);
-  pool->token_ = token;
+  pool->token_ = access.token;
   pool->max_connection_count_ =
-      GetConnectionLimit(std::min(urls.size(), 2 * loaded_node_count), thread_count);
-  for (const std::string& url : urls) {
-    DEED_ASSIGN_OR_RETURN(
-        pool->nodes_.emplace_back().client,
-        HttpClient::Create(loop,
-                           {.base_url = url, .max_connection_count = pool->max_connection_count_}));
+      GetConnectionLimit(std::min(access.urls.size(), 2 * loaded_node_count), thread_count);
+  DEED_ASSIGN_OR_RETURN(auto clients, HttpClient::CreateForOrigins(
+                                          loop, access.urls,
+                                          {.ca_file = access.ca_file,
+                                           .max_connection_count = pool->max_connection_count_,
+                                           .max_handshake_count = kMaxHandshakesPerNode}));
+  for (std::unique_ptr<HttpClient>& client : clients) {
+    pool->nodes_.push_back({std::move(client)});
   }
   return pool;
 }

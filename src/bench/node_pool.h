@@ -14,15 +14,19 @@ namespace deed::bench {
 // Returns the JSON value of a response, which is discarded() if the body is malformed.
 Json ParseBody(const HttpResponse& response);
 
+struct NodeAccess {
+  std::vector<std::string> urls;
+  std::string token;    // May be empty.
+  std::string ca_file;  // Empty selects the system's trust anchors.
+};
+
 // The connections of one thread to all nodes, and which of them answer.
 class NodePool {
  public:
-  // `token` may be empty. The pools of `thread_count` threads share the limit on open files.
+  // The pools of `thread_count` threads share the limit on open files.
   // Only `loaded_node_count` nodes get more than occasional requests.
-  static Result<std::unique_ptr<NodePool>> Create(EventLoop& loop,
-                                                  const std::vector<std::string>& urls,
-                                                  const std::string& token, size_t thread_count,
-                                                  size_t loaded_node_count);
+  static Result<std::unique_ptr<NodePool>> Create(EventLoop& loop, const NodeAccess& access,
+                                                  size_t thread_count, size_t loaded_node_count);
 
   explicit NodePool(EventLoop& loop) : loop_(loop), probes_(loop) {}
 

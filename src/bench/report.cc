@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 #include <initializer_list>
 #include <map>
@@ -12,8 +13,12 @@ namespace {
 
 constexpr double kDollarsPerMillionPuts = 5;
 constexpr double kDollarsPerMillionGets = 0.4;
+constexpr double kDollarsPerCrossZoneByte = 0.02 / 1e9;
+constexpr size_t kWindowSecondCount = 5;
 // Above this p99, the generator is a visible part of the publish latency.
 constexpr double kMaxHealthyLagMs = 10;
+// Above this p99, the generator was saturated, so the figures do not describe the cluster.
+constexpr double kMaxValidLagMs = 50;
 constexpr double kHistogramBase = 1.01;
 constexpr double kMinHistogramMs = 0.1;
 
@@ -55,7 +60,10 @@ std::optional<StoreSample> GetStoreIncrease(const BenchResult& result, size_t fi
   if (!before || !after) {
     return std::nullopt;
   }
-  StoreSample increase{.object_count = after->object_count, .stored_bytes = after->stored_bytes};
+  StoreSample increase{.object_count = after->object_count,
+                       .stored_bytes = after->stored_bytes,
+                       .uploaded_bytes = after->uploaded_bytes -
+                                         std::min(before->uploaded_bytes, after->uploaded_bytes)};
   AddIncrease(before->requests, after->requests, increase.requests);
   AddIncrease(before->faults, after->faults, increase.faults);
   return increase;
@@ -92,7 +100,49 @@ void AddCostFields(const BenchResult& result, const Samples& samples, Json& json
   json["dollars_per_million_parts"] = EncodeNumber(dollars / part_count);
   json["dollars_per_million_parts_without_reads"] =
       EncodeNumber((dollars - read_dollars) / part_count);
+  json["uploaded_bytes_per_part"] =
+      EncodeNumber(static_cast<double>(store ? store->uploaded_bytes : 0) / part_count);
   AddStoreFields(store, json);
+}
+
+void AddNodeUsageFields(const BenchResult& result, const Samples& samples, Json& json) {
+  const auto part_count = static_cast<double>(samples.GetCount(Counter::kCommittedPart));
+  const auto get_per_part = [&](const char* name) {
+    return result.node_counters.contains(name)
+               ? SumCounts(result.node_counters, {name}) / part_count
+               : NAN;
+  };
+  const double cross_zone_bytes = get_per_part("peer.cross_zone_bytes");
+  json["node_cpu_us_per_part"] = EncodeNumber(result.node_cpu_s.value_or(NAN) * 1e6 / part_count);
+  json["peer_bytes_per_part"] = EncodeNumber(get_per_part("peer.sent_bytes"));
+  json["cross_zone_bytes_per_part"] = EncodeNumber(cross_zone_bytes);
+  json["cross_zone_dollars_per_million_parts"] =
+      EncodeNumber(cross_zone_bytes * 1e6 * kDollarsPerCrossZoneByte);
+}
+
+// A window starts at each second. A shorter measurement is one window.
+void AddWindowFields(Statistics& statistics, Json& json) {
+  const auto seconds = statistics.GetSeconds().subspan(statistics.GetWarmupSecondCount());
+  const size_t width = std::min(kWindowSecondCount, seconds.size());
+  std::optional<double> worst_p99_ms;
+  for (size_t start = 0; start + width <= seconds.size(); ++start) {
+    Samples window;
+    for (const Samples& second : seconds.subspan(start, width)) {
+      window.Append(second);
+    }
+    const std::optional<double> p99_ms = window.GetQuantileMs(Latency::kPublish, 0.99);
+    json["publish_window_p99_ms"].push_back(EncodeNumber(p99_ms));
+    worst_p99_ms = std::max(worst_p99_ms, p99_ms);
+  }
+  json["publish_worst_window_p99_ms"] = EncodeNumber(worst_p99_ms);
+}
+
+void AddRatioFields(Samples& samples, Json& json) {
+  for (const auto& [name, quantile] : std::span(kQuantiles).first<2>()) {
+    json[fmt::format("publish_{}_over_bare_put", name)] =
+        EncodeNumber(samples.GetQuantileMs(Latency::kPublish, quantile).value_or(NAN) /
+                     samples.GetQuantileMs(Latency::kBarePut, quantile).value_or(NAN));
+  }
 }
 
 std::string FormatNumber(const Json& value, int precision) {
@@ -124,6 +174,7 @@ Json EncodeReport(BenchResult& result, bool has_histograms) {
     return EncodeNumber(static_cast<double>(samples.GetCount(counter)) / result.duration_s);
   };
   Json json = {{"namespace_prefix", result.namespace_prefix},
+               {"is_valid", samples.GetQuantileMs(Latency::kGeneratorLag, 0.99) <= kMaxValidLagMs},
                {"node_count", result.node_count},
                {"duration_s", result.duration_s},
                {"offered_parts_per_second", get_rate(Counter::kOfferedPart)},
@@ -132,7 +183,10 @@ Json EncodeReport(BenchResult& result, bool has_histograms) {
   for (size_t index = 0; index < kLatencyNames.size(); ++index) {
     AddLatency(samples, static_cast<Latency>(index), has_histograms, json);
   }
+  AddWindowFields(result.statistics, json);
+  AddRatioFields(samples, json);
   AddCostFields(result, samples, json);
+  AddNodeUsageFields(result, samples, json);
   json["generator_thread_count"] = result.thread_count;
   json["generator_cpu_cores"] = EncodeNumber(result.generator_cpu_s / result.duration_s);
   json["check_s"] = EncodeNumber(result.check_s);
@@ -156,7 +210,7 @@ std::string EncodeTimeline(BenchResult& result, bool has_histograms) {
       json[kCounterNames[std::to_underlying(counter)]] = samples.GetCount(counter);
     }
     for (const Latency latency : {Latency::kPublish, Latency::kSharedPublish, Latency::kMerge,
-                                  Latency::kResolve, Latency::kGeneratorLag}) {
+                                  Latency::kResolve, Latency::kBarePut, Latency::kGeneratorLag}) {
       AddLatency(samples, latency, has_histograms, json);
     }
     AddStoreFields(GetStoreIncrease(result, index, index + 1), json);
@@ -166,12 +220,15 @@ std::string EncodeTimeline(BenchResult& result, bool has_histograms) {
   return lines;
 }
 
-std::string EncodePublishes(const BenchResult& result) {
-  std::string lines = "start_ms,latency_ms,table,node\n";
-  for (const PublishRecord& publish : result.statistics.GetPublishes()) {
-    lines += fmt::format("{},{},{},{}\n", publish.scheduled_start / 1ms, publish.latency / 1ms,
-                         std::to_underlying(publish.target.table),
-                         std::to_underlying(publish.target.node));
+std::string EncodeCalls(const BenchResult& result, Latency kind) {
+  std::string lines = "start_ms,latency_ms,table,node,latency_us,is_successful\n";
+  for (const CallRecord& call : result.statistics.GetCalls()) {
+    if (call.kind == kind) {
+      lines +=
+          fmt::format("{},{},{},{},{},{:d}\n", call.scheduled_start / 1ms, call.latency / 1ms,
+                      std::to_underlying(call.target.table), std::to_underlying(call.target.node),
+                      call.latency / 1us, call.is_successful);
+    }
   }
   return lines;
 }
@@ -184,6 +241,14 @@ std::string FormatReport(const Json& report) {
                                  format("node_count"), report["duration_s"].get<double>(),
                                  format("parts_per_second"), format("offered_parts_per_second"),
                                  FormatLatencyTable(report));
+  text +=
+      fmt::format("publish: p99 {} ms in the worst 5 s; p50 {} and p99 {} times a bare PUT's\n",
+                  format("publish_worst_window_p99_ms", 1), format("publish_p50_over_bare_put", 2),
+                  format("publish_p99_over_bare_put", 2));
+  text += fmt::format(
+      "per part: {} us of node CPU, {} bytes uploaded, {} bytes between zones (${} per million)\n",
+      format("node_cpu_us_per_part"), format("uploaded_bytes_per_part"),
+      format("cross_zone_bytes_per_part"), format("cross_zone_dollars_per_million_parts", 2));
   if (!report["store_requests"].is_null()) {
     text += fmt::format(
         "store: {} requests and {} PUTs per part; ${} per million parts, ${} without reads\n",
@@ -201,6 +266,10 @@ std::string FormatReport(const Json& report) {
                       report["generator_lag_p99_ms"] > kMaxHealthyLagMs
                           ? "; its lag adds to the latencies, so give it more threads or cores"
                           : "");
+  if (report["is_valid"] == false) {
+    text += fmt::format("INVALID RUN: the generator was saturated; its lag has a p99 above {} ms\n",
+                        kMaxValidLagMs);
+  }
   text += fmt::format("verified: {} of {} surviving parts\n", format("verified_part_count"),
                       format("surviving_part_count"));
   return text + FormatCheckReport(report);

@@ -14,8 +14,8 @@ Json EncodeReport(BenchResult& result, bool has_histograms = false);
 // Returns one line of JSON for each second of the load. Reorders the latency samples.
 std::string EncodeTimeline(BenchResult& result, bool has_histograms = false);
 
-// Returns the recorded publishes as CSV.
-std::string EncodePublishes(const BenchResult& result);
+// Returns the recorded calls of one kind as CSV.
+std::string EncodeCalls(const BenchResult& result, Latency kind);
 
 // Returns the main fields of a report as text.
 std::string FormatReport(const Json& report);

@@ -15,6 +15,13 @@ struct Schedule {
   TimePoint settle_end;     // Open operations stay unresolved.
 };
 
+// Multiplies the rate of new parts during a period.
+struct RateChange {
+  double start_s = 0;  // From the start of the measurement.
+  double duration_s = 0;
+  double factor = 1;
+};
+
 inline double ToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -43,9 +43,10 @@ void Statistics::RecordLatency(Latency latency, TimePoint scheduled_start) {
   FindBucket(scheduled_start).latencies_ms[std::to_underlying(latency)].push_back(elapsed.count());
 }
 
-void Statistics::RecordPublish(Target target, TimePoint scheduled_start) {
-  publishes_.push_back({target, scheduled_start - schedule_.measure_start,
-                        std::chrono::steady_clock::now() - scheduled_start});
+void Statistics::RecordCall(Latency kind, Target target, TimePoint scheduled_start,
+                            bool is_successful) {
+  calls_.push_back({kind, target, scheduled_start - schedule_.measure_start,
+                    std::chrono::steady_clock::now() - scheduled_start, is_successful});
 }
 
 void Statistics::Count(Counter counter, uint64_t amount) {
@@ -53,7 +54,7 @@ void Statistics::Count(Counter counter, uint64_t amount) {
 }
 
 void Statistics::Merge(const Statistics& other) {
-  publishes_.insert(publishes_.end(), other.publishes_.begin(), other.publishes_.end());
+  calls_.insert(calls_.end(), other.calls_.begin(), other.calls_.end());
   for (size_t index = 0; index < buckets_.size(); ++index) {
     buckets_[index].Append(other.buckets_[index]);
   }

@@ -25,12 +25,16 @@ enum class Latency : uint8_t {
   kRead,
   kList,
   kOtherMutation,
+  kHealthyPublish,
+  kAffectedPublish,
+  kBarePut,
   kGeneratorLag,
 };
 
 inline constexpr auto kLatencyNames = std::to_array<std::string_view>(
     {"publish", "shared_publish", "small_publish", "large_publish", "merge", "rename", "resolve",
-     "read", "list", "other_mutation", "generator_lag"});
+     "read", "list", "other_mutation", "healthy_publish", "affected_publish", "bare_put",
+     "generator_lag"});
 
 enum class Counter : uint8_t {
   kOfferedPart,
@@ -46,12 +50,14 @@ enum class Counter : uint8_t {
   kVerifiedPart,
   kSurvivingPart,
   kError,
+  kFailedBarePut,
 };
 
 inline constexpr auto kCounterNames = std::to_array<std::string_view>(
     {"offered_part_count", "committed_part_count", "committed_bytes", "shed_count",
      "connection_wait_count", "retry_count", "refused_count", "aborted_count", "unresolved_count",
-     "failed_read_count", "verified_part_count", "surviving_part_count", "error_count"});
+     "failed_read_count", "verified_part_count", "surviving_part_count", "error_count",
+     "failed_bare_put_count"});
 
 struct Samples {
   void Append(const Samples& other);
@@ -65,10 +71,12 @@ struct Samples {
   std::array<uint64_t, kCounterNames.size()> counts{};
 };
 
-struct PublishRecord {
+struct CallRecord {
+  Latency kind;
   Target target;
   Duration scheduled_start;  // From the start of the measurement.
   Duration latency;
+  bool is_successful;  // A publish committed, or a resolve got an answer.
 };
 
 // A latency belongs to the second of its scheduled start, and a count to that of its event.
@@ -78,7 +86,7 @@ class Statistics {
 
   // Records the time from `scheduled_start` until now.
   void RecordLatency(Latency latency, TimePoint scheduled_start);
-  void RecordPublish(Target target, TimePoint scheduled_start);
+  void RecordCall(Latency kind, Target target, TimePoint scheduled_start, bool is_successful);
   void Count(Counter counter, uint64_t amount = 1);
 
   void Merge(const Statistics& other);
@@ -89,7 +97,7 @@ class Statistics {
 
   Samples GetMeasuredSamples() const;
 
-  const std::vector<PublishRecord>& GetPublishes() const { return publishes_; }
+  const std::vector<CallRecord>& GetCalls() const { return calls_; }
 
   // Includes the warm-up and everything after the load.
   uint64_t GetTotalCount(Counter counter) const;
@@ -100,7 +108,7 @@ class Statistics {
   Schedule schedule_;
   size_t warmup_second_count_;
   std::vector<Samples> buckets_;  // The last one is for the time after the load.
-  std::vector<PublishRecord> publishes_;
+  std::vector<CallRecord> calls_;
 };
 
 }  // namespace deed::bench

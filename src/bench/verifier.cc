@@ -78,9 +78,14 @@ class Verifier {
 }  // namespace
 
 Task<> VerifyNamespaces(Client& client, size_t node_count, std::vector<std::string> namespaces,
-                        size_t max_read_count) {
+                        size_t max_read_count, Duration timeout) {
   Verifier verifier(client, node_count, max_read_count);
-  if (const Status status = co_await verifier.Verify(namespaces); !status.ok()) {
+  EventLoop& loop = client.GetLoop();
+  const Status status =
+      (co_await RunWithDeadline(loop, verifier.Verify(namespaces), loop.GetTime() + timeout))
+          .value_or(MakeError(StatusCode::kUnavailable, "the verification exceeded {} s",
+                              ToSeconds(timeout)));
+  if (!status.ok()) {
     client.ReportError(AddContext(status, "after the load").message());
   }
 }

@@ -9,11 +9,11 @@ namespace deed::bench {
 Worker::Worker(const RunPlan& plan, size_t thread_index)
     : plan_(plan), thread_index_(thread_index) {
   loop_.RunBlocking([this]() -> Task<> {
-    client_ = std::make_unique<Client>(
-        loop_,
-        *NodePool::Create(loop_, plan_.node_urls, plan_.token, plan_.generator.thread_count,
-                          plan_.client.shard.node_count),
-        plan_.client);
+    client_ =
+        std::make_unique<Client>(loop_,
+                                 *NodePool::Create(loop_, plan_.nodes, plan_.generator.thread_count,
+                                                   plan_.client.shard.node_count),
+                                 plan_.client);
     generator_ =
         std::make_unique<Generator>(*client_, plan_.topology, plan_.generator, thread_index_);
     co_return;
@@ -41,8 +41,8 @@ std::future<void> Worker::StartVerification() {
   const size_t max_read_count =
       (plan_.max_verified_part_count / thread_count) +
       (thread_index_ < plan_.max_verified_part_count % thread_count ? 1 : 0);
-  return StartPhase(
-      VerifyNamespaces(*client_, plan_.node_urls.size(), std::move(namespaces), max_read_count));
+  return StartPhase(VerifyNamespaces(*client_, plan_.nodes.urls.size(), std::move(namespaces),
+                                     max_read_count, plan_.verify_timeout));
 }
 
 std::future<void> Worker::StartPhase(Task<> phase) {

@@ -11,12 +11,12 @@ namespace deed::bench {
 
 // Everything that the threads of a run share.
 struct RunPlan {
-  std::vector<std::string> node_urls;
-  std::string token;
+  NodeAccess nodes;
   ClientContext client;
   Topology topology;
   GeneratorOptions generator;
   size_t max_verified_part_count = 0;
+  Duration verify_timeout{};
 };
 
 // One thread of the benchmark. The destructor cancels the phase that is running.

@@ -19,14 +19,17 @@ namespace {
 constexpr Duration kMaxIdleTime = 15s;
 constexpr Duration kMaxAbandonedTime = 2s;
 constexpr Duration kSweepInterval = 500ms;
+// A handshake that takes longer has probably lost a packet, and no longer delays the others.
+constexpr Duration kMaxCountedHandshakeTime = 100ms;
 
 // Each call holds one of `max_connection_count` slots, granted in FIFO order. A spare connection
 // (idle, or busy with an abandoned request) holds none, and is closed when a call needs its room.
 class ConnectionPool {
  public:
-  ConnectionPool(HttpOrigin origin, size_t max_connection_count)
+  ConnectionPool(HttpOrigin origin, const HttpClientOptions& options)
       : origin_(std::move(origin)),
-        max_connection_count_(max_connection_count),
+        max_connection_count_(options.max_connection_count),
+        max_handshake_count_(options.max_handshake_count),
         sweeper_(origin_.loop) {}
 
   Task<Result<HttpResponse>> Send(Cord request, bool is_head_request, TimePoint deadline) {
@@ -42,8 +45,13 @@ class ConnectionPool {
     if (!call.has_slot || origin_.loop.GetTime() >= deadline) {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the request was sent");
     }
-    call.connection = TakeConnection();
     call.result = call.connection->StartExchange(std::move(request), is_head_request);
+    if (call.is_handshake_counted) {
+      co_await call.result.RunUntilReady(call.connection->WaitUntilConnected(
+          std::min(deadline, origin_.loop.GetTime() + kMaxCountedHandshakeTime)));
+      EndHandshake(call);
+      GrantSlots();
+    }
     if (!co_await call.result.Wait(deadline)) {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the response was complete");
     }
@@ -73,6 +81,7 @@ class ConnectionPool {
 
     ConnectionPool& pool;
     bool has_slot = false;
+    bool is_handshake_counted = false;
     Condition slot_granted;
     std::unique_ptr<HttpClientConnection> connection;
     Future<Result<HttpResponse>> result;
@@ -88,6 +97,13 @@ class ConnectionPool {
   void GrantSlots() {
     while (used_slot_count_ < max_connection_count_ && !waiting_calls_.empty()) {
       Call& call = waiting_calls_.front();
+      call.connection = TakeIdleConnection();
+      if (call.connection == nullptr) {
+        if (handshake_count_ >= max_handshake_count_) {
+          return;
+        }
+        CreateConnection(call);
+      }
       waiting_calls_.pop_front();
       running_calls_.push_back(call);
       ++used_slot_count_;
@@ -98,6 +114,7 @@ class ConnectionPool {
 
   void Release(Call& call) {
     call.unlink();
+    EndHandshake(call);
     if (call.connection != nullptr && !call.connection->IsClosed()) {
       call.connection->Abandon();
       spares_.push_back({std::move(call.connection), origin_.loop.GetTime()});
@@ -110,7 +127,7 @@ class ConnectionPool {
   }
 
   // Prefers the most recently used connection, so that surplus connections expire.
-  std::unique_ptr<HttpClientConnection> TakeConnection() {
+  std::unique_ptr<HttpClientConnection> TakeIdleConnection() {
     for (auto position = spares_.end(); position != spares_.begin();) {
       if ((--position)->connection->IsBusy()) {
         continue;
@@ -122,11 +139,21 @@ class ConnectionPool {
         return connection;
       }
     }
-    if (used_slot_count_ + spares_.size() > max_connection_count_) {
+    return nullptr;
+  }
+
+  void CreateConnection(Call& call) {
+    if (used_slot_count_ + spares_.size() >= max_connection_count_) {
       origin_.loop.Count<"net.abandoned_connection_evicted">();
       spares_.pop_front();
     }
-    return std::make_unique<HttpClientConnection>(origin_);
+    call.connection = std::make_unique<HttpClientConnection>(origin_);
+    call.is_handshake_counted = origin_.tls_context != nullptr;
+    handshake_count_ += call.is_handshake_counted ? 1 : 0;
+  }
+
+  void EndHandshake(Call& call) {
+    handshake_count_ -= std::exchange(call.is_handshake_counted, false) ? 1 : 0;
   }
 
   Task<> SweepSpares() {
@@ -143,6 +170,8 @@ class ConnectionPool {
 
   HttpOrigin origin_;
   size_t max_connection_count_;
+  size_t max_handshake_count_;
+  size_t handshake_count_ = 0;
   size_t used_slot_count_ = 0;
   bool is_closed_ = false;
   boost::intrusive::list<Call, VariableTimeSize> waiting_calls_;
@@ -201,21 +230,35 @@ class PooledHttpClient final : public HttpClient {
 
 }  // namespace
 
-Result<std::unique_ptr<HttpClient>> HttpClient::Create(EventLoop& loop, HttpClientOptions options) {
-  DEED_ASSIGN_OR_RETURN(const OriginUrl url, ParseOriginUrl(options.base_url));
-  if (options.max_connection_count == 0) {
-    return MakeError(StatusCode::kInvalidArgument, "max_connection_count must be at least 1");
+Result<std::unique_ptr<HttpClient>> HttpClient::Create(EventLoop& loop,
+                                                       const HttpClientOptions& options) {
+  DEED_ASSIGN_OR_RETURN(auto clients, CreateForOrigins(loop, {options.base_url}, options));
+  return std::move(clients.front());
+}
+
+Result<std::vector<std::unique_ptr<HttpClient>>> HttpClient::CreateForOrigins(
+    EventLoop& loop, const std::vector<std::string>& base_urls, const HttpClientOptions& options) {
+  if (options.max_connection_count == 0 || options.max_handshake_count == 0) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "max_handshake_count and max_connection_count must be at least 1");
   }
-  HttpOrigin origin{.loop = loop,
-                    .host = url.address.host,
-                    .dialer = Dialer(loop, url.address),
-                    .max_response_bytes = options.max_response_bytes};
-  if (url.is_secure) {
-    DEED_ASSIGN_OR_RETURN(origin.tls_context, CreateVerifyingContext(options.ca_file));
+  std::vector<std::unique_ptr<HttpClient>> clients;
+  TlsContext tls_context;
+  for (const std::string& base_url : base_urls) {
+    DEED_ASSIGN_OR_RETURN(const OriginUrl url, ParseOriginUrl(base_url));
+    if (url.is_secure && tls_context == nullptr) {
+      DEED_ASSIGN_OR_RETURN(tls_context, CreateVerifyingContext(options.ca_file));
+    }
+    HttpOrigin origin{.loop = loop,
+                      .host = url.address.host,
+                      .dialer = Dialer(loop, url.address),
+                      .tls_context = url.is_secure ? tls_context : nullptr,
+                      .max_response_bytes = options.max_response_bytes};
+    clients.push_back(std::make_unique<PooledHttpClient>(
+        std::string(absl::StripSuffix(FormatHostPort(url.address), url.is_secure ? ":443" : ":80")),
+        std::make_shared<ConnectionPool>(std::move(origin), options)));
   }
-  return std::unique_ptr<HttpClient>(std::make_unique<PooledHttpClient>(
-      std::string(absl::StripSuffix(FormatHostPort(url.address), url.is_secure ? ":443" : ":80")),
-      std::make_shared<ConnectionPool>(std::move(origin), options.max_connection_count)));
+  return clients;
 }
 
 }  // namespace deed

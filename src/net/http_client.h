@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "deed/status.h"
 #include "net/http_message.h"
@@ -16,13 +17,21 @@ struct HttpClientOptions {
   std::string ca_file;   // Empty selects the system's trust anchors.
   size_t max_connection_count = 64;
   size_t max_response_bytes = size_t{1} << 30;
+  // Beyond this many concurrent TLS handshakes, a call waits for one to end or for a connection to
+  // become idle. Without a bound, handshakes delay the responses, and each delay opens more.
+  size_t max_handshake_count = 8;
 };
 
 // An HTTP/1.1 client for one origin, with a bounded pool of keep-alive connections. HTTPS verifies
 // the certificate chain and the host name.
 class HttpClient {
  public:
-  static Result<std::unique_ptr<HttpClient>> Create(EventLoop& loop, HttpClientOptions options);
+  static Result<std::unique_ptr<HttpClient>> Create(EventLoop& loop,
+                                                    const HttpClientOptions& options);
+
+  // Returns a client for each of `base_urls`, and loads their trust anchors only once.
+  static Result<std::vector<std::unique_ptr<HttpClient>>> CreateForOrigins(
+      EventLoop& loop, const std::vector<std::string>& base_urls, const HttpClientOptions& options);
 
   virtual ~HttpClient() = default;
 

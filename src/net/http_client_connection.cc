@@ -52,6 +52,7 @@ Task<Status> HttpClientConnection::Connect() {
 Task<Result<HttpResponse>> HttpClientConnection::Exchange(Cord request, bool is_head_request) {
   if (stream_ == nullptr) {
     DEED_CO_RETURN_IF_ERROR(co_await Connect());
+    connected_.Set(true);
   }
   if (is_abandoned_) {
     is_reusable_ = true;

@@ -27,6 +27,9 @@ class HttpClientConnection {
   // Connects if necessary, sends the serialized `request` and reads the response.
   Future<Result<HttpResponse>> StartExchange(Cord request, bool is_head_request);
 
+  // Waits until the connection is established, including any handshake, or `deadline` passes.
+  Task<bool> WaitUntilConnected(TimePoint deadline) const { return connected_.Wait(deadline); }
+
   // Prevents the request from being sent if the connection is not yet established.
   void Abandon() { is_abandoned_ = true; }
 
@@ -44,6 +47,7 @@ class HttpClientConnection {
 
   HttpOrigin& origin_;
   std::unique_ptr<Stream> stream_;
+  Future<bool> connected_;
   bool is_busy_ = false;
   bool is_abandoned_ = false;
   bool is_reusable_ = false;

@@ -76,6 +76,33 @@ TEST(BenchTest, ArrivalsDoNotWaitForAnswers) {
   EXPECT_GE(slow_report["publish_p50_ms"], 300);
 }
 
+TEST(BenchTest, RateChangesApplyOnlyDuringTheirPeriods) {
+  BenchOptions options = CreateOptions();
+  options.rate_changes = {{0, 0.25, 0}, {0.5, 0.5, 3}};
+  EXPECT_NEAR(RunOnMock({}, options)["offered_part_count"], 300 * (0.25 + (0.5 * 3)), 70);
+}
+
+TEST(ReportTest, FindsTheWorstWindowAndASaturatedGenerator) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  BenchResult result{.duration_s = 12,
+                     .statistics = Statistics({now, now, now + 12s, now + 12s, now + 12s}),
+                     .store_samples = std::vector<std::optional<StoreSample>>(13)};
+  const auto set_latencies = [&](size_t second, Latency kind, float latency_ms) {
+    result.statistics.GetSeconds()[second].latencies_ms[std::to_underlying(kind)] = {latency_ms};
+  };
+  set_latencies(1, Latency::kPublish, 100);
+  set_latencies(7, Latency::kPublish, 900);
+  set_latencies(1, Latency::kGeneratorLag, 50);
+  Json report = EncodeReport(result);
+  EXPECT_EQ(report["publish_window_p99_ms"], Json({100, 100, nullptr, 900, 900, 900, 900, 900}));
+  EXPECT_EQ(report["publish_worst_window_p99_ms"], 900);
+  EXPECT_EQ(report["is_valid"], true);
+  set_latencies(2, Latency::kGeneratorLag, 51);
+  report = EncodeReport(result);
+  EXPECT_EQ(report["is_valid"], false);
+  EXPECT_THAT(FormatReport(report), HasSubstr("INVALID RUN"));
+}
+
 TEST(BenchTest, ShedsArrivalsBeyondThePendingLimit) {
   BenchOptions options = CreateOptions();
   options.max_pending_count = 10;

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import REPOSITORY_ROOT, Cluster, run_deed
+from harness import REPOSITORY_ROOT, Cluster, create_certificate, run_deed, run_node
 
 ALL_OPERATIONS = REPOSITORY_ROOT / "bench/workloads/all_operations.json"
 
@@ -33,11 +33,44 @@ def test_own_cluster_reports_latency_and_cost_and_leaves_nothing(tmp_path):
         0 < report["dollars_per_million_parts_without_reads"] < report["dollars_per_million_parts"]
     )
     assert report["counters"]["log.segments"] > 0
+    assert (report["bare_put_count"], report["failed_bare_put_count"]) == (40, 0)
+    assert report["publish_p50_over_bare_put"] == pytest.approx(
+        report["publish_p50_ms"] / report["bare_put_p50_ms"], rel=0.01
+    )
+    assert report["publish_window_p99_ms"] == [report["publish_p99_ms"]]
+    assert report["node_cpu_us_per_part"] > 0
+    assert report["uploaded_bytes_per_part"] > 10_000
     timeline = read_json_lines(timeline_path)
     assert [second["second"] for second in timeline] == [-1, 0, 1]
     assert sum(second["publish_count"] for second in timeline[1:]) == report["publish_count"]
     assert sum(s["store_requests"]["PUT"] for s in timeline[1:]) == report["store_requests"]["PUT"]
     assert list(tmp_path.iterdir()) == [timeline_path]
+
+
+def test_tls_nodes_in_two_zones_report_transfer_and_callers(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    certificate, key = create_certificate(tmp_path, "node")
+    options = ("--dir", cluster.directory, "--listen=127.0.0.1:0")
+    options += ("--tls-certificate-file", certificate, "--tls-key-file", key)
+    with (
+        run_node(tmp_path / "a.log", *options, "--server-id=a", "--zone=a") as first,
+        run_node(tmp_path / "b.log", *options, "--server-id=b", "--zone=b") as second,
+    ):
+        load = ("bench", "--json", "--rate=100", "--duration=2", "--node", first.url, second.url)
+        assert b"certificate rejected" in run_deed(*load, exit_code=None).stderr
+        load += ("--node-ca-file", certificate, "--affected-node=1", "--probe-rate=500")
+        report = json.loads(cluster.run_deed(*load).stdout)
+    assert 0 < report["affected_publish_count"] < report["publish_count"]
+    assert report["publish_count"] - report["affected_publish_count"] == report["healthy_publish_count"]
+    assert report["cross_zone_bytes_per_part"] > 0
+    assert report["cross_zone_dollars_per_million_parts"] == pytest.approx(
+        report["cross_zone_bytes_per_part"] / 1000 * 0.02, abs=1e-4
+    )
+    groups = cluster.get_store_statistics()["prefixes"]
+    (probe,) = (groups.pop(name) for name in list(groups) if name.startswith("deed-bench-probe/"))
+    assert probe["requests"]["PUT"] >= report["bare_put_count"] > 0
+    assert probe["object_count"] == 0
+    assert report["store_requests"]["PUT"] <= sum(g["requests"]["PUT"] for g in groups.values())
 
 
 def test_recorded_history_passes_until_it_is_changed(cluster, tmp_path):

@@ -8,6 +8,7 @@
 #include "net/http_server_connection.h"
 #include "net/listener.h"
 #include "net/tls_peer_transport.h"
+#include "runtime/combinators.h"
 #include "tests/net/test_support.h"
 
 namespace deed {
@@ -44,7 +45,11 @@ class TlsTest : public testing::Test {
 
   // Serves one connection, so a second call succeeds only if the client reuses it.
   Task<> ServeConnection(Listener listener) {
-    Stream stream(loop_, co_await listener.Accept(loop_));
+    co_await ServeSocket(co_await listener.Accept(loop_));
+  }
+
+  Task<> ServeSocket(Tcp::socket socket) {
+    Stream stream(loop_, std::move(socket));
     SSL* tls = stream.EnableTls(context_.get());
     SSL_set_accept_state(tls);
     if ((co_await stream.RunHandshake()).ok()) {
@@ -85,6 +90,29 @@ class TlsTest : public testing::Test {
   std::string server_name_;
   std::string ca_file_ = fmt::format("{}deed_tls_test_{}.pem", testing::TempDir(), getpid());
 };
+
+TEST_F(TlsTest, BurstOfCallsReusesConnectionsInsteadOfStartingAHandshakeEach) {
+  CreateCertificate("IP:127.0.0.1");
+  constexpr size_t kCallCount = 400;
+  loop_.RunBlocking([&]() -> Task<> {
+    Listener listener = GetValue(Listener::Bind(loop_, "127.0.0.1:0"));
+    const auto serve = [&]() -> Task<> {
+      TaskScope connections(loop_);
+      while (true) {
+        connections.Spawn(ServeSocket(co_await listener.Accept(loop_)));
+      }
+    };
+    TaskScope scope(loop_);
+    scope.Spawn(serve());
+    const auto client = GetValue(
+        HttpClient::Create(loop_, {"https://" + FormatHostPort(listener.GetAddress()), ca_file_}));
+    const auto send = [&](size_t /*index*/) -> Task<Status> {
+      co_return (co_await client->Send({"GET", "/", {}}, {}, kNoDeadline)).status();
+    };
+    EXPECT_TRUE((co_await RunInParallel(loop_, kCallCount, kCallCount, send)).ok());
+    EXPECT_LT(GetCounter(loop_, "net.http_connection_opened"), kCallCount / 2);
+  });
+}
 
 TEST_F(TlsTest, HostNameIsVerifiedAndSentAsSni) {
   CreateCertificate("DNS:localhost");
