@@ -16,7 +16,7 @@ from pathlib import Path
 
 WORKLOAD_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY_ROOT = WORKLOAD_DIRECTORY.parents[1]
-sys.path += [str(REPOSITORY_ROOT / "tests/faults"), str(REPOSITORY_ROOT / "scripts")]
+sys.path += [str(REPOSITORY_ROOT / "scripts")]
 
 from local_cluster import LocalCluster  # noqa: E402
 from processes import JsonObject, NodeProcess  # noqa: E402

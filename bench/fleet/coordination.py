@@ -1,82 +1,68 @@
-"""Barriers between hosts. Each host publishes its phase on a read-only HTTP endpoint."""
+"""Values that the hosts of a run exchange. Each serves its own on a read-only HTTP endpoint."""
 
 import json
 import threading
 import time
-import urllib.request
-from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
+from cluster_access import HttpCaller
 from deed_processes import wait_until
-from layout import Host
+from fleet_plan import Host
 
-POLL_INTERVAL_S = 0.1
+POLL_INTERVAL_S = 0.2
 REQUEST_TIMEOUT_S = 5
 START_TIMEOUT_S = 120
 
 
-def request_json(url: str, token: str = "", method: str = "GET", body: bytes | None = None) -> Any:
-    request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"}, method=method)
-    opener = urllib.request.OpenerDirector()  # The default opener would use proxy variables.
-    opener.add_handler(urllib.request.HTTPHandler())
-    with opener.open(request, timeout=REQUEST_TIMEOUT_S) as response:
-        if response.status != 200:
-            raise OSError(f"{method} {url} got status {response.status}: {response.read()!r}")
-        return json.load(response)
-
-
-class PhaseServer(ThreadingHTTPServer):
+class ValueServer(ThreadingHTTPServer):
     request_queue_size = 1024
 
 
 class Coordinator:
-    """The phases that this host has reached in one run, each with its Unix time."""
-
     def __init__(self, run_name: str, bind_address: str, host: Host) -> None:
         self._run_name = run_name
-        self._phases: dict[str, float] = {}
-        phases = self._phases
+        self._bodies: dict[str, bytes] = {}  # By path.
+        bodies = self._bodies
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
+                body = bodies.get(self.path, b"[]")
                 self.send_response_only(200)
+                self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
-                self.wfile.write(json.dumps({run_name: phases}).encode())
+                self.wfile.write(body)
 
-        server = PhaseServer((bind_address, host.phase_port), Handler)
+        server = ValueServer((bind_address, host.first_port), Handler)
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
-    def announce_phase(self, phase: str) -> None:
-        self._phases[phase] = time.time()
+    def publish_value(self, name: str, value: object) -> None:
+        self._bodies[f"/{self._run_name}/{name}"] = json.dumps([value]).encode()
 
-    def wait_for_phase(self, phase: str, host: Host) -> float:
-        """Returns the time at which `host` reached `phase`, on that host's clock."""
-        description = f"phase {phase} of {host.address}"
-        wait_until(
-            lambda: phase in self._get_phases(host), description, START_TIMEOUT_S, POLL_INTERVAL_S
-        )
-        return self._get_phases(host)[phase]
+    def wait_for_value(self, name: str, host: Host, timeout_s: float = START_TIMEOUT_S) -> Any:
+        description = f"{name} of host {host.index}"
+        return wait_until(
+            lambda: self._fetch_value(name, host), description, timeout_s, POLL_INTERVAL_S
+        )[0]
 
-    def pass_barrier(self, phase: str, hosts: list[Host]) -> float:
-        """Returns the time at which the last host reached `phase`."""
-        self.announce_phase(phase)
-        return max(self.wait_for_phase(phase, host) for host in hosts)
+    def pass_barrier(self, name: str, hosts: list[Host]) -> float:
+        """Returns the Unix time at which the last of `hosts` reached the barrier."""
+        self.publish_value(name, time.time())
+        return max(float(self.wait_for_value(name, host)) for host in hosts)
 
-    def wait_for_end(self, host: Host, timeout_s: float) -> None:
-        """Returns once `host` has finished its load, exited or started another run."""
+    def wait_for_end(self, hosts: list[Host], deadline: float) -> None:
+        """Returns once each of `hosts` has finished its load or exited, or at that Unix time."""
+        for host in hosts:
+            while time.time() < deadline and not self._has_ended(host):
+                time.sleep(POLL_INTERVAL_S)
 
-        def has_ended() -> bool:
-            try:
-                phases = self._get_phases(host)
-            except OSError as error:
-                return isinstance(getattr(error, "reason", None), ConnectionRefusedError)
-            return not phases or "finished" in phases
-
-        wait_until(has_ended, f"the end of the load on {host.address}", timeout_s, POLL_INTERVAL_S)
-
-    def _get_phases(self, host: Host) -> dict[str, float]:
+    def _has_ended(self, host: Host) -> bool:
         try:
-            return dict(request_json(host.get_url(host.phase_port)).get(self._run_name, {}))
-        except (ValueError, HTTPException) as error:
-            raise ConnectionResetError(f"{host.address} exited during its reply") from error
+            return bool(self._fetch_value("finished", host))
+        except OSError as error:
+            return isinstance(getattr(error, "reason", None), ConnectionRefusedError)
+
+    def _fetch_value(self, name: str, host: Host) -> list[Any]:
+        """Returns a list with the value, or an empty one if `host` has not published it."""
+        url = f"http://{host.address}:{host.first_port}/{self._run_name}/{name}"
+        return list(HttpCaller(timeout_s=REQUEST_TIMEOUT_S).fetch_json(url))

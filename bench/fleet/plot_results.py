@@ -15,20 +15,20 @@ Json = dict[str, Any]
 SERIES = {
     "publish_p50_ms": ("all tables, p50", "tab:blue", "--"),
     "publish_p99_ms": ("all tables, p99", "tab:blue", "-"),
-    "shared_publish_p50_ms": ("shared table, p50", "tab:orange", "--"),
-    "shared_publish_p99_ms": ("shared table, p99", "tab:orange", "-"),
+    "shared_table_publish_p50_ms": ("shared table, p50", "tab:orange", "--"),
+    "shared_table_publish_p99_ms": ("shared table, p99", "tab:orange", "-"),
 }
 
 
 def plot_latencies(axes: Any, records: list[Json], x_key: str, marker: str = "") -> None:
     for key, (label, color, line_style) in SERIES.items():
-        points = [(record[x_key], record[key]) for record in records if key in record]
+        points = [(record[x_key], record[key]) for record in records if record.get(key)]
         axes.plot(*zip(*points, strict=True), label=label, c=color, ls=line_style, marker=marker)
     axes.set_ylabel("publish latency (ms)")
 
 
 def plot_load(latency_axes: Any, cost_axes: Any, reports: list[Json]) -> None:
-    reports.sort(key=itemgetter("parts_per_second"))
+    reports = sorted(map(itemgetter("healthy"), reports), key=itemgetter("parts_per_second"))
     plot_latencies(latency_axes, reports, "parts_per_second", marker="o")
     rates = [report["parts_per_second"] for report in reports]
     costs = [report["dollars_per_million_parts_without_reads"] for report in reports]
@@ -37,19 +37,18 @@ def plot_load(latency_axes: Any, cost_axes: Any, reports: list[Json]) -> None:
 
 
 def plot_timeline(latency_axes: Any, rate_axes: Any, report: Json) -> None:
-    seconds = [second for second in report["timeline"] if second["second"] >= 0]
-    times = [second["second"] for second in seconds]
-    if "failover" in report:
-        for tables, label in (("lost", "killed nodes' tables, p99"), ("other", "others, p99")):
-            rows = [row for row in report["failover"]["timeline"] if row["tables"] == tables]
-            points = [(row["second"], row["p99_ms"]) for row in rows if row["second"] >= 0]
-            latency_axes.plot(*zip(*points, strict=True), label=label)
-        latency_axes.set_ylabel("publish latency (ms)")
-    else:
-        plot_latencies(latency_axes, seconds, "second")
-    rate_axes.plot(times, [each["committed_part_count"] for each in seconds], label="parts")
-    request_counts = [sum(each["store_requests"].values()) for each in seconds]
-    rate_axes.plot(times, request_counts, label="store requests", c="tab:green")
+    seconds = report["timeline"]
+    plot_latencies(latency_axes, seconds, "second")
+    latency_axes.set_yscale("log")
+    for name in ("parts", "store_writes", "store_reads"):
+        rates = [second[f"{name}_per_second"] for second in seconds]
+        rate_axes.plot(rates, label=name.replace("_", " "))
+    for event in report["events"]:
+        for axes in (latency_axes, rate_axes):
+            axes.axvspan(event["start_s"], event["end_s"], color="gray", alpha=0.15)
+        rate_axes.annotate(
+            event["name"], (event["start_s"], 1.02), xycoords=("data", "axes fraction")
+        )
     rate_axes.set(xlabel="time (s)", ylabel="per second")
     rate_axes.legend(frameon=False, ncols=2)
 
@@ -72,7 +71,7 @@ def main() -> None:
     upper.set_title(arguments.title)
     upper.legend(frameon=False, ncols=2)
     for axes in (upper, lower):
-        axes.set_ylim(0, axes.get_ylim()[1] * 1.2)
+        axes.set_ylim(0 if axes.get_yscale() == "linear" else None, axes.get_ylim()[1] * 1.2)
         axes.grid(alpha=0.3)
     figure.savefig(sys.stdout.buffer, format="svg", metadata={"Date": None, "Creator": None})
 

@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
-sys.path += [str(REPOSITORY_ROOT / path) for path in ("clients/python", "tests/faults", "scripts")]
+sys.path += [str(REPOSITORY_ROOT / path) for path in ("clients/python", "scripts")]
 
 from deed_processes import DEED, wait_until  # noqa: E402
 from deedstore import Client, Committed  # noqa: E402

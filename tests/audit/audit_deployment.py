@@ -9,14 +9,13 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-import harness
 from audit_record import Json
+from cluster_access import ClusterAccess
 
 CHUNK_BYTES = 128 << 10
 PACK_THRESHOLD_BYTES = 32 << 10
 RETENTION_S = 1
 SETTLE_TIMEOUT_S = 120  # Bounds the retries after the load, and the wait for the other processes.
-ACCESS_KEY_ID = "audit"
 GATEWAY_ACCESS_KEY_ID = "audit-gateway"
 NONCE_BYTES = 8
 CLOCK_REPLY = struct.Struct(f"<{NONCE_BYTES}sd")
@@ -64,14 +63,11 @@ class Deployment:
     def get_listen_address(self, address: Address) -> Address:
         return address._replace(host=self.listen_host)
 
+    def get_access(self) -> ClusterAccess:
+        return ClusterAccess(f"http://{self.store.format_endpoint()}", self.secret)
+
     def get_environment(self, server_id: str) -> dict[str, str]:
-        """The suffix of the access key id is the `client` of the emulator's fault rules."""
-        return {
-            "DEED_POOL": "s3://deed/pool",
-            "AWS_ENDPOINT_URL": f"http://{self.store.format_endpoint()}",
-            "AWS_ACCESS_KEY_ID": f"{ACCESS_KEY_ID}.{server_id}",
-            "AWS_SECRET_ACCESS_KEY": f"store-{self.secret}",
-            "DEED_TOKEN": self.secret,
+        return self.get_access().get_environment(server_id) | {
             "DEED_S3_ACCESS_KEY_ID": GATEWAY_ACCESS_KEY_ID,
             "DEED_S3_SECRET_ACCESS_KEY": self.secret,
         }
@@ -86,14 +82,6 @@ class Deployment:
             "pack-threshold": PACK_THRESHOLD_BYTES,
             "chunk-size": CHUNK_BYTES,
         }
-
-    def request_emulator(self, method: str, name: str, body: bytes = b"") -> harness.Response:
-        headers = {"Authorization": f"Bearer store-{self.secret}"}
-        url = f"http://{self.store.format_endpoint()}"
-        response: harness.Response = harness.send_request(
-            url, method, f"/_emulator/{name}", body, headers
-        ).expect(200)
-        return response
 
     def get_time_s(self) -> float:
         """Returns a time of the reference clock that lies within this call.

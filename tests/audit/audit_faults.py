@@ -1,16 +1,13 @@
 """Seeded schedules of faults: those of one local node, and those of the store."""
 
 import contextlib
-import http.client
-import json
 import random
 import signal
-import subprocess
 import threading
 
-import harness
 from audit_deployment import Deployment
 from audit_record import Json, append_event
+from processes import Process
 
 NODE_FAULTS = ("kill", "terminate", "pause")
 CLIENT_FAULTS = {"cut_off": "error_before_apply", "lose_replies": "error_after_apply"}
@@ -37,9 +34,10 @@ class Supervisor:
     """Runs one node, restarts it whenever it exits, and injects faults until the load ends."""
 
     def __init__(self, deployment: Deployment, server_id: str, command: list[str]) -> None:
-        self.deployment, self.server_id, self.command = deployment, server_id, command
+        self.deployment, self.server_id = deployment, server_id
         self.stop = threading.Event()
-        self.process = self.start_node()
+        description = {"command": command, "env": deployment.get_environment(server_id)}
+        self.process = Process(description, deployment.output_directory / f"{server_id}.log")
 
     def record_event(self, kind: str, **fields: object) -> None:
         time_s = self.deployment.get_time_s()
@@ -47,23 +45,18 @@ class Supervisor:
             self.deployment.output_directory, self.server_id, kind, time_s=time_s, **fields
         )
 
-    def start_node(self) -> subprocess.Popen[bytes]:
-        environment = harness.create_environment(self.deployment.get_environment(self.server_id))
-        with open(self.deployment.output_directory / f"{self.server_id}.log", "ab") as log:
-            return subprocess.Popen(self.command, env=environment, stdout=log, stderr=log)
-
     def supervise_until(self, end_s: float) -> None:
         while not self.stop.wait(POLL_INTERVAL_S) and self.deployment.get_time_s() < end_s:
-            if self.process.poll() is not None:
-                self.record_event("exit", exit_code=self.process.returncode)
-                self.process = self.start_node()
+            if self.process.wait_for_exit(0):
+                self.record_event("exit", exit_code=self.process.get_exit_code())
+                self.process.restart()
 
     def inject_fault(self, kind: str, duration_s: float) -> None:
         self.record_event(kind)
         signals = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
-        self.process.send_signal(signals[kind])
+        self.process.send_signal_if_running(signals[kind])
         self.stop.wait(duration_s)
-        self.process.send_signal(signal.SIGCONT)
+        self.process.send_signal_if_running(signal.SIGCONT)
 
     def run_schedule(self) -> None:
         """Kills the node and returns once `stop` is set."""
@@ -81,8 +74,7 @@ class Supervisor:
                     self.inject_fault(kind, duration_s)
             self.supervise_until(float("inf"))
         finally:
-            self.process.kill()
-            self.process.wait()
+            self.process.stop()
 
 
 def list_store_rules(deployment: Deployment, time_s: float) -> dict[str, Json]:
@@ -102,16 +94,17 @@ def list_store_rules(deployment: Deployment, time_s: float) -> dict[str, Json]:
 def run_store_faults(deployment: Deployment, stop: threading.Event) -> None:
     """Sets the rules repeatedly, because a store that restarts forgets them and its statistics."""
     directory, time_s = deployment.output_directory, 0.0
+    endpoint, caller = deployment.get_access().endpoint, deployment.get_access().create_caller()
     active_kinds: set[str] = set()
     while (time_s < deployment.duration_s or active_kinds) and not stop.wait(0.5):
         time_s = deployment.get_time_s()
         rules = list_store_rules(deployment, time_s)
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            deployment.request_emulator("PUT", "faults", json.dumps([*rules.values()]).encode())
+        with contextlib.suppress(OSError):
+            caller.configure_emulator(endpoint, "faults", [*rules.values()])
             for kind in rules.keys() - active_kinds:
                 append_event(directory, "store", kind, time_s=time_s, rule=rules[kind])
             active_kinds = set(rules)
-            statistics = deployment.request_emulator("GET", "stats").json
+            statistics = caller.get_store_statistics(endpoint)
             counts = {f"store.{name}": count for name, count in statistics["faults"].items()}
             for prefix, values in statistics["prefixes"].items():
                 counts[f"deleted.{prefix}"] = values["deleted_object_count"]

@@ -1,39 +1,15 @@
 """Runs every role of an audit on this machine, on loopback."""
 
-import contextlib
-import random
 import secrets
-import socket
 import subprocess
 import sys
-from collections.abc import Iterator
 from pathlib import Path
 
-PORT_RANGE = (10_000, 30_000)  # Below the ephemeral ports, which a client's connection may hold.
+from cluster_access import find_free_ports
+from processes import run_processes
+
 CLIENT_COUNT = 2
 SERVER_PORT_COUNT = 3
-
-
-def find_free_ports(count: int) -> range:
-    for _ in range(100):
-        first_port = random.randrange(*PORT_RANGE)
-        with contextlib.suppress(OSError):
-            for port in range(first_port, first_port + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return range(first_port, first_port + count)
-    raise OSError(f"no {count} consecutive free ports in {PORT_RANGE}")
-
-
-@contextlib.contextmanager
-def run_processes(commands: list[list[str]]) -> Iterator[list[subprocess.Popen[bytes]]]:
-    processes = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for command in commands]
-    try:
-        yield processes
-    finally:
-        for process in processes:
-            process.terminate()
-        for process in processes:
-            process.wait()
 
 
 def record_locally(directory: Path, seed: int, duration_s: float, server_count: int) -> None:

@@ -13,7 +13,7 @@ from pathlib import Path
 import audit_workload as workload
 import harness
 from audit_clients import HttpClient, LibraryClient
-from audit_deployment import ACCESS_KEY_ID, SETTLE_TIMEOUT_S, Deployment
+from audit_deployment import SETTLE_TIMEOUT_S, Deployment
 from audit_faults import Supervisor, run_store_faults
 from audit_record import Call, append_event, write_calls
 from audit_recorder import Recorder
@@ -27,11 +27,12 @@ def set_on_sigterm(stop: threading.Event) -> None:
 
 
 def run_store(deployment: Deployment, emulator_arguments: list[str]) -> None:
-    secret = deployment.get_environment("")["AWS_SECRET_ACCESS_KEY"]
-    command = [str(harness.BINARY_DIRECTORY / "deed-emulator"), *emulator_arguments]
-    command += ["--listen", deployment.get_listen_address(deployment.store).format_endpoint()]
-    command += ["--access-key-id", ACCESS_KEY_ID, "--secret-access-key", secret]
-    os.execv(command[0], [*command, "--seed", str(deployment.seed)])
+    address = deployment.get_listen_address(deployment.store).format_endpoint()
+    arguments = [*emulator_arguments, "--seed", deployment.seed]
+    emulator = deployment.get_access().describe_emulator(
+        harness.BINARY_DIRECTORY, address, arguments
+    )
+    os.execv(emulator["command"][0], emulator["command"])
 
 
 def run_coordinator(deployment: Deployment) -> None:
@@ -51,8 +52,9 @@ def run_server(deployment: Deployment, index: int) -> None:
     settings = deployment.get_node_settings(server_id, address._replace(port=address.port + 2))
     listen_address = deployment.get_listen_address(address)
     settings["listen"], settings["s3-listen"] = map(listen_address.format_endpoint, (0, 1))
-    command = [harness.DEED, "node", *(f"--{name}={value}" for name, value in settings.items())]
-    supervisor = Supervisor(deployment, server_id, command)
+    url = deployment.list_servers()[index].api_url
+    node = deployment.get_access().describe_node(harness.BINARY_DIRECTORY, url, settings)
+    supervisor = Supervisor(deployment, server_id, node["command"])
     set_on_sigterm(supervisor.stop)
     supervisor.run_schedule()
 

@@ -61,7 +61,10 @@ def test_tls_nodes_in_two_zones_report_transfer_and_callers(start_cluster, tmp_p
         load += ("--node-ca-file", certificate, "--affected-node=1", "--probe-rate=500")
         report = json.loads(cluster.run_deed(*load).stdout)
     assert 0 < report["affected_publish_count"] < report["publish_count"]
-    assert report["publish_count"] - report["affected_publish_count"] == report["healthy_publish_count"]
+    assert (
+        report["publish_count"] - report["affected_publish_count"]
+        == report["healthy_publish_count"]
+    )
     assert report["cross_zone_bytes_per_part"] > 0
     assert report["cross_zone_dollars_per_million_parts"] == pytest.approx(
         report["cross_zone_bytes_per_part"] / 1000 * 0.02, abs=1e-4

@@ -20,7 +20,9 @@ from pathlib import Path
 import deed_processes
 
 # The tests import these from this module.
+from cluster_access import create_certificate  # noqa: F401
 from deed_processes import BINARY_DIRECTORY, DEED, REPOSITORY_ROOT, create_environment  # noqa: F401
+from local_cluster import LocalCluster
 
 # Stricter than the defaults of the fault runs: a shorter timeout, and no retry of an OSError.
 TIMEOUT_S = 120
@@ -188,15 +190,6 @@ def run_node(log_path, *arguments, env=None):
     assert process.returncode == 0, log_path.read_text()
 
 
-def create_certificate(directory, name, address="127.0.0.1"):
-    """Returns the paths of a new self-signed certificate for `address` and of its key."""
-    certificate, key = directory / f"{name}.pem", directory / f"{name}.key"
-    command = ["openssl", "req", "-x509", "-nodes", "-subj", f"/CN={name}", "-newkey", "ed25519"]
-    command += ["-addext", f"subjectAltName=IP:{address}", "-out", certificate, "-keyout", key]
-    subprocess.run(command, check=True, capture_output=True)
-    return certificate, key
-
-
 class Cluster:
     """A cluster started by `deed cluster up`; `arguments` are further options of that command."""
 
@@ -204,8 +197,10 @@ class Cluster:
         self.directory = directory
         if "--latency" not in arguments and "--endpoint" not in arguments:
             arguments += ("--latency", "none")
-        run_deed("cluster", "up", "--dir", directory, "--nodes", node_count, *arguments, env=env)
-        self.description = json.loads((directory / "cluster.json").read_text())
+        self._launcher = LocalCluster(Path(DEED), directory, env)
+        self._launcher.command_timeout_s = TIMEOUT_S
+        self._launcher.start(["--nodes", node_count, *arguments])
+        self.description = self._launcher.description
         self.endpoint = self.description["endpoint"]
         self.env = self.description["env"]
         self.nodes = [Node(node) for node in self.description["nodes"]]
@@ -217,32 +212,20 @@ class Cluster:
 
     def restart_node(self, node):
         """Starts a killed node again on its ports, and waits until it is ready."""
-        with open(self.directory / "logs" / f"{node.server_id}.log", "ab") as log:
-            process = subprocess.Popen(
-                node.description["command"],
-                env=create_environment(node.description["env"]),
-                stdout=log,
-                stderr=log,
-            )
-        self.restarted_processes.append(process)
-        node.description["pid"] = process.pid
-        # A concurrent `deed --dir` must not read a partly written file.
-        staged_path = self.directory / f"cluster.json.{node.server_id}"
-        staged_path.write_text(json.dumps(self.description))
-        staged_path.replace(self.directory / "cluster.json")
-        wait_until(lambda: process.poll() is not None or node.is_ready())
-        assert process.poll() is None, self.read_log(node)
+        (process,) = (each for each in self._launcher.nodes if each.server_id == node.server_id)
+        self._launcher.restart_process(process)
+        self.restarted_processes.append(process.child)
+        process.wait_until_ready(lambda: self._launcher.fetch_bytes(node.url + "/healthz"))
 
     def read_log(self, node):
         return (self.directory / "logs" / f"{node.server_id}.log").read_text()
 
     def set_faults(self, **faults):
         """Replaces the emulator's fault settings; no argument clears them."""
-        response = send_request(self.endpoint, "PUT", "/_emulator/faults", faults)
-        assert response.status < 300, response
+        self._launcher.set_store_faults([faults] if faults else [])
 
     def get_store_statistics(self):
-        return send_request(self.endpoint, "GET", "/_emulator/stats").expect(200).json
+        return self._launcher.get_store_statistics()
 
     def stop(self):
         run_deed("cluster", "down", "--dir", self.directory)

@@ -12,7 +12,7 @@ import secrets
 import subprocess
 from pathlib import Path
 
-from deed_processes import wait_until
+from cluster_access import POOL_URL, ClusterAccess
 from fault_scenarios import Partition
 from local_cluster import LocalCluster
 from processes import JsonObject, NodeProcess, Process
@@ -22,7 +22,6 @@ MAX_NODE_COUNT = 250
 # A /24 network that RFC 5737 reserves for documentation.
 DEFAULT_SUBNET = "192.0.2"
 STORE_PORT, API_PORT, PEER_PORT = 9000, 9100, 9101
-POOL_URL = "s3://deed/pool"
 
 
 class MissingPrivilegeError(Exception):
@@ -92,9 +91,13 @@ class NetworkCluster(LocalCluster):
         sets_peer_listen: bool = True,
     ) -> None:
         """`set_partition` needs `sets_peer_listen`, because its rules match PEER_PORT."""
-        super().__init__(deed_path, directory)
+        secret = secrets.token_hex(16)
+        super().__init__(deed_path, directory, {"DEED_TOKEN": secret})
         self._subnet = subnet
         self._bridge_address = f"{subnet}.254"
+        self._access = ClusterAccess(f"http://{self._bridge_address}:{STORE_PORT}", secret)
+        # `deed cluster down` ends only processes with this variable.
+        self._cluster_id = {"DEED_CLUSTER_ID": secrets.token_hex(8)}
         self._sets_peer_listen = sets_peer_listen
         self._command_prefixes: list[list[str]] = []
         enter_new_network_namespace()
@@ -115,29 +118,19 @@ class NetworkCluster(LocalCluster):
         self.description["nodes"] = [node.description for node in self.nodes]
         self.write_description()
         for node in self.nodes:
-            wait_until(functools.partial(self.get_status, node), f"{node.server_id} serves")
+            node.wait_until_ready(functools.partial(self.get_status, node))
 
     def _start_emulator(self) -> None:
-        # The emulator's control endpoints and the nodes' API take the same bearer token.
-        secret = self.environment["DEED_TOKEN"] = secrets.token_hex(16)
-        endpoint = f"http://{self._bridge_address}:{STORE_PORT}"
-        env = {
-            "DEED_CLUSTER_ID": secrets.token_hex(8),
-            "DEED_POOL": POOL_URL,
-            "DEED_TOKEN": secret,
-            "AWS_ENDPOINT_URL": endpoint,
-            "AWS_REGION": "us-east-1",
-            "AWS_ACCESS_KEY_ID": "deed",
-            "AWS_SECRET_ACCESS_KEY": secret,
-        }
-        command = [f"{self.deed_path}-emulator", f"--listen={self._bridge_address}:{STORE_PORT}"]
-        command += ["--access-key-id=deed", f"--secret-access-key={secret}"]
-        command += [f"--data-dir={self.directory / 'store'}"]
-        self.description = {"pool": POOL_URL, "endpoint": endpoint, "env": env}
-        self.description["emulator_command"] = command
-        log_path = self.log_directory / "emulator.log"
-        self.emulator = Process({"command": command, "env": env}, log_path)
-        wait_until(self.get_store_statistics, "the emulator serves")
+        emulator = self._access.describe_emulator(
+            self.deed_path.parent,
+            f"{self._bridge_address}:{STORE_PORT}",
+            [f"--data-dir={self.directory / 'store'}"],
+        )
+        emulator["env"] |= self._cluster_id
+        self.description = {"pool": POOL_URL, "endpoint": self._access.endpoint}
+        self.description |= {"env": emulator["env"], "emulator_command": emulator["command"]}
+        self.emulator = Process(emulator, self.log_directory / "emulator.log")
+        self.emulator.wait_until_ready(self.get_store_statistics)
 
     def _connect_namespace(self, index: int) -> None:
         path = create_network_namespace()
@@ -149,17 +142,15 @@ class NetworkCluster(LocalCluster):
         run_script([*self._command_prefixes[index], "ip", "-batch", "-"], lines)
 
     def _describe_node(self, index: int, node_arguments: list[str]) -> JsonObject:
-        address, server_id = get_address(self._subnet, index), f"server-{index}"
-        command = [*self._command_prefixes[index], str(self.deed_path), "node", *node_arguments]
-        command += [f"--server-id={server_id}", f"--listen={address}:{API_PORT}"]
+        address = get_address(self._subnet, index)
+        settings = {"server-id": f"server-{index}", "listen": f"{address}:{API_PORT}"}
         if self._sets_peer_listen:
-            command += [f"--peer-listen={address}:{PEER_PORT}"]
-        return {
-            "server_id": server_id,
-            "url": f"http://{address}:{API_PORT}",
-            "command": command,
-            "env": self.description["env"],
-        }
+            settings["peer-listen"] = f"{address}:{PEER_PORT}"
+        url = f"http://{address}:{API_PORT}"
+        node = self._access.describe_node(self.deed_path.parent, url, settings, node_arguments)
+        node["command"] = self._command_prefixes[index] + node["command"]
+        node["env"] |= self._cluster_id
+        return node
 
     def set_partition(self, partition: Partition) -> None:
         for index, prefix in enumerate(self._command_prefixes):

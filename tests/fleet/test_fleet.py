@@ -1,69 +1,93 @@
-"""Runs the scripts of bench/fleet with three hosts on loopback."""
+"""The scripts of bench/fleet: whole runs on loopback, and the report of known measurements."""
 
 import json
-import os
-import random
-import socket
+import lzma
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
-from harness import BINARY_DIRECTORY
+from harness import REPOSITORY_ROOT
 
-SCRIPT_DIRECTORY = Path(__file__).parents[2] / "bench" / "fleet"
-HOST_COUNT = 3
-TOTAL_NODES = 6
+SCRIPT_DIRECTORY = REPOSITORY_ROOT / "bench" / "fleet"
+sys.path.append(str(SCRIPT_DIRECTORY))
 
-
-def find_first_port():
-    """Returns the start of a free range below the ephemeral ports."""
-    for _ in range(100):
-        first_port = random.randrange(20_000, 30_000)
-        try:
-            for port in range(first_port, first_port + 2 * (HOST_COUNT + TOTAL_NODES)):
-                socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            continue
-        return first_port
-    raise RuntimeError("no free port range")
+from fleet_events import Event, schedule_events  # noqa: E402
+from fleet_timeline import Measurements  # noqa: E402
+from generator_output import EventScope, import_calls  # noqa: E402
+from merge_results import format_table, merge_directories  # noqa: E402
 
 
-def run_fleet(tmp_path, *arguments):
-    command = [
-        sys.executable,
-        SCRIPT_DIRECTORY / "run_host.py",
-        "--bin-directory",
-        BINARY_DIRECTORY,
-    ]
-    command += ["--hosts", ",".join(["127.0.0.1"] * HOST_COUNT), "--run-name", "test"]
-    command += ["--first-port", str(find_first_port()), "--nodes", str(TOTAL_NODES)]
-    command += ["--warmup", "1", "--duration", "6", "--event-start", "3", *arguments]
-    command += ["--bench-arguments=--rate 120"]
-    directories = [tmp_path / str(index) for index in range(HOST_COUNT)]
-    hosts = [
-        subprocess.Popen(
-            [*command, "--host-index", str(index), "--output-directory", directory],
-            env=os.environ | {"DEED_TOKEN": "fleet-test-token"},
-        )
-        for index, directory in enumerate(directories)
-    ]
-    assert [host.wait() for host in hosts] == [0] * HOST_COUNT
-    merge_command = [sys.executable, SCRIPT_DIRECTORY / "merge_results.py", *directories]
-    return json.loads(subprocess.check_output(merge_command))
-
-
-@pytest.mark.parametrize("event", ["faults", "kill", "restart"])
-def test_shares_add_up_to_one_checked_run(tmp_path, event):
-    faults = ["--faults", SCRIPT_DIRECTORY / "brownout.json", "--fault-duration", "2"]
-    report = run_fleet(tmp_path, "--event", event, *(faults if event == "faults" else []))
-    assert 100 < report["offered_parts_per_second"] < 140
+def run_fleet(tmp_path, *events):
+    """Returns the report of a run that passed its checks, and its events by name."""
+    command = [sys.executable, SCRIPT_DIRECTORY / "run_local.py", "--events", *events]
+    command += ["--output-directory", tmp_path / "run", "--warmup=1", "--duration=3"]
+    command += ["--node-host-count=3", "--nodes-per-host=2", "--store-host-count=2"]
+    command += ["--bench-arguments=--rate 60", "--settle-timeout=120"]
+    report = json.loads(subprocess.check_output(command))
     assert report["violation_count"] == report["unresolved_count"] == report["error_count"] == 0
-    assert report["verified_part_count"] == report["surviving_part_count"] > 0
-    assert report["publish_p50_ms"] <= report["publish_p99_ms"] <= report["publish_max_ms"]
-    assert report["store_requests"]["PUT"] > 0
-    assert report["exited_processes"] == []
-    assert len(report["timeline"]) == 7
-    assert ("restart_s" in report) == (event == "restart")
-    if event == "kill":
-        assert report["failover"]["lost_table_count"] > 0
+    assert report["errors"] == []
+    assert report["verified_part_count"] > 0
+    assert len(report["timeline"]) == report["events"][-1]["recovery_end_s"]
+    assert 40 < report["healthy"]["offered_parts_per_second"] < 80
+    return report, {event["name"]: event for event in report["events"]}
+
+
+def test_events_of_the_store_and_the_load(tmp_path):
+    report, events = run_fleet(tmp_path, "burst:2:1", "slow-store:2:1", "throttle-1000:3:1")
+    healthy = report["healthy"]
+    assert healthy["publish_p50_ms"] <= healthy["publish_p99_ms"] <= healthy["publish_max_ms"]
+    for name in ("bare_put_p50_ms", "node_cpu_us_per_part", "cross_zone_bytes_per_part"):
+        assert healthy[name] > 0
+    assert "emulator.request_limit" not in healthy["counters"]
+    assert 140 < events["burst"]["during"]["offered_parts_per_second"] < 220
+    assert len(events["slow-store"]["affected_nodes"]) == 2
+    assert events["slow-store"]["during"]["affected_publish_max_ms"] > 1000
+    assert events["throttle-1000"]["during"]["counters"]["emulator.request_limit"] > 0
+
+
+def test_events_of_the_nodes(tmp_path):
+    names = ("slow-cpu", "pause-leader", "kill-leader", "zone-loss", "restart-all")
+    _, events = run_fleet(tmp_path, *(f"{name}:1:1" for name in names), "rolling-restart:1:1")
+    assert [len(events[name]["affected_nodes"]) for name in names] == [2, 1, 1, 2, 0]
+    assert events["zone-loss"]["affected_nodes"] == [4, 5]
+    assert events["slow-cpu"]["affected_table_count"] > 0
+    lines = (tmp_path / "run/host-0/server-0.log").read_text().splitlines()
+    assert len({json.loads(line)["peer_address"] for line in lines if line.startswith("{")}) == 2
+
+
+def test_report_separates_callers_and_survives_a_missing_host(tmp_path):
+    event = Event("kill-leader", start_s=3, end_s=8, recovery_end_s=10)
+    scope = EventScope(event, nodes={9}, tables={1, 2, 3})
+    calls = [(start_ms, 100, 4, 0, 1) for start_ms in range(0, 10_000, 100)]
+    calls += [(3050, 10, 1, 0, 1), (3200, 1000, 1, 0, 1), (3300, 50, 2, 0, 0), (4100, 700, 3, 0, 1)]
+    calls += [(7000, 9000, 1, 9, 1)]
+    rows = [f"{start},{ms},{table},{node},{ms * 1000},{ok}" for start, ms, table, node, ok in calls]
+    (tmp_path / "publish.csv").write_text("\n".join(["header", *rows]))
+    seconds = [Measurements() for _ in range(10)]
+    import_calls("publish", tmp_path / "publish.csv", [scope], seconds)
+    summary = {"host_index": 0, "host_count": 2, "role": "node", "core_count": 1, "node_count": 10}
+    summary |= {"healthy_duration_s": 2, "events": [vars(event)], "errors": []}
+    summary |= {"node_host_count": 2}
+    summary |= {"scopes": [scope.encode_json()], "seconds": [s.encode_json() for s in seconds]}
+    (tmp_path / "summary.json.xz").write_bytes(lzma.compress(json.dumps(summary).encode()))
+
+    report = merge_directories([tmp_path, tmp_path / "missing"])
+    (figures,) = report["events"]
+    assert report["healthy"]["publish_max_ms"] == pytest.approx(100, rel=0.01)
+    assert figures["during"]["publish_max_ms"] == pytest.approx(1000, rel=0.01)
+    assert figures["during"]["affected_publish_max_ms"] == pytest.approx(9000, rel=0.01)
+    assert (figures["timed_table_count"], figures["uncommitted_table_count"]) == (2, 1)
+    assert figures["first_commit_max_ms"] == 1200
+    assert (figures["p99_300_ms_after_start_s"], figures["is_recovered"]) == (2, True)
+    assert not report["healthy"]["is_valid"]
+    assert "host 1 has no summary" in format_table(report)
+
+
+def test_events_follow_each_other_and_bad_ones_are_named():
+    assert schedule_events(["burst:5", "brownout:2:3"], 60) == [
+        Event("burst", 61, 66, 96),
+        Event("brownout", 97, 99, 102),
+    ]
+    for specification in ("brown", "burst:0", "burst:x", "burst:1:2:3"):
+        with pytest.raises(ValueError, match=specification):
+            schedule_events([specification], 60)

@@ -1,0 +1,86 @@
+"""A host that runs one shard of the emulator."""
+
+import json
+from pathlib import Path
+
+from coordination import REQUEST_TIMEOUT_S
+from deed_processes import wait_until
+from fleet_events import Event
+from fleet_plan import FleetPlan, Host
+from fleet_timeline import Sample
+from host_run import EXCHANGE_TIMEOUT_S, HostRun
+from host_usage import MEMORY_BYTES
+from processes import JsonObject, Process
+
+PROBE_CLIENT = "probe"
+SLOW_STORE_FACTOR = 30
+# The emulator's share of a host's memory, above which it spreads new keys over all shards.
+LOCAL_MEMORY_FRACTION = 0.7
+
+
+class StoreHost(HostRun):
+    def __init__(self, plan: FleetPlan, host: Host, output_directory: Path) -> None:
+        super().__init__(plan, host, output_directory)
+        self._shard_index = plan.store_hosts.index(host)
+        self._access = plan.get_access(self._shard_index)
+        self._caller = self._access.create_caller(REQUEST_TIMEOUT_S)
+
+    def start_servers(self) -> None:
+        options, certificate = self.options, self.options.tls_certificate_file
+        arguments = ["--enforce-prefix-rates", "--exempt-client", PROBE_CLIENT]
+        arguments += [f"--tls-certificate-file={certificate}", f"--shard-ca-file={certificate}"]
+        arguments += [f"--tls-key-file={options.tls_key_file}", f"--seed={self._shard_index}"]
+        arguments += [f"--max-local-bytes={int(MEMORY_BYTES * LOCAL_MEMORY_FRACTION)}"]
+        arguments += [f"--shard-index={self._shard_index}", *options.emulator_arguments, "--shard"]
+        arguments += [self.plan.get_access(i).endpoint for i in range(len(self.plan.store_hosts))]
+        address = f"{options.bind_address}:{self.host.emulator_port}"
+        description = self._access.describe_emulator(options.bin_directory, address, arguments)
+        emulator = Process(description, self.output_directory / "emulator.log")
+        self.processes.append(("emulator", emulator))
+        emulator.wait_until_ready(self._get_statistics)
+        self.coordinator.publish_value("emulator", True)
+
+    def start_measurement(self) -> None:
+        self.start_sampler(self._sample_emulator)
+
+    def run_event(self, event: Event) -> None:
+        settings: object
+        name = "faults"
+        if event.kind.request_limits:
+            name, settings = "limits", event.get_request_limits(self.plan.node_count)
+        elif event.name == "brownout":
+            settings = json.loads(Path(__file__).with_name("brownout.json").read_text())
+        elif event.name == "slow-store":
+            settings = [
+                {"client": f"server-{index}", "latency_multiplier": SLOW_STORE_FACTOR}
+                for index in self.get_affected_nodes(event)
+            ]
+        else:
+            return
+        self.wait_for_start(event)
+        self._configure_emulator(name, settings)
+        self.timeline.sleep_until(event.end_s)
+        self._configure_emulator(name, {})
+
+    def finish_measurement(self, deadline: float) -> None:
+        self.summary["store"] = self._get_statistics()
+
+    def _configure_emulator(self, name: str, settings: object) -> None:
+        """Retries, because a retry storm of the nodes can delay this request too."""
+
+        def send_settings() -> bool:
+            self._caller.configure_emulator(self._access.endpoint, name, settings)
+            return True
+
+        wait_until(send_settings, f"the emulator's {name}", EXCHANGE_TIMEOUT_S)
+
+    def _get_statistics(self) -> JsonObject:
+        return self._caller.get_store_statistics(self._access.endpoint, prefix="pool/")
+
+    def _sample_emulator(self) -> list[Sample]:
+        statistics = self._get_statistics()
+        totals = statistics["requests"] | statistics["faults"]
+        for name in ("delete_key_count", "deleted_object_count", "uploaded_bytes"):
+            totals[name] = statistics[name]
+        totals = {f"emulator.{name}": total for name, total in totals.items()}
+        return [Sample(0, totals, {"emulator.stored_bytes": statistics["stored_bytes"]})]
