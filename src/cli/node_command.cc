@@ -143,6 +143,7 @@ void AddNodeCommand(Program& program) {
                 "else loopback)");
   AddTextOption(command, "--peer-advertise", arguments->peer_advertise, "HOST[:PORT]",
                 "Address that other nodes dial");
+  AddTextOption(command, "--zone", arguments->zone, "NAME", "Availability zone of this machine");
   AddTextOption(command, "--tls-certificate-file", arguments->tls.certificate_file, "FILE",
                 "PEM certificate chain; enables HTTPS");
   command.add_option("--tls-key-file", arguments->tls.key_file, "Its unencrypted PEM key")
