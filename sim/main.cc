@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/logging.h"
+#include "sim/damage/scenario.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
 
@@ -18,6 +19,24 @@ namespace deed::sim {
 namespace {
 
 constexpr uint64_t kMaxSeedsPerRange = 100'000'000;
+constexpr uint64_t kSeedsPerDamageScenario = 8;
+
+using Scenario = SeedResult (*)(uint64_t seed, bool is_tracing);
+
+SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
+  SeedResult result = RunSimulation(seed, is_tracing);
+  if (seed % kSeedsPerDamageScenario == 0) {
+    const SeedResult damage = RunDamageScenario(seed, is_tracing);
+    result.violations.insert(result.violations.end(), damage.violations.begin(),
+                             damage.violations.end());
+    result.digest ^= damage.digest;
+    result.virtual_seconds += damage.virtual_seconds;
+    for (const auto& [name, value] : damage.counters) {
+      result.counters[name] += value;
+    }
+  }
+  return result;
+}
 
 // Appends the seeds of "N" or "FIRST..LAST".
 void AppendSeeds(const std::string& range, std::vector<uint64_t>& seeds) {
@@ -35,9 +54,9 @@ void AppendSeeds(const std::string& range, std::vector<uint64_t>& seeds) {
   }
 }
 
-int ReplaySeed(uint64_t seed, bool is_tracing, bool prints_counters) {
+int ReplaySeed(Scenario scenario, uint64_t seed, bool is_tracing, bool prints_counters) {
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);  // Keeps the trace if the process aborts.
-  const SeedResult result = RunSimulation(seed, is_tracing);
+  const SeedResult result = scenario(seed, is_tracing);
   for (const auto& [name, value] : result.counters) {
     if (prints_counters) {
       fmt::print("{:10} {}\n", value, name);
@@ -52,10 +71,10 @@ int ReplaySeed(uint64_t seed, bool is_tracing, bool prints_counters) {
   return result.violations.empty() ? 0 : 1;
 }
 
-int RunManySeeds(const std::vector<uint64_t>& seeds, const RunnerOptions& options,
-                 bool prints_counters) {
+int RunManySeeds(Scenario scenario, const std::vector<uint64_t>& seeds,
+                 const RunnerOptions& options, bool prints_counters) {
   const RunSummary summary =
-      RunSeeds(seeds, options, [](uint64_t seed) { return RunSimulation(seed, false); });
+      RunSeeds(seeds, options, [&](uint64_t seed) { return scenario(seed, false); });
   for (const auto& [name, seed_count] : summary.reaching_seed_counts) {
     if (seed_count == 0 && std::ranges::count(kDamageCounters, name) == 0) {
       fmt::print("never reached: {}\n", name);
@@ -76,6 +95,7 @@ int RunProgram(int argc, char** argv) {
   std::vector<uint64_t> seeds;
   RunnerOptions options;
   bool is_tracing = false;
+  bool is_damage_only = false;
   bool prints_counters = false;
   CLI::App* selection = app.add_option_group("Seeds")->require_option(1);
   CLI::Option* seed_option = selection->add_option("--seed", seed, "Replay one seed");
@@ -83,6 +103,7 @@ int RunProgram(int argc, char** argv) {
       ->each([&](const std::string& range) { AppendSeeds(range, seeds); });
   app.add_flag("--trace", is_tracing, "Print every call, fault and stored change")
       ->needs(seed_option);
+  app.add_flag("--damage", is_damage_only, "Run only the damage scenario, for every seed");
   app.add_flag("--counters", prints_counters, "Print every counter");
   app.add_option("--jobs", options.job_count, "Number of worker processes")
       ->check(CLI::Range(size_t{1}, kMaxJobCount))
@@ -95,8 +116,9 @@ int RunProgram(int argc, char** argv) {
   spdlog::stdout_logger_mt(kLoggerName);  // Keeps the warnings in order with the trace.
   spdlog::set_level(is_tracing ? spdlog::level::trace : spdlog::level::off);
   spdlog::set_pattern("            %l: %v");
-  return seed ? ReplaySeed(*seed, is_tracing, prints_counters)
-              : RunManySeeds(seeds, options, prints_counters);
+  const Scenario scenario = is_damage_only ? RunDamageScenario : RunAllScenarios;
+  return seed ? ReplaySeed(scenario, *seed, is_tracing, prints_counters)
+              : RunManySeeds(scenario, seeds, options, prints_counters);
 }
 
 }  // namespace

@@ -29,6 +29,9 @@ enum class FsckProblemKind {
   kOvercount,            // The index has an excess reference, or wrong byte counts.
   kCondemnedObject,      // A part needs an object that is scheduled for deletion.
   kCollectorStopped,     // An earlier problem stopped the collector.
+  // `secret`, `gc/state`, a member shard, a head, a seal or a marker is damaged, missing or
+  // outdated.
+  kDamagedControlObject,
 };
 
 // Returns the snake_case name of `kind`, such as "missing_object".
@@ -41,6 +44,7 @@ struct FsckProblem {
   std::string object_key = {};  // Relative to the pool.
   std::string namespace_name = {};
   std::string part_name = {};
+  std::string part_version = {};
 };
 
 struct FsckProgress {
@@ -49,19 +53,20 @@ struct FsckProgress {
   uint64_t total_count = 0;  // 0 if unknown.
 };
 
+inline constexpr size_t kMaxListedProblemCount = 1000;
+
 struct FsckOptions {
   // Also reads every file of every part, and checks its blocks, its SHA-256 and the manifest id.
   bool verify_data = false;
   // First replaces the index with traced counts, which restarts a stopped collector. Fails with
-  // kCorrupt, and changes nothing, if a namespace or a log is unreadable.
+  // kCorrupt, and changes nothing, if a namespace, a log or a control object is damaged.
   bool rebuild_index = false;
   // Bounds memory, at up to 153 bytes per object. A larger pool is traced several times.
   size_t max_objects_per_pass = size_t{8} << 20;
   // Runs on an internal thread, and must not block.
   std::function<void(const FsckProgress&)> on_progress = {};
+  size_t max_listed_problem_count = kMaxListedProblemCount;
 };
-
-inline constexpr size_t kMaxListedProblemCount = 1000;
 
 struct FsckReport {
   uint64_t namespace_count = 0;
@@ -75,8 +80,46 @@ struct FsckReport {
   bool is_index_rebuilt = false;
   bool is_collector_stopped = false;  // Nothing is deleted until the index is rebuilt.
   uint64_t problem_count = 0;
-  std::vector<FsckProblem> problems;  // The first kMaxListedProblemCount.
+  std::vector<FsckProblem> problems;  // The first `max_listed_problem_count`.
 };
+
+struct RepairOptions {
+  // Lists the actions and the losses, and writes only what Admin::CheckPool does. It asks no
+  // leader, so it may list a loss that a running leader will restore.
+  bool is_dry_run = false;
+  bool verify_data = false;  // As in FsckOptions.
+  // Removes the lost parts, and rebuilds namespaces without their lost changes. Otherwise both stay
+  // unreadable, and restoring the damaged objects restores them.
+  bool discards_lost = false;
+  std::function<void(const FsckProgress&)> on_progress = {};  // As in FsckOptions.
+};
+
+struct RepairAction {
+  std::string object_key;
+  std::string description;
+};
+
+// A part whose bytes are lost or, if `part_name` is empty, lost changes of a namespace.
+struct RepairLoss {
+  std::string namespace_name;
+  std::string part_name = {};
+  std::string part_version = {};
+  std::string object_key;
+  std::string message;
+};
+
+struct RepairReport {
+  std::vector<RepairAction> actions;
+  std::vector<RepairLoss> losses;               // Sorted by namespace and part.
+  std::vector<FsckProblem> remaining_problems;  // Without the lost parts. Empty in a dry run.
+  uint64_t unlisted_problem_count = 0;  // Beyond the first million. The next repair lists more.
+  bool is_collector_stopped = false;
+};
+
+// Rebuilds the damaged objects of an existing pool from its other objects and from the memory of
+// its leaders, while nodes may run. Blocks. `node_options` is used as in Admin::Open, and its
+// `open_timeout` also bounds the wait for leaders. An interrupted repair can be repeated.
+Result<RepairReport> RepairPool(const NodeOptions& node_options, const RepairOptions& options);
 
 struct CollectRequest {
   // Writes and deletes nothing, and only estimates the reclaimable objects.

@@ -32,6 +32,9 @@ Task<Status> SimNode::Start() {
   core_.emplace(pool_, transport_ ? &*transport_ : nullptr, opened.settings, config_.options,
                 config_.tuning);
   uploader_.emplace(pool_, core_->GetReferenceSource());
+  if (config_.options.mode != NodeMode::kReadOnly) {
+    reader_.SetDamagedBlobs(core_->GetReferenceSource().GetDamagedBlobs());
+  }
   co_return co_await core_->Start(deadline);
 }
 

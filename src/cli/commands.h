@@ -12,6 +12,7 @@ void AddReadCommands(Program& program);
 void AddStatusCommands(Program& program);
 void AddCollectorCommands(Program& program);
 void AddFsckCommands(Program& program);
+void AddRepairCommand(Program& program);
 void AddBenchCommands(Program& program);
 
 }  // namespace deed

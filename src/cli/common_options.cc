@@ -76,13 +76,17 @@ Result<NodeOptions> GetNodeOptions(const CommonOptions& options, NodeMode mode) 
   return node;
 }
 
-Result<std::unique_ptr<Admin>> OpenAdmin(const CommonOptions& options) {
+Result<NodeOptions> GetAdminOptions(const CommonOptions& options) {
   if (!options.node_url.empty()) {
     return MakeError(
         StatusCode::kInvalidArgument,
         "this command accesses the store directly: use --pool or --dir instead of --node");
   }
-  DEED_ASSIGN_OR_RETURN(const NodeOptions node, GetNodeOptions(options, NodeMode::kTransient));
+  return GetNodeOptions(options, NodeMode::kTransient);
+}
+
+Result<std::unique_ptr<Admin>> OpenAdmin(const CommonOptions& options) {
+  DEED_ASSIGN_OR_RETURN(const NodeOptions node, GetAdminOptions(options));
   return Admin::Open(node);
 }
 

@@ -40,7 +40,8 @@ Result<std::string> GetToken(const CommonOptions& options);
 // unique to the process, because a node takes over from others with its id.
 Result<NodeOptions> GetNodeOptions(const CommonOptions& options, NodeMode mode);
 
-// Fails with --node, because these commands access the store directly.
+// Both fail with --node, because these commands access the store directly.
+Result<NodeOptions> GetAdminOptions(const CommonOptions& options);
 Result<std::unique_ptr<Admin>> OpenAdmin(const CommonOptions& options);
 
 }  // namespace deed

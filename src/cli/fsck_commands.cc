@@ -6,20 +6,12 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
-#include "cli/progress.h"
+#include "cli/fsck_output.h"
 
 namespace deed {
 namespace {
 
 Json EncodeReport(const FsckReport& report) {
-  Json problems = Json::array();
-  for (const FsckProblem& problem : report.problems) {
-    problems.push_back({{"kind", GetProblemName(problem.kind)},
-                        {"object_key", problem.object_key},
-                        {"namespace", problem.namespace_name},
-                        {"part", problem.part_name},
-                        {"message", problem.message}});
-  }
   return {{"namespace_count", report.namespace_count},
           {"part_count", report.part_count},
           {"logical_bytes", report.logical_bytes},
@@ -29,25 +21,10 @@ Json EncodeReport(const FsckReport& report) {
           {"index_rebuilt", report.is_index_rebuilt},
           {"collector_stopped", report.is_collector_stopped},
           {"problem_count", report.problem_count},
-          {"problems", std::move(problems)}};
-}
-
-std::string FormatProblem(const FsckProblem& problem) {
-  std::string text =
-      fmt::format("{}: {}\n", GetProblemName(problem.kind), FormatValue(problem.message));
-  for (const auto& [label, value] :
-       {std::pair("object", problem.object_key), std::pair("namespace", problem.namespace_name),
-        std::pair("part", problem.part_name)}) {
-    text += value.empty() ? "" : fmt::format("  {}: {}\n", label, FormatValue(value));
-  }
-  return text;
+          {"problems", EncodeProblems(report.problems)}};
 }
 
 std::string FormatReport(const FsckReport& report, const FsckOptions& options) {
-  std::string text;
-  for (const FsckProblem& problem : report.problems) {
-    text += FormatProblem(problem);
-  }
   Json summary = {
       {"namespaces", report.namespace_count},
       {"parts", fmt::format("{} ({})", report.part_count, FormatBytes(report.logical_bytes))},
@@ -64,20 +41,14 @@ std::string FormatReport(const FsckReport& report, const FsckOptions& options) {
           ? fmt::format("{} ({} listed)", report.problem_count, report.problems.size())
           : std::to_string(report.problem_count);
   if (report.is_collector_stopped) {
-    summary["collector"] = "stopped; nothing is deleted until `deed fsck --rebuild-index` succeeds";
+    summary["collector"] = "stopped; nothing is deleted until `deed repair` succeeds";
   }
-  return text + FormatFields(summary);
+  return FormatProblems(report.problems) + FormatFields(summary);
 }
 
 Result<FsckReport> CheckPoolWithProgress(Admin& admin, FsckOptions options) {
   ProgressLine line;
-  options.on_progress = [&line](const FsckProgress& progress) {
-    line.Update([&progress] {
-      return fmt::format(
-          "{}: {}{}", progress.phase, progress.completed_count,
-          progress.total_count > 0 ? fmt::format(" of {}", progress.total_count) : "");
-    });
-  };
+  options.on_progress = CreateProgressCallback(line);
   return admin.CheckPool(options);
 }
 

@@ -13,6 +13,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddStatusCommands(program);
   deed::AddCollectorCommands(program);
   deed::AddFsckCommands(program);
+  deed::AddRepairCommand(program);
   deed::AddBenchCommands(program);
   return program.Run(argc, argv);
 }

@@ -8,6 +8,7 @@
 
 #include "attempt/reader.h"
 #include "base/errors.h"
+#include "data/damaged_blobs.h"
 #include "deed/limits.h"
 #include "format/envelope.h"
 #include "runtime/combinators.h"
@@ -238,7 +239,16 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
   };
   const Result<GetReply> reply = co_await ReadVerified(pool_, get, decode, deadline);
   runtime().Count<"data.downloaded_bytes">(reply.ok() ? size : 0);
-  co_return reply.status();
+  co_return reply.code() == StatusCode::kMissingObject
+      ? MakeError(StatusCode::kMissingObject, "{} does not exist", get.key)
+      : reply.status();
+}
+
+Status ExtentReader::ReportDamage(Status status) {
+  if (damaged_blobs_ != nullptr) {
+    damaged_blobs_->Report(status);
+  }
+  return status;
 }
 
 }  // namespace deed

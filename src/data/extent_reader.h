@@ -14,6 +14,8 @@
 
 namespace deed {
 
+class DamagedBlobs;
+
 struct LocatedExtent {
   ObjectId object;
   uint64_t object_offset = 0;  // Of the first block.
@@ -63,6 +65,12 @@ class ExtentReader {
   Task<Result<std::vector<std::string>>> ReadExtents(std::vector<LocatedExtent> extents,
                                                      TimePoint deadline);
 
+  // `damaged_blobs` receives the errors of ReportDamage, and must outlive the reads.
+  void SetDamagedBlobs(DamagedBlobs& damaged_blobs) { damaged_blobs_ = &damaged_blobs; }
+
+  // Reports the final status of a read, which tells a lost object from a collected one (S31).
+  Status ReportDamage(Status status);
+
   Runtime& runtime() const { return pool_.runtime; }
 
  private:
@@ -77,6 +85,7 @@ class ExtentReader {
 
   PoolAccess& pool_;
   const uint64_t max_small_reply_bytes_;
+  DamagedBlobs* damaged_blobs_ = nullptr;
   // Small calls and requests have their own bounds, so that they never queue behind large ones.
   Semaphore small_output_bytes_;
   Semaphore large_output_bytes_;

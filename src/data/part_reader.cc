@@ -71,6 +71,24 @@ Result<std::vector<ExtentRead>> PlanReads(const PartVersion& part,
   return reads;
 }
 
+// Clamps `ranges`, and returns their lengths.
+Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
+                                            std::vector<FileRange>& ranges) {
+  std::vector<uint64_t> sizes;
+  uint64_t total_size = 0;
+  for (FileRange& range : ranges) {
+    DEED_ASSIGN_OR_RETURN(range, ClampRange(part, std::move(range)));
+    sizes.push_back(range.length);
+    total_size += range.length;
+    if (total_size > kMaxReadBytes) {
+      return MakeError(StatusCode::kTooLarge,
+                       "the ranges exceed the limit of {} bytes per read; use ReadStream",
+                       kMaxReadBytes);
+    }
+  }
+  return sizes;
+}
+
 Task<Result<Part>> ResolveAgain(Runtime& runtime, const PartResolver& resolve,
                                 const PartVersion& part, std::optional<std::string> version,
                                 TimePoint deadline) {
@@ -124,23 +142,6 @@ Result<FileRange> ClampRange(const PartVersion& part, FileRange range) {
   return range;
 }
 
-Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
-                                            std::vector<FileRange>& ranges) {
-  std::vector<uint64_t> sizes;
-  uint64_t total_size = 0;
-  for (FileRange& range : ranges) {
-    DEED_ASSIGN_OR_RETURN(range, ClampRange(part, std::move(range)));
-    sizes.push_back(range.length);
-    total_size += range.length;
-    if (total_size > kMaxReadBytes) {
-      return MakeError(StatusCode::kTooLarge,
-                       "the ranges exceed the limit of {} bytes per read; use ReadStream",
-                       kMaxReadBytes);
-    }
-  }
-  return sizes;
-}
-
 Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, PartResolver resolve,
                                                       PartVersion part,
                                                       std::vector<FileRange> ranges,
@@ -156,10 +157,10 @@ Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, Part
       co_return std::move(*buffers.outputs);
     }
     if (status.code() != StatusCode::kMissingObject) {
-      co_return status;
+      co_return reader.ReportDamage(status);
     }
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RefreshLocations(reader.runtime(), resolve, part, status, deadline));
+    DEED_CO_RETURN_IF_ERROR(reader.ReportDamage(
+        co_await RefreshLocations(reader.runtime(), resolve, part, status, deadline)));
   }
 }
 

@@ -17,6 +17,8 @@ class Hold {
   virtual ~Hold() = default;
 };
 
+class DamagedBlobs;
+
 class ReferenceSource {
  public:
   virtual ~ReferenceSource() = default;
@@ -33,6 +35,8 @@ class ReferenceSource {
   // Returns nullopt if there is none, or if the index cannot be read whole.
   virtual Task<std::optional<ObjectId>> FindIndexedBlob(Sha256Digest hash, Epoch pin,
                                                         TimePoint deadline) = 0;
+
+  virtual DamagedBlobs& GetDamagedBlobs() = 0;
 };
 
 }  // namespace deed

@@ -8,6 +8,7 @@
 #include "attempt/reader.h"
 #include "attempt/resolver.h"
 #include "base/errors.h"
+#include "data/damaged_blobs.h"
 #include "runtime/backoff.h"
 #include "runtime/task_scope.h"
 
@@ -54,6 +55,9 @@ Task<Result<HeldObject>> Uploader::StoreObject(EncodedObject object) {
       blobs_.erase(entry);
     }
   };
+  if (DamagedBlobs& damaged_blobs = references_.GetDamagedBlobs(); !damaged_blobs.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await damaged_blobs.RestoreListed(entry->first, object.payload));
+  }
   co_return co_await StoreBlob(entry->first, object, entry->second);
 }
 
@@ -94,6 +98,10 @@ Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const EncodedObj
     const ObjectId id = existing.value_or(ObjectId::ForBlob(hash, pin));
     if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
       if (existing) {
+        if (references_.GetDamagedBlobs().IsSuspect(id, pin)) {
+          DEED_CO_RETURN_IF_ERROR(
+              co_await references_.GetDamagedBlobs().Restore(id, object.payload));
+        }
         runtime().Count<"data.blobs_deduplicated">();
         runtime().Count<"data.deduplicated_bytes">(object.payload.size());
         if (IsPackedBlob(id.encoded())) {
@@ -115,7 +123,11 @@ Task<Status> Uploader::WriteBlob(ObjectId id, const EncodedObject& object, BlobS
     state.is_writing = false;
     state.write_ended.NotifyAll();
   };
-  DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, pool_.CreateAttemptId(), object));
+  Status status = co_await WriteObject(id, pool_.CreateAttemptId(), object);
+  if (status.code() == StatusCode::kCorrupt) {  // The key holds an object with a damaged trailer.
+    status = co_await references_.GetDamagedBlobs().Restore(id, object.payload);
+  }
+  DEED_CO_RETURN_IF_ERROR(status);
   runtime().Count<"data.blobs_written">();
   state.written_blob = std::move(id);
   co_return Status();

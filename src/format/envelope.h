@@ -37,7 +37,7 @@ enum class ObjectKind : uint16_t {
   kProbe = 9,
   kIndexRoot = 10,
   kRun = 11,  // A part of an index, a candidate list or a condemn marker.
-  kBindingMarker = 12,
+  kRegistration = 14,
 };
 
 struct Trailer {

@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <vector>
+
 #include "base/bytes.h"
 
 namespace deed {
@@ -24,6 +26,14 @@ std::string GetMemberShardKey(uint32_t shard_index) {
 
 std::string GetHeadKey(LogId log) { return fmt::format("logs/{}/head", log.ToString()); }
 
+std::string GetRegistrationKey(LogId log) { return kRegistrationDirectory + log.ToString(); }
+
+std::optional<LogId> ParseRegistrationKey(std::string_view key) {
+  const std::string_view digits = key.substr(key.find('/') + 1, 2 * sizeof(LogId));
+  const LogId log{ParseBigEndian(DecodeHex(digits).value_or(""))};
+  return GetRegistrationKey(log) == key ? std::optional(log) : std::nullopt;
+}
+
 std::string GetBindingKeyPrefix(std::string_view prefix) {
   const std::string digits = EncodeHex(prefix);
   return kBindingDirectory +
@@ -35,13 +45,24 @@ std::string GetBindingKey(std::string_view namespace_name) {
 }
 
 std::string GetBindingMarkerKey(std::string_view namespace_name) {
-  return "created/" + GetBindingKey(namespace_name);
+  return std::string(kBindingMarkerPrefix) + GetBindingKey(namespace_name);
 }
 
 std::optional<std::string> ParseBindingKey(std::string_view key) {
   std::optional<std::string> name = DecodeHex(absl::StrReplaceAll(
       ToAbslView(key), {{kBindingDirectory, ""}, {kBindingSuffix, ""}, {"/", ""}}));
   return name && GetBindingKey(*name) == key ? name : std::nullopt;
+}
+
+std::string FindObjectKey(const std::string& message) {
+  const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" :,;\""));
+  for (const std::string& word : words) {
+    if (ObjectId::ParseKey(word) || ParseBindingKey(word) || word.starts_with("gc/") ||
+        (word.starts_with("logs/") && word.ends_with("/head"))) {
+      return word;
+    }
+  }
+  return {};
 }
 
 }  // namespace deed

@@ -18,6 +18,16 @@ std::string GetMemberShardKey(uint32_t shard_index);
 
 std::string GetHeadKey(LogId log);
 
+inline constexpr const char* kRegistrationDirectory = "registrations/";
+
+std::string GetRegistrationKey(LogId log);
+
+// Returns nullopt for a key that GetRegistrationKey does not produce.
+std::optional<LogId> ParseRegistrationKey(std::string_view key);
+
+// A marker's key is this prefix and the key of its binding.
+inline constexpr std::string_view kBindingMarkerPrefix = "created/";
+
 // Binding keys sort like their namespaces, and hold no character that a store treats specially.
 std::string GetBindingKey(std::string_view namespace_name);
 
@@ -29,5 +39,9 @@ std::string GetBindingKeyPrefix(std::string_view prefix);
 
 // Returns the namespace of a binding key, or nullopt for any other key.
 std::optional<std::string> ParseBindingKey(std::string_view key);
+
+// Returns the first key of a pool's object in `message`, or an empty string. Every read error names
+// the key of its object.
+std::string FindObjectKey(const std::string& message);
 
 }  // namespace deed

@@ -5,6 +5,7 @@
 
 #include "attempt/register.h"
 #include "format/keys.h"
+#include "fsck/fsck_blobs.h"
 #include "fsck/fsck_cut.h"
 #include "fsck/fsck_data.h"
 #include "fsck/fsck_index.h"
@@ -19,11 +20,22 @@ constexpr Duration kRenewalInterval = 5s;
 // suspension, a `deed gc resume`, or credentials that cannot suspend the collector.
 constexpr int kMaxTryCount = 5;
 
+// Returns a state without an index if the survey has reported the stored one.
 Task<Result<pb::CollectorState>> ReadState(FsckContext& context) {
+  if (context.survey.is_state_damaged) {
+    co_return pb::CollectorState();
+  }
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::CollectorState> state,
                            co_await ReadRegister<pb::CollectorState>(
                                context.pool, kCollectorStateKey, context.GetDeadline()));
   co_return std::move(state.value);
+}
+
+// Read-only credentials, and a damaged `gc/state`, still get a report.
+Status IgnoreUnwritableState(const Status& status) {
+  return status.code() == StatusCode::kPermissionDenied || status.code() == StatusCode::kCorrupt
+             ? Status()
+             : status;
 }
 
 Cut GetCut(const pb::IndexRoot& root) {
@@ -103,12 +115,12 @@ class IndexCheck {
     const FsckReport earlier_report = context_.report;
     DEED_CO_ASSIGN_OR_RETURN(TraceSummary summary, co_await TraceReferences(context_, cut, counts));
     // Every trace meets the damage that the first one has reported.
-    if (!is_first_range && (!summary_.is_complete || summary_.has_unregistered_log)) {
+    if (!is_first_range && (!summary_.IsComplete() || summary_.has_unregistered_log)) {
       context_.report = earlier_report;
     }
     summary_ = std::move(summary);
-    is_unsafe_ = is_unsafe_ || summary_.has_unregistered_log;
-    if (!summary_.is_complete) {
+    is_unsafe_ = is_unsafe_ || summary_.has_unregistered_log || context_.survey.PreventsRebuild();
+    if (!summary_.IsComplete()) {
       comparison_.reset();
     }
     if (comparison_) {
@@ -141,6 +153,7 @@ Task<Status> StopUnsafeCollector(FsckContext& context) {
     return problem.kind == FsckProblemKind::kUndercount ||
            problem.kind == FsckProblemKind::kCondemnedObject ||
            problem.kind == FsckProblemKind::kUnreadableIndex ||
+           problem.kind == FsckProblemKind::kDamagedControlObject ||
            problem.kind == FsckProblemKind::kUnregisteredLog;
   };
   std::string reason = "fsck found that the index endangers data";
@@ -150,13 +163,12 @@ Task<Status> StopUnsafeCollector(FsckContext& context) {
   const Status status =
       co_await StopCollector(context.pool, std::move(reason), context.GetDeadline());
   context.report.is_collector_stopped = status.ok();
-  // Read-only credentials still get the report.
-  co_return status.code() == StatusCode::kPermissionDenied ? Status() : status;
+  co_return IgnoreUnwritableState(status);
 }
 
 Task<Status> Suspend(FsckContext& context, Duration duration) {
-  const Status status = co_await SuspendCollector(context.pool, duration, context.GetDeadline());
-  co_return status.code() == StatusCode::kPermissionDenied ? Status() : status;
+  co_return IgnoreUnwritableState(
+      co_await SuspendCollector(context.pool, duration, context.GetDeadline()));
 }
 
 Task<> RenewSuspension(FsckContext& context) {
@@ -175,6 +187,7 @@ Task<Result<std::vector<std::string>>> CheckWhileSuspended(FsckContext& context)
   for (int try_count = 0; try_count < kMaxTryCount;) {
     context.report = {.is_index_rebuilt = is_rebuilt};
     DEED_CO_RETURN_IF_ERROR(co_await Suspend(context, kSuspensionDuration));
+    DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context));
     DEED_CO_ASSIGN_OR_RETURN(pb::CollectorState state, co_await ReadState(context));
     IndexCheck check(context, std::move(state));
     const bool is_rebuilding = context.options.rebuild_index && !is_rebuilt;
@@ -217,6 +230,7 @@ Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count
   if (options.verify_data) {
     DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context, *namespace_names));
   }
+  DEED_CO_RETURN_IF_ERROR(IgnoreUnwritableState(co_await RecordDamagedBlobs(context)));
   co_return std::move(context.report);
 }
 

@@ -1,27 +1,10 @@
 #include "fsck/fsck_context.h"
 
-#include <absl/strings/str_split.h>
-
+#include "attempt/replacement.h"
 #include "format/keys.h"
-#include "gc/index_root.h"
 #include "runtime/combinators.h"
 
 namespace deed {
-namespace {
-
-// Returns the first object key in `message`. Every read error names the key of its object.
-std::string FindObjectKey(const std::string& message) {
-  const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" :,;"));
-  for (const std::string& word : words) {
-    if (ObjectId::ParseKey(word) || ParseCollectorKey(word) || ParseBindingKey(word) ||
-        (word.starts_with("logs/") && word.ends_with("/head"))) {
-      return word;
-    }
-  }
-  return {};
-}
-
-}  // namespace
 
 std::string_view GetProblemName(FsckProblemKind kind) {
   switch (kind) {
@@ -47,18 +30,20 @@ std::string_view GetProblemName(FsckProblemKind kind) {
       return "condemned_object";
     case FsckProblemKind::kCollectorStopped:
       return "collector_stopped";
+    case FsckProblemKind::kDamagedControlObject:
+      return "damaged_control_object";
   }
   return "unknown";
 }
 
 void FsckContext::AddProblem(FsckProblem problem) {
-  if (++report.problem_count <= kMaxListedProblemCount) {
+  if (++report.problem_count <= options.max_listed_problem_count) {
     report.problems.push_back(std::move(problem));
   }
 }
 
 Status FsckContext::AddDamage(const Status& status, FsckProblem problem) {
-  if (status.code() != StatusCode::kCorrupt && status.code() != StatusCode::kMissingObject) {
+  if (!IsDamage(status.code()) || !pool.guard->status().ok()) {
     return status;
   }
   problem.message = status.message();

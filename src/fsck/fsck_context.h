@@ -7,6 +7,7 @@
 
 #include "attempt/pool_access.h"
 #include "deed/admin.h"
+#include "fsck/fsck_survey.h"
 #include "replica/log_tail_cache.h"
 
 namespace deed {
@@ -32,6 +33,7 @@ struct FsckContext {
   const FsckOptions& options;
   const Duration timeout;
   LogTailCache tails{pool};
+  PoolSurvey survey = {};
   FsckReport report = {};
 };
 

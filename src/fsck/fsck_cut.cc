@@ -14,10 +14,19 @@ constexpr size_t kConcurrentLogCount = 16;
 }  // namespace
 
 Task<Result<std::set<LogId>>> ReadRegisteredLogs(FsckContext& context) {
+  std::set<LogId> logs;
+  for (const auto& [id, log] : context.survey.logs) {
+    if (log.is_membership_lost ||
+        (log.is_registered && !context.survey.damaged_shard_indexes.empty())) {
+      logs.insert(id);
+    }
+  }
+  if (!context.survey.damaged_shard_indexes.empty()) {
+    co_return logs;
+  }
   DEED_CO_ASSIGN_OR_RETURN(
       const std::vector<pb::Member> members,
       co_await ReadMembers(context.pool, context.member_shard_count, context.GetDeadline()));
-  std::set<LogId> logs;
   for (const pb::Member& member : members) {
     logs.insert({member.log_id()});
   }

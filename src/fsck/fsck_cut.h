@@ -9,6 +9,7 @@
 
 namespace deed {
 
+// Includes the logs that the survey has reported as missing from their member shards.
 Task<Result<std::set<LogId>>> ReadRegisteredLogs(FsckContext& context);
 
 // A log without an entry is cut before its first slot, unless it is retired.

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "catalog/manifest.h"
+#include "catalog/version.h"
 #include "data/extent_reader.h"
 #include "fsck/fsck_objects.h"
 #include "replica/replica_loader.h"
@@ -86,7 +87,8 @@ class DataVerifier {
                           PartPointer part) {
     while (part != nullptr) {
       const FsckProblem location{.namespace_name = namespace_name,
-                                 .part_name = std::string(part->name())};
+                                 .part_name = std::string(part->name()),
+                                 .part_version = FormatVersion(part->version())};
       const pb::Content content = part->DecodeContent();
       DEED_CO_ASSIGN_OR_RETURN(const std::set<std::string> missing_ids,
                                co_await VerifyContent(content, location));

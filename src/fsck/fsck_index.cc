@@ -129,9 +129,9 @@ Task<Status> RebuildIndex(FsckContext& context, const pb::CollectorState& state,
     TracedCounts counts(*lower_bound, context.options.max_objects_per_pass);
     DEED_CO_ASSIGN_OR_RETURN(const TraceSummary summary,
                              co_await TraceReferences(context, cut, counts));
-    if (!summary.is_complete || summary.has_unregistered_log) {
+    if (!summary.IsComplete() || summary.has_unregistered_log || context.survey.PreventsRebuild()) {
       co_return MakeError(StatusCode::kCorrupt,
-                          "cannot rebuild the index from an incomplete trace: {}",
+                          "cannot rebuild the index of a damaged pool; run `deed repair`: {}",
                           context.report.problems.front().message);
     }
     DEED_CO_RETURN_IF_ERROR(co_await AddToRebuild(context, counts, rebuild));

@@ -4,7 +4,9 @@
 #include <array>
 #include <utility>
 
+#include "attempt/listing.h"
 #include "attempt/reader.h"
+#include "catalog/version.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
@@ -13,26 +15,23 @@ namespace {
 
 constexpr size_t kConcurrentNamespaceCount = 8;
 constexpr size_t kConcurrentTrailerCount = 64;
+constexpr uint64_t kObjectsPerProgressReport = 1000;
 
 // One request covers 1,000 objects. An object that LIST omits is read instead.
 Task<Status> MarkListedObjects(FsckContext& context, TracedCounts& counts) {
   static constexpr std::array kPrefixes = {"logs/", "packs/", "blobs/"};
   uint64_t listed_count = 0;
-  const auto list = [&](size_t index) -> Task<Status> {
-    ListRequest request{.prefix = kPrefixes.at(index)};
-    do {
-      DEED_CO_ASSIGN_OR_RETURN(ListReply page,
-                               co_await ListPage(context.pool, request, context.GetDeadline()));
-      for (const ListedObject& listed : page.objects) {
-        const std::optional<ObjectId> id = ObjectId::ParseKey(listed.key);
-        if (TracedObject* object = id ? counts.Find(id->encoded()) : nullptr) {
-          object->is_listed = listed.size >= object->required_bytes + kTrailerBytes;
-        }
-      }
-      context.ReportProgress("listing objects", listed_count += page.objects.size(), 0);
-      request.continuation_token = std::move(page.continuation_token);
-    } while (!request.continuation_token.empty());
-    co_return Status();
+  const auto mark = [&](const ListedObject& listed) {
+    const std::optional<ObjectId> id = ObjectId::ParseKey(listed.key);
+    if (TracedObject* object = id ? counts.Find(id->encoded()) : nullptr) {
+      object->is_listed = listed.size >= object->required_bytes + kTrailerBytes;
+    }
+    if (listed_count++ % kObjectsPerProgressReport == 0) {
+      context.ReportProgress("listing objects", listed_count, 0);
+    }
+  };
+  const auto list = [&](size_t index) {
+    return ListAllObjects(context.pool, {.prefix = kPrefixes.at(index)}, mark, context.timeout);
   };
   co_return co_await RunInParallel(context.pool.runtime, kPrefixes.size(), kPrefixes.size(), list);
 }
@@ -46,7 +45,7 @@ std::string GetObjectKey(const std::string& object_id) {
 
 void ObjectProblems::Add(const std::string& object_id, FsckProblemKind kind, std::string message) {
   FsckProblem problem{kind, std::move(message), GetObjectKey(object_id)};
-  if (problems_.size() < kMaxListedProblemCount) {
+  if (problems_.size() < context_.options.max_listed_problem_count) {
     problems_.emplace(object_id, Entry{std::move(problem)});
   } else {
     ++context_.report.problem_count;
@@ -80,6 +79,7 @@ void ObjectProblems::ReportPart(const std::string& namespace_name, const pb::Par
       FsckProblem problem = entry->second.problem;
       problem.namespace_name = namespace_name;
       problem.part_name = part.name();
+      problem.part_version = FormatVersion(part.version());
       context_.AddProblem(std::move(problem));
     }
   }

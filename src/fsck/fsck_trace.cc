@@ -4,10 +4,11 @@
 #include <set>
 #include <utility>
 
+#include "attempt/listing.h"
 #include "base/names.h"
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
-#include "pool/namespace_listing.h"
+#include "log/log_evidence.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
@@ -52,11 +53,11 @@ class Tracer {
     const std::vector<LogId> logs(logs_.begin(), logs_.end());
     const auto visit_log = [&](size_t index) -> Task<Status> {
       const LogId log = logs[index];
-      if (unreadable_logs_.contains(log)) {
+      if (summary_.unreadable_logs.contains(log)) {
         co_return Status();
       }
       const std::shared_ptr<LogTail> tail = context_.tails.Get(log);
-      const auto view = co_await tail->Refresh(context_.GetDeadline());
+      const auto view = co_await ReadWholeView(log, *tail);
       Status status = view.status();
       if (const auto entry = cut_.find(log); view.ok() && entry != cut_.end()) {
         status = co_await (this->*visit)(log, entry->second, **view);
@@ -64,12 +65,22 @@ class Tracer {
         status = co_await (this->*visit)(log, pb::LogCut::default_instance(), **view);
       }
       if (!status.ok()) {
-        summary_.is_complete = false;
-        unreadable_logs_.insert(log);
+        summary_.unreadable_logs.insert(log);
       }
       co_return context_.AddDamage(status, {.kind = FsckProblemKind::kUnreadableLog});
     };
     co_return co_await context_.RunPhase(phase, logs.size(), kConcurrentLogCount, visit_log);
+  }
+
+  // The survey's listing shows gaps that are longer than a walk detects.
+  Task<Result<std::shared_ptr<const LogView>>> ReadWholeView(LogId log, LogTail& tail) {
+    DEED_CO_ASSIGN_OR_RETURN(auto view, co_await tail.Refresh(context_.GetDeadline()));
+    if (const auto surveyed = context_.survey.logs.find(log);
+        surveyed != context_.survey.logs.end() &&
+        view->end_position < surveyed->second.min_end_position) {
+      co_return MakeLostSegmentError(log, view->end_position);
+    }
+    co_return view;
   }
 
   Task<Result<pb::Checkpoint>> ReadRequiredCheckpoint(LogId log, uint64_t number) {
@@ -107,19 +118,20 @@ class Tracer {
         kConcurrentReadsPerLog, read_checkpoint);
   }
 
+  // A namespace whose binding is lost still has its marker.
   Task<Status> ListNamespaces() {
-    for (ListOptions options;;) {
-      DEED_CO_ASSIGN_OR_RETURN(
-          const NamespacePage page,
-          co_await ListBoundNamespaces(pool_, options, context_.GetDeadline()));
-      for (const std::string& name : page.namespace_names) {
-        namespaces_.try_emplace(name);
-        options.start_after = name;
-      }
-      if (!page.is_truncated) {
-        co_return Status();
-      }
+    for (const std::string_view prefix : {std::string_view(), kBindingMarkerPrefix}) {
+      const auto add_namespace = [&](const ListedObject& listed) {
+        if (const std::optional<std::string> name =
+                ParseBindingKey(listed.key.substr(prefix.size()))) {
+          namespaces_.try_emplace(*name);
+        }
+      };
+      DEED_CO_RETURN_IF_ERROR(
+          co_await ListAllObjects(pool_, {.prefix = std::string(prefix) + GetBindingKeyPrefix("")},
+                                  add_namespace, context_.timeout));
     }
+    co_return Status();
   }
 
   Task<Status> TraceNamespaces() {
@@ -131,8 +143,15 @@ class Tracer {
     std::ranges::sort(names);
     const auto trace = [&](size_t index) -> Task<Status> {
       const std::string& name = names[index].second;
-      const Status status = co_await TraceNamespace(name, namespaces_.at(name));
-      summary_.is_complete = summary_.is_complete && status.ok();
+      ReplicaLoader loader(pool_, context_.tails, ShardId(name));
+      const Status status = co_await TraceNamespace(name, loader, namespaces_.at(name));
+      if (!status.ok()) {
+        summary_.unreadable_namespaces.insert(name);
+        summary_.has_lost_binding |= status.message().contains(GetBindingKey(name));
+        for (const pb::Binding::Term& term : loader.binding().value.terms()) {
+          summary_.logs_of_unreadable_namespaces.insert({term.log_id()});
+        }
+      }
       co_return context_.AddDamage(
           status, {.kind = FsckProblemKind::kUnreadableNamespace, .namespace_name = name});
     };
@@ -140,15 +159,11 @@ class Tracer {
                                          kConcurrentNamespaceCount, trace);
   }
 
-  Task<Status> TraceNamespace(const std::string& name, Namespace& traced) {
-    ReplicaLoader loader(pool_, context_.tails, ShardId(name));
+  Task<Status> TraceNamespace(const std::string& name, ReplicaLoader& loader, Namespace& traced) {
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
     traced.traced_term = GetCurrentTerm(loader.binding().value).term();
-    if (traced.traced_term < traced.logged_term) {
-      co_return MakeError(
-          StatusCode::kCorrupt, "{} is missing or outdated: log {} has term {} of namespace {}",
-          GetBindingKey(name), traced.log.ToString(), traced.logged_term, QuoteText(name));
-    }
+    DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsLog(loader.binding().value, ShardId(name),
+                                                   traced.logged_term, traced.log));
     if (!loader.binding().exists()) {
       co_return Status();
     }
@@ -163,7 +178,23 @@ class Tracer {
     }
     summary_.part_count += loader.state().parts().size();
     summary_.namespace_names.push_back(name);
-    co_return Status();
+    co_return context_.AddDamage(co_await CheckMarker(name, loader),
+                                 {.kind = FsckProblemKind::kDamagedControlObject,
+                                  .object_key = GetBindingMarkerKey(name),
+                                  .namespace_name = name});
+  }
+
+  // The marker precedes the first record, and the removal of a term from the binding.
+  Task<Status> CheckMarker(const std::string& name, const ReplicaLoader& loader) {
+    const bool is_required = pool_.guard->is_upgraded() && loader.state().last_index() > 0;
+    const uint64_t min_term = is_required ? GetOldestTermNumber(loader.binding().value) : 0;
+    const std::string key = GetBindingMarkerKey(name);
+    DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await FindRegister<pb::BindingMarker>(
+                                                    pool_, key, context_.GetDeadline()));
+    co_return marker.value.term() >= min_term
+        ? Status()
+        : MakeError(StatusCode::kCorrupt,
+                    "{} is missing or outdated: its binding starts at term {}", key, min_term);
   }
 
   Task<Status> TraceLog(LogId log, const pb::LogCut& cut, const LogView& view) {
@@ -248,7 +279,6 @@ class Tracer {
   TracedCounts& counts_;
   std::set<LogId> logs_;
   std::set<LogId> registered_logs_;
-  std::set<LogId> unreadable_logs_;
   std::map<std::string, Namespace> namespaces_;
   TraceSummary summary_;
 };

@@ -1,6 +1,7 @@
 // Computes reference counts from the bindings, without the index or the logs' summaries.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,11 +12,16 @@
 namespace deed {
 
 struct TraceSummary {
+  // If this is false, the values at the cut are meaningless.
+  bool IsComplete() const { return unreadable_namespaces.empty() && unreadable_logs.empty(); }
+
   std::vector<std::string> namespace_names;  // The readable ones, grouped by log.
   uint64_t part_count = 0;
   uint64_t logical_bytes = 0;
-  // False if a namespace or a log was unreadable. The values at the cut are then meaningless.
-  bool is_complete = true;
+  std::set<std::string> unreadable_namespaces;
+  std::set<LogId> unreadable_logs;
+  std::set<LogId> logs_of_unreadable_namespaces;  // As their readable bindings list them.
+  bool has_lost_binding = false;                  // One is missing, corrupt or outdated.
   bool has_unregistered_log = false;
 };
 

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "deed/node.h"
 #include "gateway/upload_expirer.h"
-#include "library/server_host.h"
 #include "net/http_server.h"
 #include "s3_server/s3_server.h"
 #include "server/request_tracker.h"
@@ -24,15 +25,15 @@ struct GatewayOptions {
   std::chrono::milliseconds timeout = 25s;
   // A multipart upload that has received no part for this long is aborted. Zero keeps all uploads.
   std::chrono::milliseconds upload_expiry = std::chrono::days(7);
+  // Bound on buffered request bodies, and separately on buffered content of responses.
+  uint64_t body_limit_bytes = uint64_t{256} << 20;
 };
 
-// The destructor cancels the running requests. The gateway runs on the node's thread. Call its
-// methods, and destroy it, on another one.
+// The destructor cancels the running requests.
 class Gateway {
  public:
-  static Result<std::unique_ptr<Gateway>> Start(const ServerHost& host,
-                                                const GatewayOptions& options);
-  ~Gateway();
+  // `node` must outlive the gateway.
+  static Result<std::unique_ptr<Gateway>> Start(Node& node, const GatewayOptions& options);
 
   // Returns http(s)://HOST:PORT with the bound port.
   std::string GetUrl() const { return http_server_->GetUrl(); }
@@ -42,16 +43,15 @@ class Gateway {
   bool Drain(std::chrono::milliseconds timeout) { return requests_.Drain(timeout); }
 
  private:
-  explicit Gateway(EventLoop& loop) : loop_(loop) {}
+  Gateway() = default;
 
   Task<> HandleExchange(HttpExchange& exchange);
 
-  EventLoop& loop_;
   S3ServerOptions protocol_options_;
   std::unique_ptr<S3Backend> backend_;
   std::optional<UploadExpirer> upload_expirer_;
   RequestTracker requests_;
-  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<HttpServer> http_server_;  // Last, because its handlers use the other members.
 };
 
 }  // namespace deed

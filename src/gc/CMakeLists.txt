@@ -1,1 +1,1 @@
-deed_add_layer(gc deed_log deed_pool)
+deed_add_layer(gc deed_data deed_log deed_pool)

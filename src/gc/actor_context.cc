@@ -38,4 +38,16 @@ Task<Status> ActorContext::RecordError(Status error, TimePoint deadline) {
   co_return (co_await state.Update(record, deadline)).status();
 }
 
+Task<Status> ActorContext::Stop(Status error, TimePoint deadline) {
+  DEED_CHECK(!error.ok());
+  const auto stop = [&](pb::CollectorState& value) {
+    value.set_stop_reason(ShortenMessage(error.message()));
+    return true;
+  };
+  DEED_CO_RETURN_IF_ERROR((co_await state.Update(stop, deadline)).status());
+  pool.runtime.Count<"gc.stops">();
+  GetLogger().error("collector: stopped until `deed repair` succeeds: {}", error.message());
+  co_return error;
+}
+
 }  // namespace deed

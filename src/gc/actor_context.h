@@ -31,6 +31,9 @@ struct ActorContext {
   // Records an error that delays only some deletions.
   Task<Status> RecordError(Status error, TimePoint deadline);
 
+  // Stops the collector until its index is rebuilt (S22). Returns `error`, or that of the store.
+  Task<Status> Stop(Status error, TimePoint deadline);
+
   PoolAccess& pool;
   CollectorHost& host;
   const uint32_t member_shard_count;

@@ -1,6 +1,7 @@
 #include "gc/condemnation.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/errors.h"
@@ -26,6 +27,7 @@ void EvaluateChange(const ObjectChange& change, const RoundInput& input, RoundRe
   const ObjectId object = DecodeValidId(change.object_id);
   const IndexValue& before = change.parent_value;
   const int64_t object_size = std::max(before.object_size, change.delta.object_size);
+  DEED_CHECK(!change.is_absent_from_parent || (change.is_candidate && before == IndexValue()));
   const IndexValue after = ApplyChange(change, object_size, result);
 
   const bool is_candidate_without_add = change.is_candidate && !change.has_add;
@@ -38,7 +40,8 @@ void EvaluateChange(const ObjectChange& change, const RoundInput& input, RoundRe
   if (after.count > 0) {
     return;
   }
-  const bool is_eligible = IsEligible(object, *input.parent, input.retired_logs);
+  const bool is_eligible =
+      IsEligible(object, input.parent->round() + 1, *input.parent, input.retired_logs);
   IndexEntry entry{change.object_id,
                    {change.is_recorded ? 1 : 0, after.HasReferences() ? 1 : 0, object_size}};
   if (is_candidate_without_add && is_eligible && !before.HasReferences() &&
@@ -51,10 +54,9 @@ void EvaluateChange(const ObjectChange& change, const RoundInput& input, RoundRe
 
 }  // namespace
 
-bool IsEligible(const ObjectId& object, const pb::IndexRoot& parent,
+bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent,
                 const std::map<LogId, uint64_t>& retired_logs) {
   if (object.kind() == ObjectId::Kind::kPack || object.kind() == ObjectId::Kind::kBlob) {
-    const Epoch round = parent.round() + 1;
     return round > object.GetGeneration() + 1;
   }
   const bool is_segment = object.kind() == ObjectId::Kind::kSegment;
@@ -68,6 +70,9 @@ bool IsEligible(const ObjectId& object, const pb::IndexRoot& parent,
 }
 
 RoundResult EvaluateRound(const RoundInput& input) {
+  // A second entry of an object would be evaluated without the references of the first.
+  DEED_CHECK(std::ranges::adjacent_find(input.changes, std::greater_equal(),
+                                        &ObjectChange::object_id) == input.changes.end());
   RoundResult result{.totals = input.parent->totals()};
   for (const ObjectChange& change : input.changes) {
     EvaluateChange(change, input, result);

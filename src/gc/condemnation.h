@@ -30,8 +30,9 @@ struct RoundResult {
   std::string inconsistency;
 };
 
-// Returns true if, in the round after `parent`, only a counted reference can keep `object` in use.
-bool IsEligible(const ObjectId& object, const pb::IndexRoot& parent,
+// Returns true if, from `round` on, only a counted reference can keep `object` in use (S18).
+// `parent` is a committed index.
+bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent,
                 const std::map<LogId, uint64_t>& retired_logs);
 
 RoundResult EvaluateRound(const RoundInput& input);

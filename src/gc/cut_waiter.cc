@@ -8,6 +8,8 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/keys.h"
+#include "gc/round_evidence.h"
+#include "log/log_evidence.h"
 #include "log/log_tail.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
@@ -105,9 +107,12 @@ class CutWaiter {
   Task<Status> ReadHead(PendingLog& log) {
     const std::string key = GetHeadKey(log.status->log());
     DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
-                             co_await FindRegister<pb::Head>(actor_.pool, key, deadline_));
+                             co_await FindHead(actor_.pool, log.status->log(), deadline_));
     if (!head.exists() && log.status->parent_cut != nullptr) {
       co_return MakeError(StatusCode::kCorrupt, "{}: the head is missing from the store", key);
+    }
+    if (head.value.min_epoch() > round_) {  // Also after other actors have committed the round.
+      co_return MakeOutdatedStateError(round_ - 1, head.value.min_epoch());
     }
     // Others overwrite the head with release requests, so only the writer's fields show progress.
     if (head.value.checkpoint_number() != log.status->head.checkpoint_number() ||

@@ -4,7 +4,10 @@
 #include <set>
 #include <utility>
 
+#include "data/damaged_blobs.h"
+#include "gc/condemnation.h"
 #include "gc/index_scanner.h"
+#include "gc/round_evaluation.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
@@ -21,9 +24,11 @@ constexpr size_t kMaxUndeletedObjectCount = 10'000;
 
 Task<Status> DeleteBatch(PoolAccess& pool, std::vector<std::string> keys,
                          std::vector<DeleteFailure>& refused, TimePoint deadline) {
+  DEED_CHECK(!keys.empty() && keys.size() <= kMaxKeysPerDelete);
   Backoff backoff(pool.runtime);
   int try_count = 0;
   while (true) {
+    DEED_CO_RETURN_IF_ERROR(pool.guard->status());  // S27
     // A lost reply usually shows within a few round trips, and a repeated DELETE is harmless.
     const Duration timeout = try_count == 0 ? kBatchTimeout / 4 : kBatchTimeout;
     Result<std::vector<DeleteFailure>> failures =
@@ -48,6 +53,25 @@ Task<Status> DeleteBatch(PoolAccess& pool, std::vector<std::string> keys,
   }
 }
 
+struct DeletionBatch {
+  std::vector<std::string> keys;
+  // The objects whose eligibility their generation or the committed cut does not show (S18).
+  std::vector<ObjectId> unproven_objects;
+};
+
+DeletionBatch PrepareBatch(const std::vector<IndexEntry>& entries, Epoch round,
+                           const pb::IndexRoot& root) {
+  DeletionBatch batch;
+  for (const IndexEntry& entry : entries) {
+    const ObjectId object = DecodeValidId(entry.object_id);
+    batch.keys.push_back(object.ToKey());
+    if (!IsEligible(object, round, root, {})) {
+      batch.unproven_objects.push_back(object);
+    }
+  }
+  return batch;
+}
+
 class MarkerDeleter {
  public:
   MarkerDeleter(ActorContext& actor, GarbageTotals& deleted, TimePoint deadline)
@@ -56,7 +80,8 @@ class MarkerDeleter {
         deleted_(deleted),
         deadline_(deadline) {}
 
-  Task<Status> DeleteMarker(const pb::Marker& marker) {
+  // `marker` belongs to the committed index `root`.
+  Task<Status> DeleteMarker(const pb::Marker& marker, const IndexRootPointer& root) {
     for (const pb::GarbageList& list : marker.lists()) {
       const Result<std::vector<IndexEntry>> entries =
           co_await ReadRunEntries(actor_.pool, list.run(), deadline_, &actor_.cache);
@@ -68,7 +93,7 @@ class MarkerDeleter {
       constexpr size_t kStepSize = kMaxBatchesInFlight * kMaxKeysPerDelete;
       for (std::span rest(*entries); !rest.empty();) {
         const size_t count = std::min(rest.size(), kStepSize);
-        DEED_CO_RETURN_IF_ERROR(co_await DeleteEntries(rest.first(count)));
+        DEED_CO_RETURN_IF_ERROR(co_await DeleteEntries(rest.first(count), marker.round(), root));
         rest = rest.subspan(count);
       }
     }
@@ -94,16 +119,52 @@ class MarkerDeleter {
     co_return co_await actor_.RecordError(AddContext(error, "skipped a condemn marker"), deadline_);
   }
 
-  Task<Status> DeleteEntries(std::span<const IndexEntry> entries) {
-    auto format_keys = [entries = std::vector(entries.begin(), entries.end())] {
-      std::vector<std::string> keys(entries.size());
-      std::ranges::transform(entries, keys.begin(), [](const IndexEntry& entry) {
-        return DecodeValidId(entry.object_id).ToKey();
-      });
-      return keys;
+  // Repeats the round's check of S18, so that a wrong marker stops the collector.
+  Task<Status> CheckEligibility(const std::vector<ObjectId>& objects, Epoch round,
+                                const pb::IndexRoot& root) {
+    std::set<LogId> logs;
+    for (const ObjectId& object : objects) {
+      if (object.kind() == ObjectId::Kind::kSegment ||
+          object.kind() == ObjectId::Kind::kCheckpoint) {
+        logs.insert(object.GetLog());
+      }
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const auto retired_logs,
+                             co_await FindRetiredLogs(actor_, logs, deadline_));
+    for (const ObjectId& object : objects) {
+      if (!IsEligible(object, round, root, retired_logs)) {
+        DEED_CO_RETURN_IF_ERROR(co_await CheckState(Duration::zero()));
+        co_return co_await actor_.Stop(
+            MakeError(StatusCode::kCorrupt, "round {} condemned {}, which may still be in use",
+                      round, object.ToKey()),
+            deadline_);
+      }
+    }
+    co_return Status();
+  }
+
+  // A deleted blob is never reused (S18), so it leaves the list of damaged blobs.
+  Task<Status> UnlistDamagedBlobs(std::span<const IndexEntry> entries) {
+    const auto unlist = [&](pb::CollectorState& state) {
+      return std::ranges::count_if(entries, [&](const IndexEntry& entry) {
+               const ObjectId object = DecodeValidId(entry.object_id);
+               return object.kind() == ObjectId::Kind::kBlob &&
+                      RemoveDamagedBlob(object, *state.mutable_blob_damage());
+             }) > 0;
     };
-    std::vector<std::string> keys =
-        co_await RunOnWorker(actor_.pool.runtime, std::move(format_keys));
+    co_return actor_.state.value().blob_damage().blobs().empty()
+        ? Status()
+        : (co_await actor_.state.Update(unlist, deadline_)).status();
+  }
+
+  Task<Status> DeleteEntries(std::span<const IndexEntry> entries, Epoch round,
+                             const IndexRootPointer& root) {
+    auto prepare = [entries = std::vector(entries.begin(), entries.end()), round, root] {
+      return PrepareBatch(entries, round, *root);
+    };
+    const auto [keys, unproven_objects] =
+        co_await RunOnWorker(actor_.pool.runtime, std::move(prepare));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckEligibility(unproven_objects, round, *root));
     DEED_CO_RETURN_IF_ERROR(co_await CheckState(kMaxStateAge));
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
                              co_await DeleteKeys(actor_.pool, keys, deadline_));
@@ -123,7 +184,7 @@ class MarkerDeleter {
       refused_keys.contains(keys[index]) ? actor_.undeleted_objects.push_back(entries[index])
                                          : CountDeletion(entries[index].value);
     }
-    co_return Status();
+    co_return co_await UnlistDamagedBlobs(entries);
   }
 
   void CountDeletion(const IndexValue& value) {
@@ -187,7 +248,7 @@ Task<Result<std::optional<Duration>>> DeleteDueObjects(ActorContext& actor,
     if (age_ms < retention_ms) {
       co_return std::optional<Duration>(std::chrono::milliseconds(retention_ms - age_ms));
     }
-    DEED_CO_RETURN_IF_ERROR(co_await deleter.DeleteMarker(marker));
+    DEED_CO_RETURN_IF_ERROR(co_await deleter.DeleteMarker(marker, root));
   }
   co_return std::optional<Duration>();
 }

@@ -31,6 +31,7 @@ Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadli
   *root.mutable_parent() = base_.index();
   *root.mutable_totals() = totals_;
   std::ranges::sort(cut, {}, &pb::LogCut::log_id);
+  DEED_CHECK(std::ranges::adjacent_find(cut, {}, &pb::LogCut::log_id) == cut.end());
   root.mutable_cut()->Add(cut.begin(), cut.end());
   DEED_CO_ASSIGN_OR_RETURN(pb::Tier tier, co_await writer_.Finish(deadline));
   if (!tier.runs().empty()) {

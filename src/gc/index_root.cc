@@ -122,6 +122,13 @@ Task<Result<CommittedIndex>> ReadCommittedIndex(PoolAccess& pool, TimePoint dead
   }
 }
 
+Task<Result<pb::LogCut>> FindCommittedCut(PoolAccess& pool, LogId log, TimePoint deadline) {
+  const Result<CommittedIndex> index = co_await ReadCommittedIndex(pool, deadline);
+  DEED_CO_RETURN_IF_ERROR(index.code() == StatusCode::kCorrupt ? Status() : index.status());
+  const pb::LogCut* cut = index.ok() ? FindLogCut(*index->root, log) : nullptr;
+  co_return cut == nullptr ? pb::LogCut() : *cut;
+}
+
 std::vector<pb::CollectorObject> GetNamedObjects(const pb::IndexRoot& root) {
   std::vector<pb::CollectorObject> objects;
   for (const pb::Tier& tier : root.tiers()) {

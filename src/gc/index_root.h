@@ -61,6 +61,10 @@ Task<Result<IndexRootPointer>> ReadIndexRoot(PoolAccess& pool, pb::CollectorObje
 // The runs of the result are deleted two rounds later; SuspendCollector prevents that.
 Task<Result<CommittedIndex>> ReadCommittedIndex(PoolAccess& pool, TimePoint deadline);
 
+// Returns the entry of `log` in the committed cut. Returns the default value if there is none, or
+// if the collector's objects are damaged, since reads and writes do not need them.
+Task<Result<pb::LogCut>> FindCommittedCut(PoolAccess& pool, LogId log, TimePoint deadline);
+
 // Returns the runs of the tiers, candidates and markers of `root`.
 std::vector<pb::CollectorObject> GetNamedObjects(const pb::IndexRoot& root);
 

@@ -7,6 +7,7 @@
 
 #include "gc/retirement.h"
 #include "log/checkpoint.h"
+#include "log/log_evidence.h"
 #include "log/log_tail.h"
 #include "log/members.h"
 #include "log/reference_deltas.h"
@@ -74,6 +75,7 @@ class LogFold {
       StartAdoptions(actor_, fold_.cut);
     }
     std::ranges::sort(fold_.cut, {}, &pb::LogCut::log_id);
+    DEED_CHECK(std::ranges::adjacent_find(fold_.cut, {}, &pb::LogCut::log_id) == fold_.cut.end());
     co_return std::move(fold_);
   }
 
@@ -106,15 +108,13 @@ class LogFold {
     co_return Status();
   }
 
-  // Returns the cut after the checkpoints up to `last_number`, or an earlier one if the fold fills.
-  Task<Result<pb::LogCut>> FoldCheckpoints(const LogStatus& log, uint64_t last_number) {
+  // Returns the cut after the checkpoints up to that of `head`, or an earlier one if the fold
+  // fills.
+  Task<Result<pb::LogCut>> FoldCheckpoints(const LogStatus& log, const pb::Head& head) {
     pb::LogCut cut = log.parent_cut != nullptr ? *log.parent_cut : pb::LogCut();
     cut.set_log_id(log.log().value);
-    if (last_number < cut.checkpoint_number()) {
-      co_return MakeError(StatusCode::kCorrupt,
-                          "the head of log {} names checkpoint {}, but checkpoint {} is folded",
-                          log.log().ToString(), last_number, cut.checkpoint_number());
-    }
+    DEED_CO_RETURN_IF_ERROR(CheckHeadFollowsCut(head, cut));
+    const uint64_t last_number = head.checkpoint_number();
     while (cut.checkpoint_number() < last_number && !IsFull()) {
       const uint64_t first_number = cut.checkpoint_number() + 1;
       const uint64_t count = std::min(kMaxCheckpointsInFlight, last_number + 1 - first_number);
@@ -140,8 +140,7 @@ class LogFold {
   }
 
   Task<Status> FoldOpen(const LogStatus& log) {
-    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut,
-                             co_await FoldCheckpoints(log, log.head.checkpoint_number()));
+    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut, co_await FoldCheckpoints(log, log.head));
     fold_.cut.push_back(std::move(cut));
     co_return Status();
   }
@@ -153,8 +152,7 @@ class LogFold {
     if (view->head.state() == pb::Head::RETIRED) {
       co_return co_await UnregisterRetired(log);
     }
-    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut,
-                             co_await FoldCheckpoints(log, view->head.checkpoint_number()));
+    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut, co_await FoldCheckpoints(log, view->head));
     if (IsFull()) {
       fold_.is_complete = false;
     } else {
@@ -162,7 +160,9 @@ class LogFold {
       const ReferenceDeltas references = co_await RunOnWorker(actor_.pool.runtime, sum_tail);
       const auto deltas = std::views::values(references.entries());
       DEED_CO_RETURN_IF_ERROR(co_await AddDeltas(deltas, log.log()));
-      *cut.mutable_sealed() = DescribeSealedLog(*view);
+      DEED_CO_ASSIGN_OR_RETURN(
+          *cut.mutable_sealed(),
+          co_await DescribeSealedLog(actor_.pool, log.log(), *view, deadline_));
     }
     fold_.cut.push_back(std::move(cut));
     co_return Status();
@@ -183,12 +183,16 @@ class LogFold {
 
   Task<Status> RetireIfUnused(const LogStatus& log) {
     pb::LogCut cut = *log.parent_cut;
-    DEED_CO_RETURN_IF_ERROR(co_await DropUnlistedTerms(actor_, *cut.mutable_sealed(), deadline_));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await DropUnlistedTerms(actor_, log.log(), *cut.mutable_sealed(), deadline_));
     if (!cut.sealed().terms().empty()) {
       fold_.cut.push_back(std::move(cut));
       co_return Status();
     }
     DEED_CO_RETURN_IF_ERROR(co_await RetireLog(actor_, cut, deadline_));
+    // Once the cut lacks the log, only its head would keep it from being folded again.
+    DEED_CO_RETURN_IF_ERROR(
+        co_await UnregisterLog(actor_.pool, actor_.member_shard_count, log.member, deadline_));
     AppendRetirementChanges(cut, fold_.changes);
     co_return Status();
   }

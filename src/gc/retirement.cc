@@ -5,9 +5,11 @@
 #include <string>
 #include <utility>
 
+#include "attempt/replacement.h"
 #include "format/keys.h"
 #include "log/checkpoint.h"
 #include "log/log_options.h"
+#include "pool/binding.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -22,19 +24,23 @@ int GetCheckedTermCount(const pb::LogCut::Sealed& sealed) {
   return std::min(sealed.terms_size(), kMaxCheckedTermCount);
 }
 
-Task<Result<bool>> IsTermListed(ActorContext& actor, const pb::NamespaceTerm& term,
+// A damaged binding keeps the log, whose contents a repair needs.
+Task<Result<bool>> IsTermListed(ActorContext& actor, LogId log, const pb::NamespaceTerm& term,
                                 TimePoint deadline) {
-  const std::string key = GetBindingKey(term.namespace_name());
-  Result<Revision<pb::Binding>> binding =
-      co_await ReadRegister<pb::Binding>(actor.pool, key, deadline);
-  if (binding.ok() && binding->value.terms().empty()) {
-    binding = MakeError(StatusCode::kCorrupt, "{}: the binding is missing from the store", key);
-  }
-  if (binding.code() == StatusCode::kCorrupt) {
-    DEED_CO_RETURN_IF_ERROR(co_await actor.RecordError(binding.status(), deadline));
+  const ShardId shard(term.namespace_name());
+  const Result<BindingRevision> binding = co_await ReadBinding(actor.pool, shard, deadline);
+  const Status status = binding.ok()
+                            ? CheckBindingFollowsLog(binding->value, shard, term.term(), log)
+                            : binding.status();
+  if (status.code() == StatusCode::kCorrupt) {
+    // Two leaders of one term may each have removed the same reference.
+    const bool is_bound_twice =
+        binding.ok() && GetCurrentTerm(binding->value).term() >= term.term();
+    DEED_CO_RETURN_IF_ERROR(co_await (is_bound_twice ? actor.Stop(status, deadline)
+                                                     : actor.RecordError(status, deadline)));
     co_return true;
   }
-  DEED_CO_RETURN_IF_ERROR(binding.status());
+  DEED_CO_RETURN_IF_ERROR(status);
   // Terms leave a binding oldest first, and never return.
   co_return binding->value.terms(0).term() <= term.term();
 }
@@ -53,15 +59,21 @@ Task<> AdoptNamespaces(ActorContext& actor, std::vector<std::string> names) {
 
 }  // namespace
 
-pb::LogCut::Sealed DescribeSealedLog(const LogView& view) {
+Task<Result<pb::LogCut::Sealed>> DescribeSealedLog(PoolAccess& pool, LogId log, const LogView& view,
+                                                   TimePoint deadline) {
   std::set<TermKey> terms;
-  for (const pb::Checkpoint::TermState& term : view.checkpoint->terms()) {
-    terms.emplace(term.namespace_name(), term.term());
-  }
+  InsertTerms(view.checkpoint->terms(), terms);
   for (const SegmentPointer& segment : view.segments) {
-    for (const pb::Change& change : segment->changes()) {
-      terms.emplace(change.namespace_name(), change.term());
+    InsertTerms(segment->changes(), terms);
+  }
+  // S30: if the head is outdated, a later checkpoint may hold the only copy of a term.
+  for (uint64_t number = view.checkpoint->number() + 1;; ++number) {
+    const Result<pb::Checkpoint> unnamed = co_await ReadCheckpoint(pool, log, number, deadline);
+    if (IsDamage(unnamed.code())) {
+      break;
     }
+    DEED_CO_RETURN_IF_ERROR(unnamed.status());
+    InsertTerms(unnamed->terms(), terms);
   }
   pb::LogCut::Sealed sealed;
   sealed.set_seal_position(view.end_position);
@@ -73,16 +85,16 @@ pb::LogCut::Sealed DescribeSealedLog(const LogView& view) {
   for (const pb::Checkpoint::Retained& retained : view.checkpoint->retained()) {
     sealed.add_retained_checkpoint_numbers(retained.number());
   }
-  return sealed;
+  co_return sealed;
 }
 
-Task<Status> DropUnlistedTerms(ActorContext& actor, pb::LogCut::Sealed& sealed,
+Task<Status> DropUnlistedTerms(ActorContext& actor, LogId log, pb::LogCut::Sealed& sealed,
                                TimePoint deadline) {
   std::vector<bool> is_listed(sealed.terms_size(), true);
   const auto check = [&](size_t index) -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(
         is_listed[index],
-        co_await IsTermListed(actor, sealed.terms(static_cast<int>(index)), deadline));
+        co_await IsTermListed(actor, log, sealed.terms(static_cast<int>(index)), deadline));
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(actor.pool.runtime, GetCheckedTermCount(sealed),
@@ -109,27 +121,33 @@ void StartAdoptions(ActorContext& actor, const std::vector<pb::LogCut>& cut) {
   }
 }
 
-Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint deadline) {
-  const LogId log{cut.log_id()};
+Task<Status> RetireHead(PoolAccess& pool, LogId log, uint64_t seal_position, TimePoint deadline) {
   const auto retire = [&](pb::Head& head) {
     const bool is_fenced = head.state() == pb::Head::FENCED;
     head.set_state(pb::Head::RETIRED);
-    head.set_floor(cut.sealed().seal_position());
+    head.set_floor(seal_position);
     head.clear_release_requests();
     return is_fenced;
   };
   DEED_CO_ASSIGN_OR_RETURN(
       const Revision<pb::Head> head,
-      co_await UpdateRegister<pb::Head>(actor.pool, GetHeadKey(log), retire, deadline));
-  if (head.value.state() != pb::Head::RETIRED ||
-      head.value.floor() != cut.sealed().seal_position()) {
+      co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), retire, deadline));
+  if (head.value.state() != pb::Head::RETIRED || head.value.floor() != seal_position) {
     co_return MakeError(StatusCode::kCorrupt, "{}: the head does not match the seal in slot {}",
-                        GetHeadKey(log), cut.sealed().seal_position());
+                        GetHeadKey(log), seal_position);
   }
   if (head.is_own_write) {
-    actor.pool.runtime.Count<"gc.retirements">();
+    pool.runtime.Count<"gc.retirements">();
   }
-  actor.retired_logs[log] = head.value.floor();
+  co_return Status();
+}
+
+Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint deadline) {
+  DEED_CHECK(cut.has_sealed());
+  const LogId log{cut.log_id()};
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RetireHead(actor.pool, log, cut.sealed().seal_position(), deadline));
+  actor.retired_logs[log] = cut.sealed().seal_position();
   co_return Status();
 }
 

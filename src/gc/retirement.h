@@ -9,15 +9,20 @@
 
 namespace deed {
 
-pb::LogCut::Sealed DescribeSealedLog(const LogView& view);
+Task<Result<pb::LogCut::Sealed>> DescribeSealedLog(PoolAccess& pool, LogId log, const LogView& view,
+                                                   TimePoint deadline);
 
 // Removes from `sealed` the terms that their bindings no longer list. It checks a bounded number.
-Task<Status> DropUnlistedTerms(ActorContext& actor, pb::LogCut::Sealed& sealed, TimePoint deadline);
+Task<Status> DropUnlistedTerms(ActorContext& actor, LogId log, pb::LogCut::Sealed& sealed,
+                               TimePoint deadline);
 
 // Asks the host, in the background, to adopt the namespaces that keep the sealed logs of `cut`.
 void StartAdoptions(ActorContext& actor, const std::vector<pb::LogCut>& cut);
 
-// Overwrites the head as retired. Requires that a committed cut has the log as sealed, and that no
+// Overwrites the fenced head of a log that no binding needs as retired. It may be repeated.
+Task<Status> RetireHead(PoolAccess& pool, LogId log, uint64_t seal_position, TimePoint deadline);
+
+// RetireHead for an actor. Requires that a committed cut has the log as sealed, and that no
 // binding lists its terms. It may be repeated.
 Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint deadline);
 

@@ -9,6 +9,7 @@
 #include "gc/deletion.h"
 #include "gc/log_fold.h"
 #include "gc/round_evaluation.h"
+#include "gc/round_evidence.h"
 #include "gc/round_output.h"
 #include "gc/sweep.h"
 #include "runtime/combinators.h"
@@ -28,10 +29,16 @@ class Round {
         round_(announced_.announced_round()),
         start_time_(runtime_.GetTime()),
         deadline_(deadline),
-        tasks_(runtime_) {}
+        tasks_(runtime_) {
+    DEED_CHECK(round_ == announced_.committed_round() + 1);
+  }
 
   Task<Result<RoundOutcome>> Run() {
     DEED_CO_ASSIGN_OR_RETURN(parent_, co_await actor_.LoadRoot(announced_.index(), deadline_));
+    if (parent_->round() != announced_.committed_round()) {
+      co_return MakeOutdatedStateError(announced_.committed_round(), parent_->round());
+    }
+    const auto state_check = SpawnFuture(tasks_, CheckNoLaterRound(actor_.pool, round_));
     // Neither depends on the cut, so they use the time that the writers need to reach it.
     const auto compaction = SpawnFuture(
         tasks_, CompactTiers(actor_.pool, actor_.cache, *parent_, actor_.tuning.index, deadline_));
@@ -39,8 +46,12 @@ class Round {
         SpawnFuture(tasks_, SweepPool(actor_, announced_.index(), *parent_, deadline_));
     DEED_CO_ASSIGN_OR_RETURN(std::vector<LogStatus> logs,
                              co_await ListLogs(actor_, *parent_, deadline_));
+    const auto member_check = SpawnFuture(tasks_, CheckRegistrations(actor_, logs, deadline_));
     DEED_CO_RETURN_IF_ERROR(
         co_await WaitForCut(actor_, round_, announced_.index(), logs, deadline_));
+    // S30: a round that misses a log, or starts from an old cut, would miss references.
+    DEED_CO_RETURN_IF_ERROR(co_await state_check.Take());
+    DEED_CO_ASSIGN_OR_RETURN(unused_registration_keys_, co_await member_check.Take());
     DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await FoldLogs(actor_, logs, deadline_));
     DEED_CO_ASSIGN_OR_RETURN(RoundResult result,
                              co_await Evaluate(std::move(fold), co_await sweep.Take()));
@@ -90,10 +101,14 @@ class Round {
   // The sweep finds what this fails to delete.
   Task<> DeleteUnusedObjects(std::vector<std::string> swept_keys) {
     std::set<std::string> keys(swept_keys.begin(), swept_keys.end());
+    keys.insert(unused_registration_keys_.begin(), unused_registration_keys_.end());
     for (const pb::CollectorObject& object : parent_->superseded_objects()) {
       keys.insert(GetCollectorKey(object));
       actor_.cache.EraseRun(object);
     }
+    // S21: only a committed marker deletes a segment, a checkpoint, a pack or a blob.
+    DEED_CHECK(std::ranges::none_of(
+        keys, [](const std::string& key) { return ObjectId::ParseKey(key).has_value(); }));
     std::ignore = co_await DeleteKeys(actor_.pool, {keys.begin(), keys.end()},
                                       std::min(deadline_, runtime_.GetTime() + kCleanupTimeout));
   }
@@ -205,7 +220,7 @@ class Round {
     DEED_CO_ASSIGN_OR_RETURN(const bool is_stopped, co_await actor_.state.Update(stop, deadline_));
     if (is_stopped) {
       runtime_.Count<"gc.stops">();
-      GetLogger().error("collector: stopped until the index is rebuilt: {}", reason);
+      GetLogger().error("collector: stopped until `deed repair` succeeds: {}", reason);
     }
     co_return Status(StatusCode::kCorrupt, std::move(reason));
   }
@@ -218,6 +233,7 @@ class Round {
   const TimePoint deadline_;
   IndexRootPointer parent_;
   const std::shared_ptr<pb::IndexRoot> root_ = std::make_shared<pb::IndexRoot>();
+  std::vector<std::string> unused_registration_keys_;
   bool has_marker_ = false;
   RoundOutcome outcome_;
   TaskScope tasks_;

@@ -50,13 +50,14 @@ Task<Status> ReadRetirement(ActorContext& actor, LogId log, TimePoint deadline) 
   co_return head.code() == StatusCode::kCorrupt ? Status() : head.status();
 }
 
+}  // namespace
+
 Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
-                                                        const pb::IndexRoot& parent,
                                                         const std::set<LogId>& logs,
                                                         TimePoint deadline) {
   std::vector<LogId> unknown_logs;
   for (const LogId log : logs) {
-    if (FindLogCut(parent, log) == nullptr && !actor.retired_logs.contains(log)) {
+    if (!actor.retired_logs.contains(log)) {
       unknown_logs.push_back(log);
     }
   }
@@ -74,8 +75,6 @@ Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
   }
   co_return retired_logs;
 }
-
-}  // namespace
 
 Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject& parent_name,
                                  const pb::IndexRoot& parent, ChangeList& changes,
@@ -126,8 +125,11 @@ Task<Result<RoundResult>> EvaluateChanges(ActorContext& actor, IndexRootPointer 
   DEED_CO_RETURN_IF_ERROR(co_await LookUpEntries(actor.cache, parent->tiers(), prepared.object_ids,
                                                  add_to_parent_value, deadline));
   RoundInput input{.parent = parent, .changes = std::move(prepared.changes)};
+  std::erase_if(prepared.logs, [&](LogId log) {
+    return FindLogCut(*parent, log) != nullptr && !actor.retired_logs.contains(log);
+  });
   DEED_CO_ASSIGN_OR_RETURN(input.retired_logs,
-                           co_await FindRetiredLogs(actor, *parent, prepared.logs, deadline));
+                           co_await FindRetiredLogs(actor, prepared.logs, deadline));
   auto evaluate = [input = std::move(input)]() mutable {
     return EvaluateRound(std::exchange(input, {}));  // Frees it on the worker.
   };

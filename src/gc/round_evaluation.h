@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include <vector>
 
 #include "gc/actor_context.h"
@@ -12,6 +14,11 @@ namespace deed {
 Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject& parent_name,
                                  const pb::IndexRoot& parent, ChangeList& changes,
                                  TimePoint deadline);
+
+// Returns the slots of the seals of those `logs` whose heads are readable and retired.
+Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
+                                                        const std::set<LogId>& logs,
+                                                        TimePoint deadline);
 
 // Reads what the rules need to know about the objects of `changes`, and applies the rules. Fails
 // with kCorrupt if a run that may hold one of them is damaged or missing.

@@ -93,7 +93,7 @@ void StateRegister::Observe(Revision<pb::CollectorState> revision, TimePoint req
 Status CheckRunnable(const pb::CollectorState& state, uint64_t clock_ms) {
   if (!state.stop_reason().empty()) {
     return MakeError(StatusCode::kCorrupt,
-                     "the collector is stopped until its index is rebuilt: {}",
+                     "the collector is stopped until `deed repair` succeeds: {}",
                      state.stop_reason());
   }
   if (state.is_paused()) {

@@ -5,6 +5,9 @@
 #include <utility>
 #include <vector>
 
+#include "attempt/replacement.h"
+#include "base/logging.h"
+#include "log/checkpoint_verification.h"
 #include "pool/binding.h"
 #include "replica/part_scan.h"
 #include "runtime/combinators.h"
@@ -30,10 +33,31 @@ Checkpointer::Checkpointer(PoolAccess& pool, LogSession& session, EpochTracker& 
       }) {}
 
 bool Checkpointer::IsCheckpointDue() const {
-  return session_.writer().IsCheckpointDue() ||
+  return session_.writer().IsCheckpointDue() || IsRewriteDue() ||
          std::max(session_.min_epoch(), session_.LimitEpoch(epochs_.GetSettledEpoch())) >
              named_epoch_ ||
          session_.first_adoption_time() <= runtime_.GetTime() - tuning_.adoption_checkpoint_delay;
+}
+
+Task<bool> Checkpointer::DetectDamage(TimePoint deadline) {
+  const uint64_t number = session_.head().value().checkpoint_number();
+  const Status status =
+      number == 0 ? Status() : co_await VerifyCheckpoint(pool_, session_.log(), number, deadline);
+  if (!IsDamage(status.code()) || session_.writer().is_ended()) {
+    co_return false;
+  }
+  if (number != session_.head().value().checkpoint_number()) {
+    co_return co_await DetectDamage(deadline);  // The collector may have deleted the older one.
+  }
+  GetLogger().error("rewriting checkpoint {} of log {} from memory: {}; run `deed repair`", number,
+                    session_.log().ToString(), status.message());
+  min_intact_number_ = latest_.number() + 1;
+  co_return true;
+}
+
+bool Checkpointer::IsRewriteDue() const {
+  return GetOldestRetainedNumber(latest_) <
+         std::max(min_intact_number_, session_.head().value().min_checkpoint_number());
 }
 
 Task<Status> Checkpointer::RunCheckpoint() {
@@ -48,7 +72,8 @@ Task<Status> Checkpointer::RunCheckpoint() {
   holds_.LogHoldsBelow(epoch);
   session_.RaiseMinEpoch(epoch);
   CheckpointInput input = CaptureInput(std::move(scans));
-  if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty()) {
+  if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty() ||
+      IsRewriteDue()) {
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
   DEED_CO_RETURN_IF_ERROR(co_await NameLatest(epoch));
@@ -68,7 +93,7 @@ Task<Status> Checkpointer::NameLatest(Epoch epoch) {
 // Returns no scan if all snapshots that are due fit in one step.
 Task<Checkpointer::ScanMap> Checkpointer::ScanLargeSnapshots() {
   const size_t parts_per_step = tuning_.parts_per_capture_step;
-  const bool is_full = IsFullCheckpointDue(latest_);
+  const bool is_full = IsRewriteDue() || IsFullCheckpointDue(latest_);
   std::vector<ShardLeaderPointer> due_terms;
   size_t part_count = 0;
   for (const auto& [id, shard] : session_.shards()) {
@@ -111,11 +136,18 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
   };
   for (const ShardLeaderPointer& shard : session_.TakeAdoptedTerms()) {
     capture(*shard);
+    listed_terms_.emplace(TermKey(shard->namespace_name(), shard->term()), shard);
     if (shard->term() > 1) {
       unpruned_terms_.emplace(shard->namespace_name(), shard->term());
     }
   }
-  const bool is_full = IsFullCheckpointDue(latest_);
+  if (IsRewriteDue()) {
+    runtime_.Count<"node.checkpoint_rewrites">();
+    for (const auto& [key, shard] : listed_terms_) {
+      capture(*shard);
+    }
+  }
+  const bool is_full = IsRewriteDue() || IsFullCheckpointDue(latest_);
   for (const auto& [id, shard] : session_.shards()) {
     // After a scan, a snapshot that has only become due since then waits for the next checkpoint.
     if (has_scans ? scans.contains({id.namespace_name(), shard->term()})
@@ -203,26 +235,43 @@ Task<Status> Checkpointer::PruneBindings() {
     }
   }
   const std::vector<TermKey> keys(key_set.begin(), key_set.end());
-  co_return co_await RunInParallel(runtime_, keys.size(), 32,
-                                   [&](size_t index) { return PruneBinding(keys[index]); });
+  Status damage;  // A damaged binding does not delay the others.
+  const auto prune = [&](size_t index) -> Task<Status> {
+    const Status status = co_await PruneBinding(keys[index]);
+    if (IsDamage(status.code())) {
+      damage = status;
+      co_return Status();
+    }
+    co_return status;
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, keys.size(), 32, prune));
+  co_return damage;
 }
 
 // Drops the predecessors of a term that the named checkpoint contains (S11).
 Task<Status> Checkpointer::PruneBinding(TermKey key) {
+  const ShardId shard(key.first);
+  if (unpruned_terms_.contains(key)) {
+    DEED_CO_RETURN_IF_ERROR(co_await RaiseBindingMarker(pool_, shard, key.second,
+                                                        runtime_.GetTime() + kBindingTimeout));
+  }
   const auto prune = [&](pb::Binding& binding) {
     const uint64_t oldest_term = GetOldestTermNumber(binding);
-    if (oldest_term == 0 || oldest_term >= key.second) {
+    if (oldest_term >= key.second ||
+        !CheckBindingFollowsLog(binding, shard, key.second, session_.log()).ok()) {
       return false;
     }
     binding.mutable_terms()->DeleteSubrange(0, static_cast<int>(key.second - oldest_term));
     return true;
   };
-  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
-                           co_await UpdateBinding(pool_, ShardId(key.first), prune,
-                                                  runtime_.GetTime() + kBindingTimeout));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const BindingRevision binding,
+      co_await UpdateBinding(pool_, shard, prune, runtime_.GetTime() + kBindingTimeout));
+  DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsLog(binding.value, shard, key.second, session_.log()));
   unpruned_terms_.erase(key);
   // The checkpoint must hold the release, or a later segment would name a term that it lacks.
   if (GetOldestTermNumber(binding.value) > key.second && FindTerm(latest_, key)->is_released()) {
+    listed_terms_.erase(key);
     unlisted_terms_.insert(std::move(key));
   }
   co_return Status();

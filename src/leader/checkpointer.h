@@ -24,6 +24,10 @@ class Checkpointer {
   // Returns once the head names a checkpoint of everything appended before the call.
   Task<Status> Checkpoint(TimePoint deadline) { return runs_.Run(deadline); }
 
+  // Reads the named checkpoint back. If it is damaged, returns true, and the next checkpoint is
+  // written from memory alone (S31).
+  Task<bool> DetectDamage(TimePoint deadline);
+
  private:
   // The parts of a namespace, collected while changes continued.
   struct Scan {
@@ -32,6 +36,7 @@ class Checkpointer {
   };
   using ScanMap = std::map<TermKey, Scan>;
 
+  bool IsRewriteDue() const;
   Task<Status> RunCheckpoint();
   Task<ScanMap> ScanLargeSnapshots();
   CheckpointInput CaptureInput(ScanMap scans);
@@ -55,6 +60,9 @@ class Checkpointer {
   std::set<TermKey> unpruned_terms_;
   // Released terms in `latest_` that their bindings no longer list.
   std::set<TermKey> unlisted_terms_;
+  // The state of each term that its binding may list, also after its release, for a rewrite.
+  std::map<TermKey, ShardLeaderPointer> listed_terms_;
+  uint64_t min_intact_number_ = 0;  // Checkpoints with lower numbers may be damaged.
   Coalescer runs_;
 };
 

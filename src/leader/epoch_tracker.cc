@@ -34,6 +34,7 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
       co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
   retention_.SetPoolRetention(std::chrono::milliseconds(state.value.retention_ms()));
   Observe(state.value.announced_round());
+  damaged_blobs_.Observe(state.value);
   co_return Status();
 }
 

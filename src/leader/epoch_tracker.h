@@ -1,6 +1,7 @@
 #pragma once
 
 #include "attempt/pool_access.h"
+#include "data/damaged_blobs.h"
 #include "deed/options.h"
 #include "leader/retention_clock.h"
 #include "runtime/task.h"
@@ -31,6 +32,9 @@ class EpochTracker {
   // Returns a bound on the time from an announcement until it is the settled epoch.
   Duration GetMaxDelay() const { return 2 * poll_interval_; }
 
+  // The list in `gc/state`, as of the latest refresh.
+  DamagedBlobs& damaged_blobs() { return damaged_blobs_; }
+
  private:
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
@@ -39,6 +43,7 @@ class EpochTracker {
   Epoch epoch_ = 0;
   Epoch previous_epoch_ = 0;
   TimePoint observed_time_;
+  DamagedBlobs damaged_blobs_{pool_};
 };
 
 }  // namespace deed

@@ -28,6 +28,8 @@ class LogReferences final : public ReferenceSource {
     return blobs_.FindBlob(hash, std::max<Epoch>(pin, 1) - 1, deadline);  // Index 0 is empty.
   }
 
+  DamagedBlobs& GetDamagedBlobs() override { return epochs_.damaged_blobs(); }
+
  private:
   OwnLog& own_log_;
   EpochTracker& epochs_;

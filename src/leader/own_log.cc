@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "catalog/horizon.h"
+#include "log/log_evidence.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
 
@@ -57,6 +58,13 @@ ShardLeaderPointer OwnLog::Find(const ShardId& id) const {
   return session_ == nullptr ? nullptr : session_->Find(id);
 }
 
+Task<bool> OwnLog::RewriteDamagedCheckpoint(TimePoint deadline) {
+  const SessionPointer session = session_;
+  const std::shared_ptr<Checkpointer> checkpointer = checkpointer_;
+  co_return session != nullptr&& co_await checkpointer->DetectDamage(deadline) &&
+      (co_await checkpointer->Checkpoint(deadline)).ok();
+}
+
 Task<> OwnLog::Close(TimePoint deadline) {
   is_closed_ = true;
   changed_.NotifyAll();
@@ -65,6 +73,8 @@ Task<> OwnLog::Close(TimePoint deadline) {
   if (session == nullptr) {
     co_return;
   }
+  // S31: after the exit, the checkpoint is the only copy. Half of the time is left for its rewrite.
+  co_await checkpointer->DetectDamage(runtime_.GetTime() + (deadline - runtime_.GetTime()) / 2);
   // Each step only saves work for the successors, so the next follows even if it fails.
   std::ignore = co_await checkpointer->Checkpoint(deadline);
   session->StopServing();
@@ -125,8 +135,11 @@ Task<Status> OwnLog::OpenLog() {
       tasks_.Spawn(SealEarlierLog(earlier_log));
     }
   }
-  DEED_CO_RETURN_IF_ERROR(co_await epochs_.Refresh(kNoDeadline));
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await head_future.Take());
+  const auto registration =
+      SpawnFuture(scope, CreateRegistration(pool_, member, settings_, kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(co_await epochs_.Refresh(kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(co_await registration.Take());
 
   runtime_.Count<"node.logs_opened">();
   session_ = std::make_shared<LogSession>(pool_, tuning_, retention_, log, std::move(head),

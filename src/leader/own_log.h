@@ -25,6 +25,9 @@ class OwnLog {
   // Returns null unless this node serves the shard.
   ShardLeaderPointer Find(const ShardId& id) const;
 
+  // Reads the checkpoint back. Returns true if it was damaged, and has been rewritten from memory.
+  Task<bool> RewriteDamagedCheckpoint(TimePoint deadline);
+
   // Checkpoints and seals the log, and opens no other.
   Task<> Close(TimePoint deadline);
 

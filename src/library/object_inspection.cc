@@ -43,8 +43,8 @@ std::string_view GetKindName(ObjectKind kind) {
       return "index_root";
     case ObjectKind::kRun:
       return "run";
-    case ObjectKind::kBindingMarker:
-      return "binding_marker";
+    case ObjectKind::kRegistration:
+      return "registration";
   }
   return "unknown";
 }
@@ -67,6 +67,8 @@ Result<Json> DecodeRegister(const std::string& key, std::string_view metadata) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::MemberShard>(contents.value()));
   } else if (key.starts_with("logs/")) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::Head>(contents.value()));
+  } else if (key.starts_with(kBindingMarkerPrefix)) {
+    DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::BindingMarker>(contents.value()));
   } else if (ParseBindingKey(key)) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::Binding>(contents.value()));
   }
@@ -78,6 +80,8 @@ Result<Json> DecodeMetadataAsJson(const std::string& key, const ObjectMetadata& 
   switch (object.trailer.kind) {
     case ObjectKind::kPool:
       return DecodeAsJson<pb::Pool>(object.metadata);
+    case ObjectKind::kRegistration:
+      return DecodeAsJson<pb::Registration>(object.metadata);
     case ObjectKind::kRegister:
       return DecodeRegister(key, object.metadata);
     case ObjectKind::kSegment:

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -16,8 +17,21 @@ namespace deed {
 // A namespace and a term.
 using TermKey = std::pair<std::string, uint64_t>;
 
+// Inserts the terms of a checkpoint's states, or of a segment's changes.
+template <typename Entries>
+void InsertTerms(const Entries& entries, std::set<TermKey>& terms) {
+  for (const auto& entry : entries) {
+    terms.emplace(entry.namespace_name(), entry.term());
+  }
+}
+
 inline uint64_t GetDecodedSize(const pb::Checkpoint::Section& section) {
   return std::max(section.size(), section.uncompressed_size());
+}
+
+// Returns the lowest number of a checkpoint that a load of `checkpoint` needs; 0 for the default.
+inline uint64_t GetOldestRetainedNumber(const pb::Checkpoint& checkpoint) {
+  return checkpoint.retained().empty() ? 0 : checkpoint.retained(0).number();
 }
 
 // Returns the entry of a term, or null.

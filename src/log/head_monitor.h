@@ -28,6 +28,9 @@ class HeadMonitor {
   // Returns the time for which head reads have been outstanding without a reply.
   Duration GetStallDuration() const;
 
+  // Returns the newest head that the writer has seen.
+  const pb::Head& value() const { return head_.value; }
+
  private:
   Task<> RunPoller();
   Task<> ReadHead(uint64_t read_number);

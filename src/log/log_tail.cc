@@ -8,6 +8,7 @@
 #include "attempt/register.h"
 #include "format/keys.h"
 #include "log/checkpoint.h"
+#include "log/log_evidence.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -19,6 +20,8 @@ constexpr size_t kFirstWalkWindow = 16;
 constexpr size_t kLaterWalkWindow = 2;
 constexpr size_t kWindowGrowth = 3;
 constexpr size_t kMaxWindow = 64;
+// A walk waits for this many of its reads beyond the end, which bounds the gap that it detects.
+constexpr size_t kMaxInspectedSlotCount = 15;
 // Reading too much of a suffix costs less than a second round trip.
 constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
 constexpr size_t kMaxExpectedSegmentBytes = size_t{512} << 10;
@@ -27,9 +30,23 @@ constexpr size_t kMaxInlineChangeCount = 1024;
 
 }  // namespace
 
-LogTail::LogTail(PoolAccess& pool, LogId log)
+Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline) {
+  const auto fence = [](pb::Head& head) {
+    const bool is_open = head.state() == pb::Head::OPEN;
+    head.set_state(pb::Head::FENCED);
+    return is_open;
+  };
+  // A writer may have crashed between its registration and the creation of its head.
+  DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await FindHead(pool, log, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(
+      head, co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), fence, deadline, head));
+  co_return std::move(head.value);
+}
+
+LogTail::LogTail(PoolAccess& pool, LogId log, CutReader read_cut)
     : pool_(pool),
       log_(log),
+      read_cut_(std::move(read_cut)),
       first_head_reader_(pool.runtime, [this] { return ReadFirstHead(); }),
       refresher_(pool.runtime, [this] { return ReadView(); }),
       sealer_(pool.runtime, [this] { return CreateSeal(); }) {}
@@ -66,16 +83,7 @@ Task<Status> LogTail::CreateSeal() {
     co_return Status();
   }
   const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
-  const auto fence = [](pb::Head& head) {
-    const bool is_open = head.state() == pb::Head::OPEN;
-    head.set_state(pb::Head::FENCED);
-    return is_open;
-  };
-  // A writer may have crashed between its registration and the creation of its head.
-  DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> head,
-                           co_await FindRegister<pb::Head>(pool_, GetHeadKey(log_), deadline));
-  DEED_CO_RETURN_IF_ERROR(
-      (co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(log_), fence, deadline, head)).status());
+  DEED_CO_RETURN_IF_ERROR((co_await FenceHead(pool_, log_, deadline)).status());
   if (!view_) {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   }
@@ -100,18 +108,32 @@ Task<Status> LogTail::ReadFirstHead() {
 
 Task<Status> LogTail::ReadView() {
   const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
+  TaskScope scope(pool_.runtime);
+  const Future<Result<pb::LogCut>> cut;
+  if (read_cut_ && !view_) {
+    scope.Spawn(SetFuture(read_cut_(pool_, log_, deadline), cut));
+  } else {
+    cut.Set(pb::LogCut());
+  }
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
   while (head_.state() != pb::Head::RETIRED) {
     const uint64_t required_position = reported_position_;
-    DEED_CO_RETURN_IF_ERROR(co_await Walk(deadline));
+    DEED_CO_ASSIGN_OR_RETURN(SlotReads later_reads, co_await Walk(scope, deadline));
     const uint64_t end_position = GetEndPosition();
+    co_await cut.Wait(kNoDeadline);
+    DEED_CO_RETURN_IF_ERROR(cut.Get().status());
     // S8: an empty slot or a seal ends the log only if the floor has not passed it.
     DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
+    DEED_CO_RETURN_IF_ERROR(CheckHeadFollowsCut(head_, *cut.Get()));
+    if (is_at_seal_ && end_position >= head_.floor() && head_.state() == pb::Head::OPEN) {
+      co_return MakeUnfencedHeadError(log_, end_position);
+    }
+    co_await InspectSlotsAfterEnd(end_position, std::move(later_reads));
+    reported_position_ = std::max(reported_position_, cut.Get()->sealed().seal_position());
     if (end_position < head_.floor()) {
       pool_.runtime.Count<"log.walks_below_floor">();
     } else if (end_position < required_position && head_.state() != pb::Head::RETIRED) {
-      co_return MakeError(StatusCode::kCorrupt, "{}: a proven segment is missing from the store",
-                          ObjectId::ForSegment(log_, end_position).ToKey());
+      co_return MakeLostSegmentError(log_, end_position);
     } else if (end_position >= reported_position_) {
       break;
     }
@@ -124,8 +146,7 @@ Task<Status> LogTail::ReadView() {
 Task<Status> LogTail::FollowHead(TimePoint deadline) {
   std::optional<uint64_t> missing_number;
   while (true) {
-    DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
-                             co_await FindRegister<pb::Head>(pool_, GetHeadKey(log_), deadline));
+    DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await FindHead(pool_, log_, deadline));
     const uint64_t number = head.value.checkpoint_number();
     if (head.value.state() != pb::Head::RETIRED && number != checkpoint_->number()) {
       Result<pb::Checkpoint> checkpoint =
@@ -150,10 +171,9 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
   }
 }
 
-// Appends segments until a slot is empty or holds a seal.
-Task<Status> LogTail::Walk(TimePoint deadline) {
-  std::deque<Future<Result<SegmentPointer>>> reads;
-  TaskScope scope(pool_.runtime);
+// Appends segments until a slot is empty or holds a seal. Returns the reads of the later slots.
+Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadline) {
+  SlotReads reads;
   size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
                                            kDefaultMetadataBytes, kMaxExpectedSegmentBytes);
@@ -172,15 +192,17 @@ Task<Status> LogTail::Walk(TimePoint deadline) {
     segments_.push_back(*std::move(slot));
     window = std::min(window + kWindowGrowth, kMaxWindow);
   }
-  // A segment after the end takes no effect, but it shows whether the end is a lost segment.
-  for (const Future<Result<SegmentPointer>>& read : reads) {
-    const Result<SegmentPointer> slot = co_await read.Take();
-    if (!slot.ok() || *slot == nullptr) {
-      break;
+  co_return reads;
+}
+
+// An object after the end takes no effect, but it shows whether the end is a lost segment.
+Task<> LogTail::InspectSlotsAfterEnd(uint64_t end_position, SlotReads reads) {
+  for (size_t index = 0; index < std::min(reads.size(), kMaxInspectedSlotCount); ++index) {
+    if (const Result<SegmentPointer> slot = co_await reads[index].Take(); slot.ok()) {
+      reported_position_ =
+          std::max(reported_position_, GetProvenPosition(end_position + 1 + index, *slot));
     }
-    reported_position_ = std::max(reported_position_, (*slot)->proven_position());
   }
-  co_return Status();
 }
 
 void LogTail::PublishView() {

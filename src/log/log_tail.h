@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "attempt/pool_access.h"
+#include "format/collector.pb.h"
 #include "format/control.pb.h"
 #include "log/segment.h"
 #include "runtime/coalescer.h"
@@ -25,14 +28,21 @@ struct LogView {
   bool is_sealed = false;  // The slot at `end_position` holds the log's seal.
 };
 
+// Moves the head to FENCED if it is open, and returns it (S7).
+Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline);
+
 // Follows one log. Concurrent callers share the reads, and a refresh reads only new slots.
 class LogTail {
  public:
-  LogTail(PoolAccess& pool, LogId log);
+  // Returns the entry of the log in the collector's committed cut, or the default value.
+  using CutReader = std::function<Task<Result<pb::LogCut>>(PoolAccess&, LogId, TimePoint)>;
+
+  // With `read_cut`, the first refresh checks the head and the end of the log against it (S30).
+  LogTail(PoolAccess& pool, LogId log, CutReader read_cut = nullptr);
   ~LogTail();
 
   // Returns a view that includes every segment that was in effect when the call began. Fails with
-  // kCorrupt if a segment or the checkpoint is damaged or lost.
+  // kCorrupt if the head, a segment or the checkpoint is damaged or lost.
   Task<Result<std::shared_ptr<const LogView>>> Refresh(TimePoint deadline);
 
   // Returns a checkpoint that the head has named, without waiting for the first walk.
@@ -45,16 +55,20 @@ class LogTail {
   const std::shared_ptr<const LogView>& view() const { return view_; }
 
  private:
+  using SlotReads = std::deque<Future<Result<SegmentPointer>>>;
+
   Task<Status> ReadFirstHead();
   Task<Status> ReadView();
   Task<Status> CreateSeal();
   Task<Status> FollowHead(TimePoint deadline);
-  Task<Status> Walk(TimePoint deadline);
+  Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline);
+  Task<> InspectSlotsAfterEnd(uint64_t end_position, SlotReads reads);
   uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
   void PublishView();
 
   PoolAccess& pool_;
   const LogId log_;
+  const CutReader read_cut_;
   pb::Head head_;
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;

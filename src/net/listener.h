@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "base/log_throttle.h"
 #include "net/stream.h"
 #include "net/url.h"
 
@@ -32,7 +31,6 @@ class Listener {
   Tcp::acceptor acceptor_;
   HostPort address_;
   bool is_wildcard_ = false;
-  LogThrottle warnings_;
 };
 
 }  // namespace deed

@@ -142,6 +142,10 @@ Task<> Fleet::HandOverShards(TimePoint deadline) {
   std::ignore = co_await RunInParallel(
       runtime_, shards.size(), std::min(loads.size(), kMaxBusyPeerCount) * kMaxHandoversPerPeer,
       [&](size_t index) { return HandOverShard(shards[index], loads, deadline); });
+  // A successor loads a shard before it asks for the release, so damage leaves the shard here.
+  if (!session->shards().empty() && co_await own_log_.RewriteDamagedCheckpoint(deadline)) {
+    co_await HandOverShards(deadline);
+  }
 }
 
 }  // namespace deed

@@ -1,9 +1,12 @@
 #include "pool/binding.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "attempt/reader.h"
+#include "attempt/replacement.h"
 #include "base/errors.h"
+#include "base/names.h"
 #include "pool/pool_setup.h"
 #include "runtime/combinators.h"
 
@@ -27,8 +30,67 @@ Task<Result<bool>> HasBindingMarker(PoolAccess& pool, const ShardId& shard, Time
 }  // namespace
 
 Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline) {
-  return EnsureObject(pool, GetBindingMarkerKey(shard.namespace_name()),
-                      {ObjectKind::kBindingMarker}, deadline);
+  pb::BindingMarker marker;
+  marker.set_term(1);
+  co_return (
+      co_await CreateRegister(pool, GetBindingMarkerKey(shard.namespace_name()), marker, deadline))
+      .status();
+}
+
+Task<Status> RaiseBindingMarker(PoolAccess& pool, ShardId shard, uint64_t term,
+                                TimePoint deadline) {
+  const std::string key = GetBindingMarkerKey(shard.namespace_name());
+  const auto raise = [term](pb::BindingMarker& marker) {
+    const bool is_lower = marker.term() < term;
+    marker.set_term(term);
+    return is_lower;
+  };
+  const Status status =
+      (co_await UpdateRegister<pb::BindingMarker>(pool, key, raise, deadline)).status();
+  co_return status.code() == StatusCode::kCorrupt
+      ? co_await RepairRegister<pb::BindingMarker>(pool, key, raise, deadline)
+      : status;
+}
+
+Task<Result<uint64_t>> FindMarkerTerm(PoolAccess& pool, ShardId shard, TimePoint deadline) {
+  const auto marker = co_await FindRegister<pb::BindingMarker>(
+      pool, GetBindingMarkerKey(shard.namespace_name()), deadline);
+  DEED_CO_RETURN_IF_ERROR(IsDamage(marker.code()) ? pool.guard->status() : marker.status());
+  co_return marker.ok() ? marker->value.term() : 0;
+}
+
+Task<Result<BindingRevision>> ReadVerifiedBinding(PoolAccess& pool, ShardId shard,
+                                                  TimePoint deadline) {
+  TaskScope scope(pool.runtime);
+  const auto marker_read = SpawnFuture(scope, FindMarkerTerm(pool, shard, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding, co_await ReadBinding(pool, shard, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const uint64_t marker_term, co_await marker_read.Take());
+  if (GetCurrentTerm(binding.value).term() >= marker_term) {
+    co_return binding;
+  }
+  // Only a read that follows the marker's contradicts it.
+  DEED_CO_ASSIGN_OR_RETURN(binding, co_await ReadBinding(pool, shard, deadline));
+  if (const uint64_t term = GetCurrentTerm(binding.value).term(); term < marker_term) {
+    co_return MakeError(StatusCode::kCorrupt,
+                        "{} is outdated: it has term {}, but its marker has term {}",
+                        GetBindingKey(shard.namespace_name()), term, marker_term);
+  }
+  co_return binding;
+}
+
+Status CheckBindingFollowsLog(const pb::Binding& binding, const ShardId& shard, uint64_t term,
+                              LogId log) {
+  const auto has_other_log = [&](const pb::Binding::Term& entry) {
+    return entry.term() == term && entry.log_id() != log.value;
+  };
+  if (GetCurrentTerm(binding).term() < term ||
+      std::ranges::any_of(binding.terms(), has_other_log)) {
+    return MakeError(StatusCode::kCorrupt,
+                     "{} is missing or outdated: log {} has term {} of namespace {}",
+                     GetBindingKey(shard.namespace_name()), log.ToString(), term,
+                     QuoteText(shard.namespace_name()));
+  }
+  return {};
 }
 
 Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, ShardId shard, TimePoint deadline) {

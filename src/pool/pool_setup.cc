@@ -114,27 +114,32 @@ Task<Result<std::optional<std::string>>> FindUsedKey(PoolAccess& pool, TimePoint
   co_return used_key;
 }
 
-// `secret` and the registers precede `pool`, so that every existing pool has them (S26).
-Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint deadline) {
+// Follows a read that found no `pool`. Fails with kMissingObject if the prefix holds no pool.
+Task<Result<pb::Pool>> ConfirmMissingPool(PoolAccess& pool, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const std::optional<std::string> used_key,
                            co_await FindUsedKey(pool, deadline));
-  if (used_key) {  // Another node may have created the pool meanwhile.
-    Result<pb::Pool> stored =
-        co_await ReadMessage<pb::Pool>(pool, kPoolKey, ObjectKind::kPool, deadline);
-    if (stored.code() == StatusCode::kMissingObject) {
-      co_return MakeError(StatusCode::kCorrupt,
-                          "the object `{}` is missing, but the prefix holds {}; finish restoring "
-                          "the pool, or use an empty prefix",
-                          kPoolKey, *used_key);
-    }
-    co_return stored;
+  if (!used_key) {
+    co_return MakeError(StatusCode::kMissingObject, "{} does not exist", kPoolKey);
   }
+  // Another node may have created the pool meanwhile.
+  Result<pb::Pool> stored =
+      co_await ReadMessage<pb::Pool>(pool, kPoolKey, ObjectKind::kPool, deadline);
+  if (stored.code() == StatusCode::kMissingObject) {
+    co_return MakeError(StatusCode::kCorrupt,
+                        "the object `{}` is missing, but the prefix holds {}; finish restoring "
+                        "the pool, run `deed repair`, or use an empty prefix",
+                        kPoolKey, *used_key);
+  }
+  co_return stored;
+}
+
+// `secret` and the registers precede `pool`, so that every existing pool has them (S26).
+Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report, co_await RunStoreProbe(pool, deadline));
   for (const std::string& warning : report.warnings) {
     GetLogger().warn("{}", warning);
   }
-  pb::PeerSecret secret;
-  secret.set_secret(std::string(ViewBytes(pool.runtime.GenerateBytes<kSecretBytes>())));
+  pb::PeerSecret secret = GenerateSecret(pool.runtime);
   DEED_CO_ASSIGN_OR_RETURN(
       secret,
       co_await CreateOrAdopt(pool, kPeerSecretKey, ObjectKind::kPeerSecret, secret, deadline));
@@ -142,6 +147,14 @@ Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint
       co_await CreatePoolRegisters(pool, settings.member_shard_count(), deadline));
   co_return co_await CreateOrAdopt(pool, kPoolKey, ObjectKind::kPool, std::move(settings),
                                    deadline);
+}
+
+}  // namespace
+
+pb::PeerSecret GenerateSecret(Runtime& runtime) {
+  pb::PeerSecret secret;
+  secret.set_secret(std::string(ViewBytes(runtime.GenerateBytes<kSecretBytes>())));
+  return secret;
 }
 
 Task<Result<std::string>> ReadSecret(PoolAccess& pool, TimePoint deadline) {
@@ -157,8 +170,6 @@ Task<Result<std::string>> ReadSecret(PoolAccess& pool, TimePoint deadline) {
   co_return stored->secret();
 }
 
-}  // namespace
-
 Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline) {
   const bool is_read_only = options.mode == NodeMode::kReadOnly;
   const pb::Pool requested = EncodeSettings(pool.runtime, options.pool_settings);
@@ -172,6 +183,9 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
       options.mode == NodeMode::kServer ? OutagePolicy::kWarnAndWait : OutagePolicy::kFail;
   DEED_CO_RETURN_IF_ERROR(co_await CheckStoreIsReachable(pool, policy, deadline));
   Result<pb::Pool> settings = co_await first_read.Take();
+  if (settings.code() == StatusCode::kMissingObject) {
+    settings = co_await ConfirmMissingPool(pool, deadline);
+  }
   if (settings.code() == StatusCode::kMissingObject) {
     if (is_read_only || !options.creates_missing_pool) {
       co_return MakeError(StatusCode::kMisconfigured,

@@ -22,4 +22,9 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
 // Reads the pool again, and stops the process if it is gone or has another id (S27).
 Task<Status> CheckPoolExists(PoolAccess& pool, TimePoint deadline);
 
+pb::PeerSecret GenerateSecret(Runtime& runtime);
+
+// Fails with kCorrupt if `secret` is damaged or missing.
+Task<Result<std::string>> ReadSecret(PoolAccess& pool, TimePoint deadline);
+
 }  // namespace deed

@@ -67,6 +67,13 @@ Task<Status> FenceOldProcesses(PoolAccess& pool, uint32_t member_shard_count, Ti
   co_return co_await RunInParallel(pool.runtime, members.size(), 8, seal);
 }
 
+Task<Status> CreateMarkerFromBinding(PoolAccess& pool, ShardId shard, TimePoint deadline) {
+  const Result<BindingRevision> binding = co_await ReadBinding(pool, shard, deadline);
+  DEED_CO_RETURN_IF_ERROR(binding.code() == StatusCode::kCorrupt ? Status() : binding.status());
+  const uint64_t term = binding.ok() ? GetOldestTermNumber(binding->value) : 1;
+  co_return co_await RaiseBindingMarker(pool, shard, term, deadline);
+}
+
 Task<Status> CreateBindingMarkers(PoolAccess& pool, Duration step_timeout) {
   ListOptions options;
   while (true) {
@@ -74,9 +81,10 @@ Task<Status> CreateBindingMarkers(PoolAccess& pool, Duration step_timeout) {
     DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
                              co_await ListBoundNamespaces(pool, options, deadline));
     const std::vector<std::string>& names = page.namespace_names;
-    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
-        pool.runtime, names.size(), kMaxRequestsInFlight,
-        [&](size_t index) { return CreateBindingMarker(pool, ShardId(names[index]), deadline); }));
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(pool.runtime, names.size(), kMaxRequestsInFlight, [&](size_t index) {
+          return CreateMarkerFromBinding(pool, ShardId(names[index]), deadline);
+        }));
     if (!page.is_truncated) {
       co_return Status();
     }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "gc/index_root.h"
 #include "log/log_tail.h"
 
 namespace deed {
@@ -19,7 +20,7 @@ class LogTailCache {
     }
     std::shared_ptr<LogTail> tail = tails_[log].lock();
     if (tail == nullptr) {
-      tail = std::make_shared<LogTail>(pool_, log);
+      tail = std::make_shared<LogTail>(pool_, log, FindCommittedCut);
       tails_[log] = tail;
     }
     return tail;

@@ -25,6 +25,12 @@ bool ReplicaLoader::IsTermEnded() const {
   return !binding_.exists() || replica_.is_released() || current_view_->is_sealed;
 }
 
+// Such a term has no successor (S10), so a binding that lists it last cannot be outdated.
+bool ReplicaLoader::IsTermInProgress(const ShardReplica& replica) const {
+  return !replica.is_released() && current_view_->head.state() == pb::Head::OPEN &&
+         FindTerm(*current_view_->checkpoint, {shard_.namespace_name(), replica.term()}) != nullptr;
+}
+
 std::shared_ptr<LogTail> ReplicaLoader::GetCurrentTail() const {
   return tails_.at({GetCurrentTerm(binding_.value).log_id()});
 }
@@ -35,9 +41,11 @@ Task<Status> ReplicaLoader::LoadUntilStable() {
   while (true) {
     ShardReplica replica = TakeReplica();
     const Status status = binding_.exists() ? co_await Load(replica, deadline) : Status();
+    const bool needs_marker = binding_.exists() && !(status.ok() && IsTermInProgress(replica));
     // S11: the load counts only if the binding still lists the same terms.
-    DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding,
-                             co_await ReadBinding(pool_, shard_, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(
+        BindingRevision binding,
+        co_await (needs_marker ? ReadVerifiedBinding : ReadBinding)(pool_, shard_, deadline));
     const bool is_pruned =
         GetOldestTermNumber(binding.value) != GetOldestTermNumber(binding_.value);
     const bool is_stable =
@@ -90,6 +98,15 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
   }
   for (; view != views.end(); ++view) {
     DEED_CO_RETURN_IF_ERROR(co_await LoadTerm(replica, view->first, *view->second, deadline));
+    if (std::next(view) != views.end() && !replica.is_released() && !view->second->is_sealed) {
+      const auto index = static_cast<int>(view->first - GetOldestTermNumber(binding_.value));
+      co_return MakeError(
+          StatusCode::kCorrupt,
+          "{}: the release or the seal that ended term {} is missing from the store",
+          ObjectId::ForSegment({binding_.value.terms(index).log_id()}, view->second->end_position)
+              .ToKey(),
+          view->first);
+    }
   }
   co_return Status();
 }

@@ -39,6 +39,7 @@ class ReplicaLoader {
  private:
   using ViewMap = std::map<uint64_t, std::shared_ptr<const LogView>>;  // By term.
 
+  bool IsTermInProgress(const ShardReplica& replica) const;
   Task<Status> LoadUntilStable();
   Task<Status> Load(ShardReplica& replica, TimePoint deadline);
   Task<Status> PreloadCurrentTerm(ShardReplica& replica, TimePoint deadline);

@@ -9,7 +9,7 @@ namespace deed {
 
 void ShardReplica::Reset(uint64_t term, uint64_t position) {
   DEED_CHECK(role_ == Role::kFollower);
-  *this = ShardReplica(id_);
+  tolerates_lost_changes_ = std::exchange(*this, ShardReplica(id_)).tolerates_lost_changes_;
   term_ = term;
   position_ = position;
 }
@@ -24,7 +24,28 @@ void ShardReplica::StartNextTerm() {
 
 Status ShardReplica::ApplyPiece(DecodedPiece piece) {
   DEED_CHECK(role_ == Role::kFollower);
+  if (tolerates_lost_changes_) {
+    for (const PartPointer& part : piece.parts) {
+      piece.other_fields.add_removed_names(std::string(part->name()));
+    }
+  }
   return state_.LoadPiece(std::move(piece));
+}
+
+Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
+  if (!tolerates_lost_changes_) {
+    return state_.Apply(change, slot);
+  }
+  pb::SnapshotPiece removals;
+  for (const auto* parts : {&change.removed(), &change.added()}) {
+    for (const pb::Part& part : *parts) {
+      removals.add_removed_names(part.name());
+    }
+  }
+  DEED_RETURN_IF_ERROR(state_.LoadPiece(DecodedPiece(std::move(removals))));
+  pb::Change additions = change;
+  additions.clear_removed();
+  return state_.Apply(additions, slot);
 }
 
 Status ShardReplica::ApplySegment(const pb::Segment& segment) {
@@ -35,7 +56,7 @@ Status ShardReplica::ApplySegment(const pb::Segment& segment) {
   }
   for (const pb::Change& change : segment.changes()) {
     if (change.term() == term_ && change.namespace_name() == id_.namespace_name()) {
-      if (const Status status = state_.Apply(change, segment.slot()); !status.ok()) {
+      if (const Status status = ApplyChange(change, segment.slot()); !status.ok()) {
         return AddContext(status, GetSegmentId(segment.slot()).ToKey());
       }
       is_released_ = is_released_ || change.is_release();

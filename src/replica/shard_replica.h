@@ -22,6 +22,10 @@ class ShardReplica {
   void Reset(uint64_t term = 0, uint64_t position = 0);
   // Moves the cursor to the start of the next term.
   void StartNextTerm();
+  // For a repair, after input was skipped: from now on, a removal need not find its version, and an
+  // addition replaces any part with its name.
+  void TolerateLostChanges() { tolerates_lost_changes_ = true; }
+
   // Applies a piece of a snapshot or of a net delta.
   Status ApplyPiece(DecodedPiece piece);
   // Applies the changes of the current term, unless the cursor has passed `segment`.
@@ -46,12 +50,15 @@ class ShardReplica {
  private:
   enum class Role { kFollower, kLeader };
 
+  Status ApplyChange(const pb::Change& change, const pb::Slot& slot);
+
   ShardId id_;
   Role role_ = Role::kFollower;
   NamespaceState state_;
   uint64_t term_ = 0;
   uint64_t position_ = 0;
   bool is_released_ = false;
+  bool tolerates_lost_changes_ = false;
   // The names that segments after the last loaded checkpoint added, with the segments' sequence
   // numbers. The next delta may overlap these segments.
   std::vector<std::pair<uint64_t, std::string>> tail_names_;

@@ -4,9 +4,8 @@ namespace deed {
 namespace {
 
 std::vector<const char*>& GetRegisteredNames() {
-  // Never destroyed, because a node may run while the host program exits.
-  static auto* const kNames = new std::vector<const char*>();
-  return *kNames;
+  static std::vector<const char*> names;
+  return names;
 }
 
 }  // namespace

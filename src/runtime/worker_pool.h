@@ -10,8 +10,6 @@
 #include <thread>
 #include <vector>
 
-#include "base/log_throttle.h"
-
 namespace deed {
 
 // Runs jobs on as few threads as the load needs. Allocators keep freed memory for the thread that
@@ -25,8 +23,7 @@ class WorkerPool {
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool() { Join(); }
 
-  // Jobs start in this order. Post and Join must be called from one thread. If the pool has no
-  // thread and the system refuses one, Post runs `job` itself.
+  // Jobs start in this order. Post and Join must be called from one thread.
   void Post(std::move_only_function<void()> job);
 
   // Waits for all jobs and ends all threads. Later jobs are destroyed without being run.
@@ -40,9 +37,7 @@ class WorkerPool {
     bool is_ended = false;
   };
 
-  void StartWorker(Worker& worker);
   void RunWorker(Worker& worker);
-  void RunJobs(std::unique_lock<std::mutex>& lock);
 
   const size_t max_thread_count_;
   const std::chrono::nanoseconds idle_timeout_;
@@ -51,7 +46,6 @@ class WorkerPool {
   std::list<Worker> workers_;
   std::vector<Worker*> idle_workers_;  // The most recently used one is last.
   bool is_joining_ = false;
-  LogThrottle warnings_;
 };
 
 }  // namespace deed

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "deed/status.h"
-#include "deed/transaction.h"
 #include "server/json.h"
 
 namespace deed {
@@ -11,7 +10,6 @@ namespace deed {
 bool IsRequestError(StatusCode code);
 
 int GetHttpStatus(StatusCode code);
-int GetHttpStatus(const Outcome& outcome);
 
 // Returns {"error": code name, "message": ...}.
 Json EncodeError(const Status& error);

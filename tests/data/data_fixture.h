@@ -8,6 +8,7 @@
 
 #include "attempt/resolver.h"
 #include "catalog/manifest.h"
+#include "data/damaged_blobs.h"
 #include "data/part_reader.h"
 #include "data/upload_session.h"
 #include "emulator/model/model_store.h"
@@ -37,6 +38,8 @@ inline Result<Upload> StageFiles(Uploader& uploader, const EncoderOptions& optio
 // A pin is stale as soon as the epoch is higher.
 class FakeReferenceSource final : public ReferenceSource {
  public:
+  explicit FakeReferenceSource(PoolAccess& pool) : damaged_blobs(pool) {}
+
   Task<Result<Epoch>> Pin(TimePoint /*deadline*/) override {
     if (!pin_error.ok()) {
       co_return pin_error;
@@ -57,6 +60,9 @@ class FakeReferenceSource final : public ReferenceSource {
     co_return ObjectId::ForBlob(hash, entry->second);
   }
 
+  DamagedBlobs& GetDamagedBlobs() override { return damaged_blobs; }
+
+  DamagedBlobs damaged_blobs;
   Epoch epoch = 5;
   Status pin_error;
   std::map<Sha256Digest, Epoch> indexed_generations;
@@ -145,7 +151,7 @@ class DataFixture : public testing::Test {
   ModelServer server_{server_runtime_, {.latency = kLatency}};
   ModelStore store_{server_};
   PoolAccess pool_{runtime_, store_};
-  FakeReferenceSource references_;
+  FakeReferenceSource references_{pool_};
   Uploader uploader_{pool_, references_};
   ExtentReader reader_{pool_};
   EncoderOptions options_{.pack_threshold_bytes = kThresholdBytes,

@@ -146,9 +146,10 @@ TEST_F(UploadTest, ConflictWithAnotherNodeProvesTheBlob) {
   EXPECT_EQ(GetCounter("data.blob_conflicts"), 1);
 }
 
-TEST_F(UploadTest, NeverReferencesAnObjectThatIsNoBlob) {
+TEST_F(UploadTest, ReplacesAnObjectThatIsNoBlob) {
   ASSERT_TRUE(server_.objects().Overwrite(GetBlobKey(5), Cord(std::string(100, 'x'))).ok());
-  EXPECT_THAT(WaitForContent(StartUpload(blob_)), FailsWith(StatusCode::kCorrupt, GetBlobKey(5)));
+  ExpectFiles(Publish(blob_), blob_);
+  EXPECT_EQ(GetCounter("data.blobs_restored"), 1);
 }
 
 TEST_F(UploadTest, NeverReferencesABlobOfAnotherSize) {

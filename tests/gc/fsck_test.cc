@@ -363,12 +363,17 @@ TEST_F(FsckTest, ReportsAMissingSegmentInATail) {
 
 TEST_F(FsckTest, AnUnregisteredLogStopsTheCollector) {
   for (const std::string& key : objects().ListKeys("members/")) {
-const auto clear = [](pb::MemberShard& shard) { shard.Clear(); return true; };
-ASSERT_TRUE(operator_.runtime.Run(UpdateRegister<pb::MemberShard>(operator_.pool, key, clear, GetDeadline())).ok());
+    const auto clear = [](pb::MemberShard& shard) {
+      shard.Clear();
+      return true;
+    };
+    ASSERT_TRUE(operator_.runtime
+                    .Run(UpdateRegister<pb::MemberShard>(operator_.pool, key, clear, GetDeadline()))
+                    .ok());
   }
   const FsckReport report = Check();
   EXPECT_THAT(DescribeProblems(report),
-              ElementsAre(Describe(kUnregisteredLog, GetHeadKey(GetLog()))));
+              ElementsAre(Describe(kUnregisteredLog, GetMemberShardKey(0))));
   EXPECT_TRUE(report.is_collector_stopped);
 }
 

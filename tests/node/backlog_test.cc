@@ -54,6 +54,8 @@ TEST(BusyLeaderTest, CallersBatchOnlyWhileTheLeaderServesManyRequests) {
     EXPECT_EQ(load.failed_count(), 0);
   }
   cluster.scheduler().RunFor(2s);
+  // The last reply to the load may still have asked for batches.
+  EXPECT_THAT(Publish(peer, "shared", "idle"), IsCommitted());
   const uint64_t batched_count = cluster.GetCounters()["node.operations_batched"];
   EXPECT_GT(batched_count, 50);
   EXPECT_THAT(Publish(peer, "shared", "last"), IsCommitted());

@@ -16,7 +16,9 @@ def test_each_edit_matches_exactly_once(mutant):
 
 
 def test_each_rule_has_a_mutant_that_must_be_caught():
-    assert {mutant.rule for mutant in MUTANTS if not mutant.is_redundant} == set(range(1, 25))
+    manual = "".join(path.read_text() for path in REPOSITORY.glob("docs/*.md"))
+    rules = {int(number) for number in re.findall(r"^- \*\*S(\d+)\*\*", manual, re.MULTILINE)}
+    assert {mutant.rule for mutant in MUTANTS if not mutant.is_redundant} == rules
     assert len({mutant.name for mutant in MUTANTS}) == len(MUTANTS)
 
 

@@ -59,40 +59,33 @@ Status ValidateDirectoryPath(std::string_view path) {
   return path.empty() || path == "." ? Status() : ValidateFilePath(path);
 }
 
-class LibarchiveTarReader final : public TarReader {
+class TarReader {
  public:
-  explicit LibarchiveTarReader(ByteSource source) : source_(std::move(source)) {}
+  TarReader(const ByteSource& source, FileSink& sink) : source_(source), sink_(sink) {}
 
-  Result<FileEvent> ReadEvent() override { return (this->*next_step_)(); }
-
- private:
-  Result<FileEvent> OpenArchive() {
+  Status ReadArchive() {
     archive_read_support_format_tar(archive_.get());
     if (archive_read_open(archive_.get(), this, nullptr, ReadInput, nullptr) != ARCHIVE_OK) {
       return DescribeFailure("is truncated, compressed or in another format");
     }
-    next_step_ = &LibarchiveTarReader::ReadHeader;
-    return ReadHeader();
-  }
-
-  Result<FileEvent> ReadHeader() {
-    const ScopedCLocale locale;
     archive_entry* entry = nullptr;
-    const int code = archive_read_next_header(archive_.get(), &entry);
-    if (code == ARCHIVE_EOF) {
-      next_step_ = &LibarchiveTarReader::CheckEndMarker;
-      return CheckEndMarker();
+    while (true) {
+      const int code = archive_read_next_header(archive_.get(), &entry);
+      if (code == ARCHIVE_EOF) {
+        return CheckEndMarker();
+      }
+      const bool is_unconverted_name =
+          code == ARCHIVE_WARN && GetLibraryMessage().contains("can't be converted");
+      if (code != ARCHIVE_OK && !is_unconverted_name) {
+        return DescribeFailure("has a truncated or damaged header");
+      }
+      DEED_RETURN_IF_ERROR(ReadEntry(entry));
     }
-    const bool is_unconverted_name =
-        code == ARCHIVE_WARN && GetLibraryMessage().contains("can't be converted");
-    if (code != ARCHIVE_OK && !is_unconverted_name) {
-      return DescribeFailure("has a truncated or damaged header");
-    }
-    return BeginEntry(entry);
   }
 
+ private:
   static la_ssize_t ReadInput(archive* /*archive*/, void* context, const void** buffer) {
-    auto* reader = static_cast<LibarchiveTarReader*>(context);
+    auto* reader = static_cast<TarReader*>(context);
     const std::string_view bytes = reader->PullBytes();
     *buffer = bytes.data();
     return reader->source_status_.ok() ? static_cast<la_ssize_t>(bytes.size()) : -1;
@@ -112,12 +105,11 @@ class LibarchiveTarReader final : public TarReader {
     return *bytes;
   }
 
-  Result<FileEvent> BeginEntry(archive_entry* entry) {
+  Status ReadEntry(archive_entry* entry) {
     const std::string_view path = GetRelativePath(entry);
     const auto type = archive_entry_filetype(entry);
     if (type == AE_IFDIR) {
-      DEED_RETURN_IF_ERROR(ValidateDirectoryPath(path));
-      return FileEvent();
+      return ValidateDirectoryPath(path);
     }
     const bool is_link = type == AE_IFLNK || archive_entry_hardlink(entry) != nullptr;
     if (is_link || type != AE_IFREG) {
@@ -126,53 +118,47 @@ class LibarchiveTarReader final : public TarReader {
                        is_link ? "link" : "device or special file");
     }
     DEED_RETURN_IF_ERROR(ValidateFilePath(path));
-    file_ = {.path = path, .size = static_cast<uint64_t>(archive_entry_size(entry))};
-    next_step_ = &LibarchiveTarReader::ReadContent;
-    return FileEvent{FileEvent::Kind::kBeginFile, path, file_.size};
+    const auto size = static_cast<uint64_t>(archive_entry_size(entry));
+    DEED_RETURN_IF_ERROR(sink_.BeginFile(path, size));
+    return ReadContent(path, size);
   }
 
   // The blocks of a sparse entry have gaps, which stand for zeros.
-  Result<FileEvent> ReadContent() {
-    if (file_.position >= file_.block_offset && file_.block.empty() && !file_.has_last_block) {
-      DEED_RETURN_IF_ERROR(ReadBlock());
+  Status ReadContent(std::string_view path, uint64_t size) {
+    uint64_t position = 0;
+    while (true) {
+      const void* block = nullptr;
+      size_t block_size = 0;
+      la_int64_t signed_offset = 0;
+      const int code = archive_read_data_block(archive_.get(), &block, &block_size, &signed_offset);
+      if (code == ARCHIVE_EOF) {
+        return AppendZeros(size - position);
+      }
+      const auto offset = static_cast<uint64_t>(signed_offset);
+      if (code != ARCHIVE_OK || offset < position || offset > size || block_size > size - offset) {
+        return DescribeFailure(fmt::format("is truncated or damaged in {}", QuoteText(path)));
+      }
+      DEED_RETURN_IF_ERROR(AppendZeros(offset - position));
+      DEED_RETURN_IF_ERROR(sink_.Append({static_cast<const char*>(block), block_size}));
+      position = offset + block_size;
     }
-    const std::string_view bytes = file_.position < file_.block_offset
-                                       ? kZeros.substr(0, file_.block_offset - file_.position)
-                                       : std::exchange(file_.block, {});
-    file_.position += bytes.size();
-    if (file_.has_last_block && file_.position == file_.size) {
-      next_step_ = &LibarchiveTarReader::ReadHeader;
-    }
-    return FileEvent{.bytes = bytes};
   }
 
-  Status ReadBlock() {
-    const void* block = nullptr;
-    size_t block_size = 0;
-    la_int64_t signed_offset = 0;
-    const int code = archive_read_data_block(archive_.get(), &block, &block_size, &signed_offset);
-    if (code == ARCHIVE_EOF) {
-      file_.has_last_block = true;
-      file_.block_offset = file_.size;
-      return {};
+  Status AppendZeros(uint64_t count) {
+    while (count > 0) {
+      const std::string_view zeros = kZeros.substr(0, count);
+      DEED_RETURN_IF_ERROR(sink_.Append(zeros));
+      count -= zeros.size();
     }
-    const auto offset = static_cast<uint64_t>(signed_offset);
-    if (code != ARCHIVE_OK || offset < file_.position || offset > file_.size ||
-        block_size > file_.size - offset) {
-      return DescribeFailure(fmt::format("is truncated or damaged in {}", QuoteText(file_.path)));
-    }
-    file_.block_offset = offset;
-    file_.block = {static_cast<const char*>(block), block_size};
     return {};
   }
 
   // libarchive reports a clean end also for input that stops between two entries, and ignores
   // whatever follows a zero block. Either would drop files silently.
-  Result<FileEvent> CheckEndMarker() {
+  Status CheckEndMarker() {
     const auto marker_offset = static_cast<uint64_t>(archive_read_header_position(archive_.get()));
-    if (!is_at_end_ && nonzero_end_offset_ <= marker_offset) {
+    while (!is_at_end_ && nonzero_end_offset_ <= marker_offset) {
       PullBytes();
-      return FileEvent();
     }
     DEED_RETURN_IF_ERROR(source_status_);
     if (nonzero_end_offset_ > marker_offset) {
@@ -186,7 +172,7 @@ class LibarchiveTarReader final : public TarReader {
                        "tar archive is truncated: no end-of-archive marker at offset {}",
                        marker_offset);
     }
-    return FileEvent{FileEvent::Kind::kEnd};
+    return {};
   }
 
   std::string_view GetLibraryMessage() const {
@@ -201,19 +187,8 @@ class LibarchiveTarReader final : public TarReader {
                      detail.empty() ? "" : ": ", detail);
   }
 
-  struct OpenFile {
-    std::string_view path;
-    uint64_t size = 0;
-    uint64_t position = 0;
-    // The next stored bytes. The last block is empty, and lies at the end of the file.
-    std::string_view block = {};
-    uint64_t block_offset = 0;
-    bool has_last_block = false;
-  };
-
-  ByteSource source_;
-  Result<FileEvent> (LibarchiveTarReader::*next_step_)() = &LibarchiveTarReader::OpenArchive;
-  OpenFile file_;
+  const ByteSource& source_;
+  FileSink& sink_;
   Status source_status_;
   bool is_at_end_ = false;
   uint64_t input_size_ = 0;
@@ -224,23 +199,9 @@ class LibarchiveTarReader final : public TarReader {
 
 }  // namespace
 
-std::unique_ptr<TarReader> TarReader::Create(ByteSource source) {
-  return std::make_unique<LibarchiveTarReader>(std::move(source));
-}
-
 Status ReadTar(const ByteSource& source, FileSink& sink) {
-  LibarchiveTarReader reader(std::cref(source));
-  while (true) {
-    DEED_ASSIGN_OR_RETURN(const FileEvent event, reader.ReadEvent());
-    if (event.kind == FileEvent::Kind::kEnd) {
-      return {};
-    }
-    if (event.kind == FileEvent::Kind::kBeginFile) {
-      DEED_RETURN_IF_ERROR(sink.BeginFile(event.bytes, event.file_size));
-    } else if (!event.bytes.empty()) {
-      DEED_RETURN_IF_ERROR(sink.Append(event.bytes));
-    }
-  }
+  const ScopedCLocale locale;
+  return TarReader(source, sink).ReadArchive();
 }
 
 }  // namespace deed

@@ -1,0 +1,1 @@
+deed_add_layer(sim_damage deed_repair deed_sim_cluster)

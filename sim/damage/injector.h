@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+#include "sim/random_source.h"
+
+namespace deed::sim {
+
+enum class StoredKind {
+  kPool,
+  kSecret,
+  kMemberShard,
+  kRegistration,
+  kBinding,
+  kBindingMarker,
+  kHead,
+  kSegment,
+  kSeal,
+  kCheckpoint,
+  kPack,
+  kBlob,
+  kCollectorState,
+  kIndexObject,
+};
+
+enum class DamageKind { kDeletion, kBitFlip, kTruncation, kRollback };
+
+struct Damage {
+  std::string Describe() const;
+
+  std::string key;
+  StoredKind object_kind{};
+  DamageKind kind{};
+  Cord original_body;
+};
+
+// Remembers every version of every register, and damages one object.
+class DamageInjector {
+ public:
+  DamageInjector(ObjectTable& objects, RandomSource& random) : objects_(objects), random_(random) {}
+
+  void Observe(const AppliedChange& change);
+
+  // Draws a kind of object, an object and a kind of damage. Never draws one of the cases that
+  // docs/format.md lists as undetectable.
+  Damage InjectDamage();
+
+ private:
+  Damage DrawDamage();
+  bool IsUndetectable(const Damage& damage) const;
+
+  ObjectTable& objects_;
+  RandomSource& random_;
+  std::map<std::string, std::vector<Cord>> register_versions_;
+};
+
+}  // namespace deed::sim

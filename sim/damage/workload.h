@@ -1,0 +1,70 @@
+// The servers of a damage scenario, and one client that checks each answer against a model.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+#include "sim/random_source.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+
+using PartName = std::pair<std::string, std::string>;  // A namespace, and a name in it.
+
+// Calls do not overlap, so the model is exact. Each method runs the simulation until it ends.
+class DamageWorkload {
+ public:
+  DamageWorkload(Cluster& cluster, RandomSource& random, Reporter& reporter);
+
+  // Starts the servers that do not run. Returns false if one fails to start.
+  bool StartNodes();
+  void StopNodes(bool is_graceful);
+
+  // Any call may fail, but no answer may be false.
+  void RunOperations(uint64_t count, bool may_crash_nodes);
+
+  // Reads every name from the store alone, or through a server. Returns those whose read fails.
+  std::set<PartName> ReadAllParts(bool uses_server = false);
+
+  // Publishes the files of `source` under a new name. Returns true if that is committed.
+  bool PublishAgain(const PartName& source);
+
+  // Returns true if a new part is committed in every namespace.
+  bool PublishToAllNamespaces();
+
+  bool IsLogOpen(LogId log) const;
+  bool HasPart(const PartName& name) const { return parts_.contains(name); }
+
+  // Stops checking `name`, or the whole namespace if the name in it is empty.
+  void ForgetParts(const PartName& name);
+
+ private:
+  bool StartNode(size_t index);
+  void StopNode(size_t index, bool is_graceful);
+  SimNode* DrawNode();
+  PartName CreateName();
+  FileMap DrawFiles();
+  void RunOperation(SimNode& node);
+  bool Publish(SimNode& node, const PartName& name, FileMap files);
+  bool ReadPart(SimNode& node, const PartName& name);
+
+  // Checks `outcome` of an operation that must commit, and applies `changes` to the model.
+  bool ApplyOutcome(const Result<Outcome>& outcome,
+                    const std::map<PartName, std::optional<FileMap>>& changes);
+
+  Cluster& cluster_;
+  RandomSource& random_;
+  Reporter& reporter_;
+  std::vector<SimNode*> nodes_;  // Null for a server that does not run.
+  // A name whose last operation is unresolved is in neither.
+  std::map<PartName, FileMap> parts_;
+  std::set<PartName> removed_names_;
+  uint64_t name_count_ = 0;
+};
+
+}  // namespace deed::sim

@@ -1,0 +1,44 @@
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "base/errors.h"
+#include "deed/admin.h"
+#include "library/embedded_node.h"
+#include "repair/repair.h"
+#include "runtime/event_loop.h"
+#include "runtime/timeout.h"
+#include "store/s3_store.h"
+
+namespace deed {
+namespace {
+
+// No node opens a pool whose `pool` or `secret` is damaged, so this uses the store directly.
+Task<Result<RepairReport>> RepairOnLoop(EventLoop& loop, const NodeOptions& node_options,
+                                        const RepairOptions& options) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto store, CreateS3Store(loop, node_options.store));
+  PoolAccess pool{loop, *store};
+  co_return co_await RepairStoredObjects(pool, options, ClampTimeout(node_options.open_timeout));
+}
+
+}  // namespace
+
+Result<RepairReport> RepairPool(const NodeOptions& node_options, const RepairOptions& options) {
+  EventLoop loop;
+  DEED_ASSIGN_OR_RETURN(RepairReport report, loop.RunBlocking([&] {
+    return RepairOnLoop(loop, node_options, options);
+  }));
+  const auto is_part = [](const RepairLoss& loss) { return !loss.part_name.empty(); };
+  if (!options.discards_lost || options.is_dry_run ||
+      std::ranges::none_of(report.losses, is_part)) {
+    return report;
+  }
+  NodeOptions remover_options = node_options;
+  remover_options.mode = NodeMode::kTransient;
+  DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Open(remover_options));
+  DEED_RETURN_IF_ERROR(static_cast<EmbeddedNode&>(*node).RunBlocking(
+      [&](LibraryComponents& remover) { return RemoveLostParts(*remover.core, report.losses); }));
+  return report;
+}
+
+}  // namespace deed

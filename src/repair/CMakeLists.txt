@@ -1,0 +1,1 @@
+deed_add_layer(repair deed_fsck deed_node)

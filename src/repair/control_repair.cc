@@ -1,0 +1,188 @@
+#include "repair/control_repair.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <vector>
+
+#include "attempt/replacement.h"
+#include "format/keys.h"
+#include "gc/control.h"
+#include "log/checkpoint.h"
+#include "log/log_evidence.h"
+#include "log/members.h"
+#include "pool/pool_setup.h"
+
+namespace deed {
+namespace {
+
+constexpr const char* kStopReason = "`deed repair` has not finished";
+
+// A checkpoint that its writer never named may hold unproven records. Their outcomes are
+// unresolved, so they may take effect, unless a seal has ended the log before them.
+Task<Result<pb::Head>> RebuildHead(RepairContext& context, LogId id, const SurveyedLog& log) {
+  const pb::LogCut cut = log.cut.value_or(pb::LogCut());
+  pb::Head head;
+  head.set_state(pb::Head::FENCED);
+  head.set_has_writer(true);
+  head.set_checkpoint_number(cut.checkpoint_number());
+  head.set_floor(cut.position());
+  for (const uint64_t number : std::views::reverse(log.checkpoint_numbers)) {
+    if (cut.has_sealed() || number <= cut.checkpoint_number()) {
+      break;
+    }
+    const Result<pb::Checkpoint> checkpoint =
+        co_await ReadCheckpoint(context.pool, id, number, context.GetDeadline());
+    if (IsDamage(checkpoint.code())) {
+      // Naming an older one would hide the damage. The namespaces of the log are salvaged instead.
+      head.set_checkpoint_number(number);
+      break;
+    }
+    DEED_CO_RETURN_IF_ERROR(checkpoint.status());
+    if (!log.seal_position || checkpoint->position() <= *log.seal_position) {
+      head.set_checkpoint_number(number);
+      head.set_floor(checkpoint->position());
+      break;
+    }
+  }
+  co_return head;
+}
+
+Task<Status> RepairHead(RepairContext& context, LogId id, SurveyedLog& log) {
+  DEED_CO_ASSIGN_OR_RETURN(log.head, co_await RebuildHead(context, id, log));
+  const auto replace = [&](pb::Head& head) {
+    const bool is_outdated =
+        head.state() == pb::Head::OPEN || head.checkpoint_number() < log.head.checkpoint_number();
+    head = log.head;
+    return is_outdated;
+  };
+  co_return co_await context.RunAction(
+      GetHeadKey(id),
+      fmt::format("rebuild the head as fenced at checkpoint {}", log.head.checkpoint_number()),
+      RepairRegister<pb::Head>(context.pool, GetHeadKey(id), replace, context.GetDeadline()));
+}
+
+Task<Status> RepairMemberShard(RepairContext& context, uint32_t index,
+                               const std::vector<pb::Member>& members) {
+  const auto add_members = [&](pb::MemberShard& shard) {
+    std::set<uint64_t> log_ids;
+    for (const pb::Member& member : shard.members()) {
+      log_ids.insert(member.log_id());
+    }
+    const int old_count = shard.members_size();
+    for (const pb::Member& member : members) {
+      if (!log_ids.contains(member.log_id())) {
+        *shard.add_members() = member;
+      }
+    }
+    return shard.members_size() > old_count;
+  };
+  const std::string key = GetMemberShardKey(index);
+  co_return co_await context.RunAction(
+      key, fmt::format("rebuild the member shard, and register {} logs again", members.size()),
+      RepairRegister<pb::MemberShard>(context.pool, key, add_members, context.GetDeadline()));
+}
+
+// Two repairs must not leave the nodes with two secrets.
+Task<Status> ReplaceSecret(PoolAccess& pool, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<VersionToken> token,
+                           co_await ReadVersionToken(pool, kPeerSecretKey, deadline));
+  if (const Status status = (co_await ReadSecret(pool, deadline)).status();
+      !IsDamage(status.code())) {
+    co_return status;
+  }
+  co_return co_await ReplaceObject(
+      pool, kPeerSecretKey, token,
+      {ObjectKind::kPeerSecret, GenerateSecret(pool.runtime).SerializeAsString()}, deadline);
+}
+
+}  // namespace
+
+Task<Result<std::optional<pb::Pool>>> FindSettingsCopy(PoolAccess& pool, Duration timeout) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<LogId> logs,
+                           co_await ListRegistrations(pool, timeout));
+  for (const LogId log : logs) {
+    const Result<pb::Registration> registration =
+        co_await ReadRegistration(pool, log, pool.runtime.GetTime() + timeout);
+    if (!IsDamage(registration.code())) {
+      DEED_CO_RETURN_IF_ERROR(registration.status());
+      co_return std::optional(registration->pool());
+    }
+  }
+  co_return std::optional<pb::Pool>();
+}
+
+Task<Status> StopCollectorForRepair(RepairContext& context) {
+  if (!context.fsck.survey.is_state_damaged) {
+    co_return context.options.is_dry_run
+        ? Status()
+        : co_await StopCollector(context.pool, kStopReason, context.GetDeadline());
+  }
+  // The round after the newest stored one may have been announced.
+  const Epoch round = context.fsck.survey.newest_round + 1;
+  const auto replace = [&](pb::CollectorState& state) {
+    const bool is_outdated = state.committed_round() < round;
+    state.set_announced_round(round);
+    state.set_committed_round(round);
+    state.set_deleted_round(round);
+    state.clear_index();
+    state.clear_previous_index();
+    // Running actors then measure the pool clock from this write.
+    state.clear_writer_actor_id();
+    state.set_write_count(context.pool.runtime.GetWallTimeMs());
+    state.set_stop_reason(kStopReason);
+    return is_outdated;
+  };
+  co_return co_await context.RunAction(
+      kCollectorStateKey, fmt::format("rebuild the collector's state at round {}", round),
+      RepairRegister<pb::CollectorState>(context.pool, kCollectorStateKey, replace,
+                                         context.GetDeadline()));
+}
+
+Task<Status> RepairWriteOnceObjects(RepairContext& context) {
+  const auto restore = [&](const std::string& key, std::string description, ObjectBody body) {
+    return context.RunAction(
+        key, std::move(description),
+        RestoreObject(context.pool, key, std::move(body), context.GetDeadline()));
+  };
+  if (context.fsck.survey.is_secret_damaged) {
+    DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
+        kPeerSecretKey, "create a new secret; restart the running nodes, which have the old one",
+        ReplaceSecret(context.pool, context.GetDeadline())));
+  }
+  for (const auto& [id, log] : context.fsck.survey.logs) {
+    if (log.is_seal_damaged) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await restore(ObjectId::ForSegment(id, log.min_end_position).ToKey(),
+                           "restore the seal", {ObjectKind::kSeal}));
+    }
+    if (log.is_registration_damaged) {
+      DEED_CO_RETURN_IF_ERROR(co_await restore(GetRegistrationKey(id), "restore the registration",
+                                               EncodeRegistration(log.member, context.settings)));
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> RepairLogRegisters(RepairContext& context) {
+  std::map<uint32_t, std::vector<pb::Member>> lost_members;
+  for (const uint32_t index : context.fsck.survey.damaged_shard_indexes) {
+    lost_members.try_emplace(index);
+  }
+  for (auto& [id, log] : context.fsck.survey.logs) {
+    if (log.is_head_damaged) {
+      DEED_CO_RETURN_IF_ERROR(co_await RepairHead(context, id, log));
+    }
+    // If the log was retired, and only its head was outdated, it is retired again.
+    if (log.is_membership_lost) {
+      lost_members[GetMemberShardIndex(log.member.server_id(), context.fsck.member_shard_count)]
+          .push_back(log.member);
+    }
+  }
+  for (const auto& [index, members] : lost_members) {
+    DEED_CO_RETURN_IF_ERROR(co_await RepairMemberShard(context, index, members));
+  }
+  co_return Status();
+}
+
+}  // namespace deed

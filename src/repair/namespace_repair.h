@@ -1,0 +1,12 @@
+#pragma once
+
+#include "repair/repair_context.h"
+
+namespace deed {
+
+// Makes the unreadable namespaces readable, and retires the unreadable logs (S31). Returns false if
+// a namespace stays unreadable, because its losses were not accepted. Requires that the collector
+// is stopped, and that the heads and the member shards are repaired.
+Task<Result<bool>> RepairNamespaces(RepairContext& context);
+
+}  // namespace deed

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "fsck/fsck_context.h"
+#include "log/checkpoint.h"
+#include "log/segment.h"
+
+namespace deed {
+
+// Reads whichever checkpoints and segments of a log are intact. Unlike LogTail, it continues past
+// damage, and it also reads below the floor.
+class PartialLog {
+ public:
+  using CheckpointPointer = std::shared_ptr<const pb::Checkpoint>;
+  using SegmentMap = std::map<uint64_t, SegmentPointer>;
+
+  PartialLog(FsckContext& context, LogId id, SurveyedLog surveyed);
+
+  // Finds the end of the log, and the terms in its newest intact checkpoint and after it. Keeps no
+  // checkpoint or segment in memory.
+  Task<Status> Scan();
+
+  // Fences the head, creates a seal after the last segment unless one exists, and scans again.
+  Task<Status> Seal();
+
+  // Returns null if the checkpoint is damaged or missing, or lies beyond the end of the log.
+  Task<Result<CheckpointPointer>> FindCheckpoint(uint64_t number);
+
+  // Returns the intact segments from `position` to the end of the log.
+  Task<Result<SegmentMap>> ReadSegments(uint64_t position);
+
+  LogId id() const { return id_; }
+  const pb::Head& head() const { return surveyed_.head; }
+  const pb::Member& member() const { return surveyed_.member; }
+  const std::set<uint64_t>& checkpoint_numbers() const { return surveyed_.checkpoint_numbers; }
+  const std::set<TermKey>& terms() const { return terms_; }
+  uint64_t end_position() const { return surveyed_.min_end_position; }
+  bool is_sealed() const { return is_sealed_; }
+
+ private:
+  enum class SlotState { kEmpty, kDamaged, kSeal, kSegment };
+
+  Task<Status> FindEnd();
+  Task<Status> FindTerms();
+  Task<Status> ReadSlots(std::vector<uint64_t> slots);
+  Task<Status> ReadRange(uint64_t first_slot, uint64_t end_slot);
+
+  FsckContext& context_;
+  const LogId id_;
+  SurveyedLog surveyed_;
+  bool is_sealed_ = false;
+  std::set<TermKey> terms_;
+  std::map<uint64_t, SlotState> slots_;
+  SegmentMap segments_;
+  std::map<uint64_t, CheckpointPointer> checkpoints_;
+  uint64_t first_loaded_position_ = UINT64_MAX;  // `segments_` is complete from here on.
+};
+
+}  // namespace deed

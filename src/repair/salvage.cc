@@ -1,0 +1,189 @@
+#include "repair/salvage.h"
+
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include "attempt/replacement.h"
+#include "format/keys.h"
+#include "replica/replica_loading.h"
+
+namespace deed {
+namespace {
+
+using TermState = pb::Checkpoint::TermState;
+
+class Salvager {
+ public:
+  Salvager(FsckContext& context, TermLocations locations)
+      : context_(context), locations_(std::move(locations)) {}
+
+  // Returns the state at the end of `term`.
+  Task<Result<Salvage>> SalvageTerm(uint64_t term) {
+    if (!locations_.logs.contains(term)) {
+      co_return co_await SkipUnknownTerms(term);
+    }
+    PartialLog& log = *locations_.logs.at(term);
+    std::optional<Salvage> newest;
+    uint64_t start_position = 0;
+    for (const uint64_t number : std::views::reverse(log.checkpoint_numbers())) {
+      DEED_CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await log.FindCheckpoint(number));
+      if (checkpoint == nullptr) {
+        RecordUnusableCheckpoint(log, number);
+        continue;
+      }
+      const TermState* entry = FindTerm(*checkpoint, {name_, term});
+      if (entry == nullptr) {
+        start_position = checkpoint->position();  // The term began later.
+        break;
+      }
+      Result<Salvage> salvage = co_await LoadIntactSections(*checkpoint, *entry, !newest);
+      if (newest && IsDamage(salvage.code())) {
+        continue;
+      }
+      DEED_CO_RETURN_IF_ERROR(salvage.status());
+      const size_t section_loss_count = salvage->losses.size();
+      DEED_CO_RETURN_IF_ERROR(co_await ReplayLog(log, checkpoint->position(), *salvage));
+      if (salvage->losses.empty()) {
+        salvage->is_from_named_checkpoint = term == locations_.last_term &&
+                                            number == log.head().checkpoint_number() &&
+                                            log.head().state() != pb::Head::RETIRED;
+        co_return salvage;
+      }
+      // Every earlier starting point needs the same segments.
+      const bool is_segment_lost = salvage->losses.size() > section_loss_count;
+      if (!newest) {
+        newest = *std::move(salvage);
+      }
+      if (is_segment_lost) {
+        co_return *std::move(newest);
+      }
+      RecordUnusableCheckpoint(log, number);
+    }
+    DEED_CO_ASSIGN_OR_RETURN(Salvage replayed, co_await SalvageTerm(term - 1));
+    replayed.replica.StartNextTerm();
+    DEED_CO_RETURN_IF_ERROR(co_await ReplayLog(log, start_position, replayed));
+    co_return newest && !replayed.losses.empty() ? *std::move(newest) : std::move(replayed);
+  }
+
+ private:
+  Salvage CreateEmptySalvage() const { return {ShardReplica(ShardId(name_))}; }
+
+  void AddLoss(std::string key, std::string message, Salvage& salvage) const {
+    salvage.losses.push_back(
+        {.namespace_name = name_, .object_key = std::move(key), .message = std::move(message)});
+  }
+
+  void RecordUnusableCheckpoint(const PartialLog& log, uint64_t number) {
+    if (damaged_key_.empty() && number <= log.head().checkpoint_number()) {
+      damaged_key_ = ObjectId::ForCheckpoint(log.id(), number).ToKey();
+    }
+  }
+
+  Task<Result<Salvage>> SkipUnknownTerms(uint64_t term) {
+    const auto next = locations_.logs.upper_bound(term);
+    const uint64_t known_term = next == locations_.logs.begin() ? 0 : std::prev(next)->first;
+    const bool has_lost_snapshot = locations_.marker_term > std::max<uint64_t>(known_term, 1);
+    const bool are_terms_empty =
+        locations_.are_unknown_terms_empty && damaged_key_.empty() && !has_lost_snapshot;
+    Salvage salvage = CreateEmptySalvage();
+    if (known_term > 0) {
+      DEED_CO_ASSIGN_OR_RETURN(salvage, co_await SalvageTerm(known_term));
+    }
+    if (term > known_term && !are_terms_empty) {
+      AddLoss(damaged_key_.empty() ? GetBindingKey(name_) : damaged_key_,
+              fmt::format("the changes of terms {} to {}", known_term + 1, term), salvage);
+    }
+    while (salvage.replica.term() < term) {
+      salvage.replica.StartNextTerm();
+    }
+    co_return salvage;
+  }
+
+  // Fails on a damaged section unless `skips_damage` is set.
+  Task<Result<Salvage>> LoadIntactSections(const pb::Checkpoint& checkpoint, TermState entry,
+                                           bool skips_damage) {
+    Salvage salvage = CreateEmptySalvage();
+    const auto load = [&] {
+      salvage.replica = ShardReplica(ShardId(name_));
+      if (!salvage.losses.empty()) {
+        salvage.replica.TolerateLostChanges();
+      }
+      return LoadCheckpoint(context_.pool, checkpoint, entry, salvage.replica,
+                            context_.GetDeadline());
+    };
+    const Status status = co_await load();
+    if (!IsDamage(status.code()) || !skips_damage) {
+      DEED_CO_RETURN_IF_ERROR(status);
+      co_return salvage;
+    }
+    const LogId log{checkpoint.log_id()};
+    for (auto* sections : {entry.mutable_snapshot(), entry.mutable_deltas()}) {
+      for (pb::Checkpoint::Section& section : *sections) {
+        const Result<Cord> bytes = co_await ReadSection(
+            context_.pool, log, section, TrafficClass::kBulk, context_.GetDeadline());
+        if (!IsDamage(bytes.code())) {
+          DEED_CO_RETURN_IF_ERROR(bytes.status());
+          continue;
+        }
+        AddLoss(ObjectId::ForCheckpoint(log, section.checkpoint_number()).ToKey(),
+                fmt::format("the {} in the section of {} bytes at offset {}",
+                            sections == &entry.snapshot() ? "parts and receipts" : "changes",
+                            section.size(), section.offset()),
+                salvage);
+        section.clear_size();  // It then holds an empty piece.
+        section.clear_uncompressed_size();
+      }
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await load());
+    co_return salvage;
+  }
+
+  // Applies the changes of the replica's term from `position` to its release or the end of `log`.
+  Task<Status> ReplayLog(PartialLog& log, uint64_t position, Salvage& salvage) {
+    DEED_CO_ASSIGN_OR_RETURN(PartialLog::SegmentMap segments, co_await log.ReadSegments(position));
+    // S10: a term that has a successor ended with a release or a seal.
+    const bool is_end_lost = salvage.replica.term() < locations_.last_term && !log.is_sealed();
+    segments.emplace(log.end_position() + (is_end_lost ? 1 : 0), nullptr);
+    std::vector<SegmentPointer> record;
+    for (const auto& [slot, segment] : segments) {
+      if (salvage.replica.is_released()) {
+        break;
+      }
+      if (slot > position) {
+        AddLoss(position < log.head().floor() && !damaged_key_.empty()
+                    ? damaged_key_
+                    : ObjectId::ForSegment(log.id(), position).ToKey(),
+                fmt::format("any changes in slots {} to {} of log {}", position - record.size(),
+                            slot - 1, log.id().ToString()),
+                salvage);
+        record.clear();
+      }
+      position = slot + 1;
+      if (segment != nullptr && !record.emplace_back(segment)->is_continued()) {
+        if (!salvage.losses.empty()) {
+          salvage.replica.TolerateLostChanges();
+        }
+        DEED_CO_RETURN_IF_ERROR(
+            co_await LoadSegments(context_.pool.runtime, record, salvage.replica));
+        record.clear();
+      }
+    }
+    co_return Status();
+  }
+
+  FsckContext& context_;
+  const TermLocations locations_;
+  const std::string& name_ = locations_.namespace_name;
+  std::string damaged_key_;  // Of the first checkpoint that made older objects necessary.
+};
+
+}  // namespace
+
+Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locations) {
+  const uint64_t term = locations.last_term;
+  Salvager salvager(context, std::move(locations));
+  co_return co_await salvager.SalvageTerm(term);
+}
+
+}  // namespace deed

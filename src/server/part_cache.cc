@@ -1,0 +1,88 @@
+#include "server/part_cache.h"
+
+#include <utility>
+
+#include "data/part_locations.h"
+
+namespace deed {
+namespace {
+
+// Up to this size, the connection limit is the bound, and a request never waits.
+constexpr uint64_t kMaxUnreservedBytes = uint64_t{64} << 10;
+
+// An upper estimate, with the allocations. Each path is stored twice.
+uint64_t EstimateSizeBytes(const Part& part) {
+  constexpr uint64_t kBytesPerPart = 1024;
+  constexpr uint64_t kBytesPerFile = 200;
+  constexpr uint64_t kBytesPerExtentOrSpan = 200;
+  uint64_t size = kBytesPerPart + 2 * part.info.name.size();
+  for (const FileInfo& file : part.files) {
+    size += kBytesPerFile + 2 * file.path.size();
+  }
+  if (part.locations != nullptr) {
+    size += kBytesPerExtentOrSpan * part.locations->spans.size();
+    for (const pb::File& file : part.locations->files.files()) {
+      size += kBytesPerExtentOrSpan * file.extents_size();
+    }
+  }
+  return size;
+}
+
+}  // namespace
+
+SharedPart PartCache::Find(const Key& key, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  EvictEntries(now);
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? nullptr : ReservePart(entry->second, nullptr);
+}
+
+PartCache::Admission PartCache::Add(Part part, TimePoint now,
+                                    std::unique_ptr<MemoryReservation> reservation) {
+  Key key{part.namespace_name, part.info.name, part.info.version};
+  const uint64_t size = EstimateSizeBytes(part);
+  Entry added{std::make_shared<Part>(std::move(part)), size, now + max_age_};
+  const std::lock_guard lock(mutex_);
+  EvictEntries(now);
+  const auto [cached, is_new] = entries_.try_emplace(std::move(key), added);
+  // The node shares the locations of a large version unless a repack has changed them.
+  const bool is_equal = cached->second.part->locations == added.part->locations;
+  Admission admission{ReservePart(is_equal ? cached->second : added, std::move(reservation)), size};
+  if (is_new) {
+    insertion_order_.push_back(cached);
+    size_bytes_ += size;
+    EvictEntries(now);
+  }
+  return admission;
+}
+
+SharedPart PartCache::ReservePart(Entry& entry, std::unique_ptr<MemoryReservation> reservation) {
+  if (entry.size_bytes <= kMaxUnreservedBytes) {
+    return entry.part;
+  }
+  if (SharedPart part = entry.reserved_part.lock()) {
+    return part;
+  }
+  if (reservation == nullptr) {
+    reservation = std::make_unique<MemoryReservation>(budget_);
+  }
+  if (!reservation->Resize(entry.size_bytes).ok()) {
+    return nullptr;
+  }
+  SharedPart part(std::make_shared<std::pair<std::unique_ptr<MemoryReservation>, SharedPart>>(
+                      std::move(reservation), entry.part),
+                  entry.part.get());
+  entry.reserved_part = part;
+  return part;
+}
+
+void PartCache::EvictEntries(TimePoint now) {
+  while (!entries_.empty() && (insertion_order_.front()->second.expiry_time <= now ||
+                               (size_bytes_ > max_bytes_ && entries_.size() > 1))) {
+    size_bytes_ -= insertion_order_.front()->second.size_bytes;
+    entries_.erase(insertion_order_.front());
+    insertion_order_.pop_front();
+  }
+}
+
+}  // namespace deed

@@ -1,1 +1,0 @@
-deed_add_layer(service deed_node deed_data)

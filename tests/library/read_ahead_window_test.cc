@@ -1,0 +1,57 @@
+#include "library/read_ahead_window.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace deed {
+namespace {
+
+struct FakeBatch {
+  bool IsReady() const { return is_ready; }
+
+  bool is_ready = false;
+};
+
+size_t GetCapacity(ReadAheadWindow& window) {
+  size_t count = 0;
+  while (window.HasCapacity(count)) {
+    ++count;
+  }
+  return count;
+}
+
+void ConsumeBatches(ReadAheadWindow& window, int count, bool are_ready) {
+  for (int index = 0; index < count; ++index) {
+    window.AdaptSize(std::vector(GetCapacity(window), FakeBatch{are_ready}));
+  }
+}
+
+TEST(ReadAheadWindowTest, GrowsWhileTheConsumerWaitsAndShrinksWhileBatchesDo) {
+  ReadAheadWindow window;
+  EXPECT_EQ(GetCapacity(window), ReadAheadWindow::kInitialSize);
+  ConsumeBatches(window, 10, /*are_ready=*/false);
+  EXPECT_EQ(GetCapacity(window), ReadAheadWindow::kMaxSize);
+  window.AdaptSize(std::vector<FakeBatch>{{true}, {true}, {true}, {false}});
+  EXPECT_EQ(GetCapacity(window), ReadAheadWindow::kMaxSize);
+  ConsumeBatches(window, 100, /*are_ready=*/true);
+  EXPECT_EQ(GetCapacity(window), ReadAheadWindow::kMinSize);
+}
+
+TEST(ReadAheadWindowTest, StreamsShareTheMaximumByTheirDemand) {
+  ReadAheadWindow first;
+  ConsumeBatches(first, 10, /*are_ready=*/false);
+  {
+    ReadAheadWindow second;
+    EXPECT_TRUE(second.HasCapacity(0));
+    EXPECT_EQ(GetCapacity(first), ReadAheadWindow::kMaxSize) << "one batch takes no share";
+    ConsumeBatches(second, 10, /*are_ready=*/false);
+    EXPECT_EQ(GetCapacity(first), ReadAheadWindow::kMaxSize / 2);
+    ConsumeBatches(second, 100, /*are_ready=*/true);
+    EXPECT_EQ(GetCapacity(first), ReadAheadWindow::kMaxSize - ReadAheadWindow::kMinSize);
+  }
+  EXPECT_EQ(GetCapacity(first), ReadAheadWindow::kMaxSize);
+}
+
+}  // namespace
+}  // namespace deed

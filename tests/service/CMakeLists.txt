@@ -1,1 +1,0 @@
-deed_add_test(service deed_service deed_sim_world)
