@@ -27,6 +27,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "collector.pml": [[], ["OBJECT_COUNT=2", "MAX_ROUND=3", "MAX_ADD_COUNT=2"]],
     "collector_actors.pml": [[]],
     "continued_records.pml": [[]],
+    "receipts.pml": [[]],
 }
 
 

@@ -27,6 +27,7 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
   for (const pb::Part& part : change.added()) {
     AddPart(part, change, model);
   }
+  EditReceiptRuns(change, model);
   if (change.has_horizon()) {
     reporter_.Check(change.horizon().horizon_ms() >= model.horizon_ms,
                     "S14: the horizon of {} fell", change.namespace_name());
@@ -85,6 +86,22 @@ void CatalogOracle::AddReceipt(const pb::Change& change, const pb::Slot& slot,
   const auto [entry, is_new] = model.receipts.emplace(GetCanonicalId(id), change.receipt());
   if (reporter_.Check(is_new, "promise 3: operation {} has a second receipt", id_text)) {
     *entry->second.mutable_slot() = slot;
+  }
+}
+
+void CatalogOracle::EditReceiptRuns(const pb::Change& change, NamespaceModel& model) {
+  for (const pb::ReceiptRun& run : change.receipt_edit().removed_runs()) {
+    const int64_t now_ns = reporter_.TakeTimestamp();
+    reporter_.Check(
+        std::exchange(model.receipt_run_end_times_ns[run.SerializeAsString()], now_ns) > now_ns,
+        "S23: a record removes a receipt run that {} lacks", change.namespace_name());
+    --reference_counts_[run.span().object_id()];
+  }
+  for (const pb::ReceiptRun& run : change.receipt_edit().added_runs()) {
+    reporter_.Trace("    receipt run of {} from {} to {}", change.namespace_name(),
+                    run.min_time_ms(), run.max_time_ms());
+    model.receipt_run_end_times_ns[run.SerializeAsString()] = std::numeric_limits<int64_t>::max();
+    ++reference_counts_[run.span().object_id()];
   }
 }
 

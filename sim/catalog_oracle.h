@@ -36,7 +36,8 @@ struct NamespaceModel {
   uint64_t horizon_ms = 0;
   // By version: the wall clock of the leader that appended its removal.
   std::map<std::string, uint64_t> removal_times_ms;
-  std::map<OperationId, pb::Receipt> receipts;  // By canonical id; never dropped.
+  std::map<OperationId, pb::Receipt> receipts;              // By canonical id; never dropped.
+  std::map<std::string, int64_t> receipt_run_end_times_ns;  // Like `part_end_times_ns`.
 };
 
 class CatalogOracle {
@@ -45,7 +46,7 @@ class CatalogOracle {
 
   void ApplyChange(const pb::Change& change, const pb::Slot& slot);
 
-  // Returns true if the manifest of a bound name has a span in `object`.
+  // Returns true if a receipt run or the manifest of a bound name has a span in `object`.
   bool IsReferenced(const ObjectId& object) const;
 
   // Returns the timestamp of the last removal of a version that had a span in `object`.
@@ -72,6 +73,7 @@ class CatalogOracle {
   void RemovePart(const pb::Part& part, const pb::Change& change, NamespaceModel& model);
   void AddPart(const pb::Part& part, const pb::Change& change, NamespaceModel& model);
   void AddReceipt(const pb::Change& change, const pb::Slot& slot, NamespaceModel& model);
+  void EditReceiptRuns(const pb::Change& change, NamespaceModel& model);
   void AddReferences(const pb::Part& part, int64_t count);
 
   Reporter& reporter_;

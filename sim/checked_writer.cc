@@ -75,7 +75,10 @@ PlannedOperation& CheckedWriter::CreateOperation(std::vector<PlannedMutation> mu
       node_.core().CreateOperationId(), GetHomeNamespace(converted), std::move(mutations));
   if (context_.random.DrawBool(context_.settings.workload.derived_id_probability)) {
     operation.last_try_time_ms = operation.id.GetTimestampMs();
-    operation.id = OperationId::Derive(operation.id.GetTimestampMs(), operation.id.ToString());
+    operation.key = operation.id.ToString();
+    operation.id = OperationId::Derive(
+        operation.id.GetTimestampMs(), operation.key,
+        context_.random.DrawBool(0.5) ? operation.last_try_time_ms : std::nullopt);
   }
   context_.catalog.transactions().AddOperation(operation.id, std::move(converted));
   return operation;
@@ -89,8 +92,13 @@ OperationRequest CheckedWriter::CreateRequest(PlannedOperation& operation,
     node_.runtime().Count<"sim.tries_with_new_timestamps">();
     operation.last_try_time_ms =
         std::max(*operation.last_try_time_ms, node_.runtime().GetWallTimeMs());
-    request.operation_id = OperationId::Create(*operation.last_try_time_ms, operation.id.bytes);
-    request.min_try_time_ms = operation.id.GetTimestampMs();
+    // Either the id or the request states the time of the first try.
+    std::optional<uint64_t> time_in_id_ms = operation.id.GetTimestampMs();
+    if (context_.random.DrawBool(0.5)) {
+      request.min_try_time_ms = std::exchange(time_in_id_ms, std::nullopt);
+    }
+    request.operation_id =
+        OperationId::Derive(*operation.last_try_time_ms, operation.key, time_in_id_ms);
   }
   return request;
 }
@@ -201,10 +209,11 @@ void CheckedWriter::CheckHorizon(const PlannedOperation& operation, const Outcom
   }
   node_.runtime().Count<"sim.below_horizon_outcomes">();
   const auto retention = context_.settings.GetCommonOptions().pool_settings.receipt_retention;
-  const uint64_t max_horizon_ms =
-      context_.cluster.runtime().GetWallTimeMs() + 1 + (context_.max_clock_lead - retention) / 1ms;
+  const uint64_t min_try_time_ms =
+      outcome.operation_id.GetMinTryTimeMs().value_or(operation.id.GetTimestampMs());
+  const uint64_t max_horizon_ms = context_.cluster.runtime().GetWallTimeMs() + 1 - retention / 1ms;
   context_.reporter.Check(
-      operation.id.GetTimestampMs() < outcome.horizon_ms && outcome.horizon_ms <= max_horizon_ms,
+      min_try_time_ms < outcome.horizon_ms && outcome.horizon_ms <= max_horizon_ms,
       "S14: operation {} has timestamp {} and was reported below horizon {}; "
       "no horizon may exceed {}",
       outcome.operation_id.ToString(), operation.id.GetTimestampMs(), outcome.horizon_ms,

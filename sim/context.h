@@ -35,6 +35,7 @@ struct PlannedOperation {
   std::vector<PlannedMutation> mutations;
   // Set if each try derives its id from one key: the timestamp of the latest try.
   std::optional<uint64_t> last_try_time_ms;
+  std::string key = {};
   bool is_final = false;  // A try has returned a committed or refused outcome.
 };
 
@@ -83,9 +84,8 @@ struct Context {
   std::vector<PartRequest> changed_names;
   Condition changed_name_added;
   std::map<std::string, FileMap> files_by_manifest_id;  // From reads.
-  // The most by which any process's wall clock has been ahead of true time.
-  Duration max_clock_lead{};
-  Duration max_clock_error{};  // The same in either direction.
+  // The most by which any process's wall clock has differed from true time.
+  Duration max_clock_error{};
   bool may_collector_be_paused = false;
 };
 

@@ -60,7 +60,7 @@ bool IsGarbage(const std::string& key, Context& context, const std::set<std::str
            (ParseCollectorKey(key) && old_keys.contains(key) && !index_keys.contains(key));
   }
   if (id->kind() == ObjectId::Kind::kPack || id->kind() == ObjectId::Kind::kBlob) {
-    return true;
+    return !context.catalog.IsReferenced(*id);  // Receipt runs outlive a drop.
   }
   const LogModel& log = context.store_oracle.logs().at(id->GetLog());
   const bool is_segment = id->kind() == ObjectId::Kind::kSegment;

@@ -73,7 +73,6 @@ void Host::ShiftWallClock(Duration shift) {
     context_.reporter.Trace("{} wall clock jumps by {} ms", address_, shift / 1ms);
     node_->runtime().ShiftWallClock(shift);
     clock_offset_ += shift;
-    context_.max_clock_lead = std::max(context_.max_clock_lead, clock_offset_);
     context_.max_clock_error = std::max(context_.max_clock_error, std::chrono::abs(clock_offset_));
   }
 }

@@ -3,11 +3,12 @@
 #include <ranges>
 
 #include "catalog/version.h"
+#include "runtime/combinators.h"
 
 namespace deed::sim {
 namespace {
 
-// Finding a receipt in a run decompresses that run.
+// Finding a receipt in a block decompresses a part of it.
 constexpr double kMeanCheckedReceiptCount = 100;
 
 }  // namespace
@@ -43,7 +44,20 @@ Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
                           "S12: a load of {} has version index {}; expected at least {}",
                           namespace_name, state.last_index(), min_index);
   CheckParts(namespace_name, state, {start_ns, context_.reporter.TakeTimestamp()});
-  CheckReceipts(namespace_name, state, receipt_ids);
+  for (const ReceiptRunPointer& run : state.receipts().runs().entries()) {
+    const auto entry = model.receipt_run_end_times_ns.find(run->SerializeAsString());
+    context_.reporter.Check(
+        entry != model.receipt_run_end_times_ns.end() && entry->second > start_ns,
+        "S8: a load of {} has a receipt run that was not current", namespace_name);
+  }
+  const TimePoint deadline = context_.GetTime() + timeout;
+  const auto check = [&](size_t index) {
+    return CheckReceipt(namespace_name, state, receipt_ids[index], deadline);
+  };
+  const Status status = co_await RunInParallel(node_.runtime(), receipt_ids.size(), 128, check);
+  context_.reporter.Check(status.ok() || IsTransient(status.code()),
+                          "S32: a receipt run of {} is unreadable: {}", namespace_name,
+                          status.message());
 }
 
 void LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceState& state,
@@ -64,17 +78,25 @@ void LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceSta
       namespace_name);
 }
 
-void LoadCheck::CheckReceipts(const std::string& namespace_name, const NamespaceState& state,
-                              const std::vector<OperationId>& expected_ids) {
-  for (const OperationId& id : expected_ids) {
-    const Result<std::optional<pb::Receipt>> found = state.receipts().Find(id);
-    const pb::Receipt& expected = *context_.catalog.FindReceipt(namespace_name, id);
-    context_.reporter.Check(
-        found.ok() && (*found ? (*found)->SerializeAsString() == expected.SerializeAsString()
-                              : id.GetTimestampMs() < state.horizon().horizon_ms()),
-        "S13: a load of {} lacks the receipt of operation {}, or has another", namespace_name,
-        id.ToString());
+Task<Status> LoadCheck::CheckReceipt(const std::string& namespace_name, const NamespaceState& state,
+                                     OperationId id, TimePoint deadline) {
+  pb::Operation lookup;
+  lookup.set_operation_id(std::string(ViewBytes(id.bytes)));
+  OutcomeSearch search(lookup);
+  std::optional<pb::Reply> reply = search.FindOutcome(state);
+  for (; !reply; reply = search.FindOutcome(state)) {
+    DEED_CO_RETURN_IF_ERROR(co_await receipts_.ReadPendingRuns(search, deadline));
   }
+  const pb::Receipt& expected = *context_.catalog.FindReceipt(namespace_name, id);
+  // A run may be collected after the load. StoreOracle checks each deletion.
+  context_.reporter.Check(
+      search.has_missing_run() ||
+          (reply->receipt().has_slot()
+               ? reply->receipt().SerializeAsString() == expected.SerializeAsString()
+               : id.GetTimestampMs() < state.horizon().horizon_ms()),
+      "S13: a load of {} lacks the receipt of operation {}, or has another", namespace_name,
+      id.ToString());
+  co_return Status();
 }
 
 }  // namespace deed::sim

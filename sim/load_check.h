@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "replica/receipt_reader.h"
 #include "replica/replica_loader.h"
 #include "sim/context.h"
 
@@ -23,12 +24,13 @@ class LoadCheck {
  private:
   void CheckParts(const std::string& namespace_name, const NamespaceState& state,
                   history::Interval interval);
-  void CheckReceipts(const std::string& namespace_name, const NamespaceState& state,
-                     const std::vector<OperationId>& expected_ids);
+  Task<Status> CheckReceipt(const std::string& namespace_name, const NamespaceState& state,
+                            OperationId id, TimePoint deadline);
 
   Context& context_;
   SimNode& node_;
   LogTailCache tails_{node_.pool()};
+  ReceiptReader receipts_{node_.pool(), size_t{1} << 20};
   std::map<std::string, std::unique_ptr<ReplicaLoader>> loaders_;
 };
 

@@ -75,8 +75,21 @@ CollectorTuning DrawCollectorTuning(RandomSource& random) {
   return tuning;
 }
 
+ReceiptTuning DrawReceiptTuning(RandomSource& random) {
+  ReceiptTuning tuning;
+  VarySize(random, tuning.archive_bytes, 1, 2048);
+  VaryDuration(random, tuning.archive_interval, 200ms, 10s);
+  tuning.min_bytes_per_run = random.DrawSize(1, 64);
+  VarySize(random, tuning.cache_bytes, 1, 8192);
+  VarySize(random, tuning.runs.run_bytes, 16, 4096);
+  VarySize(random, tuning.runs.ids_per_block, 1, 8);
+  tuning.runs.merge_width = random.DrawOneOf({2, 2, 4, 8});
+  return tuning;
+}
+
 NodeTuning DrawTuning(RandomSource& random) {
-  NodeTuning tuning{.leader = {.log = DrawLogOptions(random)}};
+  NodeTuning tuning{
+      .leader = {.log = DrawLogOptions(random), .receipts = DrawReceiptTuning(random)}};
   tuning.collector = DrawCollectorTuning(random);
   VaryDuration(random, tuning.peer.ping_delay, 20ms, 500ms);
   VaryDuration(random, tuning.peer.ping_timeout, 20ms, 500ms);
@@ -132,6 +145,9 @@ NodeConfig DrawCommonConfig(RandomSource& random, Duration duration) {
   config.options.open_timeout = random.DrawMilliseconds(5s, 30s);
   VarySize(random, config.encoder.max_inline_bytes, 1, 1024);
   VarySize(random, config.encoder.pack_bytes, 64, 4096);
+  if (random.DrawBool(0.2)) {
+    config.max_get_bytes = random.DrawSize(1024, 8192);
+  }
   config.tuning = DrawTuning(random);
   return config;
 }

@@ -92,6 +92,12 @@ void StoreOracle::ApplySegment(const pb::Segment& segment) {
         markers_.ObserveReference(object, segment.slot());
       }
     }
+    for (const pb::ReceiptRun& run : change.receipt_edit().added_runs()) {
+      const ObjectId object = ObjectId::Decode(run.span().object_id()).value();
+      reporter_.Check(IsIntact(object), "S32: the receipts of {} move to {}, which is missing",
+                      change.namespace_name(), object.ToKey());
+      markers_.ObserveReference(object, segment.slot());
+    }
     catalog_.ApplyChange(change, segment.slot());
   }
 }
@@ -100,6 +106,9 @@ void StoreOracle::ObserveCheckpoint(const pb::Checkpoint& checkpoint) {
   std::set<uint64_t>& required =
       logs_[{checkpoint.log_id()}].required_checkpoints[checkpoint.number()];
   required = {checkpoint.number()};
+  for (const pb::Checkpoint::Section& section : checkpoint.reference_sections()) {
+    required.insert(section.checkpoint_number());
+  }
   for (const pb::Checkpoint::TermState& term : checkpoint.terms()) {
     for (const auto* sections : {&term.snapshot(), &term.deltas()}) {
       for (const pb::Checkpoint::Section& section : *sections) {

@@ -170,7 +170,9 @@ bool IsExpectedState(const PartMap& previous, const PartMap& expected, const Par
 }  // namespace
 
 OperationId GetCanonicalId(const OperationId& id) {
-  return id.GetKeyDigest() ? OperationId::Create(0, id.bytes) : id;
+  std::array<uint8_t, 16> digest_bytes = id.bytes;
+  std::fill_n(digest_bytes.begin(), sizeof(uint64_t), 0);
+  return id.GetKeyDigest() ? OperationId::Create(0, digest_bytes) : id;
 }
 
 void TransactionOracle::AddOperation(const OperationId& id, std::vector<Mutation> mutations) {

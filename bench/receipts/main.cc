@@ -50,7 +50,7 @@ void Measure(uint64_t max_age_ms) {
   fmt::print(
       "ids up to {} ms old: {:.2f} us per new id, {:.2f} us per repeated id, {} bytes each\n",
       max_age_ms, (repeat_start_us - start_us) / kOperationCount,
-      (GetCpuUs() - repeat_start_us) / kRepeatCount, table.GetEncodedBytes() / kOperationCount);
+      (GetCpuUs() - repeat_start_us) / kRepeatCount, table.unarchived_bytes() / kOperationCount);
 }
 
 }  // namespace

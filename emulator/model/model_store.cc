@@ -83,7 +83,13 @@ Task<Result<GetReply>> ModelStore::Get(GetRequest request, TimePoint deadline) {
   DEED_CHECK(!request.range || request.range->length > 0);
   StoreRequest get{.keys = {std::move(request.key)}, .range = request.range};
   DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(get), deadline));
-  co_return GetReply{std::move(reply.object.body), {reply.object.etag}, reply.object.size};
+  if (request.range && reply.object.body.size() > max_reply_bytes_) {
+    co_return MakeError(StatusCode::kTooLarge, "the reply exceeds {} bytes", max_reply_bytes_);
+  }
+  co_return GetReply{std::move(reply.object.body),
+                     {reply.object.etag},
+                     reply.object.size,
+                     server_.GetWallTimeMs()};
 }
 
 Task<Result<ListReply>> ModelStore::List(ListRequest request, TimePoint deadline) {

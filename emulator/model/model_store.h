@@ -47,6 +47,7 @@ class ModelServer {
   // Waits until no request or late write is pending. Returns false if `deadline` passes first.
   Task<bool> WaitUntilIdle(TimePoint deadline = kNoDeadline) { return requests_.Join(0, deadline); }
 
+  uint64_t GetWallTimeMs() const { return runtime_.GetWallTimeMs(); }
   const StoreModelOptions& options() const { return model_.options(); }
 
   // Starts `request`, which runs to its end whatever happens to the caller. A dropped reply leaves
@@ -66,11 +67,13 @@ class ModelServer {
 // or cancelling a call, does not recall the requests that were sent.
 class ModelStore final : public ObjectStore {
  public:
-  explicit ModelStore(ModelServer& server, std::string client = "client")
-      : server_(server), client_(std::move(client)) {}
+  explicit ModelStore(ModelServer& server, std::string client = "client",
+                      uint64_t max_reply_bytes = kMaxGetBytes)
+      : server_(server), client_(std::move(client)), max_reply_bytes_(max_reply_bytes) {}
 
   Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) override;
   Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override;
+  uint64_t GetMaxReplyBytes() const override { return max_reply_bytes_; }
   Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override;
   Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
                                                   TimePoint deadline) override;
@@ -81,6 +84,7 @@ class ModelStore final : public ObjectStore {
 
   ModelServer& server_;
   std::string client_;
+  uint64_t max_reply_bytes_;
 };
 
 }  // namespace deed

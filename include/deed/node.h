@@ -34,8 +34,8 @@ struct OperationRequest {
   std::string home_namespace;
   OperationId operation_id;
   std::chrono::milliseconds timeout = kDefaultTimeout;
-  // See Transaction::min_try_time_ms. An abort of a derived id needs it, unless `operation_id` is
-  // that of the first try. A wait ignores it.
+  // See Transaction::min_try_time_ms. An abort of a derived id needs it, unless `operation_id`
+  // carries it or is that of the first try. A wait ignores it.
   std::optional<uint64_t> min_try_time_ms = {};
 };
 

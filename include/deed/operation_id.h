@@ -10,23 +10,30 @@
 
 namespace deed {
 
-// The UUIDv7 that identifies one request across all its retries. Ids sort by timestamp.
+// The UUID that identifies one request across all its retries. It has version 7, or version 8 if it
+// is derived. Ids sort by timestamp.
 struct OperationId {
-  // Parses the hyphenated form. Fails with kInvalidArgument unless the UUID has version 7.
+  // Parses the hyphenated form. Fails with kInvalidArgument unless the UUID has version 7 or 8.
   static Result<OperationId> Parse(std::string_view text);
 
   // Sets the timestamp, version and variant fields of `random_bytes`.
   static OperationId Create(uint64_t timestamp_ms, std::array<uint8_t, 16> random_bytes);
 
   // For a caller that cannot keep an id between tries. All ids that are derived from one `key`
-  // identify the same operation, whatever their timestamps. See Transaction::min_try_time_ms.
-  static OperationId Derive(uint64_t timestamp_ms, std::string_view key);
+  // identify the same operation, whatever their timestamps. The id carries `min_try_time_ms` (see
+  // Transaction), so that a retry or an abort needs nothing but the id.
+  static OperationId Derive(uint64_t timestamp_ms, std::string_view key,
+                            std::optional<uint64_t> min_try_time_ms = std::nullopt);
 
   std::string ToString() const;
   uint64_t GetTimestampMs() const;
 
   // Returns the digest of the key if this is a derived id.
   std::optional<uint64_t> GetKeyDigest() const;
+
+  // Returns the `min_try_time_ms` of Derive, lowered to whole minutes before the timestamp, or to 0
+  // if it is more than 68 hours before it.
+  std::optional<uint64_t> GetMinTryTimeMs() const;
 
   friend bool operator==(const OperationId& a, const OperationId& b) { return a.bytes == b.bytes; }
   friend bool operator!=(const OperationId& a, const OperationId& b) { return a.bytes != b.bytes; }

@@ -34,7 +34,7 @@ struct PoolSettings {
   uint64_t chunk_bytes = uint64_t{8} << 20;
   uint32_t member_shard_count = 16;
   // Healthy service time for which an operation's outcome can be retrieved.
-  std::chrono::milliseconds receipt_retention = std::chrono::minutes(15);
+  std::chrono::milliseconds receipt_retention = std::chrono::hours(24);
 };
 
 struct CollectorOptions {

@@ -108,7 +108,8 @@ struct Transaction {
   // The outcome is kUnresolved if nothing is proven within this time.
   std::chrono::milliseconds timeout = kDefaultTimeout;
   // For a derived operation id: the least timestamp that the id of an earlier try may have. If that
-  // try's receipt may have been dropped, the outcome is kUnresolved with kBelowHorizon.
+  // try's receipt may have been dropped, the outcome is kUnresolved with kBelowHorizon. A first try
+  // that states its own timestamp saves the search of older receipts in the store.
   std::optional<uint64_t> min_try_time_ms = {};
 };
 

@@ -47,6 +47,7 @@ class InterceptedStore final : public ObjectStore {
 
   Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) override;
   Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override;
+  uint64_t GetMaxReplyBytes() const override { return store_.GetMaxReplyBytes(); }
   Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override;
   Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
                                                   TimePoint deadline) override;

@@ -12,7 +12,7 @@ SimNode::SimNode(Scheduler& scheduler, ModelServer& server, Network& network, No
     : config_(std::move(config)),
       network_(network),
       runtime_(scheduler, config_.runtime),
-      model_store_(server, config_.address) {}
+      model_store_(server, config_.address, config_.max_get_bytes) {}
 
 SimNode::~SimNode() {
   tasks_.CancelAll();

@@ -26,6 +26,7 @@ struct NodeConfig {
   // The pool's settings replace `pack_threshold_bytes` and `chunk_bytes`.
   EncoderOptions encoder;
   uint64_t max_small_reply_bytes = 1024;  // See ExtentReader.
+  uint64_t max_get_bytes = kMaxGetBytes;
   SimRuntimeOptions runtime;
   ConnectionLimits store_connections;
   double peer_bytes_per_second = 0;  // See InterfaceOptions.

@@ -8,6 +8,7 @@
 #include "attempt/latency_tracker.h"
 #include "attempt/pool_guard.h"
 #include "attempt/retry_budget.h"
+#include "attempt/wall_clocks.h"
 #include "format/ids.h"
 #include "runtime/runtime.h"
 #include "store/object_store.h"
@@ -55,6 +56,7 @@ struct PoolAccess {
   RequestPolicy bulk_writes = {LatencyTracker(200ms)};
   RequestPolicy control_reads = {LatencyTracker(30ms)};
   RequestPolicy bulk_reads = {LatencyTracker(100ms)};
+  WallClocks clocks{runtime};
 };
 
 }  // namespace deed

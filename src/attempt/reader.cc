@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "attempt/corruption_detector.h"
 #include "runtime/backoff.h"
@@ -30,7 +31,54 @@ Task<Result<GetReply>> SendHedged(PoolAccess& pool, const GetRequest& request, T
   if (!IsTransient(result.code())) {
     policy.latency.Record(runtime.GetTime() - start_time, result.ok() ? result->body.size() : 0);
   }
+  if (result.ok() && result->store_time_ms) {
+    pool.clocks.RecordStoreTime(*result->store_time_ms);
+  }
   co_return result;
+}
+
+// Reads `range`, which is longer than a reply may be, with several requests.
+Task<Result<GetReply>> ReadInPieces(PoolAccess& pool, const GetRequest& request, ByteRange range,
+                                    TimePoint deadline) {
+  constexpr size_t kConcurrentPieceCount = 16;
+  const uint64_t piece_bytes = pool.store.GetMaxReplyBytes();
+  GetRequest first_request = request;
+  first_request.range = {range.offset, piece_bytes};
+  DEED_CO_ASSIGN_OR_RETURN(GetReply reply, co_await SendHedged(pool, first_request, deadline));
+  const uint64_t size = reply.object_size;
+  const uint64_t length = std::min(range.length, size - std::min(size, range.offset.value_or(0)));
+  const uint64_t unread_bytes = length - std::min(length, piece_bytes);
+  // The first request for a suffix has read its end.
+  const uint64_t unread_offset = range.offset ? *range.offset + piece_bytes : size - length;
+  std::vector<Cord> pieces((unread_bytes + piece_bytes - 1) / piece_bytes);
+  const auto read_piece = [&](size_t index) -> Task<Status> {
+    pool.runtime.Count<"attempt.read_pieces">();
+    GetRequest piece_request = request;
+    const uint64_t start = index * piece_bytes;
+    piece_request.range = {unread_offset + start, std::min(piece_bytes, unread_bytes - start)};
+    DEED_CO_ASSIGN_OR_RETURN(
+        GetReply piece,
+        co_await ReadVerified(
+            pool, std::move(piece_request), [](const GetReply&) { return Status(); }, deadline));
+    if (piece.token != reply.token) {
+      co_return MakeError(StatusCode::kUnavailable, "{} changed while it was read", request.key);
+    }
+    pieces[index] = std::move(piece.body);
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, pieces.size(), kConcurrentPieceCount, read_piece));
+  pieces.insert(range.offset ? pieces.begin() : pieces.end(), std::exchange(reply.body, {}));
+  for (Cord& piece : pieces) {
+    reply.body.Append(std::move(piece));
+  }
+  co_return reply;
+}
+
+Task<Result<GetReply>> ReadOnce(PoolAccess& pool, const GetRequest& request, TimePoint deadline) {
+  return request.range && request.range->length > pool.store.GetMaxReplyBytes()
+             ? ReadInPieces(pool, request, *request.range, deadline)
+             : SendHedged(pool, request, deadline);
 }
 
 }  // namespace
@@ -42,7 +90,7 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
   CorruptionDetector corruption;
   while (true) {
     DEED_CO_RETURN_IF_ERROR(pool.guard->status());
-    Result<GetReply> reply = co_await SendHedged(pool, request, deadline);
+    Result<GetReply> reply = co_await ReadOnce(pool, request, deadline);
     Status status = reply.ok() ? verify(*reply) : reply.status();
     if (status.ok()) {
       co_return reply;

@@ -15,16 +15,38 @@ namespace {
 constexpr size_t kTimestampBytes = 6;
 constexpr size_t kVersionIndex = 6;
 constexpr size_t kVariantIndex = 8;
-// A derived id has this version and these 12 random bits, and a digest of its key in the other 62.
-// A random id that has them too is the only id of an unknown key, which changes nothing for it.
-constexpr std::array<uint8_t, 2> kDerivedIdMarker = {0x7d, 0xee};
+constexpr uint8_t kRandomVersion = 7;
+// A derived id has its timestamp, this version, a window code of 12 bits, the variant, and 62 bits
+// of the SHA-256 of its key.
+constexpr uint8_t kDerivedVersion = 8;
+// Code 0 states nothing. Code n states that no try is more than n - 1 minutes older.
+constexpr uint64_t kUnboundedWindowCode = 0xfff;
+constexpr uint64_t kMsPerMinute = 60'000;
+
+OperationId BuildId(uint64_t timestamp_ms, uint8_t version, std::array<uint8_t, 16> other_bits) {
+  std::string timestamp;
+  AppendBigEndian(timestamp_ms, kTimestampBytes, timestamp);
+  OperationId id{other_bits};
+  std::ranges::copy(timestamp, id.bytes.begin());
+  id.bytes[kVersionIndex] = (id.bytes[kVersionIndex] & 0x0f) | (version << 4);
+  id.bytes[kVariantIndex] = (id.bytes[kVariantIndex] & 0x3f) | 0x80;
+  return id;
+}
+
+bool IsDerived(const OperationId& id) { return id.bytes[kVersionIndex] >> 4 == kDerivedVersion; }
+
+uint64_t EncodeWindow(uint64_t timestamp_ms, uint64_t min_try_time_ms) {
+  const uint64_t window_ms = timestamp_ms - std::min(timestamp_ms, min_try_time_ms);
+  return std::min(kUnboundedWindowCode, 1 + (window_ms + kMsPerMinute - 1) / kMsPerMinute);
+}
 
 }  // namespace
 
 Result<OperationId> OperationId::Parse(std::string_view text) {
   if (const auto bytes = DecodeHex(absl::StrReplaceAll(ToAbslView(text), {{"-", ""}}))) {
     const OperationId id{CopyBytes<16>(*bytes)};
-    if (id == Create(id.GetTimestampMs(), id.bytes) &&
+    const uint8_t version = IsDerived(id) ? kDerivedVersion : kRandomVersion;
+    if (id == BuildId(id.GetTimestampMs(), version, id.bytes) &&
         id.ToString() == absl::AsciiStrToLower(ToAbslView(text))) {
       return id;
     }
@@ -34,20 +56,17 @@ Result<OperationId> OperationId::Parse(std::string_view text) {
 }
 
 OperationId OperationId::Create(uint64_t timestamp_ms, std::array<uint8_t, 16> random_bytes) {
-  std::string timestamp;
-  AppendBigEndian(timestamp_ms, kTimestampBytes, timestamp);
-  OperationId id{random_bytes};
-  std::ranges::copy(timestamp, id.bytes.begin());
-  id.bytes[kVersionIndex] = (id.bytes[kVersionIndex] & 0x0f) | 0x70;
-  id.bytes[kVariantIndex] = (id.bytes[kVariantIndex] & 0x3f) | 0x80;
-  return id;
+  return BuildId(timestamp_ms, kRandomVersion, random_bytes);
 }
 
-OperationId OperationId::Derive(uint64_t timestamp_ms, std::string_view key) {
+OperationId OperationId::Derive(uint64_t timestamp_ms, std::string_view key,
+                                std::optional<uint64_t> min_try_time_ms) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const uint8_t*>(key.data()), key.size(), digest.data());
-  std::ranges::copy(kDerivedIdMarker, digest.begin() + kVersionIndex);
-  return Create(timestamp_ms, CopyBytes<16>(ViewBytes(digest)));
+  const uint64_t window_code = min_try_time_ms ? EncodeWindow(timestamp_ms, *min_try_time_ms) : 0;
+  digest[kVersionIndex] = static_cast<uint8_t>(window_code >> 8);
+  digest[kVersionIndex + 1] = static_cast<uint8_t>(window_code);
+  return BuildId(timestamp_ms, kDerivedVersion, CopyBytes<16>(ViewBytes(digest)));
 }
 
 std::string OperationId::ToString() const {
@@ -63,10 +82,22 @@ uint64_t OperationId::GetTimestampMs() const {
 }
 
 std::optional<uint64_t> OperationId::GetKeyDigest() const {
-  if (!ViewBytes(bytes).substr(kVersionIndex).starts_with(ViewBytes(kDerivedIdMarker))) {
+  if (!IsDerived(*this)) {
     return std::nullopt;
   }
   return ParseBigEndian(ViewBytes(bytes).substr(kVariantIndex));
+}
+
+std::optional<uint64_t> OperationId::GetMinTryTimeMs() const {
+  const uint64_t window_code =
+      ParseBigEndian(ViewBytes(bytes).substr(kVersionIndex, 2)) & kUnboundedWindowCode;
+  if (!IsDerived(*this) || window_code == 0) {
+    return std::nullopt;
+  }
+  const uint64_t timestamp_ms = GetTimestampMs();
+  return window_code == kUnboundedWindowCode
+             ? 0
+             : timestamp_ms - std::min(timestamp_ms, (window_code - 1) * kMsPerMinute);
 }
 
 }  // namespace deed

@@ -26,7 +26,7 @@ Status NamespaceState::Apply(const pb::Change& change, const pb::Slot& slot,
   }
   ExtendHistory(removals, change, slot);
   for (const pb::Part& part : change.added()) {
-    DEED_RETURN_IF_ERROR(parts_.Insert(SerializePart(part)));
+    DEED_RETURN_IF_ERROR(BindPart(SerializePart(part)));
   }
   return ApplyHeader(change, slot);
 }
@@ -38,7 +38,7 @@ Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
   }
   ExtendHistory(removals, change.header, slot);
   for (const PartPointer& part : change.added) {
-    DEED_RETURN_IF_ERROR(parts_.Insert(part));
+    DEED_RETURN_IF_ERROR(BindPart(part));
   }
   return ApplyHeader(change.header, slot);
 }
@@ -50,13 +50,14 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
     SetHorizon(piece.horizon());
   }
   for (const std::string& name : piece.removed_names()) {
-    parts_.Extract(name);
+    UnbindPart(name);
   }
   for (PartPointer& part : decoded.parts) {
-    DEED_RETURN_IF_ERROR(parts_.Insert(std::move(part)));
+    DEED_RETURN_IF_ERROR(BindPart(std::move(part)));
   }
-  for (pb::ReceiptRun& run : *piece.mutable_receipt_runs()) {
-    DEED_RETURN_IF_ERROR(receipts_.InsertRun(std::move(run)));
+  DEED_RETURN_IF_ERROR(receipts_.ApplyEdit(piece.receipt_edit()));
+  for (pb::ReceiptBlock& block : *piece.mutable_receipt_blocks()) {
+    DEED_RETURN_IF_ERROR(receipts_.InsertBlock(std::move(block)));
   }
   for (const pb::Receipt& receipt : piece.receipts()) {
     DEED_RETURN_IF_ERROR(receipts_.Insert(receipt, receipt.slot()));
@@ -84,18 +85,31 @@ NamespaceSnapshot NamespaceState::TakeSnapshot() const {
 }
 
 NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
-  const auto receipts = std::views::values(receipts_.recent());
   return {.last_index = last_index_,
           .horizon = horizon_,
-          .receipt_runs = receipts_.GetRuns(),
-          .receipts = {receipts.begin(), receipts.end()},
+          .receipts = receipts_.TakeSnapshot(),
           .replaced_versions = replaced_versions_,
           .lineage = lineage_.message()};
 }
 
 size_t NamespaceState::EstimateEncodedBytes() const {
-  return parts_.serialized_bytes() + receipts_.GetEncodedBytes() +
+  return parts_.serialized_bytes() + receipts_.EstimateEncodedBytes() +
          replaced_versions_.EstimateEncodedBytes();
+}
+
+Status NamespaceState::BindPart(PartPointer part) {
+  const SerializedPart& bound = *part;
+  DEED_RETURN_IF_ERROR(parts_.Insert(std::move(part)));
+  operation_index_.Add(bound);
+  return {};
+}
+
+PartPointer NamespaceState::UnbindPart(std::string_view name) {
+  PartPointer part = parts_.Extract(name);
+  if (part != nullptr) {
+    operation_index_.Remove(*part);
+  }
+  return part;
 }
 
 void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
@@ -105,7 +119,7 @@ void NamespaceState::SetHorizon(const pb::Horizon& horizon) {
 
 Status NamespaceState::RemovePart(std::string_view name, const pb::Version& version,
                                   Removals& removals, std::vector<std::string>* unbound_names) {
-  const PartPointer part = parts_.Extract(name);
+  const PartPointer part = UnbindPart(name);
   if (part == nullptr && unbound_names != nullptr) {
     unbound_names->emplace_back(name);
   } else if (part == nullptr || part->version().index() != version.index()) {
@@ -138,6 +152,9 @@ Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slo
   last_index_ = std::max(last_index_, header.last_index());
   if (header.has_receipt()) {
     DEED_RETURN_IF_ERROR(receipts_.Insert(header.receipt(), slot));
+  }
+  if (header.has_receipt_edit()) {
+    DEED_RETURN_IF_ERROR(receipts_.ApplyEdit(header.receipt_edit()));
   }
   if (header.has_horizon()) {
     SetHorizon(header.horizon());

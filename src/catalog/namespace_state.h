@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "catalog/lineage.h"
+#include "catalog/operation_index.h"
 #include "catalog/part_table.h"
 #include "catalog/receipt_table.h"
 #include "catalog/removal_index.h"
@@ -26,8 +27,7 @@ struct NamespaceSnapshot {
   std::optional<pb::Horizon> horizon;
   std::vector<std::string> removed_names;
   std::vector<PartPointer> parts;
-  std::vector<ReceiptTable::RunPointer> receipt_runs;
-  std::vector<std::string> receipts;  // Serialized.
+  ReceiptSnapshot receipts;
   RemovalIndex replaced_versions;
   pb::Lineage lineage;
 };
@@ -59,6 +59,8 @@ class NamespaceState {
   NamespaceSnapshot TakeSnapshotWithoutParts() const;
 
   void CompressReceipts() { receipts_.CompressRecent(); }
+  // See ReceiptTable::CompleteSlot.
+  void CompleteSlot(const pb::Slot& slot) { receipts_.CompleteSlot(slot); }
 
   // Returns about the size of the encoded snapshot.
   size_t EstimateEncodedBytes() const;
@@ -83,11 +85,14 @@ class NamespaceState {
   const PartTable& part_table() const { return parts_; }
   const RemovalIndex& replaced_versions() const { return replaced_versions_; }
   const Lineage& lineage() const { return lineage_; }
+  const OperationIndex& operation_index() const { return operation_index_; }
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
   uint64_t last_index() const { return last_index_; }
 
  private:
+  Status BindPart(PartPointer part);
+  PartPointer UnbindPart(std::string_view name);
   void SetHorizon(const pb::Horizon& horizon);
   Status RemovePart(std::string_view name, const pb::Version& version, Removals& removals,
                     std::vector<std::string>* unbound_names);
@@ -95,6 +100,7 @@ class NamespaceState {
   Status ApplyHeader(const pb::Change& header, const pb::Slot& slot);
 
   PartTable parts_;
+  OperationIndex operation_index_;
   ReceiptTable receipts_;
   RemovalIndex replaced_versions_;
   Lineage lineage_;

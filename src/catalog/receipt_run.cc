@@ -1,122 +1,138 @@
 #include "catalog/receipt_run.h"
 
-#include <google/protobuf/io/coded_stream.h>
-
 #include <algorithm>
-#include <ranges>
+#include <functional>
+#include <memory>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/errors.h"
-#include "deed/limits.h"
-#include "format/compression.h"
 #include "format/envelope.h"
-#include "format/wire.h"
+#include "runtime/hash.h"
 
 namespace deed {
 namespace {
 
-constexpr size_t kIdFieldBytes = 2 + kOperationIdBytes;
-// A repeated operation decompresses one frame, which must cost less than executing it did.
-constexpr size_t kReceiptsPerFrame = 64;
-// Each mutation binds at most one name. The last term covers a version and the field headers.
-constexpr size_t kMaxReceiptBytes =
-    kMaxMutationsPerTransaction * (kMaxNamespaceBytes + kMaxPartNameBytes + 64);
+constexpr size_t kDigestBytes = 8;
+// The version and the following 12 bits of a derived id before format version 3.
+constexpr std::string_view kOldDerivedIdMarker = "\x7d\xee";
 
-// Returns nullopt unless the frame at the start of `frames` is a list of `count` receipts. The
-// others are skipped, so that one receipt bounds the memory, whatever size the frame decompresses
-// to.
-std::optional<std::string> ExtractFromFrame(std::string_view frames, size_t index, size_t count) {
-  DecompressingStream frame(frames);
-  google::protobuf::io::CopyingInputStreamAdaptor adaptor(&frame);
-  google::protobuf::io::CodedInputStream list(&adaptor);
-  std::string bytes;
-  for (size_t position = 0; position < count; ++position) {
-    int size = 0;
-    if (list.ReadTag() != GetBytesTag(pb::ReceiptList::kReceiptsFieldNumber) ||
-        !list.ReadVarintSizeAsInt(&size) || std::cmp_greater(size, kMaxReceiptBytes) ||
-        !(position == index ? list.ReadString(&bytes, size) : list.Skip(size))) {
-      return std::nullopt;
-    }
-  }
-  return list.ReadTag() == 0 && frame.is_at_end() ? std::optional(std::move(bytes)) : std::nullopt;
+// Returns the least entry of a key run that has the key of `id`.
+OperationId GetFirstKeyEntry(const OperationId& id) {
+  return {CopyBytes<kOperationIdBytes>(ViewBytes(id.bytes).substr(kDigestBytes))};
 }
 
-std::optional<std::string> ExtractReceipt(const pb::ReceiptRun& run, size_t index) {
-  const size_t per_frame =
-      run.receipts_per_frame() > 0 ? run.receipts_per_frame() : GetIdCount(run);
-  const size_t frame_index = index / per_frame;
-  return ExtractFromFrame(SkipFrames(run.compressed_receipts(), frame_index), index % per_frame,
-                          std::min(per_frame, GetIdCount(run) - frame_index * per_frame));
+template <typename Message>
+Status DecodeRangeOfSpan(const pb::ReceiptRun& run, const RunRange& range,
+                         std::string_view span_bytes, Message& message) {
+  const std::string_view bytes =
+      span_bytes.substr(std::min(range.offset, span_bytes.size()), range.size);
+  DEED_RETURN_IF_ERROR(VerifyRunRange(range, bytes));
+  return DecodeRunRange(run, bytes, message);
 }
 
 }  // namespace
 
-void ReceiptRunBuilder::Add(const OperationId& id, std::string_view receipt) {
-  run_.mutable_operation_ids()->append(ViewBytes(id.bytes));
-  receipt.remove_prefix(kIdFieldBytes);  // The id is field 1, which is serialized first.
-  AppendFieldHeader(pb::ReceiptList::kReceiptsFieldNumber, receipt.size(), frame_receipts_);
-  frame_receipts_ += receipt;
-  if (GetIdCount(run_) % kReceiptsPerFrame == 0) {
-    EndFrame();
-  }
+std::optional<uint64_t> GetStoredKeyDigest(const OperationId& id) {
+  const std::string_view bytes = ViewBytes(id.bytes);
+  return bytes.substr(0, kDigestBytes).ends_with(kOldDerivedIdMarker)
+             ? ParseBigEndian(bytes.substr(kDigestBytes))
+             : id.GetKeyDigest();
 }
 
-pb::ReceiptRun ReceiptRunBuilder::Finish() && {
-  EndFrame();
-  run_.set_receipts_per_frame(kReceiptsPerFrame);
-  run_.mutable_compressed_receipts()->shrink_to_fit();
-  run_.mutable_operation_ids()->shrink_to_fit();
-  return std::move(run_);
-}
-
-void ReceiptRunBuilder::EndFrame() {
-  if (!frame_receipts_.empty()) {
-    run_.mutable_compressed_receipts()->append(Compress(frame_receipts_));
-    frame_receipts_.clear();
-  }
-}
-
-size_t GetIdCount(const pb::ReceiptRun& run) {
-  return run.operation_ids().size() / kOperationIdBytes;
-}
-
-OperationId GetId(const pb::ReceiptRun& run, size_t index) {
-  OperationId id;
-  std::copy_n(run.operation_ids().data() + index * kOperationIdBytes, kOperationIdBytes,
-              id.bytes.begin());
+OperationId ExchangeHalves(OperationId id) {
+  std::ranges::rotate(id.bytes, id.bytes.begin() + kDigestBytes);
   return id;
 }
 
-OperationId GetLastId(const pb::ReceiptRun& run) { return GetId(run, GetIdCount(run) - 1); }
+uint32_t ComputeFingerprint(const pb::ReceiptRun& run, const OperationId& entry) {
+  return ComputeCrc32c(
+      ViewBytes(entry.bytes).substr(0, run.has_keys() ? kDigestBytes : kOperationIdBytes));
+}
 
-Status ValidateIds(const pb::ReceiptRun& run) {
-  if (run.operation_ids().empty() || run.operation_ids().size() % kOperationIdBytes != 0) {
-    return MakeError(StatusCode::kCorrupt, "corrupt receipt run with {} bytes of ids",
-                     run.operation_ids().size());
-  }
-  for (size_t index = 1; index < GetIdCount(run); ++index) {
-    if (!(GetId(run, index - 1) < GetId(run, index))) {
-      return MakeError(StatusCode::kCorrupt, "corrupt receipt run: id {} is out of order", index);
-    }
+std::string GetRunKey(const pb::ReceiptRun& run) {
+  const std::optional<ObjectId> object = ObjectId::Decode(run.span().object_id());
+  DEED_CHECK(object.has_value());
+  return object->ToKey();
+}
+
+RunRange GetIndexRange(const pb::ReceiptRun& run) {
+  DEED_CHECK(run.index_size() < run.span().size());
+  return {run.span().size() - run.index_size(), run.index_size(), run.index_crc32c()};
+}
+
+RunRange GetBlockRange(const pb::ReceiptRunIndex& index, int block_index) {
+  DEED_CHECK(block_index < index.block_ends_size());
+  const uint64_t offset = block_index == 0 ? 0 : index.block_ends(block_index - 1);
+  return {offset, index.block_ends(block_index) - offset, index.block_crc32cs(block_index)};
+}
+
+Status VerifyRunRange(const RunRange& range, std::string_view bytes) {
+  if (bytes.size() != range.size || ComputeCrc32c(bytes) != range.crc32c) {
+    return MakeError(StatusCode::kCorrupt,
+                     "corrupt object: offset {} of a receipt run fails its checksum", range.offset);
   }
   return {};
 }
 
-Result<std::optional<pb::Receipt>> FindReceipt(const pb::ReceiptRun& run, const OperationId& id) {
-  const auto indexes = std::views::iota(size_t{0}, GetIdCount(run) - 1);
-  const size_t index = *std::ranges::partition_point(
-      indexes, [&](size_t candidate) { return GetId(run, candidate) < id; });
-  if (GetId(run, index) != id) {
-    return std::optional<pb::Receipt>();
+Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes,
+                      pb::ReceiptRunIndex& index) {
+  DEED_RETURN_IF_ERROR(ParseMessage(bytes, index));
+  const auto& ends = index.block_ends();
+  if (ends.empty() || ends[0] == 0 || *ends.rbegin() != GetIndexRange(run).offset ||
+      std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end() ||
+      index.block_crc32cs_size() != ends.size() ||
+      index.last_ids().size() != ends.size() * kOperationIdBytes ||
+      !std::ranges::is_sorted(index.fingerprints())) {
+    return MakeError(StatusCode::kCorrupt, "corrupt index of a receipt run with {} blocks",
+                     ends.size());
   }
-  const std::optional<std::string> bytes = ExtractReceipt(run, index);
-  pb::Receipt receipt;
-  if (!bytes || !ParseMessage(*bytes, receipt).ok()) {
-    return MakeError(StatusCode::kCorrupt, "corrupt receipt run for operation {}", id.ToString());
+  return {};
+}
+
+Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes, pb::ReceiptBlock& block) {
+  DEED_RETURN_IF_ERROR(ParseMessage(bytes, block));
+  if (run.has_keys() != block.compressed_receipts().empty()) {
+    return MakeError(StatusCode::kCorrupt, "corrupt receipt run with a block of the other kind");
   }
-  receipt.set_operation_id(std::string(ViewBytes(id.bytes)));
-  return std::optional(std::move(receipt));
+  return ValidateIds(block);
+}
+
+Result<std::vector<ReceiptBlockPointer>> DecodeReceiptRun(const pb::ReceiptRun& run,
+                                                          std::string_view bytes) {
+  pb::ReceiptRunIndex index;
+  DEED_RETURN_IF_ERROR(DecodeRangeOfSpan(run, GetIndexRange(run), bytes, index));
+  std::vector<ReceiptBlockPointer> blocks;
+  for (int block_index = 0; block_index < index.block_ends_size(); ++block_index) {
+    auto block = std::make_shared<pb::ReceiptBlock>();
+    DEED_RETURN_IF_ERROR(DecodeRangeOfSpan(run, GetBlockRange(index, block_index), bytes, *block));
+    blocks.push_back(std::move(block));
+  }
+  return blocks;
+}
+
+std::optional<RunRange> FindBlockRange(const pb::ReceiptRun& run, const pb::ReceiptRunIndex& index,
+                                       const OperationId& id) {
+  const OperationId entry = run.has_keys() ? GetFirstKeyEntry(id) : id;
+  if (!index.fingerprints().empty() &&
+      !std::ranges::binary_search(index.fingerprints(), ComputeFingerprint(run, entry))) {
+    return std::nullopt;
+  }
+  const auto block_index = static_cast<int>(CountIdsBelow(index.last_ids(), entry));
+  if (block_index == index.block_ends_size()) {
+    return std::nullopt;
+  }
+  return GetBlockRange(index, block_index);
+}
+
+std::optional<OperationId> FindIdWithKey(const pb::ReceiptBlock& block, const OperationId& id) {
+  const OperationId first_entry = GetFirstKeyEntry(id);
+  const size_t index = CountIdsBelow(block.operation_ids(), first_entry);
+  if (index == GetIdCount(block)) {
+    return std::nullopt;
+  }
+  const OperationId next_id = ExchangeHalves(GetId(block, index));
+  return GetFirstKeyEntry(next_id) == first_entry ? std::optional(next_id) : std::nullopt;
 }
 
 }  // namespace deed

@@ -1,40 +1,57 @@
-// Building and searching a pb::ReceiptRun.
+// Decoding and searching the stored form of a pb::ReceiptRun.
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "catalog/receipt_block_set.h"
 #include "deed/operation_id.h"
 #include "deed/status.h"
 #include "format/records.pb.h"
 
 namespace deed {
 
-inline constexpr size_t kOperationIdBytes = sizeof(OperationId::bytes);
+// Returns the digest under which a derived id finds the receipt with `id`. Before format version 3,
+// a derived id had version 7 and fixed bits. Such an id itself finds only its own receipt.
+std::optional<uint64_t> GetStoredKeyDigest(const OperationId& id);
 
-class ReceiptRunBuilder {
- public:
-  // `receipt` is a serialized pb::Receipt with `id`. Ids must rise.
-  void Add(const OperationId& id, std::string_view receipt);
-  pb::ReceiptRun Finish() &&;
+// Converts an id into its entry in a key run, or back.
+OperationId ExchangeHalves(OperationId id);
 
- private:
-  void EndFrame();
+// `entry` is an id as a block of the run holds it.
+uint32_t ComputeFingerprint(const pb::ReceiptRun& run, const OperationId& entry);
 
-  pb::ReceiptRun run_;
-  std::string frame_receipts_;
+// Returns the key of the object that holds `run`, which a ReceiptRunList has accepted.
+std::string GetRunKey(const pb::ReceiptRun& run);
+
+// The index or a block of a run.
+struct RunRange {
+  uint64_t offset = 0;  // Relative to the span.
+  uint64_t size = 0;
+  uint32_t crc32c = 0;
 };
 
-size_t GetIdCount(const pb::ReceiptRun& run);
-OperationId GetId(const pb::ReceiptRun& run, size_t index);
-OperationId GetLastId(const pb::ReceiptRun& run);
+RunRange GetIndexRange(const pb::ReceiptRun& run);
+RunRange GetBlockRange(const pb::ReceiptRunIndex& index, int block_index);
 
-// Fails with kCorrupt unless the run has ids, and they rise. The functions below require that.
-Status ValidateIds(const pb::ReceiptRun& run);
+// These fail with kCorrupt. The decoders take the verified bytes of a range of `run`.
+Status VerifyRunRange(const RunRange& range, std::string_view bytes);
+Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes,
+                      pb::ReceiptRunIndex& index);
+Status DecodeRunRange(const pb::ReceiptRun& run, std::string_view bytes, pb::ReceiptBlock& block);
 
-// Returns nullopt if the run lacks `id`. Fails with kCorrupt if the receipt cannot be decoded.
-Result<std::optional<pb::Receipt>> FindReceipt(const pb::ReceiptRun& run, const OperationId& id);
+// Verifies and decodes `bytes`, the whole span of `run`. Fails with kCorrupt.
+Result<std::vector<ReceiptBlockPointer>> DecodeReceiptRun(const pb::ReceiptRun& run,
+                                                          std::string_view bytes);
+
+// Returns the only block that may hold `id`, or in a key run an id with its key.
+std::optional<RunRange> FindBlockRange(const pb::ReceiptRun& run, const pb::ReceiptRunIndex& index,
+                                       const OperationId& id);
+
+// Returns the id with the key of `id` in a block of a key run.
+std::optional<OperationId> FindIdWithKey(const pb::ReceiptBlock& block, const OperationId& id);
 
 }  // namespace deed

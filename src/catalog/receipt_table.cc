@@ -2,18 +2,25 @@
 
 #include <algorithm>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "catalog/receipt_run.h"
+#include "format/envelope.h"
+#include "format/size_limits.h"
 #include "format/wire.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kMaxSlotFieldBytes = 40;
-constexpr size_t kReceiptsPerRun = 512;
-constexpr size_t kMinReceiptsPerRun = 64;
+constexpr size_t kReceiptsPerBlock = 512;
+constexpr size_t kMinReceiptsPerBlock = 64;
+// Keeping a block's worth of receipts lets ids that arrive slightly late skip the blocks in Find.
+constexpr size_t kMaxRecentCount = 2 * kReceiptsPerBlock;
+constexpr size_t kTypicalRunEntryBytes = 70;
 
 }  // namespace
 
@@ -22,36 +29,69 @@ Status ReceiptTable::Insert(const pb::Receipt& receipt, const pb::Slot& slot) {
     return MakeError(StatusCode::kCorrupt, "corrupt receipt with an id of {} bytes",
                      receipt.operation_id().size());
   }
+  const OperationId id{CopyBytes<kOperationIdBytes>(receipt.operation_id())};
   std::string bytes;
   bytes.reserve(receipt.ByteSizeLong() + kMaxSlotFieldBytes);
   receipt.AppendToString(&bytes);
   if (!receipt.has_slot()) {
     AppendField(pb::Receipt::kSlotFieldNumber, slot, bytes);
+    if (slot.log_id() != 0 && slot.attempt_id().empty()) {
+      incomplete_ids_.push_back(id);
+      incomplete_sequence_ = slot.sequence();
+    }
   }
-  const OperationId id{CopyBytes<kOperationIdBytes>(receipt.operation_id())};
-  recent_.insert_or_assign(recent_.end(), id, std::move(bytes));
-  AddToKeyIndex(id);
-  // Keeping a run's worth of receipts lets ids that arrive slightly late skip the runs in Find.
-  if (recent_.size() >= 2 * kReceiptsPerRun) {
-    CompressOldest();
-  }
+  InsertSerialized(id, std::move(bytes));
   return {};
 }
 
-Status ReceiptTable::InsertRun(pb::ReceiptRun run) {
-  DEED_RETURN_IF_ERROR(ValidateIds(run));
-  for (size_t index = 0; index < GetIdCount(run); ++index) {
-    AddToKeyIndex(GetId(run, index));
+Status ReceiptTable::InsertBlock(pb::ReceiptBlock block) {
+  DEED_RETURN_IF_ERROR(ValidateIds(block));
+  // Before format version 3, only the number of receipts limited a block.
+  if (block.compressed_receipts().size() > kMaxReceiptBlockBytes) {
+    DEED_ASSIGN_OR_RETURN(std::vector<std::string> receipts, ExtractReceipts(block));
+    for (size_t index = 0; index < receipts.size(); ++index) {
+      InsertSerialized(GetId(block, index), std::move(receipts[index]));
+    }
+    return {};
   }
-  runs_.Add(std::make_shared<pb::ReceiptRun>(std::move(run)));
+  for (size_t index = 0; index < GetIdCount(block); ++index) {
+    AddToKeyIndex(GetId(block, index));
+  }
+  blocks_.Add(std::make_shared<pb::ReceiptBlock>(std::move(block)));
   return {};
 }
 
-void ReceiptTable::CompressRecent() {
-  while (recent_.size() >= kMinReceiptsPerRun) {
-    CompressOldest();
+Status ReceiptTable::ApplyEdit(const pb::ReceiptEdit& edit) {
+  if (edit.clears_receipts()) {
+    ReceiptRunList runs = std::move(runs_);
+    *this = {};
+    runs_ = std::move(runs);
   }
+  for (const pb::ReceiptBlock& block : edit.kept_blocks()) {
+    DEED_RETURN_IF_ERROR(InsertBlock(block));
+  }
+  for (const pb::Receipt& receipt : edit.kept_receipts()) {
+    DEED_RETURN_IF_ERROR(Insert(receipt, receipt.slot()));
+  }
+  return runs_.ApplyEdit(edit);
 }
+
+void ReceiptTable::CompleteSlot(const pb::Slot& slot) {
+  DEED_CHECK(incomplete_ids_.empty() || slot.sequence() == incomplete_sequence_);
+  // A second occurrence of an embedded message is merged into the first.
+  pb::Receipt addition;
+  addition.mutable_slot()->set_attempt_id(slot.attempt_id());
+  const std::string bytes = addition.SerializeAsString();
+  for (const OperationId& id : std::exchange(incomplete_ids_, {})) {
+    if (const auto entry = recent_.find(id); entry != recent_.end()) {
+      entry->second += bytes;
+      recent_bytes_ += bytes.size();
+    }
+  }
+  CompressDownTo(kMaxRecentCount);
+}
+
+void ReceiptTable::CompressRecent() { CompressDownTo(kMinReceiptsPerBlock); }
 
 Result<std::optional<pb::Receipt>> ReceiptTable::Find(const OperationId& id) const {
   const std::optional<uint64_t> digest = id.GetKeyDigest();
@@ -65,10 +105,10 @@ Result<std::optional<pb::Receipt>> ReceiptTable::Find(const OperationId& id) con
 Result<std::optional<pb::Receipt>> ReceiptTable::FindExactId(const OperationId& id) const {
   const auto entry = recent_.find(id);
   if (entry == recent_.end()) {
-    return runs_.Find(id);
+    return blocks_.Find(id);
   }
   pb::Receipt receipt;
-  DEED_CHECK(receipt.ParseFromString(entry->second));
+  DEED_RETURN_IF_ERROR(ParseMessage(entry->second, receipt));
   return std::optional(std::move(receipt));
 }
 
@@ -77,59 +117,78 @@ void ReceiptTable::DropBefore(uint64_t horizon_ms) {
   const auto recent_end = recent_.lower_bound(bound);
   for (auto entry = recent_.begin(); entry != recent_end; ++entry) {
     RemoveFromKeyIndex(entry->first);
+    recent_bytes_ -= entry->second.size();
   }
   recent_.erase(recent_.begin(), recent_end);
-  for (const RunPointer& run : runs_.DropBefore(bound)) {
-    for (size_t index = 0; index < GetIdCount(*run); ++index) {
-      RemoveFromKeyIndex(GetId(*run, index));
+  for (const ReceiptBlockPointer& block : blocks_.DropBefore(bound)) {
+    for (size_t index = 0; index < GetIdCount(*block); ++index) {
+      RemoveFromKeyIndex(GetId(*block, index));
     }
   }
+  DEED_CHECK(recent_.empty() == (recent_bytes_ == 0));
+  DEED_CHECK(unarchived_bytes() > 0 || derived_ids_.empty());
+}
+
+std::optional<uint64_t> ReceiptTable::FindNewestDroppedTimeMs(uint64_t horizon_ms) const {
+  const OperationId bound = OperationId::Create(horizon_ms, {});
+  std::optional<uint64_t> time_ms;
+  if (const auto entry = recent_.lower_bound(bound); entry != recent_.begin()) {
+    time_ms = std::prev(entry)->first.GetTimestampMs();
+  }
+  for (const ReceiptBlockPointer& block : blocks_.GetBlocks()) {
+    if (const OperationId last_id = GetLastId(*block); last_id < bound) {
+      time_ms = std::max(time_ms.value_or(0), last_id.GetTimestampMs());
+    }
+  }
+  return time_ms;
+}
+
+ReceiptSnapshot ReceiptTable::TakeSnapshot() const {
+  const auto recent = std::views::values(recent_);
+  return {.recent = {recent.begin(), recent.end()},
+          .blocks = blocks_.GetBlocks(),
+          .runs = runs_.entries()};
+}
+
+size_t ReceiptTable::EstimateEncodedBytes() const {
+  return unarchived_bytes() + runs_.entries().size() * kTypicalRunEntryBytes;
+}
+
+void ReceiptTable::InsertSerialized(const OperationId& id, std::string bytes) {
+  std::string& entry = recent_.try_emplace(recent_.end(), id)->second;
+  recent_bytes_ += bytes.size() - entry.size();
+  entry = std::move(bytes);
+  AddToKeyIndex(id);
+  CompressDownTo(kMaxRecentCount);
 }
 
 // A key has a second receipt only if it was used again after the horizon had passed the first.
 void ReceiptTable::AddToKeyIndex(const OperationId& id) {
-  if (const std::optional<uint64_t> digest = id.GetKeyDigest()) {
+  if (const std::optional<uint64_t> digest = GetStoredKeyDigest(id)) {
     OperationId& newest = derived_ids_[*digest];
     newest = std::max(newest, id);
   }
 }
 
 void ReceiptTable::RemoveFromKeyIndex(const OperationId& id) {
-  const std::optional<uint64_t> digest = id.GetKeyDigest();
+  const std::optional<uint64_t> digest = GetStoredKeyDigest(id);
   if (const auto entry = digest ? derived_ids_.find(*digest) : derived_ids_.end();
       entry != derived_ids_.end() && entry->second == id) {
     derived_ids_.erase(entry);
   }
 }
 
-bool ReceiptTable::CanDropBefore(uint64_t horizon_ms) const {
-  const OperationId bound = OperationId::Create(horizon_ms, {});
-  return (!recent_.empty() && recent_.begin()->first < bound) ||
-         std::ranges::any_of(runs_.GetRuns(),
-                             [&](const RunPointer& run) { return GetLastId(*run) < bound; });
-}
-
-uint64_t ReceiptTable::GetNewestTimestampMs() const {
-  return std::max(runs_.greatest_id().GetTimestampMs(),
-                  recent_.empty() ? 0 : recent_.rbegin()->first.GetTimestampMs());
-}
-
-size_t ReceiptTable::GetEncodedBytes() const {
-  size_t size = runs_.encoded_bytes();
-  for (const auto& [id, bytes] : recent_) {
-    size += bytes.size();
+void ReceiptTable::CompressDownTo(size_t count) {
+  while (recent_.size() >= count && incomplete_ids_.empty()) {
+    ReceiptBlockBuilder builder;
+    auto entry = recent_.begin();
+    for (; !builder.IsFull(kReceiptsPerBlock) && entry != recent_.end(); ++entry) {
+      builder.Add(entry->first, entry->second);
+      recent_bytes_ -= entry->second.size();
+    }
+    recent_.erase(recent_.begin(), entry);
+    blocks_.Add(std::make_shared<pb::ReceiptBlock>(std::move(builder).Finish()));
   }
-  return size;
-}
-
-void ReceiptTable::CompressOldest() {
-  ReceiptRunBuilder builder;
-  auto entry = recent_.begin();
-  for (size_t count = 0; count < kReceiptsPerRun && entry != recent_.end(); ++count, ++entry) {
-    builder.Add(entry->first, entry->second);
-  }
-  recent_.erase(recent_.begin(), entry);
-  runs_.Add(std::make_shared<pb::ReceiptRun>(std::move(builder).Finish()));
 }
 
 }  // namespace deed

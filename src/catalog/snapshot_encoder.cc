@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/errors.h"
 #include "format/wire.h"
 
 namespace deed {
@@ -24,13 +25,22 @@ void AppendEntry(int field_number, const pb::ReplacedVersions& versions, std::st
   AppendField(field_number, versions, piece);
 }
 
-void AppendEntry(int field_number, const ReceiptTable::RunPointer& run, std::string& piece) {
+void AppendEntry(int field_number, const ReceiptBlockPointer& block, std::string& piece) {
+  AppendField(field_number, *block, piece);
+}
+
+// `field_number` is that of a list in the piece's `receipt_edit`.
+void AppendEntry(int field_number, const ReceiptRunPointer& run, std::string& piece) {
+  const size_t start = BeginField(Piece::kReceiptEditFieldNumber, piece);
   AppendField(field_number, *run, piece);
+  EndField(start, piece);
 }
 
 }  // namespace
 
 std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
+  DEED_CHECK(!is_finished_);
+  const ReceiptSnapshot& receipts = snapshot_.receipts;
   std::string piece;
   if (entry_index_ == 0) {
     Piece header;
@@ -40,6 +50,9 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     }
     if (snapshot_.lineage.ByteSizeLong() > 0) {
       *header.mutable_lineage() = snapshot_.lineage;
+    }
+    if (receipts.clears_receipts) {
+      header.mutable_receipt_edit()->set_clears_receipts(true);
     }
     piece = header.SerializeAsString();
   }
@@ -54,8 +67,10 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
   };
   append_list(Piece::kRemovedNamesFieldNumber, snapshot_.removed_names);
   append_list(Piece::kPartsFieldNumber, snapshot_.parts);
-  append_list(Piece::kReceiptRunsFieldNumber, snapshot_.receipt_runs);
-  append_list(Piece::kReceiptsFieldNumber, snapshot_.receipts);
+  append_list(pb::ReceiptEdit::kRemovedRunsFieldNumber, receipts.removed_runs);
+  append_list(pb::ReceiptEdit::kAddedRunsFieldNumber, receipts.runs);
+  append_list(Piece::kReceiptBlocksFieldNumber, receipts.blocks);
+  append_list(Piece::kReceiptsFieldNumber, receipts.recent);
   append_list(Piece::kReplacedVersionsFieldNumber, snapshot_.replaced_versions);
   is_finished_ = entry_index_ == list_end;
   return piece;

@@ -1,5 +1,6 @@
 #include "catalog/state_delta.h"
 
+#include <memory>
 #include <utility>
 
 #include "base/errors.h"
@@ -9,12 +10,19 @@ namespace deed {
 void StateDelta::AddChange(const pb::Change& change, const pb::Slot& slot) {
   DEED_CHECK(additions_.Apply(change, slot, &removed_names_).ok());
   has_horizon_ = has_horizon_ || change.has_horizon();
+  clears_receipts_ = clears_receipts_ || change.receipt_edit().clears_receipts();
+  // This includes the runs that the changes added, which a loader may have applied from a segment.
+  for (const pb::ReceiptRun& run : change.receipt_edit().removed_runs()) {
+    removed_runs_.push_back(std::make_shared<pb::ReceiptRun>(run));
+  }
 }
 
 NamespaceSnapshot StateDelta::Finish() && {
   additions_.CompressReceipts();
   NamespaceSnapshot delta = additions_.TakeSnapshot();
   delta.removed_names = std::move(removed_names_);
+  delta.receipts.clears_receipts = clears_receipts_;
+  delta.receipts.removed_runs = std::move(removed_runs_);
   if (!has_horizon_) {
     delta.horizon.reset();
   }

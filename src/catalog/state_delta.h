@@ -20,6 +20,8 @@ class StateDelta {
   NamespaceState additions_;
   std::vector<std::string> removed_names_;
   bool has_horizon_ = false;
+  bool clears_receipts_ = false;
+  std::vector<ReceiptRunPointer> removed_runs_;
 };
 
 }  // namespace deed

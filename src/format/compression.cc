@@ -1,10 +1,10 @@
 #include "format/compression.h"
 
 #include <algorithm>
-#include <limits>
 #include <memory>
 
 #include "base/errors.h"
+#include "format/size_limits.h"
 
 namespace deed {
 namespace {
@@ -72,7 +72,7 @@ std::optional<std::string> Decompress(std::string_view frame) {
     const size_t start = bytes.size();
     bytes.resize(start + step_bytes);
     const int size = stream.Read(bytes.data() + start, static_cast<int>(step_bytes));
-    if (size < 0 || start + size > std::numeric_limits<int>::max()) {
+    if (size < 0 || start + size > kMaxMessageBytes) {
       return std::nullopt;
     }
     bytes.resize(start + size);

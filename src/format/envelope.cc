@@ -1,10 +1,10 @@
 #include "format/envelope.h"
 
-#include <limits>
 #include <string_view>
 #include <utility>
 
 #include "base/errors.h"
+#include "format/size_limits.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -17,7 +17,7 @@ constexpr size_t kChecksummedBytes = 28;
 
 Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
   Cord metadata = std::visit([](auto& bytes) { return Cord(std::move(bytes)); }, body.metadata);
-  DEED_CHECK(metadata.size() <= std::numeric_limits<int32_t>::max());
+  DEED_CHECK(metadata.size() <= kMaxMessageBytes);
   std::string trailer;
   AppendBigEndian(metadata.size(), 4, trailer);
   AppendBigEndian(ComputeCrc32c(metadata), 4, trailer);
@@ -70,7 +70,7 @@ Result<std::string> DecodeMetadata(const Cord& suffix, const Trailer& trailer) {
 }
 
 Status ParseMessage(std::string_view bytes, google::protobuf::MessageLite& message) {
-  if (bytes.size() > std::numeric_limits<int>::max() ||
+  if (bytes.size() > kMaxMessageBytes ||
       !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return MakeError(StatusCode::kCorrupt, "corrupt {} message", message.GetTypeName());
   }

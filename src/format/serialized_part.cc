@@ -97,6 +97,13 @@ pb::Version SerializedPart::version() const {
   return version;
 }
 
+std::string_view SerializedPart::operation_id() const {
+  FieldReader reader(bytes());
+  ReadIdentity(reader);
+  reader.ReadBytes(pb::Part::kOwnerFieldNumber);
+  return reader.ReadBytes(pb::Part::kOperationIdFieldNumber);
+}
+
 PartFields SerializedPart::GetFields() const {
   FieldReader reader(bytes());
   PartFields fields = ReadIdentity(reader);

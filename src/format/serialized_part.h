@@ -63,6 +63,7 @@ class SerializedPart : public boost::intrusive_ref_counter<SerializedPart> {
   // These allocate nothing, except for a long list of spans.
   std::string_view name() const;
   pb::Version version() const;
+  std::string_view operation_id() const;
   PartFields GetFields() const;
   absl::InlinedVector<SpanFields, 2> GetSpans() const;
 

@@ -33,15 +33,25 @@ class TracedCounts {
 
   // Adds the references of a part that a namespace has now.
   void AddReachablePart(const pb::Part& part) {
-    AddPart(part, 1);
     for (const pb::Span& span : part.content().spans()) {
-      if (TracedObject* object = Find(span.object_id())) {
-        object->required_bytes = std::max(object->required_bytes, span.offset() + span.size());
-      }
+      AddReachableSpan(span);
+    }
+  }
+
+  void AddReachableSpan(const pb::Span& span) {
+    AddSpan(span, 1);
+    if (TracedObject* object = Find(span.object_id())) {
+      object->required_bytes = std::max(object->required_bytes, span.offset() + span.size());
     }
   }
 
   void UndoChange(const pb::Change& change) {
+    for (const pb::ReceiptRun& run : change.receipt_edit().added_runs()) {
+      AddSpan(run.span(), -1);
+    }
+    for (const pb::ReceiptRun& run : change.receipt_edit().removed_runs()) {
+      AddSpan(run.span(), 1);
+    }
     for (const pb::Part& part : change.added()) {
       AddPart(part, -1);
     }
@@ -81,10 +91,14 @@ class TracedCounts {
  private:
   void AddPart(const pb::Part& part, int64_t count) {
     for (const pb::Span& span : part.content().spans()) {
-      Add(span.object_id(), {.count = count,
-                             .referenced_bytes = count * static_cast<int64_t>(span.size()),
-                             .object_size = static_cast<int64_t>(span.object_size())});
+      AddSpan(span, count);
     }
+  }
+
+  void AddSpan(const pb::Span& span, int64_t count) {
+    Add(span.object_id(), {.count = count,
+                           .referenced_bytes = count * static_cast<int64_t>(span.size()),
+                           .object_size = static_cast<int64_t>(span.object_size())});
   }
 
   std::string lower_bound_;

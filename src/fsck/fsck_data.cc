@@ -12,6 +12,7 @@
 #include "catalog/version.h"
 #include "data/extent_reader.h"
 #include "fsck/fsck_objects.h"
+#include "fsck/fsck_receipts.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
@@ -70,6 +71,9 @@ class DataVerifier {
   Task<Status> VerifyNamespace(const std::string& name) {
     ReplicaLoader loader(context_.pool, context_.tails, ShardId(name));
     Status status = co_await loader.Refresh(context_.GetDeadline());
+    if (status.ok()) {
+      status = co_await VerifyReceiptRuns(context_, loader, name);
+    }
     if (status.ok()) {
       const auto view = std::views::values(loader.state().parts());
       const std::vector<PartPointer> parts(view.begin(), view.end());

@@ -176,6 +176,9 @@ class Tracer {
       counts_.AddReachablePart(part->Decode());
       summary_.logical_bytes += part->GetFields().content.size;
     }
+    for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
+      counts_.AddReachableSpan(run->span());
+    }
     summary_.part_count += loader.state().parts().size();
     summary_.namespace_names.push_back(name);
     co_return context_.AddDamage(co_await CheckMarker(name, loader),

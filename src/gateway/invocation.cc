@@ -42,7 +42,12 @@ std::optional<Invocation> Invocation::Find(const S3Request& request) {
 // The times are the client's, so that a try that was delayed on its way or in a paused node is
 // as old as its id says.
 OperationId Invocation::DeriveOperationId(uint32_t generation) const {
-  return OperationId::Derive(signing_time_ms, fmt::format("{} {}", generation, key));
+  return OperationId::Derive(signing_time_ms, fmt::format("{} {}", generation, key),
+                             GetMinTryTimeMs());
+}
+
+uint64_t Invocation::GetMinTryTimeMs() const {
+  return start_time_ms.value_or(signing_time_ms - (MayBeRetry() ? kRetryWindowMs : 0));
 }
 
 bool Invocation::HasOperationId(const OperationId& id) const {
@@ -56,8 +61,7 @@ bool Invocation::HasOperationId(const OperationId& id) const {
 
 uint64_t RetryTable::RecordTry(const Invocation& invocation) {
   const uint64_t digest = invocation.DeriveOperationId(0).GetKeyDigest().value_or(0);
-  const uint64_t start_time_ms =
-      invocation.signing_time_ms - (invocation.MayBeRetry() ? kRetryWindowMs : 0);
+  const uint64_t start_time_ms = invocation.GetMinTryTimeMs();
   const std::scoped_lock lock(mutex_);
   if (const auto [entry, is_new] = start_times_ms_.try_emplace(digest, start_time_ms); !is_new) {
     return std::min(entry->second, start_time_ms);

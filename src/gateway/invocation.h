@@ -14,8 +14,8 @@
 
 namespace deed {
 
-// The longest time between a try and the next one that a gateway receives, while the namespace is
-// in service. A retry is executed only if the receipts reach back this far.
+// A retry finds the receipt of any earlier try within the pool's receipt retention. If there is
+// none, it is executed only if the receipts reach back at least this far.
 inline constexpr uint64_t kRetryWindowMs = uint64_t{10} * 60 * 1000;
 
 // The tries of a call move to the next generation when its operation was refused for a reason that
@@ -33,12 +33,16 @@ struct Invocation {
   // Returns an id that is the same operation in every try.
   OperationId DeriveOperationId(uint32_t generation) const;
 
+  // Returns the time back to which the receipts must reach for this try to be executed.
+  uint64_t GetMinTryTimeMs() const;
+
   // Returns true if any try of any generation could have derived `id`.
   bool HasOperationId(const OperationId& id) const;
 
   std::string key;
   uint64_t signing_time_ms = 0;
-  std::optional<uint32_t> try_number;  // Starts at 1. Unset if the SDK does not state it.
+  std::optional<uint32_t> try_number;          // Starts at 1. Unset if the SDK does not state it.
+  std::optional<uint64_t> start_time_ms = {};  // From RetryTable::RecordTry.
 };
 
 // When the calls that have needed a retry began. A request does not state that, and a client may

@@ -59,7 +59,7 @@ PoolClient::PoolClient(Node& node, const S3Request& request, RetryTable& retries
       retries_(&retries),
       invocation_(Invocation::Find(request)) {
   if (invocation_ && invocation_->MayBeRetry()) {
-    min_try_time_ms_ = retries.RecordTry(*invocation_);
+    invocation_->start_time_ms = retries.RecordTry(*invocation_);
   }
 }
 
@@ -151,9 +151,9 @@ Task<Result<Outcome>> PoolClient::CommitOnce(const Invocation& invocation,
       std::min(invocation.try_number.value_or(kMaxGenerationCount), kMaxGenerationCount);
   for (uint32_t generation = 0; generation < generation_count; ++generation) {
     DEED_CO_ASSIGN_OR_RETURN(
-        Outcome outcome, co_await Submit({.mutations = mutations,
-                                          .operation_id = invocation.DeriveOperationId(generation),
-                                          .min_try_time_ms = min_try_time_ms_}));
+        Outcome outcome,
+        co_await Submit(
+            {.mutations = mutations, .operation_id = invocation.DeriveOperationId(generation)}));
     if (!IsRetryableRefusal(outcome)) {
       co_return outcome;
     }
@@ -201,9 +201,9 @@ Task<Result<std::optional<Outcome>>> PoolClient::AbortEarlierTries(
       std::min(invocation_->try_number.value_or(kMaxGenerationCount + 1) - 1, kMaxGenerationCount);
   for (uint32_t generation = 0; generation < generation_count; ++generation) {
     DEED_CO_ASSIGN_OR_RETURN(
-        Outcome outcome, co_await Abort({.home_namespace = home_namespace,
-                                         .operation_id = invocation_->DeriveOperationId(generation),
-                                         .min_try_time_ms = min_try_time_ms_}));
+        Outcome outcome,
+        co_await Abort({.home_namespace = home_namespace,
+                        .operation_id = invocation_->DeriveOperationId(generation)}));
     if (outcome.kind == OutcomeKind::kCommitted) {
       co_return std::optional(std::move(outcome));
     }

@@ -61,7 +61,6 @@ class PoolClient {
   std::chrono::milliseconds timeout_;
   RetryTable* retries_ = nullptr;
   std::optional<Invocation> invocation_;
-  std::optional<uint64_t> min_try_time_ms_;  // Set for a try that may be a retry.
 };
 
 }  // namespace deed

@@ -132,6 +132,12 @@ class LogFold {
     DEED_CO_RETURN_IF_ERROR(
         RequireExistence(checkpoint.status(), ObjectId::ForCheckpoint(log, number).ToKey()));
     DEED_CO_RETURN_IF_ERROR(co_await AddDeltas(checkpoint->reference_deltas(), log));
+    for (int index = 0; index < checkpoint->reference_sections_size(); ++index) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          const ReferenceDeltaList deltas,
+          co_await ReadReferenceSection(actor_.pool, *checkpoint, index, deadline_));
+      DEED_CO_RETURN_IF_ERROR(co_await AddDeltas(deltas, log));
+    }
     if (number > cut.checkpoint_number()) {
       cut.set_checkpoint_number(number);
       cut.set_position(checkpoint->position());

@@ -17,8 +17,8 @@ namespace {
 
 constexpr Duration kBindingTimeout = 5s;
 constexpr size_t kTypicalChangeBytes = 512;
-// Encoding a run of receipts takes as long as encoding this many parts.
-constexpr size_t kPartsPerReceiptRun = 8;
+// Encoding a block of receipts takes as long as encoding this many parts.
+constexpr size_t kPartsPerReceiptBlock = 8;
 
 Status MakeSealedError(LogId log) {
   return MakeError(StatusCode::kUnavailable, "log {} is sealed", log.ToString());
@@ -168,7 +168,8 @@ bool Checkpointer::NeedsSnapshot(const ShardLeader& shard, bool is_full) const {
 Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
   size_t part_count = 0;
   for (const auto& [key, snapshot] : input.snapshots) {
-    part_count += snapshot.parts.size() + snapshot.receipt_runs.size() * kPartsPerReceiptRun;
+    part_count += snapshot.parts.size() + snapshot.receipts.runs.size() +
+                  snapshot.receipts.blocks.size() * kPartsPerReceiptBlock;
   }
   for (const Cord& segment : input.segments) {
     part_count += segment.size() / kTypicalChangeBytes;

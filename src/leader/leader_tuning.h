@@ -2,14 +2,28 @@
 
 #include <cstddef>
 
+#include "catalog/receipt_run_options.h"
 #include "log/log_options.h"
 #include "runtime/runtime.h"
 
 namespace deed {
 
+// See journal/receipts.md.
+struct ReceiptTuning {
+  // A leader archives receipts once its log has gained this many bytes of them, or after this time.
+  size_t archive_bytes = size_t{4} << 20;
+  Duration archive_interval = 15min;
+  // It skips a shard that has fewer bytes than this for each of its runs and the new one. That
+  // balances the two things that a takeover loads: the receipts in memory and the list of runs.
+  size_t min_bytes_per_run = 1024;
+  size_t cache_bytes = size_t{32} << 20;
+  ReceiptRunOptions runs;
+};
+
 // See NodeTuning.
 struct LeaderTuning {
   LogOptions log;
+  ReceiptTuning receipts;
 
   // A busy leader answers a release request in its head after this delay, and only if the claim
   // still stands. So one writer's lost packets do not move a table that hundreds of nodes write.

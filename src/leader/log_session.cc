@@ -40,6 +40,7 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   const auto shard = std::make_shared<ShardLeader>(std::move(replica), term, retention_, now);
   DEED_CHECK(!HasReleased(shard->id(), term));
   adopted_terms_.push_back(shard);
+  new_receipt_bytes_ += shard->state().receipts().unarchived_bytes();
   first_adoption_time_ = std::min(first_adoption_time_, now);
   DEED_CHECK(shards_.emplace(shard->id(), shard).second);
 }
@@ -55,6 +56,7 @@ pb::Receipt LogSession::AppendOperation(Record record) {
     last_slot = slot;
   });
   pb::Receipt& receipt = *record.changes.back().header.mutable_receipt();
+  new_receipt_bytes_ += receipt.GetCachedSize();
   *receipt.mutable_slot() = std::move(last_slot);
   return std::move(receipt);
 }
@@ -129,11 +131,6 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   const pb::Request::Resolve& resolve = request.resolve();
   auto [reply, part, position] = shard->AnswerUnproven(request);
-  if (request.has_find_operation_id()) {
-    const Status status =
-        co_await writer_.WaitUntilEffective(GetOutcomePosition(*shard, reply), deadline);
-    co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
-  }
   if (shard->IsProvenPage(request, reply)) {
     co_return std::move(reply);
   }

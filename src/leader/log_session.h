@@ -52,7 +52,7 @@ class LogSession {
   Task<pb::Reply> Query(ShardLeaderPointer shard, const pb::Request& request, TimePoint deadline,
                         PartPointer* shared_part = nullptr);
 
-  // Returns the position that must be proven for `reply`, a result of FindOutcome on `led`.
+  // Returns the position that must be proven for `reply`, the outcome of an operation in `shard`.
   uint64_t GetOutcomePosition(const ShardLeader& shard, const pb::Reply& reply) const;
 
   // Releases `term` as soon as it is not locked. Does nothing unless it is being served.
@@ -82,6 +82,10 @@ class LogSession {
   // Returns the time of the oldest adoption that TakeAdoptedTerms has not returned.
   TimePoint first_adoption_time() const { return first_adoption_time_; }
 
+  // The size of the receipts that were appended or adopted since the last reset.
+  size_t new_receipt_bytes() const { return new_receipt_bytes_; }
+  void ResetNewReceiptBytes() { new_receipt_bytes_ = 0; }
+
   const std::map<ShardId, ShardLeaderPointer>& shards() const { return shards_; }
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
@@ -105,6 +109,7 @@ class LogSession {
   Epoch min_epoch_;
   std::multiset<Epoch> active_pins_;
   bool is_stopped_ = false;
+  size_t new_receipt_bytes_ = 0;
   LargeAppendPhase large_append_phase_ = LargeAppendPhase::kNone;
   // The shards that the large record reads or changes. No other record changes them until it is
   // appended.

@@ -1,21 +1,15 @@
 #include "leader/own_log.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
 #include "base/logging.h"
-#include "catalog/horizon.h"
 #include "log/log_evidence.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
 
 namespace deed {
-namespace {
-
-// The horizon advances only while the store answers within this time.
-constexpr Duration kMaxHealthyStall = 1s;
-
-}  // namespace
 
 OwnLog::OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
                const LeaderTuning& tuning, RetentionClock& retention, EpochTracker& epochs,
@@ -159,15 +153,16 @@ Task<> OwnLog::SealEarlierLog(LogId log) {
 }
 
 Task<> OwnLog::Maintain() {
-  const uint64_t interval_ms = GetServiceIntervalMs(settings_.receipt_retention_ms());
-  uint64_t last_interval = 0;
+  const auto expiry_interval =
+      std::clamp<std::chrono::milliseconds>(retention_.own_retention() / 8, 1s, 1min);
+  TimePoint expiry_time = runtime_.GetTime();
   while (true) {
     co_await Sleep(runtime_, tuning_.maintenance_interval);
-    const uint64_t interval = runtime_.GetWallTimeMs() / interval_ms;
-    if (interval != last_interval && session_->IsServing() && !session_->is_busy() &&
-        session_->GetStallDuration() < kMaxHealthyStall) {
-      last_interval = interval;
-      AdvanceHorizons();
+    if (runtime_.GetTime() >= expiry_time && !session_->is_busy()) {
+      expiry_time = runtime_.GetTime() + expiry_interval;
+      for (const auto& [id, shard] : session_->shards()) {
+        shard->ExpireRemovals();
+      }
     }
     if (checkpointer_->IsCheckpointDue()) {
       const Status status = co_await checkpointer_->Checkpoint(kNoDeadline);
@@ -176,18 +171,6 @@ Task<> OwnLog::Maintain() {
                          status.message());
         co_await Sleep(runtime_, 1s);
       }
-    }
-  }
-}
-
-void OwnLog::AdvanceHorizons() {
-  const uint64_t now_ms = runtime_.GetWallTimeMs();
-  for (const auto& [id, shard] : session_->shards()) {
-    shard->ExpireRemovals();
-    if (auto horizon = AdvanceHorizon(shard->state(), now_ms, settings_.receipt_retention_ms())) {
-      Change change = shard->CreateChange();
-      *change.header.mutable_horizon() = std::move(*horizon);
-      session_->Append({.changes = {std::move(change)}});
     }
   }
 }

@@ -36,7 +36,6 @@ class OwnLog {
   Task<Status> OpenLog();
   Task<> SealEarlierLog(LogId log);
   Task<> Maintain();
-  void AdvanceHorizons();
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;

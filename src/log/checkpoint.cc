@@ -105,4 +105,21 @@ Result<std::string> DecodeSection(const Section& section, std::string bytes) {
   return *std::move(decoded);
 }
 
+Task<Result<ReferenceDeltaList>> ReadReferenceSection(PoolAccess& pool,
+                                                      const pb::Checkpoint& checkpoint, int index,
+                                                      TimePoint deadline) {
+  pool.runtime.Count<"log.reference_sections_read">();
+  const Section& section = checkpoint.reference_sections(index);
+  const Result<Cord> stored =
+      co_await ReadSection(pool, {checkpoint.log_id()}, section, TrafficClass::kBulk, deadline);
+  if (stored.code() == StatusCode::kMissingObject) {
+    co_return Status(StatusCode::kCorrupt, stored.status().message());
+  }
+  DEED_CO_RETURN_IF_ERROR(stored.status());
+  DEED_CO_ASSIGN_OR_RETURN(const std::string bytes, DecodeSection(section, std::string(*stored)));
+  pb::Checkpoint piece;
+  DEED_CO_RETURN_IF_ERROR(ParseMessage(bytes, piece));
+  co_return std::move(*piece.mutable_reference_deltas());
+}
+
 }  // namespace deed

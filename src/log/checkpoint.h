@@ -10,6 +10,7 @@
 #include "attempt/reader.h"
 #include "format/records.pb.h"
 #include "log/log_options.h"
+#include "log/reference_deltas.h"
 #include "log/segment.h"
 
 namespace deed {
@@ -54,5 +55,11 @@ Task<Result<Cord>> ReadSection(PoolAccess& pool, LogId log, pb::Checkpoint::Sect
 
 // Returns the serialized message in `bytes`, which are the stored range of `section`.
 Result<std::string> DecodeSection(const pb::Checkpoint::Section& section, std::string bytes);
+
+// Reads the entry of `checkpoint.reference_sections()` with `index`. Fails with kCorrupt if it is
+// missing, so the collector must not have folded a later checkpoint.
+Task<Result<ReferenceDeltaList>> ReadReferenceSection(PoolAccess& pool,
+                                                      const pb::Checkpoint& checkpoint, int index,
+                                                      TimePoint deadline);
 
 }  // namespace deed

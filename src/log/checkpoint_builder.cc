@@ -4,11 +4,21 @@
 #include <utility>
 
 #include "format/compression.h"
+#include "format/size_limits.h"
 
 namespace deed {
+namespace {
 
 using Section = pb::Checkpoint::Section;
 using TermState = pb::Checkpoint::TermState;
+
+size_t GetReferencesPerSection(const LogOptions& options) {
+  constexpr size_t kBlobReferenceBytes = 64;
+  constexpr size_t kMinCount = 8;
+  return std::max(options.section_bytes / kBlobReferenceBytes, kMinCount);
+}
+
+}  // namespace
 
 CheckpointBuilder::CheckpointBuilder(CheckpointInput input, const LogOptions& options)
     : input_(std::move(input)),
@@ -16,6 +26,7 @@ CheckpointBuilder::CheckpointBuilder(CheckpointInput input, const LogOptions& op
       position_(input_.previous.position() + input_.segments.size()) {}
 
 BuiltCheckpoint CheckpointBuilder::BuildNext() {
+  DEED_CHECK(!is_finished_);
   if (!std::exchange(is_started_, true)) {
     StartTerms();
   }
@@ -24,9 +35,9 @@ BuiltCheckpoint CheckpointBuilder::BuildNext() {
   metadata.set_log_id(input_.log.value);
   metadata.set_number(input_.previous.number() + 1);
   for (size_t size = 0; FindPendingSections() && size < options_.checkpoint_object_bytes;) {
-    size += AddSection(checkpoint);
+    size += AddNextSection(checkpoint);
   }
-  is_finished_ = pending_.empty();
+  is_finished_ = !FindPendingSections();
   if (is_finished_) {
     AddFinalMetadata(metadata);
     AddRetained(checkpoint, references_);
@@ -70,7 +81,11 @@ bool CheckpointBuilder::FindPendingSections() {
   if (pending_.empty()) {
     FinishDeltas();
   }
-  return !pending_.empty();
+  return !pending_.empty() || HasExcessReferences();
+}
+
+bool CheckpointBuilder::HasExcessReferences() const {
+  return references_.entries().size() > GetReferencesPerSection(options_);
 }
 
 void CheckpointBuilder::FoldSegment(Cord bytes) {
@@ -123,12 +138,26 @@ void CheckpointBuilder::FinishDeltas() {
   }
 }
 
-// Returns the uncompressed size of the section.
-size_t CheckpointBuilder::AddSection(BuiltCheckpoint& checkpoint) {
+size_t CheckpointBuilder::AddNextSection(BuiltCheckpoint& checkpoint) {
+  if (pending_.empty()) {
+    pb::Checkpoint piece;
+    *piece.mutable_reference_deltas() = references_.TakeFirst(GetReferencesPerSection(options_));
+    return AddSection(piece.SerializeAsString(), reference_sections_, checkpoint);
+  }
   auto& [encoder, destination] = pending_.front();
-  std::string bytes = encoder.EncodePiece(options_.section_bytes);
-  Section& section = *destination->Add();
-  // Manifests shrink by almost half. Receipt runs are compressed already.
+  const size_t size =
+      AddSection(encoder.EncodePiece(options_.section_bytes), *destination, checkpoint);
+  if (encoder.is_finished()) {
+    pending_.pop_front();
+  }
+  return size;
+}
+
+size_t CheckpointBuilder::AddSection(std::string bytes, SectionList& destination,
+                                     BuiltCheckpoint& checkpoint) const {
+  DEED_CHECK(bytes.size() <= kMaxMessageBytes);
+  Section& section = *destination.Add();
+  // Manifests shrink by almost half. Receipt blocks are compressed already.
   if (std::string frame = Compress(bytes); frame.size() < bytes.size() - bytes.size() / 8) {
     section.set_uncompressed_size(bytes.size());
     bytes = std::move(frame);
@@ -140,9 +169,6 @@ size_t CheckpointBuilder::AddSection(BuiltCheckpoint& checkpoint) {
   section.set_size(bytes.size());
   section.set_crc32c(ComputeCrc32c(bytes));
   checkpoint.payload.Append(std::move(bytes));
-  if (encoder.is_finished()) {
-    pending_.pop_front();
-  }
   return GetDecodedSize(section);
 }
 
@@ -150,6 +176,7 @@ void CheckpointBuilder::AddFinalMetadata(pb::Checkpoint& metadata) {
   metadata.set_position(position_);
   metadata.set_mean_segment_metadata_bytes(folded_bytes_ /
                                            std::max<size_t>(folded_segment_count_, 1));
+  *metadata.mutable_reference_sections() = std::move(reference_sections_);
   for (auto& [key, term] : std::exchange(terms_, {})) {
     *metadata.add_terms() = std::move(term);
   }
@@ -164,6 +191,9 @@ void CheckpointBuilder::AddFinalMetadata(pb::Checkpoint& metadata) {
 void CheckpointBuilder::AddRetained(BuiltCheckpoint& checkpoint, ReferenceDeltas& references) {
   pb::Checkpoint& metadata = checkpoint.metadata;
   std::set<uint64_t> named_numbers;
+  for (const Section& section : metadata.reference_sections()) {
+    named_numbers.insert(section.checkpoint_number());
+  }
   for (const TermState& term : metadata.terms()) {
     for (const SectionList* sections : {&term.snapshot(), &term.deltas()}) {
       for (const Section& section : *sections) {

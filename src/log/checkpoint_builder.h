@@ -60,7 +60,11 @@ class CheckpointBuilder {
   void FoldSegment(Cord bytes);
   void FoldChange(const pb::Change& change, const pb::Slot& slot);
   void FinishDeltas();
-  size_t AddSection(BuiltCheckpoint& checkpoint);
+  // Each returns the uncompressed size of the section that it adds.
+  size_t AddNextSection(BuiltCheckpoint& checkpoint);
+  size_t AddSection(std::string bytes, SectionList& destination, BuiltCheckpoint& checkpoint) const;
+  // Returns true if `references_` is too large for the metadata.
+  bool HasExcessReferences() const;
   void AddFinalMetadata(pb::Checkpoint& metadata);
   void AddRetained(BuiltCheckpoint& checkpoint, ReferenceDeltas& references);
 
@@ -76,6 +80,7 @@ class CheckpointBuilder {
   std::map<TermKey, std::vector<std::string>> stale_names_;  // Of scanned terms.
   std::deque<PendingSections> pending_;
   ReferenceDeltas references_;
+  SectionList reference_sections_;
   ReferenceDeltas holds_;
 };
 

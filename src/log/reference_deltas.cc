@@ -32,14 +32,24 @@ void ReferenceDeltas::Add(const ObjectId& object, int64_t count, uint64_t object
   Accumulate(GetEntry(object.encoded()), count, 0, count > 0, object_size);
 }
 
+void ReferenceDeltas::AddSpan(const pb::Span& span, int64_t count) {
+  Accumulate(GetEntry(span.object_id()), count, count * static_cast<int64_t>(span.size()),
+             count > 0, span.object_size());
+}
+
 void ReferenceDeltas::AddContent(const pb::Content& content, int64_t count) {
   for (const pb::Span& span : content.spans()) {
-    Accumulate(GetEntry(span.object_id()), count, count * static_cast<int64_t>(span.size()),
-               count > 0, span.object_size());
+    AddSpan(span, count);
   }
 }
 
 void ReferenceDeltas::AddChange(const pb::Change& change) {
+  for (const pb::ReceiptRun& run : change.receipt_edit().removed_runs()) {
+    AddSpan(run.span(), -1);
+  }
+  for (const pb::ReceiptRun& run : change.receipt_edit().added_runs()) {
+    AddSpan(run.span(), 1);
+  }
   for (const pb::Part& part : change.removed()) {
     AddContent(part.content(), -1);
   }
@@ -54,6 +64,16 @@ void ReferenceDeltas::AddSegment(const pb::Segment& segment) {
   }
   AddAll(segment.hold_deltas());
   Accumulate(GetEntry(GetSegmentId(segment.slot()).encoded()), 0, 0, true, segment.payload_size());
+}
+
+ReferenceDeltaList ReferenceDeltas::TakeFirst(size_t count) {
+  ReferenceDeltaList deltas;
+  auto entry = entries_.begin();
+  for (; count > 0 && entry != entries_.end(); --count, ++entry) {
+    deltas.Add(std::move(entry->second));
+  }
+  entries_.erase(entries_.begin(), entry);
+  return deltas;
 }
 
 pb::ReferenceDelta& ReferenceDeltas::GetEntry(const std::string& object_id) {

@@ -23,17 +23,21 @@ class ReferenceDeltas {
   // Adds `count` references for each span of `content`.
   void AddContent(const pb::Content& content, int64_t count);
 
-  // Adds the references that the parts of `change` add and remove.
+  // Adds the references that the parts and the receipt runs of `change` add and remove.
   void AddChange(const pb::Change& change);
 
   // Adds the changes and holds of `segment`, and a brief reference to the segment itself, which
   // makes it known to the collector.
   void AddSegment(const pb::Segment& segment);
 
+  // Removes and returns the entries of the `count` least objects, or all if there are fewer.
+  ReferenceDeltaList TakeFirst(size_t count);
+
   // Keyed by encoded ObjectId.
   const absl::btree_map<std::string, pb::ReferenceDelta>& entries() const { return entries_; }
 
  private:
+  void AddSpan(const pb::Span& span, int64_t count);
   pb::ReferenceDelta& GetEntry(const std::string& object_id);
 
   absl::btree_map<std::string, pb::ReferenceDelta> entries_;

@@ -4,6 +4,7 @@
 
 #include "gc/collector.h"
 #include "leader/log_references.h"
+#include "leader/receipt_maintainer.h"
 #include "log/members.h"
 #include "node/collector_host.h"
 #include "node/node_tuning.h"
@@ -47,6 +48,9 @@ struct NodeComponents {
   HoldTable holds{runtime};
   OwnLog own_log{pool, settings, identity, tuning.leader, retention, epochs, holds, tails};
   LogReferences references{pool, own_log, epochs, holds};
+  ReceiptReader receipts{pool, tuning.leader.receipts.cache_bytes};
+  ReceiptMaintainer receipt_maintainer{pool,    settings,   tuning.leader,
+                                       own_log, references, receipts};
 
   PlacementPolicy placement{tuning.placement};
   RouteTable routes = {};
@@ -54,11 +58,13 @@ struct NodeComponents {
   Fleet fleet{pool, settings, identity, own_log, peers, routes};
 
   PendingOperations pending_operations = {};
-  NamespaceReader reader{pool, identity, tuning.routing, routes, own_log, peers, tails, directory};
+  OutcomeFinder outcomes{pool, receipts};
+  NamespaceReader reader{pool,  identity, tuning.routing, routes,  own_log,
+                         peers, tails,    directory,      outcomes};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader};
   OperationPreparer preparer{runtime, routes, epochs, peers, directory, reader};
-  Executor executor{runtime, own_log, retention, placement, preparer};
+  Executor executor{runtime, own_log, retention, placement, preparer, outcomes};
   PeerService peer_service{runtime,   *pool.guard,        identity, tuning.peer,
                            placement, pending_operations, verifier, own_log,
                            epochs,    directory,          executor};

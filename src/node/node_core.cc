@@ -63,6 +63,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   const NodeOptions& options = components_->options;
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("server id", options.server_id, kMaxServerIdBytes));
+    components_->receipt_maintainer.Start();
   }
   if (!options.zone.empty()) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("zone", options.zone, kMaxServerIdBytes));
@@ -103,6 +104,7 @@ Task<Result<std::vector<MemberStatus>>> NodeCore::ListMembers(TimePoint deadline
 Task<> NodeCore::Close(TimePoint deadline) {
   components_->collector = nullptr;
   components_->repacker.CancelAll();
+  co_await components_->receipt_maintainer.Finish(deadline);
   co_await components_->own_log.Close(deadline);
   is_closed_.Set(true);
 }

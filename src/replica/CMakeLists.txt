@@ -1,1 +1,1 @@
-deed_add_layer(replica deed_gc deed_pool)
+deed_add_layer(replica deed_data deed_gc deed_pool)

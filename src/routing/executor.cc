@@ -42,12 +42,13 @@ bool CanAppendDuringPlanning(Preparation& preparation, const pb::Operation& oper
 }  // namespace
 
 Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
-                   PlacementPolicy& placement, OperationPreparer& preparer)
+                   PlacementPolicy& placement, OperationPreparer& preparer, OutcomeFinder& outcomes)
     : runtime_(runtime),
       own_log_(own_log),
       retention_(retention),
       placement_(placement),
-      preparer_(preparer) {}
+      preparer_(preparer),
+      outcomes_(outcomes) {}
 
 TimePoint Executor::GetTryDeadline(uint64_t timeout_ms) const {
   return runtime_.GetTime() + std::chrono::milliseconds(std::min(timeout_ms, kMaxTryDurationMs));
@@ -72,7 +73,10 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   if (message.has_execute()) {
     co_return co_await Execute(session, request, deadline, proof);
   }
-  if (message.has_resolve() || message.has_list() || message.has_find_operation_id()) {
+  if (message.has_find_operation_id()) {
+    co_return co_await outcomes_.QueryLeader(session, message, deadline);
+  }
+  if (message.has_resolve() || message.has_list()) {
     co_return co_await session->Query(shard, message, deadline, resolved_part);
   }
   Status status;
@@ -94,6 +98,7 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
   if (preparation.mutated_names.size() > 1) {
     placement_.RecordCrossShardTry(runtime_.GetTime());
   }
+  OutcomeSearch search(operation);
   bool is_appended = false;
   const auto require_proof = [&](const ShardLeader& home, const pb::Reply& reply) {
     proof = {session, session->GetOutcomePosition(home, reply), deadline};
@@ -110,7 +115,15 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       co_return MakeReply(pb::Reply::NOT_LEADER);
     }
     // S13, S16: the receipt comes first.
-    pb::Reply reply = FindOutcome(home->state(), operation);
+    std::optional<pb::Reply> outcome = outcomes_.FindBeforeExecution(*session, *home, search);
+    if (!outcome) {
+      const Status status = co_await outcomes_.ReadPendingRuns(*session, search, deadline);
+      if (!status.ok()) {
+        co_return MakeErrorReply(status);
+      }
+      continue;
+    }
+    pb::Reply reply = *std::move(outcome);
     if (is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
       // On a first try, that reply would mean that the operation was not executed.
       co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));

@@ -4,6 +4,7 @@
 
 #include "leader/required_proof.h"
 #include "routing/operation_preparation.h"
+#include "routing/outcome_finder.h"
 
 namespace deed {
 
@@ -11,11 +12,10 @@ namespace deed {
 class Executor {
  public:
   Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention, PlacementPolicy& placement,
-           OperationPreparer& preparer);
+           OperationPreparer& preparer, OutcomeFinder& outcomes);
 
   // Returns the deadline of a try whose caller waits for `timeout_ms`. Its bound limits the time
-  // for
-  // which one try can defer a release or hold back the collector.
+  // for which one try can defer a release or hold back the collector.
   TimePoint GetTryDeadline(uint64_t timeout_ms = UINT64_MAX) const;
 
   // Answers NOT_LEADER unless this node leads the request's namespace.
@@ -37,6 +37,7 @@ class Executor {
   RetentionClock& retention_;
   PlacementPolicy& placement_;
   OperationPreparer& preparer_;
+  OutcomeFinder& outcomes_;
 };
 
 }  // namespace deed

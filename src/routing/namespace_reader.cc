@@ -42,7 +42,8 @@ std::vector<PartPointer> SelectRemovedParts(const pb::Segment& segment,
 
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
                                  const RoutingTuning& tuning, RouteTable& routes, OwnLog& own_log,
-                                 PeerClient& peers, LogTailCache& tails, LeaderDirectory& directory)
+                                 PeerClient& peers, LogTailCache& tails, LeaderDirectory& directory,
+                                 OutcomeFinder& outcomes)
     : pool_(pool),
       identity_(identity),
       tuning_(tuning),
@@ -51,6 +52,7 @@ NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
       peers_(peers),
       tails_(tails),
       directory_(directory),
+      outcomes_(outcomes),
       resolve_budget_(tuning),
       evictor_(runtime_) {}
 
@@ -166,6 +168,9 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
   }
   if (const ShardLeaderPointer shard = own_log_.Find(id)) {
     const SessionPointer session = own_log_.GetSession();
+    if (request.message.has_find_operation_id()) {
+      co_return co_await outcomes_.QueryLeader(session, request.message, deadline);
+    }
     co_return co_await session->Query(shard, request.message, deadline);
   }
   const std::optional<std::string> route = routes_.Find(id);
@@ -182,7 +187,8 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
                            co_await ReadBinding(pool_, id, deadline));
   if (!binding.exists()) {
-    co_return AnswerQuery({}, request.message, 0);
+    co_return request.message.has_find_operation_id() ? MakeReply(pb::Reply::NO_RECEIPT)
+                                                      : AnswerQuery({}, request.message, 0);
   }
   const std::string& address = binding.value.peer_address();
   if (address != route && address != identity_.peer_address) {
@@ -241,6 +247,9 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
   // A server adopts a namespace that has no leader, so that later reads are fast again.
   if (identity_.mode == NodeMode::kServer && loader->binding().exists() && loader->IsTermEnded()) {
     directory_.EstablishInBackground(id);
+  }
+  if (request.has_find_operation_id()) {
+    co_return co_await outcomes_.QueryLoader(*loader, request, deadline);
   }
   // The removals have the times of other nodes' clocks. A version expires here once the collector
   // has deleted the segment that removed it.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "placement/leader_directory.h"
+#include "routing/outcome_finder.h"
 #include "routing/resolve_budget.h"
 
 namespace deed {
@@ -18,9 +19,9 @@ class NamespaceReader {
  public:
   NamespaceReader(PoolAccess& pool, const NodeIdentity& identity, const RoutingTuning& tuning,
                   RouteTable& routes, OwnLog& own_log, PeerClient& peers, LogTailCache& tails,
-                  LeaderDirectory& directory);
+                  LeaderDirectory& directory, OutcomeFinder& outcomes);
 
-  // Answers a request that AnswerQuery accepts. A FAILED reply becomes the error.
+  // Answers a resolve, list or find_operation_id request. A FAILED reply becomes the error.
   Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
 
   // Returns the current version of a part, or `version` even if it was replaced. Returns null if
@@ -74,6 +75,7 @@ class NamespaceReader {
   PeerClient& peers_;
   LogTailCache& tails_;
   LeaderDirectory& directory_;
+  OutcomeFinder& outcomes_;
   ResolveBudget resolve_budget_;
   std::map<ShardId, CachedLoader> loaders_;
   std::map<ShardId, Outage> outages_;

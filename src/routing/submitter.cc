@@ -5,13 +5,13 @@
 
 #include "catalog/queries.h"
 #include "data/staged_upload.h"
+#include "format/size_limits.h"
 #include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
-constexpr size_t kMaxRequestBytes = kMaxPeerMessageBytes / 2;
 // After this, the bytes go to the leader, which may reach the store although this node does not.
 constexpr Duration kPackTimeout = 2s;
 
@@ -62,11 +62,11 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
       !status.ok()) {
     co_return MakeUnresolvedOutcome(id, home, status);
   }
-  if (operation.ByteSizeLong() + submission.request.payload.size() > kMaxRequestBytes) {
+  if (operation.ByteSizeLong() + submission.request.payload.size() > kMaxOperationBytes) {
     co_return MakeError(
         StatusCode::kTooLarge,
         "the manifests and small files of the transaction exceed the limit of {} bytes",
-        kMaxRequestBytes);
+        kMaxOperationBytes);
   }
   submission.start_time = runtime_.GetTime();
   while (true) {
@@ -77,12 +77,15 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
     }
     if (reply->code() == pb::Reply::BELOW_HORIZON) {
       runtime_.Count<"node.operations_below_horizon">();
-      // An id at the horizon itself would fall below it with the horizon's next step.
+      // An id at the horizon itself would fall below it with the horizon's next step. An id that is
+      // ahead of both clocks would spread a wrong horizon to other namespaces.
       min_timestamp_ms_ = std::max(min_timestamp_ms_.load(),
-                                   reply->horizon_ms() + settings_.receipt_retention_ms());
+                                   std::min(reply->horizon_ms() + settings_.receipt_retention_ms(),
+                                            pool_.clocks.GetMaxTimeMs()));
       // The only copy of the operation was not executed, and nobody else knows its id.
       if (may_replace_id && submission.try_count == 1) {
         id = CreateOperationId();
+        id = OperationId::Create(std::max(id.GetTimestampMs(), reply->horizon_ms()), id.bytes);
         continue;
       }
     }
@@ -101,7 +104,7 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
   pb::Operation& operation = *submission.request.message.mutable_execute();
   // One upload can be named many times, so stop copying once Submit is certain to reject the size.
   size_t manifest_bytes = 0;
-  for (int index = 0; index < operation.mutations_size() && manifest_bytes <= kMaxRequestBytes;
+  for (int index = 0; index < operation.mutations_size() && manifest_bytes <= kMaxOperationBytes;
        ++index) {
     if (uploads[index] == nullptr) {
       continue;

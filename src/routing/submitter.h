@@ -66,7 +66,7 @@ class Submitter {
   LeaderDirectory& directory_;
   Executor& executor_;
   Uploader uploader_;
-  // One retention period after the greatest horizon that a leader has reported (S14).
+  // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;
 };
 

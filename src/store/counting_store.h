@@ -20,6 +20,7 @@ class CountingStore final : public ObjectStore {
   Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override {
     return CountRequest().Get(std::move(request), deadline);
   }
+  uint64_t GetMaxReplyBytes() const override { return store_.GetMaxReplyBytes(); }
   Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override {
     return CountRequest().List(std::move(request), deadline);
   }

@@ -51,6 +51,7 @@ struct GetReply {
   Cord body;           // Empty if the range starts at or after the end of the object.
   VersionToken token;  // May be empty in that case.
   uint64_t object_size = 0;
+  std::optional<uint64_t> store_time_ms = std::nullopt;  // Its wall clock, rounded down.
 };
 
 struct ListRequest {
@@ -76,6 +77,7 @@ struct DeleteFailure {
 };
 
 inline constexpr size_t kMaxKeysPerDelete = 1000;
+inline constexpr uint64_t kMaxGetBytes = uint64_t{1} << 30;
 
 // Each call sends at most one request, and ends by `deadline`. A write that failed, timed out or
 // was cancelled may still be applied at any later time.
@@ -92,6 +94,9 @@ class ObjectStore {
   virtual Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) = 0;
 
   virtual Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) = 0;
+
+  // Returns the largest body that Get can return. ReadVerified splits a longer range.
+  virtual uint64_t GetMaxReplyBytes() const { return kMaxGetBytes; }
 
   virtual Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) = 0;
 

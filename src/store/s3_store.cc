@@ -28,6 +28,17 @@ struct S3Request {
   TrafficClass traffic_class = TrafficClass::kBulk;
 };
 
+std::optional<uint64_t> ParseDateHeader(std::string_view date) {
+  absl::Time time;
+  // ParseTime also accepts "infinite-future", which has no timestamp.
+  if (!date.ends_with("GMT") ||
+      !absl::ParseTime("%a, %d %b %E4Y %H:%M:%S GMT", ToAbslView(date), &time, nullptr) ||
+      time <= absl::UnixEpoch()) {
+    return std::nullopt;
+  }
+  return absl::ToUnixMillis(time);
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(Runtime& runtime, StoreConfig config, std::unique_ptr<CredentialsProvider> provider,
@@ -66,7 +77,12 @@ class S3Store final : public ObjectStore {
       get.head.headers.emplace_back("range", FormatRangeHeader(*request.range));
     }
     co_return co_await Execute(std::move(get), deadline, [&](HttpResponse response) {
-      return ParseGetResponse(request.range, std::move(response));
+      const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
+      Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
+      if (reply.ok()) {
+        reply->store_time_ms = store_time_ms;
+      }
+      return reply;
     });
   }
 
@@ -185,17 +201,20 @@ class S3Store final : public ObjectStore {
         key.BuildAuthorization(credentials.access_key_id, timestamp, *canonical_request));
   }
 
+  std::optional<uint64_t> GetStoreTimeMs(const HttpResponse& response) {
+    if (const std::string_view date = FindHeader(response.headers, "Date").value_or("");
+        date != last_date_) {
+      last_date_ = date;
+      last_date_ms_ = ParseDateHeader(date);
+    }
+    return last_date_ms_;
+  }
+
   // Adopts the store's time for later signatures, so that a node needs no synchronized clock.
   void CorrectClockSkew(const HttpResponse& response) {
-    const std::string_view date = FindHeader(response.headers, "Date").value_or("");
-    absl::Time store_time;
-    // ParseTime also accepts "infinite-future", which has no timestamp.
-    if (date.ends_with("GMT") &&
-        absl::ParseTime("%a, %d %b %E4Y %H:%M:%S GMT", ToAbslView(date), &store_time, nullptr) &&
-        store_time > absl::UnixEpoch()) {
+    if (const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response)) {
       runtime_.Count<"store.clock_corrections">();
-      clock_offset_ms_ =
-          absl::ToUnixMillis(store_time) - static_cast<int64_t>(runtime_.GetWallTimeMs());
+      clock_offset_ms_ = static_cast<int64_t>(*store_time_ms - runtime_.GetWallTimeMs());
     }
   }
 
@@ -219,6 +238,8 @@ class S3Store final : public ObjectStore {
   const std::unique_ptr<HttpClient> bulk_client_;
   SigningKeyCache signing_keys_;
   int64_t clock_offset_ms_ = 0;
+  std::string last_date_;
+  std::optional<uint64_t> last_date_ms_;
 };
 
 }  // namespace
@@ -233,7 +254,8 @@ Result<std::unique_ptr<ObjectStore>> CreateResolvedS3Store(EventLoop& loop, Stor
   const auto create_client = [&](size_t connection_count) {
     return HttpClient::Create(loop, {.base_url = config.GetBaseUrl(),
                                      .ca_file = config.ca_file,
-                                     .max_connection_count = connection_count});
+                                     .max_connection_count = connection_count,
+                                     .max_response_bytes = kMaxGetBytes});
   };
   DEED_ASSIGN_OR_RETURN(auto control_client, create_client(kControlConnectionCount));
   DEED_ASSIGN_OR_RETURN(auto bulk_client, create_client(kBulkConnectionCount));

@@ -4,6 +4,7 @@
 #include "catalog/namespace_state.h"
 #include "catalog/queries.h"
 #include "format/compression.h"
+#include "tests/catalog/snapshot_pieces.h"
 
 namespace deed {
 namespace {
@@ -33,13 +34,13 @@ TEST(MalformedStateTest, ChangeThatDoesNotFollowFromTheStateIsCorrupt) {
 }
 
 // Reporting no receipt instead would execute the operation a second time.
-TEST(MalformedStateTest, UndecodableReceiptRunFailsTheLookup) {
+TEST(MalformedStateTest, UndecodableReceiptBlockFailsTheLookup) {
   const std::string empty_list = "\x28\xb5\x2f\xfd\x20\x00\x01\x00\x00"s;
   const std::string declares_one_tib = "\x28\xb5\x2f\xfd\xe0\0\0\0\0\0\1\0\0\x01\0\0"s;
   for (const std::string& frame : {""s, "not zstd"s, empty_list, declares_one_tib}) {
     pb::SnapshotPiece piece;
-    piece.add_receipt_runs()->set_operation_ids(kId);
-    piece.mutable_receipt_runs(0)->set_compressed_receipts(frame);
+    piece.add_receipt_blocks()->set_operation_ids(kId);
+    piece.mutable_receipt_blocks(0)->set_compressed_receipts(frame);
     NamespaceState state;
     ASSERT_TRUE(state.LoadPiece(DecodedPiece(piece)).ok());
     EXPECT_EQ(GetReplyError(FindOutcome(state, kId)).code(), StatusCode::kCorrupt);
@@ -51,8 +52,8 @@ TEST(MalformedStateTest, ReceiptAboveTheSizeLimitIsCorruptWithoutBeingDecoded) {
     pb::ReceiptList list;
     list.add_receipts()->set_message(std::string(message_mib << 20, 'x'));
     pb::SnapshotPiece piece;
-    piece.add_receipt_runs()->set_operation_ids(kId);
-    piece.mutable_receipt_runs(0)->set_compressed_receipts(Compress(list.SerializeAsString()));
+    piece.add_receipt_blocks()->set_operation_ids(kId);
+    piece.mutable_receipt_blocks(0)->set_compressed_receipts(Compress(list.SerializeAsString()));
     NamespaceState state;
     ASSERT_TRUE(state.LoadPiece(DecodedPiece(piece)).ok());
     EXPECT_EQ(GetReplyError(FindOutcome(state, kId)).code(),
@@ -60,9 +61,9 @@ TEST(MalformedStateTest, ReceiptAboveTheSizeLimitIsCorruptWithoutBeingDecoded) {
   }
 }
 
-TEST(MalformedStateTest, UnsortedReceiptRunIsCorrupt) {
+TEST(MalformedStateTest, UnsortedReceiptBlockIsCorrupt) {
   pb::SnapshotPiece piece;
-  piece.add_receipt_runs()->set_operation_ids(std::string(16, 'z') + kId);
+  piece.add_receipt_blocks()->set_operation_ids(std::string(16, 'z') + kId);
   EXPECT_EQ(NamespaceState().LoadPiece(DecodedPiece(piece)).code(), StatusCode::kCorrupt);
 }
 

@@ -38,17 +38,16 @@ NamespaceState Reload(const NamespaceState& state) {
   return loaded;
 }
 
-void Serve(NamespaceState& state, uint64_t start_ms, uint64_t end_ms) {
+void Serve(NamespaceState& state, ServiceHistory& service, uint64_t start_ms, uint64_t end_ms) {
   for (uint64_t now_ms = start_ms; now_ms < end_ms; now_ms += 1000) {
-    if (const std::optional<pb::Horizon> horizon = AdvanceHorizon(state, now_ms, kRetentionMs)) {
-      pb::Change change;
-      *change.mutable_horizon() = *horizon;
+    service.RecordService(now_ms, now_ms);
+    if (pb::Change change; PlanExpiry(state, service.GetExpiryLimitMs(now_ms), change)) {
       ASSERT_TRUE(state.Apply(change, {}).ok());
     }
   }
 }
 
-TEST(NamespaceStateTest, FindsEachReceiptInOverlappingRunsAndAfterASnapshot) {
+TEST(NamespaceStateTest, FindsEachReceiptInOverlappingBlocksAndAfterASnapshot) {
   std::mt19937 random(1);
   NamespaceState state;
   std::vector<OperationId> ids;
@@ -56,7 +55,7 @@ TEST(NamespaceStateTest, FindsEachReceiptInOverlappingRunsAndAfterASnapshot) {
     ids.push_back(CreateId(index + 5000 * (random() % 3)));
     AddReceipt(state, ids.back(), index);
   }
-  ASSERT_GT(state.receipts().GetRuns().size(), 5);
+  ASSERT_GT(state.receipts().TakeSnapshot().blocks.size(), 5);
   const NamespaceState loaded = Reload(state);
   for (uint64_t index = 0; index < ids.size(); index += 7) {
     const std::optional<pb::Receipt> receipt = *loaded.receipts().Find(ids[index]);
@@ -88,13 +87,30 @@ TEST(NamespaceStateTest, SnapshotKeepsSmallAndLargeManifestsAcrossPieces) {
 TEST(HorizonTest, ClockJumpDoesNotShortenRetentionOrPassTheNewestReceipt) {
   constexpr uint64_t kStartMs = 1'000'000'000;
   NamespaceState state;
+  ServiceHistory service(kRetentionMs);
   AddReceipt(state, CreateId(kStartMs));
-  Serve(state, kStartMs, kStartMs + kRetentionMs / 2);
-  Serve(state, 2 * kStartMs, 2 * kStartMs + kRetentionMs / 2);
+  Serve(state, service, kStartMs, kStartMs + kRetentionMs / 2);
+  Serve(state, service, 2 * kStartMs, 2 * kStartMs + kRetentionMs / 2);
   EXPECT_TRUE(*state.receipts().Find(CreateId(kStartMs)));
-  Serve(state, 3 * kStartMs, 3 * kStartMs + 2 * kRetentionMs);
-  EXPECT_TRUE(state.receipts().empty());
+  Serve(state, service, 3 * kStartMs, 3 * kStartMs + 2 * kRetentionMs);
+  EXPECT_EQ(state.receipts().unarchived_bytes(), 0);
   EXPECT_EQ(state.horizon().horizon_ms(), kStartMs + 1);
+}
+
+TEST(HorizonTest, ReceiptsExpireAWeekLateWithoutService) {
+  constexpr uint64_t kWeekMs = uint64_t{7} * 24 * 3'600'000;
+  EXPECT_EQ(ServiceHistory(kRetentionMs).GetFinalExpiryLimitMs(kWeekMs + kRetentionMs + 5), 5);
+}
+
+TEST(HorizonTest, ClocksThatAreBehindDoNotLowerAHorizonOfThisFormat) {
+  NamespaceState state;
+  pb::Change old_format;
+  old_format.mutable_horizon()->add_service_times_ms(1);
+  ASSERT_TRUE(state.Apply(old_format, {}).ok());
+  AddReceipt(state, CreateId(5000));
+  pb::Change change;
+  ASSERT_TRUE(PlanExpiry(state, 9000, change));
+  EXPECT_FALSE(RevokeFutureHorizon(change.horizon(), 2, 1));
 }
 
 TEST(ManifestTest, IdDependsOnPathsAndContentButNotOnOrderOrLocations) {

@@ -205,7 +205,7 @@ TEST_P(CatalogPropertyTest, PartsReceiptsAndReferencesMatchTheModel) {
     ASSERT_NO_FATAL_FAILURE(CheckReferences());
     ASSERT_NO_FATAL_FAILURE(CheckReceipt(random_() % outcomes_.size()));
   }
-  EXPECT_FALSE(states_["a"]->receipts().GetRuns().empty());
+  EXPECT_FALSE(states_["a"]->receipts().TakeSnapshot().blocks.empty());
   for (const auto refusal : {pb::Receipt::NONE, pb::Receipt::ALREADY_EXISTS, pb::Receipt::NOT_FOUND,
                              pb::Receipt::VERSION_MISMATCH}) {
     EXPECT_GT(std::ranges::count(outcomes_, refusal, &ExpectedOutcome::refusal), 100);

@@ -6,6 +6,8 @@
 
 #include "base/bytes.h"
 #include "format/compression.h"
+#include "format/size_limits.h"
+#include "tests/catalog/snapshot_pieces.h"
 
 namespace deed {
 namespace {
@@ -16,8 +18,8 @@ OperationId CreateId(uint64_t timestamp_ms, uint64_t number) {
   return OperationId::Create(timestamp_ms, CopyBytes<16>(bytes));
 }
 
-// The ids of a backlog: up to 10 s old and in no order, over several groups of runs.
-TEST(ReceiptTableTest, FindsExactlyTheInsertedIdsWhileRunsAreDropped) {
+// The ids of a backlog: up to 10 s old and in no order, over several groups of blocks.
+TEST(ReceiptTableTest, FindsExactlyTheInsertedIdsWhileBlocksAreDropped) {
   std::mt19937_64 random(1);
   ReceiptTable table;
   std::vector<OperationId> ids;
@@ -41,20 +43,75 @@ TEST(ReceiptTableTest, FindsExactlyTheInsertedIdsWhileRunsAreDropped) {
   }
   EXPECT_FALSE(*table.Find(ids.front()));
   table.DropBefore(1'000'000);
-  EXPECT_TRUE(table.empty());
-  EXPECT_EQ(table.GetEncodedBytes(), 0);
+  EXPECT_EQ(table.unarchived_bytes(), 0);
+}
+
+TEST(ReceiptTableTest, CompletesTheSlotsOfMoreReceiptsThanABlockHolds) {
+  ReceiptTable table;
+  pb::Slot slot;
+  slot.set_log_id(1);
+  slot.set_sequence(2);
+  for (uint64_t number = 0; number < 2000; ++number) {
+    pb::Receipt receipt;
+    receipt.set_operation_id(std::string(ViewBytes(CreateId(1, number).bytes)));
+    ASSERT_TRUE(table.Insert(receipt, slot).ok());
+  }
+  slot.set_attempt_id("0123456789abcdef");
+  table.CompleteSlot(slot);
+  EXPECT_FALSE(table.TakeSnapshot().blocks.empty());
+  for (const uint64_t number : {0, 1999}) {
+    EXPECT_EQ(table.Find(CreateId(1, number))->value_or(pb::Receipt()).slot().SerializeAsString(),
+              slot.SerializeAsString());
+  }
+}
+
+TEST(ReceiptTableTest, OnlyDerivedIdsShareAReceipt) {
+  // Before format version 3, these bits marked a derived id.
+  const auto create_marked_id = [](uint64_t timestamp_ms) {
+    OperationId id = OperationId::Derive(timestamp_ms, "key");
+    id.bytes[6] = 0x7d;
+    id.bytes[7] = 0xee;
+    return id;
+  };
+  ReceiptTable table;
+  pb::Receipt receipt;
+  receipt.set_operation_id(std::string(ViewBytes(create_marked_id(1).bytes)));
+  ASSERT_TRUE(table.Insert(receipt, {}).ok());
+  EXPECT_TRUE(*table.Find(create_marked_id(1)));
+  EXPECT_FALSE(*table.Find(create_marked_id(2)));
+  EXPECT_TRUE(*table.Find(OperationId::Derive(2, "key")));
+}
+
+TEST(ReceiptTableTest, SplitsAnOversizedBlockOfFormatVersion2) {
+  std::mt19937_64 random(1);
+  std::vector<uint64_t> words(kMaxReceiptBlockBytes / 16 + 1);
+  std::ranges::generate(words, random);
+  ReceiptBlockBuilder builder;
+  pb::Receipt receipt;
+  receipt.mutable_slot()->set_attempt_id(words.data(), words.size() * sizeof(uint64_t));
+  for (const uint64_t number : {0, 1}) {
+    receipt.set_operation_id(std::string(ViewBytes(CreateId(1, number).bytes)));
+    builder.Add(CreateId(1, number), receipt.SerializeAsString());
+  }
+  ReceiptTable table;
+  ASSERT_TRUE(table.InsertBlock(std::move(builder).Finish()).ok());
+  for (const std::string& piece : EncodePieces({.receipts = table.TakeSnapshot()})) {
+    EXPECT_LE(piece.size(), kMaxReceiptBlockBytes);
+  }
+  EXPECT_TRUE(table.Find(CreateId(1, 1))->value_or(pb::Receipt()).SerializeAsString() ==
+              receipt.SerializeAsString());
 }
 
 TEST(ReceiptTableTest, ReadsTheSingleFrameOfFormatVersion1) {
-  pb::ReceiptRun run;
+  pb::ReceiptBlock block;
   pb::ReceiptList list;
   for (uint64_t number = 0; number < 512; ++number) {
-    run.mutable_operation_ids()->append(ViewBytes(CreateId(1, number).bytes));
+    block.mutable_operation_ids()->append(ViewBytes(CreateId(1, number).bytes));
     list.add_receipts()->set_content_digest(number);
   }
-  run.set_compressed_receipts(Compress(list.SerializeAsString()));
+  block.set_compressed_receipts(Compress(list.SerializeAsString()));
   ReceiptTable table;
-  ASSERT_TRUE(table.InsertRun(run).ok());
+  ASSERT_TRUE(table.InsertBlock(block).ok());
   for (uint64_t number = 0; number < 512; ++number) {
     EXPECT_EQ(table.Find(CreateId(1, number))->value_or(pb::Receipt()).content_digest(), number);
   }

@@ -33,7 +33,7 @@ def create_tries(invocation_id=None):
 def has_invocation_ids(cluster, bucket):
     """Returns whether the operation id of each object was derived from an invocation id."""
     page = cluster.nodes[0].request("GET", format_path(bucket, "parts")).expect(200).json
-    return {part["operation_id"].split("-")[2] for part in page["parts"]} == {"7dee"}
+    return {uuid.UUID(part["operation_id"]).version for part in page["parts"]} == {8}
 
 
 def find_texts(response, path):

@@ -7,6 +7,8 @@
 #include "catalog/manifest.h"
 #include "catalog/namespace_state.h"
 #include "catalog/queries.h"
+#include "catalog/receipt_run.h"
+#include "catalog/receipt_run_builder.h"
 #include "data/blocks.h"
 #include "data/extent_reader.h"
 #include "deed/limits.h"
@@ -150,8 +152,8 @@ Status FuzzSnapshot(std::string_view input) {
     pb::SnapshotPiece encoded;
     DEED_CHECK(encoded.ParseFromString(bytes) && reloaded.LoadPiece(DecodedPiece(encoded)).ok());
   }
-  for (const pb::ReceiptRun& run : piece.receipt_runs()) {
-    const std::string_view ids = run.operation_ids();
+  for (const pb::ReceiptBlock& block : piece.receipt_blocks()) {
+    const std::string_view ids = block.operation_ids();
     DEED_RETURN_IF_ERROR(GetReplyError(FindOutcome(reloaded, ids.substr(0, 16))));
     DEED_RETURN_IF_ERROR(GetReplyError(FindOutcome(reloaded, ids.substr(ids.size() - 16))));
   }
@@ -161,11 +163,11 @@ Status FuzzSnapshot(std::string_view input) {
 Seeds CreateSnapshotSeeds() {
   pb::SnapshotPiece piece;
   // A zstd frame that stores a ReceiptList of two receipts as a raw block.
-  piece.add_receipt_runs()->set_compressed_receipts(
+  piece.add_receipt_blocks()->set_compressed_receipts(
       "\x28\xb5\x2f\xfd\x20\x08\x41\0\0"
       "\x0a\x02\x20\x01\x0a\x02\x20\x02",
       17);
-  piece.mutable_receipt_runs(0)->set_operation_ids("0123456789abcdef1123456789abcdef");
+  piece.mutable_receipt_blocks(0)->set_operation_ids("0123456789abcdef1123456789abcdef");
   const std::string part = R"({ name: "a" version { term: 1 index: 1 } content { size: 1 } })";
   const std::string other_fields =
       EncodeText("parts " + part + R"( last_index: 1 receipts { operation_id: "2123456789abcdef" }
@@ -178,6 +180,34 @@ Seeds CreateSnapshotSeeds() {
   return {JoinFields({piece.SerializeAsString() + other_fields, change})};
 }
 
+// The input is the only block of a run, and the index of that run.
+Status FuzzReceiptRun(std::string_view input) {
+  const std::vector<std::string> fields = SplitFields(input, 2);
+  const auto block = std::make_shared<pb::ReceiptBlock>();
+  pb::ReceiptRun run;
+  run.set_index_size(fields[1].size());
+  run.mutable_span()->set_size(fields[0].size() + fields[1].size());
+  pb::ReceiptRunIndex index;
+  DEED_RETURN_IF_ERROR(DecodeRunRange(run, fields[0], *block));
+  DEED_RETURN_IF_ERROR(DecodeRunRange(run, fields[1], index));
+  const RunRange range = FindBlockRange(run, index, GetLastId(*block)).value_or(RunRange());
+  DEED_CHECK(range.offset + range.size <= fields[0].size());
+  DEED_ASSIGN_OR_RETURN(const auto rebuilt, BuildReceiptRuns({.blocks = {block}}, {}, {}, {}));
+  for (const BuiltReceiptRun& built : rebuilt) {
+    DEED_CHECK(DecodeReceiptRun(built.run, built.bytes).ok());
+  }
+  return {};
+}
+
+Seeds CreateReceiptRunSeeds() {
+  pb::Receipt receipt;
+  receipt.set_operation_id(std::string(ViewBytes(OperationId::Derive(1, "key").bytes)));
+  const BuiltReceiptRun built =
+      BuildReceiptRuns({.recent = {receipt.SerializeAsString()}}, {}, {}, {})->front();
+  const size_t offset = GetIndexRange(built.run).offset;
+  return {JoinFields({built.bytes.substr(0, offset), built.bytes.substr(offset)})};
+}
+
 }  // namespace
 
 std::vector<Target> GetFormatTargets() {
@@ -186,6 +216,7 @@ std::vector<Target> GetFormatTargets() {
           {"operation_id", FuzzOperationId, CreateOperationIdSeeds},
           {"blocks", FuzzBlocks, CreateBlockSeeds},
           {"manifest", FuzzManifest, CreateManifestSeeds},
+          {"receipt_run", FuzzReceiptRun, CreateReceiptRunSeeds},
           {"snapshot", FuzzSnapshot, CreateSnapshotSeeds}};
 }
 

@@ -123,7 +123,7 @@ TEST_F(MutationTest, IdsDerivedFromOneKeyExecuteOnce) {
   EXPECT_EQ(Commit({put}, OperationId::Derive(now_ms, "other")).reason, Reason::kAlreadyExists);
 }
 
-TEST(ReceiptTableTest, FindsDerivedIdsInRestoredRunsUntilTheyAreDropped) {
+TEST(ReceiptTableTest, FindsDerivedIdsInRestoredBlocksUntilTheyAreDropped) {
   ReceiptTable table;
   for (uint64_t time_ms = 1; time_ms <= 2000; ++time_ms) {
     pb::Receipt receipt;
@@ -132,8 +132,8 @@ TEST(ReceiptTableTest, FindsDerivedIdsInRestoredRunsUntilTheyAreDropped) {
     ASSERT_TRUE(table.Insert(receipt, {}).ok());
   }
   ReceiptTable restored;
-  for (const ReceiptTable::RunPointer& run : table.GetRuns()) {
-    ASSERT_TRUE(restored.InsertRun(*run).ok());
+  for (const ReceiptBlockPointer& block : table.TakeSnapshot().blocks) {
+    ASSERT_TRUE(restored.InsertBlock(*block).ok());
   }
   for (ReceiptTable* receipts : {&table, &restored}) {
     EXPECT_TRUE(*receipts->Find(OperationId::Derive(9000, "7")));

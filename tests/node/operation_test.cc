@@ -193,7 +193,11 @@ TEST_F(OperationTest, ReplacedVersionIsReadableForTheGreatestRetentionOfTheServe
   EXPECT_EQ(reader.Run(reader.Fetch(request)).code(), StatusCode::kOk);
 }
 
-TEST_F(OperationTest, ReceiptOutlivesAnOutageAndThenFallsBelowTheHorizon) {
+TEST(ReceiptRetentionTest, ReceiptOutlivesAnOutageAndThenFallsBelowTheHorizon) {
+  sim::Cluster cluster;
+  cluster.default_config().options.pool_settings.receipt_retention = 15min;
+  ASSERT_THAT(Publish(cluster.StartNode("leader"), "table", "first"), IsCommitted());
+  sim::SimNode& peer = cluster.StartNode("peer");
   const Outcome removal = Commit(peer, {{Remove{"table", "first"}}});
   const auto retry = [&] {
     return Commit(peer, {{Remove{"table", "first"}}, removal.operation_id});

@@ -50,6 +50,19 @@ TEST(OperationIdTest, SortsByTimestamp) {
   EXPECT_EQ(*OperationId::Parse(earlier.ToString()), earlier);
 }
 
+TEST(OperationIdTest, DerivedIdHasVersion8AndCarriesItsEarliestTry) {
+  constexpr uint64_t kTimeMs = 1'000'000'000;
+  EXPECT_EQ(OperationId::Derive(kTimeMs, "key").GetMinTryTimeMs(), std::nullopt);
+  for (const auto& [stated_ms, expected_ms] : std::vector<std::pair<uint64_t, uint64_t>>{
+           {kTimeMs + 1, kTimeMs}, {kTimeMs, kTimeMs}, {kTimeMs - 1, kTimeMs - 60'000}, {1, 0}}) {
+    const std::string text = OperationId::Derive(kTimeMs, "key", stated_ms).ToString();
+    EXPECT_EQ(text[14], '8');
+    EXPECT_EQ(OperationId::Parse(text)->GetMinTryTimeMs(), expected_ms);
+    EXPECT_EQ(OperationId::Parse(text)->GetKeyDigest(),
+              OperationId::Derive(1, "key").GetKeyDigest());
+  }
+}
+
 TEST(NamesTest, NameIsBoundedUtf8WithoutNul) {
   EXPECT_TRUE(ValidateName("name", "é/..", 5).ok());
   EXPECT_EQ(ValidateName("name", "é/..", 4).code(), StatusCode::kTooLarge);

@@ -1,0 +1,33 @@
+#include "fsck/fsck_receipts.h"
+
+#include <vector>
+
+#include "replica/receipt_reader.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kConcurrentRunCount = 4;
+
+}  // namespace
+
+Task<Status> VerifyReceiptRuns(FsckContext& context, const ReplicaLoader& loader,
+                               std::string namespace_name) {
+  const std::vector<ReceiptRunPointer> runs = loader.state().receipts().runs().entries();
+  const auto verify_run = [&](size_t index) -> Task<Status> {
+    const pb::ReceiptRun& run = *runs[index];
+    const Status status =
+        (co_await ReadReceiptRun(context.pool, run, context.GetDeadline())).status();
+    if (status.code() == StatusCode::kMissingObject) {
+      co_return Status();  // It may have expired since the load.
+    }
+    co_return context.AddDamage(status, {.kind = FsckProblemKind::kCorruptData,
+                                         .object_key = GetRunKey(run),
+                                         .namespace_name = namespace_name});
+  };
+  co_return co_await RunInParallel(context.pool.runtime, runs.size(), kConcurrentRunCount,
+                                   verify_run);
+}
+
+}  // namespace deed

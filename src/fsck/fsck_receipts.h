@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "fsck/fsck_context.h"
+#include "replica/replica_loader.h"
+
+namespace deed {
+
+// Reads every receipt run of the namespace that `loader` has loaded, and reports the corrupt ones.
+// The trace reports those that are missing.
+Task<Status> VerifyReceiptRuns(FsckContext& context, const ReplicaLoader& loader,
+                               std::string namespace_name);
+
+}  // namespace deed
