@@ -16,7 +16,8 @@ constexpr size_t kMaxReadsInFlight = 32;
 Task<Status> VerifyCheckpoint(PoolAccess& pool, LogId log, uint64_t number, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const pb::Checkpoint checkpoint,
                            co_await ReadCheckpoint(pool, log, number, deadline));
-  std::vector sections(checkpoint.reference_sections().begin(), checkpoint.reference_sections().end());
+  std::vector sections(checkpoint.reference_sections().begin(),
+                       checkpoint.reference_sections().end());
   for (const pb::Checkpoint::TermState& term : checkpoint.terms()) {
     sections.insert(sections.end(), term.snapshot().begin(), term.snapshot().end());
     sections.insert(sections.end(), term.deltas().begin(), term.deltas().end());

@@ -25,6 +25,8 @@ constexpr Duration kInlineLimitLifetime = 2s;
 constexpr int kPackDelayRoundTrips = 3;
 // A batch of operations waits for the median write latency divided by this.
 constexpr int kBatchesPerWrite = 4;
+// A request for batches expires, since a sender that pauses gets no reply that withdraws it.
+constexpr Duration kBatchingDuration = 1s;
 constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
@@ -69,7 +71,7 @@ Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& reque
 Task<Result<pb::Reply>> PeerClient::Forward(std::string address, PeerRequest& request,
                                             TimePoint deadline) {
   const PeerPointer peer = GetPeer(address);
-  if (peer->asks_for_batches) {
+  if (runtime_.GetTime() < peer->batching_end_time) {
     runtime_.Count<"node.operations_batched">();
     if (const TimePoint now = runtime_.GetTime(); now >= peer->next_batch_time) {
       peer->next_batch_time = now + write_latency_.median() / kBatchesPerWrite;
@@ -182,7 +184,8 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   peer->is_in_other_zone = reply.zone() != identity_.zone;
   CountTransfer(*peer, bytes->size());
   peer->is_stalled = reply.is_stalled();
-  peer->asks_for_batches = reply.asks_for_batches();
+  peer->batching_end_time =
+      reply.asks_for_batches() ? runtime_.GetTime() + kBatchingDuration : TimePoint::min();
   peer->inline_limit_bytes =
       reply.has_inline_limit_bytes() ? std::optional(reply.inline_limit_bytes()) : std::nullopt;
   co_return reply;

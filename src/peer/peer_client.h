@@ -76,7 +76,7 @@ class PeerClient {
     std::optional<uint64_t> inline_limit_bytes;
     CallWindow window;
     TimePoint next_batch_time = TimePoint::min();
-    bool asks_for_batches = false;
+    TimePoint batching_end_time = TimePoint::min();
     bool is_stalled = false;
     bool is_refusing = false;
     bool is_in_other_zone = false;
