@@ -82,6 +82,8 @@ TEST(RegressionTest, SweepDoesNotListTheObjectsOfABacklogAgain) {
   cluster.default_config().options.collector = {
       .is_enabled = false, .interval = 1s, .retention = 0s};
   cluster.default_config().tuning.collector.max_round_entry_count = 10;
+  // A round takes whole runs, so only short runs leave a backlog.
+  cluster.default_config().tuning.collector.index.max_run_entry_count = 10;
   SimNode& node = cluster.StartNode("node");
   for (size_t index = 0; index < kOrphanCount; ++index) {
     const ObjectId orphan = ObjectId::ForPack(0, node.pool().CreateAttemptId());
