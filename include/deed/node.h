@@ -51,7 +51,7 @@ struct NodeStatus {
   // The segments whose authorship is not proven yet, even if their callers have timed out.
   uint64_t unresolved_segment_count = 0;
   uint64_t oldest_unresolved_segment_age_ms = 0;
-  uint64_t buffered_bytes = 0;
+  uint64_t buffered_bytes = 0;  // The part of NodeOptions::buffer_limit_bytes that is in use.
   // Event counts since the node opened, such as "attempt.committed_by_read_back".
   std::map<std::string, uint64_t> counters;
   // Not empty once the node has found that its pool or its store is unsafe. It then acknowledges,
@@ -64,7 +64,8 @@ using ByteSink = std::function<Status(std::string_view)>;
 // The same for several files. The range has the path, offset and length of the piece.
 using FilePieceSink = std::function<Status(const FileRange&, std::string_view)>;
 
-// All methods are thread-safe. Each asynchronous method has a blocking counterpart.
+// All methods are thread-safe. Each asynchronous method has a blocking counterpart. In a child
+// process that fork() created after Open, every call fails with kInvalidArgument.
 class Node {
  public:
   // Opens the pool. Unless the mode is kReadOnly, creates a missing pool after a probe has shown
@@ -121,14 +122,14 @@ class Node {
 
   // Streams a range of any size to `sink` on the calling thread, with bounded read-ahead.
   // `timeout` bounds each piece.
-  Status ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
-                    std::chrono::milliseconds timeout = kDefaultTimeout);
+  virtual Status ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
+                            std::chrono::milliseconds timeout = kDefaultTimeout) = 0;
 
   // Like ReadStream for the whole files at `paths`, in that order, and reads ahead across them.
   // Each file starts with a piece at offset 0, which is empty for an empty file.
-  Status StreamFiles(const Part& part, const std::vector<std::string>& paths,
-                     const FilePieceSink& sink,
-                     std::chrono::milliseconds timeout = kDefaultTimeout);
+  virtual Status StreamFiles(const Part& part, const std::vector<std::string>& paths,
+                             const FilePieceSink& sink,
+                             std::chrono::milliseconds timeout = kDefaultTimeout) = 0;
 
   virtual void GetStatusAsync(Callback<NodeStatus> callback) = 0;
   Result<NodeStatus> GetStatus();

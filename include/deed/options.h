@@ -41,7 +41,7 @@ struct CollectorOptions {
   bool is_enabled = true;
   // Time between the starts of two rounds. A value below 100 ms is raised to 100 ms.
   std::chrono::milliseconds interval = std::chrono::seconds(30);
-  // Time for which a replaced version stays readable.
+  // Time for which a replaced version stays readable; at most 3,650 days.
   std::chrono::milliseconds retention = std::chrono::minutes(8);
 };
 
@@ -67,7 +67,7 @@ struct NodeOptions {
   // HOST[:PORT] that other nodes dial. Default: `peer_listen`, or the host name if that is a
   // wildcard address.
   std::string peer_advertise;
-  // Bound on file bytes buffered by uploads and pending operations.
+  // Bound on the memory of all requests: uploads, pending operations, reads and listings.
   uint64_t buffer_limit_bytes = uint64_t{448} << 20;
   // Bound on Node::Open.
   std::chrono::milliseconds open_timeout = kDefaultTimeout;

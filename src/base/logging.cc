@@ -1,11 +1,17 @@
 #include "base/logging.h"
 
+#include <poll.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <climits>
 #include <memory>
+#include <mutex>
 #include <nlohmann/json.hpp>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -27,6 +33,46 @@ class QuotedMessageFlag final : public spdlog::custom_flag_formatter {
   }
 };
 
+// Writes to standard error, and drops lines while its reader is stalled or gone. O_NONBLOCK would
+// affect the host program too, and spdlog's asynchronous logger loses the lines before a crash.
+class NonBlockingErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    if (!WriteUnsentText()) {
+      ++dropped_line_count_;
+      return;
+    }
+    spdlog::memory_buf_t text;
+    if (dropped_line_count_ > 0) {
+      const std::string notice = fmt::format("dropped {} log lines while standard error was full",
+                                             std::exchange(dropped_line_count_, 0));
+      formatter_->format({kLoggerName, spdlog::level::warn, notice}, text);
+    }
+    formatter_->format(message, text);
+    unsent_text_.assign(text.data(), text.size());
+    WriteUnsentText();
+  }
+
+  void flush_() override { WriteUnsentText(); }
+
+  // Returns true if no text remains. A writable pipe accepts PIPE_BUF bytes without blocking.
+  bool WriteUnsentText() {
+    pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
+    while (!unsent_text_.empty() && poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
+      const ssize_t size =
+          write(output.fd, unsent_text_.data(), std::min<size_t>(unsent_text_.size(), PIPE_BUF));
+      if (size <= 0) {
+        break;
+      }
+      unsent_text_.erase(0, size);
+    }
+    return unsent_text_.empty();
+  }
+
+  std::string unsent_text_;
+  uint64_t dropped_line_count_ = 0;
+};
+
 std::shared_ptr<spdlog::logger> FindOrRegisterLogger() {
   if (std::shared_ptr<spdlog::logger> registered = spdlog::get(kLoggerName)) {
     return registered;
@@ -34,7 +80,7 @@ std::shared_ptr<spdlog::logger> FindOrRegisterLogger() {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<QuotedMessageFlag>('*').set_pattern(
       "time=%Y-%m-%dT%H:%M:%S.%eZ level=%l message=%*");
-  std::shared_ptr<spdlog::logger> logger = spdlog::stderr_logger_mt(kLoggerName);
+  std::shared_ptr<spdlog::logger> logger = spdlog::create<NonBlockingErrorSink>(kLoggerName);
   logger->set_formatter(std::move(formatter));
   return logger;
 }

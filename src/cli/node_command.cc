@@ -32,8 +32,7 @@ struct NodeArguments {
 
 Result<ApiServerOptions> GetServerOptions(const CommonOptions& options,
                                           const NodeArguments& arguments) {
-  ApiServerOptions server{.http = {.listen_address = arguments.listen_address,
-                                   .thread_count = arguments.settings.http_thread_count}};
+  ApiServerOptions server{.http = {.listen_address = arguments.listen_address}};
   // Leaves half of the node's buffer to publishes, whatever clients have staged.
   server.uploads.max_bytes = arguments.settings.buffer_limit_bytes / 2;
   DEED_ASSIGN_OR_RETURN(server.token, GetToken(options));
@@ -72,7 +71,7 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
 // Adds the gateway's fields to the line that announces the node.
 Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayConfig& config,
                                               Json& ready) {
-  DEED_ASSIGN_OR_RETURN(auto gateway, Gateway::Start(node, config.options));
+  DEED_ASSIGN_OR_RETURN(auto gateway, Gateway::Start(GetServerHost(node), config.options));
   ready["s3_url"] = gateway->GetUrl();
   if (config.has_generated_credentials) {
     ready["s3_access_key_id"] = config.options.access_key_id;
@@ -106,14 +105,13 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
   std::optional<GatewayConfig> gateway_config;
   if (!arguments.gateway.listen_address.empty()) {
     DEED_ASSIGN_OR_RETURN(gateway_config, arguments.gateway.Resolve(options));
-    gateway_config->options.http.thread_count = server_options.http.thread_count;
     gateway_config->options.http.tls = server_options.http.tls;
   } else if (!arguments.gateway.credentials_file.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "--s3-credentials-file requires --s3-listen");
   }
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
   DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
-  DEED_ASSIGN_OR_RETURN(const auto server, ApiServer::Start(*node, server_options));
+  DEED_ASSIGN_OR_RETURN(const auto server, ApiServer::Start(GetServerHost(*node), server_options));
   Json ready = {{"url", server->GetUrl()},
                 {"server_id", status.server_id},
                 {"peer_address", status.peer_address},

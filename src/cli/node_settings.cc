@@ -27,12 +27,12 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->transform(RequireInteger(0, std::numeric_limits<uint32_t>::max()))
           ->capture_default_str(),
       AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
-                     "Bound on the file bytes that the node buffers"),
+                     "Bound on the memory of all requests"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
-      command.add_option("--http-threads", http_thread_count, "Threads that serve the API")
+      command.add_option("--http-threads", http_thread_count, "Has no effect")
           ->transform(RequireInteger(1, kMaxHttpThreadCount))
-          ->capture_default_str(),
+          ->group(""),
   };
 }
 

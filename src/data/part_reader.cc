@@ -71,24 +71,6 @@ Result<std::vector<ExtentRead>> PlanReads(const PartVersion& part,
   return reads;
 }
 
-// Clamps `ranges`, and returns their lengths.
-Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
-                                            std::vector<FileRange>& ranges) {
-  std::vector<uint64_t> sizes;
-  uint64_t total_size = 0;
-  for (FileRange& range : ranges) {
-    DEED_ASSIGN_OR_RETURN(range, ClampRange(part, std::move(range)));
-    sizes.push_back(range.length);
-    total_size += range.length;
-    if (total_size > kMaxReadBytes) {
-      return MakeError(StatusCode::kTooLarge,
-                       "the ranges exceed the limit of {} bytes per read; use ReadStream",
-                       kMaxReadBytes);
-    }
-  }
-  return sizes;
-}
-
 Task<Result<Part>> ResolveAgain(Runtime& runtime, const PartResolver& resolve,
                                 const PartVersion& part, std::optional<std::string> version,
                                 TimePoint deadline) {
@@ -140,6 +122,23 @@ Result<FileRange> ClampRange(const PartVersion& part, FileRange range) {
   range.offset = std::min(range.offset, file_size);
   range.length = std::min(range.length, file_size - range.offset);
   return range;
+}
+
+Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
+                                            std::vector<FileRange>& ranges) {
+  std::vector<uint64_t> sizes;
+  uint64_t total_size = 0;
+  for (FileRange& range : ranges) {
+    DEED_ASSIGN_OR_RETURN(range, ClampRange(part, std::move(range)));
+    sizes.push_back(range.length);
+    total_size += range.length;
+    if (total_size > kMaxReadBytes) {
+      return MakeError(StatusCode::kTooLarge,
+                       "the ranges exceed the limit of {} bytes per read; use ReadStream",
+                       kMaxReadBytes);
+    }
+  }
+  return sizes;
 }
 
 Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, PartResolver resolve,

@@ -35,6 +35,10 @@ Result<uint64_t> FindFileSize(const PartVersion& part, const std::string& path);
 // Returns `range` shortened to the end of its file. Fails like FindFileSize.
 Result<FileRange> ClampRange(const PartVersion& part, FileRange range);
 
+// Clamps `ranges`, and returns their lengths. Fails with kTooLarge above kMaxReadBytes.
+Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
+                                            std::vector<FileRange>& ranges);
+
 // Implements Node::Read. When an object is missing, `resolve` supplies the version's present
 // locations. If those are the same, the error is kExpired for a replaced version and kCorrupt for
 // the current one.

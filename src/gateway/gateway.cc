@@ -9,20 +9,29 @@
 
 namespace deed {
 
-Result<std::unique_ptr<Gateway>> Gateway::Start(Node& node, const GatewayOptions& options) {
+Result<std::unique_ptr<Gateway>> Gateway::Start(const ServerHost& host,
+                                                const GatewayOptions& options) {
   if (options.access_key_id.empty() || options.secret_access_key.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "the gateway needs access_key_id and secret_access_key");
   }
-  DEED_ASSIGN_OR_RETURN(const NodeStatus status, node.GetStatus());
-  std::unique_ptr<Gateway> gateway(new Gateway());
+  std::unique_ptr<Gateway> gateway(new Gateway(host.loop));
   gateway->protocol_options_ = options.protocol;
-  gateway->backend_ = std::make_unique<PoolBackend>(node, status.pool_id, options);
-  DEED_ASSIGN_OR_RETURN(
-      gateway->http_server_,
-      HttpServer::Start(options.http, std::bind_front(&Gateway::HandleExchange, gateway.get())));
-  gateway->upload_expirer_.emplace(node, options.upload_expiry, options.timeout);
+  const auto start_on_loop = [&] {
+    gateway->backend_ = std::make_unique<PoolBackend>(host.service, options);
+    gateway->upload_expirer_.emplace(host.service, options.upload_expiry, options.timeout);
+    return HttpServer::StartOnLoop(host.loop, host.clients, options.http,
+                                   std::bind_front(&Gateway::HandleExchange, gateway.get()));
+  };
+  DEED_ASSIGN_OR_RETURN(gateway->http_server_, host.loop.Invoke(start_on_loop));
   return gateway;
+}
+
+Gateway::~Gateway() {
+  loop_.Invoke([this] {
+    http_server_.reset();
+    upload_expirer_.reset();
+  });
 }
 
 Task<> Gateway::HandleExchange(HttpExchange& exchange) {

@@ -2,13 +2,12 @@
 #pragma once
 
 #include <chrono>
-#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 
-#include "deed/node.h"
 #include "gateway/upload_expirer.h"
+#include "library/server_host.h"
 #include "net/http_server.h"
 #include "s3_server/s3_server.h"
 #include "server/request_tracker.h"
@@ -25,15 +24,15 @@ struct GatewayOptions {
   std::chrono::milliseconds timeout = 25s;
   // A multipart upload that has received no part for this long is aborted. Zero keeps all uploads.
   std::chrono::milliseconds upload_expiry = std::chrono::days(7);
-  // Bound on buffered request bodies, and separately on buffered content of responses.
-  uint64_t body_limit_bytes = uint64_t{256} << 20;
 };
 
-// The destructor cancels the running requests.
+// The destructor cancels the running requests. The gateway runs on the node's thread. Call its
+// methods, and destroy it, on another one.
 class Gateway {
  public:
-  // `node` must outlive the gateway.
-  static Result<std::unique_ptr<Gateway>> Start(Node& node, const GatewayOptions& options);
+  static Result<std::unique_ptr<Gateway>> Start(const ServerHost& host,
+                                                const GatewayOptions& options);
+  ~Gateway();
 
   // Returns http(s)://HOST:PORT with the bound port.
   std::string GetUrl() const { return http_server_->GetUrl(); }
@@ -43,15 +42,16 @@ class Gateway {
   bool Drain(std::chrono::milliseconds timeout) { return requests_.Drain(timeout); }
 
  private:
-  Gateway() = default;
+  explicit Gateway(EventLoop& loop) : loop_(loop) {}
 
   Task<> HandleExchange(HttpExchange& exchange);
 
+  EventLoop& loop_;
   S3ServerOptions protocol_options_;
   std::unique_ptr<S3Backend> backend_;
   std::optional<UploadExpirer> upload_expirer_;
   RequestTracker requests_;
-  std::unique_ptr<HttpServer> http_server_;  // Last, because its handlers use the other members.
+  std::unique_ptr<HttpServer> http_server_;
 };
 
 }  // namespace deed

@@ -1,6 +1,7 @@
 // The multipart operations of PoolBackend. upload_names.h describes how an upload is stored.
 #include <absl/strings/str_join.h>
 
+#include "base/errors.h"
 #include "deed/limits.h"
 #include "gateway/invocation.h"
 #include "gateway/pool_backend.h"
@@ -42,7 +43,7 @@ Task<Result<std::vector<S3Part>>> ListUploadedParts(const PoolClient& client,
 Task<Result<bool>> HasRecord(const PoolClient& client, const UploadNames& names) {
   DEED_CO_ASSIGN_OR_RETURN(const auto record,
                            co_await client.FindPart(names.namespace_name, names.record_name));
-  co_return record.has_value();
+  co_return record != nullptr;
 }
 
 // Commits `mutations`, the first of which needs the record of the upload.
@@ -92,8 +93,8 @@ Task<Result<S3ObjectInfo>> PoolBackend::UploadPart(const S3Request& request, std
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
                            UploadNames::Create(request.bucket, request.key, upload_id));
   DEED_CO_ASSIGN_OR_RETURN(
-      StagedPart part,
-      co_await StageObjectBody(stager_, request.exchange.GetLoop(), body, options_.timeout));
+      StagedPart part, co_await StageObjectBody(service_, request.exchange.GetMemoryAccount(), body,
+                                                options_.timeout));
   const PoolClient client = GetClient(request);
   DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id,
                            co_await client.GetManifestId(part.upload));
@@ -140,9 +141,9 @@ Task<Result<std::unique_ptr<S3BodyStream>>> PoolBackend::OpenPart(const S3Reques
                         part.number);
   }
   const ByteInterval interval{0, content->info.size};
-  co_return std::unique_ptr<S3BodyStream>(new ObjectStream(node_, request.exchange.GetLoop(),
-                                                           response_budget_, *std::move(content),
-                                                           interval, options_.timeout));
+  co_return std::unique_ptr<S3BodyStream>(
+      new ObjectStream(service_, request.exchange.GetMemoryAccount(), std::move(content), interval,
+                       options_.timeout));
 }
 
 Task<Result<std::vector<S3Part>>> PoolBackend::ListParts(const S3Request& request,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/logging.h"
 #include "base/names.h"
 
@@ -9,6 +10,8 @@ namespace deed {
 namespace {
 
 constexpr std::string_view kObjectFilePath = "data";
+// The batches of a request's ChecksumPipeline.
+constexpr uint64_t kVerificationBufferBytes = uint64_t{2} << 20;
 
 // Returns pieces of the requested size, whatever sizes the stream returns.
 class PieceBuffer {
@@ -34,48 +37,47 @@ class PieceBuffer {
 
 }  // namespace
 
-Status DecodeObjectBody(const ByteSource& source, FileSink& sink) {
-  // The sink needs a size only to detect files that are larger than their encoding.
-  DEED_RETURN_IF_ERROR(sink.BeginFile(kObjectFilePath, /*size=*/0));
-  while (true) {
-    DEED_ASSIGN_OR_RETURN(const std::string_view bytes, source());
-    if (bytes.empty()) {
-      return {};
-    }
-    DEED_RETURN_IF_ERROR(sink.Append(bytes));
-  }
-}
-
-Task<Result<StagedPart>> StageObjectBody(PartStager& stager, EventLoop& loop, S3BodyStream& body,
+Task<Result<StagedPart>> StageObjectBody(NodeService& service,
+                                         std::shared_ptr<MemoryAccount> account, S3BodyStream& body,
                                          std::chrono::milliseconds timeout) {
   PieceBuffer buffer(body);
-  co_return co_await stager.Stage(
-      {loop, body.GetDeclaredSize(),
-       [&buffer](size_t max_bytes) { return buffer.ReadPiece(max_bytes); }},
-      timeout);
+  BodySource source{std::move(account), body.GetDeclaredSize(),
+                    [&buffer](size_t max_bytes) { return buffer.ReadPiece(max_bytes); },
+                    kVerificationBufferBytes};
+  // Copies that held bytes of class kRead while they waited for class kLargePart could deadlock.
+  if (auto* copy_source = dynamic_cast<ObjectStream*>(&body)) {
+    copy_source->LeaveReservationToConsumer();
+    source.buffer_bytes = 2 * kReadBatchBytes;
+  }
+  co_return co_await StageBody(service, std::move(source), kObjectFilePath, timeout);
 }
 
-ObjectStream::ObjectStream(Node& node, EventLoop& loop, MemoryBudget& budget, Part part,
-                           ByteInterval interval, std::chrono::milliseconds timeout)
+ObjectStream::ObjectStream(NodeService& service, const std::shared_ptr<MemoryAccount>& account,
+                           SharedPart part, ByteInterval interval,
+                           std::chrono::milliseconds timeout)
     : part_(std::move(part)),
       size_(interval.end - interval.begin),
-      reader_(node, loop, budget, part_,
-              ReadPlan(part_.files.front(), interval.begin, interval.end), timeout) {}
+      stream_(service.OpenReadStream(PartVersion::Of(*part_),
+                                     ReadPlan(part_->files.front(), interval.begin, interval.end),
+                                     account, timeout)),
+      piece_memory_(account) {}
 
 Task<Result<Cord>> ObjectStream::ReadPiece() {
   const bool is_first = !std::exchange(has_started_, true);
-  if (is_first) {
-    DEED_CO_RETURN_IF_ERROR(co_await reader_.Reserve(size_));
-  }
-  Result<Cord> piece = co_await reader_.ReadNext(JoinBatchContents);
+  piece_memory_.SetSize(0);
+  Result<ReadResult> piece = co_await stream_->ReadNext();
   if (!piece.ok() && !is_first) {
-    GetLogger().warn("interrupting a read of object {}: {}", QuoteText(part_.info.name),
+    GetLogger().warn("interrupting a read of object {}: {}", QuoteText(part_->info.name),
                      piece.status().message());
   }
   if (piece.code() == StatusCode::kExpired) {  // A retry reads the current version.
     co_return Status(StatusCode::kUnavailable, piece.status().message());
   }
-  co_return piece;
+  DEED_CO_RETURN_IF_ERROR(piece.status());
+  if (keeps_reservation_) {
+    piece_memory_ = std::move(piece->memory);
+  }
+  co_return piece->TakeBytes();
 }
 
 }  // namespace deed

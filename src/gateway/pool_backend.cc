@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/names.h"
 #include "gateway/write_markers.h"
 
@@ -52,8 +53,8 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
                                                   HttpHeaders metadata,
                                                   S3WriteCondition condition) {
   DEED_CO_ASSIGN_OR_RETURN(
-      StagedPart part,
-      co_await StageObjectBody(stager_, request.exchange.GetLoop(), body, options_.timeout));
+      StagedPart part, co_await StageObjectBody(service_, request.exchange.GetMemoryAccount(), body,
+                                                options_.timeout));
   std::vector<Mutation> mutations;
   AppendMatchCondition(request, condition, mutations);
   mutations.emplace_back(Put{.namespace_name = request.bucket,
@@ -68,20 +69,20 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
 
 Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
                                               std::optional<ByteRange> range) {
-  DEED_CO_ASSIGN_OR_RETURN(Part part,
+  DEED_CO_ASSIGN_OR_RETURN(SharedPart part,
                            co_await GetClient(request).Resolve(request.bucket, request.key));
-  if (part.files.size() != 1) {
+  if (part->files.size() != 1) {
     co_return MakeS3Error(S3ErrorCode::kInvalidRequest,
                           "part {} has {} files, and an object has one; use the native API",
-                          QuoteText(request.key), part.files.size());
+                          QuoteText(request.key), part->files.size());
   }
   const ByteInterval interval =
-      ClampByteRange(range.value_or(ByteRange{0, part.info.size}), part.info.size);
-  S3Object object{.info = GetCodec(request.bucket).DescribePart(part.info),
+      ClampByteRange(range.value_or(ByteRange{0, part->info.size}), part->info.size);
+  S3Object object{.info = GetCodec(request.bucket).DescribePart(part->info),
                   .offset = interval.begin,
                   .length = interval.end - interval.begin};
-  object.info.metadata = DecodeMetadata(part.attributes);
-  object.body = std::make_unique<ObjectStream>(node_, request.exchange.GetLoop(), response_budget_,
+  object.info.metadata = DecodeMetadata(part->attributes);
+  object.body = std::make_unique<ObjectStream>(service_, request.exchange.GetMemoryAccount(),
                                                std::move(part), interval, options_.timeout);
   co_return object;
 }

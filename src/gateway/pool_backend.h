@@ -17,8 +17,8 @@ namespace deed {
 // pool_backend.cc has the buckets and objects, and multipart_backend.cc the multipart uploads.
 class PoolBackend final : public S3Backend {
  public:
-  PoolBackend(Node& node, std::string pool_id, GatewayOptions options)
-      : node_(node), pool_id_(std::move(pool_id)), options_(std::move(options)) {}
+  PoolBackend(NodeService& service, GatewayOptions options)
+      : service_(service), pool_id_(service.GetStatus().pool_id), options_(std::move(options)) {}
 
   std::optional<std::string> FindSecretKey(std::string_view access_key_id) override;
   Status CheckBucket(const std::string& bucket) override { return CheckBucketName(bucket); }
@@ -57,7 +57,8 @@ class PoolBackend final : public S3Backend {
 
  private:
   PoolClient GetClient(const S3Request& request) {
-    return {node_, request, retries_, options_.timeout};
+    return {service_, request.exchange.GetMemoryAccount(), Invocation::Find(request), retries_,
+            options_.timeout};
   }
   EtagCodec GetCodec(const std::string& namespace_name) const { return {pool_id_, namespace_name}; }
 
@@ -68,14 +69,10 @@ class PoolBackend final : public S3Backend {
   // Returns the object that `outcome` bound, or the S3 error of its refusal.
   Result<S3ObjectInfo> DescribeWrite(const S3Request& request, const Outcome& outcome) const;
 
-  Node& node_;
+  NodeService& service_;
   const std::string pool_id_;
   const GatewayOptions options_;
   RetryTable retries_;
-  // Separate, so that slow readers cannot block writes.
-  MemoryBudget request_budget_{options_.body_limit_bytes};
-  MemoryBudget response_budget_{options_.body_limit_bytes};
-  PartStager stager_{node_, request_budget_, DecodeObjectBody};
 };
 
 }  // namespace deed

@@ -6,8 +6,7 @@
 #include "base/errors.h"
 #include "deed/limits.h"
 #include "gateway/object_mapping.h"
-#include "library/upload_manifest.h"
-#include "server/loop_signal.h"
+#include "s3_server/s3_error.h"
 
 namespace deed {
 namespace {
@@ -51,58 +50,52 @@ std::optional<BoundName> FindTarget(const Mutation& mutation) {
 
 }  // namespace
 
-PoolClient::PoolClient(Node& node, const S3Request& request, RetryTable& retries,
+PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
+                       std::optional<Invocation> invocation, RetryTable& retries,
                        std::chrono::milliseconds timeout)
-    : node_(node),
-      loop_(request.exchange.GetLoop()),
+    : service_(service),
+      account_(std::move(account)),
       timeout_(timeout),
       retries_(&retries),
-      invocation_(Invocation::Find(request)) {
+      invocation_(std::move(invocation)) {
   if (invocation_ && invocation_->MayBeRetry()) {
     invocation_->start_time_ms = retries.RecordTry(*invocation_);
   }
 }
 
-Task<Result<Part>> PoolClient::Resolve(std::string namespace_name, std::string name) const {
-  PendingResult<Part> pending(loop_);
-  node_.ResolveAsync({std::move(namespace_name), std::move(name), {}, timeout_},
-                     pending.GetCallback());
-  co_return co_await pending.Take();
+Task<Result<SharedPart>> PoolClient::Resolve(std::string namespace_name, std::string name) const {
+  return service_.ResolveShared({std::move(namespace_name), std::move(name), {}, timeout_},
+                                account_);
 }
 
-Task<Result<std::optional<Part>>> PoolClient::FindPart(std::string namespace_name,
-                                                       std::string name) const {
-  Result<Part> part = co_await Resolve(std::move(namespace_name), std::move(name));
-  if (part.code() == StatusCode::kNotFound) {
-    co_return std::optional<Part>();
-  }
-  DEED_CO_RETURN_IF_ERROR(part.status());
-  co_return std::optional(*std::move(part));
+Task<Result<SharedPart>> PoolClient::FindPart(std::string namespace_name, std::string name) const {
+  Result<SharedPart> part = co_await Resolve(std::move(namespace_name), std::move(name));
+  co_return part.code() == StatusCode::kNotFound ? SharedPart() : std::move(part);
 }
 
 Task<Result<std::string>> PoolClient::GetManifestId(Upload upload) const {
-  PendingResult<std::string> pending(loop_);
-  GetManifestIdAsync(node_, std::move(upload), timeout_, pending.GetCallback());
-  Result<std::string> manifest_id = co_await pending.Take();
-  if (!manifest_id.ok() && !IsTransient(manifest_id.code())) {
+  const Result<const StagedContent*> staged =
+      co_await upload->WaitForContent(service_.GetDeadline(timeout_));
+  if (!staged.ok()) {
     // As in a commit, a failed transfer says nothing about the request.
-    co_return Status(StatusCode::kUnavailable, manifest_id.status().message());
+    co_return IsTransient(staged.code())
+        ? staged.status()
+        : Status(StatusCode::kUnavailable, staged.status().message());
   }
-  co_return manifest_id;
+  co_return EncodeHex((*staged)->content.manifest_id());
 }
 
 Task<Result<PartPage>> PoolClient::ListParts(std::string namespace_name,
                                              ListOptions options) const {
-  PendingResult<PartPage> pending(loop_);
-  node_.ListPartsAsync(std::move(namespace_name), std::move(options), timeout_,
-                       pending.GetCallback());
-  co_return co_await pending.Take();
+  MemoryReservation memory(account_);
+  co_return co_await service_.ListParts(std::move(namespace_name), std::move(options), memory,
+                                        service_.GetDeadline(timeout_));
 }
 
 Task<Result<NamespacePage>> PoolClient::ListNamespaces(ListOptions options) const {
-  PendingResult<NamespacePage> pending(loop_);
-  node_.ListNamespacesAsync(std::move(options), timeout_, pending.GetCallback());
-  co_return co_await pending.Take();
+  MemoryReservation memory(account_);
+  co_return co_await service_.ListNamespaces(std::move(options), memory,
+                                             service_.GetDeadline(timeout_));
 }
 
 Task<Result<std::vector<std::string>>> PoolClient::ListBuckets(
@@ -178,17 +171,13 @@ Task<Result<std::optional<OperationId>>> PoolClient::FindEarlierCommit(
 }
 
 Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
-  PendingResult<Outcome> pending(loop_);
   transaction.timeout = timeout_;
-  node_.CommitAsync(std::move(transaction), pending.GetCallback());
-  co_return RequireFinalOutcome(co_await pending.Take());
+  co_return RequireFinalOutcome(co_await service_.Commit(std::move(transaction)));
 }
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {
-  PendingResult<Outcome> pending(loop_);
   request.timeout = timeout_;
-  node_.AbortOperationAsync(std::move(request), pending.GetCallback());
-  co_return RequireFinalOutcome(co_await pending.Take());
+  co_return RequireFinalOutcome(co_await service_.AbortOperation(std::move(request)));
 }
 
 Task<Result<std::optional<Outcome>>> PoolClient::AbortEarlierTries(

@@ -1,37 +1,39 @@
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "deed/node.h"
 #include "gateway/invocation.h"
-#include "s3_server/s3_backend.h"
+#include "service/node_service.h"
 
 namespace deed {
 
-// Calls to the node, awaitable on the thread of one loop. `timeout` bounds each call.
+// Calls to the node, with the rules that make a retried write execute once. It needs no HTTP, so
+// the simulator runs it too. `timeout` bounds each call.
 class PoolClient {
  public:
   // For the gateway's own work. Each Commit is a new operation.
-  PoolClient(Node& node, EventLoop& loop, std::chrono::milliseconds timeout)
-      : node_(node), loop_(loop), timeout_(timeout) {}
+  PoolClient(NodeService& service, std::chrono::milliseconds timeout)
+      : service_(service), account_(service.account()), timeout_(timeout) {}
 
-  // For the calls of `request`.
-  PoolClient(Node& node, const S3Request& request, RetryTable& retries,
+  // For the calls of one request.
+  PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
+             std::optional<Invocation> invocation, RetryTable& retries,
              std::chrono::milliseconds timeout);
 
-  Runtime& GetRuntime() const { return loop_; }
+  Runtime& GetRuntime() const { return service_.runtime(); }
   bool HasInvocationId() const { return invocation_.has_value(); }
 
-  Result<Upload> CreateEmptyUpload() const { return node_.CreatePartWriter()->Finish(); }
+  Result<Upload> CreateEmptyUpload() const { return service_.CreatePartWriter(account_).Finish(); }
   // Waits for the transfers of `upload`.
   Task<Result<std::string>> GetManifestId(Upload upload) const;
 
-  Task<Result<Part>> Resolve(std::string namespace_name, std::string name) const;
-  // Returns nullopt if the part is proven absent.
-  Task<Result<std::optional<Part>>> FindPart(std::string namespace_name, std::string name) const;
+  Task<Result<SharedPart>> Resolve(std::string namespace_name, std::string name) const;
+  // Returns null if the part is proven absent.
+  Task<Result<SharedPart>> FindPart(std::string namespace_name, std::string name) const;
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.
   Task<Result<std::vector<std::string>>> ListBuckets(
@@ -56,8 +58,8 @@ class PoolClient {
       const Invocation& invocation, const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> Submit(Transaction transaction) const;
 
-  Node& node_;
-  EventLoop& loop_;
+  NodeService& service_;
+  std::shared_ptr<MemoryAccount> account_;
   std::chrono::milliseconds timeout_;
   RetryTable* retries_ = nullptr;
   std::optional<Invocation> invocation_;

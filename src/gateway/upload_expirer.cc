@@ -29,27 +29,18 @@ void LogFailure(const Status& status) {
 
 }  // namespace
 
-UploadExpirer::UploadExpirer(Node& node, std::chrono::milliseconds expiry,
+UploadExpirer::UploadExpirer(NodeService& service, std::chrono::milliseconds expiry,
                              std::chrono::milliseconds timeout)
-    : expiry_(expiry), client_(node, loop_, timeout) {
-  loop_.Post([this] {
-    tasks_.Spawn(RunMarkerSweeps());
-    if (expiry_ > 0ms) {
-      tasks_.Spawn(RunSweeps());
-    }
-  });
-}
-
-UploadExpirer::~UploadExpirer() {
-  loop_.RunBlocking([this]() -> Task<> {
-    tasks_.CancelAll();
-    co_return;
-  });
+    : expiry_(expiry), runtime_(service.runtime()), client_(service, timeout) {
+  tasks_.Spawn(RunMarkerSweeps());
+  if (expiry_ > 0ms) {
+    tasks_.Spawn(RunSweeps());
+  }
 }
 
 Task<> UploadExpirer::RunMarkerSweeps() {
   while (true) {
-    co_await Sleep(loop_, Duration(loop_.GenerateBelow(Duration(kMarkerLifetime).count())));
+    co_await Sleep(runtime_, Duration(runtime_.GenerateBelow(Duration(kMarkerLifetime).count())));
     if (const Status status = co_await ExpireMarkers(client_, kMarkerLifetime); !status.ok()) {
       GetLogger().warn("cannot expire write markers: {}", status.message());
     }
@@ -60,8 +51,8 @@ Task<> UploadExpirer::RunSweeps() {
   const Duration mean_interval = Duration(expiry_) / kSweepsPerExpiry;
   for (bool has_backlog = false;;) {
     // The delay starts at zero, so that nodes that restart often still sweep.
-    co_await Sleep(loop_,
-                   Duration(has_backlog ? 0 : loop_.GenerateBelow(2 * mean_interval.count())));
+    co_await Sleep(runtime_,
+                   Duration(has_backlog ? 0 : runtime_.GenerateBelow(2 * mean_interval.count())));
     std::vector<IdleUpload> uploads;
     LogFailure(co_await FindIdleUploads(uploads));
     has_backlog = uploads.size() >= kMaxUploadsPerSweep;
@@ -70,7 +61,7 @@ Task<> UploadExpirer::RunSweeps() {
     }
     // Commit times come from the leader's clock. If it or this node's is wrong, an upload in
     // progress looks idle, but changes during this delay.
-    co_await Sleep(loop_, Duration(expiry_) / kRecheckDelaysPerExpiry);
+    co_await Sleep(runtime_, Duration(expiry_) / kRecheckDelaysPerExpiry);
     for (const IdleUpload& upload : uploads) {
       LogFailure(co_await AbortIfUnchanged(upload));
     }
@@ -138,7 +129,7 @@ Task<Status> UploadExpirer::AddIfIdle(IdleUpload upload, std::vector<IdleUpload>
 }
 
 bool UploadExpirer::IsExpired(uint64_t write_time_ms) {
-  return write_time_ms + expiry_.count() <= loop_.GetWallTimeMs();
+  return write_time_ms + expiry_.count() <= runtime_.GetWallTimeMs();
 }
 
 }  // namespace deed

@@ -6,22 +6,20 @@
 #include <string>
 #include <vector>
 
-#include "deed/node.h"
 #include "gateway/pool_client.h"
 #include "gateway/upload_names.h"
-#include "runtime/event_loop.h"
+#include "runtime/task_scope.h"
 
 namespace deed {
 
 // Aborts the multipart uploads of all buckets that have received no part for `expiry`, and removes
-// old write markers. Every gateway runs one, on a thread of its own; two that abort the same upload
-// do no harm.
+// old write markers. Every gateway runs one; two that abort the same upload do no harm.
 class UploadExpirer {
  public:
-  // An `expiry` of zero keeps all uploads. `timeout` bounds each call to `node`, which must outlive
-  // this.
-  UploadExpirer(Node& node, std::chrono::milliseconds expiry, std::chrono::milliseconds timeout);
-  ~UploadExpirer();
+  // An `expiry` of zero keeps all uploads. `timeout` bounds each call to `service`, which must
+  // outlive this.
+  UploadExpirer(NodeService& service, std::chrono::milliseconds expiry,
+                std::chrono::milliseconds timeout);
 
  private:
   struct IdleUpload {
@@ -39,9 +37,9 @@ class UploadExpirer {
   bool IsExpired(uint64_t write_time_ms);
 
   const std::chrono::milliseconds expiry_;
-  EventLoop loop_;
+  Runtime& runtime_;
   PoolClient client_;
-  TaskScope tasks_{loop_};
+  TaskScope tasks_{runtime_};
 };
 
 }  // namespace deed

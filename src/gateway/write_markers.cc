@@ -73,9 +73,9 @@ Task<Result<bool>> IsValueCurrent(const PoolClient& client, const Mutation& muta
   if (const auto* clone = std::get_if<Clone>(&mutation)) {
     DEED_CO_ASSIGN_OR_RETURN(const auto source,
                              co_await client.FindPart(clone->namespace_name, clone->name));
-    write.value = source.transform([&](const Part& part) {
-      return ObjectValue{part.info.manifest_id, clone->attributes.value_or(part.attributes)};
-    });
+    if (source != nullptr) {
+      write.value = {source->info.manifest_id, clone->attributes.value_or(source->attributes)};
+    }
   }
   co_return write.value&& write.value->manifest_id ==
       object->info.manifest_id&& write.value->attributes == object->attributes;

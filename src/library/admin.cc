@@ -8,6 +8,7 @@
 #include "gc/control.h"
 #include "library/embedded_node.h"
 #include "library/object_inspection.h"
+#include "library/option_checks.h"
 #include "node/node_components.h"
 
 namespace deed {
@@ -33,15 +34,12 @@ class PoolAdmin final : public Admin {
   Status ResumeCollector() override { return Call(deed::ResumeCollector); }
 
   Result<CollectorRunReport> RunCollector(const CollectRequest& request) override {
-    if (request.max_round_count < 1) {
-      return MakeError(StatusCode::kInvalidArgument, "max_round_count is {}; it must be positive",
-                       request.max_round_count);
-    }
+    DEED_RETURN_IF_ERROR(CheckOptions(request));
     CollectorRunOptions run_options{.is_dry_run = request.is_dry_run,
                                     .max_round_count = request.max_round_count,
                                     .max_retention_wait = ClampTimeout(options_.open_timeout)};
     if (request.retention) {
-      run_options.retention_override = ClampTimeout(*request.retention);
+      run_options.retention_override = *request.retention;
     }
     NodeOptions actor_options = options_;
     actor_options.collector.interval = kActorInterval;

@@ -1,11 +1,13 @@
 #include "library/embedded_node.h"
 
+#include <openssl/crypto.h>
+#include <sys/random.h>
+
+#include <tuple>
+
 #include "base/errors.h"
-#include "base/names.h"
-#include "data/part_reader.h"
-#include "deed/limits.h"
-#include "gc/control.h"
-#include "library/buffered_part_writer.h"
+#include "library/blocking_part_writer.h"
+#include "library/option_checks.h"
 #include "net/local_address.h"
 #include "net/tls_peer_transport.h"
 #include "pool/pool_setup.h"
@@ -19,14 +21,10 @@ constexpr Duration kCloseTimeout = 5s;
 // Rounds, and the polling for their epochs, cost store requests even on an idle node.
 constexpr std::chrono::milliseconds kMinCollectorInterval = 100ms;
 
-Status ValidateOptions(const NodeOptions& options) {
-  if (options.mode != NodeMode::kReadOnly) {
-    DEED_RETURN_IF_ERROR(ValidateName("server_id", options.server_id, kMaxServerIdBytes));
-  }
-  if (options.buffer_limit_bytes == 0) {
-    return MakeError(StatusCode::kInvalidArgument, "buffer_limit_bytes must be positive");
-  }
-  return {};
+// OpenSSL would free its state at exit, before the destructor of a global Node and while the
+// threads of a leaked one run. Only the first call of OpenSSL in the process can prevent that.
+[[gnu::constructor(101)]] void DisableOpenSslCleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 }
 
 // Machines that share a store usually share the network that leads to it. Peers authenticate with
@@ -48,152 +46,162 @@ Result<std::string> GetPeerListenAddress(const NodeOptions& options) {
 
 Result<std::unique_ptr<Node>> Node::Open(const NodeOptions& options) {
   DEED_RETURN_IF_ERROR(CheckThreadMayBlock());
-  DEED_RETURN_IF_ERROR(ValidateOptions(options));
-  auto node = std::make_unique<EmbeddedNode>(options.mode);
+  DEED_RETURN_IF_ERROR(CheckOptions(options));
+  DEED_ASSIGN_OR_RETURN(std::unique_ptr<EventLoop> loop, EventLoop::Create());
+  auto node = std::make_unique<EmbeddedNode>(std::move(loop));
   DEED_RETURN_IF_ERROR(node->Start(options));
   return std::unique_ptr<Node>(std::move(node));
 }
 
+ServerHost GetServerHost(Node& node) { return dynamic_cast<EmbeddedNode&>(node).GetServerHost(); }
+
+EmbeddedNode::EmbeddedNode(std::unique_ptr<EventLoop> loop)
+    : calls_(
+          loop->Invoke([&] { return std::make_shared<CallRunner>(*loop, loop->CreateHandle()); })),
+      loop_(std::move(loop)) {}
+
 EmbeddedNode::~EmbeddedNode() {
+  if (IsInherited()) {
+    // The node lives on in the parent process, which shares its sockets.
+    std::ignore = components_.release();
+    std::ignore = loop_.release();
+    calls_->handle()->Dispatch([leaked_calls = calls_] {});
+    return;
+  }
   DEED_CHECK(!is_node_thread);
-  loop_.RunBlocking([this] { return CloseComponents(); });
+  loop_->RunBlocking([this] { return CloseComponents(); });
 }
 
 Status EmbeddedNode::Start(const NodeOptions& options) {
   const TimePoint deadline = GetDeadlineAfter(options.open_timeout);
-  return loop_.RunBlocking([&] { return OpenComponents(options, deadline); });
+  return loop_->RunBlocking([&] { return OpenComponents(options, deadline); });
 }
 
 Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadline) {
   is_node_thread = true;
   options.collector.interval = std::max(options.collector.interval, kMinCollectorInterval);
-  DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(loop_, options.store));
-  components_ = std::make_unique<LibraryComponents>(loop_, std::move(store));
+  DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(*loop_, options.store));
+  components_ = std::make_unique<LibraryComponents>(*loop_, std::move(store));
   LibraryComponents& node = *components_;
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
-  if (mode_ != NodeMode::kReadOnly) {
+  if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_ASSIGN_OR_RETURN(options.peer_listen, GetPeerListenAddress(options));
     DEED_CO_ASSIGN_OR_RETURN(
-        node.transport, CreateTlsPeerTransport(loop_, {.listen_address = options.peer_listen,
-                                                       .advertise_address = options.peer_advertise,
-                                                       .secret = std::move(opened.peer_secret)}));
+        node.transport, CreateTlsPeerTransport(*loop_, {.listen_address = options.peer_listen,
+                                                        .advertise_address = options.peer_advertise,
+                                                        .secret = std::move(opened.peer_secret)}));
   }
   node.core = std::make_unique<NodeCore>(node.pool, node.transport.get(), opened.settings, options);
-  node.uploader = std::make_unique<Uploader>(node.pool, node.core->GetReferenceSource());
-  if (mode_ != NodeMode::kReadOnly) {
+  if (options.mode != NodeMode::kReadOnly) {
     node.reader.SetDamagedBlobs(node.core->GetReferenceSource().GetDamagedBlobs());
   }
-  staging_area_ = std::make_shared<StagingArea>(
-      loop_, *node.uploader, EncoderOptions::ForPool(opened.settings), options.buffer_limit_bytes);
+  node.service =
+      std::make_unique<NodeService>(node.pool, *node.core, node.reader, calls_->handle(),
+                                    ServiceOptions{options.mode, options.buffer_limit_bytes,
+                                                   EncoderOptions::ForPool(opened.settings)});
+  node.clients = std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget);
   co_return co_await node.core->Start(deadline);
 }
 
 Task<> EmbeddedNode::CloseComponents() {
-  is_closing_ = true;
-  // Lets the loop run the calls that a callback has just posted, before it is told to stop.
-  co_await Sleep(loop_, Duration::zero());
-  cancellable_calls_.CancelAll();
-  if (staging_area_) {
-    staging_area_->Close();
-    co_await components_->core->HandOverNamespaces(loop_.GetTime() + kHandoverTimeout);
-    co_await components_->core->Close(loop_.GetTime() + kCloseTimeout);
-    co_await operations_.Join(0, loop_.GetTime() + kCloseTimeout);
-    operations_.CancelAll();
-    staging_area_->Detach();
+  co_await calls_->CancelCalls();
+  if (components_ && components_->service) {
+    service().CloseWriters();
+    co_await components_->core->HandOverNamespaces(loop_->GetTime() + kHandoverTimeout);
+    co_await components_->core->Close(loop_->GetTime() + kCloseTimeout);
   }
+  co_await calls_->FinishCalls(*loop_, kCloseTimeout);
   components_.reset();
+  calls_->handle()->Detach();
 }
 
 OperationId EmbeddedNode::CreateOperationId() {
-  // A callback that the shutdown invokes may run after the core is destroyed.
-  return is_closing_ ? OperationId::Create(loop_.GetWallTimeMs(), loop_.GenerateBytes<16>())
-                     : components_->core->CreateOperationId();
+  if (!IsInherited()) {
+    return service().CreateOperationId();
+  }
+  // The node's generator would repeat the ids of the parent process.
+  std::array<uint8_t, 16> random_bytes{};
+  DEED_CHECK(getentropy(random_bytes.data(), random_bytes.size()) == 0);
+  return OperationId::Create(loop_->GetWallTimeMs(), random_bytes);
 }
 
 std::unique_ptr<PartWriter> EmbeddedNode::CreatePartWriter(std::chrono::milliseconds timeout) {
-  return CreateBufferedPartWriter(
-      staging_area_, timeout,
-      mode_ == NodeMode::kReadOnly
-          ? MakeError(StatusCode::kPermissionDenied, "a node in kReadOnly mode cannot upload")
-          : Status());
+  return std::make_unique<BlockingPartWriter>(service().CreatePartWriter(service().account()),
+                                              calls_, timeout);
 }
 
 void EmbeddedNode::CommitAsync(Transaction transaction, Callback<Outcome> callback) {
-  StartCall(std::move(callback),
-            [this, transaction = std::move(transaction)](
-                LibraryComponents& node) mutable -> Task<Result<Outcome>> {
-              DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
-              co_return co_await node.core->Commit(std::move(transaction));
-            });
+  calls_->StartCall(std::move(callback), [this, transaction = std::move(transaction)]() mutable {
+    return service().Commit(std::move(transaction));
+  });
 }
 
 void EmbeddedNode::WaitForOperationAsync(OperationRequest request, Callback<Outcome> callback) {
-  StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) {
-    return node.core->WaitForOperation(request);
+  calls_->StartCall(std::move(callback), [this, request = std::move(request)] {
+    return service().WaitForOperation(request);
   });
 }
 
 void EmbeddedNode::AbortOperationAsync(OperationRequest request, Callback<Outcome> callback) {
-  StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) {
-    return node.core->AbortOperation(request);
+  calls_->StartCall(std::move(callback), [this, request = std::move(request)] {
+    return service().AbortOperation(request);
   });
 }
 
 void EmbeddedNode::ResolveAsync(PartRequest request, Callback<Part> callback) {
-  StartCall(std::move(callback), [request = std::move(request)](LibraryComponents& node) mutable {
-    return node.core->Resolve(std::move(request));
+  calls_->StartCall(std::move(callback), [this, request = std::move(request)]() mutable {
+    return service().Resolve(std::move(request));
   });
 }
 
 void EmbeddedNode::ListPartsAsync(std::string namespace_name, ListOptions options,
                                   std::chrono::milliseconds timeout, Callback<PartPage> callback) {
-  StartCall(std::move(callback),
-            [namespace_name = std::move(namespace_name), options = std::move(options),
-             deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) {
-              return node.core->ListParts(namespace_name, options, deadline);
-            });
+  calls_->StartCall(std::move(callback),
+                    [this, namespace_name = std::move(namespace_name), options = std::move(options),
+                     deadline = GetDeadlineAfter(timeout)]() -> Task<Result<PartPage>> {
+                      MemoryReservation memory(service().account());
+                      co_return co_await service().ListParts(namespace_name, options, memory,
+                                                             deadline);
+                    });
 }
 
 void EmbeddedNode::ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,
                                        Callback<NamespacePage> callback) {
-  StartCall(std::move(callback),
-            [options = std::move(options), deadline = GetDeadlineAfter(timeout)](
-                LibraryComponents& node) { return node.core->ListNamespaces(options, deadline); });
+  calls_->StartCall(std::move(callback),
+                    [this, options = std::move(options),
+                     deadline = GetDeadlineAfter(timeout)]() -> Task<Result<NamespacePage>> {
+                      MemoryReservation memory(service().account());
+                      co_return co_await service().ListNamespaces(options, memory, deadline);
+                    });
 }
 
 void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
                              std::chrono::milliseconds timeout,
                              Callback<std::vector<std::string>> callback) {
-  StartCall(std::move(callback),
-            [version = PartVersion::Of(part), ranges = std::move(ranges),
-             deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) mutable {
-              return ReadFileRanges(
-                  node.reader,
-                  [&node](PartRequest request) { return node.core->Resolve(std::move(request)); },
-                  std::move(version), std::move(ranges), deadline);
-            });
+  calls_->StartCall(std::move(callback),
+                    [this, version = PartVersion::Of(part), ranges = std::move(ranges),
+                     deadline = GetDeadlineAfter(timeout)]() mutable {
+                      return service().Read(std::move(version), std::move(ranges), deadline);
+                    });
 }
 
 void EmbeddedNode::ListMembersAsync(std::chrono::milliseconds timeout,
                                     Callback<std::vector<MemberStatus>> callback) {
-  StartCall(std::move(callback), [deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) {
-    return node.core->ListMembers(deadline);
+  calls_->StartCall(std::move(callback), [this, deadline = GetDeadlineAfter(timeout)] {
+    return service().ListMembers(deadline);
   });
 }
 
 void EmbeddedNode::GetCollectorStatusAsync(std::chrono::milliseconds timeout,
                                            Callback<CollectorStatus> callback) {
-  StartCall(std::move(callback), [deadline = GetDeadlineAfter(timeout)](LibraryComponents& node) {
-    return ReadCollectorStatus(node.pool, deadline);
+  calls_->StartCall(std::move(callback), [this, deadline = GetDeadlineAfter(timeout)] {
+    return service().GetCollectorStatus(deadline);
   });
 }
 
 void EmbeddedNode::GetStatusAsync(Callback<NodeStatus> callback) {
-  StartCall(std::move(callback), [this](LibraryComponents& node) -> Task<Result<NodeStatus>> {
-    NodeStatus status = node.core->GetStatus();
-    status.buffered_bytes = staging_area_->budget()->GetReservedBytes();
-    co_return status;
-  });
+  calls_->StartCall(std::move(callback),
+                    [this]() -> Task<Result<NodeStatus>> { co_return service().GetStatus(); });
 }
 
 }  // namespace deed

@@ -11,9 +11,6 @@ namespace deed {
 // True on the thread of any node, where a blocking call would stop that node.
 inline thread_local bool is_node_thread = false;
 
-// The error of every call that a closed node cannot serve.
-inline Status MakeClosedError() { return {StatusCode::kUnavailable, "the node is closed"}; }
-
 inline Status CheckThreadMayBlock() {
   return is_node_thread ? Status(StatusCode::kInvalidArgument,
                                  "a callback must not make a blocking call; use the Async method")

@@ -1,6 +1,7 @@
 #include "base/errors.h"
 #include "deed/node.h"
 #include "library/node_thread.h"
+#include "library/option_checks.h"
 #include "pool/store_probe.h"
 #include "store/s3_store.h"
 
@@ -23,8 +24,9 @@ Task<Result<std::vector<std::string>>> ProbeOnLoop(EventLoop& loop, const StoreO
 
 Result<std::vector<std::string>> ProbeStore(const StoreOptions& options,
                                             std::chrono::milliseconds timeout) {
-  EventLoop loop;
-  return loop.RunBlocking([&] { return ProbeOnLoop(loop, options, GetDeadlineAfter(timeout)); });
+  DEED_RETURN_IF_ERROR(CheckOptions(options));
+  DEED_ASSIGN_OR_RETURN(const std::unique_ptr<EventLoop> loop, EventLoop::Create());
+  return loop->RunBlocking([&] { return ProbeOnLoop(*loop, options, GetDeadlineAfter(timeout)); });
 }
 
 }  // namespace deed

@@ -28,15 +28,21 @@ Dialer::Lookup Dialer::GetLookup() {
     return lookup;
   }
   const auto resolver = std::make_shared<Tcp::resolver>(loop_.GetIoContext());
-  resolver->async_resolve(
-      address_.host, std::to_string(address_.port), Tcp::resolver::numeric_service,
-      [resolver, lookup](error_code error, const Tcp::resolver::results_type& results) {
-        if (error) {
-          lookup.Set(MakeError(StatusCode::kUnavailable, "DNS lookup: {}", error.message()));
-        } else {
-          lookup.Set(std::vector<Tcp::endpoint>(results.begin(), results.end()));
-        }
-      });
+  const auto set_lookup = [resolver, lookup](error_code error,
+                                             const Tcp::resolver::results_type& results) {
+    if (error) {
+      lookup.Set(MakeError(StatusCode::kUnavailable, "DNS lookup: {}", error.message()));
+    } else {
+      lookup.Set(std::vector<Tcp::endpoint>(results.begin(), results.end()));
+    }
+  };
+  try {
+    resolver->async_resolve(address_.host, std::to_string(address_.port),
+                            Tcp::resolver::numeric_service, set_lookup);
+  } catch (const boost::system::system_error& error) {
+    lookup.Set(MakeError(StatusCode::kUnavailable, "cannot start the thread for DNS lookups: {}",
+                         error.code().message()));
+  }
   return lookup;
 }
 

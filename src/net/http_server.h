@@ -14,6 +14,9 @@
 
 namespace deed {
 
+class ClientRegistry;
+struct MemoryAccount;
+
 // One request and its response. Use it only on the thread of GetLoop(). If the handler ends
 // without a complete response, the connection is reset.
 class HttpExchange {
@@ -21,6 +24,9 @@ class HttpExchange {
   virtual ~HttpExchange() = default;
 
   virtual EventLoop& GetLoop() = 0;
+  // Reserve all memory that depends on the client's progress from this account. If the client is
+  // slow while other requests lack memory, its transfers fail with kOverloaded.
+  virtual std::shared_ptr<MemoryAccount> GetMemoryAccount() const = 0;
   virtual const HttpRequestHead& GetRequest() const = 0;
   // Unset for a chunked body.
   virtual std::optional<uint64_t> GetContentLength() const = 0;
@@ -55,10 +61,10 @@ Status ValidateTlsFiles(const TlsFiles& files);
 
 struct HttpServerOptions {
   std::string listen_address = "127.0.0.1:0";  // HOST:PORT; port 0 selects a free port.
-  size_t thread_count = 1;
+  size_t thread_count = 1;                     // Only for HttpServer::Start.
   size_t max_connection_count = 16'384;
-  // Bounds the sum of what the heads of requests take beyond 8 KiB each. A request that would
-  // exceed it gets 503.
+  // Only for HttpServer::Start. Bounds, on each thread, the sum of what the heads of requests take
+  // beyond 8 KiB each. A request that would exceed it gets 503.
   uint64_t head_limit_bytes = uint64_t{64} << 20;
   // Bounds each wait for the client: between requests, and for progress within one.
   Duration idle_timeout = 120s;
@@ -66,14 +72,19 @@ struct HttpServerOptions {
   std::optional<TlsFiles> tls = {};
 };
 
-// An HTTP/1.1 server on its own threads, each with an EventLoop. The destructor closes all
-// connections and cancels the running handlers.
+// An HTTP/1.1 server. The destructor closes all connections and cancels the running handlers.
 class HttpServer {
  public:
-  // Called concurrently from all threads.
   using Handler = std::function<Task<>(HttpExchange&)>;
 
+  // Starts a server with its own threads, which call `handler` concurrently.
   static Result<std::unique_ptr<HttpServer>> Start(HttpServerOptions options, Handler handler);
+
+  // Starts a server on `loop`. Call it, and destroy the server, on that thread. The connection
+  // limit applies to all of `clients` together, and is at most half of the process's descriptors.
+  static Result<std::unique_ptr<HttpServer>> StartOnLoop(EventLoop& loop, ClientRegistry& clients,
+                                                         HttpServerOptions options,
+                                                         Handler handler);
 
   virtual ~HttpServer() = default;
 

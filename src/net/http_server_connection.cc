@@ -14,6 +14,7 @@ namespace {
 
 // Up to this many unread body bytes are discarded to keep the connection.
 constexpr uint64_t kMaxDrainBytes = uint64_t{1} << 20;
+constexpr uint64_t kMaxUnreservedResponseBytes = uint64_t{8} << 10;
 constexpr Duration kLingerIdleTimeout = 5s;
 constexpr Duration kMaxLingerTime = 60s;
 
@@ -34,8 +35,12 @@ int GetRejectionStatus(StatusCode head_error_code) {
 
 class ServerExchange final : public HttpExchange {
  public:
-  ServerExchange(EventLoop& loop, Stream& stream, MemoryBudget& head_budget)
-      : loop_(loop), stream_(stream), head_reservation_(head_budget), reader_(stream) {}
+  ServerExchange(EventLoop& loop, ClientRegistry::Connection& connection)
+      : loop_(loop),
+        connection_(connection),
+        stream_(connection.stream),
+        head_reservation_(connection.account),
+        reader_(stream_) {}
 
   // Returns true if the connection can carry another request.
   Task<bool> Serve(const HttpServer::Handler& handler) {
@@ -48,7 +53,9 @@ class ServerExchange final : public HttpExchange {
       // Also for an empty body: otherwise botocore misparses the connection's next response.
       is_continue_pending_ =
           !reader_.IsHttp10() && absl::EqualsIgnoreCase(ToAbslView(expectation), "100-continue");
+      SetRequestStartTime(loop_.GetTime());
       co_await handler(*this);
+      SetRequestStartTime(kNoDeadline);
     } else {
       malformed_error_ = status;
     }
@@ -61,6 +68,7 @@ class ServerExchange final : public HttpExchange {
   }
 
   EventLoop& GetLoop() override { return loop_; }
+  std::shared_ptr<MemoryAccount> GetMemoryAccount() const override { return connection_.account; }
   const HttpRequestHead& GetRequest() const override { return reader_.GetHead(); }
   std::optional<uint64_t> GetContentLength() const override { return reader_.GetContentLength(); }
 
@@ -121,6 +129,11 @@ class ServerExchange final : public HttpExchange {
  private:
   static bool HasBody(int status_code) { return status_code != 204 && status_code != 304; }
 
+  void SetRequestStartTime(TimePoint time) {
+    connection_.request_start_time = time;
+    stream_.ResetLag();
+  }
+
   Result<std::string> FormatHead(const HttpResponse& response, uint64_t content_length) {
     namespace http = boost::beast::http;
     const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
@@ -147,6 +160,13 @@ class ServerExchange final : public HttpExchange {
     if (std::exchange(is_write_incomplete_, true)) {
       co_return MakeError(StatusCode::kUnavailable, "an earlier write did not complete");
     }
+    // The bytes count while the client receives them, even if the handler has not reserved them.
+    MemoryReservation memory(connection_.account);
+    if (const uint64_t reserved_bytes = connection_.account->reserved_bytes;
+        bytes.size() > reserved_bytes + kMaxUnreservedResponseBytes) {
+      memory.SetClass(MemoryClass::kMessage);
+      memory.SetSize(bytes.size() - reserved_bytes);
+    }
     DEED_CO_RETURN_IF_ERROR(co_await stream_.Write(std::move(bytes)));
     is_write_incomplete_ = false;
     co_return Status();
@@ -170,6 +190,7 @@ class ServerExchange final : public HttpExchange {
   }
 
   EventLoop& loop_;
+  ClientRegistry::Connection& connection_;
   Stream& stream_;
   MemoryReservation head_reservation_;
   HttpReader<true> reader_;
@@ -201,11 +222,11 @@ Task<Status> HttpExchange::Respond(HttpResponse response) {
   return StartResponse(std::move(response), content_length);
 }
 
-Task<> ServeHttpConnection(EventLoop& loop, Stream& stream, const HttpServer::Handler& handler,
-                           MemoryBudget& head_budget) {
+Task<> ServeHttpConnection(EventLoop& loop, ClientRegistry::Connection& connection,
+                           const HttpServer::Handler& handler) {
   bool is_persistent = true;
   while (is_persistent) {
-    ServerExchange exchange(loop, stream, head_budget);
+    ServerExchange exchange(loop, connection);
     is_persistent = co_await exchange.Serve(handler);
   }
 }

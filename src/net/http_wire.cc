@@ -93,12 +93,13 @@ Status HttpReader<IsRequest>::ReserveHead(MemoryReservation& reservation, size_t
   const size_t size_bytes = input_bytes + head_.method.size() + head_.target.size() +
                             header_text_bytes_ +
                             head_.headers.capacity() * sizeof(HttpHeaders::value_type);
-  Status status = reservation.Resize(size_bytes - std::min(size_bytes, kMaxUnreservedBytes));
-  if (!status.ok()) {
-    std::ignore = std::exchange(head_, {});  // An assignment would keep the capacity.
-    reservation.Shrink(reservation.size_bytes());
+  const size_t reserved_bytes = size_bytes - std::min(size_bytes, kMaxUnreservedBytes);
+  if (reservation.TryResize(MemoryClass::kMessage, reserved_bytes)) {
+    return {};
   }
-  return status;
+  std::ignore = std::exchange(head_, {});  // An assignment would keep the capacity.
+  reservation.SetSize(0);
+  return reservation.ReportRefusal(reserved_bytes);
 }
 
 template <bool IsRequest>

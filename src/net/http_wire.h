@@ -7,8 +7,8 @@
 #include <string>
 
 #include "net/http_message.h"
-#include "net/memory_budget.h"
 #include "net/stream.h"
+#include "runtime/memory_budget.h"
 
 namespace deed {
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/logging.h"
 
 namespace deed {
 
@@ -71,6 +72,10 @@ Task<Tcp::socket> Listener::Accept(EventLoop& target_loop) {
       co_await ready.Wait();
     } else {
       loop_->Count<"net.accept_failed">();
+      if (warnings_.ShouldLog(loop_->GetTime())) {
+        GetLogger().warn("cannot accept a connection on {}: {}", FormatHostPort(address_),
+                         error.message());
+      }
       co_await Sleep(*loop_, kAcceptRetryDelay);
     }
   }

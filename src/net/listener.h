@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/log_throttle.h"
 #include "net/stream.h"
 #include "net/url.h"
 
@@ -31,6 +32,7 @@ class Listener {
   Tcp::acceptor acceptor_;
   HostPort address_;
   bool is_wildcard_ = false;
+  LogThrottle warnings_;
 };
 
 }  // namespace deed

@@ -67,7 +67,6 @@ PeerHandshake::PeerHandshake(EventLoop& loop, std::string secret)
   SSL_CTX_set_app_data(context, &secret_);
   DEED_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   DEED_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
-  DEED_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
   SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

@@ -11,7 +11,8 @@ inline constexpr size_t kPeerSecretBytes = 32;
 
 enum class TlsRole : uint8_t { kClient, kServer };
 
-// TLS 1.3 with an external PSK, X25519 and AES-128-GCM.
+// TLS 1.3 with an external PSK, AES-128-GCM and a key exchange that OpenSSL offers on both sides:
+// usually X25519, and P-256 in FIPS mode.
 class PeerHandshake {
  public:
   // `secret` has kPeerSecretBytes bytes.

@@ -10,7 +10,6 @@ constexpr size_t kEntryOverheadBytes = 256;
 }  // namespace
 
 bool PeerRequestQueue::IsFull(size_t request_bytes, TimePoint now) {
-  const std::scoped_lock lock(mutex_);
   const Queue& queue = SelectQueue(request_bytes);
   // The caller of a ping must see a stalled thread as silence, so short requests may wait longer.
   return queue.size_bytes > kMaxBytes || (&queue == &long_queue_ && !queue.entries.empty() &&
@@ -18,7 +17,6 @@ bool PeerRequestQueue::IsFull(size_t request_bytes, TimePoint now) {
 }
 
 bool PeerRequestQueue::Push(size_t request_bytes, TimePoint now, Handler handler) {
-  const std::scoped_lock lock(mutex_);
   Queue& queue = SelectQueue(request_bytes);
   queue.entries.push_back({request_bytes + kEntryOverheadBytes, now, std::move(handler)});
   queue.size_bytes += queue.entries.back().size_bytes;
@@ -27,7 +25,6 @@ bool PeerRequestQueue::Push(size_t request_bytes, TimePoint now, Handler handler
 
 std::vector<PeerRequestQueue::Handler> PeerRequestQueue::TakeBatch() {
   std::vector<Handler> batch;
-  const std::scoped_lock lock(mutex_);
   for (Queue* queue : {&short_queue_, &long_queue_}) {
     for (size_t count = 0; count < kBatchRequestCount && !queue->entries.empty(); ++count) {
       queue->size_bytes -= queue->entries.front().size_bytes;

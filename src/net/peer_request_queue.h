@@ -1,10 +1,9 @@
-// Internal to the net layer: the requests that wait between a peer server's two threads.
+// Internal to the net layer: the requests that wait for their handlers.
 #pragma once
 
 #include <cstddef>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <vector>
 
 #include "runtime/runtime.h"
@@ -13,7 +12,7 @@ namespace deed {
 
 // Keeps a backlog from delaying anything but itself (journal/fleet-scale.md). The consumer takes a
 // few requests at a time, so its writes to the store advance in between, and pings and lookups
-// overtake operations. Thread-safe.
+// overtake operations.
 class PeerRequestQueue {
  public:
   using Handler = std::move_only_function<void()>;
@@ -50,7 +49,6 @@ class PeerRequestQueue {
     return request_bytes <= kMaxShortRequestBytes ? short_queue_ : long_queue_;
   }
 
-  std::mutex mutex_;
   Queue short_queue_;
   Queue long_queue_;
   bool is_consumer_active_ = false;

@@ -24,6 +24,8 @@ constexpr size_t kMaxGatherCount = 64;  // Asio passes no more buffers to one sy
 // A connection that never blocks yields after this much work, so that it starves no other.
 constexpr size_t kYieldIntervalBytes = size_t{1} << 20;
 constexpr size_t kSystemCallCostBytes = size_t{16} << 10;
+// Lets a peer that was slow for long recover within a few seconds.
+constexpr Duration kMaxAccumulatedLag = 3s;
 
 Result<size_t> ConvertTransferResult(size_t size, const error_code& error) {
   if (!error || error == asio::error::would_block) {
@@ -49,6 +51,17 @@ Stream::Stream(EventLoop& loop, Tcp::socket socket)
   std::ignore = socket_.non_blocking(true, ignored);
   std::ignore = socket_.set_option(Tcp::no_delay(true), ignored);
   fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+}
+
+Duration Stream::GetLag(TimePoint now) const {
+  return wait_start_time_ ? lag_ + (now - *wait_start_time_) : Duration::zero();
+}
+
+void Stream::Abort(Status error) {
+  abort_error_ = std::move(error);
+  wait_start_time_.reset();
+  readable_->condition.NotifyAll();
+  writable_->condition.NotifyAll();
 }
 
 void Stream::ConsumeInput(size_t size) {
@@ -132,6 +145,7 @@ Task<Status> Stream::Send(Cord bytes) {
 
 Task<Status> Stream::WaitUntilReady(Tcp::socket::wait_type direction,
                                     std::optional<TimePoint> deadline) {
+  DEED_CO_RETURN_IF_ERROR(abort_error_);
   const bool is_read = direction == Tcp::socket::wait_read;
   const std::shared_ptr<Readiness>& readiness = is_read ? readable_ : writable_;
   if (!std::exchange(readiness->is_requested, true)) {
@@ -140,10 +154,15 @@ Task<Status> Stream::WaitUntilReady(Tcp::socket::wait_type direction,
       readiness->condition.NotifyAll();
     });
   }
+  const TimePoint start_time = wait_start_time_.emplace(loop_.GetTime());
   if (!deadline && idle_timeout_) {
-    deadline = loop_.GetTime() + *idle_timeout_;
+    deadline = start_time + *idle_timeout_;
   }
-  if (!co_await readiness->condition.Wait(deadline.value_or(kNoDeadline))) {
+  const bool is_ready = co_await readiness->condition.Wait(deadline.value_or(kNoDeadline));
+  lag_ = std::min(lag_ + (loop_.GetTime() - start_time), kMaxAccumulatedLag);
+  wait_start_time_.reset();
+  DEED_CO_RETURN_IF_ERROR(abort_error_);
+  if (!is_ready) {
     co_return MakeError(StatusCode::kUnavailable, "timeout on an idle connection");
   }
   cost_since_yield_bytes_ = 0;
@@ -159,12 +178,18 @@ Task<> Stream::YieldIfBusy(size_t transferred_bytes) {
   }
 }
 
+void Stream::ReduceLag(size_t transferred_bytes) {
+  lag_ -=
+      std::min(lag_, Duration(1s) / kMinBytesPerSecond * static_cast<int64_t>(transferred_bytes));
+}
+
 Result<size_t> Stream::TryReceive(std::span<char> output) {
   if (is_drained_) {
     return 0;
   }
   error_code error;
   const size_t size = socket_.read_some(asio::buffer(output.data(), output.size()), error);
+  ReduceLag(size);
   is_drained_ = size < output.size();
   is_at_end_ = error == asio::error::eof;
   return ConvertTransferResult(size, error);
@@ -181,6 +206,7 @@ Result<size_t> Stream::TrySend(const Cord& bytes) {
   }
   error_code error;
   const size_t size = socket_.write_some(buffers, error);
+  ReduceLag(size);
   return ConvertTransferResult(size, error);
 }
 

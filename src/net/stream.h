@@ -34,6 +34,8 @@ void ResetConnection(Tcp::socket& socket);
 // which the stream can only be closed. All errors are kUnavailable unless stated otherwise.
 class Stream {
  public:
+  static constexpr int64_t kMinBytesPerSecond = int64_t{256} << 10;
+
   // `socket` is connected and belongs to the io_context of `loop`.
   Stream(EventLoop& loop, Tcp::socket socket);
   Stream(const Stream&) = delete;
@@ -42,6 +44,14 @@ class Stream {
 
   // Bounds each wait for the peer. There is no bound by default.
   void SetIdleTimeout(Duration timeout) { idle_timeout_ = timeout; }
+
+  // Returns by how much the peer has fallen behind kMinBytesPerSecond since ResetLag, counting only
+  // the time in which this side waited for it. Returns zero unless this side is waiting now.
+  Duration GetLag(TimePoint now) const;
+  void ResetLag() { lag_ = {}; }
+
+  // Fails the present and all later waits for the peer with `error`.
+  void Abort(Status error);
 
   // Routes all further bytes through TLS. Configure the returned session, then call RunHandshake.
   SSL* EnableTls(SSL_CTX* context);
@@ -75,6 +85,7 @@ class Stream {
   Task<Status> WaitUntilReady(Tcp::socket::wait_type direction,
                               std::optional<TimePoint> deadline = std::nullopt);
   Task<> YieldIfBusy(size_t transferred_bytes);
+  void ReduceLag(size_t transferred_bytes);
   // These return 0 if the call would block.
   Result<size_t> TryRead(std::span<char> output);
   Result<size_t> TryReceive(std::span<char> output);
@@ -87,6 +98,9 @@ class Stream {
   EventLoop& loop_;
   Tcp::socket socket_;
   std::optional<Duration> idle_timeout_;
+  std::optional<TimePoint> wait_start_time_;
+  Duration lag_{};  // Without the present wait.
+  Status abort_error_;
   std::shared_ptr<Readiness> readable_ = std::make_shared<Readiness>();
   std::shared_ptr<Readiness> writable_ = std::make_shared<Readiness>();
   std::string input_;

@@ -4,8 +4,9 @@ namespace deed {
 namespace {
 
 std::vector<const char*>& GetRegisteredNames() {
-  static std::vector<const char*> names;
-  return names;
+  // Never destroyed, because a node may run while the host program exits.
+  static auto* const kNames = new std::vector<const char*>();
+  return *kNames;
 }
 
 }  // namespace

@@ -1,16 +1,20 @@
 #include "runtime/event_loop.h"
 
-#include <openssl/rand.h>
+#include <sys/random.h>
 
 #include <algorithm>
+#include <bit>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <mutex>
+#include <cerrno>
+#include <random>
+#include <stdexcept>
 #include <thread>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "runtime/worker_pool.h"
 
 namespace deed {
@@ -23,14 +27,24 @@ struct EventLoop::State {
   asio::steady_timer timer{io_context};
   TimePoint timer_expiry = kNoDeadline;
   WorkerPool workers{std::clamp(std::thread::hardware_concurrency(), 2U, 8U), /*idle_timeout=*/1s};
-  // A call of RAND_bytes costs as much as 2 KiB of its output.
-  std::mutex random_mutex;
-  std::array<uint8_t, 2048> random_bytes{};
-  std::span<uint8_t> unused_random_bytes;
+  std::mt19937_64 generator;
   std::thread thread;
 };
 
+Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
+  try {
+    return std::make_unique<EventLoop>();
+  } catch (const std::runtime_error& exception) {
+    Status error = MakeError(StatusCode::kOverloaded,
+                             "cannot create the thread or the descriptors of an event loop: {}",
+                             exception.what());
+    GetLogger().warn("{}", error.message());
+    return error;
+  }
+}
+
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
+  state_->generator.seed(std::bit_cast<uint64_t>(GenerateBytes<8>()));
   state_->thread = std::thread([this] { state_->io_context.run(); });
 }
 
@@ -50,19 +64,14 @@ uint64_t EventLoop::GetWallTimeMs() {
 }
 
 void EventLoop::FillRandom(std::span<uint8_t> output) {
-  const std::scoped_lock lock(state_->random_mutex);
-  std::span<uint8_t>& unused = state_->unused_random_bytes;
   while (!output.empty()) {
-    if (unused.empty()) {
-      unused = state_->random_bytes;
-      DEED_CHECK(RAND_bytes(unused.data(), static_cast<int>(unused.size())) == 1);
-    }
-    const size_t count = std::min(output.size(), unused.size());
-    std::ranges::copy(unused.first(count), output.begin());
-    output = output.subspan(count);
-    unused = unused.subspan(count);
+    const ssize_t size = getrandom(output.data(), output.size(), /*flags=*/0);
+    DEED_CHECK(size > 0 || errno == EINTR);
+    output = output.subspan(std::max<ssize_t>(size, 0));
   }
 }
+
+uint64_t EventLoop::GenerateBelow(uint64_t bound) { return state_->generator() % bound; }
 
 void EventLoop::Offload(std::move_only_function<void()> work,
                         std::move_only_function<void()> on_done) {
@@ -75,6 +84,10 @@ void EventLoop::Offload(std::move_only_function<void()> work,
 
 void EventLoop::Post(std::move_only_function<void()> function) {
   asio::post(state_->io_context, std::move(function));
+}
+
+std::shared_ptr<RuntimeHandle> EventLoop::CreateHandle() {
+  return std::make_shared<RuntimeHandle>(std::bind_front(&EventLoop::Post, this));
 }
 
 asio::io_context& EventLoop::GetIoContext() { return state_->io_context; }

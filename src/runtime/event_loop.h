@@ -6,7 +6,9 @@
 #include <type_traits>
 #include <utility>
 
+#include "deed/status.h"
 #include "runtime/runtime.h"
+#include "runtime/runtime_handle.h"
 #include "runtime/task.h"
 #include "runtime/task_scope.h"
 
@@ -16,12 +18,15 @@ class io_context;
 
 namespace deed {
 
-// The real Runtime: one thread that runs an Asio io_context, the system clocks and OpenSSL's random
-// generator. Create, use and destroy the objects that depend on it on that thread, and destroy them
-// before the loop.
+// The real Runtime: one thread that runs an Asio io_context, the system clocks and the kernel's
+// random generator. Create, use and destroy the objects that depend on it on that thread, and
+// destroy them before the loop.
 class EventLoop final : public Runtime {
  public:
-  // Starts the thread.
+  // Like the constructor, but returns the error.
+  static Result<std::unique_ptr<EventLoop>> Create();
+
+  // Starts the thread. Throws at the process's limit of threads or descriptors.
   EventLoop();
   // Cancels the Tasks started by RunBlocking, waits for offloaded work and joins the thread.
   ~EventLoop() override;
@@ -29,8 +34,9 @@ class EventLoop final : public Runtime {
   TimePoint GetTime() override;
   // Thread-safe.
   uint64_t GetWallTimeMs() override;
-  // Thread-safe.
+  // Thread-safe. It keeps no state that a forked or restored copy of the process could repeat.
   void FillRandom(std::span<uint8_t> output) override;
+  uint64_t GenerateBelow(uint64_t bound) override;
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> on_done) override;
 
@@ -46,6 +52,14 @@ class EventLoop final : public Runtime {
     Post([&] { blocking_tasks_.Spawn(Fulfill(create_task(), std::move(promise))); });
     return future.get();
   }
+
+  // Like RunBlocking, for a `function` that is no coroutine.
+  template <typename Function>
+  auto Invoke(Function function) {
+    return RunBlocking([&]() -> Task<std::invoke_result_t<Function>> { co_return function(); });
+  }
+
+  std::shared_ptr<RuntimeHandle> CreateHandle();
 
   boost::asio::io_context& GetIoContext();
 

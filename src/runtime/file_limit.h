@@ -2,7 +2,15 @@
 
 #include <sys/resource.h>
 
+#include <cstddef>
+
 namespace deed {
+
+inline size_t GetOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
 
 // Raises the soft limit of open files to the hard limit. A server holds a connection per client and
 // per peer, which exceeds the usual soft limit of 1,024.

@@ -76,8 +76,9 @@ class Runtime {
     return bytes;
   }
 
-  // Returns an integer in [0, bound). `bound` must be positive.
-  uint64_t GenerateBelow(uint64_t bound);
+  // Returns an integer in [0, bound). `bound` must be positive. Not for ids, because a restored
+  // copy of this process may repeat it.
+  virtual uint64_t GenerateBelow(uint64_t bound);
 
   // Returns a duration in [0.5, 1.5) times `duration`.
   Duration AddJitter(Duration duration);

@@ -1,7 +1,10 @@
 #include "runtime/worker_pool.h"
 
 #include <algorithm>
+#include <system_error>
 #include <utility>
+
+#include "base/logging.h"
 
 namespace deed {
 
@@ -29,7 +32,7 @@ void WorkerPool::Post(std::move_only_function<void()> job) {
   if (worker.thread.joinable()) {
     worker.thread.join();
   }
-  worker.thread = std::thread([this, &worker] { RunWorker(worker); });
+  StartWorker(worker);
 }
 
 void WorkerPool::Join() {
@@ -45,17 +48,37 @@ void WorkerPool::Join() {
   }
 }
 
+void WorkerPool::StartWorker(Worker& worker) {
+  try {
+    worker.thread = std::thread([this, &worker] { RunWorker(worker); });
+  } catch (const std::system_error& error) {
+    if (warnings_.ShouldLog(std::chrono::steady_clock::now())) {
+      GetLogger().warn("cannot start a worker thread: {}; existing threads run its jobs",
+                       error.what());
+    }
+    std::unique_lock lock(mutex_);
+    worker.is_ended = true;
+    if (std::ranges::all_of(workers_, &Worker::is_ended)) {
+      RunJobs(lock);
+    }
+  }
+}
+
+void WorkerPool::RunJobs(std::unique_lock<std::mutex>& lock) {
+  while (!jobs_.empty()) {
+    std::move_only_function<void()> job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job();
+    job = nullptr;
+    lock.lock();
+  }
+}
+
 void WorkerPool::RunWorker(Worker& worker) {
   std::unique_lock lock(mutex_);
   while (!worker.is_idle) {
-    while (!jobs_.empty()) {
-      std::move_only_function<void()> job = std::move(jobs_.front());
-      jobs_.pop_front();
-      lock.unlock();
-      job();
-      job = nullptr;
-      lock.lock();
-    }
+    RunJobs(lock);
     worker.is_idle = true;
     idle_workers_.push_back(&worker);
     worker.wakeup.wait_for(lock, idle_timeout_, [&] { return !worker.is_idle || is_joining_; });

@@ -10,6 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/log_throttle.h"
+
 namespace deed {
 
 // Runs jobs on as few threads as the load needs. Allocators keep freed memory for the thread that
@@ -23,7 +25,8 @@ class WorkerPool {
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool() { Join(); }
 
-  // Jobs start in this order. Post and Join must be called from one thread.
+  // Jobs start in this order. Post and Join must be called from one thread. If the pool has no
+  // thread and the system refuses one, Post runs `job` itself.
   void Post(std::move_only_function<void()> job);
 
   // Waits for all jobs and ends all threads. Later jobs are destroyed without being run.
@@ -37,7 +40,9 @@ class WorkerPool {
     bool is_ended = false;
   };
 
+  void StartWorker(Worker& worker);
   void RunWorker(Worker& worker);
+  void RunJobs(std::unique_lock<std::mutex>& lock);
 
   const size_t max_thread_count_;
   const std::chrono::nanoseconds idle_timeout_;
@@ -46,6 +51,7 @@ class WorkerPool {
   std::list<Worker> workers_;
   std::vector<Worker*> idle_workers_;  // The most recently used one is last.
   bool is_joining_ = false;
+  LogThrottle warnings_;
 };
 
 }  // namespace deed

@@ -114,7 +114,8 @@ std::string GetChecksumHeaderName(std::string_view algorithm) {
 
 std::unique_ptr<Checksum> Checksum::CreateForHeader(std::string_view header_name) {
   if (header_name == "content-md5" || header_name == "x-amz-checksum-md5") {
-    return std::make_unique<DigestChecksum>(EVP_md5());
+    static const EVP_MD* const kMd5 = EVP_MD_fetch(nullptr, "MD5", nullptr);
+    return kMd5 != nullptr ? std::make_unique<DigestChecksum>(kMd5) : nullptr;
   }
   if (header_name == "x-amz-checksum-sha1") {
     return std::make_unique<DigestChecksum>(EVP_sha1());

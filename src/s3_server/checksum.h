@@ -22,7 +22,7 @@ std::string GetChecksumHeaderName(std::string_view algorithm);
 class Checksum {
  public:
   // Returns the algorithm of Content-MD5 or of an x-amz-checksum-* header, or null for any other
-  // header. `header_name` is lowercase.
+  // header and for MD5 if OpenSSL lacks it. `header_name` is lowercase.
   static std::unique_ptr<Checksum> CreateForHeader(std::string_view header_name);
 
   virtual ~Checksum() = default;

@@ -83,6 +83,10 @@ Status RequestBody::SelectChecksums(const RequestBodyOptions& options) {
       return MakeS3Error(S3ErrorCode::kInvalidRequest, "x-amz-trailer {} is not supported",
                          QuoteText(value));
     }
+    if (!checksum && (header_name == "content-md5" || header_name == "x-amz-checksum-md5")) {
+      return MakeS3Error(S3ErrorCode::kNotImplemented,
+                         "header {} needs MD5, which this server's OpenSSL lacks", header_name);
+    }
     if (ExpectsChecksum(header_name)) {
       return MakeS3Error(S3ErrorCode::kInvalidRequest, "header {} is repeated", header_name);
     }

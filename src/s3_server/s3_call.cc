@@ -13,6 +13,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "runtime/memory_budget.h"
 #include "s3_server/s3_error.h"
 #include "s3_server/xml_response.h"
 
@@ -23,6 +24,8 @@ constexpr uint64_t kMaxPageSize = 1000;
 constexpr size_t kMaxMetadataBytes = 8192;
 // Holds 1,000 keys of the greatest length with every character escaped.
 constexpr size_t kMaxXmlBytes = size_t{8} << 20;
+// Many clients send a retry after 30 s.
+constexpr Duration kMemoryTimeout = 25s;
 
 constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
 constexpr auto kStoredHeaders =
@@ -126,6 +129,12 @@ Task<Result<pugi::xml_node>> S3Call::ReadXml(const char* root_name, RequestBodyO
   options.max_bytes = kMaxXmlBytes;
   DEED_CO_ASSIGN_OR_RETURN(const auto body,
                            RequestBody::Open(request.exchange, signature, options));
+  // The text and its document.
+  MemoryReservation memory(request.exchange.GetMemoryAccount());
+  const uint64_t memory_bytes = 4 * body->GetDeclaredSize().value_or(kMaxXmlBytes);
+  DEED_CO_RETURN_IF_ERROR(co_await memory.Resize(request.exchange.GetLoop(), MemoryClass::kMessage,
+                                                 memory_bytes,
+                                                 request.arrival_time + kMemoryTimeout));
   std::string text;
   for (bool has_ended = false; !has_ended;) {
     DEED_CO_ASSIGN_OR_RETURN(const Cord piece, co_await body->ReadPiece());

@@ -42,11 +42,15 @@ Task<Status> ApiRequest::Respond(HttpResponse response) {
 }
 
 Task<Status> ApiRequest::RespondWithJson(const Json& body, int status, HttpHeaders headers) {
+  return RespondWithJsonText(FormatJson(body), status, std::move(headers));
+}
+
+Task<Status> ApiRequest::RespondWithJsonText(std::string text, int status, HttpHeaders headers) {
   headers.emplace_back("Content-Type", "application/json");
   if (operation_id) {
     headers.emplace_back("Idempotency-Key", operation_id->ToString());
   }
-  return Respond({status, std::move(headers), Cord(FormatJson(body))});
+  return Respond({status, std::move(headers), Cord(std::move(text))});
 }
 
 Task<Status> ApiRequest::RespondWithError(const Status& error, int status, HttpHeaders headers) {

@@ -4,42 +4,33 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "deed/node.h"
+#include "base/errors.h"
+#include "library/server_host.h"
 #include "net/http_server.h"
-#include "net/memory_budget.h"
 #include "net/url.h"
+#include "runtime/offload.h"
 #include "server/json.h"
 #include "server/json_encoding.h"
-#include "server/loop_signal.h"
 #include "server/metrics.h"
-#include "server/part_cache.h"
-#include "server/part_stager.h"
 #include "server/request_tracker.h"
 #include "server/upload_registry.h"
+#include "service/node_service.h"
 
 namespace deed {
 
 // The state that all requests share.
 struct ApiContext {
-  ApiContext(Node& served_node, uint64_t body_limit_bytes, const UploadLimits& upload_limits)
-      : node(served_node),
-        request_budget(body_limit_bytes),
-        response_budget(body_limit_bytes),
-        uploads(upload_limits) {}
+  ApiContext(const ServerHost& host, const UploadLimits& upload_limits)
+      : service(host.service), clients(host.clients), uploads(host.loop, upload_limits) {}
 
-  Node& node;
-  // Separate, so that slow readers cannot block publishes.
-  MemoryBudget request_budget;
-  MemoryBudget response_budget;
+  NodeService& service;
+  ClientRegistry& clients;
   UploadRegistry uploads;
-  PartStager stager{node, request_budget, ReadTar};
-  // The largest part, with 100,000 long paths and 800,000 extents and spans, counts with 520 MiB.
-  MemoryBudget manifest_budget{uint64_t{640} << 20, "manifests"};
-  PartCache parts{manifest_budget};
   Metrics metrics;
   RequestTracker requests;
   std::atomic<bool> is_unready = false;  // See ApiServer::ReportUnready.
@@ -52,20 +43,31 @@ struct ApiRequest {
                                        uint64_t min_value, uint64_t max_value) const;
   EventLoop& GetLoop() const { return exchange.GetLoop(); }
   Duration GetElapsedTime() const { return GetLoop().GetTime() - start_time; }
+  TimePoint GetDeadline() const { return context.service.GetDeadline(timeout); }
 
   Task<Status> Respond(HttpResponse response);
   Task<Status> RespondWithJson(const Json& body, int status = 200, HttpHeaders headers = {});
+  Task<Status> RespondWithJsonText(std::string text, int status, HttpHeaders headers);
   Task<Status> RespondWithError(const Status& error, int status, HttpHeaders headers = {});
 
+  // Sends a `value` whose size grows with `entry_count`. A worker encodes and frees a large one,
+  // and `memory` then covers the text.
   template <typename T>
-  Task<Status> RespondWithResult(PendingResult<T>& pending) {
-    DEED_CO_ASSIGN_OR_RETURN(const T value, co_await pending.Take());
-    co_return co_await RespondWithJson(EncodeResult(value));
+  Task<Status> RespondWithEntries(std::shared_ptr<T> value, size_t entry_count,
+                                  HttpHeaders headers = {}) {
+    constexpr size_t kMaxLoopEntryCount = 100;
+    std::string text = co_await RunOnWorkerIf(
+        entry_count > kMaxLoopEntryCount, GetLoop(),
+        [entries = std::move(value)] { return FormatJson(EncodeResult(*entries)); });
+    memory.SetSize(text.size());
+    co_return co_await RespondWithJsonText(std::move(text), 200, std::move(headers));
   }
 
   ApiContext& context;
   HttpExchange& exchange;
   TimePoint start_time;
+  // For the JSON of the request or of the response.
+  MemoryReservation memory{exchange.GetMemoryAccount()};
   RequestTarget target;
   // The variable segments of the path. `name` is that of a part, an upload or an operation.
   std::string namespace_name;

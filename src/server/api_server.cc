@@ -25,21 +25,28 @@ Status ValidateApiServerOptions(const ApiServerOptions& options) {
   return options.http.tls ? ValidateTlsFiles(*options.http.tls) : Status();
 }
 
-Result<std::unique_ptr<ApiServer>> ApiServer::Start(Node& node, const ApiServerOptions& options) {
+Result<std::unique_ptr<ApiServer>> ApiServer::Start(const ServerHost& host,
+                                                    const ApiServerOptions& options) {
   DEED_RETURN_IF_ERROR(ValidateApiServerOptions(options));
-  std::unique_ptr<ApiServer> server(new ApiServer(node, options));
-  DEED_ASSIGN_OR_RETURN(
-      server->http_server_,
-      HttpServer::Start(options.http, std::bind_front(&ApiServer::HandleExchange, server.get())));
+  std::unique_ptr<ApiServer> server(new ApiServer(host.loop, options));
+  const auto start_on_loop = [&] {
+    server->context_ = std::make_unique<ApiContext>(host, options.uploads);
+    return HttpServer::StartOnLoop(host.loop, host.clients, options.http,
+                                   std::bind_front(&ApiServer::HandleExchange, server.get()));
+  };
+  DEED_ASSIGN_OR_RETURN(server->http_server_, host.loop.Invoke(start_on_loop));
   return server;
 }
 
-ApiServer::ApiServer(Node& node, const ApiServerOptions& options)
-    : token_(options.token),
-      read_token_(options.read_token),
-      context_(std::make_unique<ApiContext>(node, options.body_limit_bytes, options.uploads)) {}
+ApiServer::ApiServer(EventLoop& loop, const ApiServerOptions& options)
+    : loop_(loop), token_(options.token), read_token_(options.read_token) {}
 
-ApiServer::~ApiServer() = default;
+ApiServer::~ApiServer() {
+  loop_.Invoke([this] {
+    http_server_.reset();
+    context_.reset();
+  });
+}
 
 void ApiServer::ReportUnready() { context_->is_unready = true; }
 

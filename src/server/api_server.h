@@ -1,11 +1,10 @@
 #pragma once
 
 #include <chrono>
-#include <cstdint>
 #include <memory>
 #include <string>
 
-#include "deed/node.h"
+#include "library/server_host.h"
 #include "net/http_server.h"
 #include "server/upload_registry.h"
 
@@ -20,8 +19,6 @@ struct ApiServerOptions {
   // unless the listener is on loopback.
   std::string token;
   std::string read_token;  // Permits only GET and HEAD.
-  // Bound on buffered request bodies, and separately on buffered file content of responses.
-  uint64_t body_limit_bytes = uint64_t{256} << 20;
   UploadLimits uploads;
 };
 
@@ -29,10 +26,11 @@ struct ApiServerOptions {
 Status ValidateApiServerOptions(const ApiServerOptions& options);
 
 // The HTTP API of one node; see docs/http-api.md. The destructor cancels the running requests.
+// The server runs on the node's thread. Call its methods, and destroy it, on another one.
 class ApiServer {
  public:
-  // `node` must outlive the server.
-  static Result<std::unique_ptr<ApiServer>> Start(Node& node, const ApiServerOptions& options);
+  static Result<std::unique_ptr<ApiServer>> Start(const ServerHost& host,
+                                                  const ApiServerOptions& options);
   ~ApiServer();
 
   // Returns HOST:PORT with the bound port.
@@ -48,15 +46,16 @@ class ApiServer {
   bool Drain(std::chrono::milliseconds timeout);
 
  private:
-  ApiServer(Node& node, const ApiServerOptions& options);
+  ApiServer(EventLoop& loop, const ApiServerOptions& options);
 
   Task<> HandleExchange(HttpExchange& exchange);
   Task<Status> AdmitRequest(ApiRequest& request);
 
+  EventLoop& loop_;
   std::string token_;
   std::string read_token_;
   std::unique_ptr<ApiContext> context_;
-  std::unique_ptr<HttpServer> http_server_;  // Last, because its handlers use the other members.
+  std::unique_ptr<HttpServer> http_server_;
 };
 
 }  // namespace deed

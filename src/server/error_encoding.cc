@@ -26,6 +26,18 @@ int GetHttpStatus(StatusCode code) {
   }
 }
 
+int GetHttpStatus(const Outcome& outcome) {
+  switch (outcome.kind) {
+    case OutcomeKind::kCommitted:
+      return 200;
+    case OutcomeKind::kRefused:
+      return 412;
+    case OutcomeKind::kUnresolved:
+      break;
+  }
+  return outcome.reason == Reason::kOverloaded ? 503 : 504;
+}
+
 Json EncodeError(const Status& error) {
   return {{"error", GetCodeName(error.code())}, {"message", error.message()}};
 }

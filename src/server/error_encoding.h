@@ -2,6 +2,7 @@
 #pragma once
 
 #include "deed/status.h"
+#include "deed/transaction.h"
 #include "server/json.h"
 
 namespace deed {
@@ -10,6 +11,7 @@ namespace deed {
 bool IsRequestError(StatusCode code);
 
 int GetHttpStatus(StatusCode code);
+int GetHttpStatus(const Outcome& outcome);
 
 // Returns {"error": code name, "message": ...}.
 Json EncodeError(const Status& error);

@@ -4,24 +4,14 @@
 #include "base/names.h"
 #include "deed/limits.h"
 #include "s3_server/object_headers.h"
+#include "server/error_encoding.h"
 #include "server/handlers.h"
+#include "server/part_stager.h"
 #include "server/request_body.h"
 #include "server/transaction_json.h"
 
 namespace deed {
 namespace {
-
-int GetHttpStatus(const Outcome& outcome) {
-  switch (outcome.kind) {
-    case OutcomeKind::kCommitted:
-      return 200;
-    case OutcomeKind::kRefused:
-      return 412;
-    case OutcomeKind::kUnresolved:
-      break;
-  }
-  return outcome.reason == Reason::kOverloaded ? 503 : 504;
-}
 
 Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
   request.operation_id = outcome.operation_id;
@@ -32,15 +22,21 @@ Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutation
   // Without an id, the library can replace one that turns out to be below the horizon.
   const auto operation_id =
       request.FindHeader("Idempotency-Key") ? request.operation_id : std::nullopt;
-  PendingResult<Outcome> pending(request.GetLoop());
-  request.context.node.CommitAsync({std::move(mutations), operation_id, request.timeout},
-                                   pending.GetCallback());
-  co_return co_await pending.Take();
+  return request.context.service.Commit({std::move(mutations), operation_id, request.timeout});
 }
 
 Task<Status> CommitAndRespond(ApiRequest& request, Mutation mutation) {
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, {std::move(mutation)}));
   co_return co_await RespondWithOutcome(request, outcome);
+}
+
+Task<Result<StagedPart>> StageArchive(ApiRequest& request) {
+  return StageBody(request.context.service, GetBodySource(request.exchange),
+                   /*file_path=*/std::nullopt, request.timeout);
+}
+
+Task<Result<Json>> ReadJsonBody(ApiRequest& request) {
+  return ReadJsonRequest(request.exchange, request.memory, request.timeout);
 }
 
 // Returns the version in If-Match. A mutation cannot be conditional on several, or on any.
@@ -80,14 +76,13 @@ Result<Put> ParsePut(const ApiRequest& request) {
   return put;
 }
 
-using OperationMethod = void (Node::*)(OperationRequest, Callback<Outcome>);
+using OperationMethod = Task<Result<Outcome>> (NodeService::*)(OperationRequest);
 
 Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
   DEED_CO_ASSIGN_OR_RETURN(request.operation_id, OperationId::Parse(request.name));
-  PendingResult<Outcome> pending(request.GetLoop());
-  (request.context.node.*method)({request.namespace_name, *request.operation_id, request.timeout},
-                                 pending.GetCallback());
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await pending.Take());
+  const OperationRequest operation{request.namespace_name, *request.operation_id, request.timeout};
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await (request.context.service.*method)(operation));
   co_return co_await RespondWithOutcome(request, outcome);
 }
 
@@ -95,8 +90,7 @@ Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
 
 Task<Status> HandlePublish(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(Put put, ParsePut(request));
-  DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await request.context.stager.Stage(
-                                                GetBodySource(request.exchange), request.timeout));
+  DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await StageArchive(request));
   put.upload = std::move(part.upload);
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, {std::move(put)}));
   request.context.metrics.RecordPublish(request.GetElapsedTime());
@@ -114,8 +108,7 @@ Task<Status> HandleDrop(ApiRequest& request) {
 }
 
 Task<Status> HandleSnapshot(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      const Json body, co_await ReadJsonRequest(request.exchange, request.context.request_budget));
+  DEED_CO_ASSIGN_OR_RETURN(const Json body, co_await ReadJsonBody(request));
   DEED_CO_ASSIGN_OR_RETURN(Snapshot snapshot, DecodeSnapshot(request.namespace_name, body));
   co_return co_await CommitAndRespond(request, std::move(snapshot));
 }
@@ -129,8 +122,7 @@ Task<Status> HandleTransaction(ApiRequest& request) {
     upload_ids.push_back(upload_id);
     return uploads.Find(upload_id);
   };
-  DEED_CO_ASSIGN_OR_RETURN(
-      Json body, co_await ReadJsonRequest(request.exchange, request.context.request_budget));
+  DEED_CO_ASSIGN_OR_RETURN(Json body, co_await ReadJsonBody(request));
   DEED_CO_ASSIGN_OR_RETURN(std::vector<Mutation> mutations,
                            DecodeMutations(std::exchange(body, {}), find_upload));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
@@ -143,11 +135,10 @@ Task<Status> HandleTransaction(ApiRequest& request) {
 }
 
 Task<Status> HandleCreateUpload(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await request.context.stager.Stage(
-                                                GetBodySource(request.exchange), request.timeout));
+  DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await StageArchive(request));
   const std::string upload_id = EncodeHex(ViewBytes(request.GetLoop().GenerateBytes<16>()));
-  DEED_CO_RETURN_IF_ERROR(
-      request.context.uploads.Add(upload_id, std::move(part.upload), part.size));
+  DEED_CO_RETURN_IF_ERROR(request.context.uploads.Add(upload_id, std::move(part.upload), part.size,
+                                                      part.manifest_bytes));
   co_return co_await request.RespondWithJson({{"upload_id", upload_id}});
 }
 
@@ -160,11 +151,11 @@ Task<Status> HandleDeleteUpload(ApiRequest& request) {
 }
 
 Task<Status> HandleWaitForOperation(ApiRequest& request) {
-  return CallOperationMethod(request, &Node::WaitForOperationAsync);
+  return CallOperationMethod(request, &NodeService::WaitForOperation);
 }
 
 Task<Status> HandleAbortOperation(ApiRequest& request) {
-  return CallOperationMethod(request, &Node::AbortOperationAsync);
+  return CallOperationMethod(request, &NodeService::AbortOperation);
 }
 
 }  // namespace deed

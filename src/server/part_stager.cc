@@ -1,187 +1,106 @@
 #include "server/part_stager.h"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <condition_variable>
-#include <deque>
-#include <functional>
-#include <optional>
-#include <stop_token>
-#include <thread>
+#include <memory>
 #include <utility>
 
+#include "base/errors.h"
 #include "deed/limits.h"
-#include "server/loop_signal.h"
-#include "server/part_writer_sink.h"
+#include "runtime/combinators.h"
+#include "server/body_decoder.h"
+#include "service/node_service.h"
 
 namespace deed {
 namespace {
 
-constexpr size_t kThreadCount = 16;
-constexpr size_t kMaxJobCount = 1024;
-constexpr size_t kPieceBytes = size_t{1} << 20;
-constexpr size_t kMaxQueuedPieces = 2;
+using State = BodyDecoder::State;
 
-// Returns the next piece of a body, or an empty one at its end.
-using PieceSource = std::function<Result<Cord>()>;
+// Decoding and hashing this takes about 0.2 ms, and a worker's two wake-ups cost half of that.
+constexpr size_t kMaxLoopStepBytes = size_t{256} << 10;
+constexpr size_t kMaxWorkerStepBytes = size_t{8} << 20;
+constexpr size_t kPieceBytes = size_t{512} << 10;
 
-Result<StagedPart> WritePart(PartStager::Decoder decoder, PartWriter& writer, PartWriterSink& sink,
-                             const PieceSource& source) {
-  Cord piece;
-  size_t consumed_bytes = 0;
-  const auto read_chunk = [&]() -> Result<std::string_view> {
-    piece.RemovePrefix(std::exchange(consumed_bytes, 0));
-    if (piece.empty()) {
-      DEED_ASSIGN_OR_RETURN(piece, source());
-    }
-    const std::string_view chunk = piece.empty() ? "" : ToStdView(*piece.chunk_begin());
-    consumed_bytes = chunk.size();
-    return chunk;
-  };
-  DEED_RETURN_IF_ERROR(decoder(read_chunk, sink));
-  DEED_ASSIGN_OR_RETURN(Upload upload, writer.Finish());
-  return StagedPart{std::move(upload), sink.GetSize()};
-}
-
-// Carries a body from its handler to a blocking thread, and the result back.
-class BodyPipe {
+class BodyStager {
  public:
-  explicit BodyPipe(std::function<void()> notify_handler)
-      : notify_handler_(std::move(notify_handler)) {}
+  BodyStager(NodeService& service, const BodySource& source,
+             std::optional<std::string_view> file_path, std::chrono::milliseconds timeout)
+      : service_(service),
+        source_(source),
+        timeout_(timeout),
+        input_memory_(source.account),
+        decoder_(
+            std::make_shared<BodyDecoder>(service.CreatePartWriter(source.account), file_path)) {}
 
-  // The handler's side. An empty piece ends the body.
-  void Push(Cord piece) {
-    const std::lock_guard lock(mutex_);
-    pieces_.push_back(std::move(piece));
-    piece_pushed_.notify_one();
-  }
-
-  bool IsFull() {
-    const std::lock_guard lock(mutex_);
-    return pieces_.size() >= kMaxQueuedPieces;
-  }
-
-  std::optional<Result<StagedPart>> TakeResult() {
-    const std::lock_guard lock(mutex_);
-    return std::exchange(result_, std::nullopt);
-  }
-
-  void Cancel() {
-    cancellation_.request_stop();
-    const std::lock_guard lock(mutex_);
-    pieces_.clear();
-  }
-
-  // The thread's side.
-  void Consume(Node& node, PartStager::Decoder decoder, std::chrono::milliseconds timeout) {
-    const std::unique_ptr<PartWriter> writer = node.CreatePartWriter(timeout);
-    PartWriterSink sink(*writer, kMaxPartBytes, cancellation_.get_token());
-    Result<StagedPart> result = WritePart(decoder, *writer, sink, [this] { return Pop(); });
-    const std::lock_guard lock(mutex_);
-    result_ = std::move(result);
-    notify_handler_();
+  Task<Result<StagedPart>> Stage() {
+    if (source_.size.value_or(0) > kNonBlockingPartBytes) {
+      decoder_->writer().ExpectLargePart();
+    } else {
+      // The part replaces the body within one step, so one reservation covers both. A request that
+      // held its body while it waited for a second reservation could deadlock with others.
+      const size_t max_bytes = source_.size.value_or(kMaxLoopStepBytes) + 1;
+      DEED_CO_RETURN_IF_ERROR(co_await decoder_->writer().ReserveWholePart(
+          GetStoredSize(max_bytes) + kChecksumBytes, GetDeadline()));
+      DEED_CO_RETURN_IF_ERROR(AddInput(co_await source_.read_piece(max_bytes), max_bytes));
+    }
+    State state = State::kRunnable;
+    if (!decoder_->is_input_complete()) {
+      // Besides the look-ahead: the piece in the decoder, the next one, and the one in transit.
+      const uint64_t size = decoder_->GetLookAheadBytes() + 3 * kPieceBytes + source_.buffer_bytes;
+      DEED_CO_RETURN_IF_ERROR(co_await input_memory_.Resize(
+          service_.runtime(), MemoryClass::kUploadInput, size, GetDeadline()));
+    } else if (decoder_->GetInputSize() <= kMaxLoopStepBytes) {
+      DEED_CO_ASSIGN_OR_RETURN(state, decoder_->Decode(kMaxLoopStepBytes));
+    }
+    while (state != State::kFinished) {
+      if (state == State::kNeedsMemory) {
+        DEED_CO_RETURN_IF_ERROR(co_await decoder_->writer().WaitForMemory(GetDeadline()));
+      }
+      DEED_CO_ASSIGN_OR_RETURN(state, co_await DecodeAndReceive());
+    }
+    co_return decoder_->TakePart();
   }
 
  private:
-  Result<Cord> Pop() {
-    std::unique_lock lock(mutex_);
-    if (!piece_pushed_.wait(lock, cancellation_.get_token(), [this] { return !pieces_.empty(); })) {
-      return MakeError(StatusCode::kUnavailable, "the upload was cancelled");
-    }
-    Cord piece = std::move(pieces_.front());
-    pieces_.pop_front();
-    notify_handler_();
-    return piece;
+  TimePoint GetDeadline() const { return service_.GetDeadline(timeout_); }
+
+  Status AddInput(Result<Cord> piece, size_t requested_bytes) {
+    DEED_RETURN_IF_ERROR(piece.status());
+    const bool is_last = piece->size() < requested_bytes;
+    decoder_->AddInput(*std::move(piece), is_last);
+    return {};
   }
 
-  std::function<void()> notify_handler_;
-  std::stop_source cancellation_;
-  std::mutex mutex_;
-  std::condition_variable_any piece_pushed_;
-  std::deque<Cord> pieces_;
-  std::optional<Result<StagedPart>> result_;
+  // Receives the next piece while a worker decodes the previous ones.
+  Task<Result<State>> DecodeAndReceive() {
+    const bool has_input_space =
+        !decoder_->is_input_complete() &&
+        decoder_->GetInputSize() < decoder_->GetLookAheadBytes() + kPieceBytes;
+    TaskScope scope(service_.runtime());
+    const Future<Result<State>> state = SpawnFuture(
+        scope, RunOnWorker(service_.runtime(),
+                           [decoder = decoder_] { return decoder->Decode(kMaxWorkerStepBytes); }));
+    if (!has_input_space) {
+      co_return co_await state.Take();
+    }
+    Result<Cord> piece = co_await source_.read_piece(kPieceBytes);
+    co_await state.Wait();
+    DEED_CO_RETURN_IF_ERROR(state.Get().status());
+    DEED_CO_RETURN_IF_ERROR(AddInput(std::move(piece), kPieceBytes));
+    co_return state.Get();
+  }
+
+  NodeService& service_;
+  const BodySource& source_;
+  std::chrono::milliseconds timeout_;
+  MemoryReservation input_memory_;
+  std::shared_ptr<BodyDecoder> decoder_;  // A worker keeps it after a cancellation.
 };
-
-Task<Result<StagedPart>> FeedPipe(const BodySource& source, BodyPipe& pipe, LoopSignal& signal) {
-  bool is_body_complete = false;
-  while (true) {
-    if (std::optional<Result<StagedPart>> result = pipe.TakeResult()) {
-      co_return *std::move(result);
-    }
-    if (is_body_complete || pipe.IsFull()) {
-      co_await signal.Wait();
-      continue;
-    }
-    DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await source.read_piece(kPieceBytes));
-    is_body_complete = piece.empty();
-    pipe.Push(std::move(piece));
-  }
-}
 
 }  // namespace
 
-PartStager::PartStager(Node& node, MemoryBudget& budget, Decoder decoder)
-    : node_(node), budget_(budget), decoder_(decoder) {}
-
-PartStager::~PartStager() {
-  if (threads_ != nullptr) {
-    threads_->join();
-  }
-}
-
-Task<Result<StagedPart>> PartStager::Stage(BodySource source, std::chrono::milliseconds timeout) {
-  if (source.size.value_or(0) > kNonBlockingPartBytes) {
-    co_return co_await StageOnThread(source, {}, timeout);
-  }
-  MemoryReservation reservation(budget_);
-  DEED_CO_ASSIGN_OR_RETURN(Cord body,
-                           co_await ReadRequestPrefix(source, kNonBlockingPartBytes, reservation));
-  if (body.size() <= kNonBlockingPartBytes) {
-    const std::unique_ptr<PartWriter> writer = node_.CreatePartWriter(timeout);
-    PartWriterSink sink(*writer, kNonBlockingPartBytes);
-    Cord remainder = body;
-    Result<StagedPart> part =
-        WritePart(decoder_, *writer, sink, [&] { return std::exchange(remainder, {}); });
-    // Sparse entries make a part larger than its archive, and then the writer may block.
-    if (part.code() != StatusCode::kTooLarge) {
-      co_return part;
-    }
-  }
-  co_return co_await StageOnThread(source, std::move(body), timeout);
-}
-
-Task<Result<StagedPart>> PartStager::StageOnThread(const BodySource& source, Cord prefix,
-                                                   std::chrono::milliseconds timeout) {
-  if (++job_count_ > kMaxJobCount) {
-    --job_count_;
-    co_return MakeError(StatusCode::kOverloaded, "{} large uploads are queued", kMaxJobCount);
-  }
-  LoopSignal signal(source.loop);
-  const auto pipe = std::make_shared<BodyPipe>(signal.GetNotifier());
-  const std::unique_ptr<BodyPipe, void (*)(BodyPipe*)> cancel_on_exit(
-      pipe.get(), [](BodyPipe* ended_pipe) { ended_pipe->Cancel(); });
-  if (!prefix.empty()) {
-    pipe->Push(std::move(prefix));
-  }
-  boost::asio::post(GetThreads(), [this, pipe, timeout, notify = signal.GetNotifier()] {
-    notify();
-    // The upload's blocks are freed later, by the node's thread. mimalloc keeps such memory for the
-    // thread that allocated it, unless that thread has ended. So the pool only bounds concurrency.
-    std::thread([&] { pipe->Consume(node_, decoder_, timeout); }).join();
-    --job_count_;
-  });
-  // Only the uploads that have a thread read their bodies, which bounds their memory.
-  if (!co_await signal.Wait(source.loop.GetTime() + timeout)) {
-    co_return MakeError(StatusCode::kOverloaded, "all {} threads for large uploads stayed busy",
-                        kThreadCount);
-  }
-  co_return co_await FeedPipe(source, *pipe, signal);
-}
-
-boost::asio::thread_pool& PartStager::GetThreads() {
-  std::call_once(threads_flag_,
-                 [this] { threads_ = std::make_unique<boost::asio::thread_pool>(kThreadCount); });
-  return *threads_;
+Task<Result<StagedPart>> StageBody(NodeService& service, BodySource source,
+                                   std::optional<std::string_view> file_path,
+                                   std::chrono::milliseconds timeout) {
+  co_return co_await BodyStager(service, source, file_path, timeout).Stage();
 }
 
 }  // namespace deed

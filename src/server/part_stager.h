@@ -1,52 +1,29 @@
+// Turns the body of a request into an Upload. No thread waits for the client: the node's thread
+// receives the body, and decodes it if it is small. Workers decode the pieces of a larger one.
 #pragma once
 
-#include <atomic>
 #include <chrono>
 #include <cstdint>
-#include <memory>
-#include <mutex>
+#include <optional>
+#include <string_view>
 
-#include "deed/node.h"
-#include "net/memory_budget.h"
+#include "deed/part_writer.h"
 #include "server/request_body.h"
-#include "server/tar/tar_reader.h"
-
-namespace boost::asio {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}
 
 namespace deed {
+
+class NodeService;
 
 struct StagedPart {
   Upload upload;
   uint64_t size = 0;
+  uint64_t manifest_bytes = 0;  // See AsyncPartWriter::GetReservedManifestBytes.
 };
 
-// Turns the body of a request into an Upload. A small part is decoded on the handler's thread,
-// where a PartWriter does not block. A large one is streamed to one of a few blocking threads.
-class PartStager {
- public:
-  // Reads a whole body and passes its files on, like ReadTar.
-  using Decoder = Status (*)(const ByteSource& source, FileSink& sink);
-
-  PartStager(Node& node, MemoryBudget& budget, Decoder decoder);
-  // Joins the threads. Cancel the calls of Stage first.
-  ~PartStager();
-
-  // `timeout` bounds the wait for a thread, and each wait for the node's buffer space.
-  Task<Result<StagedPart>> Stage(BodySource source, std::chrono::milliseconds timeout);
-
- private:
-  Task<Result<StagedPart>> StageOnThread(const BodySource& source, Cord prefix,
-                                         std::chrono::milliseconds timeout);
-  boost::asio::thread_pool& GetThreads();
-
-  Node& node_;
-  MemoryBudget& budget_;
-  Decoder decoder_;
-  std::atomic<size_t> job_count_ = 0;
-  std::once_flag threads_flag_;
-  std::unique_ptr<boost::asio::thread_pool> threads_;
-};
+// The body is the content of the file at `file_path`, or, without one, a tar archive. `timeout`
+// bounds each wait for memory.
+Task<Result<StagedPart>> StageBody(NodeService& service, BodySource source,
+                                   std::optional<std::string_view> file_path,
+                                   std::chrono::milliseconds timeout);
 
 }  // namespace deed

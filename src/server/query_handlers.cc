@@ -19,48 +19,39 @@ Result<ListOptions> ParseListOptions(const ApiRequest& request) {
   return options;
 }
 
-Task<Result<NodeStatus>> GetNodeStatus(ApiRequest& request) {
-  PendingResult<NodeStatus> pending(request.GetLoop());
-  request.context.node.GetStatusAsync(pending.GetCallback());
-  co_return co_await pending.Take();
-}
-
-Task<Result<CollectorStatus>> GetCollectorStatus(ApiRequest& request,
-                                                 std::chrono::milliseconds timeout) {
-  PendingResult<CollectorStatus> pending(request.GetLoop());
-  request.context.node.GetCollectorStatusAsync(timeout, pending.GetCallback());
-  co_return co_await pending.Take();
-}
-
 }  // namespace
 
 Task<Status> HandleListParts(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(ListOptions options, ParseListOptions(request));
-  PendingResult<PartPage> pending(request.GetLoop());
-  request.context.node.ListPartsAsync(request.namespace_name, std::move(options), request.timeout,
-                                      pending.GetCallback());
-  co_return co_await request.RespondWithResult(pending);
+  DEED_CO_ASSIGN_OR_RETURN(PartPage page, co_await request.context.service.ListParts(
+                                              request.namespace_name, std::move(options),
+                                              request.memory, request.GetDeadline()));
+  const size_t entry_count = page.parts.size() + page.common_prefixes.size();
+  co_return co_await request.RespondWithEntries(std::make_shared<PartPage>(std::move(page)),
+                                                entry_count);
 }
 
 Task<Status> HandleListNamespaces(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(ListOptions options, ParseListOptions(request));
-  PendingResult<NamespacePage> pending(request.GetLoop());
-  request.context.node.ListNamespacesAsync(std::move(options), request.timeout,
-                                           pending.GetCallback());
-  co_return co_await request.RespondWithResult(pending);
+  DEED_CO_ASSIGN_OR_RETURN(NamespacePage page,
+                           co_await request.context.service.ListNamespaces(
+                               std::move(options), request.memory, request.GetDeadline()));
+  const size_t entry_count = page.namespace_names.size();
+  co_return co_await request.RespondWithEntries(std::make_shared<NamespacePage>(std::move(page)),
+                                                entry_count);
 }
 
 Task<Status> HandleStatus(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(const NodeStatus status, co_await GetNodeStatus(request));
-  co_return co_await request.RespondWithJson(EncodeResult(status));
+  return request.RespondWithJson(EncodeResult(request.context.service.GetStatus()));
 }
 
 Task<Status> HandleFleet(ApiRequest& request) {
-  PendingResult<std::vector<MemberStatus>> pending(request.GetLoop());
-  request.context.node.ListMembersAsync(request.timeout, pending.GetCallback());
+  NodeService& service = request.context.service;
+  TaskScope scope(service.runtime());
+  const auto pending_members = SpawnFuture(scope, service.ListMembers(request.GetDeadline()));
   DEED_CO_ASSIGN_OR_RETURN(const CollectorStatus collector,
-                           co_await GetCollectorStatus(request, request.timeout));
-  DEED_CO_ASSIGN_OR_RETURN(const std::vector<MemberStatus> members, co_await pending.Take());
+                           co_await service.GetCollectorStatus(request.GetDeadline()));
+  DEED_CO_ASSIGN_OR_RETURN(const auto members, co_await pending_members.Take());
   co_return co_await request.RespondWithJson(EncodeFleet(members, collector));
 }
 
@@ -68,8 +59,7 @@ Task<Status> HandleHealth(ApiRequest& request) {
   if (request.context.is_unready) {
     co_return MakeError(StatusCode::kUnavailable, "the node is shutting down");
   }
-  // The answer shows that the node's thread is running too.
-  DEED_CO_ASSIGN_OR_RETURN(const NodeStatus status, co_await GetNodeStatus(request));
+  const NodeStatus status = request.context.service.GetStatus();
   if (!status.stop_reason.empty()) {
     co_return Status(StatusCode::kCorrupt, status.stop_reason);
   }
@@ -77,14 +67,13 @@ Task<Status> HandleHealth(ApiRequest& request) {
 }
 
 Task<Status> HandleMetrics(ApiRequest& request) {
-  const Result<CollectorStatus> collector =
-      co_await GetCollectorStatus(request, std::min(request.timeout, kScrapeStoreTimeout));
-  DEED_CO_ASSIGN_OR_RETURN(const NodeStatus status, co_await GetNodeStatus(request));
   ApiContext& context = request.context;
-  const ServerGauges gauges{
-      .active_request_count = context.requests.GetActiveCount(),
-      .staged_upload_count = context.uploads.GetCount(),
-      .body_bytes = context.request_budget.GetUsedBytes() + context.response_budget.GetUsedBytes()};
+  const Result<CollectorStatus> collector = co_await context.service.GetCollectorStatus(
+      context.service.GetDeadline(std::min(request.timeout, kScrapeStoreTimeout)));
+  const NodeStatus status = context.service.GetStatus();
+  const ServerGauges gauges{.active_request_count = context.requests.GetActiveCount(),
+                            .staged_upload_count = context.uploads.GetCount(),
+                            .body_bytes = context.clients.GetReservedBytes()};
   co_return co_await request.Respond(
       {.headers = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
        .body = Cord(context.metrics.Format(status, gauges, collector))});

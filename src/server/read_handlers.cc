@@ -1,36 +1,46 @@
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <span>
 #include <utility>
 
 #include "base/logging.h"
 #include "base/names.h"
-#include "library/read_plan.h"
 #include "s3_server/object_headers.h"
-#include "server/batch_reader.h"
+#include "server/batch_forwarding.h"
 #include "server/handlers.h"
 #include "server/tar/tar_writer.h"
 
 namespace deed {
 namespace {
 
+// Returns the response bytes for one batch.
+using BatchEncoder = std::function<Task<Result<Cord>>(ReadResult& batch, bool is_last)>;
+
+// `memory` covers the result.
+Task<Result<Cord>> ReadEncodedBatch(ReadStream& stream, const BatchEncoder& encode,
+                                    MemoryReservation& memory) {
+  memory.SetSize(0);
+  DEED_CO_ASSIGN_OR_RETURN(ReadResult batch, co_await stream.ReadNext());
+  memory = std::move(batch.memory);
+  co_return co_await encode(batch, stream.IsDone());
+}
+
 // Sends the head only after the first batch is verified, so that most errors get a status code.
 Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan,
                             HttpResponse response, uint64_t content_length, BatchEncoder encode) {
   const bool has_body = request.exchange.GetRequest().method != "HEAD";
-  BatchReader reader(request.context.node, request.GetLoop(), request.context.response_budget, part,
-                     plan, request.timeout);
+  const std::unique_ptr<ReadStream> stream = request.context.service.OpenReadStream(
+      PartVersion::Of(part), plan, request.memory.account(), request.timeout);
   if (has_body) {
-    DEED_CO_RETURN_IF_ERROR(co_await reader.Reserve(content_length));
-    DEED_CO_ASSIGN_OR_RETURN(response.body, co_await reader.ReadNext(encode));
+    DEED_CO_ASSIGN_OR_RETURN(response.body,
+                             co_await ReadEncodedBatch(*stream, encode, request.memory));
   }
   request.is_response_started = true;
   DEED_CO_RETURN_IF_ERROR(
       co_await request.exchange.StartResponse(std::move(response), content_length));
-  while (has_body && !reader.IsDone()) {
-    Result<Cord> bytes = co_await reader.ReadNext(encode);
+  while (has_body && !stream->IsDone()) {
+    Result<Cord> bytes = co_await ReadEncodedBatch(*stream, encode, request.memory);
     if (!bytes.ok()) {
       GetLogger().warn("resetting a response for part {}: {}", QuoteText(part.info.name),
                        bytes.status().message());
@@ -41,48 +51,20 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
   co_return Status();
 }
 
-Task<Result<PartCache::Admission>> ResolveAndAdmit(ApiRequest& request,
-                                                   std::chrono::milliseconds timeout,
-                                                   std::unique_ptr<MemoryReservation> reservation) {
-  PendingResult<Part> pending(request.GetLoop());
-  request.context.node.ResolveAsync(
-      {request.namespace_name, request.name, request.FindParameter("version"), timeout},
-      pending.GetCallback());
-  DEED_CO_ASSIGN_OR_RETURN(Part part, co_await pending.Take());
-  co_return request.context.parts.Add(std::move(part), request.GetLoop().GetTime(),
-                                      std::move(reservation));
-}
-
-// A part that does not fit in the budget is freed, and resolved again after the wait for its size.
-Task<Result<SharedPart>> ResolveAtLeader(ApiRequest& request) {
-  const absl::Cleanup record_latency = [&] {
-    request.context.metrics.RecordResolve(request.GetElapsedTime());
-  };
-  const auto get_remaining_time = [&] {
-    return std::chrono::ceil<std::chrono::milliseconds>(request.timeout - request.GetElapsedTime());
-  };
-  Result<PartCache::Admission> admission =
-      co_await ResolveAndAdmit(request, request.timeout, nullptr);
-  while (admission.ok() && admission->part == nullptr) {
-    auto reservation = std::make_unique<MemoryReservation>(request.context.manifest_budget);
-    DEED_CO_RETURN_IF_ERROR(co_await reservation->WaitAndGrow(
-        request.GetLoop(), admission->size_bytes, /*max_percent=*/100, get_remaining_time()));
-    admission = co_await ResolveAndAdmit(request, get_remaining_time(), std::move(reservation));
-  }
-  DEED_CO_RETURN_IF_ERROR(admission.status());
-  co_return std::move(admission->part);
-}
-
 // A client reads many files of one version, so those reads may use the cache.
 Task<Result<SharedPart>> ResolvePart(ApiRequest& request) {
+  NodeService& service = request.context.service;
+  const std::optional<std::string> version = request.FindParameter("version");
   SharedPart part;
-  if (const auto version = request.FindParameter("version");
-      version && !request.file_path.empty()) {
-    part = request.context.parts.Find({request.namespace_name, request.name, *version},
-                                      request.GetLoop().GetTime());
+  if (version && !request.file_path.empty()) {
+    part = service.FindCachedPart({request.namespace_name, request.name, *version},
+                                  request.memory.account());
   }
   if (part == nullptr) {
-    DEED_CO_ASSIGN_OR_RETURN(part, co_await ResolveAtLeader(request));
+    Result<SharedPart> resolved = co_await service.ResolveShared(
+        {request.namespace_name, request.name, version, request.timeout}, request.memory.account());
+    request.context.metrics.RecordResolve(request.GetElapsedTime());
+    DEED_CO_ASSIGN_OR_RETURN(part, std::move(resolved));
   }
   const std::optional<std::string_view> if_match = request.FindHeader("If-Match");
   if (if_match && !MatchesEtagList(*if_match, part->info.version)) {
@@ -103,35 +85,29 @@ Result<ByteInterval> ApplyRangeHeader(std::string_view header, uint64_t file_siz
   return ClampByteRange(*range, file_size);
 }
 
-// Waits for the memory of the JSON text of `part.files`, unless that is as small as any other
-// reply.
-Task<Status> ReserveFileList(ApiRequest& request, const Part& part,
-                             MemoryReservation& reservation) {
+uint64_t EstimateFileListBytes(const Part& part) {
   constexpr uint64_t kBytesPerEntry = 32;
-  constexpr uint64_t kMaxUnreservedBytes = uint64_t{64} << 10;
-  constexpr uint64_t kMaxBudgetPercent = 75;  // Admits the largest list: 101 MiB.
   uint64_t bytes = 0;
   for (const FileInfo& file : part.files) {
     bytes += kBytesPerEntry + file.path.size();
   }
-  if (bytes <= kMaxUnreservedBytes) {
-    co_return Status();
-  }
-  co_return co_await reservation.WaitAndGrow(request.GetLoop(), bytes, kMaxBudgetPercent,
-                                             request.timeout);
+  return bytes;
+}
+
+Task<Result<Cord>> JoinBatchContents(ReadResult& batch, bool /*is_last*/) {
+  co_return batch.TakeBytes();
 }
 
 }  // namespace
 
 Task<Status> HandleResolve(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(SharedPart part, co_await ResolvePart(request));
-  MemoryReservation reservation(request.context.response_budget);
-  DEED_CO_RETURN_IF_ERROR(co_await ReserveFileList(request, *part, reservation));
-  // A separate statement, so that the JSON tree is freed before the client receives the text.
-  Task<Status> response =
-      request.RespondWithJson(EncodeResult(*part), 200, {{"ETag", QuoteEtag(part->info.version)}});
-  part = nullptr;
-  co_return co_await std::move(response);
+  DEED_CO_RETURN_IF_ERROR(co_await request.memory.Resize(request.GetLoop(), MemoryClass::kMessage,
+                                                         EstimateFileListBytes(*part),
+                                                         request.GetDeadline()));
+  HttpHeaders headers = {{"ETag", QuoteEtag(part->info.version)}};
+  const size_t file_count = part->files.size();
+  co_return co_await request.RespondWithEntries(std::move(part), file_count, std::move(headers));
 }
 
 Task<Status> HandleReadFile(ApiRequest& request) {
@@ -170,12 +146,16 @@ Task<Status> HandleReadArchive(ApiRequest& request) {
   const std::string start_after = request.FindParameter("start_after").value_or("");
   const std::span files(std::ranges::upper_bound(part->files, start_after, {}, &FileInfo::path),
                         part->files.end());
-  TarWriter writer;
-  const auto encode = [&writer](const ReadBatch& batch, BatchContents contents,
-                                bool is_last) -> Result<Cord> {
-    DEED_RETURN_IF_ERROR(ForwardBatch(batch, contents, writer));
-    DEED_RETURN_IF_ERROR(is_last ? writer.Finish() : Status());
-    return Cord(writer.TakeOutput());
+  const auto writer = std::make_shared<TarWriter>();
+  const auto encode = [&](ReadResult& result, bool is_last) {
+    const bool is_large = result.batch.size > kMaxSmallReservationBytes;
+    auto write_batch = [writer, is_last, batch = std::move(result.batch),
+                        contents = std::move(result.contents)]() -> Result<Cord> {
+      DEED_RETURN_IF_ERROR(ForwardBatch(batch, contents, *writer));
+      DEED_RETURN_IF_ERROR(is_last ? writer->Finish() : Status());
+      return Cord(writer->TakeOutput());
+    };
+    return RunOnWorkerIf(is_large, request.GetLoop(), std::move(write_batch));
   };
   HttpResponse response{
       .headers = {{"ETag", QuoteEtag(part->info.version)}, {"Content-Type", "application/x-tar"}}};

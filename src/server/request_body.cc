@@ -3,12 +3,19 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
+#include "runtime/offload.h"
+
 namespace deed {
 namespace {
 
+constexpr uint64_t kMemoryPerJsonByte = 4;
+// Parsing this takes about 0.3 ms.
+constexpr size_t kMaxLoopJsonBytes = size_t{16} << 10;
+
 Task<Result<Cord>> ReadRequestPiece(HttpExchange& exchange, size_t max_bytes) {
   Result<Cord> piece = co_await exchange.ReadBodyPiece(max_bytes);
-  if (!piece.ok()) {
+  if (!piece.ok() && piece.code() != StatusCode::kOverloaded) {
     co_return MakeError(StatusCode::kInvalidArgument, "the request body is incomplete: {}",
                         piece.status().message());
   }
@@ -18,34 +25,33 @@ Task<Result<Cord>> ReadRequestPiece(HttpExchange& exchange, size_t max_bytes) {
 }  // namespace
 
 BodySource GetBodySource(HttpExchange& exchange) {
-  return {exchange.GetLoop(), exchange.GetContentLength(),
+  return {exchange.GetMemoryAccount(), exchange.GetContentLength(),
           [&exchange](size_t max_bytes) { return ReadRequestPiece(exchange, max_bytes); }};
 }
 
-Task<Result<Cord>> ReadRequestPrefix(const BodySource& source, size_t max_bytes,
-                                     MemoryReservation& reservation) {
-  constexpr size_t kChunkedPieceBytes = size_t{256} << 10;
-  // One byte more than the body is requested, so that a short piece marks its end.
-  const size_t piece_bytes =
-      source.size ? std::min(*source.size, max_bytes) + 1 : kChunkedPieceBytes;
+Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryReservation& memory,
+                                   Duration timeout) {
+  Runtime& runtime = exchange.GetLoop();
+  const TimePoint deadline = runtime.GetTime() + timeout;
+  // A body of unknown size is probably small.
+  const size_t expected_bytes =
+      exchange.GetContentLength().value_or(kMaxSmallReservationBytes / kMemoryPerJsonByte);
   Cord body;
-  while (body.size() <= max_bytes) {
-    DEED_CO_RETURN_IF_ERROR(reservation.Grow(piece_bytes));
-    DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await source.read_piece(piece_bytes));
-    const bool is_last = piece.size() < piece_bytes;
+  for (const size_t max_bytes : {std::min(expected_bytes, kMaxJsonBytes), kMaxJsonBytes}) {
+    DEED_CO_RETURN_IF_ERROR(co_await memory.Resize(runtime, MemoryClass::kMessage,
+                                                   max_bytes * kMemoryPerJsonByte, deadline));
+    // One byte more is requested, so that a short piece marks the end.
+    DEED_CO_ASSIGN_OR_RETURN(Cord piece,
+                             co_await ReadRequestPiece(exchange, max_bytes + 1 - body.size()));
     body.Append(std::move(piece));
-    if (is_last) {
+    if (body.size() <= max_bytes) {
       break;
     }
   }
-  co_return body;
-}
-
-Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryBudget& budget) {
-  MemoryReservation reservation(budget);
-  DEED_CO_ASSIGN_OR_RETURN(
-      Cord body, co_await ReadRequestPrefix(GetBodySource(exchange), kMaxJsonBytes, reservation));
-  co_return ParseJsonObject(ToStdView(body.Flatten()));
+  const bool is_large = body.size() > kMaxLoopJsonBytes;
+  co_return co_await RunOnWorkerIf(is_large, runtime, [text = std::move(body)]() mutable {
+    return ParseJsonObject(ToStdView(text.Flatten()));
+  });
 }
 
 }  // namespace deed

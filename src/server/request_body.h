@@ -2,29 +2,29 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "net/http_server.h"
-#include "net/memory_budget.h"
+#include "runtime/memory_budget.h"
 #include "server/json.h"
 
 namespace deed {
 
 struct BodySource {
-  EventLoop& loop;
+  std::shared_ptr<MemoryAccount> account;
   std::optional<uint64_t> size;
   // Returns the next `max_bytes`, or fewer at the end.
   std::function<Task<Result<Cord>>(size_t max_bytes)> read_piece;
+  // What `read_piece` itself buffers of a streamed body. The reader reserves it.
+  uint64_t buffer_bytes = 0;
 };
 
 // A body that ends early is kInvalidArgument.
 BodySource GetBodySource(HttpExchange& exchange);
 
-// Returns the whole body if it has at most `max_bytes`, and otherwise a prefix that is longer than
-// that. Reserves the memory before it reads.
-Task<Result<Cord>> ReadRequestPrefix(const BodySource& source, size_t max_bytes,
-                                     MemoryReservation& reservation);
-
-Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryBudget& budget);
+// Resizes `memory` to cover the text and what is decoded from it. `timeout` bounds the wait for it.
+Task<Result<Json>> ReadJsonRequest(HttpExchange& exchange, MemoryReservation& memory,
+                                   Duration timeout);
 
 }  // namespace deed

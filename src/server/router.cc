@@ -102,7 +102,7 @@ Status BindPath(const Route& route, ApiRequest& request) {
 Status BindOperationId(ApiRequest& request) {
   const std::optional<std::string_view> key = request.FindHeader("Idempotency-Key");
   const Result<OperationId> id =
-      key ? OperationId::Parse(UnquoteEtag(*key)) : request.context.node.CreateOperationId();
+      key ? OperationId::Parse(UnquoteEtag(*key)) : request.context.service.CreateOperationId();
   if (!id.ok()) {
     return AddContext(id.status(), "Idempotency-Key");
   }

@@ -1,33 +1,32 @@
 #pragma once
 
 #include <chrono>
-#include <condition_variable>
 #include <cstdint>
 #include <list>
-#include <mutex>
 #include <string>
-#include <thread>
 #include <unordered_map>
 
 #include "deed/part_writer.h"
+#include "runtime/task_scope.h"
 
 namespace deed {
 
 struct UploadLimits {
   size_t max_count = 10'000;
   // Bounds the node's buffer space that staged uploads can occupy. An upload counts with at most
-  // kNonBlockingPartBytes, because the rest of it moves to the store.
+  // kNonBlockingPartBytes of its files, because the rest moves to the store.
   uint64_t max_bytes = uint64_t{128} << 20;
   std::chrono::milliseconds idle_timeout = std::chrono::hours(1);
 };
 
-// The uploads that clients have staged and not yet committed. Thread-safe.
+// The uploads that clients have staged and not yet committed.
 class UploadRegistry {
  public:
-  explicit UploadRegistry(UploadLimits limits);
+  UploadRegistry(Runtime& runtime, UploadLimits limits);
 
   // Fails with kOverloaded at a limit.
-  Status Add(const std::string& upload_id, Upload upload, uint64_t part_bytes);
+  Status Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
+             uint64_t manifest_bytes = 0);
 
   // Returns null for an unknown id, and otherwise restarts the upload's idle timeout.
   Upload Find(const std::string& upload_id);
@@ -35,25 +34,26 @@ class UploadRegistry {
   // Returns false for an unknown id.
   bool Remove(const std::string& upload_id);
 
-  size_t GetCount();
+  size_t GetCount() const { return entries_.size(); }
 
  private:
   struct Entry {
     std::string upload_id;
     Upload upload;
     uint64_t counted_bytes = 0;
-    std::chrono::steady_clock::time_point expiry_time;
+    TimePoint expiry_time;
   };
 
   void EraseEntry(std::list<Entry>::iterator entry);
-  void ExpireUploads(const std::stop_token& stop_token);
+  TimePoint GetExpiryTime() const { return runtime_.GetTime() + limits_.idle_timeout; }
+  Task<> ExpireUploads();
 
+  Runtime& runtime_;
   const UploadLimits limits_;
-  std::mutex mutex_;
   std::list<Entry> entries_;  // In the order of expiry.
   std::unordered_map<std::string, std::list<Entry>::iterator> entries_by_id_;
   uint64_t counted_bytes_ = 0;
-  std::jthread expiry_thread_;
+  TaskScope tasks_{runtime_};
 };
 
 }  // namespace deed

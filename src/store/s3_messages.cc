@@ -230,7 +230,12 @@ std::string BuildDeleteBody(std::string_view key_prefix, const std::vector<std::
 
 HttpHeaders BuildDeleteHeaders(std::string_view body) {
   std::array<uint8_t, 16> digest{};
-  DEED_CHECK(EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr) == 1);
+  // Some stores accept only MD5, and OpenSSL lacks it in FIPS mode.
+  if (EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr) != 1) {
+    return {
+        {"x-amz-checksum-sha256", absl::Base64Escape(ToAbslView(ViewBytes(ComputeSha256(body))))},
+        {"content-type", "application/xml"}};
+  }
   return {{"content-md5", absl::Base64Escape(ToAbslView(ViewBytes(digest)))},
           {"content-type", "application/xml"}};
 }

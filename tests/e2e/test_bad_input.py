@@ -228,16 +228,17 @@ def test_concurrent_resolves_of_a_large_manifest_are_bounded(start_cluster):
     assert max(get_peak_memory_mib(leader), get_peak_memory_mib(peer)) < 1500
 
 
-def test_file_lists_that_clients_do_not_read_are_bounded(start_cluster):
+def test_file_lists_that_clients_do_not_read_are_bounded_and_block_nobody(start_cluster):
     (node,) = start_cluster(1, "--in-memory").nodes
     node.publish("table", "large", {f"{i:01000}": b"" for i in range(20_000)}).expect(200)
     path = format_path("table", "parts", "large")
     with contextlib.ExitStack() as connections:
-        for _ in range(9):  # Each list has 20 MiB, and three quarters of 256 MiB admit nine.
+        for _ in range(9):  # Each list has 20 MiB, and a third of 448 MiB admits seven.
             connection = http.client.HTTPConnection(node.url.removeprefix("http://"))
             connections.callback(connection.close)
             connection.request("GET", path)
             response = connections.enter_context(connection.getresponse())
             assert response.status == 200
-        assert node.resolve("table", "large", timeout_ms=1000).expect(503).json["error"]
-    assert len(node.resolve("table", "large").expect(200).json["files"]) == 20_000
+            assert node.get_status()["buffered_bytes"] < 448 * 2**20 / 3
+        assert node.get_status()["counters"]["net.clients_closed_for_memory"] > 0
+        assert len(node.resolve("table", "large").expect(200).json["files"]) == 20_000

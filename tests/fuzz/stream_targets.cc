@@ -154,6 +154,7 @@ class BodyExchange final : public HttpExchange {
   explicit BodyExchange(std::string_view body) : body_(body) {}
 
   EventLoop& GetLoop() override { return GetSharedLoop(); }
+  std::shared_ptr<MemoryAccount> GetMemoryAccount() const override { return nullptr; }
   const HttpRequestHead& GetRequest() const override { return head_; }
   std::optional<uint64_t> GetContentLength() const override { return std::nullopt; }
   Task<Result<Cord>> ReadBodyPiece(size_t max_bytes) override {

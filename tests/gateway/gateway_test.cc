@@ -26,15 +26,14 @@ class GatewayTest : public S3Fixture {
     credentials = {"gateway-id", "gateway-secret"};
   }
 
-  // Call it once. Both memory limits are smaller than the objects of the tests.
+  // Call it once. The memory limit is smaller than the objects of the tests.
   void StartGateway(std::chrono::milliseconds timeout = 5min,
                     std::chrono::milliseconds upload_expiry = GatewayOptions().upload_expiry) {
-    gateway_ = GetValue(Gateway::Start(*node_, {.http = {.thread_count = 2},
-                                                .access_key_id = credentials.access_key_id,
-                                                .secret_access_key = credentials.secret_access_key,
-                                                .timeout = timeout,
-                                                .upload_expiry = upload_expiry,
-                                                .body_limit_bytes = 16 * kMiB}));
+    gateway_ = GetValue(
+        Gateway::Start(GetServerHost(*node_), {.access_key_id = credentials.access_key_id,
+                                               .secret_access_key = credentials.secret_access_key,
+                                               .timeout = timeout,
+                                               .upload_expiry = upload_expiry}));
     endpoint = gateway_->GetUrl();
   }
 
@@ -140,13 +139,14 @@ TEST_F(GatewayTest, AMarkerEndsWithItsLifetime) {
   PutObject("key");
   const Clone foreign{"deed", "key", "native", "deed/s3-writes"};
   ASSERT_EQ(GetValue(node_->Commit({{foreign}})).kind, OutcomeKind::kCommitted);
-  const PoolClient client(*node_, loop, 5min);
-  loop.RunBlocking([&]() -> Task<> {
-    EXPECT_FALSE(co_await RunWithDeadline(loop, ExpireMarkers(client, kMarkerLifetime),
+  const ServerHost host = GetServerHost(*node_);
+  const PoolClient client(host.service, 5min);
+  host.loop.RunBlocking([&]() -> Task<> {
+    EXPECT_FALSE(co_await RunWithDeadline(host.loop, ExpireMarkers(client, kMarkerLifetime),
                                           loop.GetTime() + 200ms));
   });
   EXPECT_EQ(Send("PUT", "/deed/key", condition, "first").status, 503);
-  EXPECT_TRUE(loop.RunBlocking([&] { return ExpireMarkers(client, 1ms); }).ok());
+  EXPECT_TRUE(host.loop.RunBlocking([&] { return ExpireMarkers(client, 1ms); }).ok());
   EXPECT_THAT(GetValue(node_->ListParts("deed/s3-writes")).parts,
               testing::ElementsAre(testing::Field(&PartInfo::name, "native")));
   EXPECT_EQ(Send("PUT", "/deed/key", condition, "first").status, 412);

@@ -2,7 +2,9 @@
 
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <array>
 #include <iostream>
 
 #include "tests/library/node_fixture.h"
@@ -52,6 +54,25 @@ TEST_F(LoggingTest, TextInAMessageCannotForgeAFieldOrALine) {
   EXPECT_THAT(testing::internal::GetCapturedStderr(),
               testing::EndsWith(R"( level=warning message="a\" level=error\n\u001b")"
                                 "\n"));
+}
+
+TEST_F(LoggingTest, FullPipeDropsLinesAndCountsThem) {
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  const int original_descriptor = dup(STDERR_FILENO);
+  dup2(pipe_ends[1], STDERR_FILENO);
+  for (int index = 0; index < 300; ++index) {
+    GetLogger().warn("{}", std::string(10'000, 'x'));
+  }
+  close(pipe_ends[0]);
+  GetLogger().warn("a closed pipe raises no SIGPIPE");
+  dup2(original_descriptor, STDERR_FILENO);
+  close(original_descriptor);
+  close(pipe_ends[1]);
+  testing::internal::CaptureStderr();
+  GetLogger().warn("last");
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::ContainsRegex("x\"\n.*dropped [0-9]+ log lines.*\n.*\"last\"\n$"));
 }
 
 TEST_F(LoggingTest, WarningGoesToTheLoggerThatTheHostRegistered) {

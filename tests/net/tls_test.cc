@@ -55,8 +55,11 @@ class TlsTest : public testing::Test {
     if ((co_await stream.RunHandshake()).ok()) {
       const char* name = SSL_get_servername(tls, TLSEXT_NAMETYPE_host_name);
       server_name_ = name != nullptr ? name : "";
-      MemoryBudget head_budget(HttpServerOptions().head_limit_bytes);
-      co_await ServeHttpConnection(loop_, stream, EchoBody, head_budget);
+      ClientRegistry clients(loop_,
+                             std::make_shared<MemoryBudget>(HttpServerOptions().head_limit_bytes,
+                                                            loop_.CreateHandle()));
+      ClientRegistry::Connection connection(clients, stream);
+      co_await ServeHttpConnection(loop_, connection, EchoBody);
     }
   }
 

@@ -1,1 +1,1 @@
-deed_add_test(server deed_server)
+deed_add_test(server deed_server deed_emulator)

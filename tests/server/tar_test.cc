@@ -7,7 +7,7 @@
 #include <map>
 #include <string>
 
-#include "server/batch_reader.h"
+#include "server/batch_forwarding.h"
 #include "server/tar/tar_reader.h"
 #include "server/tar/tar_writer.h"
 

@@ -59,33 +59,40 @@ Status ValidateDirectoryPath(std::string_view path) {
   return path.empty() || path == "." ? Status() : ValidateFilePath(path);
 }
 
-class TarReader {
+class LibarchiveTarReader final : public TarReader {
  public:
-  TarReader(const ByteSource& source, FileSink& sink) : source_(source), sink_(sink) {}
+  explicit LibarchiveTarReader(ByteSource source) : source_(std::move(source)) {}
 
-  Status ReadArchive() {
+  Result<FileEvent> ReadEvent() override { return (this->*next_step_)(); }
+
+ private:
+  Result<FileEvent> OpenArchive() {
     archive_read_support_format_tar(archive_.get());
     if (archive_read_open(archive_.get(), this, nullptr, ReadInput, nullptr) != ARCHIVE_OK) {
       return DescribeFailure("is truncated, compressed or in another format");
     }
-    archive_entry* entry = nullptr;
-    while (true) {
-      const int code = archive_read_next_header(archive_.get(), &entry);
-      if (code == ARCHIVE_EOF) {
-        return CheckEndMarker();
-      }
-      const bool is_unconverted_name =
-          code == ARCHIVE_WARN && GetLibraryMessage().contains("can't be converted");
-      if (code != ARCHIVE_OK && !is_unconverted_name) {
-        return DescribeFailure("has a truncated or damaged header");
-      }
-      DEED_RETURN_IF_ERROR(ReadEntry(entry));
-    }
+    next_step_ = &LibarchiveTarReader::ReadHeader;
+    return ReadHeader();
   }
 
- private:
+  Result<FileEvent> ReadHeader() {
+    const ScopedCLocale locale;
+    archive_entry* entry = nullptr;
+    const int code = archive_read_next_header(archive_.get(), &entry);
+    if (code == ARCHIVE_EOF) {
+      next_step_ = &LibarchiveTarReader::CheckEndMarker;
+      return CheckEndMarker();
+    }
+    const bool is_unconverted_name =
+        code == ARCHIVE_WARN && GetLibraryMessage().contains("can't be converted");
+    if (code != ARCHIVE_OK && !is_unconverted_name) {
+      return DescribeFailure("has a truncated or damaged header");
+    }
+    return BeginEntry(entry);
+  }
+
   static la_ssize_t ReadInput(archive* /*archive*/, void* context, const void** buffer) {
-    auto* reader = static_cast<TarReader*>(context);
+    auto* reader = static_cast<LibarchiveTarReader*>(context);
     const std::string_view bytes = reader->PullBytes();
     *buffer = bytes.data();
     return reader->source_status_.ok() ? static_cast<la_ssize_t>(bytes.size()) : -1;
@@ -105,11 +112,12 @@ class TarReader {
     return *bytes;
   }
 
-  Status ReadEntry(archive_entry* entry) {
+  Result<FileEvent> BeginEntry(archive_entry* entry) {
     const std::string_view path = GetRelativePath(entry);
     const auto type = archive_entry_filetype(entry);
     if (type == AE_IFDIR) {
-      return ValidateDirectoryPath(path);
+      DEED_RETURN_IF_ERROR(ValidateDirectoryPath(path));
+      return FileEvent();
     }
     const bool is_link = type == AE_IFLNK || archive_entry_hardlink(entry) != nullptr;
     if (is_link || type != AE_IFREG) {
@@ -118,47 +126,53 @@ class TarReader {
                        is_link ? "link" : "device or special file");
     }
     DEED_RETURN_IF_ERROR(ValidateFilePath(path));
-    const auto size = static_cast<uint64_t>(archive_entry_size(entry));
-    DEED_RETURN_IF_ERROR(sink_.BeginFile(path, size));
-    return ReadContent(path, size);
+    file_ = {.path = path, .size = static_cast<uint64_t>(archive_entry_size(entry))};
+    next_step_ = &LibarchiveTarReader::ReadContent;
+    return FileEvent{FileEvent::Kind::kBeginFile, path, file_.size};
   }
 
   // The blocks of a sparse entry have gaps, which stand for zeros.
-  Status ReadContent(std::string_view path, uint64_t size) {
-    uint64_t position = 0;
-    while (true) {
-      const void* block = nullptr;
-      size_t block_size = 0;
-      la_int64_t signed_offset = 0;
-      const int code = archive_read_data_block(archive_.get(), &block, &block_size, &signed_offset);
-      if (code == ARCHIVE_EOF) {
-        return AppendZeros(size - position);
-      }
-      const auto offset = static_cast<uint64_t>(signed_offset);
-      if (code != ARCHIVE_OK || offset < position || offset > size || block_size > size - offset) {
-        return DescribeFailure(fmt::format("is truncated or damaged in {}", QuoteText(path)));
-      }
-      DEED_RETURN_IF_ERROR(AppendZeros(offset - position));
-      DEED_RETURN_IF_ERROR(sink_.Append({static_cast<const char*>(block), block_size}));
-      position = offset + block_size;
+  Result<FileEvent> ReadContent() {
+    if (file_.position >= file_.block_offset && file_.block.empty() && !file_.has_last_block) {
+      DEED_RETURN_IF_ERROR(ReadBlock());
     }
+    const std::string_view bytes = file_.position < file_.block_offset
+                                       ? kZeros.substr(0, file_.block_offset - file_.position)
+                                       : std::exchange(file_.block, {});
+    file_.position += bytes.size();
+    if (file_.has_last_block && file_.position == file_.size) {
+      next_step_ = &LibarchiveTarReader::ReadHeader;
+    }
+    return FileEvent{.bytes = bytes};
   }
 
-  Status AppendZeros(uint64_t count) {
-    while (count > 0) {
-      const std::string_view zeros = kZeros.substr(0, count);
-      DEED_RETURN_IF_ERROR(sink_.Append(zeros));
-      count -= zeros.size();
+  Status ReadBlock() {
+    const void* block = nullptr;
+    size_t block_size = 0;
+    la_int64_t signed_offset = 0;
+    const int code = archive_read_data_block(archive_.get(), &block, &block_size, &signed_offset);
+    if (code == ARCHIVE_EOF) {
+      file_.has_last_block = true;
+      file_.block_offset = file_.size;
+      return {};
     }
+    const auto offset = static_cast<uint64_t>(signed_offset);
+    if (code != ARCHIVE_OK || offset < file_.position || offset > file_.size ||
+        block_size > file_.size - offset) {
+      return DescribeFailure(fmt::format("is truncated or damaged in {}", QuoteText(file_.path)));
+    }
+    file_.block_offset = offset;
+    file_.block = {static_cast<const char*>(block), block_size};
     return {};
   }
 
   // libarchive reports a clean end also for input that stops between two entries, and ignores
   // whatever follows a zero block. Either would drop files silently.
-  Status CheckEndMarker() {
+  Result<FileEvent> CheckEndMarker() {
     const auto marker_offset = static_cast<uint64_t>(archive_read_header_position(archive_.get()));
-    while (!is_at_end_ && nonzero_end_offset_ <= marker_offset) {
+    if (!is_at_end_ && nonzero_end_offset_ <= marker_offset) {
       PullBytes();
+      return FileEvent();
     }
     DEED_RETURN_IF_ERROR(source_status_);
     if (nonzero_end_offset_ > marker_offset) {
@@ -172,7 +186,7 @@ class TarReader {
                        "tar archive is truncated: no end-of-archive marker at offset {}",
                        marker_offset);
     }
-    return {};
+    return FileEvent{FileEvent::Kind::kEnd};
   }
 
   std::string_view GetLibraryMessage() const {
@@ -187,8 +201,19 @@ class TarReader {
                      detail.empty() ? "" : ": ", detail);
   }
 
-  const ByteSource& source_;
-  FileSink& sink_;
+  struct OpenFile {
+    std::string_view path;
+    uint64_t size = 0;
+    uint64_t position = 0;
+    // The next stored bytes. The last block is empty, and lies at the end of the file.
+    std::string_view block = {};
+    uint64_t block_offset = 0;
+    bool has_last_block = false;
+  };
+
+  ByteSource source_;
+  Result<FileEvent> (LibarchiveTarReader::*next_step_)() = &LibarchiveTarReader::OpenArchive;
+  OpenFile file_;
   Status source_status_;
   bool is_at_end_ = false;
   uint64_t input_size_ = 0;
@@ -199,9 +224,23 @@ class TarReader {
 
 }  // namespace
 
+std::unique_ptr<TarReader> TarReader::Create(ByteSource source) {
+  return std::make_unique<LibarchiveTarReader>(std::move(source));
+}
+
 Status ReadTar(const ByteSource& source, FileSink& sink) {
-  const ScopedCLocale locale;
-  return TarReader(source, sink).ReadArchive();
+  LibarchiveTarReader reader(std::cref(source));
+  while (true) {
+    DEED_ASSIGN_OR_RETURN(const FileEvent event, reader.ReadEvent());
+    if (event.kind == FileEvent::Kind::kEnd) {
+      return {};
+    }
+    if (event.kind == FileEvent::Kind::kBeginFile) {
+      DEED_RETURN_IF_ERROR(sink.BeginFile(event.bytes, event.file_size));
+    } else if (!event.bytes.empty()) {
+      DEED_RETURN_IF_ERROR(sink.Append(event.bytes));
+    }
+  }
 }
 
 }  // namespace deed

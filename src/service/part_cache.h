@@ -4,12 +4,11 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <tuple>
 
 #include "deed/part.h"
-#include "net/memory_budget.h"
+#include "runtime/memory_budget.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -18,29 +17,28 @@ using SharedPart = std::shared_ptr<const Part>;
 
 // Recently resolved versions with their decoded manifests. The files of a version never change, so
 // an entry cannot give wrong bytes; a read refreshes locations that are out of date. An entry says
-// nothing about whether its version is current. Thread-safe.
+// nothing about whether its version is current.
 //
-// A large part counts toward `budget` for as long as any returned pointer to it exists.
+// A large part counts toward the budget for as long as any returned pointer to it exists.
 class PartCache {
  public:
   using Key = std::tuple<std::string, std::string, std::string>;  // Namespace, name and version.
 
   struct Admission {
-    SharedPart part;  // Null if `budget` lacks `size_bytes`.
+    SharedPart part;  // Null if the budget lacks `size_bytes`.
     uint64_t size_bytes = 0;
   };
 
   // The newest entry stays even if it alone exceeds `max_bytes`.
-  explicit PartCache(MemoryBudget& budget, uint64_t max_bytes = uint64_t{64} << 20,
-                     Duration max_age = 10s)
-      : budget_(budget), max_bytes_(max_bytes), max_age_(max_age) {}
+  explicit PartCache(uint64_t max_bytes = uint64_t{64} << 20, Duration max_age = 10s)
+      : max_bytes_(max_bytes), max_age_(max_age) {}
 
-  // Returns null for a miss, or if the part does not fit in the budget.
-  SharedPart Find(const Key& key, TimePoint now);
+  // Returns null for a miss, or if `reservation` cannot grow to the size of the part at once.
+  SharedPart Find(const Key& key, TimePoint now, MemoryReservation reservation);
 
-  // Caches `part`, and returns it or an equal copy that is already cached. `reservation` is null,
-  // or a share of the budget that the caller has waited for.
-  Admission Add(Part part, TimePoint now, std::unique_ptr<MemoryReservation> reservation = nullptr);
+  // Caches `part`, and returns it or an equal copy that is already cached. `reservation` is empty,
+  // or has bytes that the caller has waited for.
+  Admission Add(Part part, TimePoint now, MemoryReservation reservation);
 
  private:
   struct Entry {
@@ -51,13 +49,11 @@ class PartCache {
   };
   using Entries = std::map<Key, Entry>;
 
-  SharedPart ReservePart(Entry& entry, std::unique_ptr<MemoryReservation> reservation);
+  static SharedPart ReservePart(Entry& entry, MemoryReservation reservation);
   void EvictEntries(TimePoint now);
 
-  MemoryBudget& budget_;
   const uint64_t max_bytes_;
   const Duration max_age_;
-  std::mutex mutex_;
   Entries entries_;
   std::deque<Entries::iterator> insertion_order_;
   uint64_t size_bytes_ = 0;

@@ -1,4 +1,4 @@
-#include "server/part_cache.h"
+#include "service/part_cache.h"
 
 #include <utility>
 
@@ -30,19 +30,16 @@ uint64_t EstimateSizeBytes(const Part& part) {
 
 }  // namespace
 
-SharedPart PartCache::Find(const Key& key, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+SharedPart PartCache::Find(const Key& key, TimePoint now, MemoryReservation reservation) {
   EvictEntries(now);
   const auto entry = entries_.find(key);
-  return entry == entries_.end() ? nullptr : ReservePart(entry->second, nullptr);
+  return entry == entries_.end() ? nullptr : ReservePart(entry->second, std::move(reservation));
 }
 
-PartCache::Admission PartCache::Add(Part part, TimePoint now,
-                                    std::unique_ptr<MemoryReservation> reservation) {
+PartCache::Admission PartCache::Add(Part part, TimePoint now, MemoryReservation reservation) {
   Key key{part.namespace_name, part.info.name, part.info.version};
   const uint64_t size = EstimateSizeBytes(part);
   Entry added{std::make_shared<Part>(std::move(part)), size, now + max_age_};
-  const std::lock_guard lock(mutex_);
   EvictEntries(now);
   const auto [cached, is_new] = entries_.try_emplace(std::move(key), added);
   // The node shares the locations of a large version unless a repack has changed them.
@@ -56,21 +53,18 @@ PartCache::Admission PartCache::Add(Part part, TimePoint now,
   return admission;
 }
 
-SharedPart PartCache::ReservePart(Entry& entry, std::unique_ptr<MemoryReservation> reservation) {
+SharedPart PartCache::ReservePart(Entry& entry, MemoryReservation reservation) {
   if (entry.size_bytes <= kMaxUnreservedBytes) {
     return entry.part;
   }
   if (SharedPart part = entry.reserved_part.lock()) {
     return part;
   }
-  if (reservation == nullptr) {
-    reservation = std::make_unique<MemoryReservation>(budget_);
-  }
-  if (!reservation->Resize(entry.size_bytes).ok()) {
+  if (!reservation.TryResize(MemoryClass::kManifest, entry.size_bytes)) {
     return nullptr;
   }
-  SharedPart part(std::make_shared<std::pair<std::unique_ptr<MemoryReservation>, SharedPart>>(
-                      std::move(reservation), entry.part),
+  SharedPart part(std::make_shared<std::pair<MemoryReservation, SharedPart>>(std::move(reservation),
+                                                                             entry.part),
                   entry.part.get());
   entry.reserved_part = part;
   return part;

@@ -16,13 +16,15 @@ inline constexpr uint64_t kReadBatchBytes = uint64_t{4} << 20;
 struct ReadBatch {
   std::vector<FileRange> ranges;
   std::vector<uint64_t> file_sizes;  // Of the file of each range.
+  uint64_t size = 0;                 // Of all ranges.
 };
 
 // Cuts a read of any size into batches of at most kReadBatchBytes, so that adjacent small files
 // share one call. The files must outlive the plan.
 class ReadPlan {
  public:
-  explicit ReadPlan(std::span<const FileInfo> files) : files_(files) {}
+  explicit ReadPlan(std::span<const FileInfo> files, uint64_t first_offset = 0)
+      : files_(files), offset_(first_offset) {}
   // Covers the bytes of `file` from `begin_offset` up to `end_offset`, both within its size.
   ReadPlan(const FileInfo& file, uint64_t begin_offset, uint64_t end_offset)
       : files_(&file, 1), offset_(begin_offset), omitted_tail_bytes_(file.size - end_offset) {}

@@ -1,4 +1,4 @@
-#include "library/read_plan.h"
+#include "service/read_plan.h"
 
 #include <algorithm>
 
@@ -7,19 +7,18 @@ namespace deed {
 ReadBatch ReadPlan::TakeBatch() {
   constexpr size_t kMaxRangesPerBatch = 1024;
   ReadBatch batch;
-  uint64_t free_bytes = kReadBatchBytes;
   while (!IsDone() && batch.ranges.size() < kMaxRangesPerBatch) {
     const FileInfo& file = files_.front();
     const uint64_t end_offset = file.size - omitted_tail_bytes_;
     // Cuts at multiples of the batch size, so that no stored block is read twice.
     const uint64_t length =
         std::min(end_offset - offset_, kReadBatchBytes - offset_ % kReadBatchBytes);
-    if (length > free_bytes) {
+    if (batch.size + length > kReadBatchBytes) {
       break;
     }
     batch.ranges.push_back({file.path, offset_, length});
     batch.file_sizes.push_back(file.size);
-    free_bytes -= length;
+    batch.size += length;
     offset_ += length;
     if (offset_ == end_offset) {
       files_ = files_.subspan(1);

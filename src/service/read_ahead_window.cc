@@ -1,15 +1,9 @@
-#include "library/read_ahead_window.h"
+#include "service/read_ahead_window.h"
 
 #include <algorithm>
-#include <atomic>
 #include <utility>
 
 namespace deed {
-namespace {
-
-std::atomic<size_t> total_window_size = 0;  // Of the process.
-
-}  // namespace
 
 bool ReadAheadWindow::HasCapacity(size_t batch_count) {
   if (batch_count == 0) {
@@ -18,7 +12,7 @@ bool ReadAheadWindow::HasCapacity(size_t batch_count) {
   if (size_ == 0) {
     SetSize(kInitialSize);
   }
-  const size_t share = size_ * kMaxSize / std::max(total_window_size.load(), kMaxSize);
+  const size_t share = size_ * kMaxSize / std::max(total_size_, kMaxSize);
   return batch_count < std::max(share, kMinSize);
 }
 
@@ -31,9 +25,7 @@ void ReadAheadWindow::AdaptSize(bool is_first_ready, bool is_recent_ready) {
 }
 
 void ReadAheadWindow::SetSize(size_t size) {
-  if (size != size_) {
-    total_window_size += size - std::exchange(size_, size);  // A decrease wraps around.
-  }
+  total_size_ += size - std::exchange(size_, size);  // A decrease wraps around.
 }
 
 }  // namespace deed

@@ -7,16 +7,15 @@ namespace deed {
 
 // A stream delivers in order, so its window must cover the store's tail latency at the consumer's
 // rate. The window doubles when the consumer waits, and shrinks while batches wait for the
-// consumer. The streams of a process share kMaxSize batches in proportion to their windows.
-//
-// One thread uses a window at a time.
+// consumer. The streams of a node share kMaxSize batches in proportion to their windows.
 class ReadAheadWindow {
  public:
   static constexpr size_t kMinSize = 2;
   static constexpr size_t kInitialSize = 16;
   static constexpr size_t kMaxSize = 48;
 
-  ReadAheadWindow() = default;
+  // `total_size` is the sum over the node's windows, and must outlive this one.
+  explicit ReadAheadWindow(size_t& total_size) : total_size_(total_size) {}
   ReadAheadWindow(const ReadAheadWindow&) = delete;
   ReadAheadWindow& operator=(const ReadAheadWindow&) = delete;
   ~ReadAheadWindow() { SetSize(0); }
@@ -31,10 +30,13 @@ class ReadAheadWindow {
     AdaptSize(batches.front().IsReady(), batches[batches.size() * 15 / 16].IsReady());
   }
 
+  void ShrinkToMinimum() { SetSize(kMinSize); }
+
  private:
   void AdaptSize(bool is_first_ready, bool is_recent_ready);
   void SetSize(size_t size);
 
+  size_t& total_size_;
   size_t size_ = 0;  // 0 until the stream has a second batch, so that small reads take no share.
 };
 

@@ -1,4 +1,4 @@
-#include "library/read_ahead_window.h"
+#include "service/read_ahead_window.h"
 
 #include <gtest/gtest.h>
 
@@ -28,7 +28,8 @@ void ConsumeBatches(ReadAheadWindow& window, int count, bool are_ready) {
 }
 
 TEST(ReadAheadWindowTest, GrowsWhileTheConsumerWaitsAndShrinksWhileBatchesDo) {
-  ReadAheadWindow window;
+  size_t total_size = 0;
+  ReadAheadWindow window(total_size);
   EXPECT_EQ(GetCapacity(window), ReadAheadWindow::kInitialSize);
   ConsumeBatches(window, 10, /*are_ready=*/false);
   EXPECT_EQ(GetCapacity(window), ReadAheadWindow::kMaxSize);
@@ -39,10 +40,11 @@ TEST(ReadAheadWindowTest, GrowsWhileTheConsumerWaitsAndShrinksWhileBatchesDo) {
 }
 
 TEST(ReadAheadWindowTest, StreamsShareTheMaximumByTheirDemand) {
-  ReadAheadWindow first;
+  size_t total_size = 0;
+  ReadAheadWindow first(total_size);
   ConsumeBatches(first, 10, /*are_ready=*/false);
   {
-    ReadAheadWindow second;
+    ReadAheadWindow second(total_size);
     EXPECT_TRUE(second.HasCapacity(0));
     EXPECT_EQ(GetCapacity(first), ReadAheadWindow::kMaxSize) << "one batch takes no share";
     ConsumeBatches(second, 10, /*are_ready=*/false);

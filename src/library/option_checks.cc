@@ -1,0 +1,65 @@
+#include "library/option_checks.h"
+
+#include <chrono>
+#include <cstdint>
+#include <limits>
+#include <string_view>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "deed/limits.h"
+
+namespace deed {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int64_t kMaxBufferLimitBytes = int64_t{1} << 50;
+// Sums of such periods stay far from the 292 years that nanoseconds can count.
+constexpr milliseconds kMaxPeriod = std::chrono::days(3650);
+
+template <typename Integer>
+Status CheckOption(std::string_view field, Integer value, int64_t min_value, int64_t max_value) {
+  return std::cmp_less(value, min_value) || std::cmp_greater(value, max_value)
+             ? MakeError(StatusCode::kInvalidArgument, "{} is {}; it must be {} to {}", field,
+                         value, min_value, max_value)
+             : Status();
+}
+
+Status CheckDuration(std::string_view field, milliseconds value, milliseconds max_value) {
+  return CheckOption(fmt::format("{} (ms)", field), value.count(), 0, max_value.count());
+}
+
+template <typename Enum>
+Status CheckEnum(std::string_view field, Enum value, Enum last_value) {
+  return CheckOption(field, std::to_underlying(value), 0, std::to_underlying(last_value));
+}
+
+}  // namespace
+
+Status CheckOptions(const NodeOptions& options) {
+  DEED_RETURN_IF_ERROR(CheckOptions(options.store));
+  DEED_RETURN_IF_ERROR(CheckEnum("mode", options.mode, NodeMode::kReadOnly));
+  if (options.mode != NodeMode::kReadOnly) {
+    DEED_RETURN_IF_ERROR(ValidateName("server_id", options.server_id, kMaxServerIdBytes));
+  }
+  DEED_RETURN_IF_ERROR(
+      CheckOption("buffer_limit_bytes", options.buffer_limit_bytes, 1, kMaxBufferLimitBytes));
+  DEED_RETURN_IF_ERROR(CheckDuration("open_timeout", options.open_timeout, milliseconds::max()));
+  DEED_RETURN_IF_ERROR(CheckDuration("collector.interval", options.collector.interval, kMaxPeriod));
+  return CheckDuration("collector.retention", options.collector.retention, kMaxPeriod);
+}
+
+Status CheckOptions(const StoreOptions& options) {
+  return CheckEnum("addressing_style", options.addressing_style, AddressingStyle::kVirtualHost);
+}
+
+Status CheckOptions(const CollectRequest& request) {
+  DEED_RETURN_IF_ERROR(
+      CheckOption("max_round_count", request.max_round_count, 1, std::numeric_limits<int>::max()));
+  DEED_RETURN_IF_ERROR(CheckDuration("timeout", request.timeout, milliseconds::max()));
+  return CheckDuration("retention", request.retention.value_or(milliseconds()), kMaxPeriod);
+}
+
+}  // namespace deed

@@ -1,0 +1,221 @@
+#include "runtime/memory_budget.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace deed {
+namespace {
+
+struct ClassLimits {
+  uint64_t headroom_unit_count = 0;
+  uint64_t max_percent = 100;
+};
+
+// By MemoryClass.
+constexpr auto kClassLimits = std::to_array<ClassLimits>(
+    {{0, 100}, {1, 100}, {2, 33}, {2, 33}, {2, 33}, {3, 45}, {3, 33}, {4, 100}});
+
+// Every other byte that large parts may use raises their rate on a store with latency.
+constexpr uint64_t kMaxHeadroomUnitBytes = uint64_t{16} << 20;
+
+// A shorter wait is the usual backpressure on a writer that is faster than the store.
+constexpr Duration kShortageDelay = 200ms;
+
+}  // namespace
+
+MemoryBudget::MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> handle)
+    : limit_bytes_(limit_bytes), handle_(std::move(handle)) {
+  const uint64_t headroom_unit_bytes = std::min(limit_bytes / 16, kMaxHeadroomUnitBytes);
+  for (size_t index = 0; index < classes_.size(); ++index) {
+    const ClassLimits& limits = kClassLimits.at(index);
+    ClassState& state = classes_.at(index);
+    state.max_total_bytes = limit_bytes - limits.headroom_unit_count * headroom_unit_bytes;
+    state.max_class_bytes = std::min(state.max_total_bytes, limit_bytes * limits.max_percent / 100);
+  }
+}
+
+uint64_t MemoryBudget::GetReservedBytes() const {
+  const std::scoped_lock lock(mutex_);
+  uint64_t total_bytes = 0;
+  for (const ClassState& state : classes_) {
+    total_bytes += state.reserved_bytes;
+  }
+  return total_bytes;
+}
+
+Task<> MemoryBudget::WaitForShortage() {
+  while (!has_shortage_.exchange(false)) {
+    co_await shortage_reported_.Wait();
+  }
+}
+
+bool MemoryBudget::TryReplace(Share old_share, Share new_share, const Condition* waiter) {
+  std::unique_lock lock(mutex_);
+  ClassState& old_state = GetState(old_share.memory_class);
+  ClassState& new_state = GetState(new_share.memory_class);
+  if (!new_state.waiters.empty() && &new_state.waiters.front() != waiter) {
+    return false;
+  }
+  old_state.reserved_bytes -= old_share.size;
+  if (!HasSpace(new_state, new_share.size)) {
+    old_state.reserved_bytes += old_share.size;
+    return false;
+  }
+  new_state.reserved_bytes += new_share.size;
+  if (old_share.size > 0) {
+    NotifyFirstWaiters(std::move(lock));
+  }
+  return true;
+}
+
+void MemoryBudget::Replace(Share old_share, Share new_share) {
+  if (handle_->IsInherited()) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  GetState(old_share.memory_class).reserved_bytes -= old_share.size;
+  GetState(new_share.memory_class).reserved_bytes += new_share.size;
+  NotifyFirstWaiters(std::move(lock));
+}
+
+Task<bool> MemoryBudget::WaitAndReplace(Share old_share, Share new_share, Runtime& runtime,
+                                        TimePoint deadline) {
+  std::list<Condition>& waiters = GetState(new_share.memory_class).waiters;
+  std::unique_lock lock(mutex_);
+  const auto waiter = waiters.emplace(waiters.end());
+  ++waiter_count_;
+  lock.unlock();
+  const absl::Cleanup leave_queue = [&] {
+    lock.lock();
+    waiters.erase(waiter);
+    --waiter_count_;
+    NotifyFirstWaiters(std::move(lock));
+  };
+  const TimePoint shortage_time = runtime.GetTime() + kShortageDelay;
+  while (!TryReplace(old_share, new_share, &*waiter)) {
+    const TimePoint now = runtime.GetTime();
+    if (now >= deadline) {
+      co_return false;
+    }
+    if (now >= shortage_time) {
+      ReportShortage();
+    }
+    // Only this thread changes the queue.
+    co_await waiter->Wait(waiter == waiters.begin() ? std::min(deadline, now + kShortageDelay)
+                                                    : deadline);
+  }
+  co_return true;
+}
+
+bool MemoryBudget::HasSpace(const ClassState& state, uint64_t size) const {
+  // An oversized reservation counts only up to the limit of its class, so it blocks no other class.
+  uint64_t total_bytes = size;
+  for (const ClassState& other : classes_) {
+    total_bytes += std::min(other.reserved_bytes, other.max_class_bytes);
+  }
+  return state.reserved_bytes == 0 || (state.reserved_bytes + size <= state.max_class_bytes &&
+                                       total_bytes <= state.max_total_bytes);
+}
+
+void MemoryBudget::NotifyFirstWaiters(std::unique_lock<std::mutex> lock) {
+  if (waiter_count_ == 0 || std::exchange(is_notification_pending_, true)) {
+    return;
+  }
+  lock.unlock();
+  handle_->Dispatch([self = shared_from_this()] {
+    const std::scoped_lock notification_lock(self->mutex_);
+    self->is_notification_pending_ = false;
+    for (ClassState& state : self->classes_) {
+      if (!state.waiters.empty()) {
+        state.waiters.front().NotifyAll();
+      }
+    }
+  });
+}
+
+void MemoryBudget::ReportShortage() {
+  if (!has_shortage_.exchange(true)) {
+    handle_->Dispatch([self = shared_from_this()] { self->shortage_reported_.NotifyAll(); });
+  }
+}
+
+MemoryReservation::MemoryReservation(MemoryReservation&& other) noexcept
+    : account_(std::move(other.account_)), share_(std::exchange(other.share_, {})) {}
+
+MemoryReservation& MemoryReservation::operator=(MemoryReservation&& other) noexcept {
+  std::swap(account_, other.account_);
+  std::swap(share_, other.share_);
+  return *this;
+}
+
+bool MemoryReservation::TryResize(MemoryClass memory_class, uint64_t size) {
+  const Share share = ClassifyShare(memory_class, size);
+  if (share.memory_class == share_.memory_class && size <= share_.size) {
+    SetSize(size);
+    return true;
+  }
+  if (!account_->budget->TryReplace(share_, share, /*waiter=*/nullptr)) {
+    return false;
+  }
+  RecordShare(share);
+  return true;
+}
+
+Task<Status> MemoryReservation::Resize(Runtime& runtime, MemoryClass memory_class, uint64_t size,
+                                       TimePoint deadline) {
+  if (TryResize(memory_class, size)) {
+    co_return Status();
+  }
+  runtime.Count<"memory.waits">();
+  const Share share = ClassifyShare(memory_class, size);
+  if (!co_await account_->budget->WaitAndReplace(share_, share, runtime, deadline)) {
+    runtime.Count<"memory.timeouts">();
+    co_return AddContext(ReportRefusal(size), "timeout");
+  }
+  RecordShare(share);
+  co_return Status();
+}
+
+Status MemoryReservation::ReportRefusal(uint64_t size) const {
+  MemoryBudget& budget = *account_->budget;
+  budget.ReportShortage();
+  return MakeError(StatusCode::kOverloaded,
+                   "the node has no buffer space for {} bytes; {} bytes are in use, and "
+                   "buffer_limit_bytes is {} bytes",
+                   size, budget.GetReservedBytes(), budget.limit_bytes());
+}
+
+void MemoryReservation::SetSize(uint64_t size) {
+  if (size != share_.size) {
+    account_->budget->Replace(share_, {share_.memory_class, size});
+    RecordShare({share_.memory_class, size});
+  }
+}
+
+void MemoryReservation::SetClass(MemoryClass memory_class) {
+  if (share_.size > 0) {
+    account_->budget->Replace(share_, {memory_class, share_.size});
+  }
+  share_.memory_class = memory_class;
+}
+
+MemoryReservation MemoryReservation::Split(uint64_t size, std::shared_ptr<MemoryAccount> account) {
+  MemoryReservation part(std::move(account));
+  part.RecordShare({share_.memory_class, std::min(size, share_.size)});
+  RecordShare({share_.memory_class, share_.size - part.size()});
+  return part;
+}
+
+MemoryReservation::Share MemoryReservation::ClassifyShare(MemoryClass memory_class, uint64_t size) {
+  return {size <= kMaxSmallReservationBytes ? MemoryClass::kSmall : memory_class, size};
+}
+
+void MemoryReservation::RecordShare(Share share) {
+  account_->reserved_bytes += share.size - share_.size;  // A decrease wraps around.
+  share_ = share;
+}
+
+}  // namespace deed

@@ -1,0 +1,130 @@
+// The bound on the memory of all requests of one node. See journal/memory-budget.md.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <utility>
+
+#include "deed/status.h"
+#include "runtime/condition.h"
+#include "runtime/runtime_handle.h"
+
+namespace deed {
+
+// Each class has a limit of its own, leaves some headroom to the classes before it, and serves its
+// waiters in arrival order. An empty class admits one reservation of any size. So requests cannot
+// deadlock, provided that none waits in a class in which it has a reservation, and that all acquire
+// their classes in the order kManifest, kUploadInput, kLargePart, kRead, kMessage.
+enum class MemoryClass : uint8_t {
+  kSmall,        // Any reservation of up to kMaxSmallReservationBytes, whatever class it requests.
+  kMediumPart,   // A part of up to kNonBlockingPartBytes.
+  kMessage,      // A listing, or the JSON of a request or a response.
+  kManifest,     // The files and extents of a part.
+  kRead,         // File bytes for which a caller waits.
+  kReadAhead,    // File bytes that a stream requests before its consumer does.
+  kUploadInput,  // The undecoded bytes of a streamed body.
+  kLargePart,    // The chunks and packs of a larger part.
+};
+
+// Covers a part of 256 KiB with its checksums or its tar headers.
+inline constexpr uint64_t kMaxSmallReservationBytes = uint64_t{288} << 10;
+
+// Thread-safe, except that the Tasks run on the thread of `handle`.
+class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
+ public:
+  MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> handle);
+
+  uint64_t limit_bytes() const { return limit_bytes_; }
+  uint64_t GetReservedBytes() const;
+
+  // Returns once a request has been refused or has waited too long, since the previous call.
+  Task<> WaitForShortage();
+
+ private:
+  friend class MemoryReservation;
+
+  struct Share {
+    MemoryClass memory_class = MemoryClass::kSmall;
+    uint64_t size = 0;
+  };
+  struct ClassState {
+    uint64_t max_class_bytes = 0;
+    uint64_t max_total_bytes = 0;
+    uint64_t reserved_bytes = 0;
+    std::list<Condition> waiters;
+  };
+
+  ClassState& GetState(MemoryClass memory_class) {
+    return classes_.at(std::to_underlying(memory_class));
+  }
+
+  // `waiter` is the caller's entry in the queue of the new class, or null.
+  bool TryReplace(Share old_share, Share new_share, const Condition* waiter);
+  void Replace(Share old_share, Share new_share);
+  Task<bool> WaitAndReplace(Share old_share, Share new_share, Runtime& runtime, TimePoint deadline);
+  // Requires `mutex_`.
+  bool HasSpace(const ClassState& state, uint64_t size) const;
+  void NotifyFirstWaiters(std::unique_lock<std::mutex> lock);
+  void ReportShortage();
+
+  const uint64_t limit_bytes_;
+  const std::shared_ptr<RuntimeHandle> handle_;
+  mutable std::mutex mutex_;
+  std::array<ClassState, std::to_underlying(MemoryClass::kLargePart) + 1> classes_;
+  size_t waiter_count_ = 0;
+  bool is_notification_pending_ = false;
+  std::atomic<bool> has_shortage_ = false;
+  Condition shortage_reported_;
+};
+
+// The reservations of one client. Thread-safe.
+struct MemoryAccount {
+  const std::shared_ptr<MemoryBudget> budget;
+  std::atomic<uint64_t> reserved_bytes = 0;
+};
+
+// Bytes of a budget, which are returned on destruction. One thread uses it at a time.
+class MemoryReservation {
+ public:
+  explicit MemoryReservation(std::shared_ptr<MemoryAccount> account)
+      : account_(std::move(account)) {}
+  MemoryReservation(MemoryReservation&& other) noexcept;
+  MemoryReservation& operator=(MemoryReservation&& other) noexcept;
+  ~MemoryReservation() { SetSize(0); }
+
+  uint64_t size() const { return share_.size; }
+  MemoryClass memory_class() const { return share_.memory_class; }
+  const std::shared_ptr<MemoryAccount>& account() const { return account_; }
+
+  // Returns false, and changes nothing, if it would have to wait.
+  bool TryResize(MemoryClass memory_class, uint64_t size);
+
+  // Keeps the present bytes while it waits. Fails with kOverloaded at `deadline`.
+  Task<Status> Resize(Runtime& runtime, MemoryClass memory_class, uint64_t size,
+                      TimePoint deadline);
+
+  // Returns the error for a request that fails because `size` bytes are not available.
+  Status ReportRefusal(uint64_t size) const;
+
+  // These check no limit. They are for memory that was freed or is already allocated.
+  void SetSize(uint64_t size);
+  void SetClass(MemoryClass memory_class);
+
+  // Moves up to `size` bytes to a new reservation of `account`, which has the same budget.
+  MemoryReservation Split(uint64_t size, std::shared_ptr<MemoryAccount> account);
+
+ private:
+  using Share = MemoryBudget::Share;
+
+  static Share ClassifyShare(MemoryClass memory_class, uint64_t size);
+  void RecordShare(Share share);
+
+  std::shared_ptr<MemoryAccount> account_;
+  Share share_;
+};
+
+}  // namespace deed

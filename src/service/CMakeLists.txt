@@ -1,0 +1,1 @@
+deed_add_layer(service deed_node deed_data)

@@ -1,0 +1,148 @@
+#include "service/node_service.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+#include <utility>
+
+#include "base/errors.h"
+#include "deed/limits.h"
+#include "gc/control.h"
+#include "node/node_core.h"
+#include "runtime/timeout.h"
+
+namespace deed {
+namespace {
+
+// A decoded entry with the longest name.
+constexpr uint64_t kListEntryBytes = 1536;
+
+}  // namespace
+
+NodeService::NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
+                         const std::shared_ptr<RuntimeHandle>& handle,
+                         const ServiceOptions& options)
+    : pool_(pool),
+      core_(core),
+      reader_(reader),
+      mode_(options.mode),
+      account_(std::make_shared<MemoryAccount>(
+          std::make_shared<MemoryBudget>(options.buffer_limit_bytes, handle))),
+      uploader_(pool, core.GetReferenceSource()),
+      staging_area_(std::make_shared<StagingArea>(handle, uploader_, options.encoder, account_)) {}
+
+NodeService::~NodeService() { staging_area_->Detach(); }
+
+TimePoint NodeService::GetDeadline(std::chrono::milliseconds timeout) const {
+  return runtime().GetTime() + ClampTimeout(timeout);
+}
+
+OperationId NodeService::CreateOperationId() { return core_.CreateOperationId(); }
+
+AsyncPartWriter NodeService::CreatePartWriter(std::shared_ptr<MemoryAccount> account) const {
+  return {runtime(), staging_area_, std::move(account),
+          mode_ == NodeMode::kReadOnly
+              ? MakeError(StatusCode::kPermissionDenied, "a node in kReadOnly mode cannot upload")
+              : Status()};
+}
+
+Task<Result<Outcome>> NodeService::Commit(Transaction transaction) {
+  DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
+  co_return co_await core_.Commit(std::move(transaction));
+}
+
+Task<Result<Outcome>> NodeService::WaitForOperation(OperationRequest request) {
+  return core_.WaitForOperation(std::move(request));
+}
+
+Task<Result<Outcome>> NodeService::AbortOperation(OperationRequest request) {
+  return core_.AbortOperation(std::move(request));
+}
+
+Task<Result<Part>> NodeService::Resolve(PartRequest request) {
+  return core_.Resolve(std::move(request));
+}
+
+// A part that does not fit in the budget is freed, and resolved again after the wait for its size.
+Task<Result<SharedPart>> NodeService::ResolveShared(PartRequest request,
+                                                    std::shared_ptr<MemoryAccount> account) {
+  const TimePoint deadline = GetDeadline(request.timeout);
+  MemoryReservation memory(account);
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(Part part, co_await core_.Resolve(request));
+    PartCache::Admission admission = parts_.Add(std::move(part), runtime().GetTime(),
+                                                std::exchange(memory, MemoryReservation(account)));
+    if (admission.part != nullptr) {
+      co_return std::move(admission.part);
+    }
+    DEED_CO_RETURN_IF_ERROR(
+        co_await memory.Resize(runtime(), MemoryClass::kManifest, admission.size_bytes, deadline));
+    request.timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - runtime().GetTime());
+  }
+}
+
+SharedPart NodeService::FindCachedPart(const PartCache::Key& key,
+                                       std::shared_ptr<MemoryAccount> account) {
+  return parts_.Find(key, runtime().GetTime(), MemoryReservation(std::move(account)));
+}
+
+Task<Result<PartPage>> NodeService::ListParts(std::string namespace_name, ListOptions options,
+                                              MemoryReservation& memory, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await ReservePage(options, memory, deadline));
+  co_return co_await core_.ListParts(std::move(namespace_name), std::move(options), deadline);
+}
+
+Task<Result<NamespacePage>> NodeService::ListNamespaces(ListOptions options,
+                                                        MemoryReservation& memory,
+                                                        TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await ReservePage(options, memory, deadline));
+  co_return co_await core_.ListNamespaces(std::move(options), deadline);
+}
+
+Task<Result<std::vector<std::string>>> NodeService::Read(PartVersion part,
+                                                         std::vector<FileRange> ranges,
+                                                         TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> sizes, MeasureRanges(part, ranges));
+  MemoryReservation memory(account_);
+  DEED_CO_RETURN_IF_ERROR(co_await memory.Resize(
+      runtime(), MemoryClass::kRead, std::reduce(sizes.begin(), sizes.end()), deadline));
+  co_return co_await ReadReserved(std::move(part), std::move(ranges), deadline);
+}
+
+std::unique_ptr<ReadStream> NodeService::OpenReadStream(PartVersion part, ReadPlan plan,
+                                                        std::shared_ptr<MemoryAccount> account,
+                                                        std::chrono::milliseconds timeout) {
+  return std::make_unique<ReadStream>(
+      runtime(), std::bind_front(&NodeService::ReadReserved, this, std::move(part)), plan,
+      std::move(account), total_window_size_, ClampTimeout(timeout));
+}
+
+NodeStatus NodeService::GetStatus() const {
+  NodeStatus status = core_.GetStatus();
+  status.buffered_bytes = account_->budget->GetReservedBytes();
+  return status;
+}
+
+Task<Result<std::vector<MemberStatus>>> NodeService::ListMembers(TimePoint deadline) {
+  return core_.ListMembers(deadline);
+}
+
+Task<Result<CollectorStatus>> NodeService::GetCollectorStatus(TimePoint deadline) {
+  return ReadCollectorStatus(pool_, deadline);
+}
+
+Task<Status> NodeService::ReservePage(const ListOptions& options, MemoryReservation& memory,
+                                      TimePoint deadline) const {
+  return memory.Resize(runtime(), MemoryClass::kMessage,
+                       std::min(options.limit, kMaxListLimit) * kListEntryBytes, deadline);
+}
+
+Task<Result<std::vector<std::string>>> NodeService::ReadReserved(PartVersion part,
+                                                                 std::vector<FileRange> ranges,
+                                                                 TimePoint deadline) {
+  return ReadFileRanges(
+      reader_, [this](PartRequest request) { return core_.Resolve(std::move(request)); },
+      std::move(part), std::move(ranges), deadline);
+}
+
+}  // namespace deed

@@ -1,0 +1,100 @@
+// The one interface through which the library, the HTTP API, the S3 gateway and the simulator use a
+// node. See journal/one-event-loop.md.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "data/part_reader.h"
+#include "deed/node.h"
+#include "service/async_part_writer.h"
+#include "service/part_cache.h"
+#include "service/read_stream.h"
+
+namespace deed {
+
+class NodeCore;
+
+struct ServiceOptions {
+  NodeMode mode = NodeMode::kServer;
+  uint64_t buffer_limit_bytes = 0;
+  EncoderOptions encoder;
+};
+
+// Adds the data paths and the memory budget to a NodeCore. The methods without a comment are those
+// of deed::Node. Use it on the runtime's thread, unless a method states otherwise, and destroy its
+// Tasks and streams first. Writers, uploads and reservations may outlive it.
+class NodeService {
+ public:
+  // `pool`, `core` and `reader` must outlive the service. `handle` refers to the runtime of `pool`.
+  NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
+              const std::shared_ptr<RuntimeHandle>& handle, const ServiceOptions& options);
+  NodeService(const NodeService&) = delete;
+  NodeService& operator=(const NodeService&) = delete;
+  ~NodeService();
+
+  Runtime& runtime() const { return pool_.runtime; }
+  TimePoint GetDeadline(std::chrono::milliseconds timeout) const;
+  // For memory that depends on no remote client. Thread-safe.
+  const std::shared_ptr<MemoryAccount>& account() const { return account_; }
+
+  // Fails the writers, and the commits that wait for unfinished transfers.
+  void CloseWriters() { staging_area_->Close(); }
+
+  // These two are thread-safe.
+  OperationId CreateOperationId();
+  AsyncPartWriter CreatePartWriter(std::shared_ptr<MemoryAccount> account) const;
+
+  Task<Result<Outcome>> Commit(Transaction transaction);
+  Task<Result<Outcome>> WaitForOperation(OperationRequest request);
+  Task<Result<Outcome>> AbortOperation(OperationRequest request);
+
+  // The result is the caller's memory.
+  Task<Result<Part>> Resolve(PartRequest request);
+  // For a part that the node holds on behalf of a client. A large one counts toward the budget.
+  Task<Result<SharedPart>> ResolveShared(PartRequest request,
+                                         std::shared_ptr<MemoryAccount> account);
+  // Returns a recent result of ResolveShared, or null.
+  SharedPart FindCachedPart(const PartCache::Key& key, std::shared_ptr<MemoryAccount> account);
+
+  // These first resize `memory` to the largest possible page.
+  Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
+                                   MemoryReservation& memory, TimePoint deadline);
+  Task<Result<NamespacePage>> ListNamespaces(ListOptions options, MemoryReservation& memory,
+                                             TimePoint deadline);
+
+  // The result is the caller's memory.
+  Task<Result<std::vector<std::string>>> Read(PartVersion part, std::vector<FileRange> ranges,
+                                              TimePoint deadline);
+  // `timeout` bounds the wait for the memory of a batch, and then its transfer.
+  std::unique_ptr<ReadStream> OpenReadStream(PartVersion part, ReadPlan plan,
+                                             std::shared_ptr<MemoryAccount> account,
+                                             std::chrono::milliseconds timeout);
+
+  NodeStatus GetStatus() const;
+  Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
+  Task<Result<CollectorStatus>> GetCollectorStatus(TimePoint deadline);
+
+ private:
+  Task<Status> ReservePage(const ListOptions& options, MemoryReservation& memory,
+                           TimePoint deadline) const;
+  // The caller has reserved the memory.
+  Task<Result<std::vector<std::string>>> ReadReserved(PartVersion part,
+                                                      std::vector<FileRange> ranges,
+                                                      TimePoint deadline);
+
+  PoolAccess& pool_;
+  NodeCore& core_;
+  ExtentReader& reader_;
+  const NodeMode mode_;
+  const std::shared_ptr<MemoryAccount> account_;
+  Uploader uploader_;
+  const std::shared_ptr<StagingArea> staging_area_;
+  PartCache parts_;
+  size_t total_window_size_ = 0;
+};
+
+}  // namespace deed

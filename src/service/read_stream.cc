@@ -1,0 +1,71 @@
+#include "service/read_stream.h"
+
+#include "base/errors.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// A consumer that takes this long for one batch needs no more than one other batch.
+constexpr Duration kMaxConsumerDelay = 1s;
+
+}  // namespace
+
+Cord ReadResult::TakeBytes() {
+  Cord bytes;
+  for (std::string& content : std::exchange(contents, {})) {
+    bytes.Append(std::move(content));
+  }
+  return bytes;
+}
+
+Task<Result<ReadResult>> ReadStream::ReadNext() {
+  idle_timer_.CancelAll();
+  if (reads_.empty()) {
+    ReadPlan remaining_plan = plan_;
+    ReadResult next{.batch = remaining_plan.TakeBatch(), .memory = MemoryReservation(account_)};
+    DEED_CO_RETURN_IF_ERROR(co_await next.memory.Resize(
+        runtime_, MemoryClass::kRead, next.batch.size, runtime_.GetTime() + timeout_));
+    StartRead(remaining_plan, std::move(next));
+  }
+  ReadAhead();
+  window_.AdaptSize(reads_);
+  PendingRead read = std::move(reads_.front());
+  reads_.pop_front();
+  DEED_CO_ASSIGN_OR_RETURN(read.result.contents, co_await read.contents.Take());
+  if (reads_.size() > 1) {
+    idle_timer_.Spawn(DiscardReadAheadWhenIdle());
+  }
+  co_return std::move(read.result);
+}
+
+void ReadStream::StartRead(ReadPlan remaining_plan, ReadResult result) {
+  auto task = std::make_unique<TaskScope>(runtime_);
+  Future<Contents> contents =
+      SpawnFuture(*task, read_ranges_(result.batch.ranges, runtime_.GetTime() + timeout_));
+  reads_.push_back({std::exchange(plan_, remaining_plan), std::move(result), std::move(contents),
+                    std::move(task)});
+}
+
+void ReadStream::ReadAhead() {
+  while (!plan_.IsDone() && window_.HasCapacity(reads_.size())) {
+    ReadPlan remaining_plan = plan_;
+    ReadResult next{.batch = remaining_plan.TakeBatch(), .memory = MemoryReservation(account_)};
+    if (!next.memory.TryResize(MemoryClass::kReadAhead, next.batch.size)) {
+      return;
+    }
+    StartRead(remaining_plan, std::move(next));
+  }
+}
+
+Task<> ReadStream::DiscardReadAheadWhenIdle() {
+  co_await Sleep(runtime_, kMaxConsumerDelay);
+  runtime_.Count<"service.discarded_read_batches">(reads_.size() - 1);
+  plan_ = reads_[1].previous_plan;
+  while (reads_.size() > 1) {
+    reads_.pop_back();
+  }
+  window_.ShrinkToMinimum();
+}
+
+}  // namespace deed

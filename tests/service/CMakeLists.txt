@@ -1,0 +1,1 @@
+deed_add_test(service deed_service deed_sim_world)

@@ -1,0 +1,48 @@
+#include "service/read_stream.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/scheduler.h"
+#include "tests/service/test_account.h"
+
+namespace deed {
+namespace {
+
+// A stream of 100 batches in a budget of 20. The content of a batch is its offset as text.
+class ReadStreamTest : public testing::Test {
+ protected:
+  static Task<ReadStream::Contents> ReadOffset(std::vector<FileRange> ranges,
+                                               TimePoint /*deadline*/) {
+    co_return std::vector{std::to_string(ranges.front().offset)};
+  }
+
+  uint64_t GetReservedBatchCount() const { return account_->reserved_bytes / kReadBatchBytes; }
+
+  sim::Scheduler scheduler_;
+  sim::SimRuntime runtime_{scheduler_};
+  std::shared_ptr<MemoryAccount> account_ = CreateAccount(20 * kReadBatchBytes);
+  std::vector<FileInfo> files_ = {{"f", 100 * kReadBatchBytes}};
+  size_t total_window_size_ = 0;
+  ReadStream stream_{runtime_, ReadOffset, ReadPlan(files_), account_, total_window_size_, 1s};
+};
+
+TEST_F(ReadStreamTest, ReadAheadStopsAtItsShareOfTheBudget) {
+  const Result<ReadResult> first = runtime_.Run(stream_.ReadNext());
+  EXPECT_EQ(GetReservedBatchCount(), 1 + 9);
+}
+
+TEST_F(ReadStreamTest, StalledConsumerKeepsOneBatchAndMissesNone) {
+  for (uint64_t index = 0; index < 100; ++index) {
+    ASSERT_FALSE(stream_.IsDone());
+    EXPECT_EQ(runtime_.Run(stream_.ReadNext())->contents.front(),
+              std::to_string(index * kReadBatchBytes));
+    if (index % 10 == 0) {
+      scheduler_.RunFor(2s);
+      EXPECT_EQ(GetReservedBatchCount(), 1);
+    }
+  }
+  EXPECT_TRUE(stream_.IsDone());
+}
+
+}  // namespace
+}  // namespace deed
