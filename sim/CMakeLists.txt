@@ -1,5 +1,6 @@
 add_subdirectory(world)
 add_subdirectory(cluster)
+add_subdirectory(gateway)
 add_subdirectory(load)
 add_subdirectory(damage)
 deed_add_layer(sim deed_sim_damage deed_fsck deed_sim_cluster deed_history)

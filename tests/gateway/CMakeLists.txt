@@ -1,1 +1,1 @@
-deed_add_test(gateway deed_emulator deed_gateway)
+deed_add_test(gateway deed_emulator deed_gateway deed_sim_gateway)

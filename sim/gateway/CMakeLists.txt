@@ -1,0 +1,1 @@
+deed_add_layer(sim_gateway deed_gateway deed_sim_cluster)
