@@ -77,7 +77,10 @@ Status ReceiptTable::ApplyEdit(const pb::ReceiptEdit& edit) {
 }
 
 void ReceiptTable::CompleteSlot(const pb::Slot& slot) {
-  DEED_CHECK(incomplete_ids_.empty() || slot.sequence() == incomplete_sequence_);
+  if (incomplete_ids_.empty()) {
+    return;
+  }
+  DEED_CHECK(slot.sequence() == incomplete_sequence_);
   // A second occurrence of an embedded message is merged into the first.
   pb::Receipt addition;
   addition.mutable_slot()->set_attempt_id(slot.attempt_id());

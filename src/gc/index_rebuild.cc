@@ -38,9 +38,10 @@ Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadli
     tier.set_level(GetLevelForSize(CountEntries(tier), tuning_));
     root.mutable_tiers()->Add(std::move(tier));
   }
-  const pb::CollectorObject name = CreateObjectName(pool_, base_.committed_round() + 1);
+  std::string metadata = root.SerializeAsString();
+  const pb::CollectorObject name = CreateObjectName(pool_, base_.committed_round() + 1, metadata);
   DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
-      pool_, name, {ObjectKind::kIndexRoot, root.SerializeAsString()}, deadline));
+      pool_, name, {ObjectKind::kIndexRoot, std::move(metadata)}, deadline));
 
   const auto install = [&](pb::CollectorState& state) {
     if (!IsSameObject(state.index(), base_.index())) {

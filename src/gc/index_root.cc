@@ -27,10 +27,11 @@ bool IsWellFormed(const pb::Tier& tier) {
 
 }  // namespace
 
-pb::CollectorObject CreateObjectName(PoolAccess& pool, Epoch round) {
+pb::CollectorObject CreateObjectName(PoolAccess& pool, Epoch round, std::string_view content) {
+  const AttemptId id = pool.CreateAttemptId(absl::MakeCordFromExternal(ToAbslView(content), [] {}));
   pb::CollectorObject object;
   object.set_round(round);
-  object.set_attempt_id(std::string(ViewBytes(pool.CreateAttemptId().bytes)));
+  object.set_attempt_id(std::string(ViewBytes(id.bytes)));
   return object;
 }
 

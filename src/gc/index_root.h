@@ -29,7 +29,8 @@ struct GarbageTotals {
   uint64_t byte_count = 0;
 };
 
-pb::CollectorObject CreateObjectName(PoolAccess& pool, Epoch round);
+// `content` is the final payload of a run, or the metadata of a root (S1).
+pb::CollectorObject CreateObjectName(PoolAccess& pool, Epoch round, std::string_view content);
 std::string GetCollectorKey(const pb::CollectorObject& object);
 
 // Returns nullopt for a key that GetCollectorKey does not produce.

@@ -161,9 +161,10 @@ class Round {
   }
 
   Task<Status> Commit(const std::vector<LogStatus>& logs) {
-    const pb::CollectorObject name = CreateObjectName(actor_.pool, round_);
+    std::string metadata = root_->SerializeAsString();
+    const pb::CollectorObject name = CreateObjectName(actor_.pool, round_, metadata);
     DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
-        actor_.pool, name, {ObjectKind::kIndexRoot, root_->SerializeAsString()}, deadline_));
+        actor_.pool, name, {ObjectKind::kIndexRoot, std::move(metadata)}, deadline_));
     const std::optional<uint64_t> retention_ms = GetPromisedRetentionMs(logs);
     const auto commit = [&](pb::CollectorState& state) {
       if (!IsSameObject(state.index(), announced_.index()) ||

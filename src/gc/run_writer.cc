@@ -51,7 +51,7 @@ Task<Status> RunWriter::StartWrites(std::vector<BuiltRun> runs, TimePoint deadli
   for (BuiltRun& built : runs) {
     co_await writes_.Join(kMaxWritesInFlight - 1);
     DEED_CO_RETURN_IF_ERROR(write_error_);
-    *built.run.mutable_object() = CreateObjectName(pool_, round_);
+    *built.run.mutable_object() = CreateObjectName(pool_, round_, built.payload);
     *tier_.add_runs() = built.run;
     if (cache_ != nullptr) {
       cache_->InsertRun(built.run, built.metadata, built.payload);

@@ -28,7 +28,9 @@ LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionCl
       head_(pool, writer_, tuning.log, std::move(head),
             std::bind_front(&LogSession::HandleHeadRequest, this)),
       large_append_(runtime_),
-      deferred_releases_(runtime_) {}
+      deferred_releases_(runtime_) {
+  writer_.SetCloseObserver(std::bind_front(&LogSession::CompleteSlot, this));
+}
 
 ShardLeaderPointer LogSession::Find(const ShardId& id) const {
   const auto entry = shards_.find(id);
@@ -51,10 +53,13 @@ uint64_t LogSession::Append(Record record) {
 
 pb::Receipt LogSession::AppendOperation(Record record) {
   pb::Slot last_slot;
+  std::shared_ptr<const std::string> attempt_id;
   AppendRecord(record, [&](const Change& change, const pb::Slot& slot) {
     ApplyChange(change, slot);
     last_slot = slot;
+    attempt_id = open_attempt_id_;
   });
+  last_slot.set_attempt_id(*attempt_id);  // The record may have filled its batch.
   pb::Receipt& receipt = *record.changes.back().header.mutable_receipt();
   new_receipt_bytes_ += receipt.GetCachedSize();
   *receipt.mutable_slot() = std::move(last_slot);
@@ -114,11 +119,23 @@ Task<> LogSession::RunLargeAppend(std::move_only_function<Record()> plan) {
 }
 
 void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
-  ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
+  const ShardLeaderPointer& entry = shards_.at(ShardId(change.header.namespace_name()));
+  if (change.header.has_receipt()) {
+    incomplete_shards_.push_back(entry);
+  }
+  ShardLeader& shard = *entry;
   shard.Apply(change, slot, writer_.effective_position());
   if (change_observer_) {
     change_observer_(shard, change);
   }
+}
+
+void LogSession::CompleteSlot(const pb::Slot& slot) {
+  for (const ShardLeaderPointer& shard : incomplete_shards_) {
+    shard->CompleteSlot(slot);
+  }
+  incomplete_shards_.clear();
+  *std::exchange(open_attempt_id_, std::make_shared<std::string>()) = slot.attempt_id();
 }
 
 Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& request,

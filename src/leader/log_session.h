@@ -31,7 +31,8 @@ class LogSession {
   // CanAppend holds for each of them.
   uint64_t Append(Record record);
 
-  // The same for the record of an operation. Returns its receipt, with the slot that holds it.
+  // The same for the record of an operation. Returns its receipt, with the slot that holds it. The
+  // slot of the open batch has no attempt id; see RequiredProof.
   pb::Receipt AppendOperation(Record record);
   bool CanAppend(const ShardId& id) const;
 
@@ -54,6 +55,9 @@ class LogSession {
 
   // Returns the position that must be proven for `reply`, the outcome of an operation in `shard`.
   uint64_t GetOutcomePosition(const ShardLeader& shard, const pb::Reply& reply) const;
+
+  // Returns the attempt id of the open batch, which is empty until that batch is closed.
+  std::shared_ptr<const std::string> open_attempt_id() const { return open_attempt_id_; }
 
   // Releases `term` as soon as it is not locked. Does nothing unless it is being served.
   void RequestRelease(const ShardId& id, uint64_t term);
@@ -98,6 +102,7 @@ class LogSession {
   Task<> RunLargeAppend(std::move_only_function<Record()> plan);
   uint64_t AppendRecord(Record& record, LogWriter::ChangeVisitor visit);
   void ApplyChange(const Change& change, const pb::Slot& slot);
+  void CompleteSlot(const pb::Slot& slot);
   void HandleHeadRequest(const pb::NamespaceTerm& request);
   Task<> ReleaseIfStillClaimed(ShardLeaderPointer shard);
   void ReleaseIfUnlocked(ShardLeader& shard);
@@ -117,6 +122,9 @@ class LogSession {
   Condition idle_;
   ChangeObserver change_observer_;
   std::map<ShardId, ShardLeaderPointer> shards_;
+  // The shards that have a receipt in the open batch. An entry may repeat.
+  std::vector<ShardLeaderPointer> incomplete_shards_;
+  std::shared_ptr<std::string> open_attempt_id_ = std::make_shared<std::string>();
   std::vector<ShardLeaderPointer> adopted_terms_;
   TimePoint first_adoption_time_ = kNoDeadline;
   // The newest released term of each shard.

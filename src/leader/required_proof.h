@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <string>
 
 #include "leader/log_session.h"
 
@@ -10,14 +12,31 @@ namespace deed {
 // execution, so that a caller can free the request and serialize the reply while both are in the
 // CPU's cache.
 struct RequiredProof {
+  // `reply` is the outcome of an operation in `home`, and was obtained since the last suspension.
+  static RequiredProof ForOutcome(const SessionPointer& session, const ShardLeader& home,
+                                  const pb::Reply& reply, TimePoint deadline) {
+    const pb::Receipt& receipt = reply.receipt();
+    const bool is_in_open_batch = receipt.has_slot() && receipt.slot().attempt_id().empty();
+    return {session, session->GetOutcomePosition(home, reply), deadline,
+            is_in_open_batch ? session->open_attempt_id() : nullptr};
+  }
+
   bool IsNeeded() const { return session != nullptr; }
 
   // After an error, the reply must be discarded.
   Task<Status> Wait() const { return session->writer().WaitUntilEffective(position, deadline); }
 
+  // After a successful Wait, sets the attempt id that the reply lacks if its batch was still open.
+  void AddAttemptId(pb::Reply& reply) const {
+    if (attempt_id != nullptr) {
+      reply.mutable_receipt()->mutable_slot()->set_attempt_id(*attempt_id);
+    }
+  }
+
   SessionPointer session;
   uint64_t position = 0;
   TimePoint deadline;
+  std::shared_ptr<const std::string> attempt_id;
 };
 
 }  // namespace deed

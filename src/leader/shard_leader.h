@@ -30,6 +30,8 @@ class ShardLeader {
   Change CreateChange() const;
   // `effective_position` is that of the log.
   void Apply(const Change& change, const pb::Slot& slot, uint64_t effective_position);
+  // See ReceiptTable::CompleteSlot.
+  void CompleteSlot(const pb::Slot& slot) { replica_.CompleteSlot(slot); }
   Answer AnswerUnproven(const pb::Request& request) const;
   // Returns true if `reply` is a page that holds without a proof (S15).
   bool IsProvenPage(const pb::Request& request, const pb::Reply& reply) const;

@@ -149,11 +149,13 @@ void LogWriter::OpenBatch(uint64_t sequence) {
   pb::Slot& slot = *open_batch_.segment.mutable_slot();
   slot.set_log_id(log_.value);
   slot.set_sequence(sequence);
-  slot.set_attempt_id(std::string(ViewBytes(pool_.CreateAttemptId().bytes)));
 }
 
 void LogWriter::CloseBatch() {
   pb::Segment& segment = open_batch_.segment;
+  // S1: no record is added from here on, so a restored process cannot give this id to another body.
+  segment.mutable_slot()->set_attempt_id(std::string(ViewBytes(pool_.CreateAttemptId().bytes)));
+  close_observer_(segment.slot());
   segment.set_proven_position(proven_position_);
   segment.set_payload_size(open_batch_.payload.size());
   // Concatenated protobuf messages parse as their union.

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -30,6 +31,7 @@ struct Record {
 // A position counts slots: the records below position p are those in slots 0 to p - 1.
 class LogWriter {
  public:
+  // The slot has no attempt id yet.
   using ChangeVisitor = absl::FunctionRef<void(const Change&, const pb::Slot&)>;
 
   LogWriter(PoolAccess& pool, LogId log, const LogOptions& options);
@@ -53,6 +55,11 @@ class LogWriter {
   // Returns once every slot below `position` is proven and in effect (S5). An error decides nothing
   // about the records in those slots (S9).
   Task<Status> WaitUntilEffective(uint64_t position, TimePoint deadline);
+
+  // `observer` gets the slot of each batch that is closed, with its attempt id.
+  void SetCloseObserver(std::function<void(const pb::Slot&)> observer) {
+    close_observer_ = std::move(observer);
+  }
 
   // Lets the next record start a segment. Requires that no record is open.
   void CloseOpenBatch();
@@ -114,6 +121,7 @@ class LogWriter {
   const LogOptions options_;
 
   Batch open_batch_;
+  std::function<void(const pb::Slot&)> close_observer_ = [](const pb::Slot&) {};
   std::optional<OpenRecord> open_record_;
   bool is_flush_needed_ = false;
   bool is_flusher_blocked_ = false;  // It waits for the end of `open_record_`.

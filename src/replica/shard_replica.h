@@ -39,6 +39,7 @@ class ShardReplica {
   void Promote(uint64_t term);
   // For a leader. The change need not be proven.
   void ApplyAppended(const Change& change, const pb::Slot& slot);
+  void CompleteSlot(const pb::Slot& slot) { state_.CompleteSlot(slot); }
   void DropRemovalsBefore(uint64_t min_time_ms) { state_.DropRemovalsBefore(min_time_ms); }
 
   const ShardId& id() const { return id_; }

@@ -59,6 +59,7 @@ Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) 
   pb::Reply reply =
       co_await ServeUnproven(request, std::min(deadline, GetTryDeadline()), proof, nullptr);
   const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status();
+  proof.AddAttemptId(reply);
   co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
 }
 
@@ -101,7 +102,7 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
   OutcomeSearch search(operation);
   bool is_appended = false;
   const auto require_proof = [&](const ShardLeader& home, const pb::Reply& reply) {
-    proof = {session, session->GetOutcomePosition(home, reply), deadline};
+    proof = RequiredProof::ForOutcome(session, home, reply, deadline);
   };
   // Every check is repeated after each suspension, and none lies between them and the append.
   while (true) {

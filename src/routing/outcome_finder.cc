@@ -6,6 +6,7 @@
 #include "base/names.h"
 #include "catalog/horizon.h"
 #include "catalog/queries.h"
+#include "leader/required_proof.h"
 
 namespace deed {
 namespace {
@@ -27,8 +28,9 @@ Task<pb::Reply> OutcomeFinder::QueryLeader(SessionPointer session, const pb::Req
     if (!session->CanAppend(shard->id())) {
       status = co_await session->WaitUntilIdle(deadline);  // The state may be inside a record.
     } else if (std::optional<pb::Reply> reply = search.FindOutcome(shard->state())) {
-      const uint64_t position = session->GetOutcomePosition(*shard, *reply);
-      status = co_await session->writer().WaitUntilEffective(position, deadline);
+      const auto proof = RequiredProof::ForOutcome(session, *shard, *reply, deadline);
+      status = co_await proof.Wait();
+      proof.AddAttemptId(*reply);
       co_return status.ok() ? *std::move(reply) : MakeErrorReply(status);
     } else {
       status = co_await ReadPendingRuns(*session, search, deadline);

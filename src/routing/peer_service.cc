@@ -51,6 +51,10 @@ Task<Cord> PeerService::ServePeer(Cord bytes) {
   }
   if (const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status(); !status.ok()) {
     reply_bytes = MakeErrorReply(status).SerializeAsString();
+  } else {
+    pb::Reply addition;
+    proof.AddAttemptId(addition);
+    reply_bytes.Append(addition.SerializeAsString());
   }
   AppendLoadFields(reply_bytes);
   co_return reply_bytes;

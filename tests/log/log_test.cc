@@ -98,6 +98,18 @@ TEST_F(LogTest, ConcurrentRecordsShareASegment) {
   EXPECT_FALSE(view.is_sealed);
 }
 
+TEST_F(LogTest, AttemptIdIsDrawnOnlyOnceItsBatchIsClosed) {
+  OpenLog();
+  std::string attempt_id;
+  writer_->SetCloseObserver([&](const pb::Slot& slot) { attempt_id = slot.attempt_id(); });
+  Record record{.changes = {Change()}};
+  const uint64_t position = writer_->Append(
+      record, [](const Change&, const pb::Slot& slot) { EXPECT_EQ(slot.attempt_id(), ""); });
+  EXPECT_EQ(attempt_id, "");
+  ASSERT_TRUE(WaitUntilEffective(position).ok());
+  EXPECT_EQ(attempt_id.size(), sizeof(AttemptId));
+}
+
 TEST_F(LogTest, OwnAppendWithLostReplyIsNotTakenForASeal) {
   OpenLog();
   server_.SetFaults({{.drop_reply = 0.5, .duplicate_apply = 0.5}});
@@ -295,7 +307,9 @@ TEST_F(LogTest, ReleaseRequestReachesTheWriterAndCreatesNoHead) {
 }
 
 TEST_F(LogTest, RegistrationReturnsTheEarlierLogsOfTheSameServer) {
-ASSERT_TRUE(first_.runtime.Run(CreateRegister(first_.pool, "members/0", pb::MemberShard(), GetDeadline())).ok());
+  ASSERT_TRUE(
+      first_.runtime.Run(CreateRegister(first_.pool, "members/0", pb::MemberShard(), GetDeadline()))
+          .ok());
   server_.SetFaults({{.drop_reply = 0.5}});
   const auto make_member = [](uint64_t log_id, const std::string& server_id) {
     pb::Member member;

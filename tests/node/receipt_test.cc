@@ -71,6 +71,24 @@ TEST_F(ReceiptTest, OutcomeIsReadFromItsRunHoursLaterWithAndWithoutALeader) {
   }
 }
 
+// Both copies are executed before the batch closes, and so before its attempt id exists (S1).
+TEST_F(ReceiptTest, CopiesInOneBatchGetTheAttemptIdOfTheirSegment) {
+  sim::SimNode& leader = cluster.StartNode("leader");
+  ASSERT_THAT(Publish(leader, "table", "part"), IsCommitted());
+  for (sim::SimNode* node : {&leader, &cluster.StartNode("peer")}) {
+    const Transaction transaction{{Remove{"table", "part", {}, /*ignore_missing=*/true}},
+                                  CreateId(GetTimeMs())};
+    const auto first = SpawnFuture(node->tasks(), node->core().Commit(transaction));
+    const Outcome second = Commit(*node, transaction);
+    for (const Outcome& outcome : {ExpectOutcome(node->Run(first.Take())), second}) {
+      const Evidence evidence = outcome.evidence.value_or(Evidence());
+      const AttemptId stored_id =
+          DecodeTrailer(objects().Get(evidence.segment_key)->body)->attempt_id;
+      EXPECT_EQ(evidence.attempt_id, EncodeHex(ViewBytes(stored_id.bytes)));
+    }
+  }
+}
+
 TEST_F(ReceiptTest, NewIdsCostNoReadAlthoughSomeClocksAreWrong) {
   sim::SimNode& leader = cluster.StartNode("leader");
   for (int index = 0; index < 30; ++index) {

@@ -54,7 +54,7 @@ TEST_F(MalformedObjectTest, EmptyTierOrBlockIsCorrupt) {
   pb::IndexRoot root;
   root.set_round(1);
   root.add_tiers();
-  const pb::CollectorObject name = CreateObjectName(node_.pool(), 1);
+  const pb::CollectorObject name = CreateObjectName(node_.pool(), 1, "");
   ASSERT_TRUE(
       node_
           .Run(WriteCollectorObject(node_.pool(), name,
