@@ -138,9 +138,11 @@ TEST_F(OperationTest, ReplacedVersionIsReadableAfterATakeoverUntilRetentionEnds)
   ASSERT_THAT(Commit(peer, {{Remove{"table", "first"}}}), IsCommitted());
   cluster.CrashNode(leader);
   const PartRequest request{"table", "first", first_outcome.parts[0].version};
-  cluster.scheduler().RunFor(7min);
+  const CollectorOptions collector;
+  cluster.scheduler().RunFor(collector.retention - 1s);
   EXPECT_EQ(peer.Run(peer.Fetch(request))->at("data.bin"), "content");
-  cluster.scheduler().RunFor(2min);
+  // One round seals the log after 15 s without progress, and the next one condemns its segment.
+  cluster.scheduler().RunFor(2 * collector.interval + 17s);
   EXPECT_EQ(peer.Run(peer.Fetch(request)).code(), StatusCode::kExpired);
 }
 
