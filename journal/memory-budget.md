@@ -23,11 +23,11 @@ The alternatives in the second column were rejected by reasoning, and were not b
 
 ## Results
 
-Unoptimized build, one run each, on a loaded machine:
+One run each, on a loaded machine:
 
 | Case | Result |
 |---|---|
-| 300 concurrent listings of 10,000 parts through a forwarding node | All 300 succeed. Peak resident size is 85 MiB on the leader and 203 MiB on the forwarding node. |
+| 1,000 concurrent listings of 10,000 parts through a forwarding node | All succeed. Peak resident size is 99 MiB on the leader and 282 MiB on the forwarding node. |
 | Publishes of 8 MiB beside 16 uploads at 1 KiB/s | 4 of 4 commit within their timeout of 5 s. |
 
 The store's replies to reads and the manifests in transfer between nodes still have limits of their own, below
