@@ -6,6 +6,7 @@
 #include "gc/control.h"
 #include "sim/checked_reader.h"
 #include "sim/checked_writer.h"
+#include "sim/erasure_check.h"
 #include "sim/operation_planner.h"
 #include "sim/operator_actions.h"
 
@@ -35,8 +36,8 @@ class RecoveryCheck {
       }
     }
     for (const auto step : {&RecoveryCheck::SettleOperations, &RecoveryCheck::CommitOnEveryNode,
-                            &RecoveryCheck::ReadOnEveryNode, &RecoveryCheck::DropNamespaces,
-                            &RecoveryCheck::ResumePausedCollector}) {
+                            &RecoveryCheck::ReadOnEveryNode, &RecoveryCheck::ResumePausedCollector,
+                            &RecoveryCheck::EraseGarbage, &RecoveryCheck::DropNamespaces}) {
       (this->*step)();
       if (!RunUntil([&] { return task_count_ == 0; }, 10 * kCallTimeout, "a call never ends")) {
         return;
@@ -170,6 +171,14 @@ class RecoveryCheck {
     const Status status = part.ok() ? co_await reader.ReadPart(*part, kCallTimeout) : part.status();
     reporter_.Check(status.ok(), "promise 1: {} cannot read {}/{} after the faults: {}",
                     node.address(), request.namespace_name, request.name, status.message());
+  }
+
+  void EraseGarbage() {
+    if (context_.random.DrawBool(0.3)) {
+      reporter_.Trace("erasing");
+      SimNode& node = *context_.random.DrawElement(writers_);
+      Spawn(node, CheckErasure(context_, node));
+    }
   }
 
   void DropNamespaces() {

@@ -142,6 +142,9 @@ NodeConfig DrawCommonConfig(RandomSource& random, Duration duration) {
                                          : random.DrawMilliseconds(duration / 30, duration / 3);
   collector.retention =
       random.DrawMilliseconds(1ms, is_collector_fast ? duration / 50 : duration / 2);
+  if (random.DrawBool(0.5)) {
+    collector.erasure_period = random.DrawMilliseconds(duration / 10, duration);
+  }
   config.options.open_timeout = random.DrawMilliseconds(5s, 30s);
   VarySize(random, config.encoder.max_inline_bytes, 1, 1024);
   VarySize(random, config.encoder.pack_bytes, 64, 4096);

@@ -43,6 +43,9 @@ class StoreOracle {
 
   void Observe(const AppliedChange& change);
 
+  // Returns true if `object` was written and never deleted.
+  bool IsIntact(const ObjectId& object) const;
+
   const std::map<LogId, LogModel>& logs() const { return logs_; }
   const pb::CollectorState& collector_state() const { return collector_state_; }
 
@@ -55,8 +58,6 @@ class StoreOracle {
   void ObserveHead(LogId log, const pb::Head& head);
   void ObserveBinding(const std::string& namespace_name, const pb::Binding& binding);
   void CheckDelete(const std::string& key, ObjectKind kind);
-  // Returns true if `object` was written and never deleted.
-  bool IsIntact(const ObjectId& object) const;
 
   Reporter& reporter_;
   CatalogOracle& catalog_;

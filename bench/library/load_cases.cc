@@ -190,7 +190,7 @@ Result<Report> MeasureTakeover(const Settings& settings) {
   for (bool is_truncated = true; is_truncated;) {
     DEED_ASSIGN_OR_RETURN(const PartPage page, node->ListParts(settings.namespace_name, options));
     part_count += page.parts.size();
-    options.start_after = page.parts.back().name;
+    options.page_token = page.next_page_token;
     is_truncated = page.is_truncated;
   }
   report["part_count"] = part_count;

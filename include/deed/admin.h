@@ -121,6 +121,13 @@ struct RepairReport {
 // `open_timeout` also bounds the wait for leaders. An interrupted repair can be repeated.
 Result<RepairReport> RepairPool(const NodeOptions& node_options, const RepairOptions& options);
 
+struct EraseRequest {
+  // Replaces the servers' retention period in this run, so running queries of replaced versions may
+  // fail with kExpired. If unset, the run waits for that period.
+  std::optional<std::chrono::milliseconds> retention = std::chrono::milliseconds(0);
+  std::chrono::milliseconds timeout = std::chrono::hours(1);  // Bounds the whole run.
+};
+
 struct CollectRequest {
   // Writes and deletes nothing, and only estimates the reclaimable objects.
   bool is_dry_run = false;
@@ -158,6 +165,12 @@ class Admin {
   // Runs rounds at once, as one more actor, and deletes the objects whose retention has ended.
   // Fails with kUnavailable while the collector is paused, and with kCorrupt while it is stopped.
   virtual Result<CollectorRunReport> RunCollector(const CollectRequest& request) = 0;
+
+  // Makes every leader rewrite the objects that its parts share with removed ones, and deletes
+  // them. Returns once the bytes and manifests of the parts that were removed before the call have
+  // left the store, except for those that a bound part uses. Fails like RunCollector, and with
+  // kUnavailable and the server that has not finished at the timeout. It may be repeated.
+  virtual Result<CollectorRunReport> EraseGarbage(const EraseRequest& request) = 0;
 
   // Pauses the rounds, the deletions and the repacking of all nodes, until ResumeCollector.
   virtual Status PauseCollector() = 0;

@@ -22,6 +22,9 @@ struct CollectorStatus {
   uint64_t unretired_log_count = 0;  // Sealed logs.
   std::string blocker;               // What delays reclamation; empty if nothing does.
   std::string last_error;            // The last list that was skipped, or deletion that failed.
+  // An estimate of the unreferenced bytes in objects that other parts still use. They are included
+  // in `physical_bytes`, and leave the store after the erasure period or Admin::EraseGarbage.
+  uint64_t unerased_bytes = 0;
 };
 
 }  // namespace deed

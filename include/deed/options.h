@@ -43,6 +43,10 @@ struct CollectorOptions {
   std::chrono::milliseconds interval = std::chrono::seconds(30);
   // Time for which a replaced version stays readable; at most 3,650 days.
   std::chrono::milliseconds retention = std::chrono::minutes(8);
+  // The longest time for which this node's parts keep removed bytes and names in an object that
+  // they share with them. A live small part is copied at most once per period for this. A value
+  // below `interval` is raised to it.
+  std::chrono::milliseconds erasure_period = std::chrono::hours(24);
 };
 
 enum class NodeMode {

@@ -50,7 +50,8 @@ bool IsOutcome(int status, const Json& body) {
 // The entries of `page[key]` are names, or objects with a name.
 bool IsPage(const Json& page, std::string_view key, const ListOptions& options) {
   if (!HasField(page, key, Json::value_t::array) ||
-      !HasField(page, "truncated", Json::value_t::boolean)) {
+      !HasField(page, "truncated", Json::value_t::boolean) ||
+      (!options.revision.empty() && GetString(page, "revision") != options.revision)) {
     return false;
   }
   std::string previous_name = options.start_after;

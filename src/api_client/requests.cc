@@ -42,6 +42,12 @@ HttpRequestHead CreateListRequest(const std::string& path, const ListOptions& op
   if (!options.delimiter.empty()) {
     AddParameter("delimiter", options.delimiter, head);
   }
+  if (!options.page_token.empty()) {
+    AddParameter("page_token", options.page_token, head);
+  }
+  if (!options.revision.empty()) {
+    AddParameter("revision", options.revision, head);
+  }
   return head;
 }
 

@@ -1,6 +1,7 @@
-// gc run, status, pause and resume.
+// gc run, erase, status, pause and resume.
 #include <fmt/core.h>
 
+#include <functional>
 #include <future>
 #include <memory>
 
@@ -22,9 +23,10 @@ struct RunArguments {
 
 double ToSeconds(uint64_t duration_ms) { return static_cast<double>(duration_ms) / 1000; }
 
-Result<CollectorRunReport> RunCollectorWithProgress(Admin& admin, const CollectRequest& request) {
+Result<CollectorRunReport> RunWithProgress(Admin& admin,
+                                           const std::function<Result<CollectorRunReport>()>& run) {
   constexpr std::chrono::seconds kPollInterval{1};
-  auto report = std::async(std::launch::async, [&] { return admin.RunCollector(request); });
+  auto report = std::async(std::launch::async, run);
   ProgressLine line;
   do {
     line.Update([&admin] {
@@ -39,14 +41,8 @@ Result<CollectorRunReport> RunCollectorWithProgress(Admin& admin, const CollectR
   return report.get();
 }
 
-Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& arguments) {
-  CollectRequest request = arguments.request;
-  if (arguments.retention_option->count() > 0) {
-    request.retention = arguments.retention;
-  }
-  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
-  DEED_ASSIGN_OR_RETURN(const CollectorRunReport report, RunCollectorWithProgress(*admin, request));
-  const Json json = {{"dry_run", request.is_dry_run},
+void PrintReport(const CommonOptions& options, const CollectorRunReport& report, bool is_dry_run) {
+  const Json json = {{"dry_run", is_dry_run},
                      {"round", report.round},
                      {"authored_round_count", report.authored_round_count},
                      {"contested_marker_count", report.contested_marker_count},
@@ -57,14 +53,32 @@ Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& 
   const std::string reclaimable = fmt::format("{} objects, {}", report.reclaimable_object_count,
                                               FormatBytes(report.reclaimable_bytes));
   const Json summary =
-      request.is_dry_run
-          ? Json{{"dry run", "nothing was written or deleted"}, {"reclaimable", reclaimable}}
-          : Json{{"round", report.round},
-                 {"rounds committed by this run", report.authored_round_count},
-                 {"deleted", fmt::format("{} objects, {}", report.deleted_object_count,
-                                         FormatBytes(report.deleted_bytes))},
-                 {"reclaimable later", reclaimable}};
+      is_dry_run ? Json{{"dry run", "nothing was written or deleted"}, {"reclaimable", reclaimable}}
+                 : Json{{"round", report.round},
+                        {"rounds committed by this run", report.authored_round_count},
+                        {"deleted", fmt::format("{} objects, {}", report.deleted_object_count,
+                                                FormatBytes(report.deleted_bytes))},
+                        {"reclaimable later", reclaimable}};
   PrintResult(options, json, FormatFields(summary));
+}
+
+Result<ExitCode> RunCollector(const CommonOptions& options, const RunArguments& arguments) {
+  CollectRequest request = arguments.request;
+  if (arguments.retention_option->count() > 0) {
+    request.retention = arguments.retention;
+  }
+  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
+  DEED_ASSIGN_OR_RETURN(const CollectorRunReport report,
+                        RunWithProgress(*admin, [&] { return admin->RunCollector(request); }));
+  PrintReport(options, report, request.is_dry_run);
+  return ExitCode::kSuccess;
+}
+
+Result<ExitCode> EraseGarbage(const CommonOptions& options, const EraseRequest& request) {
+  DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
+  DEED_ASSIGN_OR_RETURN(const CollectorRunReport report,
+                        RunWithProgress(*admin, [&] { return admin->EraseGarbage(request); }));
+  PrintReport(options, report, /*is_dry_run=*/false);
   return ExitCode::kSuccess;
 }
 
@@ -80,6 +94,7 @@ Result<ExitCode> PrintCollectorStatus(const CommonOptions& options) {
                                status.live_object_count + status.backlog_object_count)},
       {"reclaimable", fmt::format("{} in {} objects", FormatBytes(status.reclaimable_bytes),
                                   status.backlog_object_count)},
+      {"unerased", FormatBytes(status.unerased_bytes)},
       {"sealed logs", status.unretired_log_count},
       {"blocker", status.blocker.empty() ? "none" : status.blocker}};
   if (!status.last_error.empty()) {
@@ -120,6 +135,15 @@ void AddCollectorCommands(Program& program) {
                        "Replaces the servers' retention period, so running queries may fail")
           ->default_str("");
   AddSecondsOption(run, "--max-duration", arguments->request.timeout, "Bound on the whole run",
+                   kMinTimeout);
+
+  const auto request = std::make_shared<EraseRequest>();
+  CLI::App& erase = program.AddCommand(
+      "erase", "Erase the bytes and manifests of all removed parts now",
+      [request](const CommonOptions& options) { return EraseGarbage(options, *request); }, &group);
+  AddSecondsOption(erase, "--retention", *request->retention,
+                   "Replaces the servers' retention period, so running queries may fail");
+  AddSecondsOption(erase, "--max-duration", request->timeout, "Bound on the whole run",
                    kMinTimeout);
 
   program.AddCommand("status", "Show sizes, and what delays reclamation", PrintCollectorStatus,

@@ -13,6 +13,8 @@ void NodeSettings::AddOptions(CLI::App& command) {
                        "Time between collector rounds"),
       AddSecondsOption(command, "--gc-retention", collector.retention,
                        "Time for which a replaced version stays readable"),
+      AddSecondsOption(command, "--gc-erasure-period", collector.erasure_period,
+                       "Longest time for which live parts keep removed bytes stored"),
       command.add_flag_callback(
           "--no-gc", [this] { collector.is_enabled = false; }, "Do not run the collector"),
       AddBytesOption(command, "--pack-threshold", pool.pack_threshold_bytes,

@@ -104,7 +104,8 @@ std::string FormatListEntry(const Json& entry) {
                      format_field("owner"), format_field("size"));
 }
 
-// Prints page by page, so that memory does not grow with the listing.
+// Prints page by page, so that memory does not grow with the listing. All pages of parts have the
+// revision of the first.
 Result<ExitCode> PrintListing(const CommonOptions& options, ListArguments arguments) {
   DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
   const std::string key = arguments.namespace_name ? "parts" : "namespaces";
@@ -122,7 +123,13 @@ Result<ExitCode> PrintListing(const CommonOptions& options, ListArguments argume
           entry.is_string() ? entry.get<std::string>() : GetString(entry, "name");
     }
     is_truncated = page["truncated"] == true;
-    text += options.is_json && !is_truncated ? "],\"truncated\":false}\n" : "";
+    arguments.page.revision = GetString(page, "revision");
+    if (options.is_json && !is_truncated) {
+      text += "],\"truncated\":false";
+      text +=
+          arguments.namespace_name ? ",\"revision\":" + FormatCompactJson(page["revision"]) : "";
+      text += "}\n";
+    }
     DEED_RETURN_IF_ERROR(WriteBytes(stdout, "standard output", text));
   }
   return ExitCode::kSuccess;
@@ -133,7 +140,11 @@ void AddListCommand(Program& program) {
   CLI::App& command = program.AddCommand(
       "ls", "List the namespaces, or the parts of one",
       [arguments](const CommonOptions& options) { return PrintListing(options, *arguments); });
-  command.add_option("NAMESPACE", arguments->namespace_name, "Namespace");
+  CLI::Option* namespace_option =
+      command.add_option("NAMESPACE", arguments->namespace_name, "Namespace");
+  command
+      .add_option("--revision", arguments->page.revision, "List the instant of an earlier listing")
+      ->needs(namespace_option);
   command.add_option("--prefix", arguments->page.prefix, "Only names with this prefix");
   command.add_option("--start-after", arguments->page.start_after, "Only names after this one");
   command.add_option("--page-size", arguments->page.limit, "Names per request")

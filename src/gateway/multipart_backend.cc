@@ -32,8 +32,8 @@ Task<Result<std::vector<S3Part>>> ListUploadedParts(const PoolClient& client,
                              co_await client.ListParts(names.namespace_name, options));
     for (const PartInfo& entry : page.parts) {
       names.AddEntry(entry, codec, parts);
-      options.start_after = entry.name;
     }
+    options.page_token = page.next_page_token;
     is_truncated = page.is_truncated;
   }
   co_return parts;

@@ -127,9 +127,16 @@ Task<Result<S3ListPage>> PoolBackend::ListObjects(const S3Request& request, S3Li
   }
   ListOptions options{std::move(query.prefix), std::move(query.start_after), query.max_entry_count,
                       std::move(query.delimiter)};
-  DEED_CO_ASSIGN_OR_RETURN(
-      PartPage parts, co_await GetClient(request).ListParts(request.bucket, std::move(options)));
-  S3ListPage page{.common_prefixes = std::move(parts.common_prefixes)};
+  options.revision = std::move(query.revision);
+  Result<PartPage> listing = co_await GetClient(request).ListParts(request.bucket, options);
+  // S3 clients do not expect a continuation token to expire.
+  if (listing.code() == StatusCode::kExpired) {
+    options.revision.clear();
+    listing = co_await GetClient(request).ListParts(request.bucket, std::move(options));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(PartPage parts, std::move(listing));
+  S3ListPage page{.common_prefixes = std::move(parts.common_prefixes),
+                  .revision = std::move(parts.revision)};
   const EtagCodec codec = GetCodec(request.bucket);
   for (const PartInfo& part : parts.parts) {
     page.objects.push_back({part.name, codec.DescribePart(part)});

@@ -91,7 +91,8 @@ class Collector::Actor {
       }
       DEED_CO_RETURN_IF_ERROR(delay.status());
       const std::optional<Duration>& remaining = *delay;
-      if (!remaining || runtime_.GetTime() + *remaining >= last_wait_time) {
+      if (!remaining || state_.GetDeletedRound() >= options.last_deleted_round ||
+          runtime_.GetTime() + *remaining >= last_wait_time) {
         co_return deleted;
       }
       co_await Sleep(runtime_, *remaining);

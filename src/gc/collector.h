@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 
@@ -24,6 +25,8 @@ struct CollectorRunOptions {
   std::optional<Duration> retention_override;
   // Waits for a retention period that ends within this time.
   Duration max_retention_wait = Duration::zero();
+  // Waits for no retention period of a later round.
+  uint64_t last_deleted_round = std::numeric_limits<uint64_t>::max();
 };
 
 class Collector {

@@ -66,7 +66,8 @@ Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint de
       .reclaimable_bytes = garbage.byte_count,
       .backlog_object_count = garbage.object_count,
       .blocker = DescribeBlocker(state, root),
-      .last_error = state.last_error()};
+      .last_error = state.last_error(),
+      .unerased_bytes = root.erasure().unerased_bytes()};
   for (const pb::Tier& tier : root.tiers()) {
     status.index_run_count += tier.runs_size();
   }

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "gc/compaction.h"
 #include "gc/deletion.h"
+#include "gc/erasure_summary.h"
 #include "gc/log_fold.h"
 #include "gc/round_evaluation.h"
 #include "gc/round_evidence.h"
@@ -161,6 +162,8 @@ class Round {
   }
 
   Task<Status> Commit(const std::vector<LogStatus>& logs) {
+    root_->set_is_behind(outcome_.is_behind);
+    *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs);
     std::string metadata = root_->SerializeAsString();
     const pb::CollectorObject name = CreateObjectName(actor_.pool, round_, metadata);
     DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(

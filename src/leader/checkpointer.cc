@@ -61,6 +61,7 @@ bool Checkpointer::IsRewriteDue() const {
 }
 
 Task<Status> Checkpointer::RunCheckpoint() {
+  session_.erasure().BeginCheckpoint(runtime_.GetTime());
   ScanMap scans = co_await ScanLargeSnapshots();
   DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(kNoDeadline));
   if (session_.writer().is_ended()) {
@@ -76,6 +77,7 @@ Task<Status> Checkpointer::RunCheckpoint() {
       IsRewriteDue()) {
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
+  session_.head().SetErasureReport(session_.erasure().EndCheckpoint(latest_));
   DEED_CO_RETURN_IF_ERROR(co_await NameLatest(epoch));
   co_return co_await PruneBindings();
 }
@@ -160,7 +162,7 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
 
 bool Checkpointer::NeedsSnapshot(const ShardLeader& shard, bool is_full) const {
   const pb::Checkpoint::TermState* term = FindTerm(latest_, {shard.namespace_name(), shard.term()});
-  return term == nullptr || is_full ||
+  return term == nullptr || is_full || session_.erasure().is_rewriting() ||
          (shard.appended_position() > latest_.position() &&
           IsSnapshotDue(*term, shard.state().EstimateEncodedBytes(), tuning_.log));
 }

@@ -6,6 +6,7 @@
 #include "attempt/register.h"
 #include "format/collector.pb.h"
 #include "format/keys.h"
+#include "gc/erasure_summary.h"
 
 namespace deed {
 
@@ -32,6 +33,8 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(
       const Revision<pb::CollectorState> state,
       co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
+  erasure_request_number_ = GetActiveErasureRequest(state.value);
+  refreshed_.NotifyAll();
   retention_.SetPoolRetention(std::chrono::milliseconds(state.value.retention_ms()));
   Observe(state.value.announced_round());
   damaged_blobs_.Observe(state.value);

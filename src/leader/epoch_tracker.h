@@ -4,6 +4,7 @@
 #include "data/damaged_blobs.h"
 #include "deed/options.h"
 #include "leader/retention_clock.h"
+#include "runtime/condition.h"
 #include "runtime/task.h"
 
 namespace deed {
@@ -26,6 +27,14 @@ class EpochTracker {
 
   Task<Status> Refresh(TimePoint deadline);
 
+  // Returns the number of the active erasure request, or 0 (S35).
+  uint64_t erasure_request_number() const { return erasure_request_number_; }
+  // Returns once that number differs from `number`, or at `deadline`.
+  Task<bool> WaitForErasureRequest(uint64_t number, TimePoint deadline) {
+    return refreshed_.WaitUntil([this, number] { return erasure_request_number_ != number; },
+                                deadline);
+  }
+
   // Refreshes periodically, for ever.
   Task<> Poll();
 
@@ -40,6 +49,8 @@ class EpochTracker {
   Runtime& runtime_ = pool_.runtime;
   const Duration poll_interval_;
   RetentionClock& retention_;
+  uint64_t erasure_request_number_ = 0;
+  Condition refreshed_;
   Epoch epoch_ = 0;
   Epoch previous_epoch_ = 0;
   TimePoint observed_time_;

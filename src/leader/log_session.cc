@@ -43,6 +43,7 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   DEED_CHECK(!HasReleased(shard->id(), term));
   adopted_terms_.push_back(shard);
   new_receipt_bytes_ += shard->state().receipts().unarchived_bytes();
+  erasure_.ResetRepackedRequest();
   first_adoption_time_ = std::min(first_adoption_time_, now);
   DEED_CHECK(shards_.emplace(shard->id(), shard).second);
 }

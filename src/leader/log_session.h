@@ -7,6 +7,7 @@
 #include <set>
 
 #include "format/peer.pb.h"
+#include "leader/erasure_progress.h"
 #include "leader/leader_tuning.h"
 #include "leader/shard_leader.h"
 #include "log/checkpoint.h"
@@ -94,6 +95,7 @@ class LogSession {
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
   LogWriter& writer() { return writer_; }
+  ErasureProgress& erasure() { return erasure_; }
   HeadMonitor& head() { return head_; }
 
  private:
@@ -121,6 +123,7 @@ class LogSession {
   std::set<ShardId> frozen_shards_;
   Condition idle_;
   ChangeObserver change_observer_;
+  ErasureProgress erasure_;
   std::map<ShardId, ShardLeaderPointer> shards_;
   // The shards that have a receipt in the open batch. An entry may repeat.
   std::vector<ShardLeaderPointer> incomplete_shards_;

@@ -19,6 +19,11 @@ class OwnLog {
   // Returns the session of the open log, or null.
   SessionPointer GetSession() const;
 
+  // Returns once GetSession is not null. Opens no log.
+  Task<bool> WaitUntilOpen() {
+    return changed_.WaitUntil([this] { return GetSession() != nullptr; }, kNoDeadline);
+  }
+
   // Returns the session of the open log. The first call opens one.
   Task<Result<SessionPointer>> WaitForSession(TimePoint deadline);
 

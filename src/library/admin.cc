@@ -41,14 +41,21 @@ class PoolAdmin final : public Admin {
     if (request.retention) {
       run_options.retention_override = *request.retention;
     }
-    NodeOptions actor_options = options_;
-    actor_options.collector.interval = kActorInterval;
-    // An actor pings writers and adopts the namespaces of sealed logs, so it needs a node.
     DEED_ASSIGN_OR_RETURN(
         const std::unique_ptr<EmbeddedNode> actor,
-        OpenNode(actor_options, request.is_dry_run ? NodeMode::kReadOnly : NodeMode::kTransient));
+        OpenActor(request.is_dry_run ? NodeMode::kReadOnly : NodeMode::kTransient));
     return actor->RunBlocking([&](LibraryComponents& node) {
       return node.core->RunCollector(run_options, GetDeadlineAfter(request.timeout));
+    });
+  }
+
+  Result<CollectorRunReport> EraseGarbage(const EraseRequest& request) override {
+    DEED_RETURN_IF_ERROR(
+        CheckOptions(CollectRequest{.retention = request.retention, .timeout = request.timeout}));
+    DEED_ASSIGN_OR_RETURN(const std::unique_ptr<EmbeddedNode> actor,
+                          OpenActor(NodeMode::kTransient));
+    return actor->RunBlocking([&](LibraryComponents& node) {
+      return node.core->EraseGarbage(request.retention, GetDeadlineAfter(request.timeout));
     });
   }
 
@@ -73,6 +80,13 @@ class PoolAdmin final : public Admin {
   }
 
  private:
+  // An actor pings writers and adopts the namespaces of sealed logs, so it needs a node.
+  Result<std::unique_ptr<EmbeddedNode>> OpenActor(NodeMode mode) const {
+    NodeOptions options = options_;
+    options.collector.interval = kActorInterval;
+    return OpenNode(std::move(options), mode);
+  }
+
   // Runs the Task that `function(pool, deadline)` returns.
   template <typename Function>
   auto Call(Function function)

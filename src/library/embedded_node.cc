@@ -80,6 +80,8 @@ Status EmbeddedNode::Start(const NodeOptions& options) {
 Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadline) {
   is_node_thread = true;
   options.collector.interval = std::max(options.collector.interval, kMinCollectorInterval);
+  options.collector.erasure_period =
+      std::max(options.collector.erasure_period, options.collector.interval);
   DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(*loop_, options.store));
   components_ = std::make_unique<LibraryComponents>(*loop_, std::move(store));
   LibraryComponents& node = *components_;

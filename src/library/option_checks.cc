@@ -48,6 +48,8 @@ Status CheckOptions(const NodeOptions& options) {
       CheckOption("buffer_limit_bytes", options.buffer_limit_bytes, 1, kMaxBufferLimitBytes));
   DEED_RETURN_IF_ERROR(CheckDuration("open_timeout", options.open_timeout, milliseconds::max()));
   DEED_RETURN_IF_ERROR(CheckDuration("collector.interval", options.collector.interval, kMaxPeriod));
+  DEED_RETURN_IF_ERROR(
+      CheckDuration("collector.erasure_period", options.collector.erasure_period, kMaxPeriod));
   return CheckDuration("collector.retention", options.collector.retention, kMaxPeriod);
 }
 

@@ -53,6 +53,7 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
       on_release_request_(request);
     }
     head.clear_release_requests();
+    *head.mutable_erasure() = erasure_report_;
     head.set_checkpoint_number(checkpoint_number);
     head.set_floor(position);
     head.set_min_epoch(min_epoch);

@@ -25,6 +25,9 @@ class HeadMonitor {
   // Overwrites the checkpoint, the floor and the epoch of the head, unless it is fenced (S8).
   Task<Status> NameCheckpoint(uint64_t checkpoint_number, uint64_t position, Epoch min_epoch);
 
+  // The following calls of NameCheckpoint also write `report`.
+  void SetErasureReport(pb::ErasureReport report) { erasure_report_ = std::move(report); }
+
   // Returns the time for which head reads have been outstanding without a reply.
   Duration GetStallDuration() const;
 
@@ -42,6 +45,7 @@ class HeadMonitor {
   const LogOptions options_;
   Revision<pb::Head> head_;
   ReleaseHandler on_release_request_;
+  pb::ErasureReport erasure_report_;
 
   // Reads are numbered from 1 in the order in which they are sent.
   uint64_t sent_read_number_ = 0;

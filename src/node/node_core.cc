@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "catalog/queries.h"
 #include "deed/limits.h"
+#include "gc/erasure.h"
 #include "node/node_components.h"
 #include "placement/fleet.h"
 #include "pool/namespace_listing.h"
@@ -82,9 +83,13 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();
     components_->collector->Start();
+  }
+  if (options.mode != NodeMode::kReadOnly) {
     NodeComponents& node = *components_;
-    node.repacker.Spawn(RunRepacker(node.pool, node.tuning.repack, options.collector.interval,
-                                    node.own_log, node.epochs, node.holds, node.references));
+    RepackTuning tuning = node.tuning.repack;
+    tuning.saves_space = node.collector != nullptr;
+    node.repacker.Spawn(RunRepacker(node.pool, tuning, options.collector, node.own_log, node.epochs,
+                                    node.holds, node.references));
   }
   co_return Status();
 }
@@ -182,6 +187,16 @@ Task<Result<CollectorRunReport>> NodeCore::RunCollector(CollectorRunOptions opti
   }
   const std::unique_ptr<Collector> actor = components_->CreateCollector();
   co_return co_await RunUntilClosed(actor->RunOnce(options, deadline));
+}
+
+Task<Result<CollectorRunReport>> NodeCore::EraseGarbage(std::optional<Duration> retention_override,
+                                                        TimePoint deadline) {
+  if (components_->options.mode == NodeMode::kReadOnly) {
+    co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
+  }
+  const std::unique_ptr<Collector> actor = components_->CreateCollector();
+  co_return co_await RunUntilClosed(
+      deed::EraseGarbage(components_->pool, *actor, retention_override, deadline));
 }
 
 NodeStatus NodeCore::GetStatus() const {

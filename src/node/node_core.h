@@ -52,6 +52,9 @@ class NodeCore {
 
   // Runs one more collector actor, besides the background actor of kServer mode.
   Task<Result<CollectorRunReport>> RunCollector(CollectorRunOptions options, TimePoint deadline);
+  // See gc/erasure.h.
+  Task<Result<CollectorRunReport>> EraseGarbage(std::optional<Duration> retention_override,
+                                                TimePoint deadline);
 
   // Leaves `buffered_bytes` zero.
   NodeStatus GetStatus() const;

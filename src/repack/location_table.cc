@@ -1,9 +1,9 @@
 #include "repack/location_table.h"
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
-#include "gc/run_format.h"
 #include "replica/part_scan.h"
 
 namespace deed {
@@ -36,9 +36,21 @@ Task<> LocationTable::SynchronizeNamespaces() {
   for (const ShardLeaderPointer& shard : std::vector(served.begin(), served.end())) {
     // Adding and removing are idempotent, so changes may interleave with the scan.
     if (namespaces_.emplace(shard->namespace_name(), shard).second) {
-      co_await VisitParts(*shard, [&](const PartPointer& part) { AddPart(*shard, part); });
+      co_await VisitParts(*shard, [&](const PartPointer& part) {
+        AddPart(*shard, part, SpanChange::Cause::kAdoption);
+      });
     }
   }
+}
+
+bool LocationTable::IsSynchronized() const {
+  return std::ranges::all_of(std::views::values(session_.shards()),
+                             [this](const ShardLeaderPointer& shard) { return Contains(*shard); });
+}
+
+bool LocationTable::Contains(const ShardLeader& shard) const {
+  const auto entry = namespaces_.find(shard.namespace_name());
+  return entry != namespaces_.end() && entry->second.get() == &shard;
 }
 
 void LocationTable::FindReferences(std::string_view object_id,
@@ -51,25 +63,36 @@ void LocationTable::FindReferences(std::string_view object_id,
 }
 
 void LocationTable::ApplyChange(const ShardLeader& shard, const Change& change) {
-  const auto entry = namespaces_.find(shard.namespace_name());
-  if (entry == namespaces_.end() || entry->second.get() != &shard) {
+  if (!Contains(shard)) {
     return;
   }
   for (const PartPointer& part : change.removed) {
     RemovePart(shard, part);
   }
   for (const PartPointer& part : change.added) {
-    AddPart(shard, part);
+    AddPart(shard, part, SpanChange::Cause::kRecord);
   }
 }
 
-void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part) {
+void LocationTable::ReportChange(const SerializedPart& part, SpanFields span,
+                                 SpanChange::Cause cause) {
+  if (span.write_time_ms == 0) {
+    span.write_time_ms = part.GetFields().commit_time_ms;
+  }
+  on_change_({span, cause});
+}
+
+void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part,
+                            SpanChange::Cause cause) {
+  const ObjectId last_segment = ObjectId::ForSegment(session_.log(), shard.appended_position() - 1);
   for (const SpanFields& span : part->GetSpans()) {
     // A part uses all of a chunk, but a derived part may use only some files of a packed blob.
-    if (!HasKind(span.object_id, ObjectId::Kind::kBlob) || IsPackedBlob(span.object_id)) {
+    if (MayHoldSeveralExtents(span.object_id)) {
       references_[ToAbslView(span.object_id)].try_emplace(
           {part->version().index(), shard.namespace_name()}, part);
-      on_change_(span.object_id);
+      const bool is_payload =
+          cause == SpanChange::Cause::kRecord && span.object_id == last_segment.encoded();
+      ReportChange(*part, span, is_payload ? SpanChange::Cause::kPayload : cause);
     }
   }
 }
@@ -82,7 +105,7 @@ void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part
       if (object->second.empty()) {
         references_.erase(object);
       }
-      on_change_(span.object_id);
+      ReportChange(*part, span, SpanChange::Cause::kRecord);
     }
   }
 }

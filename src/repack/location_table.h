@@ -15,11 +15,22 @@
 
 namespace deed {
 
+// A span that a leader's parts gained or lost.
+struct SpanChange {
+  enum class Cause {
+    kPayload,   // The record that stores its bytes in a segment of this log.
+    kRecord,    // Any other record, or the release of a namespace.
+    kAdoption,  // Of a namespace.
+  };
+
+  SpanFields span;  // Its `write_time_ms` is set.
+  Cause cause = Cause::kRecord;
+};
+
 // Maps each segment and pack to the parts of one LogSession that have a span in it.
 class LocationTable {
  public:
-  // Receives the encoded id of an object whose references changed.
-  using ChangeHandler = std::function<void(std::string_view)>;
+  using ChangeHandler = std::function<void(const SpanChange&)>;
 
   // Observes `session`, which must outlive the table.
   LocationTable(Runtime& runtime, LogSession& session, ChangeHandler on_change);
@@ -30,6 +41,7 @@ class LocationTable {
   // Adds the namespaces that were adopted since the previous call, and removes the released ones.
   // Other changes take effect at once. Calls must not overlap.
   Task<> SynchronizeNamespaces();
+  bool IsSynchronized() const;
 
   // Appends the parts that have a span in the object to `references`.
   void FindReferences(std::string_view object_id, std::vector<PartReference>& references) const;
@@ -40,7 +52,9 @@ class LocationTable {
   using PartMap = absl::btree_map<std::pair<uint64_t, std::string_view>, PartPointer>;
 
   void ApplyChange(const ShardLeader& shard, const Change& change);
-  void AddPart(const ShardLeader& shard, const PartPointer& part);
+  bool Contains(const ShardLeader& shard) const;
+  void AddPart(const ShardLeader& shard, const PartPointer& part, SpanChange::Cause cause);
+  void ReportChange(const SerializedPart& part, SpanFields span, SpanChange::Cause cause);
   void RemovePart(const ShardLeader& shard, const PartPointer& part);
   Task<> VisitParts(const ShardLeader& shard, std::function<void(const PartPointer&)> visit);
 

@@ -3,20 +3,38 @@
 #include <algorithm>
 #include <chrono>
 
+#include "runtime/combinators.h"
+
 namespace deed {
 namespace {
 
 // The longest interval between two reviews, as a multiple of the settle delay.
 constexpr int kMaxBackoffFactor = 64;
+// Commits run between steps.
+constexpr size_t kEntriesPerStep = 1000;
+// The delay after a failed erasure doubles this many times.
+constexpr uint8_t kMaxErasureBackoffExponent = 10;
 
 }  // namespace
 
-RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, const RepackTuning& tuning)
-    : runtime_(runtime), settle_delay_(settle_delay), tuning_(tuning) {}
+RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, Duration erasure_period,
+                         const RepackTuning& tuning)
+    : runtime_(runtime),
+      settle_delay_(settle_delay),
+      erasure_period_(erasure_period),
+      tuning_(tuning) {}
 
-void RepackQueue::MarkChanged(std::string_view changed_id) {
-  const std::string object_id(changed_id);
-  Entry& entry = entries_[object_id];
+void RepackQueue::MarkChanged(const SpanChange& change) {
+  const std::string object_id(change.span.object_id);
+  const auto [position, is_new] = entries_.try_emplace(object_id);
+  Entry& entry = position->second;
+  entry.min_offset = std::min(entry.min_offset, change.span.offset);
+  entry.end_offset = std::max(entry.end_offset, change.span.offset + change.span.size);
+  // The changes to a namespace before its adoption are unknown.
+  entry.has_all_spans = is_new
+                            ? change.cause == SpanChange::Cause::kPayload
+                            : entry.has_all_spans && change.cause != SpanChange::Cause::kAdoption;
+  ScheduleErasure(object_id, entry, change, is_new);
   entry.change_time = runtime_.GetTime();
   RemoveCandidate(object_id, entry);
   // TakeDueReviews postpones an earlier review, which keeps that work off the commit path.
@@ -49,6 +67,7 @@ void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_tim
     return;
   }
   RemoveCandidate(object_id, entry);
+  RecordErasureReview(object_id, entry, review);
   used_bytes_ += review.used_bytes - std::exchange(entry.used_bytes, review.used_bytes);
   if (review.used_bytes == 0 || !review.is_provisional) {
     SetReviewTime(object_id, entry, kNoDeadline);
@@ -57,11 +76,17 @@ void RepackQueue::RecordReview(const std::string& object_id, TimePoint start_tim
     entries_.erase(object_id);
     return;
   }
-  if (static_cast<double>(review.garbage_bytes) <=
-      tuning_.max_garbage_fraction * static_cast<double>(review.used_bytes)) {
+  uint64_t garbage_bytes = review.garbage_bytes;
+  if (entry.has_all_spans) {
+    const uint64_t span_bytes = entry.end_offset - entry.min_offset;
+    garbage_bytes = std::min(garbage_bytes, span_bytes - std::min(span_bytes, review.used_bytes));
+  }
+  if (!tuning_.saves_space ||
+      static_cast<double>(garbage_bytes) <=
+          tuning_.max_garbage_fraction * static_cast<double>(review.used_bytes)) {
     return;
   }
-  entry.garbage_bytes = review.garbage_bytes;
+  entry.garbage_bytes = garbage_bytes;
   const TimePoint now = runtime_.GetTime();
   const auto delay = std::min<std::chrono::duration<double>>(
       tuning_.payback_factor * review.deletion_delay / GetBenefit(entry) -
@@ -93,6 +118,86 @@ std::vector<std::string> RepackQueue::TakeCandidates(size_t max_count) {
     ScheduleRetry(object_id, entry);
   }
   return object_ids;
+}
+
+bool RepackQueue::HasDueErasures(TimePoint due_time) const {
+  return !erasures_.empty() && erasures_.begin()->first <= due_time;
+}
+
+std::vector<std::string> RepackQueue::TakeDueErasures(TimePoint due_time, size_t max_count) {
+  std::vector<std::string> object_ids;
+  while (object_ids.size() < max_count && HasDueErasures(due_time)) {
+    const std::string& object_id = object_ids.emplace_back(erasures_.begin()->second);
+    Entry& entry = entries_.at(object_id);
+    SetErasureTime(object_id, entry,
+                   runtime_.GetTime() + tuning_.min_delay * (1 << entry.erasure_try_count));
+    entry.erasure_try_count += entry.erasure_try_count < kMaxErasureBackoffExponent ? 1 : 0;
+  }
+  return object_ids;
+}
+
+Task<> RepackQueue::SetErasureRequested(bool is_requested) {
+  request_time_ms_ = is_requested ? std::optional(runtime_.GetWallTimeMs()) : std::nullopt;
+  if (!is_requested) {
+    co_return;
+  }
+  size_t count = 0;
+  for (auto position = entries_.begin(); position != entries_.end(); ++position) {
+    if (position->second.erasure_time != kNoDeadline) {
+      RequestErasure(position->first, position->second);
+    }
+    if (++count % kEntriesPerStep == 0) {
+      const std::string object_id = position->first;
+      co_await Sleep(runtime_, Duration::zero());
+      position = entries_.find(object_id);  // Commits add entries meanwhile, and remove none.
+    }
+  }
+}
+
+// Removed bytes are no older than their object, so its write time bounds their age, also across
+// leaders and restarts. The time only moves earlier, so no write time in the future postpones it.
+void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
+                                  const SpanChange& change, bool is_new) {
+  const uint64_t write_time_ms = change.span.write_time_ms;
+  const uint64_t now_ms = runtime_.GetWallTimeMs();
+  const std::chrono::milliseconds age(
+      std::min<uint64_t>(now_ms - std::min(now_ms, write_time_ms), erasure_period_ / 1ms));
+  const TimePoint time = runtime_.GetTime() + erasure_period_ - age;
+  if (time + tuning_.min_delay < entry.erasure_time) {
+    SetErasureTime(object_id, entry, time);
+  }
+  if (request_time_ms_ && (change.cause == SpanChange::Cause::kAdoption ||
+                           (is_new && write_time_ms < *request_time_ms_))) {
+    RequestErasure(object_id, entry);
+  }
+}
+
+void RepackQueue::RequestErasure(const std::string& object_id, Entry& entry) {
+  requested_count_ += std::exchange(entry.is_requested, true) ? 0 : 1;
+  entry.erasure_try_count = 0;
+  SetErasureTime(object_id, entry, std::min(entry.erasure_time, runtime_.GetTime()));
+}
+
+void RepackQueue::SetErasureTime(const std::string& object_id, Entry& entry, TimePoint time) {
+  erasures_.erase({std::exchange(entry.erasure_time, time), object_id});
+  if (time != kNoDeadline) {
+    erasures_.emplace(time, object_id);
+  }
+}
+
+void RepackQueue::RecordErasureReview(const std::string& object_id, Entry& entry,
+                                      const ObjectReview& review) {
+  const double share =
+      static_cast<double>(review.used_bytes) /
+      static_cast<double>(std::max<uint64_t>(1, review.used_bytes + review.foreign_bytes));
+  const auto unerased_bytes =
+      static_cast<uint64_t>(share * static_cast<double>(review.garbage_bytes));
+  unerased_bytes_ += unerased_bytes - std::exchange(entry.unerased_bytes, unerased_bytes);
+  if (review.is_full) {
+    SetErasureTime(object_id, entry, kNoDeadline);
+    entry.erasure_try_count = 0;
+    requested_count_ -= std::exchange(entry.is_requested, false) ? 1 : 0;
+  }
 }
 
 // Returns the bytes that a repack frees for each byte of its cost.

@@ -12,6 +12,8 @@ struct RepackTuning {
   // The least time between two passes, and from the last change of an object's references to its
   // review. It exceeds the time for which a new part usually waits for its first merge.
   Duration min_delay = 4s;
+  // False on a node without a background actor, which repacks only to erase (S35).
+  bool saves_space = true;
   // Repacking starts when segments and packs hold this much garbage per used byte.
   double max_garbage_fraction = 0.1;
   // A repack stores the used bytes twice until the object is deleted. It waits until the garbage

@@ -25,6 +25,7 @@ constexpr size_t kIndexCacheBytes = size_t{4} << 20;
 constexpr Duration kStepTimeout = 30s;
 // A rename or a clone between two records leaves a part for the next pass over the references.
 constexpr int kMaxRelocationPassCount = 4;
+constexpr Duration kRequestPassInterval = 1s;  // While an erasure request is active.
 // A slower store gets no load from repacking.
 constexpr Duration kMaxHealthyStall = 500ms;
 // The collector intervals until the index includes a change.
@@ -33,7 +34,7 @@ constexpr int kIndexDelayIntervals = 2;
 // The repacker of one log.
 class LogRepacker {
  public:
-  LogRepacker(PoolAccess& pool, const RepackTuning& tuning, Duration collector_interval,
+  LogRepacker(PoolAccess& pool, const RepackTuning& tuning, const CollectorOptions& options,
               LogSession& session, EpochTracker& epochs, HoldTable& holds,
               ReferenceSource& references)
       : tuning_(tuning),
@@ -41,23 +42,35 @@ class LogRepacker {
         session_(session),
         epochs_(epochs),
         holds_(holds),
-        interval_(collector_interval),
+        interval_(options.interval),
         settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
         store_(runtime_, pool.store),
         pool_{runtime_, store_, pool.guard},
-        queue_(runtime_, settle_delay_, tuning_),
+        queue_(runtime_, settle_delay_, options.erasure_period, tuning_),
         table_(runtime_, session, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
-        copier_(pool_, references) {}
+        copier_(pool_, references) {
+    session_.erasure().Start(runtime_.GetTime(), options.erasure_period);
+  }
 
   Task<> Run() {
     while (true) {
       // Each pass reads the index, and no object's review can be due more often.
-      co_await Sleep(runtime_, runtime_.AddJitter(settle_delay_));
+      const Duration delay =
+          request_number_ == 0 ? settle_delay_ : std::min(settle_delay_, kRequestPassInterval);
+      co_await epochs_.WaitForErasureRequest(request_number_,
+                                             runtime_.GetTime() + runtime_.AddJitter(delay));
+      if (request_number_ != epochs_.erasure_request_number()) {
+        request_number_ = epochs_.erasure_request_number();
+        co_await queue_.SetErasureRequested(request_number_ != 0);
+      }
       co_await table_.SynchronizeNamespaces();
       if (!(co_await RunPass()).ok()) {
         runtime_.Count<"repack.failed_passes">();
       }
+      const bool is_repacked = table_.IsSynchronized() && !queue_.HasRequestedErasures();
+      session_.erasure().RecordRepackPass(is_repacked ? request_number_ : 0,
+                                          queue_.unerased_bytes());
     }
   }
 
@@ -68,16 +81,58 @@ class LogRepacker {
     while (queue_.HasDueReviews(start_time) && IsHealthy()) {
       DEED_CO_RETURN_IF_ERROR(co_await ReviewObjects(start_time, index));
     }
-    while (queue_.HasExcessGarbage() && IsHealthy()) {
+    while ((queue_.HasDueErasures(start_time) || queue_.HasExcessGarbage()) && IsHealthy()) {
       DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
       // Without deletions, a repack only adds bytes.
       if (index->state.is_paused() || !index->state.stop_reason().empty()) {
         break;
       }
       co_await table_.SynchronizeNamespaces();
-      DEED_CO_RETURN_IF_ERROR(co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount)));
+      if (queue_.HasDueErasures(start_time)) {
+        DEED_CO_RETURN_IF_ERROR(co_await EraseObjects(start_time));
+      } else {
+        DEED_CO_RETURN_IF_ERROR(co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount)));
+      }
     }
     co_return Status();
+  }
+
+  // S35. The index cannot show which bytes other leaders use, so each leader leaves every object
+  // that its own parts do not fill.
+  Task<Status> EraseObjects(TimePoint due_time) {
+    const TimePoint start_time = runtime_.GetTime();
+    const UsageMap usages = co_await MeasureObjects(
+        queue_.TakeDueErasures(due_time, kMaxRepackCount), /*keeps_spans=*/false);
+    // A requested erasure includes segments that are still being written.
+    LogWriter& writer = session_.writer();
+    DEED_CO_RETURN_IF_ERROR(
+        co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), GetDeadline()));
+    std::vector<std::string> batch;
+    uint64_t batch_bytes = 0;
+    for (const auto& [object_id, usage] : usages) {
+      if (RecordIfUnusedOrFull(object_id, usage, start_time)) {
+        continue;
+      }
+      runtime_.Count<"repack.erased_objects">();
+      batch.push_back(object_id);
+      batch_bytes += usage.used_bytes;
+      if (batch_bytes >= tuning_.batch_bytes) {
+        DEED_CO_RETURN_IF_ERROR(co_await RepackObjects(std::exchange(batch, {})));
+        batch_bytes = 0;
+      }
+    }
+    co_return co_await RepackObjects(std::move(batch));
+  }
+
+  // Returns false for an object that may keep removed data. A segment always may, since it holds
+  // records too.
+  bool RecordIfUnusedOrFull(const std::string& object_id, const ObjectUsage& usage,
+                            TimePoint start_time) {
+    if (usage.used_bytes != 0 && usage.used_bytes != usage.object_size) {
+      return false;
+    }
+    queue_.RecordReview(object_id, start_time, {.used_bytes = usage.used_bytes, .is_full = true});
+    return true;
   }
 
   bool IsHealthy() const {
@@ -131,9 +186,7 @@ class LogRepacker {
         queue_.TakeDueReviews(due_time, kMaxReviewCount), /*keeps_spans=*/false);
     std::vector<std::string_view> sparse_ids;
     for (const auto& [object_id, usage] : usages) {
-      if (usage.used_bytes == 0 || usage.used_bytes == usage.object_size) {
-        queue_.RecordReview(object_id, start_time, {.used_bytes = usage.used_bytes});
-      } else {
+      if (!RecordIfUnusedOrFull(object_id, usage, start_time)) {
         sparse_ids.push_back(object_id);
       }
     }
@@ -159,11 +212,12 @@ class LogRepacker {
     // A span that another leader shares counts twice, because each leader would copy it.
     const int64_t foreign_bytes =
         std::max<int64_t>(0, indexed.referenced_bytes - usage.referenced_bytes);
-    const int64_t garbage_bytes =
-        indexed.object_size - static_cast<int64_t>(usage.used_bytes) - foreign_bytes;
+    const int64_t garbage_bytes = std::max<int64_t>(
+        0, indexed.object_size - static_cast<int64_t>(usage.used_bytes) - foreign_bytes);
     const uint64_t now_ms = runtime_.GetWallTimeMs();
     return {.used_bytes = usage.used_bytes,
-            .garbage_bytes = static_cast<uint64_t>(std::max<int64_t>(0, garbage_bytes)),
+            .garbage_bytes = static_cast<uint64_t>(garbage_bytes),
+            .foreign_bytes = static_cast<uint64_t>(foreign_bytes),
             .is_provisional = indexed.count != usage.reference_count || foreign_bytes > 0,
             .data_age =
                 std::chrono::milliseconds(now_ms - std::min(now_ms, usage.oldest_commit_time_ms)),
@@ -260,24 +314,21 @@ class LogRepacker {
   LocationTable table_;
   RunCache index_cache_;
   TimePoint index_read_time_;
+  uint64_t request_number_ = 0;  // Of the erasure request that `queue_` executes.
   SpanCopier copier_;
 };
 
 }  // namespace
 
-Task<> RunRepacker(PoolAccess& pool, RepackTuning tuning, Duration collector_interval,
-                   OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
-                   ReferenceSource& references) {
+Task<> RunRepacker(PoolAccess& pool, RepackTuning tuning, CollectorOptions options, OwnLog& own_log,
+                   EpochTracker& epochs, HoldTable& holds, ReferenceSource& references) {
   while (true) {
-    const Result<SessionPointer> session = co_await own_log.WaitForSession(kNoDeadline);
-    if (!session.ok()) {
-      co_await Sleep(pool.runtime, 1s);
-      continue;
-    }
-    LogRepacker repacker(pool, tuning, collector_interval, **session, epochs, holds, references);
+    co_await own_log.WaitUntilOpen();
+    const SessionPointer session = own_log.GetSession();
+    LogRepacker repacker(pool, tuning, options, *session, epochs, holds, references);
     TaskScope scope(pool.runtime);
     scope.Spawn(repacker.Run());
-    co_await (*session)->writer().WaitUntilEnded();
+    co_await session->writer().WaitUntilEnded();
   }
 }
 

@@ -116,6 +116,7 @@ Task<Status> SpanCopier::WritePack(std::span<SpanCopy> copies, CopiedSpans& resu
   for (SpanCopy& copy : copies) {
     copy.move.destination.set_offset(pack.payload.size());
     copy.move.destination.set_size(copy.bytes.size());
+    copy.move.destination.set_write_time_ms(reader_.runtime().GetWallTimeMs());
     pack.payload.Append(std::move(copy.bytes));
   }
   const uint64_t pack_size = pack.payload.size();

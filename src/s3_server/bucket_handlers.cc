@@ -22,6 +22,8 @@ constexpr const char* kRegion = "us-east-1";
 // A continuation token starts with a nonce, because SDKs reject a token that equals the previous
 // one, which it would after an empty page.
 constexpr size_t kTokenNonceBytes = 8;
+// Follows the Base64 of the nonce and the last key, and precedes the backend's revision.
+constexpr char kRevisionSeparator = '.';
 constexpr int kMaxEmptyPageCount = 64;
 
 Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
@@ -33,7 +35,10 @@ Result<S3ListQuery> ParseListQuery(const S3Call& call, bool is_version_2) {
                     .max_entry_count = max_keys};
   if (const std::string token = call.GetParameter("continuation-token");
       is_version_2 && !token.empty()) {
-    if (!absl::Base64Unescape(token, &query.start_after) ||
+    const size_t separator_offset = token.find(kRevisionSeparator);
+    query.revision =
+        separator_offset == std::string::npos ? "" : token.substr(separator_offset + 1);
+    if (!absl::Base64Unescape(token.substr(0, separator_offset), &query.start_after) ||
         query.start_after.size() < kTokenNonceBytes) {
       return MakeS3Error(S3ErrorCode::kInvalidArgument,
                          "continuation-token is not from this server");
@@ -77,8 +82,10 @@ void AppendPosition(const S3Call& call, const S3ListPage& page, bool is_version_
   }
   if (page.next_start_after) {
     const auto nonce = call.request.exchange.GetLoop().GenerateBytes<kTokenNonceBytes>();
+    const std::string token =
+        absl::Base64Escape(std::string(ViewBytes(nonce)) + *page.next_start_after);
     xml.Append("NextContinuationToken",
-               absl::Base64Escape(std::string(ViewBytes(nonce)) + *page.next_start_after));
+               page.revision.empty() ? token : token + kRevisionSeparator + page.revision);
   }
 }
 

@@ -82,6 +82,8 @@ struct S3ListQuery {
   std::string delimiter;
   std::string start_after;  // Keys and common prefixes up to this one are omitted.
   size_t max_entry_count = 0;
+  std::string revision =
+      {};  // Of the previous page. The backend lists that instant if it still can.
 };
 
 struct S3ListedObject {
@@ -93,6 +95,7 @@ struct S3ListPage {
   std::vector<S3ListedObject> objects;
   std::vector<std::string> common_prefixes;
   std::optional<std::string> next_start_after;  // Unset on the last page.
+  std::string revision = {};  // Identifies the page's instant, in URL-safe text; may be empty.
 };
 
 struct S3Part {

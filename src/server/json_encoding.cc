@@ -83,7 +83,11 @@ Json EncodeResult(const Part& part) {
 }
 
 Json EncodeResult(const PartPage& page) {
-  Json json = {{"parts", Json::array()}, {"truncated", page.is_truncated}};
+  Json json = {
+      {"parts", Json::array()}, {"truncated", page.is_truncated}, {"revision", page.revision}};
+  if (page.is_truncated) {
+    json["next_page_token"] = page.next_page_token;
+  }
   for (const PartInfo& info : page.parts) {
     json["parts"].push_back(EncodePartInfo(info));
   }
@@ -123,6 +127,7 @@ Json EncodeResult(const CollectorStatus& status) {
           {"logical_bytes", status.logical_bytes},
           {"physical_bytes", status.physical_bytes},
           {"reclaimable_bytes", status.reclaimable_bytes},
+          {"unerased_bytes", status.unerased_bytes},
           {"backlog_object_count", status.backlog_object_count},
           {"index_run_count", status.index_run_count},
           {"unretired_log_count", status.unretired_log_count},

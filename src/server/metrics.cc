@@ -96,6 +96,8 @@ void AppendCollectorGauges(const CollectorStatus& status, std::vector<MetricFami
        MakeGauge("deed_collector_backlog_objects", "Unreferenced objects that are not deleted yet",
                  status.backlog_object_count),
        MakeGauge("deed_collector_backlog_bytes", "Size of those objects", status.reclaimable_bytes),
+       MakeGauge("deed_collector_unerased_bytes", "Unreferenced bytes in objects that are in use",
+                 status.unerased_bytes),
        MakeGauge("deed_collector_unretired_logs", "Sealed logs that are kept",
                  status.unretired_log_count),
        MakeGauge("deed_pool_objects", "Referenced objects", status.live_object_count),

@@ -13,7 +13,9 @@ constexpr std::chrono::milliseconds kScrapeStoreTimeout = 2s;
 Result<ListOptions> ParseListOptions(const ApiRequest& request) {
   ListOptions options{.prefix = request.FindParameter("prefix").value_or(""),
                       .start_after = request.FindParameter("start_after").value_or(""),
-                      .delimiter = request.FindParameter("delimiter").value_or("")};
+                      .delimiter = request.FindParameter("delimiter").value_or(""),
+                      .page_token = request.FindParameter("page_token").value_or(""),
+                      .revision = request.FindParameter("revision").value_or("")};
   DEED_ASSIGN_OR_RETURN(options.limit,
                         request.GetIntegerParameter("limit", options.limit, 1, kMaxListLimit));
   return options;

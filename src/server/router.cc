@@ -63,7 +63,7 @@ std::vector<Route> CreateRoutes() {
       {"GET",
        InNamespace({"parts"}),
        HandleListParts,
-       {.parameters = {"prefix", "start_after", "limit", "delimiter"}}},
+       {.parameters = {"prefix", "start_after", "limit", "delimiter", "page_token", "revision"}}},
       {"GET",
        {"v1", "namespaces"},
        HandleListNamespaces,

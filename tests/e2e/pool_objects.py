@@ -1,5 +1,6 @@
 """Lists and damages the objects of a test cluster's pool, with plain S3 requests."""
 
+import urllib.parse
 import xml.etree.ElementTree as ET
 
 from harness import send_request
@@ -23,6 +24,13 @@ class PoolObjects:
         assert page.findtext("{*}IsTruncated") == "false"
         keys = (key.text.removeprefix(f"{self.prefix}/") for key in page.findall(".//{*}Key"))
         return [key for key in keys if key.startswith(prefix)]
+
+    def read_if_present(self, key):
+        """Returns no bytes for a deleted object."""
+        target = urllib.parse.quote(f"/{self.bucket}/{self.prefix}/{key}")
+        headers = sign_request(self.cluster.env, "GET", target, b"")
+        response = send_request(self.cluster.endpoint, "GET", target, headers=headers)
+        return b"" if response.status == 404 else response.expect(200).body
 
     def delete(self, key):
         request_object(self.cluster.env, "DELETE", key)

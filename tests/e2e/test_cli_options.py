@@ -9,9 +9,11 @@ NUMERIC_OPTIONS = {
     "ls": "--timeout --page-size",
     "cat t p f": "--offset --length",
     "gc run": "--retention --rounds --max-duration",
+    "gc erase": "--retention --max-duration",
     "fsck": "--max-objects-per-pass",
     "cluster up": "--nodes --emulator-threads",
     "node": "--gc-interval --gc-retention --pack-threshold --chunk-size --receipt-retention "
+    "--gc-erasure-period "
     "--member-shards --buffer-limit --shutdown-delay --http-threads --s3-upload-expiry",
 }
 

@@ -162,6 +162,31 @@ TEST_F(ChurnTest, StaysWithinTheBudgetsForBytesAndRequests) {
   EXPECT_LT(result.requests_per_part, 0.1);
 }
 
+TEST_F(ChurnTest, ErasureCopiesEachSurvivingByteOnce) {
+  RunChurn({.interval = 4s, .retention = 0s, .erasure_period = 60s}, {}, 3min);
+  EXPECT_GT(GetCounter("repack.erased_objects"), 0);
+  uint64_t pack_bytes = 0;
+  for (const std::string& key : objects().ListKeys("packs/")) {
+    pack_bytes += objects().Get(key)->body.size();
+  }
+  // The sources of pending merges are copied too, and leave garbage in a few packs.
+  EXPECT_LT(GetCounter("repack.copied_bytes"), pack_bytes * 3 / 2);
+}
+
+TEST_F(ChurnTest, AnErasureRequestEndsUnderLoad) {
+  cluster_.default_config() = {.options = {.collector = {.interval = 2s}}};
+  sim::SimNode& node = cluster_.StartNode("a");
+  const ChurnLoad load(node, 10s);
+  RunFor(10s);
+  const std::vector<std::string> old_keys = objects().ListKeys("logs/");
+  const Result<CollectorRunReport> report =
+      node.Run(node.core().EraseGarbage(0s, GetDeadline(1min)));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  for (const std::string& key : old_keys) {
+    EXPECT_EQ(objects().Contains(key), key.ends_with("/head")) << key;
+  }
+}
+
 TEST_F(ChurnTest, DoesNotRepackPartsThatLiveShorterThanTheRetentionPeriod) {
   RunChurn({.interval = 2s, .retention = 60s}, 5s, 60s);
   EXPECT_EQ(GetCounter("repack.copied_bytes"), 0);

@@ -65,6 +65,14 @@ class RepackTest : public CollectorFixture {
     return fmt::format("{}@{}", GetObjectKey(part), part.locations->spans[0].offset());
   }
 
+  std::vector<std::string> FindKeysContaining(const std::string& text) {
+    std::vector<std::string> keys = objects().ListKeys();
+    std::erase_if(keys, [&](const std::string& key) {
+      return !std::string(objects().Get(key)->body).contains(text);
+    });
+    return keys;
+  }
+
   // Runs until the repacker has copied its spans, and delays the reply to its pack's PUT.
   void RunUntilPackIsWritten(sim::SimNode& node, Duration reply_delay) {
     const auto is_written = std::make_shared<bool>(false);
@@ -115,6 +123,94 @@ TEST_F(RepackTest, LeavesDenseSegments) {
   PublishSparseSegment(node, {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"}, 1);
   RunFor(10min);
   EXPECT_EQ(GetCounter("repack.objects"), 0);
+}
+
+TEST_F(RepackTest, ErasesADenseSegmentAfterThePeriodEvenAcrossRestarts) {
+  options().collector.erasure_period = 10min;
+  sim::SimNode* node = &cluster_.StartNode("a");
+  PublishSparseSegment(*node, {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"}, 1);
+  RunFor(1min);
+  EXPECT_NEAR(ReadStatus().unerased_bytes, 1000, 100);
+  for (int count = 0; count < 2; ++count) {
+    cluster_.CrashNode(*node);
+    node = &cluster_.StartNode(fmt::format("successor-{}", count));
+    RunFor(4min);
+  }
+  EXPECT_THAT(FindKeysContaining("a-garbage-12aaa"), testing::SizeIs(1));
+  RunFor(2min);
+  EXPECT_THAT(FindKeysContaining("a-garbage-12aaa"), IsEmpty());
+  EXPECT_EQ(ReadStatus().unerased_bytes, 0);
+  ExpectFiles(*node, "a", MakeFiles("a"));
+
+  // A full pack stays.
+  const uint64_t copied_bytes = GetCounter("repack.copied_bytes");
+  RunFor(25min);
+  EXPECT_EQ(GetCounter("repack.copied_bytes"), copied_bytes);
+}
+
+TEST_F(RepackTest, APeriodicRewriteErasesTheSectionsOfCheckpoints) {
+  options().collector.erasure_period = 5min;
+  cluster_.default_config().tuning.leader.log.section_cost_bytes = 0;
+  sim::SimNode& node = cluster_.StartNode("a");
+  for (int index = 0; index < 20; ++index) {
+    Publish(node, std::to_string(index), {});
+  }
+  RunFor(30s);
+  Commit(node, Remove{"table", "0"});
+  RunFor(1min);
+  std::vector<std::string> keys = objects().ListKeys("logs/");
+  std::erase_if(keys, [](const std::string& key) { return !key.contains("/checkpoints/"); });
+  ASSERT_GT(keys.size(), 1);
+  RunFor(5min);
+  for (const std::string& key : keys) {
+    EXPECT_FALSE(objects().Contains(key)) << key;
+  }
+}
+
+TEST_F(RepackTest, RewritesAPackOnceInAnErasurePeriod) {
+  options().collector.erasure_period = 5min;
+  cluster_.default_config().tuning.repack.max_garbage_fraction = 100;
+  sim::SimNode& node = cluster_.StartNode("a");
+  PublishSparseSegment(node, {"0", "1", "2", "3", "4"}, 0);
+  RunFor(6min);
+  for (const char* name : {"1", "2", "3"}) {
+    Commit(node, Remove{"table", name});
+    RunFor(1min);
+  }
+  EXPECT_EQ(GetCounter("repack.packs_written"), 1);
+  RunFor(2min);
+  EXPECT_EQ(GetCounter("repack.packs_written"), 2);
+  EXPECT_THAT(FindKeysContaining("1" + std::string(300, 'a')), IsEmpty());
+}
+
+TEST_F(RepackTest, ARequestErasesASegmentThatSeveralLeadersShare) {
+  options().collector.retention = 60min;
+  sim::SimNode& first = cluster_.StartNode("a");
+  options().collector.is_enabled = false;
+  sim::SimNode& second = cluster_.StartNode("b");
+  PublishSparseSegment(first, {"survivor"}, 1);
+  Commit(second, Snapshot{"table", "backup"});
+  RunFor(20s);
+  ASSERT_THAT(FindKeysContaining("survivor-garbage-1aaa"), testing::SizeIs(1));
+
+  const Result<CollectorRunReport> report = first.Run(first.core().EraseGarbage(0s, GetDeadline()));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(FindKeysContaining("survivor-garbage-1aaa"), IsEmpty());
+  EXPECT_THAT(ListDataKeys(), Each(StartsWith("packs/")));
+  ExpectFiles(first, "survivor", MakeFiles("survivor"));
+  ExpectFiles(first, "survivor", MakeFiles("survivor"), "backup");
+}
+
+TEST_F(RepackTest, ARequestNamesTheServerThatCannotErase) {
+  sim::SimNode& node = cluster_.StartNode("holder");
+  PublishSparseSegment(node, {"damaged"});
+  const Part damaged = Resolve(node, "damaged");
+  ASSERT_TRUE(objects().Corrupt(GetObjectKey(damaged), damaged.locations->spans[0].offset()).ok());
+  const Result<CollectorRunReport> report =
+      node.Run(node.core().EraseGarbage(0s, GetDeadline(30s)));
+  EXPECT_EQ(report.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(report.status().message(), testing::HasSubstr("holder"));
+  expected_problem_count_ = 1;
 }
 
 TEST_F(RepackTest, RepacksAPackThatBecomesSparse) {

@@ -141,6 +141,18 @@ def test_listings_follow_pages(client, namespace):
     assert list(namespaces) == [namespace, f"{namespace}.copy"]
 
 
+def test_listing_shows_one_instant_during_a_merge(client, namespace):
+    expect_committed(client.commit(deed.Put(namespace, name, {}) for name in "bcd"))
+    revision = client.get_revision(namespace)
+    parts = client.list_parts(namespace, page_size=1)
+    assert next(parts).name == "b"
+    merge = [deed.Remove(namespace, "c"), deed.Remove(namespace, "d"), deed.Put(namespace, "a", {})]
+    expect_committed(client.commit(merge))
+    assert [part.name for part in parts] == ["c", "d"]
+    assert [part.name for part in client.list_parts(namespace, revision=revision)] == list("bcd")
+    assert list_names(client, namespace) == ["a", "b"]
+
+
 def test_open_file_seeks_within_one_version(client, namespace):
     expect_committed(client.publish(namespace, "p", FILES))
     part, expected = client.resolve(namespace, "p"), io.BytesIO(FILES["large"])

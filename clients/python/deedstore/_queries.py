@@ -21,12 +21,16 @@ def resolve_part(current: Try, namespace: str, name: str, version: str | None) -
 
 @dataclass
 class ListQuery:
-    """The query parameters of one page. The decoders return its entries and `truncated`."""
+    """The query parameters of one page. The decoders return its entries and `truncated`.
+
+    An accepted page of parts sets `revision`, so that the following pages show the same instant.
+    """
 
     prefix: str
     start_after: str
     limit: int
     delimiter: str | None = None
+    revision: str | None = None
 
     def decode_namespaces(self, page: Any) -> tuple[list[str], bool] | None:
         names = page["namespaces"]
@@ -43,7 +47,10 @@ class ListQuery:
         entries += map(CommonPrefix, page.get("common_prefixes", ()))
         entries.sort(key=lambda entry: entry.name)
         names = [entry.name for entry in entries]
-        return (entries, page["truncated"]) if self._matches_page(names, page) else None
+        if self.revision not in (None, page["revision"]) or not self._matches_page(names, page):
+            return None
+        self.revision = page["revision"]
+        return entries, page["truncated"]
 
     def _matches_page(self, names: list[str], page: Any) -> bool:
         return (

@@ -140,12 +140,32 @@ class Client:
                 return
             query.start_after = names[-1]
 
+    def get_revision(self, namespace: str) -> str:
+        """Returns a token of the namespace's current instant, which several listings can share."""
+        path = format_path(namespace, "parts")
+        return self._get_json(path, lambda page: str(page["revision"]), limit=1)
+
     def list_parts(
-        self, namespace: str, *, prefix: str = "", start_after: str = "", page_size: int = 1000
+        self,
+        namespace: str,
+        *,
+        prefix: str = "",
+        start_after: str = "",
+        page_size: int = 1000,
+        revision: str | None = None,
     ) -> Iterator[PartInfo]:
-        """Yields parts in byte order of their names. Each page shows one instant."""
+        """Yields the parts of one instant in byte order of their names.
+
+        That instant is `revision`, or that of the first page. An iteration that outlasts the
+        retention period may raise `expired`.
+        """
         entries = self.list_entries(
-            namespace, "", prefix=prefix, start_after=start_after, page_size=page_size
+            namespace,
+            "",
+            prefix=prefix,
+            start_after=start_after,
+            page_size=page_size,
+            revision=revision,
         )
         return (entry for entry in entries if isinstance(entry, PartInfo))
 
@@ -157,9 +177,10 @@ class Client:
         prefix: str = "",
         start_after: str = "",
         page_size: int = 1000,
+        revision: str | None = None,
     ) -> Iterator[PartInfo | CommonPrefix]:
         """Like `list_parts`, but groups the names that contain `delimiter` after `prefix`."""
-        query = ListQuery(prefix, start_after, page_size, delimiter)
+        query = ListQuery(prefix, start_after, page_size, delimiter, revision)
         path = format_path(namespace, "parts")
         decode = functools.partial(query.decode_entries, namespace)
         while True:

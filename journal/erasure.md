@@ -1,0 +1,48 @@
+# Erasure
+
+## Problem
+
+196 of a dropped table's 200 small parts were still in the bucket after 40 minutes, and the status showed nothing to
+reclaim. They were 5% of their segments, and repacking starts at 10%. A segment also keeps the manifests of all parts that
+it added or removed, and a checkpoint keeps its old sections while they are a small share of the state.
+
+## Design
+
+An object's removed bytes are no older than the object. So the deadline counts from its write time, which each span
+stores. It needs no record of when garbage arose, and survives takeovers. A new pack has a new write time, which bounds
+the cost at one copy per live byte and period.
+
+The rule does not ask whether an object has garbage, only whether this leader's parts fill it. That covers records,
+repeated copies of other segments, and objects that several leaders share, with no index lookup.
+
+Rejected without being built:
+
+| Option | Why not |
+|---|---|
+| A deadline from the first removal, in the leader's memory | Each restart extends it. |
+| Garbage according to the index | It sums spans, so seven snapshots of a tenth of a segment look like 80% use. It has no sizes of records. |
+| A period of one hour | A pack holds hundreds of parts, so most packs lose one each hour. By calculation, a table of 3 million parts of 30 KB would be copied at 25 MB/s for ever, and at 1 MB/s with 24 hours. |
+| A request that sets the period to zero | It never ends under load. A numbered request covers a fixed set of objects. |
+| A request with a wall-clock time | One wrong clock would enter `gc/state`. |
+
+A request is confirmed by two consecutive cuts. One cut can read the head of a shard's new leader before the move, and that
+of its old leader after it. The rule deletes nothing by itself: it only adds relocations, which S23 covers.
+
+## Measurements
+
+`ChurnTest` (one node, 133 parts/s, 4 s rounds, no retention, 3 minutes of virtual time). Merge outputs live for ever, which
+is the worst case: every surviving byte is copied. Requests and copied bytes are per small part.
+
+| Erasure period | Stored | Repacker requests | Copied bytes |
+|---|---|---|---|
+| Longer than the run | 1.229 | 0.039 | 5,455 |
+| 60 s | 1.252 | 0.071 | 17,368 |
+
+The second row erases during two thirds of its run, so by extrapolation its steady state adds about 0.05 requests, nearly
+all of them GETs. Parts that are merged away within the period cost nothing.
+
+## What is missed
+
+Leaders do not share their copies. Eight leaders of one table and its snapshots keep eight packs after the erasure, and
+repacking for space still skips such objects. Sharing needs packs that are named by their content, and equal batches on
+all leaders.

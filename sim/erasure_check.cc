@@ -1,0 +1,87 @@
+#include "sim/erasure_check.h"
+
+#include <map>
+#include <set>
+
+#include "runtime/combinators.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr Duration kErasureTimeout = 10min;
+
+// Returns the referenced segments, and the packs and blobs that have bytes outside every span.
+std::set<ObjectId> FindSharedObjects(Context& context) {
+  std::map<std::string, std::map<uint64_t, pb::Span>> spans;  // By object id and offset.
+  for (const std::string& namespace_name : context.settings.workload.namespace_names) {
+    for (const auto& [name, part] : context.catalog.GetNamespace(namespace_name).parts) {
+      for (const pb::Span& span : part.content().spans()) {
+        spans[span.object_id()][span.offset()] = span;
+      }
+    }
+  }
+  std::set<ObjectId> objects;
+  for (const auto& [object_id, object_spans] : spans) {
+    uint64_t used_bytes = 0;
+    for (const auto& [offset, span] : object_spans) {
+      used_bytes += span.size();
+    }
+    const ObjectId object = *ObjectId::Decode(object_id);
+    if (object.kind() == ObjectId::Kind::kSegment ||
+        used_bytes < object_spans.begin()->second.object_size()) {
+      objects.insert(object);
+    }
+  }
+  return objects;
+}
+
+// Adds the earlier checkpoints whose sections the heads still need.
+void AddCheckpoints(Context& context, std::set<ObjectId>& objects) {
+  for (const auto& [log, model] : context.store_oracle.logs()) {
+    for (const auto& [number, required_numbers] : model.required_checkpoints) {
+      const ObjectId object = ObjectId::ForCheckpoint(log, number);
+      if (number < model.head.checkpoint_number() && model.RequiresCheckpoint(number)) {
+        objects.insert(object);
+      }
+    }
+  }
+}
+
+Task<> CheckErasureRequest(Context& context, SimNode& node) {
+  std::set<ObjectId> objects = FindSharedObjects(context);
+  AddCheckpoints(context, objects);
+  const Result<CollectorRunReport> report =
+      co_await node.core().EraseGarbage(std::nullopt, context.GetTime() + kErasureTimeout);
+  if (!context.reporter.Check(report.ok(), "liveness: the erasure fails: {}",
+                              report.status().message())) {
+    co_return;
+  }
+  for (const ObjectId& object : objects) {
+    context.reporter.Check(!context.store_oracle.IsIntact(object),
+                           "S35: {} remains after an erasure request", object.ToKey());
+  }
+}
+
+Task<> CheckErasurePeriod(Context& context, Duration period) {
+  const TimePoint deadline = context.GetTime() + period + kErasureTimeout;
+  for (const ObjectId& object : FindSharedObjects(context)) {
+    while (context.catalog.IsReferenced(object) && context.GetTime() < deadline) {
+      co_await SleepUntil(context.GetTime() + 1s);
+    }
+    context.reporter.Check(!context.catalog.IsReferenced(object),
+                           "S35: {} is still referenced after the erasure period", object.ToKey());
+  }
+}
+
+}  // namespace
+
+Task<> CheckErasure(Context& context, SimNode& node) {
+  const Duration period = context.settings.GetCommonOptions().collector.erasure_period;
+  if (period <= context.settings.duration) {
+    co_await CheckErasurePeriod(context, period);
+  } else {
+    co_await CheckErasureRequest(context, node);
+  }
+}
+
+}  // namespace deed::sim

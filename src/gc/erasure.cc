@@ -1,0 +1,130 @@
+#include "gc/erasure.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "gc/index_root.h"
+#include "gc/state_register.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// After the leaders have released an object, S18 delays its condemnation by at most these rounds.
+constexpr int kCondemnationRoundCount = 3;
+constexpr Duration kRoundSpacing = 100ms;
+constexpr Duration kWithdrawalTimeout = 5s;
+
+class Erasure {
+ public:
+  Erasure(PoolAccess& pool, Collector& actor, TimePoint deadline)
+      : pool_(pool), actor_(actor), deadline_(deadline) {}
+
+  Task<Result<CollectorRunReport>> Run(std::optional<Duration> retention_override) {
+    DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
+    const Status status = co_await WaitForLeaders();
+    co_await WithdrawRequest();
+    DEED_CO_RETURN_IF_ERROR(status);
+    for (int count = 0; count < kCondemnationRoundCount;) {
+      DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await RunStep({}));
+      count += index.root->is_behind() ? 0 : 1;
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
+    co_return report_;
+  }
+
+ private:
+  Duration GetRemainingTime() const {
+    return std::max(Duration::zero(), deadline_ - pool_.runtime.GetTime());
+  }
+
+  // The request expires with the deadline, in case this process is killed.
+  Task<Status> WriteRequest() {
+    const auto request = [&](pb::CollectorState& state) {
+      request_number_ = state.erasure_request_number() + 1;
+      state.set_erasure_request_number(request_number_);
+      state.set_erase_until_clock_ms(std::max(
+          state.erase_until_clock_ms(), state.clock_ms() + ToMilliseconds(GetRemainingTime())));
+      state.clear_last_error();
+      return true;
+    };
+    co_return (co_await state_.Update(request, deadline_)).status();
+  }
+
+  Task<> WithdrawRequest() {
+    const auto withdraw = [&](pb::CollectorState& state) {
+      state.clear_erase_until_clock_ms();
+      return state.erasure_request_number() == request_number_;
+    };
+    std::ignore = co_await state_.Update(withdraw, pool_.runtime.GetTime() + kWithdrawalTimeout);
+  }
+
+  Task<Status> WaitForLeaders() {
+    std::string blocker = "no round has committed";
+    while (true) {
+      const Result<CommittedIndex> index = co_await RunStep({});
+      if (index.ok() && index->root->erasure().erased_request_number() >= request_number_) {
+        co_return Status();
+      }
+      if (index.ok() && !index->root->erasure().blocker().empty()) {
+        blocker = index->root->erasure().blocker();
+      }
+      if (GetRemainingTime() <= kRoundSpacing) {
+        co_return MakeError(StatusCode::kUnavailable, "timeout while erasing: {}", blocker);
+      }
+      DEED_CO_RETURN_IF_ERROR(index.status());
+      co_await Sleep(pool_.runtime, kRoundSpacing);
+    }
+  }
+
+  Task<Status> DeleteCondemned(std::optional<Duration> retention_override) {
+    const Epoch last_round = report_.round;
+    const CollectorRunOptions options{.max_round_count = 0,
+                                      .retention_override = retention_override,
+                                      .max_retention_wait = GetRemainingTime(),
+                                      .last_deleted_round = last_round};
+    DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await RunStep(options));
+    if (!index.state.last_error().empty()) {
+      co_return MakeError(StatusCode::kUnavailable, "the erasure is incomplete: {}",
+                          index.state.last_error());
+    }
+    for (const pb::Marker& marker : index.root->markers()) {
+      if (marker.round() > index.state.deleted_round() && marker.round() <= last_round) {
+        co_return MakeError(StatusCode::kUnavailable,
+                            "the retention period of round {} ends after the timeout",
+                            marker.round());
+      }
+    }
+    co_return Status();
+  }
+
+  // Runs the actor once, and returns the index after it.
+  Task<Result<CommittedIndex>> RunStep(CollectorRunOptions options) {
+    DEED_CO_ASSIGN_OR_RETURN(CollectorRunReport report,
+                             co_await actor_.RunOnce(options, deadline_));
+    report.authored_round_count += report_.authored_round_count;
+    report.contested_marker_count += report_.contested_marker_count;
+    report.deleted_object_count += report_.deleted_object_count;
+    report.deleted_bytes += report_.deleted_bytes;
+    report_ = report;
+    co_return co_await ReadCommittedIndex(pool_, deadline_);
+  }
+
+  PoolAccess& pool_;
+  Collector& actor_;
+  const TimePoint deadline_;
+  StateRegister state_{pool_};
+  uint64_t request_number_ = 0;
+  CollectorRunReport report_;
+};
+
+}  // namespace
+
+Task<Result<CollectorRunReport>> EraseGarbage(PoolAccess& pool, Collector& actor,
+                                              std::optional<Duration> retention_override,
+                                              TimePoint deadline) {
+  Erasure erasure(pool, actor, deadline);
+  co_return co_await erasure.Run(retention_override);
+}
+
+}  // namespace deed

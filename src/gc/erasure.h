@@ -1,0 +1,18 @@
+// Erasure on request (S35).
+#pragma once
+
+#include <optional>
+
+#include "gc/collector.h"
+
+namespace deed {
+
+// Asks every leader to erase at once, and runs rounds and deletions on `actor`. Returns once the
+// store holds nothing of the parts that were removed before the call. `retention_override` replaces
+// the servers' retention period for these deletions. Fails with kUnavailable, and names the cause,
+// if that takes until `deadline`.
+Task<Result<CollectorRunReport>> EraseGarbage(PoolAccess& pool, Collector& actor,
+                                              std::optional<Duration> retention_override,
+                                              TimePoint deadline);
+
+}  // namespace deed

@@ -1,0 +1,35 @@
+#include "gc/erasure_summary.h"
+
+#include <algorithm>
+
+#include "base/names.h"
+#include "gc/cut_waiter.h"
+
+namespace deed {
+
+pb::ErasureSummary SummarizeErasure(const pb::CollectorState& announced,
+                                    const pb::ErasureSummary& parent,
+                                    const std::vector<LogStatus>& logs) {
+  pb::ErasureSummary summary;
+  uint64_t reported_number = announced.erasure_request_number();
+  for (const LogStatus& log : logs) {
+    // A sealed log keeps its tail and its checkpoints until it is retired.
+    const bool is_open = log.head.state() == pb::Head::OPEN &&
+                         (log.parent_cut == nullptr || !log.parent_cut->has_sealed());
+    const pb::ErasureReport report = is_open ? log.head.erasure() : pb::ErasureReport();
+    summary.set_unerased_bytes(summary.unerased_bytes() + report.unerased_bytes());
+    reported_number = std::min(reported_number, report.request_number());
+    if (report.request_number() < GetActiveErasureRequest(announced)) {
+      summary.set_blocker(ShortenMessage(fmt::format(
+          "log {} of server {} {}", log.log().ToString(), QuoteText(log.member.server_id()),
+          is_open ? "has not rewritten its objects" : "is sealed, but not retired")));
+    }
+  }
+  summary.set_reported_request_number(reported_number);
+  // The heads are read at different times, so one cut can miss a shard that moved in between.
+  summary.set_erased_request_number(std::max(
+      parent.erased_request_number(), std::min(parent.reported_request_number(), reported_number)));
+  return summary;
+}
+
+}  // namespace deed

@@ -1,0 +1,23 @@
+// What a round learns about erasure from the heads of its cut (S35).
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "format/collector.pb.h"
+
+namespace deed {
+
+struct LogStatus;
+
+// Returns the number of the request that leaders must execute, or 0.
+inline uint64_t GetActiveErasureRequest(const pb::CollectorState& state) {
+  return state.clock_ms() < state.erase_until_clock_ms() ? state.erasure_request_number() : 0;
+}
+
+// `logs` has the heads that the round read after `announced`.
+pb::ErasureSummary SummarizeErasure(const pb::CollectorState& announced,
+                                    const pb::ErasureSummary& parent,
+                                    const std::vector<LogStatus>& logs);
+
+}  // namespace deed
