@@ -75,6 +75,8 @@ Status ConvertOutcome(StoreOutcome outcome) {
     case StoreOutcome::kPreconditionFailed:
       return MakeS3Error(S3ErrorCode::kPreconditionFailed,
                          "If-None-Match or If-Match does not hold");
+    case StoreOutcome::kBodyTooLarge:
+      return MakeS3Error(S3ErrorCode::kEntityTooLarge, "the body exceeds the size limit");
     case StoreOutcome::kInternalError:
       return MakeS3Error(S3ErrorCode::kInternalError,
                          "the request failed and may have been applied");

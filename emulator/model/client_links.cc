@@ -14,7 +14,7 @@ constexpr uint64_t kSliceBytes = uint64_t{64} << 10;
 }  // namespace
 
 Task<> ClientLinks::Transfer(Runtime& runtime, std::string client, uint64_t byte_count,
-                             uint64_t bytes_per_second) {
+                             uint64_t bytes_per_second, TransferProgress* progress) {
   const LatencyModel link{.bytes_per_second = bytes_per_second};
   // Continues from the scheduled time, so that a late timer costs no bandwidth.
   TimePoint time = runtime.GetTime();
@@ -22,6 +22,10 @@ Task<> ClientLinks::Transfer(Runtime& runtime, std::string client, uint64_t byte
     time =
         ReserveLink(client, time, link.GetTransferTime(std::min(kSliceBytes, byte_count - offset)));
     co_await SleepUntil(time);
+    if (progress != nullptr) {
+      const uint64_t end_offset = std::min(offset + kSliceBytes, byte_count);
+      progress->Record(time, end_offset, /*is_mid_body=*/end_offset < byte_count);
+    }
   }
 }
 

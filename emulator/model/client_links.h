@@ -8,6 +8,7 @@
 
 #include "runtime/runtime.h"
 #include "runtime/task.h"
+#include "runtime/transfer_progress.h"
 
 namespace deed {
 
@@ -15,9 +16,9 @@ namespace deed {
 class ClientLinks {
  public:
   // Ends when `byte_count` bytes have crossed the link of `client`. Concurrent transfers get equal
-  // shares of `bytes_per_second`, which must be positive.
+  // shares of `bytes_per_second`, which must be positive. `progress` may be null.
   Task<> Transfer(Runtime& runtime, std::string client, uint64_t byte_count,
-                  uint64_t bytes_per_second);
+                  uint64_t bytes_per_second, TransferProgress* progress);
 
  private:
   // Returns the end of the next free period of `duration` on the link.

@@ -9,30 +9,41 @@ namespace {
 // Makes a continuation token non-empty even if the listing continues at its start.
 constexpr char kContinuationMarker = '>';
 
+Status MakeResponseError(StatusCode status_code, int http_status, std::string_view code,
+                         StoreErrorKind kind = StoreErrorKind::kOtherResponse) {
+  return MakeError(status_code, "{} {}", http_status, code)
+      .WithDetail(StoreError{.kind = kind, .http_status = http_status, .code = std::string(code)});
+}
+
 // Follows the error contract of ObjectStore.
 Status ConvertOutcome(StoreOutcome outcome, StoreMethod method) {
+  using enum StatusCode;
   switch (outcome) {
     case StoreOutcome::kOk:
       return {};
     case StoreOutcome::kNoSuchKey:
-      return {method == StoreMethod::kPut ? StatusCode::kPreconditionFailed
-                                          : StatusCode::kMissingObject,
-              "404 NoSuchKey"};
+      return MakeResponseError(method == StoreMethod::kPut ? kPreconditionFailed : kMissingObject,
+                               404, "NoSuchKey");
     case StoreOutcome::kConflict:
-      return {StatusCode::kPreconditionFailed, "409 ConditionalRequestConflict"};
+      return MakeResponseError(kPreconditionFailed, 409, "ConditionalRequestConflict");
     case StoreOutcome::kPreconditionFailed:
-      return {StatusCode::kPreconditionFailed, "412 PreconditionFailed"};
+      return MakeResponseError(kPreconditionFailed, 412, "PreconditionFailed");
+    case StoreOutcome::kBodyTooLarge:
+      return MakeResponseError(kMisconfigured, 413, "EntityTooLarge",
+                               StoreErrorKind::kBodyTooLarge);
     case StoreOutcome::kInternalError:
-      return {StatusCode::kUnavailable, "500 InternalError"};
+      return MakeResponseError(kUnavailable, 500, "InternalError");
     case StoreOutcome::kServiceUnavailable:
-      return {StatusCode::kUnavailable, "503 ServiceUnavailable"};
+      return MakeResponseError(kUnavailable, 503, "ServiceUnavailable");
     case StoreOutcome::kSlowDown:
-      return {StatusCode::kOverloaded, "503 SlowDown"};
+      return MakeResponseError(kOverloaded, 503, "SlowDown", StoreErrorKind::kThrottled);
     case StoreOutcome::kConnectionReset:
     case StoreOutcome::kTruncatedBody:
-      return {StatusCode::kUnavailable, "connection reset"};
+      return Status(kUnavailable, "connection reset")
+          .WithDetail(StoreError{.kind = StoreErrorKind::kConnectionFailed});
     case StoreOutcome::kNoReply:
-      return {StatusCode::kUnavailable, "no reply before the deadline"};
+      return Status(kUnavailable, "no reply before the deadline")
+          .WithDetail(StoreError{.kind = StoreErrorKind::kTimeout});
   }
   std::unreachable();
 }
@@ -70,7 +81,8 @@ Task<Result<VersionToken>> ModelStore::Put(PutRequest request, TimePoint deadlin
       .method = StoreMethod::kPut,
       .keys = {std::move(request.key)},
       .object = MakeStoredObject(std::move(request.body), server_.options().max_etag_input_bytes),
-      .condition = {.requires_absence = !request.if_match}};
+      .condition = {.requires_absence = !request.if_match},
+      .progress = std::move(request.progress)};
   if (request.if_match) {
     put.condition.required_etag = request.if_match->value;
   }
@@ -81,7 +93,9 @@ Task<Result<VersionToken>> ModelStore::Put(PutRequest request, TimePoint deadlin
 
 Task<Result<GetReply>> ModelStore::Get(GetRequest request, TimePoint deadline) {
   DEED_CHECK(!request.range || request.range->length > 0);
-  StoreRequest get{.keys = {std::move(request.key)}, .range = request.range};
+  StoreRequest get{.keys = {std::move(request.key)},
+                   .range = request.range,
+                   .progress = std::move(request.progress)};
   DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(get), deadline));
   if (request.range && reply.object.body.size() > max_reply_bytes_) {
     co_return MakeError(StatusCode::kTooLarge, "the reply exceeds {} bytes", max_reply_bytes_);
@@ -115,8 +129,9 @@ Task<Result<std::vector<DeleteFailure>>> ModelStore::Delete(std::vector<std::str
   DEED_CHECK(!keys.empty() && keys.size() <= kMaxKeysPerDelete);
   StoreRequest request{.method = StoreMethod::kDelete, .keys = std::move(keys)};
   DEED_CO_ASSIGN_OR_RETURN(StoreReply reply, co_await Send(std::move(request), deadline));
-  co_return ListDeleteFailures(reply, {StatusCode::kUnavailable, "InternalError"},
-                               {StatusCode::kOverloaded, "SlowDown"});
+  co_return ListDeleteFailures(reply,
+                               ConvertOutcome(StoreOutcome::kInternalError, StoreMethod::kDelete),
+                               ConvertOutcome(StoreOutcome::kSlowDown, StoreMethod::kDelete));
 }
 
 Task<Result<bool>> ModelStore::IsVersioningEnabled(TimePoint /*deadline*/) {
@@ -127,8 +142,17 @@ Task<Result<StoreReply>> ModelStore::Send(StoreRequest request, TimePoint deadli
   const StoreMethod method = request.method;
   const std::string key = request.keys.front();
   request.client = client_;
+  const std::shared_ptr<TransferProgress> progress = request.progress;
   const Future<StoreReply> future = server_.Submit(std::move(request));
-  const bool has_reply = co_await future.Wait(deadline);
+  bool has_reply = false;
+  for (TimePoint timeout_time = TimePoint::min(); !has_reply;) {
+    const TimePoint next_time =
+        progress ? std::min(deadline, progress->GetTimeoutTime()) : deadline;
+    if (std::exchange(timeout_time, next_time) >= next_time) {
+      break;
+    }
+    has_reply = co_await future.Wait(timeout_time);
+  }
   const Status status =
       ConvertOutcome(has_reply ? future.Get().outcome : StoreOutcome::kNoReply, method);
   if (!status.ok()) {

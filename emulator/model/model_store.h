@@ -37,6 +37,8 @@ class ModelServer {
   // Replaces the request limits, and makes the bucket one partition again.
   void SetLimits(const RequestLimits& limits) { model_.limiter().SetLimits(limits); }
 
+  void SetDefects(const StoreDefects& defects) { model_.SetDefects(defects); }
+
   void SetObserver(StoreModel::Observer observer) { model_.SetObserver(std::move(observer)); }
 
   // Counts the keys whose first path component, with its slash, starts with `prefix`.

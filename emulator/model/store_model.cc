@@ -97,6 +97,8 @@ Task<StoreReply> StoreModel::Execute(Runtime& runtime, StoreRequest& request) {
   StoreReply reply;
   if (const std::optional<StoreOutcome> rejection = GetRejection(decision, request)) {
     reply.outcome = *rejection;
+  } else if (request.GetUploadedBytes() > options_.defects.max_body_bytes) {
+    reply.outcome = StoreOutcome::kBodyTooLarge;
   } else {
     StoreRequest effective_request = GetEffectiveRequest(request, decision, options_.defects);
     co_await WaitForTime(runtime, apply_time);
@@ -182,12 +184,16 @@ Task<TimePoint> StoreModel::TransferBytes(Runtime& runtime, const StoreRequest& 
   const uint64_t rate = decision.client_bytes_per_second > 0 ? decision.client_bytes_per_second
                                                              : options_.client_bytes_per_second;
   const TimePoint end_time = start_time + options_.latency.GetTransferTime(byte_count);
-  if (rate == 0 || byte_count == 0) {
+  if (byte_count == 0 || (rate == 0 && request.progress == nullptr)) {
     co_return end_time;
   }
   co_await WaitForTime(runtime, start_time);
-  ClientLinks& links = IsWrite(request.method) ? upload_links_ : download_links_;
-  co_await links.Transfer(runtime, request.client, byte_count, rate);
+  if (rate > 0) {
+    ClientLinks& links = IsWrite(request.method) ? upload_links_ : download_links_;
+    co_await links.Transfer(runtime, request.client, byte_count, rate, request.progress.get());
+  } else {
+    request.progress->Record(end_time, byte_count, /*is_mid_body=*/false);
+  }
   co_return std::max(end_time, runtime.GetTime());
 }
 

@@ -27,6 +27,7 @@ struct StoreDefects {
   // A create checks for the key on arrival, and writes unconditionally later.
   bool lets_racing_creates_win = false;
   bool is_versioned = false;
+  uint64_t max_body_bytes = UINT64_MAX;  // A larger PUT gets 413.
 };
 
 struct StoreModelOptions {
@@ -54,8 +55,8 @@ struct AppliedChange {
   const Cord& body;  // The written or the removed body.
 };
 
-// All methods but SetObserver are thread-safe. On one thread, the behaviour is a function of the
-// seeds, the requests and the runtime's clock.
+// All methods but SetObserver and SetDefects are thread-safe. On one thread, the behaviour is a
+// function of the seeds, the requests and the runtime's clock.
 class StoreModel {
  public:
   using Observer = std::function<void(const AppliedChange&)>;
@@ -72,6 +73,8 @@ class StoreModel {
 
   // Replaces the fault rules. Requests that have arrived keep their faults.
   void SetFaults(const std::vector<FaultSettings>& rules) { fault_injector_.SetRules(rules); }
+
+  void SetDefects(const StoreDefects& defects) { options_.defects = defects; }
 
   // `observer` runs after each applied write and each delete of an existing key, with no lock held.
   void SetObserver(Observer observer) { observer_ = std::move(observer); }
@@ -102,7 +105,7 @@ class StoreModel {
   StoreReply ApplyPut(const StoreRequest& request);
   StoreReply ApplyDelete(const StoreRequest& request);
 
-  const StoreModelOptions options_;
+  StoreModelOptions options_;
   FaultInjector fault_injector_;
   StoreStatistics statistics_;
   RateLimiter prefix_write_limiter_{3500};

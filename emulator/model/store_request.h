@@ -47,8 +47,9 @@ struct StoreRequest {
   StoredObject object;       // PUT.
   WriteCondition condition;  // PUT.
   PutKind put_kind = PutKind::kUpload;
-  std::optional<ByteRange> range;  // GET and HEAD.
-  ListQuery list_query;            // LIST.
+  std::optional<ByteRange> range;                        // GET and HEAD.
+  ListQuery list_query;                                  // LIST.
+  std::shared_ptr<TransferProgress> progress = nullptr;  // Only for a client on the same thread.
 };
 
 enum class StoreOutcome {
@@ -56,6 +57,7 @@ enum class StoreOutcome {
   kNoSuchKey,           // 404
   kConflict,            // 409
   kPreconditionFailed,  // 412
+  kBodyTooLarge,        // 413
   kInternalError,       // 500
   kServiceUnavailable,  // 503
   kSlowDown,            // 503

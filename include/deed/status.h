@@ -1,7 +1,9 @@
 // Errors as values. No function of the library throws.
 #pragma once
 
+#include <any>
 #include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -41,9 +43,28 @@ class [[nodiscard]] Status {
   StatusCode code() const { return code_; }
   const std::string& message() const { return message_; }
 
+  // Returns the detail if it has the type `Detail`, and null otherwise.
+  template <typename Detail>
+  const Detail* GetDetail() const {
+    return std::any_cast<Detail>(detail_.get());
+  }
+
+  // Each returns a copy with one field replaced.
+  Status WithDetail(std::any detail) const {
+    Status copy = *this;
+    copy.detail_ = std::make_shared<const std::any>(std::move(detail));
+    return copy;
+  }
+  Status WithMessage(std::string message) const {
+    Status copy(code_, std::move(message));
+    copy.detail_ = detail_;
+    return copy;
+  }
+
  private:
   StatusCode code_ = StatusCode::kOk;
   std::string message_;
+  std::shared_ptr<const std::any> detail_;
 };
 
 // A value, or the Status that explains its absence. Dereferencing requires ok().

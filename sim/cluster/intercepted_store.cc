@@ -17,7 +17,8 @@ Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> re
       co_await (is_bulk ? bulk_connections_ : control_connections_).Acquire(1, deadline);
   if (!connection) {
     co_return MakeError(StatusCode::kUnavailable, "no connection for {} before the deadline",
-                        info.key);
+                        info.key)
+        .WithDetail(StoreError{.kind = StoreErrorKind::kTimeout});
   }
   StoreEvent event{info.method,     info.key,
                    false,           is_bulk && info.method == StoreMethod::kGet,
@@ -40,7 +41,8 @@ Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> re
       co_await SleepUntil(std::min(release_time, deadline));
       if (release_time > deadline) {
         co_return MakeError(StatusCode::kUnavailable, "no reply for {} before the deadline",
-                            info.key);
+                            info.key)
+            .WithDetail(StoreError{.kind = StoreErrorKind::kTimeout});
       }
     }
   }

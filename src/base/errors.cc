@@ -40,7 +40,7 @@ std::string_view GetCodeName(StatusCode code) {
 }
 
 Status AddContext(const Status& error, std::string_view context) {
-  return MakeError(error.code(), "{}: {}", context, error.message());
+  return error.WithMessage(fmt::format("{}: {}", context, error.message()));
 }
 
 void AbortOnFailedCheck(const char* condition, const char* file, int line) {

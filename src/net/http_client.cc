@@ -21,6 +21,8 @@ constexpr Duration kMaxAbandonedTime = 2s;
 constexpr Duration kSweepInterval = 500ms;
 // A handshake that takes longer has probably lost a packet, and no longer delays the others.
 constexpr Duration kMaxCountedHandshakeTime = 100ms;
+constexpr Duration kMinPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 250ms;
 
 // Each call holds one of `max_connection_count` slots, granted in FIFO order. A spare connection
 // (idle, or busy with an abandoned request) holds none, and is closed when a call needs its room.
@@ -32,12 +34,14 @@ class ConnectionPool {
         max_handshake_count_(options.max_handshake_count),
         sweeper_(origin_.loop) {}
 
-  Task<Result<HttpResponse>> Send(Cord request, bool is_head_request, TimePoint deadline) {
+  Task<Result<HttpResponse>> Send(Cord request, bool is_head_request, TimePoint deadline,
+                                  TransferProgress* progress) {
     Call call(*this);
     waiting_calls_.push_back(call);
     GrantSlots();
     if (!call.has_slot && !is_closed_) {
-      co_await call.slot_granted.Wait(deadline);
+      co_await call.slot_granted.Wait(
+          progress != nullptr ? std::min(deadline, progress->GetTimeoutTime()) : deadline);
     }
     if (is_closed_) {
       co_return GetClosedError();
@@ -52,7 +56,8 @@ class ConnectionPool {
       EndHandshake(call);
       GrantSlots();
     }
-    if (!co_await call.result.Wait(deadline)) {
+    if (!co_await (progress != nullptr ? WaitWhileProgressing(call, *progress, deadline)
+                                       : call.result.Wait(deadline))) {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the response was complete");
     }
     co_return std::move(call.result.Get());
@@ -93,6 +98,23 @@ class ConnectionPool {
   };
 
   static Status GetClosedError() { return {StatusCode::kUnavailable, "HTTP client was destroyed"}; }
+
+  // Polls, because the kernel reports no event when the peer acknowledges buffered bytes.
+  Task<bool> WaitWhileProgressing(const Call& call, TransferProgress& progress,
+                                  TimePoint deadline) {
+    const TimePoint start_time = origin_.loop.GetTime();
+    for (TimePoint now = start_time; now < std::min(deadline, progress.GetTimeoutTime());) {
+      const Duration interval =
+          std::clamp((now - start_time) / 8, kMinPollInterval, kMaxPollInterval);
+      std::ignore = co_await call.result.Wait(std::min(deadline, now + interval));
+      if (call.result.IsReady()) {
+        co_return true;
+      }
+      call.connection->RecordProgress(progress);
+      now = origin_.loop.GetTime();
+    }
+    co_return false;
+  }
 
   void GrantSlots() {
     while (used_slot_count_ < max_connection_count_ && !waiting_calls_.empty()) {
@@ -207,17 +229,21 @@ class PooledHttpClient final : public HttpClient {
 
   const std::string& GetHost() const override { return host_; }
 
-  Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline) override {
-    return SendWithPool(pool_, host_, std::move(head), std::move(body), deadline);
+  Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline,
+                                  std::shared_ptr<TransferProgress> progress) override {
+    return SendWithPool(pool_, host_, std::move(head), std::move(body), deadline,
+                        std::move(progress));
   }
 
  private:
   // Shares the pool, because the client may be destroyed first.
   static Task<Result<HttpResponse>> SendWithPool(std::shared_ptr<ConnectionPool> pool,
                                                  std::string host, HttpRequestHead head, Cord body,
-                                                 TimePoint deadline) {
+                                                 TimePoint deadline,
+                                                 std::shared_ptr<TransferProgress> progress) {
     DEED_CO_ASSIGN_OR_RETURN(Cord request, SerializeRequest(head, host, std::move(body)));
-    auto response = co_await pool->Send(std::move(request), head.method == "HEAD", deadline);
+    auto response =
+        co_await pool->Send(std::move(request), head.method == "HEAD", deadline, progress.get());
     if (!response.ok()) {
       co_return AddContext(response.status(), host);
     }

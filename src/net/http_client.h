@@ -9,6 +9,7 @@
 #include "net/http_message.h"
 #include "runtime/event_loop.h"
 #include "runtime/task.h"
+#include "runtime/transfer_progress.h"
 
 namespace deed {
 
@@ -41,7 +42,13 @@ class HttpClient {
   // Sends the request at most once: there is no retry and no redirect. Waits for a connection if
   // all are busy. Fails with kUnavailable for network errors and at `deadline`, and with
   // kMisconfigured for a rejected certificate.
-  virtual Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline) = 0;
+  Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline) {
+    return Send(std::move(head), std::move(body), deadline, nullptr);
+  }
+
+  // Also records the transfer in `progress`, unless it is null, and fails at its timeout.
+  virtual Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline,
+                                          std::shared_ptr<TransferProgress> progress) = 0;
 };
 
 }  // namespace deed

@@ -16,9 +16,20 @@ Future<Result<HttpResponse>> HttpClientConnection::StartExchange(Cord request,
                                                                  bool is_head_request) {
   is_busy_ = true;
   is_abandoned_ = false;
+  has_response_head_ = false;
+  initial_byte_count_.reset();
   Future<Result<HttpResponse>> result;
   tasks_.Spawn(RunExchange(std::move(request), is_head_request, result));
   return result;
+}
+
+void HttpClientConnection::RecordProgress(TransferProgress& progress) const {
+  if (initial_byte_count_ && stream_ != nullptr) {
+    const uint64_t byte_count = stream_->GetByteCount() - *initial_byte_count_;
+    const uint64_t unacknowledged_bytes = std::min(byte_count, stream_->GetUnacknowledgedBytes());
+    progress.Record(origin_.loop.GetTime(), byte_count - unacknowledged_bytes,
+                    unacknowledged_bytes > 0 || has_response_head_);
+  }
 }
 
 void HttpClientConnection::CloseIfStale() {
@@ -58,6 +69,7 @@ Task<Result<HttpResponse>> HttpClientConnection::Exchange(Cord request, bool is_
     is_reusable_ = true;
     co_return MakeError(StatusCode::kUnavailable, "request was cancelled");
   }
+  initial_byte_count_ = stream_->GetByteCount();
   // The server may respond before it reads the body. A failed write also ends the read.
   TaskScope writer(origin_.loop);
   const Future<Status> sent = SpawnFuture(writer, stream_->Write(std::move(request)));
@@ -77,6 +89,7 @@ Task<Result<HttpResponse>> HttpClientConnection::ReadResponse(bool is_head_reque
     if (reader.GetStatusCode() < 200) {
       continue;
     }
+    has_response_head_ = true;
     Result<Cord> body = Cord();
     if (reader.GetUnreadBytes().value_or(0) <= max_bytes) {
       body = co_await reader.ReadBodyPiece(std::max(max_bytes, max_bytes + 1));

@@ -7,6 +7,7 @@
 #include "net/dialer.h"
 #include "net/http_message.h"
 #include "runtime/task_scope.h"
+#include "runtime/transfer_progress.h"
 
 namespace deed {
 
@@ -33,6 +34,9 @@ class HttpClientConnection {
   // Prevents the request from being sent if the connection is not yet established.
   void Abandon() { is_abandoned_ = true; }
 
+  // Records the bytes of the present exchange that the server has acknowledged or sent.
+  void RecordProgress(TransferProgress& progress) const;
+
   bool IsBusy() const { return is_busy_; }
   bool IsClosed() const { return !is_busy_ && stream_ == nullptr; }
 
@@ -51,6 +55,8 @@ class HttpClientConnection {
   bool is_busy_ = false;
   bool is_abandoned_ = false;
   bool is_reusable_ = false;
+  bool has_response_head_ = false;
+  std::optional<uint64_t> initial_byte_count_;  // Of the stream. Unset until the request is sent.
   TaskScope tasks_;
 };
 

@@ -1,7 +1,9 @@
 #include "net/stream.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -119,6 +121,11 @@ bool Stream::IsOpenAndIdle() {
   return size.ok() && *size == 0 && GetInput().empty();
 }
 
+uint64_t Stream::GetUnacknowledgedBytes() {
+  int byte_count = 0;
+  return ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
+}
+
 Task<Status> Stream::Write(Cord bytes) {
   if (!tls_) {
     co_return co_await Send(std::move(bytes));
@@ -192,6 +199,7 @@ Result<size_t> Stream::TryReceive(std::span<char> output) {
   ReduceLag(size);
   is_drained_ = size < output.size();
   is_at_end_ = error == asio::error::eof;
+  byte_count_ += size;
   return ConvertTransferResult(size, error);
 }
 
@@ -207,6 +215,7 @@ Result<size_t> Stream::TrySend(const Cord& bytes) {
   error_code error;
   const size_t size = socket_.write_some(buffers, error);
   ReduceLag(size);
+  byte_count_ += size;
   return ConvertTransferResult(size, error);
 }
 

@@ -72,6 +72,10 @@ class Stream {
 
   Task<Status> Write(Cord bytes);
 
+  // Returns the sum of the bytes that were written to the socket and read from it.
+  uint64_t GetByteCount() const { return byte_count_; }
+  uint64_t GetUnacknowledgedBytes();
+
   Tcp::socket& GetSocket() { return socket_; }
 
  private:
@@ -105,6 +109,7 @@ class Stream {
   std::shared_ptr<Readiness> writable_ = std::make_shared<Readiness>();
   std::string input_;
   size_t input_offset_ = 0;
+  uint64_t byte_count_ = 0;
   size_t cost_since_yield_bytes_ = 0;
   // Set by a short read. It saves the system call that would only report an empty socket.
   bool is_drained_ = false;

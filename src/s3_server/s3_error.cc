@@ -56,9 +56,6 @@ constexpr auto kErrorTypes = std::to_array<ErrorType>({
     {S3ErrorCode::kResetConnection, 0, "ResetConnection"},
 });
 
-// The message of a Status from MakeS3Error is the code, this separator and the text.
-constexpr std::string_view kSeparator = " (S3): ";
-
 const ErrorType& GetErrorType(S3ErrorCode error) {
   const auto* type = std::ranges::find(kErrorTypes, error, &ErrorType::error);
   DEED_CHECK(type != kErrorTypes.end());
@@ -87,20 +84,16 @@ S3ErrorCode ConvertStatusCode(StatusCode code) {
 Status MakeS3Error(S3ErrorCode error, std::string_view message) {
   const ErrorType& type = GetErrorType(error);
   const bool is_client_error = type.http_status / 100 == 4;
-  return MakeError(is_client_error ? StatusCode::kInvalidArgument : StatusCode::kUnavailable,
-                   "{}{}{}", type.code, kSeparator, message);
+  return Status(is_client_error ? StatusCode::kInvalidArgument : StatusCode::kUnavailable,
+                std::string(message))
+      .WithDetail(error);
 }
 
 S3ErrorDescription DescribeS3Error(const Status& status) {
-  std::string_view message = status.message();
-  const std::string_view code = message.substr(0, message.find(kSeparator));
-  const auto* type = std::ranges::find(kErrorTypes, code, &ErrorType::code);
-  if (type != kErrorTypes.end() && code != message) {
-    message.remove_prefix(code.size() + kSeparator.size());
-  } else {
-    type = &GetErrorType(ConvertStatusCode(status.code()));
-  }
-  return {type->error, type->http_status, type->code, std::string(message)};
+  const auto* error = status.GetDetail<S3ErrorCode>();
+  const ErrorType& type =
+      GetErrorType(error != nullptr ? *error : ConvertStatusCode(status.code()));
+  return {type.error, type.http_status, type.code, status.message()};
 }
 
 }  // namespace deed

@@ -53,7 +53,7 @@ enum class S3ErrorCode {
   kResetConnection,  // The server sends no response.
 };
 
-// Returns an error that DescribeS3Error maps back to `error`, unless context is added to it.
+// Returns an error that DescribeS3Error maps back to `error`.
 Status MakeS3Error(S3ErrorCode error, std::string_view message);
 
 template <typename First, typename... Others>

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "deed/status.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
+#include "runtime/transfer_progress.h"
+#include "store/store_error.h"
 
 namespace deed {
 
@@ -32,6 +35,9 @@ struct PutRequest {
   TrafficClass traffic_class = TrafficClass::kControl;
   // The CRC32C of `body`, if the caller has it. Otherwise each transmission computes it.
   std::optional<uint32_t> body_crc32c = std::nullopt;
+  // If set, the store records the transfer in it, and ends a request that stalls before its
+  // deadline. Each transmission needs its own.
+  std::shared_ptr<TransferProgress> progress = nullptr;
 };
 
 // `length` is positive. A range that extends past the object is shortened.
@@ -45,6 +51,7 @@ struct GetRequest {
   std::string key;
   std::optional<ByteRange> range;
   TrafficClass traffic_class = TrafficClass::kControl;
+  std::shared_ptr<TransferProgress> progress = nullptr;  // As in PutRequest.
 };
 
 struct GetReply {
@@ -85,7 +92,8 @@ inline constexpr uint64_t kMaxGetBytes = uint64_t{1} << 30;
 // Errors: kMissingObject only for a GET of a key that does not exist in an existing bucket;
 // kPreconditionFailed for a PUT answered with 412, 409 or 404 NoSuchKey; kOverloaded for
 // throttling; kPermissionDenied; kMisconfigured for a missing bucket, a wrong region, a rejected
-// certificate or an unimplemented request; kUnavailable for the rest.
+// certificate, a body that is too large or an unimplemented request; kUnavailable for the rest.
+// The error of a request has a StoreError as its detail.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;

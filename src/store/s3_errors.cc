@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "store/store_error.h"
 
 namespace deed {
 namespace {
@@ -27,7 +28,16 @@ constexpr std::string_view kArchiveHint =
 struct Diagnosis {
   StatusCode status_code;
   std::string_view hint;
+  StoreErrorKind kind = StoreErrorKind::kOtherResponse;
 };
+
+constexpr Diagnosis kThrottled{StatusCode::kOverloaded, "", StoreErrorKind::kThrottled};
+constexpr Diagnosis kBodyTooLarge{StatusCode::kMisconfigured,
+                                  "raise the body size limit of the store or of its proxy",
+                                  StoreErrorKind::kBodyTooLarge};
+constexpr Diagnosis kStorageFull{StatusCode::kUnavailable,
+                                 "free space in the store or raise the bucket's quota",
+                                 StoreErrorKind::kStorageFull};
 
 using CodeDiagnosis = std::pair<std::string_view, Diagnosis>;
 
@@ -46,18 +56,21 @@ constexpr auto kCodeDiagnoses = std::to_array<CodeDiagnosis>({
     {"AuthorizationHeaderMalformed", {StatusCode::kMisconfigured, kRegionHint}},
     {"IllegalLocationConstraintException", {StatusCode::kMisconfigured, kRegionHint}},
     {"InvalidRegion", {StatusCode::kMisconfigured, kRegionHint}},
-    {"EntityTooLarge", {StatusCode::kMisconfigured, "the object exceeds the store's size limit"}},
+    {"EntityTooLarge", kBodyTooLarge},
+    {"MaxMessageLengthExceeded", kBodyTooLarge},
+    {"QuotaExceeded", kStorageFull},
+    {"XMinioAdminBucketQuotaExceeded", kStorageFull},
     {"InvalidObjectState", {StatusCode::kMisconfigured, kArchiveHint}},
     {"KMS.DisabledException", {StatusCode::kMisconfigured, kKmsKeyHint}},
     {"KMS.KMSInvalidStateException", {StatusCode::kMisconfigured, kKmsKeyHint}},
     {"KMS.NotFoundException", {StatusCode::kMisconfigured, kKmsKeyHint}},
-    {"KMS.ThrottlingException", {StatusCode::kOverloaded, ""}},
-    {"ThrottlingException", {StatusCode::kOverloaded, ""}},
-    {"SlowDown", {StatusCode::kOverloaded, ""}},
-    {"SlowDownRead", {StatusCode::kOverloaded, ""}},
-    {"SlowDownWrite", {StatusCode::kOverloaded, ""}},
-    {"RequestLimitExceeded", {StatusCode::kOverloaded, ""}},
-    {"TooManyRequests", {StatusCode::kOverloaded, ""}},
+    {"KMS.ThrottlingException", kThrottled},
+    {"ThrottlingException", kThrottled},
+    {"SlowDown", kThrottled},
+    {"SlowDownRead", kThrottled},
+    {"SlowDownWrite", kThrottled},
+    {"RequestLimitExceeded", kThrottled},
+    {"TooManyRequests", kThrottled},
 });
 
 Diagnosis DiagnoseHttpStatus(int http_status) {
@@ -73,10 +86,14 @@ Diagnosis DiagnoseHttpStatus(int http_status) {
       return {StatusCode::kPermissionDenied, kPermissionsHint};
     case 404:
       return {StatusCode::kUnavailable, "check that the endpoint serves the S3 API"};
+    case 413:
+      return kBodyTooLarge;
     case 429:
-      return {StatusCode::kOverloaded, ""};
+      return kThrottled;
     case 501:
       return {StatusCode::kMisconfigured, "use a store that implements this request"};
+    case 507:
+      return kStorageFull;
     default:
       return {StatusCode::kUnavailable, ""};
   }
@@ -114,6 +131,8 @@ S3Error ParseS3Error(const HttpResponse& response) {
       .http_status = response.status,
       .code = root.child_value("Code"),
       .message = root.child_value("Message"),
+      .request_id = std::string(
+          FindHeader(response.headers, "x-amz-request-id").value_or(root.child_value("RequestId"))),
       .bucket_region = std::string(
           FindHeader(response.headers, "x-amz-bucket-region").value_or(root.child_value("Region"))),
       .object_size = root.child_value("ActualObjectSize")};
@@ -134,13 +153,18 @@ Status ConvertS3Error(S3Operation operation, const S3Error& error) {
   if (!error.message.empty()) {
     message += fmt::format(", message {}", QuoteText(error.message));
   }
+  if (!error.request_id.empty()) {
+    message += fmt::format(", request id {}", QuoteText(error.request_id));
+  }
   if (diagnosis.hint == kRegionHint && !error.bucket_region.empty()) {
     message += fmt::format("; the bucket is in region {}", QuoteText(error.bucket_region));
   }
   if (!diagnosis.hint.empty()) {
     message += fmt::format("; {}", diagnosis.hint);
   }
-  return {diagnosis.status_code, std::move(message)};
+  return Status(diagnosis.status_code, std::move(message))
+      .WithDetail(StoreError{diagnosis.kind, error.http_status, error.code, error.message,
+                             error.request_id});
 }
 
 }  // namespace deed

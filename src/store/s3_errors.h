@@ -24,6 +24,7 @@ struct S3Error {
   int http_status = 0;
   std::string code;
   std::string message;
+  std::string request_id;
   std::string bucket_region;
   std::string object_size;  // Sent with InvalidRange.
 };

@@ -23,7 +23,8 @@ namespace {
 constexpr uint64_t kMaxRangeValue = uint64_t{1} << 61;
 
 Status CreateMalformedError(const HttpResponse& response, std::string_view defect) {
-  return MakeError(StatusCode::kUnavailable, "the HTTP {} response {}", response.status, defect);
+  return MakeError(StatusCode::kUnavailable, "the HTTP {} response {}", response.status, defect)
+      .WithDetail(StoreError{.http_status = response.status});
 }
 
 std::optional<uint64_t> ParseSize(std::string_view text) {

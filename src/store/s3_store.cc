@@ -26,6 +26,7 @@ struct S3Request {
   std::string payload_hash{kEmptyPayloadHash};
   // Bucket operations serve the collector, and must not delay the logs.
   TrafficClass traffic_class = TrafficClass::kBulk;
+  std::shared_ptr<TransferProgress> progress = nullptr;
 };
 
 std::optional<uint64_t> ParseDateHeader(std::string_view date) {
@@ -62,7 +63,8 @@ class S3Store final : public ObjectStore {
                   .head = {"PUT", BuildObjectTarget(request.key), BuildPutHeaders(request)},
                   .body = std::move(request.body),
                   .payload_hash = std::string(kUnsignedPayload),
-                  .traffic_class = request.traffic_class};
+                  .traffic_class = request.traffic_class,
+                  .progress = request.progress};
     co_return co_await Execute(std::move(put), deadline, ParsePutResponse);
   }
 
@@ -71,7 +73,8 @@ class S3Store final : public ObjectStore {
     S3Request get{.operation = S3Operation::kGetObject,
                   .subject = request.key,
                   .head = {.method = "GET", .target = BuildObjectTarget(request.key)},
-                  .traffic_class = request.traffic_class};
+                  .traffic_class = request.traffic_class,
+                  .progress = request.progress};
     if (request.range) {
       DEED_CHECK(request.range->length > 0);
       get.head.headers.emplace_back("range", FormatRangeHeader(*request.range));
@@ -156,27 +159,36 @@ class S3Store final : public ObjectStore {
         request.traffic_class == TrafficClass::kControl ? *control_client_ : *bulk_client_;
     Sign(credentials, client.GetHost(), request.payload_hash, request.head);
     runtime_.Count<"store.bytes_sent">(request.body.size());
-    Result<HttpResponse> response =
-        co_await client.Send(std::move(request.head), std::move(request.body), deadline);
-    if (response.code() == StatusCode::kUnavailable) {
-      co_return MakeError(StatusCode::kUnavailable,
-                          "{}; check that the endpoint is correct and reachable",
-                          response.status().message());
+    Result<HttpResponse> response = co_await client.Send(
+        std::move(request.head), std::move(request.body), deadline, request.progress);
+    if (!response.ok()) {
+      co_return DescribeTransportError(response.status(), request, deadline);
     }
-    if (response.ok()) {
-      runtime_.Count<"store.bytes_received">(response->body.size());
-    }
-    if (response.ok() && (response->status == 400 || response->status == 403)) {
+    runtime_.Count<"store.bytes_received">(response->body.size());
+    if (response->status == 400 || response->status == 403) {
       const S3Error error = ParseS3Error(*response);
       if (error.code == "RequestTimeTooSkewed") {
         CorrectClockSkew(*response);
       } else if (IndicatesExpiredCredentials(error) &&
                  co_await provider_->RenewCredentials(credentials, deadline)) {
-        co_return Status(StatusCode::kUnavailable,
-                         ConvertS3Error(request.operation, error).message());
+        const Status status = ConvertS3Error(request.operation, error);
+        co_return Status(StatusCode::kUnavailable, status.message())
+            .WithDetail(*status.GetDetail<StoreError>());
       }
     }
     co_return response;
+  }
+
+  Status DescribeTransportError(const Status& error, const S3Request& request, TimePoint deadline) {
+    if (error.code() != StatusCode::kUnavailable) {
+      return error;
+    }
+    const bool is_timeout =
+        runtime_.GetTime() >=
+        std::min(deadline, request.progress ? request.progress->GetTimeoutTime() : kNoDeadline);
+    return error.WithMessage(error.message() + "; check that the endpoint is correct and reachable")
+        .WithDetail(StoreError{.kind = is_timeout ? StoreErrorKind::kTimeout
+                                                  : StoreErrorKind::kConnectionFailed});
   }
 
   // Signs all headers of `head`, so that no intermediary can drop or change a precondition.

@@ -36,6 +36,32 @@ class S3ResponseTest : public testing::Test {
   BlockingStore store_{server_.GetOptions()};
 };
 
+TEST_F(S3ResponseTest, ErrorsHaveTypedDetails) {
+  const std::string message(500, 'm');
+  server_.SetResponse(503, "<Error><Code>SlowDown</Code><Message>" + message + "</Message></Error>",
+                      {{"x-amz-request-id", "4442587FB7D0A2F9"}});
+  const Status status = store_.Put({.key = "a"}).status();
+  EXPECT_THAT(status.GetDetail<StoreError>(),
+              testing::Pointee(FieldsAre(StoreErrorKind::kThrottled, 503, "SlowDown", message,
+                                         "4442587FB7D0A2F9")));
+  EXPECT_THAT(status.message(), HasSubstr("4442587FB7D0A2F9"));
+
+  const auto get_kind = [this](std::string key) {
+    auto progress = std::make_shared<TransferProgress>(std::chrono::steady_clock::now(),
+                                                       key == "stall" ? 50ms : 60s);
+    return GetStoreErrorKind(
+        store_.Put({.key = std::move(key), .progress = std::move(progress)}).status());
+  };
+  server_.SetResponse(413, "<html>too large</html>");
+  EXPECT_EQ(get_kind("a"), StoreErrorKind::kBodyTooLarge);
+  server_.SetError(507, "XMinioStorageFull");
+  EXPECT_EQ(get_kind("a"), StoreErrorKind::kStorageFull);
+  server_.SetError(500, "InternalError");
+  EXPECT_EQ(get_kind("a"), StoreErrorKind::kOtherResponse);
+  EXPECT_EQ(get_kind("reset"), StoreErrorKind::kConnectionFailed);
+  EXPECT_EQ(get_kind("stall"), StoreErrorKind::kTimeout);
+}
+
 TEST_F(S3ResponseTest, ClassifiesErrors) {
   struct ErrorCase {
     int http_status;
