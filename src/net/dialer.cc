@@ -15,10 +15,18 @@ constexpr Duration kConnectTimeout = 4s;
 }  // namespace
 
 Dialer::Lookup Dialer::GetLookup() {
-  if (lookup_ && (!lookup_->IsReady() ||
-                  (lookup_->Get().ok() && loop_.GetTime() < lookup_time_ + kLookupLifetime))) {
-    return *lookup_;
+  if (lookup_ && lookup_->IsReady() && lookup_->Get().ok()) {
+    successful_lookup_ = lookup_;
   }
+  if (!lookup_ || (lookup_->IsReady() &&
+                   (!successful_lookup_ || loop_.GetTime() >= lookup_time_ + kLookupLifetime))) {
+    const Lookup lookup = StartLookup();
+    return successful_lookup_.value_or(lookup);
+  }
+  return successful_lookup_.value_or(*lookup_);
+}
+
+Dialer::Lookup Dialer::StartLookup() {
   const Lookup lookup = lookup_.emplace();
   lookup_time_ = loop_.GetTime();
   error_code parse_error;
@@ -50,6 +58,7 @@ Task<Result<std::unique_ptr<Stream>>> Dialer::Connect() {
   const Lookup lookup = GetLookup();
   co_await lookup.Wait();
   DEED_CO_RETURN_IF_ERROR(lookup.Get().status());
+  successful_lookup_ = lookup;
   const std::vector<Tcp::endpoint>& endpoints = *lookup.Get();
   const size_t first_index = next_endpoint_index_++;
   for (size_t try_count = 1;; ++try_count) {

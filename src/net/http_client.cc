@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -21,6 +22,7 @@ constexpr Duration kMaxAbandonedTime = 2s;
 constexpr Duration kSweepInterval = 500ms;
 // A handshake that takes longer has probably lost a packet, and no longer delays the others.
 constexpr Duration kMaxCountedHandshakeTime = 100ms;
+constexpr size_t kMaxCheckedCallCount = 8;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 
@@ -28,8 +30,9 @@ constexpr Duration kMaxPollInterval = 250ms;
 // (idle, or busy with an abandoned request) holds none, and is closed when a call needs its room.
 class ConnectionPool {
  public:
-  ConnectionPool(HttpOrigin origin, const HttpClientOptions& options)
-      : origin_(std::move(origin)),
+  ConnectionPool(std::shared_ptr<HttpOrigin> origin, const HttpClientOptions& options)
+      : shared_origin_(std::move(origin)),
+        origin_(*shared_origin_),
         max_connection_count_(options.max_connection_count),
         max_handshake_count_(options.max_handshake_count),
         sweeper_(origin_.loop) {}
@@ -61,6 +64,12 @@ class ConnectionPool {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the response was complete");
     }
     co_return std::move(call.result.Get());
+  }
+
+  std::shared_ptr<ConnectionPool> CreateSibling(size_t max_connection_count) const {
+    return std::make_shared<ConnectionPool>(
+        shared_origin_, HttpClientOptions{.max_connection_count = max_connection_count,
+                                          .max_handshake_count = max_handshake_count_});
   }
 
   // Fails all calls and closes all connections.
@@ -139,6 +148,7 @@ class ConnectionPool {
     EndHandshake(call);
     if (call.connection != nullptr && !call.connection->IsClosed()) {
       call.connection->Abandon();
+      call.connection->ReportIfOverdue();
       spares_.push_back({std::move(call.connection), origin_.loop.GetTime()});
       if (sweeper_.size() == 0) {
         sweeper_.Spawn(SweepSpares());
@@ -148,10 +158,21 @@ class ConnectionPool {
     GrantSlots();
   }
 
+  // A hedge must avoid the suspect connections before the first request has failed. Only the
+  // oldest calls are checked, so that the cost does not grow with their number.
+  void ReportOverdueExchanges() {
+    for (Call& call : running_calls_ | std::views::take(kMaxCheckedCallCount)) {
+      if (call.connection != nullptr) {
+        call.connection->ReportIfOverdue();
+      }
+    }
+  }
+
   // Prefers the most recently used connection, so that surplus connections expire.
   std::unique_ptr<HttpClientConnection> TakeIdleConnection() {
+    ReportOverdueExchanges();
     for (auto position = spares_.end(); position != spares_.begin();) {
-      if ((--position)->connection->IsBusy()) {
+      if (!(--position)->connection->IsAvailable()) {
         continue;
       }
       std::unique_ptr<HttpClientConnection> connection = std::move(position->connection);
@@ -183,6 +204,7 @@ class ConnectionPool {
       co_await Sleep(origin_.loop, kSweepInterval);
       const TimePoint now = origin_.loop.GetTime();
       std::erase_if(spares_, [now](const Spare& spare) {
+        spare.connection->ReportIfOverdue();
         spare.connection->CloseIfStale();
         const Duration max_age = spare.connection->IsBusy() ? kMaxAbandonedTime : kMaxIdleTime;
         return spare.connection->IsClosed() || now - spare.release_time >= max_age;
@@ -190,7 +212,8 @@ class ConnectionPool {
     }
   }
 
-  HttpOrigin origin_;
+  std::shared_ptr<HttpOrigin> shared_origin_;
+  HttpOrigin& origin_;
   size_t max_connection_count_;
   size_t max_handshake_count_;
   size_t handshake_count_ = 0;
@@ -228,6 +251,10 @@ class PooledHttpClient final : public HttpClient {
   ~PooledHttpClient() override { pool_->Close(); }
 
   const std::string& GetHost() const override { return host_; }
+
+  std::unique_ptr<HttpClient> CreateSibling(size_t max_connection_count) const override {
+    return std::make_unique<PooledHttpClient>(host_, pool_->CreateSibling(max_connection_count));
+  }
 
   Task<Result<HttpResponse>> Send(HttpRequestHead head, Cord body, TimePoint deadline,
                                   std::shared_ptr<TransferProgress> progress) override {
@@ -279,10 +306,12 @@ Result<std::vector<std::unique_ptr<HttpClient>>> HttpClient::CreateForOrigins(
                       .host = url.address.host,
                       .dialer = Dialer(loop, url.address),
                       .tls_context = url.is_secure ? tls_context : nullptr,
-                      .max_response_bytes = options.max_response_bytes};
+                      .max_response_bytes = options.max_response_bytes,
+                      .indicates_server_fault = options.indicates_server_fault};
     clients.push_back(std::make_unique<PooledHttpClient>(
         std::string(absl::StripSuffix(FormatHostPort(url.address), url.is_secure ? ":443" : ":80")),
-        std::make_shared<ConnectionPool>(std::move(origin), options)));
+        std::make_shared<ConnectionPool>(std::make_shared<HttpOrigin>(std::move(origin)),
+                                         options)));
   }
   return clients;
 }

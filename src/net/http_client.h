@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,10 +22,13 @@ struct HttpClientOptions {
   // Beyond this many concurrent TLS handshakes, a call waits for one to end or for a connection to
   // become idle. Without a bound, handshakes delay the responses, and each delay opens more.
   size_t max_handshake_count = 8;
+  // Returns true for a response after which a retry should reach another server of the host.
+  std::function<bool(const HttpResponse&)> indicates_server_fault = nullptr;
 };
 
 // An HTTP/1.1 client for one origin, with a bounded pool of keep-alive connections. HTTPS verifies
-// the certificate chain and the host name.
+// the certificate chain and the host name. After a connection has failed or a response is overdue,
+// the idle connections that have received nothing since that request are not used again.
 class HttpClient {
  public:
   static Result<std::unique_ptr<HttpClient>> Create(EventLoop& loop,
@@ -35,6 +39,9 @@ class HttpClient {
       EventLoop& loop, const std::vector<std::string>& base_urls, const HttpClientOptions& options);
 
   virtual ~HttpClient() = default;
+
+  // Returns a client with its own connections, which shares the addresses and the TLS session.
+  virtual std::unique_ptr<HttpClient> CreateSibling(size_t max_connection_count) const = 0;
 
   // Returns the value of the Host header that Send adds.
   virtual const std::string& GetHost() const = 0;

@@ -1,5 +1,7 @@
 #include "net/http_client_connection.h"
 
+#include <openssl/ssl.h>
+
 #include "base/errors.h"
 #include "net/http_tls.h"
 #include "net/http_wire.h"
@@ -9,6 +11,10 @@ namespace deed {
 namespace {
 
 constexpr int kMaxInterimResponseCount = 8;
+// Beyond the latency tail of a healthy store.
+constexpr Duration kOverdueTime = 500ms;
+// MinIO closes the connection after a 412 without notice. Its FIN must not race the next request.
+constexpr Duration kReuseDelayAfter412 = 250ms;
 
 }  // namespace
 
@@ -16,6 +22,8 @@ Future<Result<HttpResponse>> HttpClientConnection::StartExchange(Cord request,
                                                                  bool is_head_request) {
   is_busy_ = true;
   is_abandoned_ = false;
+  start_time_ = origin_.loop.GetTime();
+  overdue_time_ = start_time_ + kOverdueTime;
   has_response_head_ = false;
   initial_byte_count_.reset();
   Future<Result<HttpResponse>> result;
@@ -23,17 +31,34 @@ Future<Result<HttpResponse>> HttpClientConnection::StartExchange(Cord request,
   return result;
 }
 
-void HttpClientConnection::RecordProgress(TransferProgress& progress) const {
+void HttpClientConnection::RecordProgress(TransferProgress& progress) {
   if (initial_byte_count_ && stream_ != nullptr) {
     const uint64_t byte_count = stream_->GetByteCount() - *initial_byte_count_;
     const uint64_t unacknowledged_bytes = std::min(byte_count, stream_->GetUnacknowledgedBytes());
     progress.Record(origin_.loop.GetTime(), byte_count - unacknowledged_bytes,
                     unacknowledged_bytes > 0 || has_response_head_);
+    overdue_time_ = std::max(overdue_time_, progress.GetStallTime(kOverdueTime));
+  }
+}
+
+void HttpClientConnection::ReportIfOverdue() {
+  if (is_busy_ && initial_byte_count_ && !has_response_head_ &&
+      origin_.loop.GetTime() >= overdue_time_) {
+    ReportFailure();
   }
 }
 
 void HttpClientConnection::CloseIfStale() {
-  if (!is_busy_ && stream_ != nullptr && !stream_->IsOpenAndIdle()) {
+  if (is_busy_ || stream_ == nullptr) {
+    return;
+  }
+  const auto& faulty_server = origin_.faulty_server;
+  if (last_response_time_ <= origin_.failure_time ||
+      (faulty_server && faulty_server->first == endpoint_ &&
+       last_response_time_ <= faulty_server->second)) {
+    origin_.loop.Count<"net.suspect_connection_closed">();
+    stream_.reset();
+  } else if (!stream_->IsOpenAndIdle()) {
     origin_.loop.Count<"net.stale_connection_closed">();
     stream_.reset();
   }
@@ -42,7 +67,13 @@ void HttpClientConnection::CloseIfStale() {
 Task<> HttpClientConnection::RunExchange(Cord request, bool is_head_request,
                                          Future<Result<HttpResponse>> result) {
   is_reusable_ = false;
-  result.Set(co_await Exchange(std::move(request), is_head_request));
+  Result<HttpResponse> response = co_await Exchange(std::move(request), is_head_request);
+  if (response.ok()) {
+    RecordResponse(*response);
+  } else if (initial_byte_count_ && response.code() == StatusCode::kUnavailable) {
+    ReportFailure();
+  }
+  result.Set(std::move(response));
   if (!is_reusable_) {
     stream_.reset();
   } else if (is_abandoned_) {
@@ -51,13 +82,41 @@ Task<> HttpClientConnection::RunExchange(Cord request, bool is_head_request,
   is_busy_ = false;
 }
 
+void HttpClientConnection::RecordResponse(const HttpResponse& response) {
+  last_response_time_ = origin_.loop.GetTime();
+  if (response.status == 412) {
+    reuse_time_ = last_response_time_ + kReuseDelayAfter412;
+  }
+  if (origin_.indicates_server_fault && origin_.indicates_server_fault(response)) {
+    is_reusable_ = false;
+    // One address may be a load balancer, whose other connections lead to other servers.
+    if (origin_.dialer.HasSeveralAddresses()) {
+      origin_.faulty_server = {endpoint_, last_response_time_};
+    }
+  }
+  if (origin_.tls_context != nullptr && !std::exchange(has_saved_tls_session_, true)) {
+    if (TlsSession session = CopyResumableSession(*stream_)) {
+      origin_.tls_session = std::move(session);
+    }
+  }
+}
+
 Task<Status> HttpClientConnection::Connect() {
   DEED_CO_ASSIGN_OR_RETURN(stream_, co_await origin_.dialer.Connect());
   origin_.loop.Count<"net.http_connection_opened">();
-  if (origin_.tls_context == nullptr) {
-    co_return Status();
+  boost::system::error_code ignored;
+  endpoint_ = stream_->GetSocket().remote_endpoint(ignored);
+  if (origin_.tls_context != nullptr) {
+    const Status status = co_await RunClientHandshake(*stream_, origin_.tls_context, origin_.host,
+                                                      origin_.tls_session);
+    if (!status.ok()) {
+      origin_.tls_session = nullptr;
+      co_return status;
+    }
+    origin_.loop.Count<"net.tls_session_resumed">(SSL_session_reused(stream_->GetTls()));
   }
-  co_return co_await RunClientHandshake(*stream_, origin_.tls_context, origin_.host);
+  last_response_time_ = origin_.loop.GetTime();
+  co_return Status();
 }
 
 Task<Result<HttpResponse>> HttpClientConnection::Exchange(Cord request, bool is_head_request) {
@@ -100,8 +159,7 @@ Task<Result<HttpResponse>> HttpClientConnection::ReadResponse(bool is_head_reque
     if (body->size() > max_bytes || reader.GetUnreadBytes() != 0) {
       co_return MakeError(StatusCode::kTooLarge, "response body exceeds {} bytes", max_bytes);
     }
-    // MinIO closes the connection after a 412 without notice. Its FIN could race the next request.
-    is_reusable_ = reader.keep_alive() && reader.GetStatusCode() != 412;
+    is_reusable_ = reader.keep_alive();
     co_return HttpResponse{.status = reader.GetStatusCode(),
                            .headers = std::move(reader.GetHead().headers),
                            .body = *std::move(body)};

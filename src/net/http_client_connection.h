@@ -1,23 +1,32 @@
 // Internal to the net layer: one connection of an HttpClient.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "net/dialer.h"
 #include "net/http_message.h"
+#include "net/http_tls.h"
 #include "runtime/task_scope.h"
 #include "runtime/transfer_progress.h"
 
 namespace deed {
 
-// What the connections of one client share.
+// What the connections to one origin share.
 struct HttpOrigin {
   EventLoop& loop;
   std::string host;
   Dialer dialer;
   TlsContext tls_context;  // Null for plain HTTP.
   size_t max_response_bytes = 0;
+  std::function<bool(const HttpResponse&)> indicates_server_fault;  // May be null.
+  TlsSession tls_session = nullptr;
+  // When the latest exchange that failed or is overdue began. A connection that has received no
+  // response since then may have failed with it, as after the restart of a NAT gateway.
+  TimePoint failure_time = TimePoint::min();
+  // The same for a server that answers with errors, if the host has others.
+  std::optional<std::pair<Tcp::endpoint, TimePoint>> faulty_server = std::nullopt;
 };
 
 // Runs each exchange in a Task of its own, so that it can outlive a cancelled caller.
@@ -35,23 +44,38 @@ class HttpClientConnection {
   void Abandon() { is_abandoned_ = true; }
 
   // Records the bytes of the present exchange that the server has acknowledged or sent.
-  void RecordProgress(TransferProgress& progress) const;
+  void RecordProgress(TransferProgress& progress);
 
   bool IsBusy() const { return is_busy_; }
   bool IsClosed() const { return !is_busy_ && stream_ == nullptr; }
 
-  // Closes the connection if it is idle and the server closed it or sent unrequested bytes.
+  // Returns false while the connection is busy, or the server may be about to close it.
+  bool IsAvailable() const { return !is_busy_ && origin_.loop.GetTime() >= reuse_time_; }
+
+  // Records a failure in the origin if the response to the present exchange is overdue.
+  void ReportIfOverdue();
+
+  // Closes the connection if it is idle, and the server closed it or sent unrequested bytes, or it
+  // is likely to share the fate of one that failed.
   void CloseIfStale();
 
  private:
   Task<> RunExchange(Cord request, bool is_head_request, Future<Result<HttpResponse>> result);
   Task<Status> Connect();
+  void RecordResponse(const HttpResponse& response);
+  void ReportFailure() { origin_.failure_time = std::max(origin_.failure_time, start_time_); }
   Task<Result<HttpResponse>> Exchange(Cord request, bool is_head_request);
   Task<Result<HttpResponse>> ReadResponse(bool is_head_request);
 
   HttpOrigin& origin_;
   std::unique_ptr<Stream> stream_;
   Future<bool> connected_;
+  Tcp::endpoint endpoint_;
+  TimePoint start_time_;          // Of the last exchange.
+  TimePoint last_response_time_;  // Or when the connection was established.
+  TimePoint overdue_time_;
+  TimePoint reuse_time_;
+  bool has_saved_tls_session_ = false;
   bool is_busy_ = false;
   bool is_abandoned_ = false;
   bool is_reusable_ = false;

@@ -23,6 +23,11 @@ Status MakeLoadError(std::string_view content, const std::string& path) {
                                           : "malformed file");
 }
 
+// OpenSSL invalidates the session of a connection that ends without a TLS shutdown.
+TlsSession CopySession(const SSL_SESSION* session) {
+  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+}
+
 }  // namespace
 
 Result<TlsContext> CreateVerifyingContext(const std::string& ca_file) {
@@ -51,9 +56,13 @@ Result<TlsContext> CreateServerContext(const TlsFiles& files) {
   return context;
 }
 
-Task<Status> RunClientHandshake(Stream& stream, TlsContext context, std::string host) {
+Task<Status> RunClientHandshake(Stream& stream, TlsContext context, std::string host,
+                                TlsSession session) {
   SSL* tls = stream.EnableTls(context.get());
   SSL_set_connect_state(tls);
+  if (session != nullptr) {
+    SSL_set_session(tls, CopySession(session.get()).get());  // A failure costs a full handshake.
+  }
   // An IP address is checked against the certificate's addresses, and is not a valid SNI value.
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host.c_str()) != 1) {
     SSL_set_hostflags(tls, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
@@ -62,6 +71,12 @@ Task<Status> RunClientHandshake(Stream& stream, TlsContext context, std::string 
     }
   }
   co_return co_await stream.RunHandshake();
+}
+
+TlsSession CopyResumableSession(Stream& stream) {
+  const SSL_SESSION* session = SSL_get0_session(stream.GetTls());
+  return session != nullptr && SSL_SESSION_is_resumable(session) == 1 ? CopySession(session)
+                                                                      : nullptr;
 }
 
 Task<Status> RunServerHandshake(Stream& stream, TlsContext context) {

@@ -77,6 +77,7 @@ class Stream {
   uint64_t GetUnacknowledgedBytes();
 
   Tcp::socket& GetSocket() { return socket_; }
+  SSL* GetTls() { return tls_.get(); }  // Null without TLS.
 
  private:
   struct Readiness {

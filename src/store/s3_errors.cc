@@ -144,6 +144,15 @@ bool IndicatesExpiredCredentials(const S3Error& error) {
          Diagnose(S3Operation::kGetObject, error).hint == kTokenHint;
 }
 
+bool IndicatesServerFault(const HttpResponse& response) {
+  if (response.status < 500) {
+    return false;
+  }
+  const Diagnosis diagnosis = Diagnose(S3Operation::kGetObject, ParseS3Error(response));
+  return diagnosis.status_code == StatusCode::kUnavailable &&
+         diagnosis.kind == StoreErrorKind::kOtherResponse;
+}
+
 Status ConvertS3Error(S3Operation operation, const S3Error& error) {
   const Diagnosis diagnosis = Diagnose(operation, error);
   std::string message = fmt::format("HTTP {}", error.http_status);

@@ -35,6 +35,9 @@ S3Error ParseS3Error(const HttpResponse& response);
 // Returns true if newer credentials from the same source may be accepted.
 bool IndicatesExpiredCredentials(const S3Error& error);
 
+// Returns true if another server of the store may answer the request differently.
+bool IndicatesServerFault(const HttpResponse& response);
+
 // Returns the error that ObjectStore specifies, with a hint if the user can correct the cause.
 Status ConvertS3Error(S3Operation operation, const S3Error& error);
 

@@ -263,14 +263,13 @@ Result<std::unique_ptr<ObjectStore>> CreateS3Store(EventLoop& loop, const StoreO
 
 Result<std::unique_ptr<ObjectStore>> CreateResolvedS3Store(EventLoop& loop, StoreConfig config) {
   auto provider = CreateCredentialsProvider(loop, config.credentials, config.ca_file);
-  const auto create_client = [&](size_t connection_count) {
-    return HttpClient::Create(loop, {.base_url = config.GetBaseUrl(),
-                                     .ca_file = config.ca_file,
-                                     .max_connection_count = connection_count,
-                                     .max_response_bytes = kMaxGetBytes});
-  };
-  DEED_ASSIGN_OR_RETURN(auto control_client, create_client(kControlConnectionCount));
-  DEED_ASSIGN_OR_RETURN(auto bulk_client, create_client(kBulkConnectionCount));
+  DEED_ASSIGN_OR_RETURN(auto control_client,
+                        HttpClient::Create(loop, {.base_url = config.GetBaseUrl(),
+                                                  .ca_file = config.ca_file,
+                                                  .max_connection_count = kControlConnectionCount,
+                                                  .max_response_bytes = kMaxGetBytes,
+                                                  .indicates_server_fault = IndicatesServerFault}));
+  auto bulk_client = control_client->CreateSibling(kBulkConnectionCount);
   return {std::make_unique<S3Store>(loop, std::move(config), std::move(provider),
                                     std::move(control_client), std::move(bulk_client))};
 }

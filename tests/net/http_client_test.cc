@@ -90,15 +90,76 @@ TEST_F(HttpClientTest, ConnectionClosedWhileIdleIsNotReused) {
   });
 }
 
-TEST_F(HttpClientTest, ClosesTheConnectionAfterConnectionCloseOr412) {
-  RunTest([&]() -> Task<> {
-    for (const char* head : {"HTTP/1.1 200 OK\r\nConnection: close", "HTTP/1.1 412 Failed"}) {
+TEST_F(HttpClientTest, ClosesTheConnectionAfterConnectionCloseOrAServerFault) {
+  const auto test = [&]() -> Task<> {
+    for (const char* head : {"HTTP/1.1 200 OK\r\nConnection: close", "HTTP/1.1 502 Bad Gateway"}) {
       const auto response = StartSend();
       const auto stream = co_await AcceptRequest();
       co_await WriteText(*stream, std::string(head) + "\r\nContent-Length: 0\r\n\r\n");
       EXPECT_TRUE((co_await response.Take()).ok());
       EXPECT_FALSE(stream->IsOpenAndIdle());
     }
+  };
+  RunTest(test, {.indicates_server_fault = [](const HttpResponse& response) {
+            return response.status == 502;
+          }});
+}
+
+TEST_F(HttpClientTest, ReusesTheConnectionSomeTimeAfterA412) {
+  RunTest([&]() -> Task<> {
+    const auto rejection = StartSend();
+    const auto stream = co_await AcceptRequest();
+    co_await WriteText(*stream, "HTTP/1.1 412 Failed\r\nContent-Length: 0\r\n\r\n");
+    EXPECT_TRUE((co_await rejection.Take()).ok());
+    co_await Sleep(loop_, 300ms);
+    const auto response = StartSend();
+    co_await ReadText(*stream, "\r\n\r\n");
+    co_await WriteText(*stream, kOkResponse);
+    EXPECT_TRUE((co_await response.Take()).ok());
+    EXPECT_EQ(GetCounter(loop_, "net.http_connection_opened"), 1);
+  });
+}
+
+TEST_F(HttpClientTest, RetryAvoidsIdleConnectionsAfterAFailureOrAnOverdueResponse) {
+  RunTest([&]() -> Task<> {
+    for (const Duration timeout : {Duration(600ms), kTestTimeout}) {
+      const std::array responses = {StartSend(), StartSend(), StartSend()};
+      std::vector<std::unique_ptr<Stream>> streams;
+      while (streams.size() < responses.size()) {
+        streams.push_back(co_await AcceptRequest());
+      }
+      for (const auto& stream : streams) {
+        co_await WriteText(*stream, kOkResponse);
+      }
+      for (const auto& response : responses) {
+        EXPECT_TRUE((co_await response.Take()).ok());
+      }
+      const uint64_t closed_count = GetCounter(loop_, "net.suspect_connection_closed");
+      StartSend({}, timeout);  // The server no longer answers on any of the three connections.
+      co_await Sleep(loop_, 100ms);
+      co_await Sleep(loop_, 600ms);
+      EXPECT_TRUE((co_await ReceiveResponse(kOkResponse)).ok());
+      EXPECT_EQ(GetCounter(loop_, "net.suspect_connection_closed") - closed_count, 2);
+      streams.clear();
+      co_await scope_.Join();
+    }
+  });
+}
+
+TEST_F(HttpClientTest, ProgressPostponesTheTimeoutUntilTheTransferStalls) {
+  RunTest([&]() -> Task<> {
+    const auto progress = std::make_shared<TransferProgress>(loop_.GetTime(), 1s);
+    const TimePoint first_timeout_time = progress->GetTimeoutTime();
+    const auto response =
+        SpawnFuture(scope_, client_->Send({"GET", "/", {}}, {}, kNoDeadline, progress));
+    const auto stream = co_await AcceptRequest();
+    co_await WriteText(*stream, "HTTP/1.1 200 OK\r\nContent-Length: 1000\r\n\r\n");
+    while (loop_.GetTime() < first_timeout_time + 100ms) {
+      co_await WriteText(*stream, "x");
+      co_await Sleep(loop_, 50ms);
+    }
+    EXPECT_FALSE(response.IsReady());
+    EXPECT_THAT((co_await response.Take()).status().message(), HasSubstr("timeout"));
   });
 }
 

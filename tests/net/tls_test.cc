@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "net/http_server_connection.h"
+#include "net/http_tls.h"
 #include "net/listener.h"
 #include "net/tls_peer_transport.h"
 #include "runtime/combinators.h"
@@ -145,6 +146,26 @@ TEST_F(TlsTest, PeerWithACertificateInsteadOfTheSecretIsRejected) {
     const std::string address = FormatHostPort({"127.0.0.1", StartServer(scope)});
     const Result<Cord> reply = co_await transport->Call(address, Cord("a"), kNoDeadline);
     EXPECT_THAT(reply.status().message(), HasSubstr("did not use it"));
+  });
+}
+
+TEST_F(TlsTest, SecondConnectionResumesTheSession) {
+  CreateCertificate("IP:127.0.0.1");
+  loop_.RunBlocking([&]() -> Task<> {
+    Listener listener = GetValue(Listener::Bind(loop_, "127.0.0.1:0"));
+    const auto client = GetValue(
+        HttpClient::Create(loop_, {"https://" + FormatHostPort(listener.GetAddress()), ca_file_}));
+    TaskScope scope(loop_);
+    for (int count = 0; count < 3; ++count) {
+      const auto sibling = client->CreateSibling(1);
+      const auto response = SpawnFuture(scope, sibling->Send({"GET", "/", {}}, {}, kNoDeadline));
+      Stream stream(loop_, co_await listener.Accept(loop_));
+      EXPECT_TRUE((co_await RunServerHandshake(stream, context_)).ok());
+      co_await ReadText(stream, "\r\n\r\n");
+      co_await WriteText(stream, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n");
+      EXPECT_TRUE((co_await response.Take()).ok());
+    }
+    EXPECT_EQ(GetCounter(loop_, "net.tls_session_resumed"), 2);
   });
 }
 
