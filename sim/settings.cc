@@ -112,6 +112,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.leader.adoption_checkpoint_delay, 1ms, 5s);
   VarySize(random, tuning.leader.parts_per_capture_step, 1, 8);
   VarySize(random, tuning.leader.min_offloaded_part_count, 1, 16);
+  tuning.store_monitor = {.interval = random.DrawDuration(10s, 40s), .timeout = 1s};
   tuning.repack = {.min_delay = random.DrawDuration(50ms, 2s),
                    .max_garbage_fraction = random.DrawLogUniform(0.001, 0.3),
                    .payback_factor = random.DrawOneOf({0.0, 0.0, 0.1}),

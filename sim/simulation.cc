@@ -7,6 +7,7 @@
 #include "sim/garbage_check.h"
 #include "sim/host.h"
 #include "sim/recovery_check.h"
+#include "sim/unsafe_store_check.h"
 
 namespace deed::sim {
 namespace {
@@ -49,6 +50,9 @@ SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
   std::map<std::string, uint64_t> counters = context.cluster.GetCounters();
   for (const char* name : kDamageCounters) {
     context.reporter.Check(counters.at(name) == 0, "{} reports damage in an intact pool", name);
+  }
+  if (context.reporter.violations().empty() && context.random.DrawBool(0.05)) {
+    CheckUnsafeStoreIsRefused(context, hosts);
   }
   return {.violations = context.reporter.violations(),
           .digest = context.reporter.digest(),

@@ -138,6 +138,10 @@ Task<Result<bool>> ModelStore::IsVersioningEnabled(TimePoint /*deadline*/) {
   co_return server_.options().defects.is_versioned;
 }
 
+Task<Result<std::vector<LifecycleRule>>> ModelStore::ListDestructiveRules(TimePoint /*deadline*/) {
+  co_return std::vector<LifecycleRule>();
+}
+
 Task<Result<StoreReply>> ModelStore::Send(StoreRequest request, TimePoint deadline) {
   const StoreMethod method = request.method;
   const std::string key = request.keys.front();

@@ -80,6 +80,7 @@ class ModelStore final : public ObjectStore {
   Task<Result<std::vector<DeleteFailure>>> Delete(std::vector<std::string> keys,
                                                   TimePoint deadline) override;
   Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) override;
+  Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) override;
 
  private:
   Task<Result<StoreReply>> Send(StoreRequest request, TimePoint deadline);

@@ -54,6 +54,9 @@ class InterceptedStore final : public ObjectStore {
   Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) override {
     return store_.IsVersioningEnabled(deadline);
   }
+  Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) override {
+    return store_.ListDestructiveRules(deadline);
+  }
 
  private:
   struct RequestInfo {

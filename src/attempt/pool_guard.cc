@@ -59,12 +59,16 @@ Status PoolGuard::ObserveRevision(const std::string& key, const Watermark& water
 }
 
 Status PoolGuard::Stop(std::string_view evidence) {
+  return StopWithError(
+      MakeError(StatusCode::kCorrupt,
+                "this process has stopped, because its pool was deleted, replaced, restored or "
+                "damaged: {}; check the pool with `deed fsck`, then restart the process",
+                evidence));
+}
+
+Status PoolGuard::StopWithError(Status error) {
   if (status_.ok()) {
-    status_ =
-        MakeError(StatusCode::kCorrupt,
-                  "this process has stopped, because its pool was deleted, replaced, restored or "
-                  "damaged: {}; check the pool with `deed fsck`, then restart the process",
-                  evidence);
+    status_ = std::move(error);
     GetLogger().error("{}", status_.message());
   }
   return status_;

@@ -37,7 +37,10 @@ class PoolGuard {
   // Logs `evidence` and returns the status. Only the first call has an effect.
   Status Stop(std::string_view evidence);
 
-  // kCorrupt once the process is stopped.
+  // The same for a cause other than damage.
+  Status StopWithError(Status error);
+
+  // An error once the process is stopped.
   const Status& status() const { return status_; }
   const std::string& pool_id() const { return pool_id_; }
   bool is_upgraded() const { return is_upgraded_; }

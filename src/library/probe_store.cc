@@ -13,7 +13,8 @@ Task<Result<std::vector<std::string>>> ProbeOnLoop(EventLoop& loop, const StoreO
   DEED_CO_ASSIGN_OR_RETURN(const auto store, CreateS3Store(loop, options));
   PoolAccess pool{loop, *store};
   DEED_CO_RETURN_IF_ERROR(co_await CheckStoreIsReachable(pool, OutagePolicy::kFail, deadline));
-  DEED_CO_ASSIGN_OR_RETURN(ProbeReport report, co_await RunStoreProbe(pool, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(ProbeReport report,
+                           co_await RunStoreProbe(pool, PoolSettings().chunk_bytes, deadline));
   for (const std::string& warning : report.warnings) {
     report.passed_checks.push_back("warning: " + warning);
   }

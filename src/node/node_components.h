@@ -74,6 +74,7 @@ struct NodeComponents {
   NodeCollectorHost collector_host{identity, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
+  TaskScope store_monitor{runtime};
 };
 
 }  // namespace deed

@@ -77,6 +77,10 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
       co_return AddContext(status, "cannot upgrade the pool");
     }
   }
+  if (options.mode != NodeMode::kReadOnly) {
+    components_->store_monitor.Spawn(
+        MonitorStoreSafety(components_->pool, components_->tuning.store_monitor));
+  }
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
   }
@@ -110,6 +114,7 @@ Task<> NodeCore::Close(TimePoint deadline) {
   components_->collector = nullptr;
   components_->repacker.CancelAll();
   co_await components_->receipt_maintainer.Finish(deadline);
+  components_->store_monitor.CancelAll();
   co_await components_->own_log.Close(deadline);
   is_closed_.Set(true);
 }

@@ -4,6 +4,7 @@
 #include "leader/leader_tuning.h"
 #include "peer/peer_tuning.h"
 #include "placement/placement_tuning.h"
+#include "pool/store_safety.h"
 #include "repack/repack_tuning.h"
 #include "routing/routing_tuning.h"
 
@@ -18,6 +19,7 @@ struct NodeTuning {
   PlacementTuning placement;
   RoutingTuning routing;
   RepackTuning repack;
+  StoreMonitorTuning store_monitor;
 };
 
 }  // namespace deed

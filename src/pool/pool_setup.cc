@@ -12,6 +12,7 @@
 #include "format/keys.h"
 #include "pool/pool_upgrade.h"
 #include "pool/store_probe.h"
+#include "pool/store_safety.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -135,7 +136,8 @@ Task<Result<pb::Pool>> ConfirmMissingPool(PoolAccess& pool, TimePoint deadline) 
 
 // `secret` and the registers precede `pool`, so that every existing pool has them (S26).
 Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report, co_await RunStoreProbe(pool, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const ProbeReport report,
+                           co_await RunStoreProbe(pool, settings.chunk_bytes(), deadline));
   for (const std::string& warning : report.warnings) {
     GetLogger().warn("{}", warning);
   }
@@ -193,6 +195,9 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
                           "publish a part to create it");
     }
     settings = co_await CreatePool(pool, requested, deadline);
+  } else if (settings.ok() && !is_read_only) {
+    // S28: before any write, since a seal on such a store could replace a committed segment.
+    DEED_CO_RETURN_IF_ERROR(co_await CheckStoreSafety(pool, deadline));
   }
   if (!settings.ok()) {
     co_return AddContext(settings.status(), "cannot open the pool");

@@ -16,7 +16,8 @@ struct OpenedPool {
 };
 
 // Reads the pool. If `options` permits it, creates a missing pool with
-// `options.pool_settings` after the store has passed the probe.
+// `options.pool_settings` after the store has passed the probe. A writer first checks the store
+// of an existing pool (S28).
 Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline);
 
 // Reads the pool again, and stops the process if it is gone or has another id (S27).

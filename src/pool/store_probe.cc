@@ -11,6 +11,8 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/keys.h"
+#include "pool/probe_objects.h"
+#include "pool/store_safety.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
@@ -20,37 +22,22 @@ namespace {
 constexpr size_t kRoundsPerRace = 3;
 constexpr size_t kRacingWriteCount = 4;
 constexpr int kMaxTriesPerRound = 50;
-// Doubles with each try, so that a lost reply costs little and a slow store still passes.
-constexpr Duration kInitialReplyTimeout = 500ms;
-constexpr Duration kMaxReplyTimeout = 8s;
-constexpr Duration kBestEffortTimeout = 2s;
 constexpr Duration kReachabilityTimeout = 3s;
+// Covers the trailer and the checksums of a blob.
+constexpr size_t kBodyMarginBytes = size_t{64} << 10;
 
-// A round writes `revision_count` revisions of a new key, one after the other. Then it sends
-// concurrent writes on the condition that the key has `base_revision`, where 0 is absence.
-struct Check {
-  bool IsRace() const { return base_revision == revision_count; }
-
+// A round sends concurrent writes on one true condition.
+struct RaceCheck {
   std::string_view description;
-  size_t revision_count = 0;
-  size_t base_revision = 0;
+  bool is_overwrite = false;
 };
 
-constexpr auto kChecks = std::to_array<Check>({
-    {"create-if-absent rejects an existing key", 1, 0},
-    {"create-if-absent admits one of several racing writers", 0, 0},
-    {"overwrite-if-version-matches rejects a stale version", 2, 1},
-    {"overwrite-if-version-matches admits one of several racing writers", 1, 1},
+constexpr auto kRaces = std::to_array<RaceCheck>({
+    {"create-if-absent admits one of several racing writers", false},
+    {"overwrite-if-version-matches admits one of several racing writers", true},
 });
-// Every round depends on these two.
-constexpr std::string_view kReadAfterWriteCheck = "a read sees the latest acknowledged write";
-constexpr std::string_view kSuffixReadCheck = "a suffix range returns the end of an object";
-
-Status MakeDefect(std::string_view check, std::string_view observation) {
-  return MakeError(StatusCode::kMisconfigured,
-                   "the store is unsafe for a pool: the check \"{}\" failed because {}", check,
-                   observation);
-}
+constexpr std::string_view kBodySizeCheck = "a write of one chunk is accepted";
+constexpr std::string_view kRangeCheck = "a ranged read returns only its range";
 
 // The replies to the racing writes of one round.
 struct Replies {
@@ -63,103 +50,132 @@ struct Replies {
 // Any write may be applied without a success reply, and any 412 may be spurious (S2). So a defect
 // is proven only by success replies and the stored id. A pass needs the rejection of a write that
 // lost; anything else is a transient error. `previous` is the id stored before the racing writes.
-Status ClassifyRound(const Check& check, const Replies& replies,
+Status ClassifyRound(const RaceCheck& race, const Replies& replies,
                      const std::optional<AttemptId>& previous,
                      const std::optional<AttemptId>& stored) {
   const bool has_winner = std::ranges::find(replies.sent, stored) != replies.sent.end();
-  if (!check.IsRace() && (has_winner || !replies.accepted.empty())) {
-    return MakeDefect(check.description, "a write with a false condition was accepted");
-  }
   if (replies.accepted.size() > 1) {
-    return MakeDefect(check.description,
-                      fmt::format("{} racing writes succeeded", replies.accepted.size()));
+    return MakeStoreDefect(race.description,
+                           fmt::format("{} racing writes succeeded", replies.accepted.size()));
   }
   if (!has_winner && (stored != previous || !replies.accepted.empty())) {
-    return MakeDefect(kReadAfterWriteCheck, "a read returned an older state of the key");
+    return MakeStoreDefect(kReadAfterWriteCheck, "a read returned an older state of the key");
   }
   if (!replies.accepted.empty() && stored != replies.accepted.front()) {
-    return MakeDefect(check.description, "another write replaced the one that succeeded");
+    return MakeStoreDefect(race.description, "another write replaced the one that succeeded");
   }
   const bool has_rejected_loser =
       std::ranges::any_of(replies.rejected, [&](const AttemptId& id) { return id != stored; });
-  return has_rejected_loser && has_winner == check.IsRace() ? Status() : replies.last_error;
+  return has_rejected_loser && has_winner ? Status() : replies.last_error;
 }
 
 class Probe {
  public:
-  Probe(PoolAccess& pool, TimePoint deadline)
-      : pool_(pool),
-        deadline_(deadline),
-        key_prefix_(fmt::format("probe/{}/", EncodeHex(ViewBytes(pool.CreateAttemptId().bytes)))) {}
+  Probe(PoolAccess& pool, ProbeObjects& objects, TimePoint deadline)
+      : pool_(pool), objects_(objects), deadline_(deadline) {}
 
-  Task<Status> RunChecks() {
-    std::vector<Check> rounds;
-    for (const Check& check : kChecks) {
-      rounds.insert(rounds.end(), check.IsRace() ? kRoundsPerRace : 1, check);
-    }
-    co_return co_await RunInParallel(pool_.runtime, rounds.size(), rounds.size(),
-                                     [&](size_t index) { return DecideRound(rounds[index]); });
+  // Runs the rounds of all races, and beside them the check of a large object.
+  Task<Status> RunChecks(uint64_t chunk_bytes) {
+    constexpr size_t kRoundCount = kRaces.size() * kRoundsPerRace;
+    return RunInParallel(pool_.runtime, kRoundCount + 1, kRoundCount + 1,
+                         [this, chunk_bytes](size_t index) {
+                           return index < kRoundCount ? DecideRound(kRaces[index / kRoundsPerRace])
+                                                      : CheckLargeObject(chunk_bytes);
+                         });
   }
 
-  Task<> DeleteObjects() {
-    const auto failures =
-        co_await pool_.store.Delete(std::move(keys_), pool_.runtime.GetTime() + kBestEffortTimeout);
-    if (!failures.ok() || !failures->empty()) {
-      pool_.runtime.Count<"probe.failed_cleanups">();
+  // The collector needs both requests to free space, but no promise depends on them.
+  Task<std::vector<std::string>> CheckListAndDelete() {
+    std::vector<std::string> warnings;
+    const auto get_deadline = [this] { return pool_.runtime.GetTime() + kBestEffortTimeout; };
+    const Result<ListReply> page = co_await ListPage(pool_, {.prefix = large_key_}, get_deadline());
+    if (page.ok() ? page->objects.empty() && page->continuation_token.empty()
+                  : !IsTransient(page.code())) {
+      warnings.push_back(
+          "a listing does not show a new object, so the collector may miss garbage: " +
+          (page.ok() ? "it is empty" : page.status().message()));
     }
+    const Status deletion = co_await objects_.DeleteAll();
+    if (!deletion.ok() && !IsTransient(deletion.code())) {
+      warnings.push_back("objects cannot be deleted, so the collector frees no space: " +
+                         deletion.message());
+    }
+    co_return warnings;
   }
 
  private:
-  Task<Status> DecideRound(Check check) {
+  Task<Status> CheckLargeObject(uint64_t chunk_bytes) {
+    std::string block;
+    while (block.size() < kBodyMarginBytes) {
+      AppendBigEndian(block.size(), sizeof(uint64_t), block);
+    }
+    const Cord shared_block(std::move(block));
+    Cord payload;
+    while (payload.size() < chunk_bytes + kBodyMarginBytes) {
+      payload.Append(shared_block);
+    }
+    large_key_ = objects_.CreateKey();
+    const AttemptOutcome outcome =
+        co_await CreateObject(pool_, large_key_, {.kind = ObjectKind::kProbe, .payload = payload},
+                              deadline_, TrafficClass::kBulk);
+    if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+      co_return GetStoreErrorKind(unresolved->cause) == StoreErrorKind::kBodyTooLarge
+          ? MakeUnusableStoreError(
+                kBodySizeCheck, fmt::format("a body of {} bytes was rejected: {}", payload.size(),
+                                            unresolved->cause.message()))
+          : DescribeUndecidedCheck(kBodySizeCheck, unresolved->cause);
+    }
+    constexpr ByteRange kRange{.offset = 1000, .length = 100};
+    const auto verify = [&](const GetReply& reply) {
+      if (reply.is_range_ignored || reply.body.size() != kRange.length) {
+        return MakeUnusableStoreError(
+            kRangeCheck, "the reply holds the whole object; a proxy may drop the Range header");
+      }
+      return reply.body == payload.Subcord(kRange.offset.value_or(0), kRange.length)
+                 ? Status()
+                 : Status(StatusCode::kCorrupt, "the reply holds other bytes");
+    };
+    const Result<GetReply> reply =
+        co_await ReadVerified(pool_, {.key = large_key_, .range = kRange}, verify, deadline_);
+    if (reply.code() == StatusCode::kMissingObject) {
+      co_return MakeStoreDefect(kReadAfterWriteCheck, "a read returned 404 for an existing key");
+    }
+    co_return DescribeUndecidedCheck(kRangeCheck, reply.status());
+  }
+
+  Task<Status> DecideRound(RaceCheck race) {
     Backoff backoff(pool_.runtime);
-    Duration reply_timeout = kInitialReplyTimeout;
+    Duration reply_timeout = kInitialProbeTimeout;
     for (int try_count = 1;; ++try_count) {
-      const Status status = co_await RunRound(check, reply_timeout);
+      const Status status = co_await RunRound(race, reply_timeout);
       if (!IsTransient(status.code()) && status.code() != StatusCode::kCorrupt) {
         co_return status;
       }
       pool_.runtime.Count<"probe.undecided_rounds">();
       if (try_count == kMaxTriesPerRound || !co_await backoff.Wait(deadline_)) {
-        co_return MakeError(StatusCode::kUnavailable,
-                            "the store check \"{}\" could not be evaluated: {}", check.description,
-                            status.message());
+        co_return DescribeUndecidedCheck(race.description, status);
       }
-      reply_timeout = std::min(2 * reply_timeout, kMaxReplyTimeout);
+      reply_timeout = std::min(2 * reply_timeout, kMaxProbeTimeout);
     }
   }
 
   // Each round has a new key, so that a late write of an earlier round cannot affect it.
-  Task<Status> RunRound(Check check, Duration reply_timeout) {
-    const std::string key = keys_.emplace_back(fmt::format("{}{}", key_prefix_, keys_.size()));
-    std::vector<StoredRevision> revisions(1);
+  Task<Status> RunRound(RaceCheck race, Duration reply_timeout) {
+    const std::string key = objects_.CreateKey();
+    StoredRevision base;
     std::optional<AttemptId> previous;
-    while (revisions.size() <= check.revision_count) {
-      DEED_CO_ASSIGN_OR_RETURN(StoredRevision next, co_await WriteRevision(key, revisions.back()));
-      previous = next.attempt_id;
-      revisions.push_back(std::move(next));
+    if (race.is_overwrite) {
+      DEED_CO_ASSIGN_OR_RETURN(base, co_await CreateProbeRegister(pool_, key, deadline_));
+      previous = base.attempt_id;
     }
     Replies replies;
     const TimePoint reply_deadline = std::min(deadline_, pool_.runtime.GetTime() + reply_timeout);
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(pool_.runtime, kRacingWriteCount, kRacingWriteCount, [&](size_t) {
-          return SendRacingWrite(key, revisions[check.base_revision], reply_deadline, replies);
-        }));
-    DEED_CO_ASSIGN_OR_RETURN(const std::optional<AttemptId> stored, co_await ReadAttemptId(key));
-    co_return ClassifyRound(check, replies, previous, stored);
-  }
-
-  Task<Result<StoredRevision>> WriteRevision(const std::string& key, const StoredRevision& base) {
-    auto [next, attempt] = PrepareOverwrite(pool_, key, base, "");
-    const AttemptOutcome outcome = co_await ResolveAttempt(pool_, std::move(attempt), deadline_);
-    if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
-      co_return unresolved->cause;
-    }
-    const auto* committed = std::get_if<Committed>(&outcome);
-    if (committed == nullptr || !committed->token) {
-      co_return MakeDefect(kReadAfterWriteCheck, "a key with one writer holds a foreign object");
-    }
-    next.token = committed->token;
-    co_return std::move(next);
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+        pool_.runtime, kRacingWriteCount, kRacingWriteCount,
+        [&](size_t) { return SendRacingWrite(key, base, reply_deadline, replies); }));
+    DEED_CO_ASSIGN_OR_RETURN(const ProbeObservation stored,
+                             co_await ReadProbeObject(pool_, {.key = key}, deadline_));
+    co_return ClassifyRound(race, replies, previous, stored.attempt_id);
   }
 
   Task<Status> SendRacingWrite(const std::string& key, const StoredRevision& base,
@@ -179,29 +195,10 @@ class Probe {
     co_return Status();
   }
 
-  // Returns nullopt if `key` is absent.
-  Task<Result<std::optional<AttemptId>>> ReadAttemptId(const std::string& key) {
-    std::optional<AttemptId> attempt_id;
-    const auto decode = [&](const GetReply& reply) -> Status {
-      if (reply.body.size() > kTrailerBytes) {
-        return MakeDefect(kSuffixReadCheck, "the reply is longer than the range");
-      }
-      DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(reply.body));
-      attempt_id = trailer.attempt_id;
-      return {};
-    };
-    const Result<GetReply> reply = co_await ReadVerified(
-        pool_, {.key = key, .range = ByteRange{.length = kTrailerBytes}}, decode, deadline_);
-    if (!reply.ok() && reply.code() != StatusCode::kMissingObject) {
-      co_return reply.status();
-    }
-    co_return attempt_id;
-  }
-
   PoolAccess& pool_;
+  ProbeObjects& objects_;
   TimePoint deadline_;
-  std::string key_prefix_;
-  std::vector<std::string> keys_;
+  std::string large_key_;
 };
 
 Task<Result<bool>> QueryVersioning(PoolAccess& pool) {
@@ -217,20 +214,34 @@ Task<Result<bool>> QueryVersioning(PoolAccess& pool) {
 
 }  // namespace
 
-Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, TimePoint deadline) {
+Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes,
+                                        TimePoint deadline) {
+  ProbeObjects objects(pool);
+  Probe probe(pool, objects, deadline);
   TaskScope scope(pool.runtime);
   const Future<Result<bool>> versioning = SpawnFuture(scope, QueryVersioning(pool));
-  Probe probe(pool, deadline);
-  const Status status = co_await probe.RunChecks();
-  co_await probe.DeleteObjects();
-  DEED_CO_RETURN_IF_ERROR(status);
-
-  ProbeReport report;
-  for (const Check& check : kChecks) {
-    report.passed_checks.emplace_back(check.description);
+  const Future<Result<bool>> lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
+  DEED_CO_RETURN_IF_ERROR(co_await CheckConsistency(pool, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_read_lifecycle, co_await lifecycle.Take());
+  if (const Status status = co_await probe.RunChecks(chunk_bytes); !status.ok()) {
+    std::ignore = co_await objects.DeleteAll();
+    co_return status;
   }
-  report.passed_checks.emplace_back(kReadAfterWriteCheck);
-  report.passed_checks.emplace_back(kSuffixReadCheck);
+
+  ProbeReport report{.passed_checks = {kConsistencyChecks.begin(), kConsistencyChecks.end()},
+                     .warnings = co_await probe.CheckListAndDelete()};
+  for (const RaceCheck& race : kRaces) {
+    report.passed_checks.emplace_back(race.description);
+  }
+  report.passed_checks.emplace_back(kBodySizeCheck);
+  report.passed_checks.emplace_back(kRangeCheck);
+  if (has_read_lifecycle) {
+    report.passed_checks.emplace_back(kLifecycleCheck);
+  } else {
+    report.warnings.emplace_back(
+        "the bucket's lifecycle rules cannot be read; allow s3:GetLifecycleConfiguration, or make "
+        "sure that no rule expires or archives the pool's objects");
+  }
   const Result<bool> is_versioned = co_await versioning.Take();
   if (is_versioned.ok() && *is_versioned) {
     report.warnings.emplace_back(

@@ -1,4 +1,4 @@
-// Checks of the store properties on which the safety of a pool depends.
+// Checks of the store properties on which a pool depends.
 #pragma once
 
 #include <string>
@@ -14,10 +14,10 @@ struct ProbeReport {
   std::vector<std::string> warnings;
 };
 
-// Runs the checks under a random `probe/` prefix, and tries to delete its objects afterwards.
-// Fails with kMisconfigured only on proof of a defect. A check that faults leave undecided is
+// Runs the checks of store_safety.h, races of writers, and a transfer of `chunk_bytes`. Fails with
+// kMisconfigured if the store fails one. A check that faults leave undecided is
 // repeated, and fails with kUnavailable at `deadline`.
-Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, TimePoint deadline);
+Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes, TimePoint deadline);
 
 // What to do if the store does not answer for a few seconds: the endpoint may be wrong, or the
 // store may have an outage.

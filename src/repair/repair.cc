@@ -11,6 +11,7 @@
 #include "node/node_core.h"
 #include "pool/binding.h"
 #include "pool/pool_setup.h"
+#include "pool/store_safety.h"
 #include "repair/control_repair.h"
 #include "repair/namespace_repair.h"
 
@@ -119,6 +120,9 @@ Task<Status> CommitRemovals(NodeCore& node, Transaction transaction) {
 Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions options,
                                                Duration timeout) {
   RepairReport report;
+  if (!options.is_dry_run) {  // S28
+    DEED_CO_RETURN_IF_ERROR(co_await CheckStoreSafety(pool, pool.runtime.GetTime() + timeout));
+  }
   DEED_CO_ASSIGN_OR_RETURN(const pb::Pool settings,
                            co_await OpenOrRestorePool(pool, options, report, timeout));
   const uint32_t shard_count = settings.member_shard_count();

@@ -31,6 +31,9 @@ class CountingStore final : public ObjectStore {
   Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) override {
     return CountRequest().IsVersioningEnabled(deadline);
   }
+  Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) override {
+    return CountRequest().ListDestructiveRules(deadline);
+  }
 
  private:
   ObjectStore& CountRequest() {

@@ -59,6 +59,7 @@ struct GetReply {
   VersionToken token;  // May be empty in that case.
   uint64_t object_size = 0;
   std::optional<uint64_t> store_time_ms = std::nullopt;  // Its wall clock, rounded down.
+  bool is_range_ignored = false;  // The store sent the whole object, of which `body` is a part.
 };
 
 struct ListRequest {
@@ -81,6 +82,12 @@ struct ListReply {
 struct DeleteFailure {
   std::string key;
   Status error;
+};
+
+struct LifecycleRule {
+  std::string id;
+  std::string key_prefix;  // Empty if the rule covers the whole pool.
+  std::string action;      // For messages.
 };
 
 inline constexpr size_t kMaxKeysPerDelete = 1000;
@@ -114,6 +121,9 @@ class ObjectStore {
 
   // Returns true if the bucket keeps noncurrent versions or delete markers of deleted objects.
   virtual Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) = 0;
+
+  // Returns the bucket's lifecycle rules that expire or archive current objects of the pool.
+  virtual Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) = 0;
 };
 
 }  // namespace deed

@@ -116,8 +116,9 @@ Diagnosis Diagnose(S3Operation operation, const S3Error& error) {
 }  // namespace
 
 std::string_view GetOperationName(S3Operation operation) {
-  constexpr std::array kNames = {"PutObject", "GetObject", "ListObjectsV2", "DeleteObjects",
-                                 "GetBucketVersioning"};
+  constexpr std::array kNames = {"PutObject",           "GetObject",
+                                 "ListObjectsV2",       "DeleteObjects",
+                                 "GetBucketVersioning", "GetBucketLifecycleConfiguration"};
   return kNames.at(static_cast<size_t>(operation));
 }
 

@@ -13,7 +13,8 @@ enum class S3Operation {
   kGetObject,
   kListObjects,
   kDeleteObjects,
-  kGetBucketVersioning
+  kGetBucketVersioning,
+  kGetBucketLifecycle
 };
 
 // Returns the name of `operation` in the S3 API.

@@ -113,6 +113,22 @@ Result<pugi::xml_node> ParseDocument(S3Operation operation, const HttpResponse& 
   return ConvertS3Error(operation, ParseS3Error(response));
 }
 
+// Returns an empty string if `rule` leaves current objects readable.
+std::string FindDestructiveAction(pugi::xml_node rule) {
+  // An Expiration without a time only removes delete markers.
+  if (rule.select_node("Expiration/Days | Expiration/Date")) {
+    return "Expiration";
+  }
+  for (const pugi::xml_node transition : rule.children("Transition")) {
+    // GLACIER_IR and the classes for infrequent access need no restore.
+    const std::string storage_class = absl::AsciiStrToUpper(transition.child_value("StorageClass"));
+    if (storage_class == "GLACIER" || storage_class.contains("ARCHIVE")) {
+      return "Transition to " + QuoteText(storage_class);
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 HttpHeaders BuildPutHeaders(const PutRequest& request) {
@@ -164,8 +180,10 @@ Result<GetReply> ParseGetResponse(const std::optional<ByteRange>& range, HttpRes
   }
   DEED_ASSIGN_OR_RETURN(VersionToken token, ParseToken(response));
   const Extent extent = ResolveRange(range.value_or(ByteRange{0, object_size}), object_size);
-  return GetReply{response.body.Subcord(extent.offset, extent.length), std::move(token),
-                  object_size};
+  return GetReply{.body = response.body.Subcord(extent.offset, extent.length),
+                  .token = std::move(token),
+                  .object_size = object_size,
+                  .is_range_ignored = extent.length < object_size};
 }
 
 std::string BuildListQuery(std::string_view key_prefix, const ListRequest& request) {
@@ -279,6 +297,34 @@ Result<bool> ParseVersioningResponse(const HttpResponse& response) {
   // With the status Suspended, each DELETE still leaves a delete marker.
   const std::string_view status = root.child_value("Status");
   return status == "Enabled" || status == "Suspended";
+}
+
+Result<std::vector<LifecycleRule>> ParseLifecycleResponse(std::string_view key_prefix,
+                                                          const HttpResponse& response) {
+  std::vector<LifecycleRule> rules;
+  if (response.status == 501 ||
+      (response.status == 404 && ParseS3Error(response).code == "NoSuchLifecycleConfiguration")) {
+    return rules;
+  }
+  pugi::xml_document document;
+  DEED_ASSIGN_OR_RETURN(const pugi::xml_node root,
+                        ParseDocument(S3Operation::kGetBucketLifecycle, response,
+                                      "LifecycleConfiguration", document));
+  for (const pugi::xml_node rule : root.children("Rule")) {
+    const std::string_view prefix =
+        rule.select_node("Prefix[text()] | Filter//Prefix[text()]").node().child_value();
+    const bool covers_pool = key_prefix.starts_with(prefix) || prefix.starts_with(key_prefix);
+    const bool requires_tag =
+        !rule.select_node("Filter//Tag/Key[text()]").node().empty();  // The pool sets none.
+    std::string action = FindDestructiveAction(rule);
+    if (std::string_view(rule.child_value("Status")) == "Enabled" && covers_pool && !requires_tag &&
+        !action.empty()) {
+      rules.push_back({rule.child_value("ID"),
+                       std::string(prefix.substr(std::min(prefix.size(), key_prefix.size()))),
+                       std::move(action)});
+    }
+  }
+  return rules;
 }
 
 }  // namespace deed

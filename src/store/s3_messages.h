@@ -35,4 +35,8 @@ Result<std::vector<DeleteFailure>> ParseDeleteResponse(std::string_view key_pref
 
 Result<bool> ParseVersioningResponse(const HttpResponse& response);
 
+// Returns the rules that ObjectStore::ListDestructiveRules specifies.
+Result<std::vector<LifecycleRule>> ParseLifecycleResponse(std::string_view key_prefix,
+                                                          const HttpResponse& response);
+
 }  // namespace deed

@@ -129,6 +129,15 @@ class S3Store final : public ObjectStore {
     co_return co_await Execute(std::move(get), deadline, ParseVersioningResponse);
   }
 
+  Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) override {
+    runtime_.Count<"store.get_requests">();
+    S3Request get{.operation = S3Operation::kGetBucketLifecycle,
+                  .head = {.method = "GET", .target = BuildBucketTarget("lifecycle=")}};
+    co_return co_await Execute(std::move(get), deadline, [&](const HttpResponse& response) {
+      return ParseLifecycleResponse(config_.key_prefix, response);
+    });
+  }
+
  private:
   std::string BuildObjectTarget(const std::string& key) const {
     return fmt::format("/{}{}", config_.is_path_style ? config_.bucket + "/" : "",

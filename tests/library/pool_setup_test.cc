@@ -1,10 +1,12 @@
 #include "pool/pool_setup.h"
 
 #include <deque>
+#include <map>
 
 #include "emulator/model/model_store.h"
 #include "format/keys.h"
 #include "pool/store_probe.h"
+#include "pool/store_safety.h"
 #include "runtime/combinators.h"
 #include "sim/world/scheduler.h"
 #include "tests/data/random_faults.h"
@@ -18,6 +20,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr uint64_t kSeedCount = 50;
+constexpr uint64_t kChunkBytes = 1024;
 
 // Adds the defects that the store model lacks.
 class DefectiveStore final : public ObjectStore {
@@ -40,7 +43,18 @@ class DefectiveStore final : public ObjectStore {
   Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override {
     request.key += hides_writes ? "-absent" : "";
     request.range = ignores_range ? std::nullopt : request.range;
-    return store_.Get(std::move(request), deadline);
+    const auto cache_key = std::pair(request.key, request.range.has_value());
+    if (const auto entry = cache_.find(cache_key); entry != cache_.end()) {
+      co_return entry->second;
+    }
+    Result<GetReply> reply = co_await store_.Get(std::move(request), deadline);
+    if (reply.ok() && weakens_etags) {
+      reply->token.value.insert(0, "W/");
+    }
+    if (reply.ok() ? (cache_key.second ? caches_ranges : caches_objects) : caches_absence) {
+      cache_.emplace(cache_key, reply);
+    }
+    co_return reply;
   }
   Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override {
     return store_.List(std::move(request), deadline);
@@ -55,8 +69,16 @@ class DefectiveStore final : public ObjectStore {
     }
     co_return co_await store_.IsVersioningEnabled(deadline);
   }
+  Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint /*deadline*/) override {
+    co_return lifecycle_rules;
+  }
 
   Runtime* runtime = nullptr;
+  Result<std::vector<LifecycleRule>> lifecycle_rules = std::vector<LifecycleRule>();
+  bool caches_absence = false;
+  bool caches_objects = false;
+  bool caches_ranges = false;
+  bool weakens_etags = false;
   Status write_error;
   bool ignores_version = false;
   bool checks_version_early = false;
@@ -67,6 +89,7 @@ class DefectiveStore final : public ObjectStore {
  private:
   ModelServer& server_;
   ModelStore store_;
+  std::map<std::pair<std::string, bool>, Result<GetReply>> cache_;
 };
 
 struct World {
@@ -77,7 +100,9 @@ struct World {
   }
 
   TimePoint GetDeadline() const { return scheduler.GetTime() + kDefaultTimeout; }
-  Result<ProbeReport> Probe() { return runtime.Run(RunStoreProbe(pool, GetDeadline())); }
+  Result<ProbeReport> Probe() {
+    return runtime.Run(RunStoreProbe(pool, kChunkBytes, GetDeadline()));
+  }
   Result<OpenedPool> Open(NodeOptions options = {}) {
     return runtime.Run(OpenPool(pool, std::move(options), GetDeadline()));
   }
@@ -89,19 +114,19 @@ struct World {
   PoolAccess pool{runtime, store};
 };
 
-TEST(ProbeTest, PassesACorrectStoreWithinASecondAndLeavesNoObject) {
+TEST(ProbeTest, PassesACorrectStoreWithinTwoSecondsAndLeavesNoObject) {
   std::vector<Duration> durations;
   for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
     World world(seed);
     const Result<ProbeReport> report = world.Probe();
     ASSERT_EQ(report.status().message(), "");
-    EXPECT_EQ(report->passed_checks.size(), 7);
+    EXPECT_EQ(report->passed_checks.size(), 10);
     EXPECT_THAT(report->warnings, IsEmpty());
     EXPECT_THAT(world.server.objects().ListKeys(), IsEmpty());
     durations.push_back(world.scheduler.GetElapsedTime());
   }
   std::ranges::sort(durations);
-  EXPECT_LT(durations[durations.size() * 9 / 10], 1s);
+  EXPECT_LT(durations[durations.size() * 9 / 10], 2s);
   RecordProperty("median_ms", static_cast<int>(durations[durations.size() / 2] / 1ms));
   RecordProperty("max_ms", static_cast<int>(durations.back() / 1ms));
 }
@@ -110,7 +135,11 @@ TEST(ProbeTest, NamesTheCheckThatADefectFails) {
   const std::vector<std::pair<bool DefectiveStore::*, std::string>> defects = {
       {&DefectiveStore::ignores_version, "overwrite-if-version-matches"},
       {&DefectiveStore::checks_version_early, "overwrite-if-version-matches admits one"},
-      {&DefectiveStore::ignores_range, "suffix range"},
+      {&DefectiveStore::ignores_range, "ranged read"},
+      {&DefectiveStore::caches_absence, "404 for an existing key"},
+      {&DefectiveStore::caches_objects, "a replaced object"},
+      {&DefectiveStore::caches_ranges, "a replaced object"},
+      {&DefectiveStore::weakens_etags, "rewrite ETags"},
       {&DefectiveStore::hides_writes, "latest acknowledged write"}};
   for (const auto& [defect, check] : defects) {
     World world;
@@ -119,11 +148,77 @@ TEST(ProbeTest, NamesTheCheckThatADefectFails) {
   }
 }
 
+TEST(ProbeTest, RefusesABodySizeLimitBelowTheChunkSize) {
+  EXPECT_THAT(World(0, {.max_body_bytes = 1 << 20}).Open(),
+              FailsWith(StatusCode::kMisconfigured, "a write of one chunk"));
+  EXPECT_TRUE(World(0, {.max_body_bytes = 9 << 20}).Open().ok());
+}
+
+TEST(ProbeTest, RefusesALifecycleRuleAndWarnsIfRulesAreUnreadable) {
+  World world;
+  world.store.lifecycle_rules = std::vector<LifecycleRule>{{"old-probes", "probe/", "Expiration"}};
+  EXPECT_TRUE(world.Probe().ok());
+  world.store.lifecycle_rules->push_back({"old-logs", "logs/", "Expiration"});
+  EXPECT_THAT(world.Probe(), FailsWith(StatusCode::kMisconfigured, "old-logs"));
+  world.store.lifecycle_rules = Status(StatusCode::kPermissionDenied, "denied");
+  EXPECT_THAT(world.Probe()->warnings, ElementsAre(HasSubstr("s3:GetLifecycleConfiguration")));
+}
+
+constexpr std::array kSafetyDefects = {
+    &DefectiveStore::ignores_version, &DefectiveStore::caches_absence,
+    &DefectiveStore::caches_objects, &DefectiveStore::caches_ranges};
+
+TEST(StoreSafetyTest, EachWriterChecksTheStoreOfAnExistingPool) {
+  for (const auto defect : kSafetyDefects) {
+    World world;
+    ASSERT_TRUE(world.Open().ok());
+    world.store.*defect = true;
+    for (const NodeMode mode : {NodeMode::kServer, NodeMode::kTransient}) {
+      EXPECT_THAT(world.Open({.mode = mode}), FailsWith(StatusCode::kMisconfigured, "unsafe"));
+    }
+  }
+}
+
+TEST(StoreSafetyTest, CheckSendsElevenRequestsAndLeavesNoObject) {
+  sim::Scheduler scheduler(0);
+  sim::SimRuntime runtime(scheduler);
+  ModelServer server(runtime);
+  ModelStore store(server);
+  PoolAccess pool{runtime, store};
+  EXPECT_TRUE(runtime.Run(CheckStoreSafety(pool, kNoDeadline)).ok());
+  EXPECT_EQ(server.GetCounters().GetRequestCount(StoreMethod::kPut), 4);
+  EXPECT_EQ(server.GetCounters().GetRequestCount(StoreMethod::kGet), 6);
+  EXPECT_EQ(server.GetCounters().GetRequestCount(StoreMethod::kDelete), 1);
+  EXPECT_THAT(server.objects().ListKeys(), IsEmpty());
+}
+
+TEST(StoreSafetyTest, MonitorStopsTheProcessOnceADefectAppears) {
+  for (const auto defect : kSafetyDefects) {
+    World world;
+    TaskScope scope(world.runtime);
+    scope.Spawn(MonitorStoreSafety(world.pool, {}));
+    world.scheduler.RunFor(5min);
+    EXPECT_TRUE(world.pool.guard->status().ok());
+    world.store.*defect = true;
+    world.scheduler.RunFor(100s);
+    EXPECT_THAT(world.pool.guard->status().message(), HasSubstr("the store is unsafe"));
+  }
+}
+
+TEST(StoreSafetyTest, MonitorStopsTheProcessForANewLifecycleRule) {
+  World world;
+  TaskScope scope(world.runtime);
+  scope.Spawn(MonitorStoreSafety(world.pool, {}));
+  world.store.lifecycle_rules->push_back({"daily", "", "Expiration"});
+  world.scheduler.RunFor(16min);
+  EXPECT_THAT(world.pool.guard->status().message(), HasSubstr("daily"));
+}
+
 TEST(ProbeTest, VersioningIsAWarningAndMayBeUnknown) {
   World world(0, {.is_versioned = true});
   EXPECT_THAT(world.Probe()->warnings, ElementsAre(HasSubstr("DELETE frees no space")));
   world.store.denies_versioning_query = true;
-  EXPECT_EQ(world.Probe()->passed_checks.size(), 6);
+  EXPECT_EQ(world.Probe()->passed_checks.size(), 9);
 }
 
 class ProbeFaultTest : public testing::TestWithParam<FaultDescription> {
@@ -143,6 +238,17 @@ TEST_P(ProbeFaultTest, NeverRejectsACorrectStore) {
     EXPECT_THAT(Probe(seed, 1, {}).code(),
                 testing::AnyOf(StatusCode::kOk, StatusCode::kUnavailable));
   }
+}
+
+TEST_P(ProbeFaultTest, MonitorNeverStopsOnACorrectStore) {
+  World world;
+  FaultSettings faults;
+  faults.*GetParam().probability = 0.7;
+  world.server.SetFaults({faults});
+  TaskScope scope(world.runtime);
+  scope.Spawn(MonitorStoreSafety(world.pool, {}));
+  world.scheduler.RunFor(60min);
+  EXPECT_EQ(world.pool.guard->status().message(), "");
 }
 
 TEST_P(ProbeFaultTest, NeverPassesADefectiveStore) {
@@ -167,7 +273,8 @@ TEST(OpenPoolTest, ConcurrentCreatorsAdoptOnePool) {
   TaskScope scope(world.runtime);
   for (uint32_t index = 0; index < kNodeCount; ++index) {
     pools.push_back({world.runtime, world.store});
-    const NodeOptions options{.pool_settings = {.member_shard_count = index + 1}};
+    const NodeOptions options{
+        .pool_settings = {.chunk_bytes = kChunkBytes, .member_shard_count = index + 1}};
     results.push_back(SpawnFuture(scope, OpenPool(pools.back(), options, world.GetDeadline())));
   }
   world.runtime.Run(scope.Join());

@@ -44,6 +44,9 @@ class BlockingStore {
     return RunMethod(&ObjectStore::Delete, keys);
   }
   Result<bool> IsVersioningEnabled() { return RunMethod(&ObjectStore::IsVersioningEnabled); }
+  Result<std::vector<LifecycleRule>> ListDestructiveRules() {
+    return RunMethod(&ObjectStore::ListDestructiveRules);
+  }
 
   uint64_t ReadCounter(const std::string& name) {
     return loop_.RunBlocking([&]() -> Task<uint64_t> { co_return GetCounter(loop_, name); });

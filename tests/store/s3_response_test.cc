@@ -62,6 +62,34 @@ TEST_F(S3ResponseTest, ErrorsHaveTypedDetails) {
   EXPECT_EQ(get_kind("stall"), StoreErrorKind::kTimeout);
 }
 
+TEST_F(S3ResponseTest, ReportsOnlyLifecycleRulesThatHarmThePool) {
+  const auto count_rules = [this](const std::string& elements,
+                                  std::string_view status = "Enabled") {
+    server_.SetResponse(200, fmt::format("<LifecycleConfiguration><Rule><ID>rule</ID><Status>{}</"
+                                         "Status>{}</Rule></LifecycleConfiguration>",
+                                         status, elements));
+    return GetValue(store_.ListDestructiveRules()).size();
+  };
+  const std::string expiration = "<Expiration><Days>1</Days></Expiration>";
+  for (const char* filter : {"", "<Filter/>", "<Prefix>po</Prefix>",
+                             "<Filter><And><Prefix>pool/logs/</Prefix></And></Filter>"}) {
+    EXPECT_EQ(count_rules(filter + expiration), 1) << filter;
+  }
+  for (const char* filter : {"<Prefix>pool2/</Prefix>", "<Filter><Prefix>tmp/</Prefix></Filter>",
+                             "<Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>"}) {
+    EXPECT_EQ(count_rules(filter + expiration), 0) << filter;
+  }
+  EXPECT_EQ(count_rules(expiration, "Disabled"), 0);
+  EXPECT_EQ(count_rules("<Transition><StorageClass>DEEP_ARCHIVE</StorageClass></Transition>"), 1);
+  EXPECT_EQ(count_rules("<Transition><StorageClass>GLACIER_IR</StorageClass></Transition>"), 0);
+  EXPECT_EQ(
+      count_rules(
+          "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"),
+      0);
+  server_.SetError(404, "NoSuchLifecycleConfiguration");
+  EXPECT_TRUE(GetValue(store_.ListDestructiveRules()).empty());
+}
+
 TEST_F(S3ResponseTest, ClassifiesErrors) {
   struct ErrorCase {
     int http_status;

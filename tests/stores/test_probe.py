@@ -5,8 +5,10 @@ import json
 import subprocess
 
 import pytest
+from fault_proxy import ProxyHandler, start_fault_proxy
 from harness import BINARY_DIRECTORY, run_deed
 from minio import ACCESS_KEY_ID, SECRET_ACCESS_KEY, LocalStore, start_minio
+from seaweedfs import start_seaweedfs
 from signed_request import list_objects
 
 POOL = {"DEED_POOL": "s3://deed/pool"}
@@ -47,6 +49,75 @@ def test_defective_store_is_refused(defect, expected_message):
             assert error["error"] == "misconfigured"
             assert expected_message in error["message"]
         assert [key for key in list_objects(store.env | POOL) if "probe/" not in key] == []
+
+
+class CachingHandler(ProxyHandler):
+    def forward_request(self, body):
+        if self.command != "GET" or "/probe/" not in self.path:
+            return super().forward_request(body)
+        cache = vars(self.server).setdefault("cache", {})
+        key = (self.path, self.headers.get("Range"))
+        reply = cache.get(key) or super().forward_request(body)
+        if reply[0] in self.cached_statuses:
+            cache[key] = reply
+        return reply
+
+
+class ObjectCachingHandler(CachingHandler):
+    cached_statuses = (200, 206)
+
+
+class AbsenceCachingHandler(CachingHandler):
+    cached_statuses = (404,)
+
+
+class EtagRewritingHandler(ProxyHandler):
+    def send_reply(self, status, headers, body):
+        headers = [
+            (name, value[:-1] + '-gzip"' if name.lower() == "etag" else value)
+            for name, value in headers
+        ]
+        super().send_reply(status, headers, body)
+
+
+class BodyLimitingHandler(ProxyHandler):
+    def forward_request(self, body):
+        return (413, [], b"<html/>") if len(body) > 2**20 else super().forward_request(body)
+
+
+@pytest.mark.parametrize(
+    ("handler", "expected_message", "is_checked_at_start"),
+    [
+        (ObjectCachingHandler, "a replaced object", True),
+        (AbsenceCachingHandler, "404 for an existing key", True),
+        (EtagRewritingHandler, "rewrite ETags", True),
+        (BodyLimitingHandler, "a write of one chunk", False),
+    ],
+)
+def test_defective_proxy_is_refused(tmp_path, handler, expected_message, is_checked_at_start):
+    (tmp_path / "file").write_bytes(b"1")
+    with start_emulator() as store, start_fault_proxy(store.endpoint, 0) as proxy:
+        proxy.RequestHandlerClass = handler
+        run_deed("publish", "events", "part", tmp_path, env=store.env | POOL)
+        node_arguments = ["node", "--server-id=first", "--listen=127.0.0.1:0"]
+        for arguments in [["probe"]] + ([node_arguments] if is_checked_at_start else []):
+            options = ["--json", "--endpoint", proxy.endpoint]
+            result = run_deed(*arguments, *options, env=store.env | POOL, exit_code=1)
+            assert expected_message in json.loads(result.stdout)["message"]
+
+
+@pytest.mark.parametrize("start_store", [start_minio, start_seaweedfs])
+def test_real_store_passes_until_a_lifecycle_rule_covers_the_pool(tmp_path, start_store):
+    with start_store(tmp_path) as store:
+        run_deed("probe", env=store.env | POOL)
+        rule = {"ID": "daily", "Status": "Enabled", "Expiration": {"Days": 1}}
+        for prefix, exit_code in (("other/", 0), ("pool/", 1)):
+            rules = json.dumps({"Rules": [rule | {"Filter": {"Prefix": prefix}}]})
+            arguments = ["--bucket", store.bucket, "--lifecycle-configuration", rules]
+            result = store.run_aws("s3api", "put-bucket-lifecycle-configuration", *arguments)
+            assert result.returncode == 0, result.stderr
+            result = run_deed("probe", "--json", env=store.env | POOL, exit_code=exit_code)
+        assert "has the action Expiration" in json.loads(result.stdout)["message"]
 
 
 @pytest.mark.parametrize("arguments", [[], ["--versioned"]])

@@ -1,0 +1,242 @@
+#include "pool/store_safety.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "attempt/register.h"
+#include "base/errors.h"
+#include "base/logging.h"
+#include "base/names.h"
+#include "pool/probe_objects.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+// A single 412 may be spurious (S2).
+constexpr int kMaxRejectionCount = 16;
+constexpr int kMaxLifecycleTryCount = 3;
+constexpr uint64_t kRoundsPerLifecycleCheck = 10;
+// Finds a defect again even if only one of several proxies has it.
+constexpr int kMaxConfirmationCount = 16;
+
+// Each read precedes a write and is repeated after it, so a cache of any reply is noticed.
+class ConsistencyCheck {
+ public:
+  ConsistencyCheck(PoolAccess& pool, std::string key, TimePoint deadline)
+      : pool_(pool), key_(std::move(key)), deadline_(deadline) {}
+
+  Task<Status> Run() {
+    DEED_CO_RETURN_IF_ERROR(co_await VerifyReads());
+    DEED_CO_ASSIGN_OR_RETURN(current_, co_await CreateProbeRegister(pool_, key_, deadline_));
+    DEED_CO_RETURN_IF_ERROR(co_await VerifyRejectionAndReads(kCreateCheck, {}));
+    // The protocol takes versions both from reads and from the replies to writes.
+    const bool has_two_versions = read_token_ != current_.token;
+    StoredRevision stale = current_;
+    stale.token = read_token_;
+    DEED_CO_RETURN_IF_ERROR(co_await Overwrite(stale));
+    if (has_two_versions) {
+      DEED_CO_RETURN_IF_ERROR(co_await Overwrite(current_));
+    }
+    co_return co_await VerifyRejectionAndReads(kStaleVersionCheck, std::move(stale));
+  }
+
+ private:
+  // ResolveAttempt would retransmit a write that is always rejected until the deadline.
+  Task<Status> Overwrite(StoredRevision base) {
+    auto [next, attempt] = PrepareOverwrite(pool_, key_, base, "");
+    Backoff backoff(pool_.runtime, 1ms, 50ms);
+    Duration timeout = kInitialProbeTimeout;
+    for (int rejection_count = 0; rejection_count < kMaxRejectionCount;) {
+      const Result<VersionToken> reply = co_await Transmit(attempt, timeout);
+      const bool is_rejected = reply.code() == StatusCode::kPreconditionFailed;
+      if (reply.ok()) {
+        next.token = *reply;
+      } else if (!is_rejected && !IsTransient(reply.code())) {
+        co_return reply.status();
+      } else {
+        DEED_CO_ASSIGN_OR_RETURN(const ProbeObservation stored, co_await Read(std::nullopt));
+        next.token = stored.attempt_id == attempt.id ? std::optional(stored.token) : std::nullopt;
+      }
+      if (next.token) {
+        current_ = std::move(next);
+        co_return Status();
+      }
+      rejection_count += is_rejected && !IsConcurrentWriteError(reply.status()) ? 1 : 0;
+      if (!co_await backoff.Wait(deadline_)) {
+        co_return Status(StatusCode::kUnavailable, reply.status().message());
+      }
+    }
+    co_return MakeUnusableStoreError(
+        kCurrentVersionCheck,
+        fmt::format("{} writes with the ETag {} were rejected; a proxy may rewrite ETags",
+                    kMaxRejectionCount,
+                    QuoteText(attempt.request.if_match.value_or(VersionToken()).value)));
+  }
+
+  // Sends a write on the false condition `base`, beside the reads.
+  Task<Status> VerifyRejectionAndReads(std::string_view check, StoredRevision base) {
+    const Attempt attempt = PrepareOverwrite(pool_, key_, base, "").second;
+    false_write_ = {check, attempt.id};
+    co_return co_await RunInParallel(pool_.runtime, 2, 2, [&](size_t index) {
+      return index == 0 ? VerifyRejection(attempt) : VerifyReads();
+    });
+  }
+
+  Task<Status> VerifyRejection(const Attempt& attempt) {
+    Backoff backoff(pool_.runtime);
+    Duration timeout = kInitialProbeTimeout;
+    while (true) {
+      const Result<VersionToken> reply = co_await Transmit(attempt, timeout);
+      if (reply.ok()) {
+        co_return MakeAcceptedWriteDefect();
+      }
+      if (reply.code() == StatusCode::kPreconditionFailed) {
+        if (!IsConcurrentWriteError(reply.status())) {
+          co_return Status();
+        }
+      } else if (!IsTransient(reply.code())) {
+        co_return reply.status();
+      }
+      if (!co_await backoff.Wait(deadline_)) {
+        co_return Status(StatusCode::kUnavailable, reply.status().message());
+      }
+    }
+  }
+
+  // A cache may treat whole objects and ranges differently.
+  Task<Status> VerifyReads() {
+    return RunInParallel(pool_.runtime, 2, 2, [this](size_t index) {
+      return VerifyRead(index == 0 ? std::nullopt
+                                   : std::optional(ByteRange{.length = kTrailerBytes}));
+    });
+  }
+
+  Task<Status> VerifyRead(std::optional<ByteRange> range) {
+    DEED_CO_ASSIGN_OR_RETURN(ProbeObservation stored, co_await Read(range));
+    if (stored.attempt_id == false_write_.attempt_id) {
+      co_return MakeAcceptedWriteDefect();
+    }
+    if (stored.attempt_id != (current_.token ? std::optional(current_.attempt_id) : std::nullopt)) {
+      co_return MakeStoreDefect(
+          kReadAfterWriteCheck,
+          fmt::format("a read returned {}; a proxy may cache replies",
+                      stored.attempt_id ? "a replaced object" : "404 for an existing key"));
+    }
+    if (range) {  // As in a read of a register.
+      read_token_ = std::move(stored.token);
+    }
+    co_return Status();
+  }
+
+  Task<Result<ProbeObservation>> Read(std::optional<ByteRange> range) {
+    return ReadProbeObject(pool_, {.key = key_, .range = range}, deadline_);
+  }
+
+  // Doubles `timeout` if it passes.
+  Task<Result<VersionToken>> Transmit(const Attempt& attempt, Duration& timeout) {
+    Result<VersionToken> reply = co_await TransmitAttempt(
+        pool_, attempt, std::min(deadline_, pool_.runtime.GetTime() + timeout));
+    if (GetStoreErrorKind(reply.status()) == StoreErrorKind::kTimeout) {
+      timeout = std::min(2 * timeout, kMaxProbeTimeout);
+    }
+    co_return reply;
+  }
+
+  // A 409 says nothing about the condition.
+  static bool IsConcurrentWriteError(const Status& status) {
+    const auto* error = status.GetDetail<StoreError>();
+    return error != nullptr && error->http_status == 409;
+  }
+
+  Status MakeAcceptedWriteDefect() const {
+    return MakeStoreDefect(false_write_.check, "a write with a false condition was accepted");
+  }
+
+  PoolAccess& pool_;
+  const std::string key_;
+  const TimePoint deadline_;
+  StoredRevision current_;
+  VersionToken read_token_;
+  struct {
+    std::string_view check;
+    AttemptId attempt_id;
+  } false_write_;
+};
+
+// Returns the defect that one round proves. Any other failure is only logged.
+Task<Status> FindDefect(PoolAccess& pool, Duration timeout, bool checks_lifecycle) {
+  const TimePoint deadline = pool.runtime.GetTime() + timeout;
+  const Status status = co_await (checks_lifecycle ? CheckStoreSafety(pool, deadline)
+                                                   : CheckConsistency(pool, deadline));
+  pool.runtime.Count<"probe.periodic_checks">();
+  if (status.GetDetail<StoreDefect>() != nullptr && pool.runtime.GetTime() < deadline) {
+    co_return status;
+  }
+  if (!status.ok() && !IsTransient(status.code())) {
+    GetLogger().warn("{}", status.message());
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
+  ProbeObjects objects(pool);
+  ConsistencyCheck check(pool, objects.CreateKey(), deadline);
+  const Status status = co_await check.Run();
+  if (pool.runtime.GetTime() < deadline) {
+    std::ignore = co_await objects.DeleteAll();
+  }
+  co_return DescribeUndecidedCheck("conditions and reads are consistent", status);
+}
+
+Task<Result<bool>> CheckLifecycleRules(PoolAccess& pool) {
+  const TimePoint deadline = pool.runtime.GetTime() + kBestEffortTimeout;
+  Backoff backoff(pool.runtime);
+  for (int try_count = 1;; ++try_count) {
+    const auto rules = co_await pool.store.ListDestructiveRules(deadline);
+    if (rules.ok()) {
+      for (const LifecycleRule& rule : *rules) {
+        if (!rule.key_prefix.starts_with("probe/")) {
+          co_return MakeStoreDefect(
+              kLifecycleCheck,
+              fmt::format("the rule {} has the action {}; restrict it to another prefix",
+                          QuoteText(rule.id), rule.action));
+        }
+      }
+      co_return true;
+    }
+    if (!IsTransient(rules.code()) || try_count == kMaxLifecycleTryCount ||
+        !co_await backoff.Wait(deadline)) {
+      co_return false;
+    }
+  }
+}
+
+Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline) {
+  TaskScope scope(pool.runtime);
+  const Future<Result<bool>> lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
+  DEED_CO_RETURN_IF_ERROR(co_await CheckConsistency(pool, deadline));
+  co_return (co_await lifecycle.Take()).status();
+}
+
+Task<> MonitorStoreSafety(PoolAccess& pool, StoreMonitorTuning tuning) {
+  for (uint64_t round = 1; pool.guard->status().ok(); ++round) {
+    co_await Sleep(pool.runtime, pool.runtime.AddJitter(tuning.interval));
+    const bool checks_lifecycle = round % kRoundsPerLifecycleCheck == 0;
+    const Status suspicion = co_await FindDefect(pool, tuning.timeout, checks_lifecycle);
+    // A process that was restored from a snapshot may resume a round whose key is long deleted.
+    for (int count = 0; !suspicion.ok() && count < kMaxConfirmationCount; ++count) {
+      if (const Status defect = co_await FindDefect(pool, tuning.timeout, checks_lifecycle);
+          !defect.ok()) {
+        std::ignore = pool.guard->StopWithError(AddContext(defect, "this process has stopped"));
+        co_return;
+      }
+    }
+  }
+}
+
+}  // namespace deed

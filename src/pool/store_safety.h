@@ -1,0 +1,45 @@
+// The checks of the store that every writer runs when it starts, and repeats while it runs (S28).
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "attempt/pool_access.h"
+#include "pool/probe_objects.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+inline constexpr std::string_view kCreateCheck = "create-if-absent rejects an existing key";
+inline constexpr std::string_view kStaleVersionCheck =
+    "overwrite-if-version-matches rejects a stale version";
+inline constexpr std::string_view kCurrentVersionCheck =
+    "overwrite-if-version-matches accepts the current version";
+inline constexpr std::string_view kLifecycleCheck =
+    "no lifecycle rule expires or archives the pool's objects";
+
+// The checks of CheckConsistency.
+inline constexpr std::array kConsistencyChecks = {kCreateCheck, kStaleVersionCheck,
+                                                  kCurrentVersionCheck, kReadAfterWriteCheck};
+
+// Uses a temporary key as the protocol uses a register, in five round trips, and deletes it. Fails
+// with kMisconfigured if the store fails a check, and with kUnavailable if faults leave one
+// undecided at `deadline`.
+Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline);
+
+// Fails with kMisconfigured for a harmful rule. Returns false if the rules cannot be read.
+Task<Result<bool>> CheckLifecycleRules(PoolAccess& pool);
+
+// Runs both checks concurrently.
+Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline);
+
+struct StoreMonitorTuning {
+  Duration interval = 60s;  // The mean.
+  // Below the collector's probe_lifetime, after which the key of a check may disappear.
+  Duration timeout = 30s;
+};
+
+// Repeats the checks until the store fails them, and then stops the process.
+Task<> MonitorStoreSafety(PoolAccess& pool, StoreMonitorTuning tuning);
+
+}  // namespace deed
