@@ -31,8 +31,8 @@ struct OperationId {
   // Returns the digest of the key if this is a derived id.
   std::optional<uint64_t> GetKeyDigest() const;
 
-  // Returns the `min_try_time_ms` of Derive, lowered to whole minutes before the timestamp, or to 0
-  // if it is more than 68 hours before it.
+  // Returns the `min_try_time_ms` of Derive, lowered by less than 1% of its distance from the
+  // timestamp, or to 0 if that distance exceeds 8 years.
   std::optional<uint64_t> GetMinTryTimeMs() const;
 
   friend bool operator==(const OperationId& a, const OperationId& b) { return a.bytes == b.bytes; }

@@ -5,6 +5,7 @@
 #include <openssl/sha.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "base/errors.h"
@@ -19,9 +20,9 @@ constexpr uint8_t kRandomVersion = 7;
 // A derived id has its timestamp, this version, a window code of 12 bits, the variant, and 62 bits
 // of the SHA-256 of its key.
 constexpr uint8_t kDerivedVersion = 8;
-// Code 0 states nothing. Code n states that no try is more than n - 1 minutes older.
-constexpr uint64_t kUnboundedWindowCode = 0xfff;
-constexpr uint64_t kMsPerMinute = 60'000;
+// Code 0 states nothing. Any other states that no try is more than DecodeWindow older.
+constexpr uint64_t kMaxWindowCode = 0xfff;
+constexpr uint64_t kMantissaCount = 128;
 
 OperationId BuildId(uint64_t timestamp_ms, uint8_t version, std::array<uint8_t, 16> other_bits) {
   std::string timestamp;
@@ -35,9 +36,20 @@ OperationId BuildId(uint64_t timestamp_ms, uint8_t version, std::array<uint8_t, 
 
 bool IsDerived(const OperationId& id) { return id.bytes[kVersionIndex] >> 4 == kDerivedVersion; }
 
+// Returns milliseconds. `code` - 1 is a floating-point number, and the last code is unbounded.
+uint64_t DecodeWindow(uint64_t code) {
+  const uint64_t exponent = (code - 1) / kMantissaCount;
+  const uint64_t mantissa = (code - 1) % kMantissaCount;
+  if (code == kMaxWindowCode) {
+    return UINT64_MAX;
+  }
+  return exponent == 0 ? mantissa : (kMantissaCount + mantissa) << (exponent - 1);
+}
+
 uint64_t EncodeWindow(uint64_t timestamp_ms, uint64_t min_try_time_ms) {
   const uint64_t window_ms = timestamp_ms - std::min(timestamp_ms, min_try_time_ms);
-  return std::min(kUnboundedWindowCode, 1 + (window_ms + kMsPerMinute - 1) / kMsPerMinute);
+  return *std::ranges::lower_bound(std::views::iota(uint64_t{1}, kMaxWindowCode + 1), window_ms, {},
+                                   DecodeWindow);
 }
 
 }  // namespace
@@ -90,14 +102,12 @@ std::optional<uint64_t> OperationId::GetKeyDigest() const {
 
 std::optional<uint64_t> OperationId::GetMinTryTimeMs() const {
   const uint64_t window_code =
-      ParseBigEndian(ViewBytes(bytes).substr(kVersionIndex, 2)) & kUnboundedWindowCode;
+      ParseBigEndian(ViewBytes(bytes).substr(kVersionIndex, 2)) & kMaxWindowCode;
   if (!IsDerived(*this) || window_code == 0) {
     return std::nullopt;
   }
   const uint64_t timestamp_ms = GetTimestampMs();
-  return window_code == kUnboundedWindowCode
-             ? 0
-             : timestamp_ms - std::min(timestamp_ms, (window_code - 1) * kMsPerMinute);
+  return timestamp_ms - std::min(timestamp_ms, DecodeWindow(window_code));
 }
 
 }  // namespace deed

@@ -43,6 +43,7 @@ std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
                                          const pb::Operation& operation, const OperationId& id) {
   const Targets targets(operation);
   pb::Receipt receipt;
+  receipt.set_operation_id(std::string(ViewBytes(id.bytes)));
   for (const SerializedPart* part :
        state.operation_index().FindParts(ViewBytes(id.bytes), kMaxMutationsPerTransaction)) {
     if (targets.Contains(part->GetFields())) {

@@ -53,8 +53,12 @@ TEST(OperationIdTest, SortsByTimestamp) {
 TEST(OperationIdTest, DerivedIdHasVersion8AndCarriesItsEarliestTry) {
   constexpr uint64_t kTimeMs = 1'000'000'000;
   EXPECT_EQ(OperationId::Derive(kTimeMs, "key").GetMinTryTimeMs(), std::nullopt);
-  for (const auto& [stated_ms, expected_ms] : std::vector<std::pair<uint64_t, uint64_t>>{
-           {kTimeMs + 1, kTimeMs}, {kTimeMs, kTimeMs}, {kTimeMs - 1, kTimeMs - 60'000}, {1, 0}}) {
+  for (const auto& [stated_ms, expected_ms] :
+       std::vector<std::pair<uint64_t, uint64_t>>{{kTimeMs + 1, kTimeMs},
+                                                  {kTimeMs, kTimeMs},
+                                                  {kTimeMs - 1, kTimeMs - 1},
+                                                  {kTimeMs - 600'000, kTimeMs - 602'112},
+                                                  {1, 0}}) {
     const std::string text = OperationId::Derive(kTimeMs, "key", stated_ms).ToString();
     EXPECT_EQ(text[14], '8');
     EXPECT_EQ(OperationId::Parse(text)->GetMinTryTimeMs(), expected_ms);
