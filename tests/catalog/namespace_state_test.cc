@@ -84,6 +84,32 @@ TEST(NamespaceStateTest, SnapshotKeepsSmallAndLargeManifestsAcrossPieces) {
   }
 }
 
+// Another copy of the operation may have been executed and archived during the read (S32).
+TEST(OutcomeSearchTest, ReadsARunThatWasAddedDuringTheSearch) {
+  NamespaceState state;
+  const auto add_run = [&](uint64_t offset) {
+    pb::Change change;
+    pb::ReceiptRun& run = *change.mutable_receipt_edit()->add_added_runs();
+    run.mutable_span()->set_object_id(ObjectId::ForPack(1, {}).encoded());
+    run.mutable_span()->set_offset(offset);
+    run.mutable_span()->set_size(2);
+    run.set_index_size(1);
+    run.set_max_time_ms(9);
+    return state.Apply(change, {});
+  };
+  pb::Operation operation;
+  operation.set_operation_id(std::string(ViewBytes(CreateId(5).bytes)));
+  OutcomeSearch search(operation);
+  for (const uint64_t offset : {0, 2}) {
+    ASSERT_TRUE(add_run(offset).ok());
+    ASSERT_FALSE(search.FindOutcome(state));
+    ASSERT_EQ(search.pending_runs().size(), 1);
+    EXPECT_EQ(search.pending_runs()[0]->span().offset(), offset);
+    ASSERT_TRUE(search.RecordBlock(*search.pending_runs()[0], nullptr).ok());
+  }
+  EXPECT_EQ(search.FindOutcome(state).value_or(pb::Reply()).code(), pb::Reply::NO_RECEIPT);
+}
+
 TEST(HorizonTest, ClockJumpDoesNotShortenRetentionOrPassTheNewestReceipt) {
   constexpr uint64_t kStartMs = 1'000'000'000;
   NamespaceState state;
