@@ -43,6 +43,6 @@ all of them GETs. Parts that are merged away within the period cost nothing.
 
 ## What is missed
 
-Leaders do not share their copies. Eight leaders of one table and its snapshots keep eight packs after the erasure, and
-repacking for space still skips such objects. Sharing needs packs that are named by their content, and equal batches on
+Leaders do not share their copies. With one table and seven snapshots under eight leaders, of which a tenth of the parts
+survive, the store holds 7.99 times the distinct live bytes. Sharing needs packs that are named by their content, and equal batches on
 all leaders.
