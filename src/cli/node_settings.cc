@@ -33,8 +33,7 @@ void NodeSettings::AddOptions(CLI::App& command) {
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
       command.add_option("--http-threads", http_thread_count, "Has no effect")
-          ->transform(RequireInteger(1, kMaxHttpThreadCount))
-          ->group(""),
+          ->transform(RequireInteger(1, kMaxHttpThreadCount)),
   };
 }
 
