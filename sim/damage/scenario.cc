@@ -72,10 +72,14 @@ class DamageScenario {
                     change.key);
     reporter_.AddToDigest(change.body);
     injector_.Observe(change);
+    if (change.client == "operator" && !change.is_delete && change.key.starts_with("probe/")) {
+      operator_probe_keys_.insert(change.key);  // S28
+    }
+    const bool is_own_probe = operator_probe_keys_.contains(change.key);
     reporter_.Check(change.client != "dry-run" || change.key == kCollectorStateKey,
                     "S31: a dry run changed {}", change.key);
-    reporter_.Check(change.client != "operator" || !change.is_delete, "S31: a repair deleted {}",
-                    change.key);
+    reporter_.Check(change.client != "operator" || !change.is_delete || is_own_probe,
+                    "S31: a repair deleted {}", change.key);
   }
 
   // Runs the Task that `function(PoolAccess&)` returns in a new process.
@@ -258,6 +262,7 @@ class DamageScenario {
   // The damaged object is a checkpoint whose writer runs, and exits only gracefully.
   bool is_held_by_leader_ = false;
   std::map<std::string, uint64_t> command_counters_;
+  std::set<std::string> operator_probe_keys_;
 };
 
 }  // namespace
