@@ -35,10 +35,19 @@ class PoolObjects:
     def delete(self, key):
         request_object(self.cluster.env, "DELETE", key)
 
+    def read(self, key):
+        return request_object(self.cluster.env, "GET", key)
+
+    def write(self, key, body):
+        request_object(self.cluster.env, "PUT", key, body)
+
+    def truncate(self, key):
+        self.write(key, self.read(key)[:10])
+
     def corrupt(self, key, offset=3):
-        body = bytearray(request_object(self.cluster.env, "GET", key))
+        body = bytearray(self.read(key))
         body[offset] ^= 1
-        request_object(self.cluster.env, "PUT", key, bytes(body))
+        self.write(key, bytes(body))
 
     def corrupt_metadata(self, key):
         self.corrupt(key, -TRAILER_BYTES - 1)

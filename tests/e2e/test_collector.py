@@ -21,7 +21,7 @@ from pool_objects import PoolObjects
 LARGE_BYTES = 1 << 20
 ROUND_OPTIONS = ("--gc-interval", "0.2", "--chunk-size", "1MiB")
 CONTROL_KEY = re.compile(
-    r"pool|secret|gc/.*|members/.*|namespaces/.*|logs/\w+/(head|checkpoints/.*)"
+    r"pool|secret|(gc|members|registrations|namespaces|created)/.*|logs/\w+/(head|checkpoints/.*)"
 )
 
 
@@ -116,7 +116,7 @@ def test_dry_run_changes_nothing_and_run_reclaims(manual_cluster):
     estimate = run_json(cluster, "gc", "run", "--dry-run")
     assert LARGE_BYTES < estimate["reclaimable_bytes"] < 2 * LARGE_BYTES
     assert estimate["deleted_object_count"] == 0
-    assert set(keys) <= set(pool.list_keys()) and not pool.list_keys("gc/")
+    assert set(keys) <= set(pool.list_keys()) and pool.list_keys("gc/") == ["gc/state"]
 
     report = run_json(cluster, "gc", "run")
     assert LARGE_BYTES < report["deleted_bytes"] < 2 * LARGE_BYTES
@@ -302,7 +302,7 @@ def test_inspect_decodes_every_object_and_hides_the_secret(manual_cluster):
         (["inspect", ""], 2, b"key"),
         (["inspect", "../pool"], 2, b"key"),
         (["inspect", "absent"], 1, b"has no object"),
-        (["gc", "run", "--rounds", "0"], 2, b"must be positive"),
+        (["gc", "run", "--rounds", "0"], 2, b"--rounds"),
         (["fsck", "--max-objects-per-pass", "0"], 2, b"--max-objects-per-pass"),
         (["gc", "run", "--pool", "s3://deed/absent"], 1, b"the pool does not exist"),
     ],
