@@ -32,6 +32,8 @@ enum class FsckProblemKind {
   // `secret`, `gc/state`, a member shard, a head, a seal or a marker is damaged, missing or
   // outdated.
   kDamagedControlObject,
+  kDamagedTrailer,  // An object is truncated after the last byte that is in use.
+  kLostReceipts,    // Archived receipts are unreadable, so their operations are unresolved.
 };
 
 // Returns the snake_case name of `kind`, such as "missing_object".
@@ -110,8 +112,9 @@ struct RepairLoss {
 
 struct RepairReport {
   std::vector<RepairAction> actions;
-  std::vector<RepairLoss> losses;               // Sorted by namespace and part.
-  std::vector<FsckProblem> remaining_problems;  // Without the lost parts. Empty in a dry run.
+  std::vector<RepairLoss> losses;  // Sorted by namespace and part.
+  // Without the lost parts. A dry run lists only lost receipts, which no repair restores.
+  std::vector<FsckProblem> remaining_problems;
   uint64_t unlisted_problem_count = 0;  // Beyond the first million. The next repair lists more.
   bool is_collector_stopped = false;
 };

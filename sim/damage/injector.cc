@@ -80,7 +80,13 @@ Damage DamageInjector::InjectDamage() {
         random_.DrawBool(0.2) ? versions.size() - 1 : random_.DrawSize(1, versions.size() - 1);
     DEED_CHECK(objects_.Overwrite(key, versions[versions.size() - 1 - age]).ok());
   }
+  damage.damaged_body = FindBody(key);
   return damage;
+}
+
+std::optional<Cord> DamageInjector::FindBody(const std::string& key) const {
+  const Result<StoredObject> object = objects_.Get(key);
+  return object.ok() ? std::optional(object->body) : std::nullopt;
 }
 
 Damage DamageInjector::DrawDamage() {

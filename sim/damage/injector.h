@@ -36,6 +36,7 @@ struct Damage {
   StoredKind object_kind{};
   DamageKind kind{};
   Cord original_body;
+  std::optional<Cord> damaged_body = {};  // Unset for a deletion.
 };
 
 // Remembers every version of every register, and damages one object.
@@ -49,8 +50,14 @@ class DamageInjector {
   // docs/format.md lists as undetectable.
   Damage InjectDamage();
 
+  // Returns false if a write has replaced the damaged object.
+  bool IsStillDamaged(const Damage& damage) const {
+    return FindBody(damage.key) == damage.damaged_body;
+  }
+
  private:
   Damage DrawDamage();
+  std::optional<Cord> FindBody(const std::string& key) const;
   bool IsUndetectable(const Damage& damage) const;
 
   ObjectTable& objects_;

@@ -67,6 +67,10 @@ class DamageScenario {
     return reporter_.Check(condition, "{} (after the {})", message, damage_.Describe());
   }
 
+  bool IsExpectedReceiptLoss(const FsckProblem& problem) const {
+    return problem.kind == FsckProblemKind::kLostReceipts && problem.object_key == damage_.key;
+  }
+
   void Observe(const AppliedChange& change) {
     reporter_.Trace("{} store {} {}", change.client, change.is_delete ? "deleted" : "wrote",
                     change.key);
@@ -162,7 +166,7 @@ class DamageScenario {
     if (report->problems.empty()) {
       const std::set always_needed_kinds = {kPool,    kSecret, kMemberShard,
                                             kBinding, kHead,   kCollectorState};
-      Check(damage_.kind == DamageKind::kRollback ||
+      Check(damage_.kind == DamageKind::kRollback || !injector_.IsStillDamaged(damage_) ||
                 !always_needed_kinds.contains(damage_.object_kind),
             "S30: fsck found no problem");
       Check(workload_.ReadAllParts().empty(), "S30: fsck found no problem, but a read fails");
@@ -199,7 +203,8 @@ class DamageScenario {
       report = repeated;
     }
     for (const FsckProblem& problem : report.remaining_problems) {
-      Check(false, "S31: a problem remains after the repair: " + problem.message);
+      Check(IsExpectedReceiptLoss(problem),
+            "S31: a problem remains after the repair: " + problem.message);
     }
     CheckLosses(report.losses, unreadable_parts);
     if (!report.losses.empty() && reporter_.violations().empty()) {
@@ -236,6 +241,11 @@ class DamageScenario {
     workload_.StopNodes(/*is_graceful=*/random_.DrawBool(0.5));
     Check(workload_.StartNodes() && workload_.PublishToAllNamespaces(),
           "S31: the repaired pool accepts no writes");
+    workload_.CheckListingsAndOutcomes();
+    if (damage_.object_kind == kCollectorState && damage_.kind == DamageKind::kRollback) {
+      // The older revision may have been paused.
+      std::ignore = RunCommand([&](auto& pool) { return ResumeCollector(pool, GetDeadline()); });
+    }
     const auto read_round = [&] {
       const Result<CollectorStatus> status =
           RunCommand([&](PoolAccess& pool) { return ReadCollectorStatus(pool, GetDeadline()); });
@@ -248,7 +258,8 @@ class DamageScenario {
     const Result<FsckReport> report = RunFsck({.verify_data = true});
     if (Check(report.ok(), "S31: fsck failed after the repair: " + report.status().message())) {
       for (const FsckProblem& problem : report->problems) {
-        Check(false, fmt::format("S31: fsck reports {}: {}", problem.object_key, problem.message));
+        Check(IsExpectedReceiptLoss(problem),
+              fmt::format("S31: fsck reports {}: {}", problem.object_key, problem.message));
       }
     }
   }

@@ -24,6 +24,8 @@ DamageWorkload::DamageWorkload(Cluster& cluster, RandomSource& random, Reporter&
   config.encoder.max_inline_bytes = 512;
   config.tuning.collector.max_idle_interval_factor = 1;
   config.tuning.collector.unreachable_seal_delay = 1s;
+  config.tuning.leader.receipts.archive_interval = random.DrawOneOf({2s, 900s});
+  config.tuning.leader.receipts.min_bytes_per_run = 1;
   config.tuning.leader.log.checkpoint_segment_count = random.DrawOneOf({4, 96});
   config.tuning.leader.log.section_bytes = random.DrawOneOf({256, 65'536});
   config.tuning.leader.log.section_cost_bytes = random.DrawOneOf({0, 65'536});
@@ -110,6 +112,7 @@ void DamageWorkload::RunOperation(SimNode& node) {
       break;
     case 4:
       ReadPart(node, source);
+      AbortCommittedOperation(node, random_.DrawElement(committed_publishes_).first);
       break;
     default: {
       const Result<Outcome> outcome =
@@ -121,8 +124,51 @@ void DamageWorkload::RunOperation(SimNode& node) {
 }
 
 bool DamageWorkload::Publish(SimNode& node, const PartName& name, FileMap files) {
-  return ApplyOutcome(node.Run(node.Publish({name.first, name.second, {}}, files, kCallTimeout)),
-                      {{name, files}});
+  const Result<Outcome> outcome =
+      node.Run(node.Publish({name.first, name.second, {}}, files, kCallTimeout));
+  if (!ApplyOutcome(outcome, {{name, files}})) {
+    return false;
+  }
+  committed_publishes_[name] = outcome->operation_id;
+  return true;
+}
+
+void DamageWorkload::AbortCommittedOperation(SimNode& node, const PartName& name) {
+  const Result<Outcome> outcome = node.Run(
+      node.core().AbortOperation({name.first, committed_publishes_.at(name), kCallTimeout}));
+  reporter_.Check(!outcome.ok() || outcome->kind != OutcomeKind::kRefused,
+                  "promise 3: the committed publish of {}/{} is reported as refused", name.first,
+                  name.second);
+}
+
+void DamageWorkload::CheckListingsAndOutcomes() {
+  SimNode* node = DrawNode();
+  if (node == nullptr) {
+    return;
+  }
+  std::set<PartName> listed_names;
+  for (const char* namespace_name : kNamespaces) {
+    ListOptions options;
+    options.limit = 2;
+    do {
+      const Result<PartPage> page = node->Run(node->core().ListParts(
+          namespace_name, options, node->runtime().GetTime() + kCallTimeout));
+      if (!reporter_.Check(page.ok(), "S31: a listing fails: {}", page.status().message())) {
+        return;
+      }
+      for (const PartInfo& part : page->parts) {
+        listed_names.emplace(namespace_name, part.name);
+      }
+      options.page_token = page->next_page_token;
+    } while (!options.page_token.empty());
+  }
+  for (const PartName& name : std::views::keys(committed_publishes_)) {
+    const bool is_bound =
+        node->Run(node->core().Resolve({name.first, name.second, {}, kCallTimeout})).ok();
+    reporter_.Check(is_bound == listed_names.contains(name),
+                    "S31: a listing and a resolve disagree about {}/{}", name.first, name.second);
+    AbortCommittedOperation(*node, name);
+  }
 }
 
 bool DamageWorkload::ApplyOutcome(const Result<Outcome>& outcome,

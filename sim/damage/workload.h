@@ -37,6 +37,9 @@ class DamageWorkload {
   // Returns true if a new part is committed in every namespace.
   bool PublishToAllNamespaces();
 
+  // Also covers the names that ForgetParts has excluded. Requires readable namespaces.
+  void CheckListingsAndOutcomes();
+
   bool IsLogOpen(LogId log) const;
   bool HasPart(const PartName& name) const { return parts_.contains(name); }
 
@@ -52,6 +55,7 @@ class DamageWorkload {
   void RunOperation(SimNode& node);
   bool Publish(SimNode& node, const PartName& name, FileMap files);
   bool ReadPart(SimNode& node, const PartName& name);
+  void AbortCommittedOperation(SimNode& node, const PartName& name);
 
   // Checks `outcome` of an operation that must commit, and applies `changes` to the model.
   bool ApplyOutcome(const Result<Outcome>& outcome,
@@ -64,6 +68,7 @@ class DamageWorkload {
   // A name whose last operation is unresolved is in neither.
   std::map<PartName, FileMap> parts_;
   std::set<PartName> removed_names_;
+  std::map<PartName, OperationId> committed_publishes_;
   uint64_t name_count_ = 0;
 };
 

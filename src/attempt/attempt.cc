@@ -8,6 +8,9 @@ namespace deed {
 Result<std::optional<AttemptOutcome>> ClassifyReadBack(const Attempt& attempt,
                                                        const GetReply& object) {
   using Verdict = std::optional<AttemptOutcome>;
+  // S3: only a conditional overwrite of the previous revision can be decided by revision numbers.
+  DEED_CHECK(attempt.revision <= 1 || attempt.request.if_match.has_value());
+  DEED_CHECK(attempt.request.body.size() >= kTrailerBytes);
   DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(object.body));
   // S1: the trailer holds the id and the checksum of the metadata. A process whose memory was
   // restored may have used the same id for another body.

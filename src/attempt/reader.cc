@@ -87,6 +87,8 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
                                     std::function<Status(const GetReply&)> verify,
                                     TimePoint deadline) {
   Backoff backoff(pool.runtime, 2ms);
+  // The store is available, and long delays would turn `corrupt` into a timeout.
+  Backoff corruption_backoff(pool.runtime, 2ms, 50ms);
   CorruptionDetector corruption;
   while (true) {
     DEED_CO_RETURN_IF_ERROR(pool.guard->status());
@@ -103,7 +105,8 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
       pool.runtime.Count<"attempt.corrupt_reads">();
       status = {StatusCode::kUnavailable, status.message()};
     }
-    if (!IsTransient(status.code()) || !co_await backoff.Wait(deadline)) {
+    if (!IsTransient(status.code()) ||
+        !co_await (reply.ok() ? corruption_backoff : backoff).Wait(deadline)) {
       co_return status;
     }
   }

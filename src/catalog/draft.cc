@@ -84,6 +84,8 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
       changes.back().removed.push_back(std::move(entry.original));
     }
     if (entry.current != nullptr) {
+      // Promise 2: a name gets only a version that no earlier transaction has issued.
+      DEED_CHECK(entry.current->version().index() > view_.last_index);
       part_bytes += entry.current->bytes().size();
       changes.back().added.push_back(std::move(entry.current));
     }

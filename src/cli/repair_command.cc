@@ -69,9 +69,10 @@ Result<ExitCode> RunRepair(const CommonOptions& options, const RepairOptions& re
   DEED_ASSIGN_OR_RETURN(const RepairReport report, RepairWithProgress(node_options, repair));
   PrintResult(options, EncodeReport(report, repair), FormatReport(report, repair));
   const bool is_intact = repair.is_dry_run ? report.actions.empty() && report.losses.empty()
-                                           : report.remaining_problems.empty() &&
-                                                 (report.losses.empty() || repair.discards_lost);
-  return is_intact && report.unlisted_problem_count == 0 ? ExitCode::kSuccess : ExitCode::kFailure;
+                                           : report.losses.empty() || repair.discards_lost;
+  return is_intact && report.remaining_problems.empty() && report.unlisted_problem_count == 0
+             ? ExitCode::kSuccess
+             : ExitCode::kFailure;
 }
 
 }  // namespace

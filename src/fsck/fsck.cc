@@ -97,8 +97,12 @@ class IndexCheck {
     return ReadIndexRoot(context_.pool, index_.state.index(), context_.GetDeadline());
   }
 
-  // Returns the cut to trace at. Without an index, the present one needs the fewest reads.
+  // Returns the cut to trace at. Without a readable index, the present one needs the fewest reads.
   Task<Result<Cut>> PrepareComparison() {
+    if (!index_.state.has_index() && index_.state.committed_round() == 0 &&
+        !context_.survey.is_state_damaged) {
+      co_return Cut();  // The first round needs every checkpoint.
+    }
     if (index_.state.has_index()) {
       Result<IndexRootPointer> root = co_await ReadRoot();
       if (root.ok()) {
@@ -120,6 +124,8 @@ class IndexCheck {
     }
     summary_ = std::move(summary);
     is_unsafe_ = is_unsafe_ || summary_.has_unregistered_log || context_.survey.PreventsRebuild();
+    // A repair may need the older checkpoints and segments that are condemned already.
+    is_unsafe_ = is_unsafe_ || !summary_.unreadable_namespaces.empty();
     if (!summary_.IsComplete()) {
       comparison_.reset();
     }
@@ -153,6 +159,7 @@ Task<Status> StopUnsafeCollector(FsckContext& context) {
     return problem.kind == FsckProblemKind::kUndercount ||
            problem.kind == FsckProblemKind::kCondemnedObject ||
            problem.kind == FsckProblemKind::kUnreadableIndex ||
+           problem.kind == FsckProblemKind::kUnreadableNamespace ||
            problem.kind == FsckProblemKind::kDamagedControlObject ||
            problem.kind == FsckProblemKind::kUnregisteredLog;
   };

@@ -25,6 +25,7 @@ Task<Status> RecordDamagedBlobs(FsckContext& context) {
     const std::optional<ObjectId> id = ObjectId::ParseKey(problem.object_key);
     if (id && id->kind() == ObjectId::Kind::kBlob &&
         (problem.kind == FsckProblemKind::kMissingObject ||
+         problem.kind == FsckProblemKind::kDamagedTrailer ||
          problem.kind == FsckProblemKind::kCorruptData)) {
       blobs.insert(*id);
     }

@@ -32,6 +32,10 @@ std::string_view GetProblemName(FsckProblemKind kind) {
       return "collector_stopped";
     case FsckProblemKind::kDamagedControlObject:
       return "damaged_control_object";
+    case FsckProblemKind::kDamagedTrailer:
+      return "damaged_trailer";
+    case FsckProblemKind::kLostReceipts:
+      return "lost_receipts";
   }
   return "unknown";
 }

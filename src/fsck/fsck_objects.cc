@@ -7,6 +7,7 @@
 #include "attempt/listing.h"
 #include "attempt/reader.h"
 #include "catalog/version.h"
+#include "fsck/fsck_receipts.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
@@ -59,6 +60,9 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
     for (const auto& [name, part] : loader.state().parts()) {
       ReportPart(namespace_names[index], part->Decode());
     }
+    for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
+      ReportReceiptRun(namespace_names[index], *run);
+    }
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(co_await context_.RunPhase("finding affected parts in namespaces",
@@ -85,9 +89,26 @@ void ObjectProblems::ReportPart(const std::string& namespace_name, const pb::Par
   }
 }
 
-Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& object_id) {
+void ObjectProblems::ReportReceiptRun(const std::string& namespace_name,
+                                      const pb::ReceiptRun& run) {
+  for (auto [entry, end] = problems_.equal_range(run.span().object_id()); entry != end; ++entry) {
+    entry->second.has_part = true;
+    FsckProblem problem = entry->second.problem;
+    if (problem.kind == FsckProblemKind::kMissingObject ||
+        problem.kind == FsckProblemKind::kCorruptData) {
+      problem = DescribeLostReceipts(namespace_name, run, problem.message);
+    }
+    context_.AddProblem(std::move(problem));
+  }
+}
+
+Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& object_id,
+                                       uint64_t* object_size) {
   uint64_t payload_size = 0;
   const auto decode = [&](const GetReply& reply) -> Status {
+    if (object_size != nullptr) {
+      *object_size = reply.object_size;
+    }
     DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(reply.body));
     payload_size =
         reply.object_size - std::min(reply.object_size, trailer.metadata_size + kTrailerBytes);
@@ -112,9 +133,13 @@ Task<Status> CheckObjectsExist(FsckContext& context, TracedCounts& counts,
   }
   const auto check = [&](size_t index) -> Task<Status> {
     const auto& [object_id, object] = *unlisted[index];
-    const Result<uint64_t> size = co_await ReadPayloadSize(context, object_id);
+    uint64_t object_size = 0;
+    const Result<uint64_t> size = co_await ReadPayloadSize(context, object_id, &object_size);
     if (size.code() == StatusCode::kMissingObject) {
       problems.Add(object_id, FsckProblemKind::kMissingObject, "the object does not exist");
+    } else if (size.code() == StatusCode::kCorrupt && object_size >= object.required_bytes) {
+      context.AddProblem(
+          {FsckProblemKind::kDamagedTrailer, size.status().message(), GetObjectKey(object_id)});
     } else if (size.code() == StatusCode::kCorrupt) {
       problems.Add(object_id, FsckProblemKind::kCorruptData, size.status().message());
     } else if (!size.ok()) {

@@ -20,8 +20,8 @@ class ObjectProblems {
 
   void Add(const std::string& object_id, FsckProblemKind kind, std::string message);
 
-  // Adds each problem to the report: once for each part of `namespace_names` that has a span in its
-  // object, or once without a part.
+  // Adds each problem to the report: once for each part or receipt run of `namespace_names` that
+  // has a span in its object, or once without any.
   Task<Status> ReportWithParts(const std::vector<std::string>& namespace_names);
 
   bool empty() const { return problems_.empty(); }
@@ -33,6 +33,7 @@ class ObjectProblems {
   };
 
   void ReportPart(const std::string& namespace_name, const pb::Part& part);
+  void ReportReceiptRun(const std::string& namespace_name, const pb::ReceiptRun& run);
 
   FsckContext& context_;
   std::multimap<std::string, Entry> problems_;
@@ -42,7 +43,9 @@ class ObjectProblems {
 Task<Status> CheckObjectsExist(FsckContext& context, TracedCounts& counts,
                                ObjectProblems& problems);
 
-// Returns the payload size of an object, from its trailer.
-Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& object_id);
+// Returns the payload size of an object, from its trailer. Sets `object_size`, unless it is null,
+// even if the trailer is corrupt.
+Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& object_id,
+                                       uint64_t* object_size = nullptr);
 
 }  // namespace deed

@@ -7,6 +7,9 @@
 
 namespace deed {
 
+FsckProblem DescribeLostReceipts(const std::string& namespace_name, const pb::ReceiptRun& run,
+                                 const std::string& cause);
+
 // Reads every receipt run of the namespace that `loader` has loaded, and reports the corrupt ones.
 // The trace reports those that are missing.
 Task<Status> VerifyReceiptRuns(FsckContext& context, const ReplicaLoader& loader,

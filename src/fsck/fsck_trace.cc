@@ -91,6 +91,17 @@ class Tracer {
     co_return checkpoint;
   }
 
+  // The trace does not use these sections, but the next round does.
+  Task<Status> CheckUnfoldedSections(const pb::Checkpoint& checkpoint, const pb::LogCut& cut) {
+    const bool is_folded = checkpoint.number() <= cut.checkpoint_number();
+    for (int index = 0; !is_folded && index < checkpoint.reference_sections_size(); ++index) {
+      DEED_CO_RETURN_IF_ERROR(
+          (co_await ReadReferenceSection(pool_, checkpoint, index, context_.GetDeadline()))
+              .status());
+    }
+    co_return Status();
+  }
+
   // LIST may omit a binding. But when the phase starts, each namespace with parts is named by the
   // checkpoint or the tail of some registered log, and so by one of the objects that this reads.
   Task<Status> FindTerms(LogId log, const pb::LogCut& cut, const LogView& view) {
@@ -111,8 +122,9 @@ class Tracer {
       DEED_CO_ASSIGN_OR_RETURN(const pb::Checkpoint checkpoint,
                                co_await ReadRequiredCheckpoint(log, first_number + index));
       add_terms(checkpoint.terms());
-      co_return Status();
+      co_return co_await CheckUnfoldedSections(checkpoint, cut);
     };
+    DEED_CO_RETURN_IF_ERROR(co_await CheckUnfoldedSections(*view.checkpoint, cut));
     co_return co_await RunInParallel(
         pool_.runtime, std::max(view.checkpoint->number(), first_number) - first_number,
         kConcurrentReadsPerLog, read_checkpoint);

@@ -101,6 +101,11 @@ class NamespaceRepair {
            .message = fmt::format("the changes of log {} in term {}, which was bound twice",
                                   log.ToString(), term)});
     }
+    if (context_.options.is_dry_run) {  // Otherwise the final check can load the namespace.
+      DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> lost_parts,
+                               co_await FindLostParts(context_.fsck, salvage.replica));
+      std::ranges::move(lost_parts, std::back_inserter(context_.report.losses));
+    }
     const auto last_log = locations.logs.find(locations.last_term);
     if (diagnosis.is_binding_lost && salvage.losses.empty() && salvage.is_from_named_checkpoint &&
         !trace_.unreadable_logs.contains(last_log->second->id())) {
@@ -203,6 +208,13 @@ class NamespaceRepair {
     if (!salvage.losses.empty() && !move.has_losses) {
       co_return MakeError(StatusCode::kCorrupt, "{} was damaged during the repair",
                           salvage.losses.front().object_key);
+    }
+    if (!salvage.losses.empty()) {
+      // S14: any earlier operation may have lost its receipt, and must not be refused.
+      pb::SnapshotPiece piece;
+      pb::Horizon& horizon = *piece.mutable_horizon() = salvage.replica.state().horizon();
+      horizon.set_horizon_ms(std::max(horizon.horizon_ms(), context_.pool.clocks.GetMinTimeMs()));
+      DEED_CO_RETURN_IF_ERROR(salvage.replica.ApplyPiece(DecodedPiece(std::move(piece))));
     }
     co_return std::move(salvage.replica);
   }

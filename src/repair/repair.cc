@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "attempt/reader.h"
 #include "attempt/replacement.h"
 #include "format/keys.h"
 #include "fsck/fsck.h"
@@ -27,8 +28,39 @@ bool IsLoss(const FsckProblem& problem) {
          problem.kind == FsckProblemKind::kCorruptManifest;
 }
 
+// Returns true for damage to the payload of a segment, a pack or a blob, or after it.
+bool IsDataProblem(const FsckProblem& problem) {
+  return IsLoss(problem) || problem.kind == FsckProblemKind::kDamagedTrailer ||
+         problem.kind == FsckProblemKind::kLostReceipts;
+}
+
 bool AffectsIndex(const FsckProblem& problem) {
-  return !IsLoss(problem) && problem.kind != FsckProblemKind::kDamagedControlObject;
+  return !IsDataProblem(problem) && problem.kind != FsckProblemKind::kDamagedControlObject;
+}
+
+// Keeps every remaining byte as the payload. A segment becomes a pack, since its records are lost.
+Task<Status> AppendTrailer(PoolAccess& pool, std::string key, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(GetReply object,
+                           co_await ReadVerified(
+                               pool, {.key = key, .traffic_class = TrafficClass::kBulk},
+                               [](const GetReply&) { return Status(); }, deadline));
+  if (DecodeTrailer(object.body).ok()) {
+    co_return Status();  // It was restored meanwhile.
+  }
+  const ObjectKind kind = key.starts_with("blobs/") ? ObjectKind::kBlob : ObjectKind::kPack;
+  co_return co_await ReplaceObject(pool, std::move(key), std::move(object.token),
+                                   {.kind = kind, .payload = std::move(object.body)}, deadline);
+}
+
+Task<Status> RepairTrailers(RepairContext& context, const FsckReport& check) {
+  for (const FsckProblem& problem : check.problems) {
+    if (problem.kind == FsckProblemKind::kDamagedTrailer) {
+      DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
+          problem.object_key, "append a new trailer",
+          AppendTrailer(context.pool, problem.object_key, context.GetDeadline())));
+    }
+  }
+  co_return Status();
 }
 
 Task<Result<pb::Pool>> OpenOrRestorePool(PoolAccess& pool, const RepairOptions& options,
@@ -97,7 +129,8 @@ void AddFinalCheck(FsckReport check, const RepairOptions& options, RepairReport&
       report.losses.push_back({std::move(problem.namespace_name), std::move(problem.part_name),
                                std::move(problem.part_version), std::move(problem.object_key),
                                std::move(problem.message)});
-    } else if (!options.is_dry_run) {
+    } else if (problem.kind == FsckProblemKind::kLostReceipts ||
+               (!options.is_dry_run && problem.kind != FsckProblemKind::kDamagedTrailer)) {
       report.remaining_problems.push_back(std::move(problem));
     }
   }
@@ -130,10 +163,10 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
                            .max_listed_problem_count = kMaxListedLossCount};
   DEED_CO_ASSIGN_OR_RETURN(FsckReport check,
                            co_await CheckPool(pool, shard_count, fsck_options, timeout));
-  const bool needs_repair = !std::ranges::all_of(check.problems, IsLoss);
+  const bool needs_repair = !std::ranges::all_of(check.problems, IsDataProblem);
+  FsckContext fsck{pool, shard_count, fsck_options, timeout};
+  RepairContext context{pool, settings, options, fsck, report};
   if (needs_repair) {
-    FsckContext fsck{pool, shard_count, fsck_options, timeout};
-    RepairContext context{pool, settings, options, fsck, report};
     DEED_CO_ASSIGN_OR_RETURN(const bool rebuilds_index, co_await RepairProblems(context, check));
     if (rebuilds_index) {
       report.actions.push_back({kCollectorStateKey, "rebuild the collector's index"});
@@ -144,6 +177,7 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
     fsck_options.verify_data = options.verify_data;
     DEED_CO_ASSIGN_OR_RETURN(check, co_await CheckPool(pool, shard_count, fsck_options, timeout));
   }
+  DEED_CO_RETURN_IF_ERROR(co_await RepairTrailers(context, check));
   AddFinalCheck(std::move(check), options, report);
   co_return report;
 }

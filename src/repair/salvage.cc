@@ -5,11 +5,16 @@
 #include <utility>
 
 #include "attempt/replacement.h"
+#include "catalog/version.h"
 #include "format/keys.h"
+#include "fsck/fsck_objects.h"
 #include "replica/replica_loading.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
+
+constexpr size_t kMaxReadsInFlight = 64;
 
 using TermState = pb::Checkpoint::TermState;
 
@@ -184,6 +189,37 @@ Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locat
   const uint64_t term = locations.last_term;
   Salvager salvager(context, std::move(locations));
   co_return co_await salvager.SalvageTerm(term);
+}
+
+Task<Result<std::vector<RepairLoss>>> FindLostParts(FsckContext& context,
+                                                    const ShardReplica& replica) {
+  std::map<std::string, uint64_t> object_sizes;  // 0 for a missing object.
+  for (const auto& [name, part] : replica.state().parts()) {
+    const pb::Content content = part->DecodeContent();
+    for (const pb::Span& span : content.spans()) {
+      object_sizes.try_emplace(span.object_id());
+    }
+  }
+  auto next_object = object_sizes.begin();
+  const auto read_size = [&](size_t /*index*/) -> Task<Status> {
+    auto& [object_id, size] = *next_object++;
+    const Status status = (co_await ReadPayloadSize(context, object_id, &size)).status();
+    co_return IsDamage(status.code()) ? Status() : status;
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context.pool.runtime, object_sizes.size(),
+                                                 kMaxReadsInFlight, read_size));
+  std::vector<RepairLoss> losses;
+  for (const auto& [name, part] : replica.state().parts()) {
+    const pb::Content content = part->DecodeContent();
+    for (const pb::Span& span : content.spans()) {
+      if (object_sizes.at(span.object_id()) < span.offset() + span.size()) {
+        losses.push_back({replica.id().namespace_name(), std::string(part->name()),
+                          FormatVersion(part->version()), GetObjectKey(span.object_id()),
+                          "the object is missing or truncated"});
+      }
+    }
+  }
+  co_return losses;
 }
 
 }  // namespace deed

@@ -33,4 +33,8 @@ struct Salvage {
 // applies everything intact from the newest checkpoint on. Writes nothing.
 Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locations);
 
+// Returns the parts of `replica` that have bytes in a missing or truncated object.
+Task<Result<std::vector<RepairLoss>>> FindLostParts(FsckContext& context,
+                                                    const ShardReplica& replica);
+
 }  // namespace deed

@@ -164,7 +164,10 @@ Task<Status> ReplicaLoader::LoadTerm(ShardReplica& replica, uint64_t term, const
   } else if (replica.term() + 1 == term) {
     replica.StartNextTerm();
   } else if (replica.term() != term) {
-    co_return MakeError(StatusCode::kCorrupt, "no checkpoint holds the state before term {}", term);
+    const auto index = static_cast<int>(term - GetOldestTermNumber(binding_.value));
+    co_return MakeError(StatusCode::kCorrupt,
+                        "{} is outdated: no checkpoint holds the state before term {}",
+                        GetHeadKey({binding_.value.terms(index).log_id()}), term);
   }
   replica.PassCheckpoint(view.checkpoint->position(), /*is_released=*/false);
   co_return co_await LoadSegments(pool_.runtime, view.segments, replica);

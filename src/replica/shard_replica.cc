@@ -25,9 +25,16 @@ void ShardReplica::StartNextTerm() {
 Status ShardReplica::ApplyPiece(DecodedPiece piece) {
   DEED_CHECK(role_ == Role::kFollower);
   if (tolerates_lost_changes_) {
+    // Only the first piece of a snapshot or a delta has `last_index`, and it may be the lost one.
+    uint64_t last_index = piece.other_fields.last_index();
     for (const PartPointer& part : piece.parts) {
       piece.other_fields.add_removed_names(std::string(part->name()));
+      last_index = std::max(last_index, part->version().index());
     }
+    for (const pb::ReplacedVersions& versions : piece.other_fields.replaced_versions()) {
+      last_index = std::max(last_index, versions.max_position());
+    }
+    piece.other_fields.set_last_index(last_index);
   }
   return state_.LoadPiece(std::move(piece));
 }

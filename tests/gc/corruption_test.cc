@@ -1,6 +1,7 @@
 // The collector fails closed (S22).
 #include "format/keys.h"
 #include "gc/blob_finder.h"
+#include "gc/deletion.h"
 #include "gc/index_rebuild.h"
 #include "gc/index_scanner.h"
 #include "tests/gc/collector_fixture.h"
@@ -87,6 +88,34 @@ TEST_F(IndexedPoolTest, PersistentNegativeCountStopsEverythingUntilARebuild) {
   ASSERT_TRUE(Rebuild(ReadIndex(), {.count = 1}).ok());
   RunRounds(node_, 10);
   ExpectDrained(1);
+}
+
+TEST_F(IndexedPoolTest, MarkerThatViolatesS18StopsTheCollectorBeforeTheDelete) {
+  Publish(node_, "recent", MakeBlobFiles("recent"));
+  Commit(node_, Remove{"table", "recent"});
+  ASSERT_TRUE(TryRound(node_, {.retention_override = 10min}).ok());
+  // The root condemns its candidates one round early, while an upload may still reuse the blob.
+  const CommittedIndex index = ReadIndex();
+  pb::IndexRoot root = *index.root;
+  root.clear_markers();
+  pb::Marker& marker = *root.add_markers();
+  marker.set_round(root.round());
+  *marker.mutable_lists() = root.candidates();
+  const std::string key = GetCollectorKey(index.state.index());
+  const Cord body = EncodeObject({ObjectKind::kIndexRoot, root.SerializeAsString()},
+                                 DecodeTrailer(objects().Get(key)->body)->attempt_id);
+  ASSERT_TRUE(objects().Overwrite(key, body).ok());
+
+  EXPECT_EQ(TryRound(node_).code(), StatusCode::kCorrupt);
+  EXPECT_THAT(ReadStatus().blocker, HasSubstr("which may still be in use"));
+  EXPECT_THAT(ListBlobs(), SizeIs(2));
+}
+
+TEST_F(IndexedPoolTest, StoppedProcessDeletesNothing) {
+  std::ignore = operator_.pool.guard->Stop("evidence");
+  EXPECT_EQ(operator_.runtime.Run(DeleteKeys(operator_.pool, ListBlobs(), GetDeadline())).code(),
+            StatusCode::kCorrupt);
+  EXPECT_THAT(ListBlobs(), SizeIs(1));
 }
 
 TEST_F(IndexedPoolTest, RebuildVoidsMarkersAndTheNextRoundCondemnsNothing) {
