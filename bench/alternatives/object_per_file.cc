@@ -35,8 +35,8 @@ Task<AttemptOutcome> Write(PoolAccess& pool, RetryMode mode, std::string key, Ob
                            TrafficClass traffic_class, TimePoint deadline) {
   Attempt attempt =
       Attempt::Create(std::move(key), std::move(body), pool.CreateAttemptId(), traffic_class);
-  return (mode == RetryMode::kProven ? ResolveAttempt : WriteNaively)(pool, std::move(attempt),
-                                                                      deadline);
+  return mode == RetryMode::kProven ? ResolveAttempt(pool, std::move(attempt), deadline)
+                                    : WriteNaively(pool, std::move(attempt), deadline);
 }
 
 }  // namespace

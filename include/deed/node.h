@@ -39,6 +39,15 @@ struct OperationRequest {
   std::optional<uint64_t> min_try_time_ms = {};
 };
 
+// A rate to which a node limits itself because the store answers SlowDown.
+struct StoreLimit {
+  std::string kind;  // "reads", "writes" or "deletes".
+  double requests_per_second =
+      0;  // A deleted key counts as one request, and a large write as less.
+  // "fair_share", or "minimum" if the store throttles more than that share would explain.
+  std::string reason;
+};
+
 struct NodeStatus {
   std::string server_id;
   std::string pool_id;
@@ -57,6 +66,8 @@ struct NodeStatus {
   // Not empty once the node has found that its pool or its store is unsafe. It then acknowledges,
   // answers and deletes nothing.
   std::string stop_reason = {};
+  std::vector<StoreLimit> store_limits = {};
+  std::string store_error = {};  // Not empty while a store request keeps failing.
 };
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.

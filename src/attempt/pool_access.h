@@ -8,6 +8,7 @@
 #include "attempt/latency_tracker.h"
 #include "attempt/pool_guard.h"
 #include "attempt/retry_budget.h"
+#include "attempt/store_controller.h"
 #include "attempt/wall_clocks.h"
 #include "format/ids.h"
 #include "runtime/runtime.h"
@@ -17,10 +18,16 @@ namespace deed {
 
 // The state that the requests of one kind share.
 struct RequestPolicy {
+  void RecordFirstTransmission() {
+    retry_budget.RecordFirstTransmission();
+    large_hedge_budget.RecordFirstTransmission();
+  }
   LatencyTracker latency;
   RetryBudget retry_budget{8};
   // Separate, so that hedges for latency leave the budget for errors intact.
   RetryBudget early_hedge_budget{5};
+  // For large bulk transfers, which a full link can delay before their first progress.
+  RetryBudget large_hedge_budget{12, 2};
 };
 
 // A node's access to its pool: the injected interfaces, and what it has learned about the store.
@@ -48,10 +55,25 @@ struct PoolAccess {
     return traffic_class == TrafficClass::kControl ? control_reads : bulk_reads;
   }
 
+  Priority GetDefaultPriority(TrafficClass traffic_class) const {
+    if (is_background) {
+      return Priority::kBackground;
+    }
+    return traffic_class == TrafficClass::kControl ? Priority::kControl : Priority::kData;
+  }
+
+  // Returns an access with the lowest priority, which spends none of this one's retry budgets.
+  PoolAccess CreateBackgroundAccess(ObjectStore& background_store, double cost = 1) const {
+    return {runtime, background_store, guard, controller, /*is_background=*/true, cost};
+  }
+
   Runtime& runtime;
-  ObjectStore& store;
+  ObjectStore& store;  // Only src/attempt calls it.
   // Shared by all accesses of one process.
   std::shared_ptr<PoolGuard> guard = std::make_shared<PoolGuard>();
+  std::shared_ptr<StoreController> controller = std::make_shared<StoreController>(runtime);
+  bool is_background = false;
+  double request_cost = 1;  // The share of the node's rate limit that one request takes.
   RequestPolicy control_writes = {LatencyTracker(60ms)};
   RequestPolicy bulk_writes = {LatencyTracker(200ms)};
   RequestPolicy control_reads = {LatencyTracker(30ms)};

@@ -5,46 +5,114 @@
 #include <vector>
 
 #include "attempt/corruption_detector.h"
+#include "attempt/requests.h"
+#include "attempt/transfer_set.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
-// Sends `request`, and a second copy if the first is slow. Returns the first reply.
-Task<Result<GetReply>> SendHedged(PoolAccess& pool, const GetRequest& request, TimePoint deadline) {
-  Runtime& runtime = pool.runtime;
-  RequestPolicy& policy = pool.GetReadPolicy(request.traffic_class);
-  const size_t size = request.range ? request.range->length : 0;
-  const TimePoint start_time = runtime.GetTime();
-  deadline = std::min(deadline, start_time + GetRequestTimeout(size));
+// Sends a request, and more copies while no reply arrives and none of them makes progress.
+class HedgedRead {
+ public:
+  HedgedRead(PoolAccess& pool, const GetRequest& request, RequestContext context)
+      : pool_(pool), request_(request), context_(std::move(context)) {}
 
-  TaskScope scope(runtime);
-  const Future<Result<GetReply>> reply = SpawnFuture(scope, pool.store.Get(request, deadline));
-  policy.retry_budget.RecordFirstTransmission();
-  if (!co_await reply.Wait(start_time + policy.latency.GetHedgeDelay(size)) &&
-      runtime.GetTime() < deadline && policy.retry_budget.TryWithdraw()) {
-    runtime.Count<"attempt.hedged_reads">();
-    scope.Spawn(SetFuture(pool.store.Get(request, deadline), reply));
+  // Returns the first reply that is no transient error, or the error of the last copy in flight.
+  Task<Result<GetReply>> Run(std::optional<TimePoint> first_try_time) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        Permit permit,
+        co_await AcquirePermit(pool_, limiter_, context_, request_.traffic_class, first_try_time));
+    const TimePoint start_time = runtime_.GetTime();
+    policy_.RecordFirstTransmission();
+    primary_.Spawn(SendCopy(std::move(permit)));
+    co_await reply_.RunUntilReady(SendHedges());
+    Result<GetReply> result = co_await reply_.Take();
+    if (!IsTransient(result.code())) {
+      // The wait for an outage to end is not the store's latency.
+      policy_.latency.Record(
+          std::min(runtime_.GetTime() - start_time, schedule_.initial_delay() + reply_latency_),
+          result.ok() ? result->body.size() : 0);
+    }
+    co_return result;
   }
-  Result<GetReply> result = co_await reply.Take();
-  if (!IsTransient(result.code())) {
-    policy.latency.Record(runtime.GetTime() - start_time, result.ok() ? result->body.size() : 0);
+
+ private:
+  // Returns at the deadline.
+  Task<bool> SendHedges() {
+    TimePoint send_time = runtime_.GetTime();
+    while (true) {
+      const Duration delay = schedule_.TakeDelay();
+      for (TimePoint time = runtime_.GetTime() + delay; time > runtime_.GetTime();
+           time = transfers_.GetStallTime(delay)) {
+        co_await SleepUntil(time);
+      }
+      if (runtime_.GetTime() >= context_.deadline) {
+        co_return false;
+      }
+      std::optional<Permit> permit;
+      if (!schedule_.IsOverdue(runtime_.GetTime() - send_time) || transfers_.MayWaitForLink()) {
+        permit = TryAcquireHedgePermit(pool_, limiter_, transfers_.SelectHedgeBudget(policy_));
+      } else if (Result<Permit> granted = co_await AcquirePermit(pool_, limiter_, context_,
+                                                                 request_.traffic_class, send_time);
+                 granted.ok()) {
+        permit = *std::move(granted);
+      }
+      if (permit) {
+        runtime_.Count<"attempt.hedged_reads">();
+        if (hedges_.size() >= HedgeSchedule::kMaxCopiesInFlight) {
+          hedges_.CancelAll();  // After an outage, a new request succeeds before these time out.
+        }
+        send_time = runtime_.GetTime();
+        hedges_.Spawn(SendCopy(*std::move(permit)));
+      }
+    }
   }
-  if (result.ok() && result->store_time_ms) {
-    pool.clocks.RecordStoreTime(*result->store_time_ms);
+
+  Task<> SendCopy(Permit permit) {
+    const TimePoint start_time = runtime_.GetTime();
+    GetRequest copy = request_;
+    const TimePoint deadline = transfers_.AddCopy(copy, context_.deadline);
+    Result<GetReply> reply = co_await SendGet(pool_, std::move(copy), std::move(permit), deadline);
+    if (!reply_.IsReady() &&
+        (!IsTransient(reply.code()) || primary_.size() + hedges_.size() == 1)) {
+      reply_latency_ = runtime_.GetTime() - start_time;
+      reply_.Set(std::move(reply));
+    }
   }
-  co_return result;
+
+  PoolAccess& pool_;
+  const GetRequest& request_;
+  RequestContext context_;
+  Runtime& runtime_ = pool_.runtime;
+  RequestLimiter& limiter_ = pool_.controller->reads();
+  RequestPolicy& policy_ = pool_.GetReadPolicy(request_.traffic_class);
+  const size_t size_bytes_ = request_.range ? request_.range->length : 0;
+  HedgeSchedule schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
+  TransferSet transfers_{pool_, request_.traffic_class, size_bytes_};
+  Future<Result<GetReply>> reply_;
+  Duration reply_latency_{};
+  TaskScope primary_{runtime_};  // The first copy, which gets its full timeout.
+  TaskScope hedges_{runtime_};
+};
+
+Task<Result<GetReply>> SendHedged(PoolAccess& pool, const GetRequest& request,
+                                  RequestContext context,
+                                  std::optional<TimePoint> first_try_time = std::nullopt) {
+  HedgedRead read(pool, request, std::move(context));
+  co_return co_await read.Run(first_try_time);
 }
 
 // Reads `range`, which is longer than a reply may be, with several requests.
 Task<Result<GetReply>> ReadInPieces(PoolAccess& pool, const GetRequest& request, ByteRange range,
-                                    TimePoint deadline) {
+                                    RequestContext context) {
   constexpr size_t kConcurrentPieceCount = 16;
   const uint64_t piece_bytes = pool.store.GetMaxReplyBytes();
   GetRequest first_request = request;
   first_request.range = {range.offset, piece_bytes};
-  DEED_CO_ASSIGN_OR_RETURN(GetReply reply, co_await SendHedged(pool, first_request, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(GetReply reply,
+                           co_await SendHedged(pool, first_request, context.CreateChild()));
   const uint64_t size = reply.object_size;
   const uint64_t length = std::min(range.length, size - std::min(size, range.offset.value_or(0)));
   const uint64_t unread_bytes = length - std::min(length, piece_bytes);
@@ -56,10 +124,10 @@ Task<Result<GetReply>> ReadInPieces(PoolAccess& pool, const GetRequest& request,
     GetRequest piece_request = request;
     const uint64_t start = index * piece_bytes;
     piece_request.range = {unread_offset + start, std::min(piece_bytes, unread_bytes - start)};
-    DEED_CO_ASSIGN_OR_RETURN(
-        GetReply piece,
-        co_await ReadVerified(
-            pool, std::move(piece_request), [](const GetReply&) { return Status(); }, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(GetReply piece,
+                             co_await ReadVerified(
+                                 pool, std::move(piece_request),
+                                 [](const GetReply&) { return Status(); }, context.CreateChild()));
     if (piece.token != reply.token) {
       co_return MakeError(StatusCode::kUnavailable, "{} changed while it was read", request.key);
     }
@@ -75,24 +143,26 @@ Task<Result<GetReply>> ReadInPieces(PoolAccess& pool, const GetRequest& request,
   co_return reply;
 }
 
-Task<Result<GetReply>> ReadOnce(PoolAccess& pool, const GetRequest& request, TimePoint deadline) {
+Task<Result<GetReply>> ReadOnce(PoolAccess& pool, const GetRequest& request, RequestContext context,
+                                std::optional<TimePoint> first_try_time) {
   return request.range && request.range->length > pool.store.GetMaxReplyBytes()
-             ? ReadInPieces(pool, request, *request.range, deadline)
-             : SendHedged(pool, request, deadline);
+             ? ReadInPieces(pool, request, *request.range, std::move(context))
+             : SendHedged(pool, request, std::move(context), first_try_time);
 }
 
 }  // namespace
 
 Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
                                     std::function<Status(const GetReply&)> verify,
-                                    TimePoint deadline) {
-  Backoff backoff(pool.runtime, 2ms);
+                                    RequestContext context) {
+  RetrySchedule retries(pool);
   // The store is available, and long delays would turn `corrupt` into a timeout.
   Backoff corruption_backoff(pool.runtime, 2ms, 50ms);
   CorruptionDetector corruption;
   while (true) {
     DEED_CO_RETURN_IF_ERROR(pool.guard->status());
-    Result<GetReply> reply = co_await ReadOnce(pool, request, deadline);
+    Result<GetReply> reply =
+        co_await ReadOnce(pool, request, context.CreateChild(), retries.GetFirstTryTime());
     Status status = reply.ok() ? verify(*reply) : reply.status();
     if (status.ok()) {
       co_return reply;
@@ -106,13 +176,14 @@ Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
       status = {StatusCode::kUnavailable, status.message()};
     }
     if (!IsTransient(status.code()) ||
-        !co_await (reply.ok() ? corruption_backoff : backoff).Wait(deadline)) {
+        !co_await (reply.ok() ? corruption_backoff.Wait(context.deadline)
+                              : retries.WaitAfter(status, context.deadline))) {
       co_return status;
     }
   }
 }
 
-Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, TimePoint deadline,
+Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, RequestContext context,
                                           size_t expected_bytes, MemoryAdmission admit) {
   ObjectMetadata object;
   size_t required_bytes = std::max(expected_bytes, kTrailerBytes);
@@ -127,8 +198,8 @@ Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, Tim
   // A register can grow between two reads, so even the second read may be too short.
   while (true) {
     GetRequest request{.key = key, .range = ByteRange{.length = required_bytes}};
-    DEED_CO_ASSIGN_OR_RETURN(GetReply reply,
-                             co_await ReadVerified(pool, std::move(request), decode, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(GetReply reply, co_await ReadVerified(pool, std::move(request), decode,
+                                                                   context.CreateChild()));
     if (required_bytes <= reply.body.size()) {
       object.token = std::move(reply.token);
       object.payload_size = reply.object_size - required_bytes;
@@ -151,14 +222,9 @@ Status ParseMetadata(const std::string& key, const ObjectMetadata& object, Objec
 }
 
 Task<Result<ListReply>> ListPage(PoolAccess& pool, ListRequest request, TimePoint deadline) {
-  Backoff backoff(pool.runtime);
-  while (true) {
-    Result<ListReply> page = co_await pool.store.List(
-        request, std::min(deadline, pool.runtime.GetTime() + GetRequestTimeout(0)));
-    if (!IsTransient(page.code()) || !co_await backoff.Wait(deadline)) {
-      co_return page;
-    }
-  }
+  co_return co_await SendWithRetries(pool, deadline, [&](TimePoint request_deadline) {
+    return pool.store.List(request, request_deadline);
+  });
 }
 
 }  // namespace deed

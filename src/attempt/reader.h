@@ -16,7 +16,7 @@ namespace deed {
 // object may be damaged. Errors name the key.
 Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
                                     std::function<Status(const GetReply&)> verify,
-                                    TimePoint deadline);
+                                    RequestContext context);
 
 struct ObjectMetadata {
   Trailer trailer;
@@ -32,7 +32,7 @@ using MemoryAdmission = std::function<Task<Status>(size_t size_bytes)>;
 
 // Reads the trailer and the metadata of an object, with one request if they fit in
 // `expected_bytes`. If `admit` is set, it precedes each larger request.
-Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, TimePoint deadline,
+Task<Result<ObjectMetadata>> ReadMetadata(PoolAccess& pool, std::string key, RequestContext context,
                                           size_t expected_bytes = kDefaultMetadataBytes,
                                           MemoryAdmission admit = nullptr);
 

@@ -9,9 +9,11 @@ constexpr int kHistoryLength = 8;
 
 }  // namespace
 
-Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key, TimePoint deadline) {
+Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key,
+                                          RequestContext context) {
   const PoolGuard::Watermark watermark = pool.guard->GetWatermark(key);
-  Result<ObjectMetadata> object = co_await ReadMetadata(pool, key, deadline, size_t{256} << 10);
+  Result<ObjectMetadata> object =
+      co_await ReadMetadata(pool, key, std::move(context), size_t{256} << 10);
   if (object.code() == StatusCode::kMissingObject) {
     if (watermark.revision > 0) {
       co_return MakeMissingRegisterError(key);

@@ -25,7 +25,8 @@ struct StoredRevision {
 };
 
 // Fails with kCorrupt if the object is missing although this process has seen it (S26).
-Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key, TimePoint deadline);
+Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key,
+                                          RequestContext context);
 
 Status MakeMissingRegisterError(const std::string& key);
 
@@ -47,9 +48,9 @@ struct Revision {
 // Reads a register that need not exist yet.
 template <typename Message>
 Task<Result<Revision<Message>>> FindRegister(PoolAccess& pool, std::string key,
-                                             TimePoint deadline) {
+                                             RequestContext context) {
   Revision<Message> revision;
-  DEED_CO_ASSIGN_OR_RETURN(revision.stored, co_await FindRevision(pool, key, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(revision.stored, co_await FindRevision(pool, key, std::move(context)));
   if (Status status = ParseMessage(revision.stored.contents.value(), revision.value);
       !status.ok()) {
     co_return AddContext(status, key);
@@ -60,8 +61,9 @@ Task<Result<Revision<Message>>> FindRegister(PoolAccess& pool, std::string key,
 // Reads a register that must exist, and otherwise fails with kCorrupt (S26).
 template <typename Message>
 Task<Result<Revision<Message>>> ReadRegister(PoolAccess& pool, std::string key,
-                                             TimePoint deadline) {
-  Result<Revision<Message>> revision = co_await FindRegister<Message>(pool, key, deadline);
+                                             RequestContext context) {
+  Result<Revision<Message>> revision =
+      co_await FindRegister<Message>(pool, key, std::move(context));
   if (revision.ok() && !revision->exists() && pool.guard->is_upgraded()) {
     co_return MakeMissingRegisterError(key);
   }

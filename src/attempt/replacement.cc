@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "attempt/reader.h"
+#include "attempt/requests.h"
 #include "attempt/resolver.h"
-#include "runtime/backoff.h"
 
 namespace deed {
 
@@ -27,7 +27,7 @@ Task<Status> ReplaceObject(PoolAccess& pool, std::string key, std::optional<Vers
   Attempt attempt = Attempt::Create(key, std::move(body), pool.CreateAttemptId(), traffic_class);
   attempt.request.if_match = token;
   const Duration request_timeout = GetRequestTimeout(attempt.request.body.size());
-  Backoff backoff(pool.runtime);
+  RetrySchedule retries(pool);
   while (true) {
     // ResolveAttempt would take the damaged object for a conflict.
     const Result<VersionToken> reply = co_await TransmitAttempt(
@@ -41,7 +41,8 @@ Task<Status> ReplaceObject(PoolAccess& pool, std::string key, std::optional<Vers
     } else if (!IsTransient(reply.code())) {
       co_return reply.status();
     }
-    if (!co_await backoff.Wait(deadline)) {
+    retries.RecordError(reply.status());
+    if (!co_await retries.Wait(deadline)) {
       co_return MakeError(StatusCode::kUnavailable, "timeout while replacing {}: {}", key,
                           reply.status().message());
     }

@@ -4,8 +4,9 @@
 #include <utility>
 
 #include "attempt/corruption_detector.h"
+#include "attempt/requests.h"
+#include "attempt/transfer_set.h"
 #include "base/errors.h"
-#include "base/logging.h"
 #include "runtime/backoff.h"
 #include "runtime/condition.h"
 #include "runtime/task_scope.h"
@@ -13,108 +14,155 @@
 namespace deed {
 namespace {
 
-// Bounds the extra copies and read-backs in flight for one attempt.
-constexpr size_t kMaxHedgesInFlight = 8;
-// Without retry budget, transmissions are this many hedge delays apart.
-constexpr int kUnbudgetedDelayFactor = 4;
-constexpr Duration kMaxHedgeDelayGrowth = 1s;
+// A proxy with a size limit may be one of several, or may be reconfigured.
+constexpr int kMaxBodyRejectionCount = 3;
 
 class Resolution {
  public:
-  Resolution(PoolAccess& pool, Attempt attempt, TimePoint deadline)
-      : pool_(pool),
-        runtime_(pool.runtime),
-        policy_(pool.GetWritePolicy(attempt.request.traffic_class)),
-        attempt_(std::move(attempt)),
-        deadline_(deadline),
-        primary_(runtime_),
-        hedges_(runtime_) {}
+  Resolution(PoolAccess& pool, Attempt attempt, RequestContext context)
+      : pool_(pool), attempt_(std::move(attempt)), context_(std::move(context)) {}
 
   Task<AttemptOutcome> Run() {
-    DEED_CHECK(attempt_.request.body.size() >= kTrailerBytes);
+    DEED_CHECK(size_bytes_ >= kTrailerBytes);
     DEED_CHECK(!attempt_.request.if_match || attempt_.revision != 1);
-    const TimePoint start_time = runtime_.GetTime();
-    const Duration initial_delay = policy_.latency.GetHedgeDelay(attempt_.request.body.size());
-    Duration hedge_delay = initial_delay;
-    Backoff backoff(runtime_, 2ms);
-    policy_.retry_budget.RecordFirstTransmission();
-    StartTransmission();
+    if (const std::optional<Status> error = co_await outcome_.RunUntilReady(SendUntilDeadline());
+        error && !outcome_.IsReady()) {
+      runtime_.Count<"attempt.unresolved_at_deadline">();
+      co_return Unresolved{MakeError(StatusCode::kUnavailable, "write of {} is unresolved: {}",
+                                     attempt_.request.key, error->message())};
+    }
+    // The wait for an outage to end is not the store's latency. As a sample, it would postpone
+    // hedges and flushes by seconds once the store is back.
+    policy_.latency.Record(std::min(runtime_.GetTime() - start_time_,
+                                    hedge_schedule_.initial_delay() + last_request_latency_),
+                           size_bytes_);
+    co_return std::move(outcome_.Get());
+  }
+
+ private:
+  // Returns the reason for the lack of an outcome.
+  Task<Status> SendUntilDeadline() {
+    DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(std::nullopt));
+    start_time_ = runtime_.GetTime();
+    policy_.RecordFirstTransmission();
     if (attempt_.hedges_early) {
       co_await HedgeEarly();
     }
     while (true) {
-      co_await WaitForReply(hedge_delay);
-      if (!outcome_ && std::exchange(has_new_failure_, false)) {
-        co_await changed_.WaitUntil([this] { return outcome_.has_value(); },
-                                    GetTimeAfter(backoff.TakeDelay()));
+      const bool has_failed = co_await WaitForFailure(hedge_schedule_.TakeDelay());
+      if (has_failed) {
+        has_new_failure_ = false;
+        if (!IsPacedByLimiter()) {
+          co_await retries_.Wait(context_.deadline);
+        }
       }
-      if (outcome_) {
-        // The wait for an outage to end is not the store's latency. As a sample, it would postpone
-        // hedges and flushes by seconds once the store is back.
-        policy_.latency.Record(
-            std::min(runtime_.GetTime() - start_time, initial_delay + last_request_latency_),
-            attempt_.request.body.size());
-        co_return std::move(*outcome_);
+      if (runtime_.GetTime() >= context_.deadline) {
+        co_return last_error_;
       }
-      if (runtime_.GetTime() >= deadline_) {
-        runtime_.Count<"attempt.unresolved_at_deadline">();
-        co_return Unresolved{MakeError(StatusCode::kUnavailable, "write of {} is unresolved: {}",
-                                       attempt_.request.key, last_error_message_)};
-      }
-      Hedge(initial_delay);
-      hedge_delay = std::min(hedge_delay * 5 / 4, initial_delay + kMaxHedgeDelayGrowth);
+      DEED_CO_RETURN_IF_ERROR(co_await Retry(has_failed));
     }
   }
 
- private:
-  TimePoint GetTimeAfter(Duration delay) { return std::min(deadline_, runtime_.GetTime() + delay); }
+  // The limiter has counted each throttled copy of a write-once object, and needs no backoff.
+  bool IsPacedByLimiter() const {
+    return last_error_.code() == StatusCode::kOverloaded && unrejected_copy_count_ == 0 &&
+           attempt_.revision == 0 && pool_.controller->writes().IsLimited();
+  }
 
-  Task<bool> WaitForReply(Duration timeout) {
-    return changed_.WaitUntil([this] { return outcome_ || has_new_failure_; },
-                              GetTimeAfter(timeout));
+  // Returns false after `delay`, or later if a transmission is making progress.
+  Task<bool> WaitForFailure(Duration delay) {
+    TimePoint time = runtime_.GetTime() + delay;
+    while (!has_new_failure_ && runtime_.GetTime() < std::min(time, context_.deadline)) {
+      co_await failed_.Wait(std::min(time, context_.deadline));
+      time = std::max(time, transfers_.GetStallTime(delay));
+    }
+    co_return has_new_failure_;
   }
 
   Task<> HedgeEarly() {
     policy_.early_hedge_budget.RecordFirstTransmission();
-    if (!co_await WaitForReply(policy_.latency.GetEarlyHedgeDelay(attempt_.request.body.size())) &&
-        runtime_.GetTime() < deadline_) {
-      hedges_.Spawn(ReadBack());
-      if (policy_.early_hedge_budget.TryWithdraw()) {
+    if (!co_await WaitForFailure(policy_.latency.GetEarlyHedgeDelay(size_bytes_)) &&
+        runtime_.GetTime() < context_.deadline) {
+      StartSpareReadBack();
+      if (TransmitSpareCopy(policy_.early_hedge_budget)) {
         runtime_.Count<"attempt.early_hedges">();
-        StartTransmission();
       }
     }
   }
 
-  void Hedge(Duration initial_delay) {
-    if (hedges_.size() >= kMaxHedgesInFlight) {
+  Task<Status> Retry(bool has_failed) {
+    if (unrejected_copy_count_ == 0) {
+      // No copy is likely to be stored, so a read-back would only add to the store's load.
+      runtime_.Count<"attempt.rejected_writes_resent">();
+      co_return co_await TransmitWithPermit(start_time_);
+    }
+    if (hedges_.size() >= HedgeSchedule::kMaxCopiesInFlight) {
       hedges_.CancelAll();  // After an outage, a new request succeeds before these time out.
     }
-    hedges_.Spawn(ReadBack());
-    // A bulk transfer in flight may be slow for lack of bandwidth, which more copies would worsen.
-    const bool is_overdue =
-        runtime_.GetTime() - last_transmission_time_ >= kUnbudgetedDelayFactor * initial_delay &&
-        (primary_.size() == 0 || attempt_.request.traffic_class == TrafficClass::kControl);
-    if (is_overdue || policy_.retry_budget.TryWithdraw()) {
-      runtime_.Count<"attempt.retransmissions">();
-      StartTransmission();
+    const bool is_overdue = hedge_schedule_.IsOverdue(runtime_.GetTime() - last_transmission_time_);
+    if (has_failed || is_overdue) {
+      hedges_.Spawn(ReadBack());
+    } else {
+      StartSpareReadBack();
+    }
+    if (is_overdue && (primary_.size() == 0 || !transfers_.MayWaitForLink())) {
+      DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(start_time_));
+    } else if (!TransmitSpareCopy(has_failed ? policy_.retry_budget
+                                             : transfers_.SelectHedgeBudget(policy_))) {
+      co_return Status();
+    }
+    runtime_.Count<"attempt.retransmissions">();
+    co_return Status();
+  }
+
+  Task<Status> TransmitWithPermit(std::optional<TimePoint> first_try_time) {
+    DEED_CO_ASSIGN_OR_RETURN(Permit permit,
+                             co_await AcquirePermit(pool_, pool_.controller->writes(), context_,
+                                                    traffic_class_, first_try_time));
+    StartTransmission(std::move(permit));
+    co_return Status();
+  }
+
+  bool TransmitSpareCopy(RetryBudget& budget) {
+    std::optional<Permit> permit = TryAcquireHedgePermit(pool_, pool_.controller->writes(), budget);
+    if (permit) {
+      StartTransmission(*std::move(permit));
+    }
+    return permit.has_value();
+  }
+
+  void StartSpareReadBack() {
+    if (std::optional<Permit> permit =
+            pool_.controller->reads().TryAcquireSpare(pool_.request_cost)) {
+      hedges_.Spawn(ReadBack(std::move(permit)));
     }
   }
 
-  void StartTransmission() {
+  void StartTransmission(Permit permit) {
     last_transmission_time_ = runtime_.GetTime();
-    (primary_.size() == 0 ? primary_ : hedges_).Spawn(Transmit());
+    const bool is_key_idle = unrejected_copy_count_++ == 0 && attempt_.revision == 0;
+    (primary_.size() == 0 ? primary_ : hedges_).Spawn(Transmit(std::move(permit), is_key_idle));
   }
 
-  Task<> Transmit() {
+  Task<> Transmit(Permit permit, bool is_key_idle) {
     const TimePoint start_time = runtime_.GetTime();
-    Result<VersionToken> reply = co_await TransmitAttempt(
-        pool_, attempt_, GetTimeAfter(GetRequestTimeout(attempt_.request.body.size())));
+    PutRequest request = attempt_.request;
+    const TimePoint deadline = transfers_.AddCopy(request, context_.deadline);
+    Result<VersionToken> reply =
+        co_await SendPut(pool_, std::move(request), std::move(permit), is_key_idle, deadline);
     RecordRequestLatency(start_time);
     if (reply.ok()) {
       runtime_.Count<"attempt.committed_by_reply">();
       Finish(Committed{*std::move(reply)});
       co_return;
+    }
+    const bool is_rejected =
+        reply.code() == StatusCode::kOverloaded || IsDefinitiveRejection(reply.status());
+    if (is_rejected && --unrejected_copy_count_ > 0) {
+      co_return;  // Another copy decides.
+    }
+    if (is_rejected && context_.priority == Priority::kLog && !rejected_segment_) {
+      rejected_segment_.emplace(*pool_.controller);
     }
     RecordError(reply.status());
     if (reply.code() == StatusCode::kPreconditionFailed) {
@@ -123,19 +171,25 @@ class Resolution {
       co_await ReadBack();
     }
     has_new_failure_ = true;
-    changed_.NotifyAll();
+    failed_.NotifyAll();
   }
 
-  Task<> ReadBack() {
+  Task<> ReadBack(std::optional<Permit> spare_permit = std::nullopt) {
+    RequestContext context(context_.deadline, context_.priority, std::move(spare_permit));
+    Result<Permit> permit = co_await AcquirePermit(pool_, pool_.controller->reads(), context,
+                                                   traffic_class_, start_time_);
+    if (!permit.ok()) {
+      co_return;
+    }
     runtime_.Count<"attempt.read_backs">();
-    GetRequest request{.key = attempt_.request.key,
-                       .traffic_class = attempt_.request.traffic_class};
+    GetRequest request{.key = attempt_.request.key, .traffic_class = traffic_class_};
     if (attempt_.revision == 0) {
       request.range = ByteRange{.length = kTrailerBytes};
     }
     const TimePoint start_time = runtime_.GetTime();
     const Result<GetReply> object =
-        co_await pool_.store.Get(std::move(request), GetTimeAfter(GetRequestTimeout(0)));
+        co_await SendGet(pool_, std::move(request), *std::move(permit),
+                         std::min(context.deadline, start_time + GetRequestTimeout(0)));
     RecordRequestLatency(start_time);
     if (object.code() == StatusCode::kMissingObject) {
       runtime_.Count<"attempt.read_back_absent">();  // S2: the write may still be applied.
@@ -147,10 +201,11 @@ class Resolution {
     }
     const Result<std::optional<AttemptOutcome>> verdict = ClassifyReadBack(attempt_, *object);
     if (verdict.code() == StatusCode::kCorrupt && !corruption_.RecordCorruptReply(object->body)) {
-      last_error_message_ = verdict.status().message();
+      last_error_ = verdict.status();
     } else if (!verdict.ok()) {
       RecordError(AddContext(verdict.status(), attempt_.request.key));
-    } else if (const std::optional<AttemptOutcome>& outcome = *verdict; outcome && !outcome_) {
+    } else if (const std::optional<AttemptOutcome>& outcome = *verdict;
+               outcome && !outcome_.IsReady()) {
       CountVerdict(*outcome);
       Finish(*outcome);
     }
@@ -168,45 +223,53 @@ class Resolution {
   }
 
   void RecordRequestLatency(TimePoint start_time) {
-    if (!outcome_) {
+    if (!outcome_.IsReady()) {
       last_request_latency_ = runtime_.GetTime() - start_time;
     }
   }
 
   void RecordError(const Status& error) {
-    last_error_message_ = error.message();
     if (!IsTransient(error.code()) && error.code() != StatusCode::kPreconditionFailed) {
       Finish(Unresolved{error});
+    } else if (runtime_.GetTime() < context_.deadline) {  // Otherwise it is the caller's timeout.
+      last_error_ = error;
+      retries_.RecordError(error);
     }
   }
 
-  void Finish(AttemptOutcome outcome) {
-    if (!outcome_) {
-      outcome_ = std::move(outcome);
-      changed_.NotifyAll();
-    }
-  }
+  void Finish(AttemptOutcome outcome) { outcome_.Set(std::move(outcome)); }
 
   PoolAccess& pool_;
-  Runtime& runtime_;
-  RequestPolicy& policy_;
   const Attempt attempt_;
-  const TimePoint deadline_;
+  RequestContext context_;
+  Runtime& runtime_ = pool_.runtime;
+  const TrafficClass traffic_class_ = attempt_.request.traffic_class;
+  const size_t size_bytes_ = attempt_.request.body.size();
+  RequestPolicy& policy_ = pool_.GetWritePolicy(traffic_class_);
+  HedgeSchedule hedge_schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
+  RetrySchedule retries_{pool_};
+  TransferSet transfers_{pool_, traffic_class_, size_bytes_};
+
+  TimePoint start_time_;  // Of the first transmission.
   TimePoint last_transmission_time_;
   Duration last_request_latency_{};  // In the end, of the request that decided the outcome.
-  std::string last_error_message_ = "no reply";
+  // The transmissions that the store has not throttled or rejected. It decides which requests
+  // follow, never the outcome (S2).
+  int unrejected_copy_count_ = 0;
+  std::optional<StoreController::RejectedSegment> rejected_segment_;
+  Status last_error_{StatusCode::kUnavailable, "no reply"};
   CorruptionDetector corruption_;
   bool has_new_failure_ = false;
-  std::optional<AttemptOutcome> outcome_;
-  Condition changed_;
-  TaskScope primary_;  // One transmission, which gets its full timeout.
-  TaskScope hedges_;
+  Condition failed_;
+  Future<AttemptOutcome> outcome_;
+  TaskScope primary_{runtime_};  // One transmission, which gets its full timeout.
+  TaskScope hedges_{runtime_};
 };
 
 }  // namespace
 
-Task<AttemptOutcome> ResolveAttempt(PoolAccess& pool, Attempt attempt, TimePoint deadline) {
-  Resolution resolution(pool, std::move(attempt), deadline);
+Task<AttemptOutcome> ResolveAttempt(PoolAccess& pool, Attempt attempt, RequestContext context) {
+  Resolution resolution(pool, std::move(attempt), std::move(context));
   co_return co_await resolution.Run();
 }
 
@@ -224,24 +287,34 @@ Task<Status> EnsureObject(PoolAccess& pool, std::string key, ObjectBody body, Ti
   co_return unresolved == nullptr ? Status() : unresolved->cause;
 }
 
-Task<bool> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt) {
+Task<AttemptOutcome> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt,
+                                         std::optional<Priority> priority,
+                                         std::optional<Permit> permit) {
+  RequestContext context(kNoDeadline, priority, std::move(permit));
   Backoff backoff(pool.runtime, 100ms, 5s);
+  int body_rejection_count = 0;
   while (true) {
-    const AttemptOutcome outcome = co_await ResolveAttempt(pool, attempt, kNoDeadline);
+    AttemptOutcome outcome = co_await ResolveAttempt(pool, attempt, context.CreateChild());
     const auto* unresolved = std::get_if<Unresolved>(&outcome);
     if (unresolved == nullptr || !pool.guard->status().ok()) {
-      co_return std::holds_alternative<Committed>(outcome);
+      co_return outcome;
     }
-    GetLogger().warn("retrying the write of {}: {}", attempt.request.key,
-                     unresolved->cause.message());
+    pool.controller->RecordRepeatedError(unresolved->cause);
+    if (GetStoreErrorKind(unresolved->cause) == StoreErrorKind::kBodyTooLarge &&
+        ++body_rejection_count == kMaxBodyRejectionCount) {
+      co_return outcome;
+    }
     co_await backoff.Wait();
   }
 }
 
 Task<Result<VersionToken>> TransmitAttempt(PoolAccess& pool, const Attempt& attempt,
-                                           TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(pool.guard->status());
-  co_return co_await pool.store.Put(attempt.request, deadline);
+                                           RequestContext context) {
+  DEED_CO_ASSIGN_OR_RETURN(Permit permit,
+                           co_await AcquirePermit(pool, pool.controller->writes(), context,
+                                                  attempt.request.traffic_class));
+  co_return co_await SendPut(pool, attempt.request, std::move(permit), /*is_key_idle=*/false,
+                             context.deadline);
 }
 
 }  // namespace deed

@@ -1,6 +1,7 @@
 // The only code that sends writes to the store.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "attempt/attempt.h"
@@ -10,9 +11,9 @@
 namespace deed {
 
 // Sends `attempt`, and settles any ambiguity with hedged read-backs and retransmissions. Returns
-// Unresolved at `deadline`, after an error that a retry does not cure, or when the register's
+// Unresolved at the deadline, after an error that a retry does not cure, or when the register's
 // history no longer covers the attempt.
-Task<AttemptOutcome> ResolveAttempt(PoolAccess& pool, Attempt attempt, TimePoint deadline);
+Task<AttemptOutcome> ResolveAttempt(PoolAccess& pool, Attempt attempt, RequestContext context);
 
 // Resolves a new create-if-absent attempt.
 Task<AttemptOutcome> CreateObject(PoolAccess& pool, std::string key, ObjectBody body,
@@ -22,12 +23,15 @@ Task<AttemptOutcome> CreateObject(PoolAccess& pool, std::string key, ObjectBody 
 // The same for an object whose author does not matter. Returns OK once `key` exists.
 Task<Status> EnsureObject(PoolAccess& pool, std::string key, ObjectBody body, TimePoint deadline);
 
-// Resolves `attempt` however long that takes, and returns true if it is Committed. For the writer
-// of a log, which cannot continue before it knows. Returns false once the process is stopped (S27).
-Task<bool> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt);
+// Resolves `attempt` however long that takes. For the writer of a log, which cannot continue before
+// it knows. Returns Unresolved only once the process is stopped (S27), or if the store keeps
+// rejecting the body as StoreErrorKind::kBodyTooLarge. Neither proves that no copy is stored (S2).
+Task<AttemptOutcome> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt,
+                                         std::optional<Priority> priority = std::nullopt,
+                                         std::optional<Permit> permit = std::nullopt);
 
 // Transmits `attempt` once and returns the store's reply, which proves no conflict. For ProbeStore.
 Task<Result<VersionToken>> TransmitAttempt(PoolAccess& pool, const Attempt& attempt,
-                                           TimePoint deadline);
+                                           RequestContext context);
 
 }  // namespace deed

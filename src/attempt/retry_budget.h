@@ -9,9 +9,10 @@ namespace deed {
 class RetryBudget {
  public:
   // Each `retry_cost` first transmissions pay for one more.
-  explicit RetryBudget(int retry_cost) : retry_cost_(retry_cost) {}
+  explicit RetryBudget(int retry_cost, int max_burst = 16)
+      : retry_cost_(retry_cost), max_balance_(max_burst * retry_cost) {}
 
-  void RecordFirstTransmission() { balance_ = std::min(balance_ + 1, kMaxBurst * retry_cost_); }
+  void RecordFirstTransmission() { balance_ = std::min(balance_ + 1, max_balance_); }
 
   bool TryWithdraw() {
     if (balance_ < retry_cost_) {
@@ -22,10 +23,9 @@ class RetryBudget {
   }
 
  private:
-  static constexpr int kMaxBurst = 16;
-
   int retry_cost_;
-  int balance_ = kMaxBurst * retry_cost_;
+  int max_balance_;
+  int balance_ = max_balance_;
 };
 
 }  // namespace deed

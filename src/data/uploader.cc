@@ -46,7 +46,7 @@ Uploader::Uploader(PoolAccess& pool, ReferenceSource& references)
 Task<Result<HeldObject>> Uploader::StoreObject(EncodedObject object) {
   const auto slot = co_await object_slots_.Acquire(1);
   if (!object.blob_hash) {
-    co_return co_await StorePack(object);
+    co_return co_await StorePack(std::move(object));
   }
   const auto entry = blobs_.try_emplace(*object.blob_hash).first;
   ++entry->second.call_count;
@@ -61,14 +61,14 @@ Task<Result<HeldObject>> Uploader::StoreObject(EncodedObject object) {
   co_return co_await StoreBlob(entry->first, object, entry->second);
 }
 
-Task<Result<HeldObject>> Uploader::StorePack(const EncodedObject& object) {
+Task<Result<HeldObject>> Uploader::StorePack(EncodedObject object, std::optional<Permit> permit) {
   Backoff backoff(runtime(), 1ms);
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const Epoch pin, co_await PinEpoch());
     const AttemptId attempt_id = pool_.CreateAttemptId(object.payload);
     const ObjectId id = ObjectId::ForPack(pin, attempt_id);
     if (std::unique_ptr<Hold> hold = references_.TryHold(id, pin)) {
-      DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, attempt_id, object));
+      DEED_CO_RETURN_IF_ERROR(co_await WriteObject(id, attempt_id, object, std::move(permit)));
       runtime().Count<"data.packs_written">();
       co_return HeldObject{id, std::move(hold)};
     }
@@ -133,7 +133,8 @@ Task<Status> Uploader::WriteBlob(ObjectId id, const EncodedObject& object, BlobS
   co_return Status();
 }
 
-Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const EncodedObject& object) {
+Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const EncodedObject& object,
+                                   std::optional<Permit> permit) {
   const bool is_blob = id.kind() == ObjectId::Kind::kBlob;
   ObjectBody body{.kind = is_blob ? ObjectKind::kBlob : ObjectKind::kPack,
                   .payload = object.payload};
@@ -142,7 +143,8 @@ Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const Enco
     const Cord trailer = attempt.request.body.Subcord(object.payload.size(), kTrailerBytes);
     attempt.request.body_crc32c = ComputeCrc32c(trailer, *object.payload_crc32c);
   }
-  const AttemptOutcome outcome = co_await ResolveAttempt(pool_, std::move(attempt), kNoDeadline);
+  const AttemptOutcome outcome = co_await ResolveAttempt(
+      pool_, std::move(attempt), {kNoDeadline, std::nullopt, std::move(permit)});
   if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
     co_return AddContext(unresolved->cause, "upload failed");
   }

@@ -36,6 +36,9 @@ class Uploader {
   // cancelled, and deletes nothing.
   Task<Result<HeldObject>> StoreObject(EncodedObject object);
 
+  // The same for a pack, whose caller may have waited for its `permit` to let it grow.
+  Task<Result<HeldObject>> StorePack(EncodedObject object, std::optional<Permit> permit = {});
+
   Runtime& runtime() const { return pool_.runtime; }
 
  private:
@@ -49,11 +52,11 @@ class Uploader {
     Condition write_ended;
   };
 
-  Task<Result<HeldObject>> StorePack(const EncodedObject& object);
   Task<Result<HeldObject>> StoreBlob(Sha256Digest hash, const EncodedObject& object,
                                      BlobState& state);
   Task<Status> WriteBlob(ObjectId id, const EncodedObject& object, BlobState& state);
-  Task<Status> WriteObject(ObjectId id, AttemptId attempt_id, const EncodedObject& object);
+  Task<Status> WriteObject(ObjectId id, AttemptId attempt_id, const EncodedObject& object,
+                           std::optional<Permit> permit = {});
   Task<Result<Epoch>> PinEpoch();
   Task<std::optional<ObjectId>> FindBlob(Sha256Digest hash, uint64_t payload_size, Epoch pin);
 

@@ -51,6 +51,8 @@ struct ActorContext {
   std::map<Epoch, TimePoint> marker_times = {};
   // The time that writers usually need to answer an announcement.
   Duration cut_delay = std::min<Duration>(options.interval / 2, 10s);
+  // The start of the newest round that this actor has folded.
+  std::optional<TimePoint> fold_start_time = {};
   // The next round enters them as garbage again.
   std::vector<IndexEntry> undeleted_objects = {};
   TaskScope adoptions{pool.runtime};

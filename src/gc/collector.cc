@@ -19,6 +19,8 @@ constexpr Duration kMinRenewalInterval = 1s;
 // A claim expires after this many renewal intervals without a renewal.
 constexpr int kClaimTimeoutFactor = 4;
 constexpr int kMaxPreviewCount = 3;
+// The actor works for all nodes, so one node's share of a throttled store would not suffice.
+constexpr double kRequestCost = 1.0 / 32;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ class Collector::Actor {
         const CollectorOptions& options, const CollectorTuning& tuning)
       : runtime_(pool.runtime),
         store_(runtime_, pool.store),
-        pool_{runtime_, store_, pool.guard},
+        pool_(pool.CreateBackgroundAccess(store_, kRequestCost)),
         context_{pool_, host, member_shard_count, options, tuning},
         state_(context_.state),
         renewal_interval_(std::max<Duration>(options.interval, kMinRenewalInterval)),
@@ -193,7 +195,6 @@ class Collector::Actor {
 
   Runtime& runtime_;
   CountingStore<"gc.store_requests"> store_;
-  // Separate from the node's, so that the collector spends none of the writers' retry budget.
   PoolAccess pool_;
   ActorContext context_;
   StateRegister& state_;

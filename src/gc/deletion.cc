@@ -4,54 +4,21 @@
 #include <set>
 #include <utility>
 
+#include "attempt/deleter.h"
 #include "data/damaged_blobs.h"
 #include "gc/condemnation.h"
 #include "gc/index_scanner.h"
 #include "gc/round_evaluation.h"
-#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
-constexpr size_t kMaxBatchesInFlight = 8;
-constexpr Duration kBatchTimeout = 10s;
-constexpr int kMaxTriesPerKey = 5;
+constexpr size_t kStepSize = 8 * kMaxKeysPerDelete;
 // How late an actor may notice a pause, a stop or a rebuild.
 constexpr Duration kMaxStateAge = 1s;
 // With more refused keys than this, the cause is not in the keys, and the marker stays unfinished.
 constexpr size_t kMaxUndeletedObjectCount = 10'000;
-
-Task<Status> DeleteBatch(PoolAccess& pool, std::vector<std::string> keys,
-                         std::vector<DeleteFailure>& refused, TimePoint deadline) {
-  DEED_CHECK(!keys.empty() && keys.size() <= kMaxKeysPerDelete);
-  Backoff backoff(pool.runtime);
-  int try_count = 0;
-  while (true) {
-    DEED_CO_RETURN_IF_ERROR(pool.guard->status());  // S27
-    // A lost reply usually shows within a few round trips, and a repeated DELETE is harmless.
-    const Duration timeout = try_count == 0 ? kBatchTimeout / 4 : kBatchTimeout;
-    Result<std::vector<DeleteFailure>> failures =
-        co_await pool.store.Delete(keys, std::min(deadline, pool.runtime.GetTime() + timeout));
-    ++try_count;
-    if (failures.ok()) {
-      pool.runtime.Count<"gc.refused_key_deletes">(failures->size());
-      if (failures->empty() || try_count >= kMaxTriesPerKey) {
-        refused.insert(refused.end(), failures->begin(), failures->end());
-        co_return Status();
-      }
-      keys.clear();
-      for (DeleteFailure& failure : *failures) {
-        keys.push_back(std::move(failure.key));
-      }
-    } else if (!IsTransient(failures.code())) {
-      co_return failures.status();
-    }
-    if (!co_await backoff.Wait(deadline)) {
-      co_return MakeError(StatusCode::kUnavailable, "timeout while deleting {}", keys.front());
-    }
-  }
-}
 
 struct DeletionBatch {
   std::vector<std::string> keys;
@@ -90,7 +57,6 @@ class MarkerDeleter {
         continue;
       }
       DEED_CO_RETURN_IF_ERROR(entries.status());
-      constexpr size_t kStepSize = kMaxBatchesInFlight * kMaxKeysPerDelete;
       for (std::span rest(*entries); !rest.empty();) {
         const size_t count = std::min(rest.size(), kStepSize);
         DEED_CO_RETURN_IF_ERROR(co_await DeleteEntries(rest.first(count), marker.round(), root));
@@ -206,20 +172,6 @@ class MarkerDeleter {
 };
 
 }  // namespace
-
-Task<Result<std::vector<DeleteFailure>>> DeleteKeys(PoolAccess& pool, std::vector<std::string> keys,
-                                                    TimePoint deadline) {
-  std::vector<DeleteFailure> refused;
-  const auto delete_batch = [&](size_t index) {
-    const std::span rest = std::span(keys).subspan(index * kMaxKeysPerDelete);
-    const std::span batch = rest.first(std::min(rest.size(), kMaxKeysPerDelete));
-    return DeleteBatch(pool, {batch.begin(), batch.end()}, refused, deadline);
-  };
-  const size_t batch_count = (keys.size() + kMaxKeysPerDelete - 1) / kMaxKeysPerDelete;
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(pool.runtime, batch_count, kMaxBatchesInFlight, delete_batch));
-  co_return refused;
-}
 
 Task<Result<std::optional<Duration>>> DeleteDueObjects(ActorContext& actor,
                                                        std::optional<Duration> retention_override,

@@ -2,16 +2,10 @@
 #pragma once
 
 #include <optional>
-#include <string>
-#include <vector>
 
 #include "gc/actor_context.h"
 
 namespace deed {
-
-// Deletes `keys` in batches. Returns those that the store refused several times.
-Task<Result<std::vector<DeleteFailure>>> DeleteKeys(PoolAccess& pool, std::vector<std::string> keys,
-                                                    TimePoint deadline);
 
 // Deletes the objects of the markers that `gc/state` names and whose retention period has ended,
 // and adds them to `deleted`. Returns the time until the next marker is due, if there is one.

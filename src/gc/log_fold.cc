@@ -89,13 +89,21 @@ class LogFold {
 
   bool IsFull() const { return fold_.changes.size() >= actor_.tuning.max_round_entry_count; }
 
+  // A reference to an older pack or blob comes from a clone or from deduplication.
+  bool IsNewUpload(const ObjectId& object) const {
+    return (object.kind() == ObjectId::Kind::kPack || object.kind() == ObjectId::Kind::kBlob) &&
+           object.GetGeneration() >= actor_.state.value().committed_round();
+  }
+
   template <typename Deltas>
   Task<Status> AddDeltas(const Deltas& deltas, LogId log) {
     for (const pb::ReferenceDelta& delta : deltas) {
-      if (!ObjectId::Decode(delta.object_id())) {
+      const std::optional<ObjectId> object = ObjectId::Decode(delta.object_id());
+      if (!object) {
         co_return MakeError(StatusCode::kCorrupt, "log {} refers to the invalid object id {}",
                             log.ToString(), EncodeHex(delta.object_id().substr(0, 64)));
       }
+      fold_.created_object_count += delta.has_add() && IsNewUpload(*object) ? 1 : 0;
       fold_.changes.push_back({.object_id = delta.object_id(),
                                .delta = {delta.count(), delta.referenced_bytes(),
                                          static_cast<int64_t>(delta.object_size())},
@@ -139,6 +147,8 @@ class LogFold {
       DEED_CO_RETURN_IF_ERROR(co_await AddDeltas(deltas, log));
     }
     if (number > cut.checkpoint_number()) {
+      fold_.created_object_count +=
+          (number - cut.checkpoint_number()) + (checkpoint->position() - cut.position());
       cut.set_checkpoint_number(number);
       cut.set_position(checkpoint->position());
     }

@@ -13,6 +13,8 @@ struct Fold {
   std::vector<pb::LogCut> cut;  // Sorted by log id.
   // False if the cut lies before the announcement in some log. The round then condemns nothing.
   bool is_complete = true;
+  // An estimate of the objects that the writers of the folded checkpoints created.
+  uint64_t created_object_count = 0;
 };
 
 // Folds the checkpoints up to each head, and the tails of sealed logs. Retires the logs that the

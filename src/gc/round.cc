@@ -4,9 +4,9 @@
 #include <set>
 #include <utility>
 
+#include "attempt/deleter.h"
 #include "base/logging.h"
 #include "gc/compaction.h"
-#include "gc/deletion.h"
 #include "gc/erasure_summary.h"
 #include "gc/log_fold.h"
 #include "gc/round_evaluation.h"
@@ -54,6 +54,7 @@ class Round {
     DEED_CO_RETURN_IF_ERROR(co_await state_check.Take());
     DEED_CO_ASSIGN_OR_RETURN(unused_registration_keys_, co_await member_check.Take());
     DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await FoldLogs(actor_, logs, deadline_));
+    ReserveDeleteRate(fold.created_object_count);
     DEED_CO_ASSIGN_OR_RETURN(RoundResult result,
                              co_await Evaluate(std::move(fold), co_await sweep.Take()));
     if (!result.inconsistency.empty()) {
@@ -70,6 +71,16 @@ class Round {
   }
 
  private:
+  // Deletes yield to writes in a throttled bucket, down to the rate that keeps the backlog flat.
+  void ReserveDeleteRate(uint64_t created_object_count) {
+    constexpr double kCatchUpFactor = 1.2;
+    const std::optional<TimePoint> previous = std::exchange(actor_.fold_start_time, start_time_);
+    const Duration period = std::max<Duration>(
+        {start_time_ - previous.value_or(start_time_), actor_.options.interval, 1ms});
+    actor_.pool.controller->deletes().SetMinLimit(
+        kCatchUpFactor * static_cast<double>(created_object_count) / (period / (1.0 * 1s)));
+  }
+
   Task<Result<RoundResult>> Evaluate(Fold fold, SweepResult sweep) {
     tasks_.Spawn(DeleteUnusedObjects(std::move(sweep.unused_keys)));
     root_->set_round(round_);

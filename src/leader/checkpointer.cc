@@ -224,9 +224,14 @@ Task<> Checkpointer::WriteObject(uint64_t number, ObjectBody body, Status& error
   const std::string key = ObjectId::ForCheckpoint(session_.log(), number).ToKey();
   Attempt attempt =
       Attempt::Create(key, std::move(body), pool_.CreateAttemptId(), TrafficClass::kBulk);
-  if (!co_await ResolveAttemptToEnd(pool_, std::move(attempt))) {
+  const AttemptOutcome outcome =
+      co_await ResolveAttemptToEnd(pool_, std::move(attempt), Priority::kControl);
+  if (!std::holds_alternative<Committed>(outcome)) {
     session_.writer().End();
-    error = MakeError(StatusCode::kCorrupt, "{} holds a foreign object", key);
+    const auto* unresolved = std::get_if<Unresolved>(&outcome);
+    error = unresolved != nullptr
+                ? unresolved->cause
+                : MakeError(StatusCode::kCorrupt, "{} holds a foreign object", key);
   }
 }
 

@@ -85,16 +85,19 @@ Task<> HeadMonitor::RunPoller() {
       continue;
     }
     co_await reads_.Join(kMaxReadsInFlight - 1);
+    // The proofs that are requested meanwhile share this read.
+    Permit permit = *co_await pool_.controller->reads().Acquire(Priority::kLog, kNoDeadline);
     last_read_time_ = pool_.runtime.GetTime();
     stall_start_time_ = stall_start_time_.value_or(last_read_time_);
-    reads_.Spawn(ReadHead(++sent_read_number_));
+    reads_.Spawn(ReadHead(++sent_read_number_, std::move(permit)));
   }
   read_done_.NotifyAll();
 }
 
-Task<> HeadMonitor::ReadHead(uint64_t read_number) {
+Task<> HeadMonitor::ReadHead(uint64_t read_number, Permit permit) {
   Result<Revision<pb::Head>> head = co_await ReadRegister<pb::Head>(
-      pool_, GetHeadKey(writer_.log()), pool_.runtime.GetTime() + kReadTimeout);
+      pool_, GetHeadKey(writer_.log()),
+      {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog, std::move(permit)});
   if (head.ok() && head->exists() && Observe(*std::move(head)).ok()) {
     stall_start_time_.reset();
     open_read_number_ = std::max(open_read_number_, read_number);

@@ -36,7 +36,7 @@ class HeadMonitor {
 
  private:
   Task<> RunPoller();
-  Task<> ReadHead(uint64_t read_number);
+  Task<> ReadHead(uint64_t read_number, Permit permit);
   Status Observe(Revision<pb::Head> head);
   Status GetSealedError() const;
 

@@ -15,6 +15,8 @@ inline constexpr uint64_t kMaxUnnamedCheckpointCount = 4;
 struct LogOptions {
   // A batch of this size is sent without waiting for the flush interval.
   size_t flush_bytes = size_t{1} << 20;
+  // The same while the store limits the node's writes.
+  size_t limited_flush_bytes = size_t{32} << 20;
   // A record whose changes are larger than this continues in the next segment.
   size_t max_segment_metadata_bytes = size_t{8} << 20;
   // While a segment is in flight, a batch of n records follows it after `flush_wait_factor` / n

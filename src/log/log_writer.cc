@@ -69,7 +69,9 @@ uint64_t LogWriter::EndRecord() {
   open_record_.reset();
   ++open_batch_.record_count;
   const uint64_t position = GetAppendedPosition();
-  if (open_batch_.total_bytes >= options_.flush_bytes) {
+  const bool is_limited = pool_.controller->writes().IsLimited();
+  if (open_batch_.total_bytes >=
+      (is_limited ? options_.limited_flush_bytes : options_.flush_bytes)) {
     CloseBatch();
   } else if (!std::exchange(is_flush_needed_, true) || is_flusher_blocked_ ||
              GetNextSendTime() <= pool_.runtime.GetTime()) {
@@ -204,11 +206,16 @@ TimePoint LogWriter::GetNextSendTime() const {
 }
 
 Task<> LogWriter::RunFlusher() {
+  std::optional<Permit> permit;
   while (!is_ended_) {
     const TimePoint now = pool_.runtime.GetTime();
     if (const TimePoint send_time = GetNextSendTime(); send_time > now) {
       is_flusher_blocked_ = open_record_.has_value();
       co_await flusher_wakeup_.Wait(send_time);
+      continue;
+    }
+    if (!permit) {  // The open batch grows meanwhile.
+      permit = co_await pool_.controller->AcquireSegmentPermit();
       continue;
     }
     const size_t index = sent_position_ - proven_position_;
@@ -218,7 +225,7 @@ Task<> LogWriter::RunFlusher() {
     closed_batches_[index].send_time = now;
     last_send_time_ = now;
     ++sent_position_;
-    tasks_.Spawn(WriteBatch(closed_batches_[index]));
+    tasks_.Spawn(WriteBatch(closed_batches_[index], std::exchange(permit, {})));
   }
 }
 
@@ -235,7 +242,7 @@ Task<> LogWriter::StartDeferredTimers() {
   }
 }
 
-Task<> LogWriter::WriteBatch(Batch& batch) {
+Task<> LogWriter::WriteBatch(Batch& batch, std::optional<Permit> permit) {
   const pb::Slot& slot = batch.segment.slot();
   Attempt attempt =
       Attempt::Create(GetSegmentId(slot).ToKey(),
@@ -243,7 +250,9 @@ Task<> LogWriter::WriteBatch(Batch& batch) {
                       {CopyBytes<16>(slot.attempt_id())});
   attempt.hedges_early = options_.hedges_early;
   pool_.runtime.Count<"log.segments">();
-  if (!co_await ResolveAttemptToEnd(pool_, std::move(attempt))) {
+  const AttemptOutcome outcome =
+      co_await ResolveAttemptToEnd(pool_, std::move(attempt), Priority::kLog, std::move(permit));
+  if (!std::holds_alternative<Committed>(outcome)) {
     pool_.runtime.Count<"log.seal_found">();  // S6: the only foreign object in a log is a seal.
     End();
     co_return;

@@ -114,7 +114,7 @@ class LogWriter {
   TimePoint GetNextSendTime() const;
   Task<> RunFlusher();
   Task<> StartDeferredTimers();
-  Task<> WriteBatch(Batch& batch);
+  Task<> WriteBatch(Batch& batch, std::optional<Permit> permit);
 
   PoolAccess& pool_;
   const LogId log_;

@@ -65,9 +65,8 @@ struct NodeComponents {
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader};
   OperationPreparer preparer{runtime, routes, epochs, peers, directory, reader};
   Executor executor{runtime, own_log, retention, placement, preparer, outcomes};
-  PeerService peer_service{runtime,   *pool.guard,        identity, tuning.peer,
-                           placement, pending_operations, verifier, own_log,
-                           epochs,    directory,          executor};
+  PeerService peer_service{pool,     identity, tuning.peer, placement, pending_operations,
+                           verifier, own_log,  epochs,      directory, executor};
   Submitter submitter{pool,  settings, identity,  routes,   own_log,   epochs,
                       holds, peers,    directory, executor, references};
 

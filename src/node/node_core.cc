@@ -213,6 +213,8 @@ NodeStatus NodeCore::GetStatus() const {
                     .pending_operation_count = node.pending_operations.size(),
                     .counters = node.runtime.counters().GetAll()};
   status.stop_reason = node.pool.guard->status().message();
+  status.store_limits = node.pool.controller->DescribeLimits();
+  status.store_error = node.pool.controller->GetRepeatedError();
   status.oldest_pending_operation_age_ms =
       node.pending_operations.GetMaxAge(node.runtime.GetTime()) / 1ms;
   if (const SessionPointer session = components_->own_log.GetSession()) {
@@ -238,6 +240,9 @@ Task<Result<T>> NodeCore::RunUntilClosed(Task<Result<T>> task) {
       DEED_CO_RETURN_IF_ERROR(guard.status());
       if (result->code() == StatusCode::kMissingObject) {
         co_return Status(StatusCode::kCorrupt, result->status().message());
+      }
+      if (!result->ok()) {
+        co_return components_->pool.controller->ExplainReadError(result->status());
       }
       co_return *std::move(result);
     }

@@ -102,6 +102,10 @@ Task<bool> PeerClient::IsReachable(std::string address) {
 
 bool PeerClient::IsStalled(const std::string& address) { return GetPeer(address)->is_stalled; }
 
+std::string PeerClient::GetStoreError(const std::string& address) {
+  return GetPeer(address)->store_error;
+}
+
 // A firewall or a wrong address refuses too, but for longer than kExitDetectionPeriod.
 bool PeerClient::AppearsExited(const std::string& address) {
   const PeerPointer peer = GetPeer(address);
@@ -117,7 +121,8 @@ bool PeerClient::ExceedsInlineLimit(const std::string& address, uint64_t payload
   const TimePoint now = runtime_.GetTime();
   // Payloads that queue in the network, or in front of the leader's thread, are not in its log.
   const Duration max_delay = tuning_.pack_delay + kPackDelayRoundTrips * write_latency_.median();
-  if (now - max_delay > peer->window.GetOldestSendTime()) {
+  if (now - max_delay > peer->window.GetOldestSendTime() &&
+      !store_controller_.writes().IsLimited()) {
     return payload_bytes > tuning_.min_inline_limit_bytes;
   }
   return payload_bytes > peer->inline_limit_bytes.value_or(payload_bytes) &&
@@ -184,6 +189,7 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   peer->is_in_other_zone = reply.zone() != identity_.zone;
   CountTransfer(*peer, bytes->size());
   peer->is_stalled = reply.is_stalled();
+  peer->store_error = reply.store_error();
   peer->batching_end_time =
       reply.asks_for_batches() ? runtime_.GetTime() + kBatchingDuration : TimePoint::min();
   peer->inline_limit_bytes =

@@ -33,6 +33,7 @@ class PeerClient {
              PeerVerifier& verifier, PeerTransport* transport)
       : runtime_(pool.runtime),
         write_latency_(pool.control_writes.latency),
+        store_controller_(*pool.controller),
         identity_(identity),
         tuning_(tuning),
         verifier_(verifier),
@@ -50,6 +51,8 @@ class PeerClient {
 
   // Returns true if the peer is reachable and reported that it cannot reach the store.
   bool IsStalled(const std::string& address);
+  // Returns the repeated store error that the last reply of the node named, or nothing.
+  std::string GetStoreError(const std::string& address);
 
   // Returns true if the peer answered recently, and now refuses connections.
   bool AppearsExited(const std::string& address);
@@ -78,6 +81,7 @@ class PeerClient {
     TimePoint next_batch_time = TimePoint::min();
     TimePoint batching_end_time = TimePoint::min();
     bool is_stalled = false;
+    std::string store_error;
     bool is_refusing = false;
     bool is_in_other_zone = false;
     std::optional<Future<bool>> ping;
@@ -95,6 +99,7 @@ class PeerClient {
 
   Runtime& runtime_;
   const LatencyTracker& write_latency_;
+  StoreController& store_controller_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   PeerVerifier& verifier_;

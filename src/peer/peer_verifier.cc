@@ -3,6 +3,7 @@
 #include <string>
 #include <tuple>
 
+#include "attempt/deleter.h"
 #include "attempt/reader.h"
 #include "attempt/register.h"
 #include "format/keys.h"
@@ -90,7 +91,7 @@ Task<Status> PeerVerifier::ReadIntroduction(uint64_t process_id, TimePoint deadl
 }
 
 Task<> PeerVerifier::DeleteIntroduction(std::string key) {
-  std::ignore = co_await pool_.store.Delete({key}, pool_.runtime.GetTime() + kStoreTimeout);
+  std::ignore = co_await DeleteKeys(pool_, {key}, pool_.runtime.GetTime() + kStoreTimeout);
 }
 
 }  // namespace deed

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kStateTimeout = 30s;
 constexpr Duration kPollInterval = 40ms;
 constexpr Duration kClaimPollInterval = 60ms;
+constexpr Duration kMinRequestTimeout = 400ms;
 
 }  // namespace
 
@@ -110,9 +111,9 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
   // nodes would displace one another for ever.
   observed_.has_claimed = observed_.has_claimed || claimant == session_->log().value;
   if (!binding_.exists()) {
-co_return State::kBinding;
-}
-if ((IsBoundToOwnLog() && !session_->HasReleased(shard_, observed_.term)) ||
+    co_return State::kBinding;
+  }
+  if ((IsBoundToOwnLog() && !session_->HasReleased(shard_, observed_.term)) ||
       (observed_.has_claimed && claimant != 0)) {
     co_return State::kRequestingRelease;
   }
@@ -163,7 +164,8 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
     request.message.set_release_term(observed_.term);
     // The reply proves nothing. The loader looks for the release in the log.
     std::ignore = co_await peers_.Call(binding_.value.peer_address(), request, deadline);
-  } else if (health_ == LeaderHealth::kAbsent && !seal_policy.is_release_requested()) {
+  } else if (health_ == LeaderHealth::kAbsent && !observed_.is_request_written &&
+             (!seal_policy.is_release_requested() || seal_policy.has_log_advanced())) {
     // A process that has exited answers no request, and its shards would contend for its head.
     if (!seal_policy.has_log_advanced() && peers_.AppearsExited(binding_.value.peer_address())) {
       runtime_.Count<"node.release_requests_skipped">();
@@ -173,9 +175,19 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
     request.set_namespace_name(shard_.namespace_name());
     request.set_term(observed_.term);
     const LogId log{GetCurrentTerm(binding_.value).log_id()};
-    DEED_CO_RETURN_IF_ERROR(
-        (co_await RequestRelease(pool_, log, std::move(request), deadline)).status());
-    seal_policy.RecordReleaseRequest(runtime_.GetTime());
+    // All shards of the log share its head, and a store may allow one write a second to a key. The
+    // fence needs that write, so only a log that advances is asked again after a timeout.
+    const Duration timeout = kMinRequestTimeout + 4 * pool_.control_writes.latency.median();
+    const Status status =
+        (co_await RequestRelease(pool_, log, std::move(request), runtime_.GetTime() + timeout))
+            .status();
+    if (!status.ok() && !IsTransient(status.code())) {
+      co_return status;
+    }
+    observed_.is_request_written = status.ok();
+    if (status.ok() || !seal_policy.is_release_requested()) {
+      seal_policy.RecordReleaseRequest(runtime_.GetTime());
+    }
   }
   co_return State::kLoading;
 }

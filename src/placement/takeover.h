@@ -72,6 +72,7 @@ class Takeover {
     uint64_t claimant_log_id = 0;
     TimePoint claim_seen_time;
     bool has_claimed = false;
+    bool is_request_written = false;
     SealPolicy seal_policy;
   };
 

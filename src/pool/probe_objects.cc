@@ -1,5 +1,6 @@
 #include "pool/probe_objects.h"
 
+#include "attempt/deleter.h"
 #include "attempt/reader.h"
 #include "base/errors.h"
 
@@ -66,7 +67,7 @@ std::string ProbeObjects::CreateKey() {
 
 Task<Status> ProbeObjects::DeleteAll() {
   const auto failures =
-      co_await pool_.store.Delete(keys_, pool_.runtime.GetTime() + kBestEffortTimeout);
+      co_await DeleteKeys(pool_, keys_, pool_.runtime.GetTime() + kBestEffortTimeout);
   const Status status =
       failures.ok() && !failures->empty() ? failures->front().error : failures.status();
   if (!status.ok()) {

@@ -8,6 +8,7 @@
 
 #include "attempt/reader.h"
 #include "attempt/register.h"
+#include "attempt/requests.h"
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/keys.h"
@@ -202,14 +203,9 @@ class Probe {
 };
 
 Task<Result<bool>> QueryVersioning(PoolAccess& pool) {
-  const TimePoint deadline = pool.runtime.GetTime() + kBestEffortTimeout;
-  Backoff backoff(pool.runtime);
-  while (true) {
-    Result<bool> is_versioned = co_await pool.store.IsVersioningEnabled(deadline);
-    if (!IsTransient(is_versioned.code()) || !co_await backoff.Wait(deadline)) {
-      co_return is_versioned;
-    }
-  }
+  return SendWithRetries(
+      pool, pool.runtime.GetTime() + kBestEffortTimeout,
+      [&pool](TimePoint deadline) { return pool.store.IsVersioningEnabled(deadline); });
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attempt/register.h"
+#include "attempt/requests.h"
 #include "base/errors.h"
 #include "base/logging.h"
 #include "base/names.h"
@@ -195,25 +196,26 @@ Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
 
 Task<Result<bool>> CheckLifecycleRules(PoolAccess& pool) {
   const TimePoint deadline = pool.runtime.GetTime() + kBestEffortTimeout;
-  Backoff backoff(pool.runtime);
-  for (int try_count = 1;; ++try_count) {
-    const auto rules = co_await pool.store.ListDestructiveRules(deadline);
-    if (rules.ok()) {
-      for (const LifecycleRule& rule : *rules) {
-        if (!rule.key_prefix.starts_with("probe/")) {
-          co_return MakeStoreDefect(
-              kLifecycleCheck,
-              fmt::format("the rule {} has the action {}; restrict it to another prefix",
-                          QuoteText(rule.id), rule.action));
+  int try_count = 0;
+  const auto rules = co_await SendWithRetries(
+      pool, deadline, [&](TimePoint request_deadline) -> Task<Result<std::vector<LifecycleRule>>> {
+        if (++try_count > kMaxLifecycleTryCount) {
+          co_return Status(StatusCode::kMisconfigured, "the lifecycle rules are unreadable");
         }
-      }
-      co_return true;
-    }
-    if (!IsTransient(rules.code()) || try_count == kMaxLifecycleTryCount ||
-        !co_await backoff.Wait(deadline)) {
-      co_return false;
+        co_return co_await pool.store.ListDestructiveRules(request_deadline);
+      });
+  if (!rules.ok()) {
+    co_return false;
+  }
+  for (const LifecycleRule& rule : *rules) {
+    if (!rule.key_prefix.starts_with("probe/")) {
+      co_return MakeStoreDefect(
+          kLifecycleCheck,
+          fmt::format("the rule {} has the action {}; restrict it to another prefix",
+                      QuoteText(rule.id), rule.action));
     }
   }
+  co_return true;
 }
 
 Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline) {

@@ -45,7 +45,7 @@ class LogRepacker {
         interval_(options.interval),
         settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
         store_(runtime_, pool.store),
-        pool_{runtime_, store_, pool.guard},
+        pool_(pool.CreateBackgroundAccess(store_)),
         queue_(runtime_, settle_delay_, options.erasure_period, tuning_),
         table_(runtime_, session, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
@@ -308,7 +308,6 @@ class LogRepacker {
   const Duration interval_;  // Of the collector.
   const Duration settle_delay_;
   CountingStore<"repack.store_requests"> store_;
-  // Separate from the node's, so that repacking spends none of the writers' retry budget.
   PoolAccess pool_;
   RepackQueue queue_;
   LocationTable table_;

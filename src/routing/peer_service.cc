@@ -22,13 +22,14 @@ void AppendPartField(PartPointer part, Cord& reply_bytes) {
 
 }  // namespace
 
-PeerService::PeerService(Runtime& runtime, const PoolGuard& guard, const NodeIdentity& identity,
-                         const PeerTuning& tuning, const PlacementPolicy& placement,
+PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
+                         const PlacementPolicy& placement,
                          const PendingOperations& pending_operations, PeerVerifier& verifier,
                          OwnLog& own_log, EpochTracker& epochs, LeaderDirectory& directory,
                          Executor& executor)
-    : runtime_(runtime),
-      guard_(guard),
+    : runtime_(pool.runtime),
+      guard_(*pool.guard),
+      store_controller_(*pool.controller),
       identity_(identity),
       tuning_(tuning),
       placement_(placement),
@@ -64,12 +65,17 @@ Task<Cord> PeerService::ServePeer(Cord bytes) {
 void PeerService::AppendLoadFields(Cord& reply_bytes) const {
   pb::Reply reply;
   const SessionPointer session = own_log_.GetSession();
-  reply.set_is_stalled(session && session->GetStallDuration() > tuning_.stall_threshold);
-  if (const auto limit =
-          GetInlineLimit(tuning_, session ? session->writer().unproven_bytes() : 0)) {
+  // A successor would share the bucket's limit, so slow progress under it is no reason to take
+  // over.
+  const RequestLimiter& writes = store_controller_.writes();
+  reply.set_is_stalled(session && (!writes.IsLimited() || writes.IsAtMinLimit()) &&
+                       session->GetStallDuration() > tuning_.stall_threshold);
+  if (const auto limit = GetInlineLimit(tuning_, session ? session->writer().unproven_bytes() : 0,
+                                        store_controller_.writes().IsLimited())) {
     reply.set_inline_limit_bytes(*limit);
   }
   reply.set_zone(identity_.zone);
+  reply.set_store_error(store_controller_.GetRepeatedError());
   reply.set_asks_for_batches(request_count_ > tuning_.batching_request_count);
   reply_bytes.Append(reply.SerializeAsString());
 }
@@ -134,7 +140,9 @@ bool PeerService::IsPayloadRejected(size_t payload_bytes) const {
   const SessionPointer session = own_log_.GetSession();
   const size_t unproven_bytes = session->writer().unproven_bytes();
   return unproven_bytes > session->tuning().log.max_unproven_bytes / 2 &&
-         payload_bytes > GetInlineLimit(tuning_, unproven_bytes).value_or(payload_bytes);
+         payload_bytes >
+             GetInlineLimit(tuning_, unproven_bytes, store_controller_.writes().IsLimited())
+                 .value_or(payload_bytes);
 }
 
 pb::Reply PeerService::DescribeNode() const {

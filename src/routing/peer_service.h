@@ -8,10 +8,10 @@ namespace deed {
 // Decodes, validates and admits the requests of other nodes, and passes them to the Executor.
 class PeerService {
  public:
-  PeerService(Runtime& runtime, const PoolGuard& guard, const NodeIdentity& identity,
-              const PeerTuning& tuning, const PlacementPolicy& placement,
-              const PendingOperations& pending_operations, PeerVerifier& verifier, OwnLog& own_log,
-              EpochTracker& epochs, LeaderDirectory& directory, Executor& executor);
+  PeerService(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
+              const PlacementPolicy& placement, const PendingOperations& pending_operations,
+              PeerVerifier& verifier, OwnLog& own_log, EpochTracker& epochs,
+              LeaderDirectory& directory, Executor& executor);
 
   // The handler of the PeerTransport.
   Task<Cord> ServePeer(Cord bytes);
@@ -25,6 +25,7 @@ class PeerService {
 
   Runtime& runtime_;
   const PoolGuard& guard_;
+  StoreController& store_controller_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   const PlacementPolicy& placement_;

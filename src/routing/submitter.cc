@@ -12,9 +12,6 @@
 namespace deed {
 namespace {
 
-// After this, the bytes go to the leader, which may reach the store although this node does not.
-constexpr Duration kPackTimeout = 2s;
-
 bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
 
 void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& payload) {
@@ -43,7 +40,7 @@ Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdent
       peers_(peers),
       directory_(directory),
       executor_(executor),
-      uploader_(pool, references) {}
+      packs_(pool, references) {}
 
 OperationId Submitter::CreateOperationId() {
   return OperationId::Create(std::max(runtime_.GetWallTimeMs(), min_timestamp_ms_.load()),
@@ -60,7 +57,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   operation.set_owner(identity_.server_id);
   if (const Status status = co_await AttachUploads(submission, transaction.uploads, deadline);
       !status.ok()) {
-    co_return MakeUnresolvedOutcome(id, home, status);
+    co_return MakeUnresolvedOutcome(id, home, pool_.controller->AddRepeatedError(status));
   }
   if (operation.ByteSizeLong() + submission.request.payload.size() > kMaxOperationBytes) {
     co_return MakeError(
@@ -73,7 +70,8 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
     const Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
     if (!reply.ok()) {
-      co_return MakeUnresolvedOutcome(id, home, reply.status());
+      const Status error = AddStoreError(reply.status(), submission.leader_store_error);
+      co_return MakeUnresolvedOutcome(id, home, pool_.controller->AddRepeatedError(error));
     }
     if (reply->code() == pb::Reply::BELOW_HORIZON) {
       runtime_.Count<"node.operations_below_horizon">();
@@ -127,26 +125,25 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
 // Returns false, and changes nothing, if the upload fails.
 Task<bool> Submitter::PackPayload(Submission& submission, TimePoint deadline) {
   Cord& payload = submission.request.payload;
-  std::optional<Result<HeldObject>> pack =
-      co_await RunWithDeadline(runtime_, uploader_.StoreObject({.payload = payload}),
-                               std::min(deadline, runtime_.GetTime() + kPackTimeout));
-  if (!pack || !pack->ok()) {
+  std::optional<PackWriter::Location> location =
+      co_await packs_.StorePayload(submission.home, payload, deadline);
+  if (!location) {
     co_return false;
   }
   runtime_.Count<"node.payloads_packed">();
   auto& mutations = *submission.request.message.mutable_execute()->mutable_mutations();
-  const PackedPayload& packed =
-      submission.packed.emplace(**std::move(pack), std::exchange(payload, {}), mutations);
+  submission.packed.emplace(location->pack, std::exchange(payload, {}), mutations);
   for (pb::Mutation& mutation : mutations) {
     for (int index = 0; index < mutation.content().spans_size(); ++index) {
       if (pb::Span& span = *mutation.mutable_content()->mutable_spans(index);
           span.object_id().empty()) {
-        span.set_object_id(packed.pack.id.encoded());
-        span.set_object_size(packed.payload.size());
+        span.set_object_id(location->pack->id.encoded());
+        span.set_offset(location->offset + span.offset());
+        span.set_object_size(location->pack_size);
       }
     }
   }
-  submission.holds.push_back(packed.pack.hold.get());
+  submission.holds.push_back(location->pack->hold.get());
   co_return true;
 }
 
@@ -240,6 +237,9 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
     ++submission.try_count;
     runtime_.Count<"node.operations_forwarded">();
     Result<pb::Reply> reply = co_await peers_.Forward(*address, submission.request, deadline);
+    if (!reply.ok() || reply->code() != pb::Reply::OK) {
+      submission.leader_store_error = peers_.GetStoreError(*address);
+    }
     if (!reply.ok() || reply->code() == pb::Reply::NOT_LEADER || reply->is_stalled()) {
       routes_.Invalidate(home, *address);
     }

@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
-#include "data/uploader.h"
 #include "deed/node.h"
 #include "routing/executor.h"
 #include "routing/operation_encoding.h"
+#include "routing/pack_writer.h"
 
 namespace deed {
 
@@ -32,7 +32,7 @@ class Submitter {
  private:
   // A pack that replaces the payload of a request, and what it replaced.
   struct PackedPayload {
-    HeldObject pack;
+    std::shared_ptr<HeldObject> pack;
     Cord payload;
     google::protobuf::RepeatedPtrField<pb::Mutation> mutations;
   };
@@ -44,6 +44,7 @@ class Submitter {
     std::optional<PackedPayload> packed;
     TimePoint start_time;
     int try_count = 0;
+    std::string leader_store_error;
   };
 
   Task<Status> AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
@@ -65,7 +66,7 @@ class Submitter {
   PeerClient& peers_;
   LeaderDirectory& directory_;
   Executor& executor_;
-  Uploader uploader_;
+  PackWriter packs_;
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;
 };

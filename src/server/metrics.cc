@@ -34,6 +34,18 @@ MetricFamily MakeSecondsGauge(const char* name, const char* help, uint64_t value
   return {name, help, MetricType::Gauge, {{.gauge = {static_cast<double>(value_ms) / 1000}}}};
 }
 
+MetricFamily MakeStoreLimitGauge(const std::vector<StoreLimit>& limits) {
+  MetricFamily family{"deed_store_request_limit",
+                      "Requests per second that the node allows itself while the store throttles",
+                      MetricType::Gauge,
+                      {}};
+  for (const StoreLimit& limit : limits) {
+    family.metric.push_back({.label = {{"kind", limit.kind}, {"reason", limit.reason}},
+                             .gauge = {limit.requests_per_second}});
+  }
+  return family;
+}
+
 // Event counters that are one metric with a label.
 struct CounterGroup {
   const char* name;
@@ -134,6 +146,9 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
                 status.unresolved_segment_count),
       MakeSecondsGauge("deed_unresolved_segment_age_seconds", "Age of the oldest of them",
                        status.oldest_unresolved_segment_age_ms),
+      MakeStoreLimitGauge(status.store_limits),
+      MakeGauge("deed_store_failing", "1 while a store request keeps failing",
+                status.store_error.empty() ? 0 : 1),
       MakeGauge("deed_log_open", "1 if the node has an open log", status.log_id.empty() ? 0 : 1),
       MakeGauge("deed_collector_state_readable", "1 if this scrape read the collector's state",
                 collector.ok() ? 1 : 0),

@@ -163,13 +163,13 @@ TEST(CorruptionDetectorTest, TinyReplyMustRepeatMoreOften) {
 TEST_F(ResolverTest, ResolutionToEndOutlastsAnOutage) {
   server_.SetFaults({{.error_before_apply = 1, .read_error = 1}});
   TaskScope scope(first_.runtime);
-  const Future<bool> is_committed =
+  const Future<AttemptOutcome> outcome =
       SpawnFuture(scope, ResolveAttemptToEnd(first_.pool, CreateAttempt(first_)));
   scheduler_.RunFor(10min);
-  EXPECT_FALSE(is_committed.IsReady());
+  EXPECT_FALSE(outcome.IsReady());
   server_.SetFaults({});
-  ASSERT_TRUE(scheduler_.RunUntil([&] { return is_committed.IsReady(); }, 2s));
-  EXPECT_TRUE(is_committed.Get());
+  ASSERT_TRUE(scheduler_.RunUntil([&] { return outcome.IsReady(); }, 2s));
+  EXPECT_TRUE(std::holds_alternative<Committed>(outcome.Get()));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // The collector fails closed (S22).
+#include "attempt/deleter.h"
 #include "format/keys.h"
 #include "gc/blob_finder.h"
-#include "gc/deletion.h"
 #include "gc/index_rebuild.h"
 #include "gc/index_scanner.h"
 #include "tests/gc/collector_fixture.h"

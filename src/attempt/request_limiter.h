@@ -1,0 +1,93 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "attempt/rate_controller.h"
+#include "attempt/request_context.h"
+#include "deed/status.h"
+#include "runtime/condition.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+// The detail of the error of a request that got no permit, and was not sent.
+struct ShedRequest {};
+
+// Grants the permits for one kind of request, at the rate that its RateController sets, in weighted
+// fair order of their priorities. It must outlive its waiters.
+class RequestLimiter {
+ public:
+  // `kind` is a plural noun for messages. See RateController for `idle_timeout`.
+  RequestLimiter(Runtime& runtime, std::string_view kind, Duration idle_timeout)
+      : runtime_(runtime), kind_(kind), controller_(idle_timeout) {}
+
+  // Does not suspend while the rate is unlimited. Fails with kOverloaded at `deadline`. A kData
+  // request waits for only half of its time, and fails at once if the queue is longer than that.
+  Task<Result<Permit>> Acquire(Priority priority, TimePoint deadline, double cost = 1);
+
+  // The same for a retry. Within a priority, retries go first, in the order of `first_try_time`. A
+  // kLog retry, for which all later segments wait, may borrow from the next permit.
+  Task<Result<Permit>> AcquireForRetry(Priority priority, TimePoint deadline, double cost,
+                                       TimePoint first_try_time);
+
+  // Returns a permit only if that delays no other request.
+  std::optional<Permit> TryAcquireSpare(double cost = 1);
+
+  // Returns a part of a permit's cost.
+  void Refund(double cost);
+
+  // See RateController.
+  void RecordReply(double cost, double throttled_fraction);
+  void SetMinLimit(double min_limit);
+  std::optional<double> GetLimit() const { return controller_.GetLimit(runtime_.GetTime()); }
+  bool IsAtMinLimit() const { return controller_.IsAtMinLimit(); }
+
+  std::string_view kind() const { return kind_; }
+  bool IsLimited() const { return GetLimit().has_value(); }
+  Status MakeOverloadError() const;
+
+ private:
+  static constexpr TimePoint kFirstTry = TimePoint::max();
+
+  struct Queue;
+
+  struct Request : boost::intrusive::list_base_hook<AutoUnlink> {
+    Request(RequestLimiter& owner, Queue& parent, double request_cost, TimePoint order_time);
+    Request(const Request&) = delete;
+    Request& operator=(const Request&) = delete;
+    ~Request();
+
+    RequestLimiter& limiter;
+    Queue& queue;
+    const double cost;
+    const TimePoint first_try_time;  // kFirstTry unless it is a retry.
+    Condition changed;
+  };
+
+  struct Queue {
+    boost::intrusive::list<Request, VariableTimeSize> requests;
+    double total_cost = 0;
+    double virtual_time = 0;  // The queue with the least is served next (stride scheduling).
+  };
+
+  Task<Result<Permit>> WaitForPermit(Priority priority, TimePoint deadline, double cost,
+                                     TimePoint first_try_time);
+  // Returns the earliest time at which the balance is not negative.
+  TimePoint UpdateBalance();
+  Permit GrantPermit(double cost);
+  Duration EstimateDelay(Priority priority, double limit) const;
+  Request* FindNextRequest();
+  void NotifyNextRequest();
+
+  Runtime& runtime_;
+  const std::string_view kind_;
+  RateController controller_;
+  double balance_ = 0;  // A token bucket that the last permit may overdraw.
+  TimePoint balance_time_;
+  double virtual_time_ = 0;
+  std::array<Queue, 4> queues_;  // By Priority.
+};
+
+}  // namespace deed

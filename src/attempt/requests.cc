@@ -1,0 +1,104 @@
+#include "attempt/requests.h"
+
+#include "runtime/backoff.h"
+
+namespace deed {
+namespace {
+
+constexpr int kMinRepeatedErrorCount = 3;
+constexpr Duration kInitialRetryDelay = 2ms;
+constexpr int kMaxDoublingCount = 8;
+// A write of this size costs half of a permit. So the rate of a limited log grows with the square
+// root of its byte rate, and a busy leader's segments stay small enough to transfer quickly.
+constexpr double kHalfCostBytes = 2 << 20;
+
+bool IsAnswer(StatusCode code) {
+  return code == StatusCode::kOk || code == StatusCode::kMissingObject ||
+         code == StatusCode::kPreconditionFailed;
+}
+
+}  // namespace
+
+Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
+                                   RequestContext& context, TrafficClass traffic_class,
+                                   std::optional<TimePoint> first_try_time) {
+  if (std::optional<Permit> permit = std::exchange(context.permit, std::nullopt)) {
+    co_return *std::move(permit);
+  }
+  const Priority priority = context.priority.value_or(pool.GetDefaultPriority(traffic_class));
+  co_return co_await (
+      first_try_time
+          ? limiter.AcquireForRetry(priority, context.deadline, pool.request_cost, *first_try_time)
+          : limiter.Acquire(priority, context.deadline, pool.request_cost));
+}
+
+std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
+                                            RetryBudget& budget) {
+  return budget.TryWithdraw() ? limiter.TryAcquireSpare(pool.request_cost) : std::nullopt;
+}
+
+void RecordReply(RequestLimiter& limiter, double cost, StatusCode code) {
+  if (IsAnswer(code) || code == StatusCode::kOverloaded) {
+    limiter.RecordReply(cost, IsAnswer(code) ? 0 : 1);
+  }
+}
+
+Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit permit,
+                               TimePoint deadline) {
+  const TimePoint start_time = pool.runtime.GetTime();
+  Result<GetReply> reply = co_await pool.store.Get(std::move(request), deadline);
+  RecordReply(pool.controller->reads(), permit.cost(), reply.code());
+  if (IsAnswer(reply.code())) {
+    pool.controller->RecordReadLatency(pool.runtime.GetTime() - start_time,
+                                       reply.ok() ? reply->body.size() : 0);
+  }
+  if (reply.ok() && reply->store_time_ms) {
+    pool.clocks.RecordStoreTime(*reply->store_time_ms);
+  }
+  co_return reply;
+}
+
+Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit permit,
+                                   bool is_key_idle, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(pool.guard->status());
+  RequestLimiter& limiter = pool.controller->writes();
+  const size_t size = request.body.size();
+  const double cost = permit.cost() / (1 + (static_cast<double>(size) / kHalfCostBytes));
+  limiter.Refund(permit.cost() - cost);
+  const TimePoint start_time = pool.runtime.GetTime();
+  Result<VersionToken> reply = co_await pool.store.Put(std::move(request), deadline);
+  if (is_key_idle) {
+    RecordReply(limiter, cost, reply.code());
+  }
+  if (reply.ok()) {
+    pool.controller->RecordWriteLatency(pool.runtime.GetTime() - start_time, size);
+  }
+  co_return reply;
+}
+
+void RetrySchedule::RecordError(const Status& error) {
+  is_throttled_ = error.code() == StatusCode::kOverloaded;
+  if (++error_count_ >= kMinRepeatedErrorCount && !IsAnswer(error.code())) {
+    pool_.controller->RecordRepeatedError(error);
+  }
+}
+
+Task<bool> RetrySchedule::Wait(TimePoint deadline) {
+  const Duration delay =
+      kInitialRetryDelay * (1 << std::clamp(error_count_ - 1, 0, kMaxDoublingCount));
+  // A throttled request may have met a limit on its key, which the limiter does not know.
+  co_return co_await Backoff(pool_.runtime,
+                             is_throttled_ ? std::min<Duration>(4 * delay, 1s) : delay)
+      .Wait(deadline);
+}
+
+Task<bool> RetrySchedule::WaitAfter(Status error, TimePoint deadline) {
+  const bool is_shed = error.GetDetail<ShedRequest>() != nullptr;
+  if (!IsTransient(error.code()) || is_shed || pool_.runtime.GetTime() >= deadline) {
+    co_return false;
+  }
+  RecordError(error);
+  co_return co_await Wait(deadline);
+}
+
+}  // namespace deed

@@ -1,0 +1,104 @@
+// What all store requests share: a permit, a report to the controller, and the delay of a retry.
+#pragma once
+
+#include <algorithm>
+#include <type_traits>
+#include <utility>
+
+#include "attempt/pool_access.h"
+#include "base/errors.h"
+
+namespace deed {
+
+// Returns the permit of `context` if it has one, and otherwise waits for one. A retry states
+// `first_try_time`.
+Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
+                                   RequestContext& context, TrafficClass traffic_class,
+                                   std::optional<TimePoint> first_try_time = std::nullopt);
+
+// Returns a permit for a second copy of a request, if `budget` allows it and no request waits.
+std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
+                                            RetryBudget& budget);
+
+// Reports the reply to a request that the store would have throttled only for its total load.
+// A timeout or a server error says nothing about the rate.
+void RecordReply(RequestLimiter& limiter, double cost, StatusCode code);
+
+// Sends one GET.
+Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit permit,
+                               TimePoint deadline);
+
+// Sends one PUT. `is_key_idle` tells that no recent write of the key can have been accepted.
+// Otherwise SlowDown may come from a limit on that key, and does not lower the node's rate.
+Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit permit,
+                                   bool is_key_idle, TimePoint deadline);
+
+// The delays between the tries of one request. It reports an error that they do not cure.
+class RetrySchedule {
+ public:
+  explicit RetrySchedule(PoolAccess& pool) : pool_(pool) {}
+
+  // `error` is transient, or a 412.
+  void RecordError(const Status& error);
+  void Reset() { error_count_ = 0; }
+  // Is set after an error.
+  std::optional<TimePoint> GetFirstTryTime() const {
+    return error_count_ > 0 ? std::optional(start_time_) : std::nullopt;
+  }
+
+  // Sleeps for the delay after the last error. Returns false, at `deadline`, if no time remains.
+  Task<bool> Wait(TimePoint deadline);
+
+  // Returns false at once if `error` is permanent or a ShedRequest. Otherwise records it and waits.
+  Task<bool> WaitAfter(Status error, TimePoint deadline);
+
+ private:
+  PoolAccess& pool_;
+  const TimePoint start_time_ = pool_.runtime.GetTime();
+  int error_count_ = 0;
+  bool is_throttled_ = false;
+};
+
+// The delays after which a request that has no reply is sent again.
+class HedgeSchedule {
+ public:
+  // Bounds the extra requests in flight for one read or write.
+  static constexpr size_t kMaxCopiesInFlight = 8;
+
+  explicit HedgeSchedule(Duration initial_delay) : initial_delay_(initial_delay) {}
+
+  Duration initial_delay() const { return initial_delay_; }
+  Duration TakeDelay() {
+    return std::exchange(delay_, std::min<Duration>(delay_ * 5 / 4, initial_delay_ + 1s));
+  }
+
+  // Returns true if the newest copy is so old that another one needs no retry budget.
+  bool IsOverdue(Duration age) const { return age >= 4 * initial_delay_; }
+
+ private:
+  Duration initial_delay_;
+  Duration delay_ = initial_delay_;
+};
+
+// Calls `send` with a deadline until its result is not transient. `send` makes one small request
+// that is safe to repeat, such as a read of the bucket's configuration.
+template <typename Send>
+std::invoke_result_t<Send, TimePoint> SendWithRetries(PoolAccess& pool, RequestContext context,
+                                                      Send send) {
+  RequestLimiter& limiter = pool.controller->reads();
+  RetrySchedule retries(pool);
+  Duration timeout = 2s;  // A lost reply must not cost the whole request timeout.
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(const Permit permit,
+                             co_await AcquirePermit(pool, limiter, context, TrafficClass::kControl,
+                                                    retries.GetFirstTryTime()));
+    auto reply = co_await send(std::min(context.deadline, pool.runtime.GetTime() + timeout));
+    RecordReply(limiter, permit.cost(), reply.code());
+    if (!co_await retries.WaitAfter(reply.status(), context.deadline)) {
+      co_return reply;
+    }
+    timeout = std::min(2 * timeout, GetRequestTimeout(0));
+  }
+}
+
+}  // namespace deed

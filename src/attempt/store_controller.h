@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "attempt/latency_tracker.h"
+#include "attempt/request_limiter.h"
+#include "base/log_throttle.h"
+#include "deed/node.h"
+#include "deed/status.h"
+#include "runtime/transfer_progress.h"
+
+namespace deed {
+
+// What one process knows about the capacity and the failures of its store. Every store request
+// takes a permit from one of its limiters.
+class StoreController {
+ public:
+  // Exists from the rejection of a segment until its write is resolved.
+  class RejectedSegment {
+   public:
+    explicit RejectedSegment(StoreController& owner) : owner_(owner) {
+      ++owner_.rejected_segment_count_;
+    }
+    RejectedSegment(const RejectedSegment&) = delete;
+    RejectedSegment& operator=(const RejectedSegment&) = delete;
+    ~RejectedSegment() {
+      --owner_.rejected_segment_count_;
+      owner_.segment_resolved_.NotifyAll();
+    }
+
+   private:
+    StoreController& owner_;
+  };
+
+  explicit StoreController(Runtime& runtime) : runtime_(runtime) {}
+
+  // Waits until the log may close a batch and send it. Closed batches cannot be merged, so it also
+  // waits while several of them are throttled. Does not suspend while the store is healthy.
+  Task<Permit> AcquireSegmentPermit();
+
+  RequestLimiter& reads() { return reads_; }
+  RequestLimiter& writes() { return writes_; }
+  // A deletion costs 1 per key.
+  RequestLimiter& deletes() { return deletes_; }
+
+  // Returns true if large writes are much slower than small requests and their size explain, so
+  // that optional bytes would delay the others.
+  bool IsBandwidthScarce() const;
+  void RecordWriteLatency(Duration latency, size_t size_bytes);
+  void RecordReadLatency(Duration latency, size_t size_bytes);
+
+  void AddLargeTransfer(std::weak_ptr<TransferProgress> progress);
+  // Returns true if one of them is in flight and making progress.
+  bool IsLargeTransferActive() const;
+
+  // Records an error that the retries of one request did not cure, and logs it at a limited rate.
+  void RecordRepeatedError(const Status& error);
+  // Returns the message of the newest such error, or nothing if there was none lately.
+  std::string GetRepeatedError() const;
+  // Returns `error` with that message appended, unless it contains the message already.
+  Status AddRepeatedError(const Status& error) const;
+  // The same for a caller's read, whose timeout counts as kOverloaded while reads are limited.
+  Status ExplainReadError(const Status& error) const;
+
+  std::vector<StoreLimit> DescribeLimits() const;
+
+ private:
+  Runtime& runtime_;
+  RequestLimiter reads_{runtime_, "reads", 5s};
+  RequestLimiter writes_{runtime_, "writes", 5s};
+  // The limit outlasts the pause between two collector rounds.
+  RequestLimiter deletes_{runtime_, "deletes", 10min};
+
+  int rejected_segment_count_ = 0;
+  Condition segment_resolved_;
+
+  LatencyTracker small_reads_{30ms};
+  LatencyTracker small_writes_{60ms};
+  LatencyTracker large_writes_{60ms};
+  TimePoint large_write_expiry_time_ = TimePoint::min();
+
+  std::vector<std::weak_ptr<TransferProgress>> large_transfers_;
+
+  std::string repeated_error_;
+  TimePoint error_expiry_time_ = TimePoint::min();
+  LogThrottle warnings_;
+};
+
+// Returns `error` with the `store_error` of some node appended, if that adds information.
+Status AddStoreError(const Status& error, const std::string& store_error);
+
+}  // namespace deed
