@@ -24,7 +24,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     """Adds the options that do not depend on the machines."""
     add = parser.add_argument
     add("--nodes-per-host", type=parse_positive_integer, default=10)
-    add("--warmup", type=parse_positive_integer, default=15, help="seconds")
+    add("--warmup", type=parse_positive_integer, default=30, help="seconds")
     add("--duration", type=parse_positive_integer, default=60, help="healthy seconds after it")
     add(
         "--events",

@@ -1,4 +1,7 @@
-"""Reduces the files of `deed bench` to measurements by second."""
+"""Reduces the files of `deed bench` to measurements by second.
+
+Its times include the warm-up, because it changes its rate only during its own measurement.
+"""
 
 import json
 from dataclasses import dataclass, field
@@ -47,10 +50,10 @@ def store_minimum(minimums: dict[int, int], key: int, value: int) -> None:
     minimums[key] = min(minimums.get(key, value), value)
 
 
-def import_timeline(path: Path, seconds: list[Measurements]) -> None:
+def import_timeline(path: Path, warmup_s: int, seconds: list[Measurements]) -> None:
     for record in map(json.loads, path.read_text().splitlines()):
-        if record["second"] >= 0:
-            second = seconds[record["second"]]
+        if record["second"] >= warmup_s:
+            second = seconds[record["second"] - warmup_s]
             for name in COUNT_NAMES:
                 second.counts[f"generator.{name}_count"] = record[f"{name}_count"]
             for name in HISTOGRAM_NAMES:
@@ -58,7 +61,7 @@ def import_timeline(path: Path, seconds: list[Measurements]) -> None:
 
 
 def import_calls(
-    kind: str, path: Path, scopes: list[EventScope], seconds: list[Measurements]
+    kind: str, path: Path, warmup_s: int, scopes: list[EventScope], seconds: list[Measurements]
 ) -> None:
     """Only the histogram `affected_KIND` has the calls that were meant for an affected node."""
     scopes_by_second = {
@@ -68,6 +71,7 @@ def import_calls(
     }
     for line in path.read_text().splitlines()[1:]:
         start_ms, latency_ms, table, node, latency_us, is_successful = map(int, line.split(","))
+        start_ms -= 1000 * warmup_s
         if not 0 <= (second := start_ms // 1000) < len(seconds):
             continue
         names = [kind, f"shared_table_{kind}"] if table == SHARED_TABLE else [kind]

@@ -16,6 +16,8 @@ from store_host import PROBE_CLIENT
 
 PROBE_PUTS_PER_SECOND_PER_NODE = 1
 VERIFIED_PARTS_PER_HOST = 200
+# The rate rises linearly during this fraction of the warm-up, while tables get their first leaders.
+RAMP_FRACTION = 2 / 3
 SLOW_CPU_FACTOR = 10
 SLOW_CPU_SLICE_S = 0.004
 
@@ -77,11 +79,12 @@ class NodeHost(HostRun):
         self.summary["generator"] = {
             name: value for name, value in report.items() if not name.endswith("_histogram")
         }
+        warmup_s, seconds = self.options.warmup, self.timeline.seconds
         with self.timeline.lock:
-            import_timeline(self.output_directory / "timeline.jsonl", self.timeline.seconds)
+            import_timeline(self.output_directory / "timeline.jsonl", warmup_s, seconds)
             for kind in ("publish", "resolve"):
                 path = self.output_directory / f"{kind}.csv"
-                import_calls(kind, path, scopes, self.timeline.seconds)
+                import_calls(kind, path, warmup_s, scopes, seconds)
         self.summary["scopes"] = [scope.encode_json() for scope in scopes]
 
     def _start_nodes(self, indexes: range) -> None:
@@ -96,8 +99,7 @@ class NodeHost(HostRun):
         settings = {
             "run-name": options.run_name,
             "start-time-ms": int((self.timeline.start_time - options.warmup) * 1000),
-            "warmup": options.warmup,
-            "duration": self.plan.duration_s,
+            "duration": options.warmup + self.plan.duration_s,
             "first-loaded-node": indexes.start,
             "loaded-nodes": len(indexes),
             "settle-timeout": options.settle_timeout,
@@ -110,16 +112,25 @@ class NodeHost(HostRun):
         }
         command = [str(options.bin_directory / "deed"), "bench", "--json", "--histograms"]
         command += [f"--{name}={value}" for name, value in settings.items()]
-        rate_factors = {"burst": options.burst_factor}
-        if self.host in self.plan.last_zone_hosts:
-            rate_factors["zone-loss"] = 0  # The zone's callers are lost with it.
-        for event in self.plan.events:
-            if event.name in rate_factors:
-                change = (event.start_s, event.end_s - event.start_s, rate_factors[event.name])
-                command += ["--rate-change", *map(str, change)]
+        for change in self._list_rate_changes():
+            command += ["--rate-change", *map(str, change)]
         for host in self.plan.node_hosts:
             command += [f"--node={host.get_node_url(index)}" for index in host.node_indexes]
         return [*command, *options.bench_arguments]
+
+    def _list_rate_changes(self) -> list[tuple[int, int, float]]:
+        """Returns the start since that of the warm-up, the duration and the factor of each."""
+        warmup_s = self.options.warmup
+        ramp_s = int(warmup_s * RAMP_FRACTION)
+        changes = [(second, 1, round((second + 1) / ramp_s, 4)) for second in range(ramp_s)]
+        factors = {"burst": self.options.burst_factor}
+        if self.host in self.plan.last_zone_hosts:
+            factors["zone-loss"] = 0  # The zone's callers are lost with it.
+        return changes + [
+            (warmup_s + event.start_s, event.end_s - event.start_s, factors[event.name])
+            for event in self.plan.events
+            if event.name in factors
+        ]
 
     def _select_affected_nodes(self, event: Event) -> list[int]:
         if event.kind.target == "none":

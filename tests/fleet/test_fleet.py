@@ -20,7 +20,7 @@ from merge_results import format_table, merge_directories  # noqa: E402
 def run_fleet(tmp_path, *events):
     """Returns the report of a run that passed its checks, and its events by name."""
     command = [sys.executable, SCRIPT_DIRECTORY / "run_local.py", "--events", *events]
-    command += ["--output-directory", tmp_path / "run", "--warmup=1", "--duration=3"]
+    command += ["--output-directory", tmp_path / "run", "--warmup=3", "--duration=3"]
     command += ["--node-host-count=3", "--nodes-per-host=2", "--store-host-count=2"]
     command += ["--bench-arguments=--rate 60", "--settle-timeout=120"]
     report = json.loads(subprocess.check_output(command))
@@ -64,7 +64,7 @@ def test_report_separates_callers_and_survives_a_missing_host(tmp_path):
     rows = [f"{start},{ms},{table},{node},{ms * 1000},{ok}" for start, ms, table, node, ok in calls]
     (tmp_path / "publish.csv").write_text("\n".join(["header", *rows]))
     seconds = [Measurements() for _ in range(10)]
-    import_calls("publish", tmp_path / "publish.csv", [scope], seconds)
+    import_calls("publish", tmp_path / "publish.csv", 0, [scope], seconds)
     summary = {"host_index": 0, "host_count": 2, "role": "node", "core_count": 1, "node_count": 10}
     summary |= {"healthy_duration_s": 2, "events": [vars(event)], "errors": []}
     summary |= {"node_host_count": 2}
