@@ -10,7 +10,7 @@ from period_figures import WINDOW_S, compute_figures, divide_figures, list_windo
 from processes import JsonObject
 
 TARGET_P99_MS = 300
-USUAL_P99_FACTOR = 1.5  # Times the healthy period's p99.
+USUAL_P99_FACTOR = 1.5  # Times the healthy period's p99, or TARGET_P99_MS if that is lower.
 FULL_RATE_FRACTION = 0.9
 # The first commit of a table shows its failover time only if a publish arrived this early.
 MAX_FIRST_ARRIVAL_MS = 500
@@ -36,7 +36,7 @@ def has_full_rate(second: Measurements) -> bool:
 def compute_recovery(event: Event, timeline: list[Measurements], healthy: JsonObject) -> JsonObject:
     during = timeline[event.start_s : event.end_s]
     after = timeline[event.end_s : event.recovery_end_s]
-    usual_p99_ms = USUAL_P99_FACTOR * (healthy["publish_p99_ms"] or 0)
+    usual_p99_ms = USUAL_P99_FACTOR * min(healthy["publish_p99_ms"] or 0, TARGET_P99_MS)
     return {
         "p99_300_ms_after_start_s": count_seconds_until_stable(
             meets_p99(second, TARGET_P99_MS) for second in during

@@ -11,6 +11,7 @@ from harness import REPOSITORY_ROOT
 SCRIPT_DIRECTORY = REPOSITORY_ROOT / "bench" / "fleet"
 sys.path.append(str(SCRIPT_DIRECTORY))
 
+from event_figures import compute_recovery  # noqa: E402
 from fleet_events import Event, schedule_events  # noqa: E402
 from fleet_timeline import Measurements  # noqa: E402
 from generator_output import EventScope, import_calls  # noqa: E402
@@ -81,6 +82,14 @@ def test_report_separates_callers_and_survives_a_missing_host(tmp_path):
     assert (figures["p99_300_ms_after_start_s"], figures["is_recovered"]) == (2, True)
     assert not report["healthy"]["is_valid"]
     assert "host 1 has no summary" in format_table(report)
+
+
+def test_slow_healthy_period_does_not_make_slow_publishes_a_recovery():
+    seconds = [Measurements() for _ in range(3)]
+    for second in seconds:
+        second.add_latency(["publish"], 20_000)
+    figures = compute_recovery(Event("burst", 1, 2, 3), seconds, {"publish_p99_ms": 20_000})
+    assert (figures["is_recovered"], figures["usual_p99_after_end_s"]) == (False, None)
 
 
 def test_events_follow_each_other_and_bad_ones_are_named():

@@ -1,0 +1,70 @@
+# The standard fleet
+
+## Problem
+
+The figures of [fleet-scale.md](fleet-scale.md) favored the product: writes to the store crossed no network and used no
+TLS, and the shared table's leader had a machine of its own. The standard fleet
+([docs/benchmark.md](../docs/benchmark.md#several-machines)) removes those favors. This entry records its first
+measurement, the starting point for load control and placement.
+
+## Method
+
+60 virtual machines with 8 AMD EPYC cores, connected by tunnels. The generator and the emulator were built just before
+`3ef4834`. The nodes were 0.2.0, or that same build (*main*), which counts the bytes between zones and limits a client
+to 8 concurrent TLS handshakes.
+
+| Decision | Reason |
+|---|---|
+| 30 store machines | With two store machines for 30 nodes, 143 MB/s took 3.6 of 8 cores, and the healthy p99 was 279 ms (one run). With three it took about 2.5 cores. Five minutes also upload 800 GB, and the store is in memory. |
+| The rate rises during the warm-up | Run A. |
+| One build of the generator and the emulator for all node versions | Otherwise a comparison includes their changes. |
+| Recovery means at most 450 ms | It first meant 1.5 times the healthy p99. Run D then counted as recovered with a p99 of 19 s. |
+
+## 300 nodes
+
+No run had a violation. A, C and D ended with 1.0 to 1.5 million unresolved operations, and their verification timed
+out, so only the calls during the load were checked. Latencies are p50 / p99 in ms. In a collapsed run they are lower
+bounds, since a call without an outcome counts until the end of the run.
+
+| Run | Nodes | Before any event | Events |
+|---|---|---|---|
+| A | 0.2.0 | **Collapsed at the start**, with the full rate from the first second: 10,139 parts/s over 60 s. | Brownout and rolling restart, on top of the collapse. |
+| B | 0.2.0 | 30 s at the full rate: 118 / 2,542, $1.52. Bare PUT 70 / 220. | Brownout: full rate, 216 / 1,515, no seal. |
+| C | 0.2.0 | **Collapsed.** In its first 10 s it committed about 36,000 parts/s, and the shared table's median was above 18 s. After 30 s all tables followed; 16,900 parts/s at 44 s. | Slow store path and rolling restart, on top of the collapse: 7,700 and 7,400 parts/s. |
+| D | 0.2.0 | 10 s at 38,728 parts/s. The shared table was 5 to 8 s behind, and one log was sealed. | Loss of a zone, with that table's leader: 11,068 of 26,722 parts/s. 274 of 493 timed tables never committed; the rest took 29 s at the median. 4,400 parts/s 20 s after its end. |
+| E | main | 25 s at the full rate: 118 / 2,646, $1.55, and $0.34 for 16.8 KB per part between zones. Bare PUT 69 / 248. | Slow CPU for 15 s, with the shared table's leader: 39,276 parts/s, 120 / 8,560. The tables committed after 3.5 s (median) and 20.7 s (worst). 776 operations were unresolved after 8 s of settling. |
+
+The throttled bucket and the burst were not run at this size. The slow store path and the rolling restart ran only
+during a collapse, so they have no figure of their own. No run lasted five minutes, and none reached repacking.
+
+### Observations
+
+- **The shared table sets the p99.** In B its median was 0.4 to 3.8 s from second to second, while the median of all
+  publishes stayed near 118 ms. No machine used more than 5.9 cores on average. We did not profile the leader, so its
+  thread, its connections and its machine's tunnel are all candidates.
+- **A collapse sustains itself through connections.** In A the nodes opened 23,000 store connections a second (B: 1,400),
+  and evicted 25,000 a second that were still busy with abandoned requests (B: 4). Both sides' machines then used 7
+  cores for less traffic than B's. We attribute that to TLS handshakes, without a profile.
+- **A collapse saturates the emulator too,** which S3 would withstand better: the bare PUT's p99 rose to 1.3 s in A. So
+  the depth of a collapse is partly the test bed's. Its start was not in C and D, where the bare PUT's median was still
+  70 ms while the shared table was seconds behind.
+- **Even B opens 1,400 store connections a second,** about as many as it sends early hedges, and 790 peer connections.
+- **A node exits if it cannot open a log in time.** In D, 8 of the 100 restarted nodes did, and stayed down.
+- The limit on handshakes may be why E did not collapse, but B did not either, and one run cannot tell.
+
+## 30 nodes
+
+Ten fleets of six machines ran side by side, one event each. [docs/performance.md](../docs/performance.md#events) has the
+seven of 0.2.0. Its run with a slow CPU had a p99 of 7 s before the event, with a bare PUT's p99 of 528 ms and two seals;
+we do not know why. The three of main:
+
+| Event | Before: p50 / p99 | During: parts/s, p50 / p99 | Then |
+|---|---|---|---|
+| Slow CPU | 106 / 224 | 2,585, 125 / 21,169 | First commits after 3.2 s (median) and 17 s (worst); not recovered after 25 s |
+| Throttled bucket | 102 / 205 | 181, 23,384 / 46,460 | Not recovered after 25 s |
+| Loss of a zone | 112 / 282 | 2,670, 124 / 2,726 | First commits after 2.8 and 4.4 s; the last 5 s missed 1.5 times the earlier p99 |
+
+Main's healthy runs cost $1.22 to $1.27 of requests and $0.39 to $0.40 of transfer per million parts.
+
+At this size a second has only 4,000 publishes, and one slow second resets `usual_p99_after_end_s`: the brownout got 22 s
+from a single second at 478 ms. The recovery times in the manual are the first second that met the limit, from the timeline.
