@@ -217,7 +217,11 @@ def test_signalled_mutation_prints_its_operation_id(start_cluster, tmp_path, rou
 
     # The node's segments are stored but stay unproven, and no other process can take over.
     node_faults = {"client": node.server_id, "error_after_apply": 1, "read_error": 1}
-    faults = json.dumps([node_faults, {"error_before_apply": 1}])
+    takeover_faults = [
+        {"key_prefix": prefix, "error_before_apply": 1}
+        for prefix in ("pool/logs/", "pool/namespaces/")
+    ]
+    faults = json.dumps([node_faults, *takeover_faults])
     assert send_request(cluster.endpoint, "PUT", "/_emulator/faults", faults).status < 300
     target = node.url if route == "--node" else cluster.directory
     # The tests may run with SIGINT or SIGHUP ignored.
