@@ -217,6 +217,7 @@ def test_signalled_mutation_prints_its_operation_id(start_cluster, tmp_path, rou
 
     # The node's segments are stored but stay unproven, and no other process can take over.
     node_faults = {"client": node.server_id, "error_after_apply": 1, "read_error": 1}
+    node_faults["key_prefix"] = "pool/logs/"  # The node must read the introduction of the CLI.
     takeover_faults = [
         {"key_prefix": prefix, "error_before_apply": 1}
         for prefix in ("pool/logs/", "pool/namespaces/")
