@@ -66,10 +66,14 @@ class Deployment:
     def get_access(self) -> ClusterAccess:
         return ClusterAccess(f"http://{self.store.format_endpoint()}", self.secret)
 
+    def get_gateway_secret(self) -> str:
+        """A node refuses a gateway secret that is also the store's."""
+        return f"gateway-{self.secret}"
+
     def get_environment(self, server_id: str) -> dict[str, str]:
         return self.get_access().get_environment(server_id) | {
             "DEED_S3_ACCESS_KEY_ID": GATEWAY_ACCESS_KEY_ID,
-            "DEED_S3_SECRET_ACCESS_KEY": self.secret,
+            "DEED_S3_SECRET_ACCESS_KEY": self.get_gateway_secret(),
         }
 
     def get_node_settings(self, server_id: str, peer: Address) -> Json:

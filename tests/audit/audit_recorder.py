@@ -49,7 +49,8 @@ class Recorder:
         if interface == "library" and self.library:
             return copy.copy(self.library)
         if interface == "s3":
-            return S3Client(self.choose_server(generator), self.deployment.secret, self.session)
+            secret = self.deployment.get_gateway_secret()
+            return S3Client(self.choose_server(generator), secret, self.session)
         return HttpClient(self.choose_server(generator), self.deployment.secret)
 
     def send_try(self, client: Client, call: Call, files: Files, action: str) -> Answer:

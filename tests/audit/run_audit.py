@@ -49,7 +49,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--servers", type=parse_addresses, help="HOST:PORT,...; each uses three ports")
     add_option("--clients", type=parse_addresses, help="HOST:PORT,... of the embedded nodes")
     add_option("--listen-host", default="127.0.0.1", help="the address that listeners bind")
-    add_option("--secret", help="the token of the API, and the secret of the gateway and the store")
+    add_option("--secret", help="the API token and the store's secret; the gateway's is derived")
     add_option("--index", type=int, default=0, help="this process in --servers or --clients")
     add_option("--emulator-arguments", default="", help="store: further arguments of the emulator")
     options = parser.parse_args()
