@@ -28,6 +28,8 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "collector_actors.pml": [[]],
     "continued_records.pml": [[]],
     "receipts.pml": [[]],
+    "repeated_segments.pml": [[]],
+    "restored_writer.pml": [[]],
 }
 
 

@@ -134,6 +134,40 @@ void FocusOnSteps(RandomSource& random, Settings& settings) {
   workload.clients_per_node *= 2;
 }
 
+// A segment survives only as a copy if its write is delayed, a later one is not, and its log ends
+// in between. The copy is read and preserved only if parts in it live long enough.
+void FocusOnRepeats(RandomSource& random, Settings& settings) {
+  const auto interval = random.DrawMilliseconds(100ms, 500ms);
+  for (NodeConfig& node : settings.nodes) {
+    node.options.collector.interval = interval;
+    node.options.collector.retention = 1ms;
+    node.options.pool_settings.pack_threshold_bytes = PoolSettings().pack_threshold_bytes;
+    LogOptions& log = node.tuning.leader.log;
+    log.flush_bytes = 1;
+    log.pipeline_depth = kMaxPipelineDepth;
+    log.repeat_distance = random.DrawInteger(1, kMaxRepeatDistance);
+    log.min_overlap_count = 0;
+    log.max_repeated_bytes = LogOptions().max_repeated_bytes;
+  }
+  settings.faults = {.mean_interval = settings.duration / 20,
+                     .min_duration = 10ms,
+                     .max_duration = 1s,
+                     .store = {.key_prefix = "logs/", .late_apply = random.DrawOneOf({0.2, 0.5})}};
+  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause, FaultKind::kLateSeal}) {
+    settings.faults.weights[std::to_underlying(kind)] = random.DrawInteger(1, 4);
+  }
+  WorkloadSettings& workload = settings.workload;
+  workload.action_weights[std::to_underlying(Action::kOverwrite)] += 20;
+  workload.read_after_commit_probability = 0.5;
+  workload.clients_per_node = 6;
+  workload.mean_think_time = 100ms;
+  workload.slow_upload_probability = 0;
+  workload.late_commit_probability = 0;
+  if (settings.nodes.size() > 1 && random.DrawBool(0.5)) {
+    settings.nodes.back().options.mode = NodeMode::kReadOnly;
+  }
+}
+
 // A replaced version can expire early only if it is resolved within its retention period, on a
 // leader whose clock is further ahead than that of the removal, but within the supported error.
 void FocusOnClockJumps(Settings& settings) {

@@ -10,6 +10,7 @@ void FocusOnDeposedNodes(RandomSource& random, Settings& settings);
 void FocusOnRemoteCopies(RandomSource& random, Settings& settings);
 void FocusOnBackgroundWork(RandomSource& random, Settings& settings);
 void FocusOnSteps(RandomSource& random, Settings& settings);
+void FocusOnRepeats(RandomSource& random, Settings& settings);
 void FocusOnClockJumps(Settings& settings);
 
 }  // namespace deed::sim

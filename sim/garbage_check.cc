@@ -65,7 +65,7 @@ bool IsGarbage(const std::string& key, Context& context, const std::set<std::str
   const LogModel& log = context.store_oracle.logs().at(id->GetLog());
   const bool is_segment = id->kind() == ObjectId::Kind::kSegment;
   if (log.is_sealed) {
-    return !is_segment || id->GetNumber() != log.position;
+    return !is_segment || !log.seals.contains(id->GetNumber());
   }
   return old_keys.contains(key) && (is_segment || !log.RequiresCheckpoint(id->GetNumber()));
 }

@@ -42,6 +42,9 @@ LogOptions DrawLogOptions(RandomSource& random) {
   VarySize(random, log.max_segment_metadata_bytes, 1, 4096);
   log.flush_wait_factor = random.DrawLogUniform(0.1, 16);
   log.max_flush_interval_fraction = random.DrawLogUniform(0.05, 2);
+  log.repeat_distance = random.DrawInteger(0, kMaxRepeatDistance);
+  log.min_overlap_count = random.DrawOneOf({0, 0, 1, 4});
+  VarySize(random, log.max_repeated_bytes, 64, 8192);
   VarySize(random, log.pipeline_depth, 1, kMaxPipelineDepth);
   if (random.DrawBool(0.15)) {
     log.max_unproven_bytes = random.DrawSize(256, 65'536);
@@ -299,6 +302,9 @@ Settings DrawSettings(RandomSource& random) {
     FocusOnSteps(random, settings);
   } else if (!has_collector_focus && random.DrawBool(0.02)) {
     FocusOnClockJumps(settings);
+  } else if (!has_collector_focus && !has_deposition_focus && settings.duration < 15s &&
+             random.DrawBool(0.15)) {
+    FocusOnRepeats(random, settings);
   }
   return settings;
 }

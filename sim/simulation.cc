@@ -6,6 +6,7 @@
 #include "sim/fault_driver.h"
 #include "sim/garbage_check.h"
 #include "sim/host.h"
+#include "sim/identity_scenarios.h"
 #include "sim/recovery_check.h"
 #include "sim/unsafe_store_check.h"
 
@@ -34,6 +35,9 @@ void CheckHistory(Context& context) {
 }  // namespace
 
 SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
+  if (IsIdentitySeed(seed)) {
+    return RunIdentityScenario(seed, is_tracing);
+  }
   Context context(seed, is_tracing);
   if (is_tracing) {
     context.reporter.Trace("{}", DescribeSettings(context.settings));

@@ -34,7 +34,7 @@ void StoreOracle::Observe(const AppliedChange& change) {
     written_objects_.insert(*id);
   }
   if (kind == ObjectKind::kSegment) {
-    ObserveSlot(id.value(), DecodeOrAbort<pb::Segment>(change.body));
+    ObserveSegment(id.value(), change);
   } else if (kind == ObjectKind::kSeal) {
     ObserveSlot(id.value(), std::nullopt);
   } else if (kind == ObjectKind::kCheckpoint) {
@@ -46,27 +46,70 @@ void StoreOracle::Observe(const AppliedChange& change) {
   }
 }
 
+void StoreOracle::ObserveSegment(const ObjectId& id, const AppliedChange& change) {
+  LogModel& log = logs_[id.GetLog()];
+  log.copied_slots.erase(id.GetNumber());
+  if (change.key == id.ToCopyKey()) {
+    return;
+  }
+  pb::Segment segment = DecodeOrAbort<pb::Segment>(change.body);
+  for (const pb::Segment::Copy& copy : segment.copies()) {
+    if (copy.sequence() >= log.position && !log.is_sealed) {
+      log.pending_copies[copy.sequence()] =
+          DecodeOrAbort<pb::Segment>(change.body.Subcord(copy.offset(), copy.size()));
+    }
+  }
+  ObserveSlot(id, std::move(segment));
+}
+
 void StoreOracle::ObserveSlot(const ObjectId& id, std::optional<pb::Segment> segment) {
   LogModel& log = logs_[id.GetLog()];
   if (log.is_sealed || id.GetNumber() < log.position) {
     return;
   }
   log.pending_slots.try_emplace(id.GetNumber(), std::move(segment));
-  while (auto slot = log.pending_slots.extract(log.position)) {
-    if (!slot.mapped()) {
-      reporter_.Trace("    sealed {} at {}", id.GetLog().ToString(), log.position);
-      reporter_.Check(log.head.state() != pb::Head::OPEN, "S7: log {} has a seal and an open head",
-                      id.GetLog().ToString());
-      log.is_sealed = true;
+  while (true) {
+    const auto slot = log.pending_slots.find(log.position);
+    std::optional<pb::Segment> next;
+    if (slot != log.pending_slots.end() && slot->second) {
+      next = std::move(slot->second);
+    } else if (log.pending_copies.contains(log.position)) {
+      next = std::move(log.pending_copies[log.position]);
+      log.copied_slots.insert(log.position);
+      written_objects_.insert(ObjectId::ForSegment(id.GetLog(), log.position));
+    }
+    if (!next) {
+      DetectSeal(id.GetLog(), log);
       return;
     }
-    ++log.position;
-    if (!log.unfinished_record.emplace_back(*std::move(slot.mapped())).is_continued()) {
+    log.pending_slots.erase(log.position);
+    log.pending_copies.erase(log.position++);
+    log.repeat_distance = next->next_repeat_distance();
+    if (!log.unfinished_record.emplace_back(*std::move(next)).is_continued()) {
       for (const pb::Segment& finished : std::exchange(log.unfinished_record, {})) {
         ApplySegment(finished);
       }
     }
   }
+}
+
+void StoreOracle::DetectSeal(LogId log_id, LogModel& log) {
+  std::set<uint64_t> seals;
+  for (uint64_t sequence = log.position; sequence <= log.position + log.repeat_distance;
+       ++sequence) {
+    const auto slot = log.pending_slots.find(sequence);
+    if (slot == log.pending_slots.end()) {
+      return;
+    }
+    if (!slot->second) {
+      seals.insert(sequence);
+    }
+  }
+  reporter_.Trace("    sealed {} at {}", log_id.ToString(), log.position);
+  reporter_.Check(log.head.state() != pb::Head::OPEN, "S7: log {} has a seal and an open head",
+                  log_id.ToString());
+  log.is_sealed = true;
+  log.seals = std::move(seals);
 }
 
 void StoreOracle::ApplySegment(const pb::Segment& segment) {
@@ -153,6 +196,8 @@ void StoreOracle::ObserveHead(LogId log_id, const pb::Head& head) {
   reporter_.Check(head.floor() >= log.head.floor() && head.floor() <= log.position,
                   "S8: the floor of log {} moved from {} to {}, with {} slots in effect", name,
                   log.head.floor(), head.floor(), log.position);
+  reporter_.Check(log.copied_slots.empty() || *log.copied_slots.begin() >= head.floor(),
+                  "S29: the floor of log {} passed a segment that only its carriers hold", name);
   log.head = head;
   if (head.state() == pb::Head::RETIRED) {
     reporter_.Check(log.is_sealed, "S8: log {} was retired without a seal", name);
@@ -205,7 +250,8 @@ void StoreOracle::CheckDelete(const std::string& key, ObjectKind kind) {
   if (id->kind() == ObjectId::Kind::kSegment) {
     const LogModel& log = logs_[id->GetLog()];
     reporter_.Check(
-        id->GetNumber() < log.head.floor() || (log.is_sealed && id->GetNumber() > log.position),
+        id->GetNumber() < log.head.floor() || (log.is_sealed && id->GetNumber() > log.position &&
+                                               !log.seals.contains(id->GetNumber())),
         "S8: {} was deleted, and is neither below the floor nor after the seal", key);
   } else if (id->kind() == ObjectId::Kind::kCheckpoint) {
     reporter_.Check(!logs_[id->GetLog()].RequiresCheckpoint(id->GetNumber()),

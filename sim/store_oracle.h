@@ -28,8 +28,14 @@ struct LogModel {
   // The first object of each slot from `position` on; nullopt for a seal. A later object of a slot
   // is a late write after a delete.
   std::map<uint64_t, std::optional<pb::Segment>> pending_slots;
-  uint64_t position = 0;   // All earlier slots have held a segment.
-  bool is_sealed = false;  // By a seal at `position`.
+  std::map<uint64_t, pb::Segment> pending_copies;
+  uint64_t position = 0;         // All earlier slots have held a segment or had a copy.
+  uint32_t repeat_distance = 0;  // Of the slot `position`.
+  // By a seal at `position`, and objects in the slots that could repeat it.
+  bool is_sealed = false;
+  std::set<uint64_t> seals;  // Of a sealed log: those among these objects.
+  // The slots below `position` whose segment is stored only in its carriers.
+  std::set<uint64_t> copied_slots;
   std::vector<pb::Segment> unfinished_record;
   pb::Head head;
   // For each checkpoint, the numbers of the checkpoints that a reader of it needs.
@@ -51,6 +57,8 @@ class StoreOracle {
 
  private:
   void ObserveSlot(const ObjectId& id, std::optional<pb::Segment> segment);
+  void ObserveSegment(const ObjectId& id, const AppliedChange& change);
+  void DetectSeal(LogId log_id, LogModel& log);
   void ApplySegment(const pb::Segment& segment);
   void ObserveCheckpoint(const pb::Checkpoint& checkpoint);
   void ObserveRegister(const std::string& key, const pb::Register& contents);

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "log/log_writer.h"
+#include "log/head_monitor.h"
 #include "sim/world/store_client.h"
 
 namespace deed {
@@ -110,6 +110,9 @@ class Load {
   ModelServer server_{server_runtime_, {.latency = kS3Latency}};
   sim::StoreClient client_{scheduler_, server_, "writer"};
   LogWriter writer_{client_.pool, LogId{1}, options_.log};
+  HeadMonitor head_{client_.pool, writer_, options_.log,
+                    *client_.runtime.Run(CreateHead(client_.pool, writer_.log(), kNoDeadline)),
+                    [](const auto&) {}};
 };
 
 }  // namespace
@@ -128,7 +131,9 @@ int main(int argc, char** argv) {
   app.add_option("--flush-wait-factor", options.log.flush_wait_factor);
   app.add_option("--min-flush-interval-fraction", options.log.min_flush_interval_fraction);
   app.add_option("--max-flush-interval-fraction", options.log.max_flush_interval_fraction);
-  app.add_option("--hedge-early", options.log.hedges_early);
+  app.add_option("--repeat-distance", options.log.repeat_distance)
+      ->check(CLI::Range(0U, deed::kMaxRepeatDistance));
+  app.add_option("--max-repeated-bytes", options.log.max_repeated_bytes);
   app.add_option("--pipeline-depth", options.log.pipeline_depth)
       ->check(CLI::Range(uint64_t{1}, deed::kMaxPipelineDepth));
   CLI11_PARSE(app, argc, argv);

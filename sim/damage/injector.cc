@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "format/keys.h"
+#include "log/segment_copy.h"
 #include "pool/binding.h"
 #include "sim/stored_message.h"
 
@@ -128,10 +129,16 @@ bool DamageInjector::IsUndetectable(const Damage& damage) const {
     if (!next.ok()) {
       return proven_position <= slot.sequence();
     }
-    proven_position =
-        std::max(proven_position, DecodeTrailer(next->body)->kind == ObjectKind::kSeal
-                                      ? sequence
-                                      : DecodeOrAbort<pb::Segment>(next->body).proven_position());
+    if (DecodeTrailer(next->body)->kind == ObjectKind::kSeal) {
+      proven_position =
+          std::max(proven_position, sequence - DecodeOrAbort<pb::Seal>(next->body).distance());
+      continue;
+    }
+    const auto segment = DecodeOrAbort<pb::Segment>(next->body);
+    if (FindCopy(segment, slot.sequence()) != nullptr) {
+      return true;  // The copy takes its place.
+    }
+    proven_position = std::max(proven_position, segment.durable_position());
   }
 }
 

@@ -26,6 +26,7 @@ DamageWorkload::DamageWorkload(Cluster& cluster, RandomSource& random, Reporter&
   config.tuning.collector.unreachable_seal_delay = 1s;
   config.tuning.leader.receipts.archive_interval = random.DrawOneOf({2s, 900s});
   config.tuning.leader.receipts.min_bytes_per_run = 1;
+  config.tuning.leader.log.min_overlap_count = random.DrawOneOf({0, 4});
   config.tuning.leader.log.checkpoint_segment_count = random.DrawOneOf({4, 96});
   config.tuning.leader.log.section_bytes = random.DrawOneOf({256, 65'536});
   config.tuning.leader.log.section_cost_bytes = random.DrawOneOf({0, 65'536});

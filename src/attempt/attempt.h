@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <variant>
@@ -29,8 +30,9 @@ struct Attempt {
   PutRequest request;
   // The revision that the attempt writes to a register; 0 for a write-once object.
   uint64_t revision = 0;
-  // For a write that clients wait for: sends about a fifth more copies to shorten the tail.
-  bool hedges_early = false;
+  // Set for a write that clients wait for. Returns true if another write carries the same content
+  // (S29). That replaces the first hedges; otherwise a fifth of such writes are hedged early.
+  std::function<bool()> is_repeated = nullptr;
 };
 
 // Proven by the attempt's own success reply, or by its id in the stored object (S1).

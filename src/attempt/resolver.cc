@@ -45,7 +45,7 @@ class Resolution {
     DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(std::nullopt));
     start_time_ = runtime_.GetTime();
     policy_.RecordFirstTransmission();
-    if (attempt_.hedges_early) {
+    if (attempt_.is_repeated) {
       co_await HedgeEarly();
     }
     while (true) {
@@ -82,7 +82,7 @@ class Resolution {
   Task<> HedgeEarly() {
     policy_.early_hedge_budget.RecordFirstTransmission();
     if (!co_await WaitForFailure(policy_.latency.GetEarlyHedgeDelay(size_bytes_)) &&
-        runtime_.GetTime() < context_.deadline) {
+        runtime_.GetTime() < context_.deadline && !attempt_.is_repeated()) {
       StartSpareReadBack();
       if (TransmitSpareCopy(policy_.early_hedge_budget)) {
         runtime_.Count<"attempt.early_hedges">();
@@ -102,6 +102,9 @@ class Resolution {
     const bool is_overdue = hedge_schedule_.IsOverdue(runtime_.GetTime() - last_transmission_time_);
     if (has_failed || is_overdue) {
       hedges_.Spawn(ReadBack());
+    } else if (attempt_.is_repeated && attempt_.is_repeated() &&
+               !std::exchange(has_skipped_hedge_, true)) {
+      co_return Status();
     } else {
       StartSpareReadBack();
     }
@@ -260,6 +263,7 @@ class Resolution {
   Status last_error_{StatusCode::kUnavailable, "no reply"};
   CorruptionDetector corruption_;
   bool has_new_failure_ = false;
+  bool has_skipped_hedge_ = false;
   Condition failed_;
   Future<AttemptOutcome> outcome_;
   TaskScope primary_{runtime_};  // One transmission, which gets its full timeout.

@@ -1,1 +1,1 @@
-deed_add_layer(data deed_attempt deed_catalog)
+deed_add_layer(data deed_log)

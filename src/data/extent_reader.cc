@@ -10,7 +10,7 @@
 #include "base/errors.h"
 #include "data/damaged_blobs.h"
 #include "deed/limits.h"
-#include "format/envelope.h"
+#include "log/segment_copy.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -213,35 +213,40 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
   const GetRequest get{.key = request.object->ToKey(),
                        .range = ByteRange{.offset = request.begin, .length = size},
                        .traffic_class = TrafficClass::kBulk};
+  const bool is_segment = request.object->kind() == ObjectId::Kind::kSegment;
   if (!is_small) {
-    DEED_CO_ASSIGN_OR_RETURN(
-        GetReply reply,
-        co_await ReadVerified(pool_, get, [](const GetReply&) { return Status(); }, deadline));
-    auto decode = [slices = request.slices, body = std::move(reply.body), owner = buffers.outputs] {
-      return DecodeReply(slices, body);
-    };
-    if ((co_await RunOnWorker(runtime(), std::move(decode))).ok()) {
-      runtime().Count<"data.downloaded_bytes">(size);
-      co_return Status();
+    Result<GetReply> reply =
+        co_await ReadVerified(pool_, get, [](const GetReply&) { return Status(); }, deadline);
+    if (reply.ok()) {
+      auto decode = [slices = request.slices, body = std::move(reply->body),
+                     owner = buffers.outputs] { return DecodeReply(slices, body); };
+      if ((co_await RunOnWorker(runtime(), std::move(decode))).ok()) {
+        runtime().Count<"data.downloaded_bytes">(size);
+        co_return Status();
+      }
+      // The read below tells a damaged reply from a damaged object.
+      runtime().Count<"data.corrupt_large_replies">();
+    } else if (!is_segment || reply.code() != StatusCode::kMissingObject) {
+      co_return reply.status();
     }
-    // The read below tells a damaged reply from a damaged object.
-    runtime().Count<"data.corrupt_large_replies">();
   }
-  const auto decode = [&request](const GetReply& candidate) {
-    // A sealer with an old view can create a seal, which is only a trailer, in a collected slot
-    // (S8).
-    if (candidate.object_size == kTrailerBytes &&
-        request.object->kind() == ObjectId::Kind::kSegment) {
+  const auto decode = [&](const GetReply& candidate) {
+    if (is_segment && candidate.object_size <= kMaxSealBytes) {
       return MakeError(StatusCode::kMissingObject,
                        "the segment does not exist; its slot holds a seal");
     }
     return DecodeReply(request.slices, candidate.body);
   };
-  const Result<GetReply> reply = co_await ReadVerified(pool_, get, decode, deadline);
-  runtime().Count<"data.downloaded_bytes">(reply.ok() ? size : 0);
-  co_return reply.code() == StatusCode::kMissingObject
+  Status status = (co_await ReadVerified(pool_, get, decode, deadline)).status();
+  if (is_segment && status.code() == StatusCode::kMissingObject) {
+    const Result<Cord> copy = co_await ReadCopy(pool_, *request.object, deadline);
+    status =
+        copy.ok() ? DecodeReply(request.slices, copy->Subcord(request.begin, size)) : copy.status();
+  }
+  runtime().Count<"data.downloaded_bytes">(status.ok() ? size : 0);
+  co_return status.code() == StatusCode::kMissingObject
       ? MakeError(StatusCode::kMissingObject, "{} does not exist", get.key)
-      : reply.status();
+      : status;
 }
 
 Status ExtentReader::ReportDamage(Status status) {

@@ -13,6 +13,7 @@ namespace deed {
 namespace {
 
 constexpr std::string_view kPackedBlobSuffix = "PACK";
+constexpr std::string_view kCopySuffix = ".copy";
 constexpr size_t kLogBytes = 8;
 // Keeps the id of a segment within the inline capacity of std::string.
 constexpr size_t kNumberBytes = 6;
@@ -79,6 +80,8 @@ std::optional<ObjectId> ObjectId::Decode(std::string_view encoded) {
 }
 
 std::optional<ObjectId> ObjectId::ParseKey(std::string_view key) {
+  const bool is_copy = key.ends_with(kCopySuffix);
+  key.remove_suffix(is_copy ? kCopySuffix.size() : 0);
   const std::vector<std::string> components = absl::StrSplit(ToAbslView(key), '/');
   if (components.size() < 3) {
     return std::nullopt;
@@ -91,7 +94,7 @@ std::optional<ObjectId> ObjectId::ParseKey(std::string_view key) {
   for (const Kind kind : {Kind::kSegment, Kind::kCheckpoint, Kind::kPack, Kind::kBlob}) {
     const std::string fields = kind == Kind::kPack ? *last + *second : *second + *last;
     std::optional<ObjectId> id = Decode(static_cast<char>(kind) + fields);
-    if (id && id->ToKey() == key) {
+    if (id && id->ToKey() == key && (!is_copy || kind == Kind::kSegment)) {
       return id;
     }
   }
@@ -116,6 +119,8 @@ std::string ObjectId::ToKey() const {
   }
   return {};
 }
+
+std::string ObjectId::ToCopyKey() const { return ToKey().append(kCopySuffix); }
 
 LogId ObjectId::GetLog() const {
   return {ParseBigEndian(std::string_view(encoded_).substr(1, kLogBytes))};

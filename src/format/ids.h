@@ -45,7 +45,7 @@ class ObjectId {
   // Returns true if Decode accepts `encoded`.
   static bool IsValid(std::string_view encoded);
 
-  // Each returns nullopt for input that encoded() or ToKey() does not produce.
+  // Each returns nullopt for input that encoded(), ToKey() or ToCopyKey() does not produce.
   static std::optional<ObjectId> Decode(std::string_view encoded);
   static std::optional<ObjectId> ParseKey(std::string_view key);
 
@@ -54,6 +54,8 @@ class ObjectId {
   const std::string& encoded() const { return encoded_; }
   Kind kind() const { return static_cast<Kind>(encoded_.front()); }
   std::string ToKey() const;
+  // For a segment: the key that holds it if it never reached its slot (S29).
+  std::string ToCopyKey() const;
 
   // For a segment or a checkpoint.
   LogId GetLog() const;

@@ -8,6 +8,8 @@
 #include "attempt/reader.h"
 #include "catalog/version.h"
 #include "fsck/fsck_receipts.h"
+#include "log/log_evidence.h"
+#include "log/segment_copy.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
@@ -25,7 +27,7 @@ Task<Status> MarkListedObjects(FsckContext& context, TracedCounts& counts) {
   const auto mark = [&](const ListedObject& listed) {
     const std::optional<ObjectId> id = ObjectId::ParseKey(listed.key);
     if (TracedObject* object = id ? counts.Find(id->encoded()) : nullptr) {
-      object->is_listed = listed.size >= object->required_bytes + kTrailerBytes;
+      object->is_listed |= listed.size >= object->required_bytes + kTrailerBytes;
     }
     if (listed_count++ % kObjectsPerProgressReport == 0) {
       context.ReportProgress("listing objects", listed_count, 0);
@@ -35,6 +37,19 @@ Task<Status> MarkListedObjects(FsckContext& context, TracedCounts& counts) {
     return ListAllObjects(context.pool, {.prefix = kPrefixes.at(index)}, mark, context.timeout);
   };
   co_return co_await RunInParallel(context.pool.runtime, kPrefixes.size(), kPrefixes.size(), list);
+}
+
+// For a segment whose slot is empty or sealed: returns the size of a copy that the collector keeps.
+// The carriers of a slot below the floor may be deleted at any time (S29).
+Task<Result<uint64_t>> ReadCopySize(FsckContext& context, ObjectId segment) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Revision<pb::Head> head,
+      co_await FindHead(context.pool, segment.GetLog(), context.GetDeadline()));
+  const auto read = segment.GetNumber() >= head.value.floor() ? ReadCopy : ReadStoredCopy;
+  DEED_CO_ASSIGN_OR_RETURN(const Cord bytes,
+                           co_await read(context.pool, segment, context.GetDeadline()));
+  DEED_CO_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(bytes));
+  co_return bytes.size() - trailer.metadata_size - kTrailerBytes;
 }
 
 }  // namespace
@@ -110,14 +125,22 @@ Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& 
       *object_size = reply.object_size;
     }
     DEED_ASSIGN_OR_RETURN(const Trailer trailer, DecodeTrailer(reply.body));
+    if (trailer.kind == ObjectKind::kSeal) {
+      return MakeError(StatusCode::kMissingObject, "the slot holds a seal");
+    }
     payload_size =
         reply.object_size - std::min(reply.object_size, trailer.metadata_size + kTrailerBytes);
     return {};
   };
   GetRequest request{.key = GetObjectKey(object_id), .range = ByteRange{.length = kTrailerBytes}};
-  DEED_CO_RETURN_IF_ERROR(
+  const Status status =
       (co_await ReadVerified(context.pool, std::move(request), decode, context.GetDeadline()))
-          .status());
+          .status();
+  const std::optional<ObjectId> id = ObjectId::Decode(object_id);
+  if (status.code() == StatusCode::kMissingObject && id && id->kind() == ObjectId::Kind::kSegment) {
+    co_return co_await ReadCopySize(context, *id);
+  }
+  DEED_CO_RETURN_IF_ERROR(status);
   co_return payload_size;
 }
 

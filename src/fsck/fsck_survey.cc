@@ -122,7 +122,7 @@ class Surveyor {
     DEED_CO_RETURN_IF_ERROR(co_await ReadLastSlots(id, log));
     DEED_CO_RETURN_IF_ERROR(
         AddDamage(co_await CheckHead(id, log), GetHeadKey(id), log.is_head_damaged));
-    DEED_CO_RETURN_IF_ERROR(co_await CheckSeal(id, log));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckSeals(id, log));
     if (log.IsRetired()) {
       co_return Status();
     }
@@ -143,16 +143,15 @@ class Surveyor {
       if (!slot) {
         continue;
       }
-      const Result<SegmentPointer> segment =
-          co_await ReadSlot(pool_, id, *slot, context_.GetDeadline());
-      if (!segment.ok()) {
-        DEED_CO_RETURN_IF_ERROR(IsDamage(segment.code()) ? Status() : segment.status());
+      const Result<SlotObject> object = co_await ReadSlot(pool_, id, *slot, context_.GetDeadline());
+      if (!object.ok()) {
+        DEED_CO_RETURN_IF_ERROR(IsDamage(object.code()) ? Status() : object.status());
         continue;
       }
-      if (*segment == nullptr) {
-        log.seal_position = slot;
+      if (object->segment == nullptr) {
+        log.seal_position = std::max(log.seal_position.value_or(0), object->durable_position);
       }
-      log.min_end_position = std::max(log.min_end_position, GetProvenPosition(*slot, *segment));
+      log.min_end_position = std::max(log.min_end_position, object->durable_position);
     }
     co_return Status();
   }
@@ -178,23 +177,28 @@ class Surveyor {
     co_return log.cut ? CheckHeadFollowsCut(log.head, *log.cut) : Status();
   }
 
-  Task<Status> CheckSeal(LogId id, SurveyedLog& log) {
+  Task<Status> CheckSeals(LogId id, SurveyedLog& log) {
     if (!log.IsRetired() && !(log.cut && log.cut->has_sealed())) {
       co_return Status();
     }
-    const uint64_t position = log.IsRetired()
-                                  ? log.head.floor()
-                                  : log.cut.value_or(pb::LogCut()).sealed().seal_position();
+    const pb::LogCut::Sealed sealed = log.cut.value_or(pb::LogCut()).sealed();
+    const uint64_t position = log.IsRetired() ? log.head.floor() : sealed.seal_position();
+    const auto& extra_seals = log.IsRetired() ? log.head.extra_seals() : sealed.extra_seals();
+    std::vector<uint64_t> slots(extra_seals.begin(), extra_seals.end());
     log.min_end_position = position;
-    if (std::exchange(log.seal_position, position) == position) {
-      co_return Status();
+    if (std::exchange(log.seal_position, position) != position || !slots.empty()) {
+      slots.push_back(position);
     }
-    const std::string key = ObjectId::ForSegment(id, position).ToKey();
-    Result<SegmentPointer> slot = co_await ReadSlot(pool_, id, position, context_.GetDeadline());
-    if (slot.ok() && *slot != nullptr) {
-      slot = MakeError(StatusCode::kCorrupt, "{} holds a segment instead of the seal", key);
+    for (const uint64_t slot : slots) {
+      const Status status = (co_await ReadSlot(pool_, id, slot, context_.GetDeadline())).status();
+      bool is_damaged = false;
+      DEED_CO_RETURN_IF_ERROR(
+          AddDamage(status, ObjectId::ForSegment(id, slot).ToKey(), is_damaged));
+      if (is_damaged) {
+        log.damaged_seals.push_back(slot);
+      }
     }
-    co_return AddDamage(slot.status(), key, log.is_seal_damaged);
+    co_return Status();
   }
 
   void ReportUnregisteredLog(LogId id, SurveyedLog& log, bool has_registration) {

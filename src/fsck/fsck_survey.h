@@ -31,7 +31,7 @@ struct SurveyedLog {
 
   bool is_registration_damaged = false;
   bool is_head_damaged = false;
-  bool is_seal_damaged = false;
+  std::vector<uint64_t> damaged_seals;
   bool is_membership_lost = false;
 };
 

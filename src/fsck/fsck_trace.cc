@@ -265,13 +265,12 @@ class Tracer {
 
   Task<Status> UndoSlot(LogId log, uint64_t sequence) {
     const std::string key = ObjectId::ForSegment(log, sequence).ToKey();
-    const Result<SegmentPointer> segment =
-        co_await ReadSlot(pool_, log, sequence, context_.GetDeadline());
-    DEED_CO_RETURN_IF_ERROR(RequireExistence(segment.status(), key));
-    if (*segment == nullptr) {
+    const Result<SlotObject> slot = co_await ReadSlot(pool_, log, sequence, context_.GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(RequireExistence(slot.status(), key));
+    if (slot->segment == nullptr) {
       co_return MakeError(StatusCode::kCorrupt, "{} is a seal below the floor of its log", key);
     }
-    UndoSegment(**segment);
+    UndoSegment(*slot->segment);
     co_return Status();
   }
 

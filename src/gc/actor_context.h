@@ -9,6 +9,7 @@
 #include "deed/options.h"
 #include "gc/collector_host.h"
 #include "gc/collector_tuning.h"
+#include "gc/condemnation.h"
 #include "gc/index_root.h"
 #include "gc/run_cache.h"
 #include "gc/state_register.h"
@@ -45,7 +46,7 @@ struct ActorContext {
   pb::CollectorObject root_name = {};
   IndexRootPointer root = nullptr;
   // The slots of the seals of logs that are known to be retired.
-  std::map<LogId, uint64_t> retired_logs = {};
+  RetiredLogs retired_logs = {};
   std::map<std::string, TimePoint> probe_listing_times = {};
   // When the actor first saw the unfinished marker of each round named.
   std::map<Epoch, TimePoint> marker_times = {};

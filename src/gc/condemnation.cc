@@ -54,14 +54,21 @@ void EvaluateChange(const ObjectChange& change, const RoundInput& input, RoundRe
 
 }  // namespace
 
+std::set<uint64_t> GetSealSlots(const pb::Head& head) {
+  std::set<uint64_t> slots(head.extra_seals().begin(), head.extra_seals().end());
+  slots.insert(head.floor());
+  return slots;
+}
+
 bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent,
-                const std::map<LogId, uint64_t>& retired_logs) {
+                const RetiredLogs& retired_logs) {
   if (object.kind() == ObjectId::Kind::kPack || object.kind() == ObjectId::Kind::kBlob) {
     return round > object.GetGeneration() + 1;
   }
   const bool is_segment = object.kind() == ObjectId::Kind::kSegment;
   if (const auto retired = retired_logs.find(object.GetLog()); retired != retired_logs.end()) {
-    return !is_segment || object.GetNumber() != retired->second;  // S6: a seal is never deleted.
+    return !is_segment ||
+           !retired->second.contains(object.GetNumber());  // S6: a seal is never deleted.
   }
   // The position of a cut is at most the floor of its log.
   const pb::LogCut* cut = FindLogCut(parent, object.GetLog());

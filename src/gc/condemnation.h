@@ -2,21 +2,29 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "format/control.pb.h"
 #include "gc/index_root.h"
 #include "gc/object_change.h"
 
 namespace deed {
+
+// The slots of the seals of retired logs.
+using RetiredLogs = std::map<LogId, std::set<uint64_t>>;
+
+// Returns the entry of RetiredLogs for a retired head.
+std::set<uint64_t> GetSealSlots(const pb::Head& head);
 
 struct RoundInput {
   IndexRootPointer parent;
   // Combined, and with their values in the parent. Candidates are included only if the cut is past
   // the announcement in every log.
   std::vector<ObjectChange> changes;
-  // The slots of the seals of the retired logs that `changes` refers to.
-  std::map<LogId, uint64_t> retired_logs;
+  // Those that `changes` refers to.
+  RetiredLogs retired_logs;
 };
 
 // All lists are in key order.
@@ -33,7 +41,7 @@ struct RoundResult {
 // Returns true if, from `round` on, only a counted reference can keep `object` in use (S18).
 // `parent` is a committed index.
 bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent,
-                const std::map<LogId, uint64_t>& retired_logs);
+                const RetiredLogs& retired_logs);
 
 RoundResult EvaluateRound(const RoundInput& input);
 

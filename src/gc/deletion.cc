@@ -22,6 +22,8 @@ constexpr size_t kMaxUndeletedObjectCount = 10'000;
 
 struct DeletionBatch {
   std::vector<std::string> keys;
+  // The index does not tell which segments of a retired log have a preserved copy (S29).
+  std::vector<std::string> copy_keys;
   // The objects whose eligibility their generation or the committed cut does not show (S18).
   std::vector<ObjectId> unproven_objects;
 };
@@ -34,6 +36,9 @@ DeletionBatch PrepareBatch(const std::vector<IndexEntry>& entries, Epoch round,
     batch.keys.push_back(object.ToKey());
     if (!IsEligible(object, round, root, {})) {
       batch.unproven_objects.push_back(object);
+      if (object.kind() == ObjectId::Kind::kSegment) {
+        batch.copy_keys.push_back(object.ToCopyKey());
+      }
     }
   }
   return batch;
@@ -128,15 +133,17 @@ class MarkerDeleter {
     auto prepare = [entries = std::vector(entries.begin(), entries.end()), round, root] {
       return PrepareBatch(entries, round, *root);
     };
-    const auto [keys, unproven_objects] =
+    auto [keys, copy_keys, unproven_objects] =
         co_await RunOnWorker(actor_.pool.runtime, std::move(prepare));
     DEED_CO_RETURN_IF_ERROR(co_await CheckEligibility(unproven_objects, round, *root));
     DEED_CO_RETURN_IF_ERROR(co_await CheckState(kMaxStateAge));
+    keys.insert(keys.end(), copy_keys.begin(), copy_keys.end());
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<DeleteFailure> failures,
                              co_await DeleteKeys(actor_.pool, keys, deadline_));
     std::set<std::string> refused_keys;
     for (const DeleteFailure& failure : failures) {
-      refused_keys.insert(failure.key);
+      const std::optional<ObjectId> object = ObjectId::ParseKey(failure.key);
+      refused_keys.insert(object ? object->ToKey() : failure.key);
     }
     if (!failures.empty()) {
       const Status error = AddContext(failures.front().error,

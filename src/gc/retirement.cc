@@ -9,6 +9,7 @@
 #include "format/keys.h"
 #include "log/checkpoint.h"
 #include "log/log_options.h"
+#include "log/segment_copy.h"
 #include "pool/binding.h"
 #include "runtime/combinators.h"
 
@@ -77,6 +78,8 @@ Task<Result<pb::LogCut::Sealed>> DescribeSealedLog(PoolAccess& pool, LogId log, 
   }
   pb::LogCut::Sealed sealed;
   sealed.set_seal_position(view.end_position);
+  sealed.mutable_extra_seals()->Add(view.extra_seals.begin(), view.extra_seals.end());
+  sealed.mutable_copied_slots()->Add(view.copied_slots.begin(), view.copied_slots.end());
   for (const auto& [namespace_name, term] : terms) {
     pb::NamespaceTerm& entry = *sealed.add_terms();
     entry.set_namespace_name(namespace_name);
@@ -121,17 +124,30 @@ void StartAdoptions(ActorContext& actor, const std::vector<pb::LogCut>& cut) {
   }
 }
 
-Task<Status> RetireHead(PoolAccess& pool, LogId log, uint64_t seal_position, TimePoint deadline) {
+Task<Result<pb::Head>> RetireHead(PoolAccess& pool, LogId log, const pb::LogCut::Sealed& sealed,
+                                  TimePoint deadline) {
+  const uint64_t seal_position = sealed.seal_position();
+  const auto preserve = [&](size_t index) {
+    return PreserveCopy(
+        pool, ObjectId::ForSegment(log, sealed.copied_slots(static_cast<int>(index))), deadline);
+  };
+  // This fails if another actor has retired the log, and the segments are collected.
+  const Status preservation = co_await RunInParallel(pool.runtime, sealed.copied_slots_size(),
+                                                     kMaxRequestsInFlight, preserve);
   const auto retire = [&](pb::Head& head) {
     const bool is_fenced = head.state() == pb::Head::FENCED;
     head.set_state(pb::Head::RETIRED);
     head.set_floor(seal_position);
+    *head.mutable_extra_seals() = sealed.extra_seals();
     head.clear_release_requests();
-    return is_fenced;
+    return is_fenced && preservation.ok();
   };
   DEED_CO_ASSIGN_OR_RETURN(
       const Revision<pb::Head> head,
       co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), retire, deadline));
+  if (head.value.state() == pb::Head::FENCED && !preservation.ok()) {
+    co_return RequireExistence(preservation, "a segment of log " + log.ToString());
+  }
   if (head.value.state() != pb::Head::RETIRED || head.value.floor() != seal_position) {
     co_return MakeError(StatusCode::kCorrupt, "{}: the head does not match the seal in slot {}",
                         GetHeadKey(log), seal_position);
@@ -139,15 +155,15 @@ Task<Status> RetireHead(PoolAccess& pool, LogId log, uint64_t seal_position, Tim
   if (head.is_own_write) {
     pool.runtime.Count<"gc.retirements">();
   }
-  co_return Status();
+  co_return head.value;
 }
 
 Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint deadline) {
   DEED_CHECK(cut.has_sealed());
   const LogId log{cut.log_id()};
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RetireHead(actor.pool, log, cut.sealed().seal_position(), deadline));
-  actor.retired_logs[log] = cut.sealed().seal_position();
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Head head,
+                           co_await RetireHead(actor.pool, log, cut.sealed(), deadline));
+  actor.retired_logs[log] = GetSealSlots(head);
   co_return Status();
 }
 

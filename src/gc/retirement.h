@@ -20,7 +20,9 @@ Task<Status> DropUnlistedTerms(ActorContext& actor, LogId log, pb::LogCut::Seale
 void StartAdoptions(ActorContext& actor, const std::vector<pb::LogCut>& cut);
 
 // Overwrites the fenced head of a log that no binding needs as retired. It may be repeated.
-Task<Status> RetireHead(PoolAccess& pool, LogId log, uint64_t seal_position, TimePoint deadline);
+// It first preserves the segments that exist only as copies (S29).
+Task<Result<pb::Head>> RetireHead(PoolAccess& pool, LogId log, const pb::LogCut::Sealed& sealed,
+                                  TimePoint deadline);
 
 // RetireHead for an actor. Requires that a committed cut has the log as sealed, and that no
 // binding lists its terms. It may be repeated.

@@ -45,16 +45,15 @@ Task<Status> ReadRetirement(ActorContext& actor, LogId log, TimePoint deadline) 
   const Result<Revision<pb::Head>> head =
       co_await ReadRegister<pb::Head>(actor.pool, GetHeadKey(log), deadline);
   if (head.ok() && head->value.state() == pb::Head::RETIRED) {
-    actor.retired_logs[log] = head->value.floor();
+    actor.retired_logs[log] = GetSealSlots(head->value);
   }
   co_return head.code() == StatusCode::kCorrupt ? Status() : head.status();
 }
 
 }  // namespace
 
-Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
-                                                        const std::set<LogId>& logs,
-                                                        TimePoint deadline) {
+Task<Result<RetiredLogs>> FindRetiredLogs(ActorContext& actor, const std::set<LogId>& logs,
+                                          TimePoint deadline) {
   std::vector<LogId> unknown_logs;
   for (const LogId log : logs) {
     if (!actor.retired_logs.contains(log)) {
@@ -64,7 +63,7 @@ Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
       actor.pool.runtime, unknown_logs.size(), kMaxHeadsInFlight,
       [&](size_t index) { return ReadRetirement(actor, unknown_logs[index], deadline); }));
-  std::map<LogId, uint64_t> retired_logs;
+  RetiredLogs retired_logs;
   for (const LogId log : logs) {
     if (const auto retired = actor.retired_logs.find(log); retired != actor.retired_logs.end()) {
       retired_logs.insert(*retired);

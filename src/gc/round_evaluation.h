@@ -16,9 +16,8 @@ Task<Result<int>> LoadCandidates(ActorContext& actor, const pb::CollectorObject&
                                  TimePoint deadline);
 
 // Returns the slots of the seals of those `logs` whose heads are readable and retired.
-Task<Result<std::map<LogId, uint64_t>>> FindRetiredLogs(ActorContext& actor,
-                                                        const std::set<LogId>& logs,
-                                                        TimePoint deadline);
+Task<Result<RetiredLogs>> FindRetiredLogs(ActorContext& actor, const std::set<LogId>& logs,
+                                          TimePoint deadline);
 
 // Reads what the rules need to know about the objects of `changes`, and applies the rules. Fails
 // with kCorrupt if a run that may hold one of them is damaged or missing.

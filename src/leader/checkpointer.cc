@@ -84,8 +84,7 @@ Task<Status> Checkpointer::RunCheckpoint() {
 
 Task<Status> Checkpointer::NameLatest(Epoch epoch) {
   // The capture included unproven records. It is the fold of proven slots only from here on (S8).
-  DEED_CO_RETURN_IF_ERROR(
-      co_await session_.writer().WaitUntilEffective(latest_.position(), kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(co_await session_.writer().WaitUntilProven(latest_.position()));
   DEED_CO_RETURN_IF_ERROR(
       co_await session_.head().NameCheckpoint(latest_.number(), latest_.position(), epoch));
   named_epoch_ = epoch;

@@ -5,11 +5,29 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/names.h"
 #include "log/log_evidence.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
 
 namespace deed {
+namespace {
+
+// A server that registered after this process has started while this one was running.
+void WarnAboutDuplicateServerId(const NodeIdentity& identity, const std::vector<pb::Member>& logs) {
+  bool is_after_own_log = false;
+  for (const pb::Member& member : logs) {
+    if (member.process_id() == identity.process_id) {
+      is_after_own_log = true;
+    } else if (is_after_own_log && member.has_retention_ms()) {
+      GetLogger().error(
+          "duplicate server id {}: the server at {} uses it too; give each server its own id",
+          QuoteText(identity.server_id), member.peer_address());
+    }
+  }
+}
+
+}  // namespace
 
 OwnLog::OwnLog(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
                const LeaderTuning& tuning, RetentionClock& retention, EpochTracker& epochs,
@@ -120,15 +138,16 @@ Task<Status> OwnLog::OpenLog() {
   const auto head_future = SpawnFuture(scope, CreateHead(pool_, log, kNoDeadline));
   // S20: the log registers before it reads its first min_epoch.
   DEED_CO_ASSIGN_OR_RETURN(
-      const std::vector<LogId> earlier_logs,
+      const std::vector<pb::Member> earlier_logs,
       co_await RegisterLog(pool_, settings_.member_shard_count(), member, kNoDeadline));
   // Only the first log of a process seals others, so two processes with one server id cannot seal
   // each other in a loop.
   if (!std::exchange(has_opened_, true) && identity_.mode == NodeMode::kServer) {
-    for (const LogId earlier_log : earlier_logs) {
-      tasks_.Spawn(SealEarlierLog(earlier_log));
+    for (const pb::Member& earlier : earlier_logs) {
+      tasks_.Spawn(SealEarlierLog({earlier.log_id()}));
     }
   }
+  WarnAboutDuplicateServerId(identity_, earlier_logs);
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await head_future.Take());
   const auto registration =
       SpawnFuture(scope, CreateRegistration(pool_, member, settings_, kNoDeadline));

@@ -5,6 +5,7 @@
 
 #include "format/compression.h"
 #include "format/size_limits.h"
+#include "log/segment.h"
 
 namespace deed {
 namespace {
@@ -47,6 +48,7 @@ BuiltCheckpoint CheckpointBuilder::BuildNext() {
     return checkpoint;
   }
   metadata.set_position(input_.previous.position());
+  *metadata.mutable_link() = input_.previous.link();
   *metadata.mutable_terms() = input_.previous.terms();
   *metadata.mutable_open_holds() = input_.previous.open_holds();
   ReferenceDeltas references;
@@ -95,6 +97,7 @@ void CheckpointBuilder::FoldSegment(Cord bytes) {
   folded_bytes_ += bytes.size();
   references_.AddSegment(segment);
   holds_.AddAll(segment.hold_deltas());
+  link_ = GetLink(segment);
   for (const pb::Change& change : segment.changes()) {
     FoldChange(change, segment.slot());
   }
@@ -174,6 +177,7 @@ size_t CheckpointBuilder::AddSection(std::string bytes, SectionList& destination
 
 void CheckpointBuilder::AddFinalMetadata(pb::Checkpoint& metadata) {
   metadata.set_position(position_);
+  *metadata.mutable_link() = link_;
   metadata.set_mean_segment_metadata_bytes(folded_bytes_ /
                                            std::max<size_t>(folded_segment_count_, 1));
   *metadata.mutable_reference_sections() = std::move(reference_sections_);

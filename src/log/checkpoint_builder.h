@@ -71,6 +71,7 @@ class CheckpointBuilder {
   CheckpointInput input_;  // Its `previous` advances with each overflow checkpoint.
   const LogOptions options_;
   const uint64_t position_;
+  pb::SegmentLink link_ = input_.previous.link();  // Of the last folded segment.
   size_t folded_segment_count_ = 0;
   size_t folded_bytes_ = 0;
   bool is_started_ = false;

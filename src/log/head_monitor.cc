@@ -1,16 +1,20 @@
 #include "log/head_monitor.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "attempt/reader.h"
 #include "format/keys.h"
+#include "log/log_evidence.h"
 
 namespace deed {
 namespace {
 
-constexpr size_t kMaxReadsInFlight = 8;
-// Reads that arrive within this fraction of a round trip share a proof.
-constexpr int kReadSpacingDivisor = 4;
+constexpr size_t kMaxRoundsInFlight = 16;
+// Reads and segments that arrive within this fraction of their round trip share a round.
+constexpr int kSpacingDivisor = 4;
+constexpr uint64_t kMaxSampledSegmentCount = 4;
 constexpr Duration kReadTimeout = 3s;
 // A writer counts as busy for this long after it sent a segment.
 constexpr Duration kBusyPeriod = 5s;
@@ -25,18 +29,19 @@ HeadMonitor::HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& 
       head_(std::move(head)),
       on_release_request_(std::move(on_release_request)),
       last_read_time_(pool.runtime.GetTime()),
-      reads_(pool.runtime),
+      rounds_(pool.runtime),
       poller_(pool.runtime) {
   poller_.Spawn(RunPoller());
+  poller_.Spawn(CheckRecentSegments());
 }
 
 Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
-  const uint64_t read_number = sent_read_number_ + 1;
-  required_read_number_ = read_number;
-  poller_wakeup_.NotifyAll();
-  co_await read_done_.WaitUntil(
-      [&] { return open_read_number_ >= read_number || writer_.is_ended(); }, deadline);
-  if (open_read_number_ >= read_number) {
+  const SlotTracker::RoundNumber round = writer_.slots().RequireReadProof();
+  const auto is_proven = [&] { return writer_.slots().proven_read_round() >= round; };
+  writer_.round_needed().NotifyAll();
+  co_await writer_.advanced().WaitUntil([&] { return is_proven() || writer_.is_ended(); },
+                                        deadline);
+  if (is_proven()) {
     co_return Status();
   }
   co_return writer_.is_ended()
@@ -46,8 +51,18 @@ Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
 
 Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t position,
                                          Epoch min_epoch) {
-  DEED_CHECK(position <= writer_.effective_position());
+  DEED_CHECK(position <= std::min(writer_.effective_position(), writer_.slots().proven_position()));
+  // The head will state that no record from `position` on has an older pin (S16).
+  if (min_epoch > proposed_.min_epoch()) {
+    DEED_CO_RETURN_IF_ERROR(co_await ProveOpen(kNoDeadline));
+  }
+  proposed_.set_checkpoint_number(checkpoint_number);
+  proposed_.set_floor(position);
+  proposed_.set_min_epoch(min_epoch);
   const auto edit = [&](pb::Head& head) {
+    if (!IsOwnAndOpen(head)) {
+      return false;
+    }
     // A request is answered by a release record, so it can leave the head once it is handled.
     for (const pb::NamespaceTerm& request : head.release_requests()) {
       on_release_request_(request);
@@ -57,7 +72,7 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
     head.set_checkpoint_number(checkpoint_number);
     head.set_floor(position);
     head.set_min_epoch(min_epoch);
-    return head.state() == pb::Head::OPEN;
+    return true;
   };
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
                            co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(writer_.log()), edit,
@@ -69,48 +84,133 @@ Duration HeadMonitor::GetStallDuration() const {
   return stall_start_time_ ? pool_.runtime.GetTime() - *stall_start_time_ : Duration::zero();
 }
 
+Duration HeadMonitor::GetPollInterval() const {
+  const SlotTracker& slots = writer_.slots();
+  const bool is_busy =
+      pool_.runtime.GetTime() - writer_.last_send_time() < kBusyPeriod || slots.HasWaiters();
+  Duration interval = is_busy ? options_.busy_head_poll_interval : options_.idle_head_poll_interval;
+  if (slots.HasNewSegment()) {
+    interval = std::min(interval, pool_.control_writes.latency.median() / kSpacingDivisor);
+  }
+  if (slots.HasNewRead()) {
+    // A log that repeats its segments closes the next one soon, and its round serves reads too.
+    const bool is_repeating = slots.GetRepeatDistance(slots.closed_position()) > 0;
+    interval = std::min(
+        interval, pool_.control_reads.latency.median() / (is_repeating ? 1 : kSpacingDivisor));
+  }
+  return interval;
+}
+
 Task<> HeadMonitor::RunPoller() {
   while (!writer_.is_ended()) {
     const TimePoint now = pool_.runtime.GetTime();
-    const bool is_busy =
-        now - writer_.last_send_time() < kBusyPeriod || required_read_number_ > open_read_number_;
-    Duration interval =
-        is_busy ? options_.busy_head_poll_interval : options_.idle_head_poll_interval;
-    if (required_read_number_ > sent_read_number_) {
-      interval = std::min(interval, pool_.control_reads.latency.median() / kReadSpacingDivisor);
-    }
-    if (now < last_read_time_ + interval) {
-      co_await poller_wakeup_.Wait(
-          std::min(last_read_time_ + interval, now + options_.busy_head_poll_interval));
+    if (const TimePoint read_time = last_read_time_ + GetPollInterval(); now < read_time) {
+      co_await writer_.round_needed().Wait(read_time);
       continue;
     }
-    co_await reads_.Join(kMaxReadsInFlight - 1);
-    // The proofs that are requested meanwhile share this read.
+    co_await rounds_.Join(kMaxRoundsInFlight - 1);
+    // The segments and reads that arrive meanwhile share this round.
     Permit permit = *co_await pool_.controller->reads().Acquire(Priority::kLog, kNoDeadline);
     last_read_time_ = pool_.runtime.GetTime();
     stall_start_time_ = stall_start_time_.value_or(last_read_time_);
-    reads_.Spawn(ReadHead(++sent_read_number_, std::move(permit)));
+    rounds_.Spawn(RunRound(writer_.slots().StartRound(), std::move(permit)));
   }
-  read_done_.NotifyAll();
 }
 
-Task<> HeadMonitor::ReadHead(uint64_t read_number, Permit permit) {
+Task<> HeadMonitor::RunRound(SlotTracker::Round round, Permit permit) {
+  const TimePoint send_time = pool_.runtime.GetTime();
+  bool has_failed = false;
+  TaskScope checks(pool_.runtime);
+  for (const uint64_t sequence : round.slots) {
+    checks.Spawn(CheckSlot(round.number, sequence, has_failed));
+  }
+  if ((co_await ReadHead(std::move(permit))).ok()) {
+    stall_start_time_.reset();
+    writer_.slots().RecordOpenHead(round.number, send_time);
+    writer_.Advance();
+  }
+  co_await checks.Join();
+  writer_.slots().EndRound(round, has_failed);
+  if (writer_.slots().HasNewRead()) {
+    writer_.round_needed().NotifyAll();
+  }
+}
+
+Task<> HeadMonitor::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed) {
+  pool_.runtime.Count<"log.slot_checks">();
+  const Result<GetReply> reply = co_await ReadTrailer(sequence);
+  if (reply.ok()) {
+    writer_.ObserveSlot(sequence, *reply);
+  } else if (reply.code() == StatusCode::kMissingObject) {
+    writer_.slots().RecordEmptySlot(round, sequence);
+    writer_.Advance();
+  } else {
+    has_failed = true;
+  }
+}
+
+Task<Status> HeadMonitor::ReadHead(std::optional<Permit> permit) {
   Result<Revision<pb::Head>> head = co_await ReadRegister<pb::Head>(
       pool_, GetHeadKey(writer_.log()),
       {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog, std::move(permit)});
-  if (head.ok() && head->exists() && Observe(*std::move(head)).ok()) {
-    stall_start_time_.reset();
-    open_read_number_ = std::max(open_read_number_, read_number);
+  if (head.code() == StatusCode::kCorrupt || !pool_.guard->status().ok()) {
+    EndLog();
+    co_return pool_.guard->Stop(head.status().message());
   }
-  read_done_.NotifyAll();
+  co_return head.ok() ? Observe(*std::move(head)) : head.status();
+}
+
+Task<Result<GetReply>> HeadMonitor::ReadTrailer(uint64_t sequence) {
+  GetRequest request{.key = ObjectId::ForSegment(writer_.log(), sequence).ToKey(),
+                     .range = ByteRange{.length = kTrailerBytes}};
+  return ReadVerified(pool_, std::move(request), [](const GetReply&) { return Status(); },
+                      {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog});
+}
+
+// A restore from a copy that is newer than the last checkpoint leaves the head as it is, and the
+// writer may add segments after the ones that it removed (S27).
+Task<> HeadMonitor::CheckRecentSegments() {
+  uint64_t first_sequence = 0;
+  while (!writer_.is_ended()) {
+    co_await Sleep(pool_.runtime, options_.idle_head_poll_interval);
+    first_sequence = std::max(first_sequence, proposed_.floor());
+    const uint64_t count =
+        std::max(writer_.slots().proven_position(), first_sequence) - first_sequence;
+    const uint64_t sample_count = std::min(count, kMaxSampledSegmentCount);
+    TaskScope checks(pool_.runtime);
+    for (uint64_t index = 0; index < sample_count; ++index) {
+      checks.Spawn(CheckSegmentExists(first_sequence + count - 1 - index * count / sample_count));
+    }
+    co_await checks.Join();
+    first_sequence += count - std::min<uint64_t>(count, 1);
+  }
+}
+
+Task<> HeadMonitor::CheckSegmentExists(uint64_t sequence) {
+  const Status slot = (co_await ReadTrailer(sequence)).status();
+  if (slot.code() == StatusCode::kMissingObject && (co_await ReadHead(std::nullopt)).ok() &&
+      sequence >= proposed_.floor()) {
+    EndLog();
+    std::ignore = pool_.guard->Stop(MakeLostSegmentError(writer_.log(), sequence).message());
+  }
+}
+
+bool HeadMonitor::IsOwnAndOpen(const pb::Head& head) const {
+  return head.state() == pb::Head::OPEN &&
+         head.checkpoint_number() <= proposed_.checkpoint_number() &&
+         head.min_epoch() <= proposed_.min_epoch();
+}
+
+void HeadMonitor::EndLog() {
+  if (!writer_.is_ended()) {
+    pool_.runtime.Count<"log.seal_found">();
+    writer_.End();
+  }
 }
 
 Status HeadMonitor::Observe(Revision<pb::Head> head) {
-  if (head.value.state() != pb::Head::OPEN) {
-    if (!writer_.is_ended()) {
-      pool_.runtime.Count<"log.seal_found">();
-      writer_.End();
-    }
+  if (!IsOwnAndOpen(head.value)) {
+    EndLog();
     return GetSealedError();
   }
   if (head.stored.contents.revision() > head_.stored.contents.revision()) {

@@ -9,8 +9,9 @@
 
 namespace deed {
 
-// The writer's side of its log's head: rereads it for fences, release requests and read proofs,
-// and names checkpoints in it. Ends the log when the head is fenced (S7).
+// The writer's side of its log's head: sends the reads that its SlotTracker needs, looks for fences
+// and release requests, and names checkpoints. Ends the log when the head is fenced (S7), or shows
+// that this process or its pool was restored from an earlier state (S5, S27).
 class HeadMonitor {
  public:
   using ReleaseHandler = std::function<void(const pb::NamespaceTerm&)>;
@@ -19,7 +20,8 @@ class HeadMonitor {
   HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& options,
               Revision<pb::Head> head, ReleaseHandler on_release_request);
 
-  // Returns once a head read that was sent after this call shows OPEN (S15).
+  // Returns once reads that were sent after this call show that the log is open and has no segment
+  // in effect that this process lacks (S15).
   Task<Status> ProveOpen(TimePoint deadline);
 
   // Overwrites the checkpoint, the floor and the epoch of the head, unless it is fenced (S8).
@@ -36,7 +38,15 @@ class HeadMonitor {
 
  private:
   Task<> RunPoller();
-  Task<> ReadHead(uint64_t read_number, Permit permit);
+  Duration GetPollInterval() const;
+  Task<> RunRound(SlotTracker::Round round, Permit permit);
+  Task<Status> ReadHead(std::optional<Permit> permit);
+  Task<Result<GetReply>> ReadTrailer(uint64_t sequence);
+  Task<> CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed);
+  Task<> CheckRecentSegments();
+  Task<> CheckSegmentExists(uint64_t sequence);
+  bool IsOwnAndOpen(const pb::Head& head) const;
+  void EndLog();
   Status Observe(Revision<pb::Head> head);
   Status GetSealedError() const;
 
@@ -47,16 +57,12 @@ class HeadMonitor {
   ReleaseHandler on_release_request_;
   pb::ErasureReport erasure_report_;
 
-  // Reads are numbered from 1 in the order in which they are sent.
-  uint64_t sent_read_number_ = 0;
-  uint64_t required_read_number_ = 0;
-  uint64_t open_read_number_ = 0;
   TimePoint last_read_time_;
+  // The greatest values that this process has tried to write to the head.
+  pb::Head proposed_;
   std::optional<TimePoint> stall_start_time_;
 
-  Condition poller_wakeup_;
-  Condition read_done_;
-  TaskScope reads_;
+  TaskScope rounds_;
   TaskScope poller_;
 };
 

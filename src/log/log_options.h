@@ -9,6 +9,8 @@ namespace deed {
 
 // No writer has more unproven segments, so no segment lies further than this after a seal.
 inline constexpr uint64_t kMaxPipelineDepth = 64;
+// No segment is repeated further from its own slot (S29).
+inline constexpr uint32_t kMaxRepeatDistance = 3;
 // A writer names a checkpoint in its head before it has written more than this many later ones.
 inline constexpr uint64_t kMaxUnnamedCheckpointCount = 4;
 
@@ -26,8 +28,12 @@ struct LogOptions {
   double flush_wait_factor = 3;
   double min_flush_interval_fraction = 0.25;
   double max_flush_interval_fraction = 0.9;
-  // A segment is sent again at the 80th percentile of the write latency instead of the 95th.
-  bool hedges_early = true;
+  // A busy log repeats each unproven segment in this many later ones, with at most
+  // `max_repeated_bytes` of copies in each. See journal/repeated-segments.md.
+  uint32_t repeat_distance = 2;
+  size_t max_repeated_bytes = size_t{2} << 20;
+  // A log is busy after about this many segments that were closed while another was in flight.
+  int min_overlap_count = 4;
   uint64_t pipeline_depth = kMaxPipelineDepth;
   // Back-pressure starts when the unproven segments hold this many bytes.
   size_t max_unproven_bytes = size_t{256} << 20;
@@ -45,6 +51,10 @@ struct LogOptions {
   // How soon a writer notices a fence or a release request.
   Duration busy_head_poll_interval = 200ms;
   Duration idle_head_poll_interval = 2s;
+
+  // A lower bound on the time from a checkpoint to the deletion of the slots below it. Two reads
+  // within this time need no order.
+  Duration min_deletion_delay = 1s;
 };
 
 }  // namespace deed

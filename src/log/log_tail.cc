@@ -9,6 +9,8 @@
 #include "format/keys.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
+#include "log/log_options.h"
+#include "log/segment_copy.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -88,16 +90,30 @@ Task<Status> LogTail::CreateSeal() {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   }
   while (!view_->is_sealed) {
-    // Whoever wins the slot, the next refresh reads it and checks it against the floor (S8).
-    const AttemptOutcome outcome =
-        co_await CreateObject(pool_, ObjectId::ForSegment(log_, view_->end_position).ToKey(),
-                              {ObjectKind::kSeal}, deadline);
-    if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
-      co_return unresolved->cause;
-    }
-    std::holds_alternative<Committed>(outcome) ? pool_.runtime.Count<"log.seals_created">()
-                                               : pool_.runtime.Count<"log.seal_conflicts">();
+    // Whoever wins a slot, the next refresh reads it and checks it against the floor (S8).
+    const std::vector<uint64_t> slots = unsealed_slots_;
+    const uint64_t end_position = view_->end_position;
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+        pool_.runtime, slots.size(), kMaxRepeatDistance + 1,
+        [&](size_t index) { return CreateSealAt(slots[index], end_position, deadline); }));
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
+  }
+  co_return Status();
+}
+
+Task<Status> LogTail::CreateSealAt(uint64_t sequence, uint64_t end_position, TimePoint deadline) {
+  const AttemptOutcome outcome =
+      co_await CreateObject(pool_, ObjectId::ForSegment(log_, sequence).ToKey(),
+                            EncodeSeal(sequence, end_position), deadline);
+  if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+    co_return unresolved->cause;
+  }
+  if (std::holds_alternative<Conflict>(outcome)) {
+    pool_.runtime.Count<"log.seal_conflicts">();
+  } else if (sequence == end_position) {
+    pool_.runtime.Count<"log.seals_created">();
+  } else {
+    pool_.runtime.Count<"log.extra_seals_created">();
   }
   co_return Status();
 }
@@ -118,6 +134,7 @@ Task<Status> LogTail::ReadView() {
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
   while (head_.state() != pb::Head::RETIRED) {
     const uint64_t required_position = reported_position_;
+    const uint64_t walked_floor = head_.floor();
     DEED_CO_ASSIGN_OR_RETURN(SlotReads later_reads, co_await Walk(scope, deadline));
     const uint64_t end_position = GetEndPosition();
     co_await cut.Wait(kNoDeadline);
@@ -125,10 +142,13 @@ Task<Status> LogTail::ReadView() {
     // S8: an empty slot or a seal ends the log only if the floor has not passed it.
     DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
     DEED_CO_RETURN_IF_ERROR(CheckHeadFollowsCut(head_, *cut.Get()));
-    if (is_at_seal_ && end_position >= head_.floor() && head_.state() == pb::Head::OPEN) {
+    if (end_.has_seal && end_position >= head_.floor() && head_.state() == pb::Head::OPEN) {
       co_return MakeUnfencedHeadError(log_, end_position);
     }
-    co_await InspectSlotsAfterEnd(end_position, std::move(later_reads));
+    if (end_.has_foreign_segment && head_.floor() != walked_floor) {
+      continue;  // The predecessor of this segment may have been the foreign one (S6).
+    }
+    co_await InspectSlotsAfterEnd(std::move(later_reads));
     reported_position_ = std::max(reported_position_, cut.Get()->sealed().seal_position());
     if (end_position < head_.floor()) {
       pool_.runtime.Count<"log.walks_below_floor">();
@@ -163,6 +183,7 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
         return segment->slot().sequence() < checkpoint->position();
       };
       std::erase_if(segments_, is_folded);
+      copied_slots_.erase(copied_slots_.begin(), copied_slots_.lower_bound(checkpoint->position()));
       checkpoint_ = std::make_shared<pb::Checkpoint>(*std::move(checkpoint));
     }
     head_ = std::move(head.value);
@@ -171,36 +192,87 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
   }
 }
 
-// Appends segments until a slot is empty or holds a seal. Returns the reads of the later slots.
+// Appends segments until a slot has neither a segment nor a copy. Returns the reads of the later
+// slots.
 Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadline) {
   SlotReads reads;
   size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
                                            kDefaultMetadataBytes, kMaxExpectedSegmentBytes);
   while (true) {
-    while (reads.size() < window) {
+    while (reads.size() < std::max<size_t>(window, 1 + GetLastLink().repeat_distance())) {
       reads.push_back(SpawnFuture(
           scope, ReadSlot(pool_, log_, GetEndPosition() + reads.size(), deadline, expected_bytes)));
     }
-    Result<SegmentPointer> slot = co_await reads.front().Take();
+    Result<SlotObject> slot = co_await reads.front().Take();
     reads.pop_front();
-    if (slot.code() == StatusCode::kMissingObject || (slot.ok() && *slot == nullptr)) {
-      is_at_seal_ = slot.ok();
-      break;
+    if (!slot.ok() && slot.code() != StatusCode::kMissingObject) {
+      co_return slot.status();
     }
-    DEED_CO_RETURN_IF_ERROR(slot.status());
-    segments_.push_back(*std::move(slot));
+    SegmentPointer segment = slot.ok() ? std::move(slot->segment) : nullptr;
+    if (segment == nullptr || !FollowsLastSegment(*segment)) {
+      end_ = {.has_seal = slot.ok() && segment == nullptr,
+              .has_foreign_segment = segment != nullptr};
+      if (!slot.ok()) {
+        end_.empty_slots.push_back(GetEndPosition());
+      }
+      DEED_CO_ASSIGN_OR_RETURN(segment, co_await LoadCopy(reads, deadline));
+      if (segment == nullptr) {
+        break;
+      }
+      pool_.runtime.Count<"log.copies_behind_seals">(end_.has_seal ? 1 : 0);
+      copied_slots_.insert(GetEndPosition());
+    }
+    segments_.push_back(std::move(segment));
     window = std::min(window + kWindowGrowth, kMaxWindow);
   }
   co_return reads;
 }
 
+// Returns the copy of the next segment from the slots that may repeat it, or null (S29).
+Task<Result<SegmentPointer>> LogTail::LoadCopy(const SlotReads& later_reads, TimePoint deadline) {
+  const uint64_t sequence = GetEndPosition();
+  for (uint32_t distance = 1; distance <= GetLastLink().repeat_distance(); ++distance) {
+    co_await later_reads[distance - 1].Wait(kNoDeadline);
+    const Result<SlotObject>& carrier = later_reads[distance - 1].Get();
+    Status status = carrier.status();
+    if (carrier.ok() && carrier->segment == nullptr) {
+      end_.extra_seals.push_back(sequence + distance);
+    } else if (const auto* entry = carrier.ok() ? FindCopy(*carrier->segment, sequence) : nullptr) {
+      Result<SegmentPointer> copy =
+          co_await ReadCopiedSegment(pool_, *carrier->segment, *entry, deadline);
+      if (copy.ok() && FollowsLastSegment(**copy)) {
+        co_return copy;
+      }
+      status = copy.status();
+    }
+    if (status.code() == StatusCode::kMissingObject) {
+      end_.empty_slots.push_back(sequence + distance);
+    } else {
+      DEED_CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return SegmentPointer();
+}
+
+pb::SegmentLink LogTail::GetLastLink() const {
+  pb::SegmentLink link = segments_.empty() ? checkpoint_->link() : GetLink(*segments_.back());
+  link.set_repeat_distance(std::min(link.repeat_distance(), kMaxRepeatDistance));
+  return link;
+}
+
+// S6: a segment with another predecessor is from a process whose memory was restored.
+bool LogTail::FollowsLastSegment(const pb::Segment& segment) const {
+  const pb::SegmentLink link = GetLastLink();
+  return link.attempt_id().empty() || segment.previous_attempt_id().empty() ||
+         segment.previous_attempt_id() == link.attempt_id();
+}
+
 // An object after the end takes no effect, but it shows whether the end is a lost segment.
-Task<> LogTail::InspectSlotsAfterEnd(uint64_t end_position, SlotReads reads) {
+Task<> LogTail::InspectSlotsAfterEnd(SlotReads reads) {
   for (size_t index = 0; index < std::min(reads.size(), kMaxInspectedSlotCount); ++index) {
-    if (const Result<SegmentPointer> slot = co_await reads[index].Take(); slot.ok()) {
-      reported_position_ =
-          std::max(reported_position_, GetProvenPosition(end_position + 1 + index, *slot));
+    if (const Result<SlotObject> slot = co_await reads[index].Take(); slot.ok()) {
+      reported_position_ = std::max(reported_position_, slot->durable_position);
     }
   }
 }
@@ -219,7 +291,10 @@ void LogTail::PublishView() {
       view->segments.pop_back();
     }
     view->end_position = GetEndPosition();
-    view->is_sealed = is_at_seal_;
+    view->is_sealed = end_.empty_slots.empty() && head_.state() != pb::Head::OPEN;
+    view->extra_seals = end_.extra_seals;
+    view->copied_slots = copied_slots_;
+    unsealed_slots_ = end_.empty_slots;
   }
   view_ = std::move(view);
 }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "attempt/pool_access.h"
@@ -22,10 +23,13 @@ struct LogView {
   std::shared_ptr<const pb::Checkpoint> checkpoint = std::make_shared<pb::Checkpoint>();
   // The segments that are in effect, from the floor on.
   std::vector<SegmentPointer> segments;
-  // The first slot that holds no segment. Slots between `segments` and this one hold the start of
-  // an unfinished record.
+  // The first slot that has neither a segment nor a copy. Slots between `segments` and this one
+  // hold the start of an unfinished record.
   uint64_t end_position = 0;
-  bool is_sealed = false;  // The slot at `end_position` holds the log's seal.
+  // The slot at `end_position` holds a seal, and no slot that could repeat it is empty (S7).
+  bool is_sealed = false;
+  std::vector<uint64_t> extra_seals;  // The seals in those later slots.
+  std::set<uint64_t> copied_slots;    // Their segments were read from copies.
 };
 
 // Moves the head to FENCED if it is open, and returns it (S7).
@@ -55,14 +59,26 @@ class LogTail {
   const std::shared_ptr<const LogView>& view() const { return view_; }
 
  private:
-  using SlotReads = std::deque<Future<Result<SegmentPointer>>>;
+  using SlotReads = std::deque<Future<Result<SlotObject>>>;
+
+  // What the last walk found after `segments_`, in the slots that could hold the next segment.
+  struct End {
+    bool has_seal = false;
+    bool has_foreign_segment = false;
+    std::vector<uint64_t> empty_slots;
+    std::vector<uint64_t> extra_seals;
+  };
 
   Task<Status> ReadFirstHead();
   Task<Status> ReadView();
   Task<Status> CreateSeal();
   Task<Status> FollowHead(TimePoint deadline);
   Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline);
-  Task<> InspectSlotsAfterEnd(uint64_t end_position, SlotReads reads);
+  Task<Result<SegmentPointer>> LoadCopy(const SlotReads& later_reads, TimePoint deadline);
+  pb::SegmentLink GetLastLink() const;
+  bool FollowsLastSegment(const pb::Segment& segment) const;
+  Task<Status> CreateSealAt(uint64_t sequence, uint64_t end_position, TimePoint deadline);
+  Task<> InspectSlotsAfterEnd(SlotReads reads);
   uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
   void PublishView();
 
@@ -73,8 +89,10 @@ class LogTail {
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
-  bool is_at_seal_ = false;
-  // The greatest position that any segment reports as proven.
+  std::set<uint64_t> copied_slots_;
+  End end_;
+  std::vector<uint64_t> unsealed_slots_;  // The empty slots at the end of `view_`.
+  // The greatest position that any segment reports as durable.
   uint64_t reported_position_ = 0;
   std::shared_ptr<const LogView> view_;
   Coalescer first_head_reader_;

@@ -7,6 +7,7 @@
 #include "attempt/resolver.h"
 #include "base/errors.h"
 #include "format/wire.h"
+#include "log/segment_copy.h"
 
 namespace deed {
 namespace {
@@ -14,11 +15,18 @@ namespace {
 // Nearly every wait ends long before its deadline, and a timer for each would cost a leader 4% of
 // its thread. So a wait with a later deadline starts its timer only within this delay.
 constexpr Duration kMaxTimerDelay = 1s;
+// A read must check every slot that may repeat the open one. So a log that has been idle this long
+// writes an empty segment, which ends the repeats.
+constexpr Duration kIdleDelay = 1s;
 
 }  // namespace
 
 LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
-    : pool_(pool), log_(log), options_(options), tasks_(pool.runtime) {
+    : pool_(pool),
+      log_(log),
+      options_(options),
+      slots_(options.min_deletion_delay),
+      tasks_(pool.runtime) {
   DEED_CHECK(options.pipeline_depth <= kMaxPipelineDepth);
   OpenBatch(0);
   tasks_.Spawn(RunFlusher());
@@ -94,7 +102,7 @@ Task<Status> LogWriter::WaitUntilEffective(uint64_t position, TimePoint deadline
   }
   bool defers_timer =
       deadline > pool_.runtime.GetTime() + kMaxTimerDelay && deadline != kNoDeadline;
-  while (effective_position_ < position) {
+  while (effective_position() < position) {
     if (is_ended_) {
       co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", log_.ToString());
     }
@@ -104,10 +112,50 @@ Task<Status> LogWriter::WaitUntilEffective(uint64_t position, TimePoint deadline
       co_await waiters_[position].without_timer.Wait();
     } else if (!co_await waiters_[position].with_timer.Wait(deadline)) {
       co_return MakeError(StatusCode::kUnavailable, "the write of {} is not proven yet",
-                          ObjectId::ForSegment(log_, proven_position_).ToKey());
+                          ObjectId::ForSegment(log_, effective_position()).ToKey());
     }
   }
   co_return Status();
+}
+
+Task<Status> LogWriter::WaitUntilProven(uint64_t position) {
+  co_await advanced_.WaitUntil([&] { return slots_.proven_position() >= position || is_ended_; });
+  if (slots_.proven_position() < position) {
+    co_return MakeError(StatusCode::kUnavailable, "log {} is sealed", log_.ToString());
+  }
+  co_return co_await WaitUntilEffective(position, kNoDeadline);
+}
+
+void LogWriter::Advance() {
+  const uint64_t proven_position = slots_.proven_position();
+  const uint64_t durable_position = slots_.durable_position();
+  slots_.Advance(pool_.runtime.GetTime());
+  for (uint64_t sequence = durable_position; sequence < slots_.durable_position(); ++sequence) {
+    unproven_bytes_ -= closed_batches_[sequence - proven_position].total_bytes;
+  }
+  for (uint64_t sequence = proven_position; sequence < slots_.proven_position(); ++sequence) {
+    closed_batches_.pop_front();
+  }
+  NotifyWaiters(effective_position());
+  advanced_.NotifyAll();
+  if (slots_.proven_position() > proven_position || slots_.durable_position() > durable_position) {
+    flusher_wakeup_.NotifyAll();
+  }
+}
+
+void LogWriter::ObserveSlot(uint64_t sequence, const GetReply& object) {
+  if (sequence < slots_.proven_position()) {
+    return;
+  }
+  if (sequence >= sent_position_) {
+    End();
+    return;
+  }
+  const Result<std::optional<AttemptOutcome>> verdict =
+      ClassifyReadBack(GetClosedBatch(sequence).attempt, object);
+  if (verdict.ok() && verdict->has_value()) {
+    std::holds_alternative<Committed>(**verdict) ? RecordProof(sequence) : End();
+  }
 }
 
 void LogWriter::CloseOpenBatch() {
@@ -127,6 +175,8 @@ void LogWriter::End() {
   is_ended_ = true;
   flusher_wakeup_.NotifyAll();
   NotifyWaiters(std::numeric_limits<uint64_t>::max());
+  round_needed_.NotifyAll();
+  advanced_.NotifyAll();
   ended_.NotifyAll();
 }
 
@@ -140,7 +190,7 @@ bool LogWriter::IsCheckpointDue() const {
 }
 
 Duration LogWriter::GetStallDuration() const {
-  return sent_position_ == proven_position_
+  return sent_position_ == slots_.proven_position()
              ? Duration::zero()
              : pool_.runtime.GetTime() - closed_batches_.front().send_time;
 }
@@ -158,15 +208,93 @@ void LogWriter::CloseBatch() {
   // S1: no record is added from here on, so a restored process cannot give this id to another body.
   segment.mutable_slot()->set_attempt_id(std::string(ViewBytes(pool_.CreateAttemptId().bytes)));
   close_observer_(segment.slot());
-  segment.set_proven_position(proven_position_);
+  AddCopies();
+  segment.set_durable_position(slots_.durable_position());
   segment.set_payload_size(open_batch_.payload.size());
+  segment.set_next_repeat_distance(ChooseRepeatDistance());
   // Concatenated protobuf messages parse as their union.
   segment.AppendToString(&open_batch_.changes);
   last_metadata_bytes_ = open_batch_.changes.size();
   untaken_metadata_bytes_ += last_metadata_bytes_;
-  open_batch_.metadata = untaken_segments_.emplace_back(std::move(open_batch_.changes));
-  OpenBatch(closed_batches_.emplace_back(std::move(open_batch_)).segment.slot().sequence() + 1);
+  const Cord& metadata = untaken_segments_.emplace_back(std::move(open_batch_.changes));
+  Attempt attempt =
+      Attempt::Create(GetSegmentId(segment.slot()).ToKey(),
+                      {ObjectKind::kSegment, metadata, std::move(open_batch_.payload)},
+                      {CopyBytes<16>(segment.slot().attempt_id())});
+  slots_.CloseSlot(segment.is_continued(), segment.next_repeat_distance());
+  closed_batches_.push_back({std::move(segment), std::move(attempt), open_batch_.total_bytes});
+  OpenBatch(slots_.closed_position());
+  open_batch_.segment.set_previous_attempt_id(closed_batches_.back().segment.slot().attempt_id());
   flusher_wakeup_.NotifyAll();
+  round_needed_.NotifyAll();
+}
+
+// S29. The oldest segment comes first, since all later ones wait for it.
+void LogWriter::AddCopies() {
+  const uint64_t own_sequence = slots_.closed_position();
+  if (sent_position_ < own_sequence || !CanAffordRepeats()) {
+    return;
+  }
+  size_t remaining_bytes = options_.max_repeated_bytes;
+  for (uint64_t sequence = slots_.durable_position(); sequence < own_sequence; ++sequence) {
+    if (slots_.IsDurable(sequence) ||
+        own_sequence - sequence > slots_.GetRepeatDistance(sequence)) {
+      continue;
+    }
+    ClosedBatch& batch = GetClosedBatch(sequence);
+    Cord bytes = EncodeCopy(batch.segment, batch.attempt.request.body);
+    if (bytes.size() > remaining_bytes) {
+      continue;
+    }
+    remaining_bytes -= bytes.size();
+    pool_.runtime.Count<"log.repeated_bytes">(bytes.size());
+    if (!batch.copy_crc32c) {
+      batch.copy_crc32c = ComputeCrc32c(bytes);
+    }
+    pb::Segment::Copy& copy = *open_batch_.segment.add_copies();
+    copy.set_sequence(sequence);
+    copy.set_offset(open_batch_.payload.size());
+    copy.set_size(bytes.size());
+    copy.set_crc32c(*batch.copy_crc32c);
+    open_batch_.payload.Append(std::move(bytes));
+  }
+}
+
+// Repeats cost reads (see SlotTracker), and help only while segments overlap.
+uint32_t LogWriter::ChooseRepeatDistance() {
+  if (slots_.durable_position() < slots_.closed_position()) {
+    overlap_count_ = std::min(overlap_count_ + 1, 2 * options_.min_overlap_count);
+  } else if (pool_.runtime.GetTime() >= last_send_time_ + kIdleDelay) {
+    overlap_count_ = 0;
+  } else {
+    overlap_count_ = std::max(overlap_count_ - 1, 0);
+  }
+  const bool is_busy = overlap_count_ >= options_.min_overlap_count && !IsOpenBatchEmpty();
+  return is_busy && CanAffordRepeats() ? options_.repeat_distance : 0;
+}
+
+bool LogWriter::CanAffordRepeats() const {
+  return !pool_.controller->reads().IsLimited() && !pool_.controller->IsBandwidthScarce();
+}
+
+LogWriter::ClosedBatch& LogWriter::GetClosedBatch(uint64_t sequence) {
+  return closed_batches_.at(sequence - slots_.proven_position());
+}
+
+const LogWriter::ClosedBatch& LogWriter::GetClosedBatch(uint64_t sequence) const {
+  return closed_batches_.at(sequence - slots_.proven_position());
+}
+
+// A copy counts only under the proof of the segment that carries it (S29).
+void LogWriter::RecordProof(uint64_t sequence) {
+  if (sequence < slots_.proven_position()) {
+    return;
+  }
+  slots_.RecordProof(sequence);
+  for (const pb::Segment::Copy& copy : GetClosedBatch(sequence).segment.copies()) {
+    slots_.RecordProvenCopy(copy.sequence());
+  }
+  Advance();
 }
 
 void LogWriter::NotifyWaiters(uint64_t max_position) {
@@ -182,22 +310,25 @@ bool LogWriter::IsOpenBatchEmpty() const {
 }
 
 TimePoint LogWriter::GetNextSendTime() const {
-  const uint64_t in_flight_count = sent_position_ - proven_position_;
-  if (in_flight_count >= options_.pipeline_depth) {
+  if (sent_position_ - slots_.proven_position() >= options_.pipeline_depth) {
     return kNoDeadline;
   }
-  if (in_flight_count < closed_batches_.size()) {
+  if (sent_position_ < slots_.closed_position()) {
     return TimePoint::min();
   }
-  if (!is_flush_needed_ || open_record_) {
+  if (open_record_) {
     return kNoDeadline;
   }
-  if (in_flight_count == 0) {
+  if (!is_flush_needed_) {
+    return slots_.GetRepeatDistance(sent_position_) > 0 ? last_send_time_ + kIdleDelay
+                                                        : kNoDeadline;
+  }
+  if (sent_position_ == slots_.durable_position()) {
     return TimePoint::min();
   }
   // Later segments cannot take effect before a stalled one, so they wait longer and grow.
-  const Duration latency = std::max(pool_.control_writes.latency.median(),
-                                    (last_send_time_ - closed_batches_.front().send_time) / 4);
+  const Duration stall = last_send_time_ - GetClosedBatch(slots_.durable_position()).send_time;
+  const Duration latency = std::max(pool_.control_writes.latency.median(), stall / 4);
   const double record_count = std::max(static_cast<double>(open_batch_.record_count), 1.0);
   const double fraction = std::min(
       options_.max_flush_interval_fraction,
@@ -218,14 +349,12 @@ Task<> LogWriter::RunFlusher() {
       permit = co_await pool_.controller->AcquireSegmentPermit();
       continue;
     }
-    const size_t index = sent_position_ - proven_position_;
-    if (index == closed_batches_.size()) {
+    if (sent_position_ == slots_.closed_position()) {
       CloseBatch();
     }
-    closed_batches_[index].send_time = now;
+    GetClosedBatch(sent_position_).send_time = now;
     last_send_time_ = now;
-    ++sent_position_;
-    tasks_.Spawn(WriteBatch(closed_batches_[index], std::exchange(permit, {})));
+    tasks_.Spawn(WriteBatch(sent_position_++, std::exchange(permit, {})));
   }
 }
 
@@ -242,32 +371,20 @@ Task<> LogWriter::StartDeferredTimers() {
   }
 }
 
-Task<> LogWriter::WriteBatch(Batch& batch, std::optional<Permit> permit) {
-  const pb::Slot& slot = batch.segment.slot();
-  Attempt attempt =
-      Attempt::Create(GetSegmentId(slot).ToKey(),
-                      {ObjectKind::kSegment, std::move(batch.metadata), std::move(batch.payload)},
-                      {CopyBytes<16>(slot.attempt_id())});
-  attempt.hedges_early = options_.hedges_early;
+Task<> LogWriter::WriteBatch(uint64_t sequence, std::optional<Permit> permit) {
+  Attempt attempt = GetClosedBatch(sequence).attempt;
+  attempt.is_repeated = [this, sequence] {
+    return sequence < slots_.proven_position() || GetClosedBatch(sequence).copy_crc32c.has_value();
+  };
   pool_.runtime.Count<"log.segments">();
   const AttemptOutcome outcome =
       co_await ResolveAttemptToEnd(pool_, std::move(attempt), Priority::kLog, std::move(permit));
-  if (!std::holds_alternative<Committed>(outcome)) {
-    pool_.runtime.Count<"log.seal_found">();  // S6: the only foreign object in a log is a seal.
+  if (std::holds_alternative<Committed>(outcome)) {
+    RecordProof(sequence);
+  } else {
+    pool_.runtime.Count<"log.seal_found">();  // S6: any foreign object ends the log for its writer.
     End();
-    co_return;
   }
-  batch.is_proven = true;
-  while (!closed_batches_.empty() && closed_batches_.front().is_proven) {
-    unproven_bytes_ -= closed_batches_.front().total_bytes;
-    ++proven_position_;
-    if (!closed_batches_.front().segment.is_continued()) {
-      effective_position_ = proven_position_;
-      NotifyWaiters(effective_position_);
-    }
-    closed_batches_.pop_front();
-  }
-  flusher_wakeup_.NotifyAll();
 }
 
 }  // namespace deed

@@ -10,10 +10,12 @@
 #include <string>
 #include <vector>
 
+#include "attempt/attempt.h"
 #include "attempt/pool_access.h"
 #include "format/change.h"
 #include "log/log_options.h"
 #include "log/segment.h"
+#include "log/slot_tracker.h"
 #include "runtime/condition.h"
 #include "runtime/task_scope.h"
 
@@ -52,9 +54,12 @@ class LogWriter {
   // Returns the position that covers everything appended so far.
   uint64_t GetAppendedPosition() const;
 
-  // Returns once every slot below `position` is proven and in effect (S5). An error decides nothing
-  // about the records in those slots (S9).
+  // Returns once the records below `position` are in effect (S5). An error decides nothing about
+  // them (S9).
   Task<Status> WaitUntilEffective(uint64_t position, TimePoint deadline);
+
+  // The same, and also waits until none of their segments exists only as a copy (S8).
+  Task<Status> WaitUntilProven(uint64_t position);
 
   // `observer` gets the slot of each batch that is closed, with its attempt id.
   void SetCloseObserver(std::function<void(const pb::Slot&)> observer) {
@@ -67,6 +72,16 @@ class LogWriter {
   // Closes the open batch, and returns the serialized segments closed since the previous call.
   std::vector<Cord> TakeSegments();
 
+  // The HeadMonitor sends the reads that `slots` asks for, records their results, and calls
+  // Advance.
+  SlotTracker& slots() { return slots_; }
+  void Advance();
+  // Both are also notified when the log ends.
+  Condition& round_needed() { return round_needed_; }
+  Condition& advanced() { return advanced_; }
+  // Handles a read that found `object`, or at least its trailer, in a slot.
+  void ObserveSlot(uint64_t sequence, const GetReply& object);
+
   // Stops all writes, because the log is fenced or sealed.
   void End();
   Task<> WaitUntilEnded();
@@ -74,7 +89,8 @@ class LogWriter {
   LogId log() const { return log_; }
   bool is_ended() const { return is_ended_; }
   // Returns the greatest position for which WaitUntilEffective returns at once.
-  uint64_t effective_position() const { return effective_position_; }
+  uint64_t effective_position() const { return slots_.effective_position(); }
+  // Excludes the segments that have a proven copy.
   size_t unproven_bytes() const { return unproven_bytes_; }
   bool IsOverloaded() const { return unproven_bytes_ > options_.max_unproven_bytes; }
   bool IsCheckpointDue() const;
@@ -86,14 +102,18 @@ class LogWriter {
  private:
   struct Batch {
     pb::Segment segment;  // Without its changes.
-    // The changes of the open batch, each serialized while it is in the CPU's cache.
-    std::string changes;
-    Cord metadata;  // Of a closed batch: the whole segment.
+    std::string changes;  // Each is serialized while it is in the CPU's cache.
     Cord payload;
     size_t total_bytes = 0;
     size_t record_count = 0;
-    TimePoint send_time;
-    bool is_proven = false;
+  };
+
+  struct ClosedBatch {
+    pb::Segment segment;  // Without its changes.
+    Attempt attempt;
+    size_t total_bytes = 0;  // Without its copies.
+    TimePoint send_time = {};
+    std::optional<uint32_t> copy_crc32c = std::nullopt;  // Set once a later segment repeats it.
   };
 
   struct OpenRecord {
@@ -109,12 +129,18 @@ class LogWriter {
 
   void OpenBatch(uint64_t sequence);
   void CloseBatch();
+  void AddCopies();
+  uint32_t ChooseRepeatDistance();
+  bool CanAffordRepeats() const;
+  ClosedBatch& GetClosedBatch(uint64_t sequence);
+  const ClosedBatch& GetClosedBatch(uint64_t sequence) const;
+  void RecordProof(uint64_t sequence);
   void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
   TimePoint GetNextSendTime() const;
   Task<> RunFlusher();
   Task<> StartDeferredTimers();
-  Task<> WriteBatch(Batch& batch, std::optional<Permit> permit);
+  Task<> WriteBatch(uint64_t sequence, std::optional<Permit> permit);
 
   PoolAccess& pool_;
   const LogId log_;
@@ -125,11 +151,9 @@ class LogWriter {
   std::optional<OpenRecord> open_record_;
   bool is_flush_needed_ = false;
   bool is_flusher_blocked_ = false;  // It waits for the end of `open_record_`.
-  // The batch of slot `proven_position_` and all later closed batches.
-  std::deque<Batch> closed_batches_;
-  uint64_t proven_position_ = 0;
-  // Excludes trailing continued segments, none of whose records has taken effect.
-  uint64_t effective_position_ = 0;
+  SlotTracker slots_;
+  std::deque<ClosedBatch> closed_batches_;  // From the proven position on.
+  int overlap_count_ = 0;
   uint64_t sent_position_ = 0;
   size_t unproven_bytes_ = 0;
   TimePoint last_send_time_;
@@ -139,6 +163,8 @@ class LogWriter {
   bool is_ended_ = false;
 
   Condition flusher_wakeup_;
+  Condition round_needed_;
+  Condition advanced_;
   std::map<uint64_t, PositionWaiters> waiters_;  // By the position that they wait for.
   bool has_deferred_timer_ = false;
   Condition timer_deferred_;

@@ -24,8 +24,8 @@ uint32_t GetMemberShardIndex(std::string_view server_id, uint32_t shard_count) {
   return ComputeCrc32c(server_id) % shard_count;
 }
 
-Task<Result<std::vector<LogId>>> RegisterLog(PoolAccess& pool, uint32_t shard_count,
-                                             pb::Member member, TimePoint deadline) {
+Task<Result<std::vector<pb::Member>>> RegisterLog(PoolAccess& pool, uint32_t shard_count,
+                                                  pb::Member member, TimePoint deadline) {
   const auto add = [&](pb::MemberShard& shard) {
     const bool is_missing = FindMember(shard, member) == shard.mutable_members()->end();
     *shard.add_members() = member;
@@ -34,13 +34,13 @@ Task<Result<std::vector<LogId>>> RegisterLog(PoolAccess& pool, uint32_t shard_co
   DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::MemberShard> shard,
                            co_await UpdateRegister<pb::MemberShard>(
                                pool, GetShardKey(member, shard_count), add, deadline));
-  std::vector<LogId> earlier_logs;
+  std::vector<pb::Member> earlier_logs;
   for (const pb::Member& other : shard.value.members()) {
     if (other.log_id() == member.log_id()) {
       break;
     }
     if (other.server_id() == member.server_id()) {
-      earlier_logs.push_back({other.log_id()});
+      earlier_logs.push_back(other);
     }
   }
   co_return earlier_logs;

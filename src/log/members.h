@@ -13,8 +13,8 @@ namespace deed {
 uint32_t GetMemberShardIndex(std::string_view server_id, uint32_t shard_count);
 
 // Registers `member`, and returns the logs that the same server id registered before it.
-Task<Result<std::vector<LogId>>> RegisterLog(PoolAccess& pool, uint32_t shard_count,
-                                             pb::Member member, TimePoint deadline);
+Task<Result<std::vector<pb::Member>>> RegisterLog(PoolAccess& pool, uint32_t shard_count,
+                                                  pb::Member member, TimePoint deadline);
 
 // Requires that the log is retired and that a committed cut is at its seal.
 Task<Status> UnregisterLog(PoolAccess& pool, uint32_t shard_count, pb::Member member,

@@ -1,4 +1,4 @@
-// Reading one slot of a log.
+// Reading one slot of a log, and sealing it.
 #pragma once
 
 #include <memory>
@@ -10,23 +10,34 @@
 
 namespace deed {
 
+// Every segment is larger.
+inline constexpr size_t kMaxSealBytes = kTrailerBytes + 2;
+
 using SegmentPointer = std::shared_ptr<const pb::Segment>;
+
+struct SlotObject {
+  SegmentPointer segment;  // Null for a seal.
+  // Every slot below it had a segment or a copy when this object was written.
+  uint64_t durable_position = 0;
+};
 
 inline ObjectId GetSegmentId(const pb::Slot& slot) {
   return ObjectId::ForSegment({slot.log_id()}, slot.sequence());
 }
 
-// Returns the position below which the object in slot `sequence` shows every slot to have held a
-// segment. `segment` is null for a seal, which is created only in the first empty slot (S7).
-inline uint64_t GetProvenPosition(uint64_t sequence, const SegmentPointer& segment) {
-  return segment == nullptr ? sequence : segment->proven_position();
-}
+// Returns what `segment` states about the slot after it.
+pb::SegmentLink GetLink(const pb::Segment& segment);
 
-// Returns the records of the segment in a slot, or null for a seal. Fails with kMissingObject for
-// an empty slot. The last two parameters are those of ReadMetadata.
-Task<Result<SegmentPointer>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
-                                      TimePoint deadline,
-                                      size_t expected_bytes = kDefaultMetadataBytes,
-                                      MemoryAdmission admit = nullptr);
+// Returns the seal for slot `sequence` of a log whose first slot without a segment is
+// `end_position` (S7).
+ObjectBody EncodeSeal(uint64_t sequence, uint64_t end_position);
+
+// Fails with kCorrupt unless `object` is the segment `id`.
+Result<std::shared_ptr<pb::Segment>> ParseSegment(const ObjectId& id, const ObjectMetadata& object);
+
+// Fails with kMissingObject for an empty slot. The last two parameters are those of ReadMetadata.
+Task<Result<SlotObject>> ReadSlot(PoolAccess& pool, LogId log, uint64_t sequence,
+                                  TimePoint deadline, size_t expected_bytes = kDefaultMetadataBytes,
+                                  MemoryAdmission admit = nullptr);
 
 }  // namespace deed

@@ -151,10 +151,10 @@ Task<Status> RepairWriteOnceObjects(RepairContext& context) {
         ReplaceSecret(context.pool, context.GetDeadline())));
   }
   for (const auto& [id, log] : context.fsck.survey.logs) {
-    if (log.is_seal_damaged) {
-      DEED_CO_RETURN_IF_ERROR(
-          co_await restore(ObjectId::ForSegment(id, log.min_end_position).ToKey(),
-                           "restore the seal", {ObjectKind::kSeal}));
+    for (const uint64_t slot : log.damaged_seals) {
+      DEED_CO_RETURN_IF_ERROR(co_await restore(ObjectId::ForSegment(id, slot).ToKey(),
+                                               "restore the seal",
+                                               EncodeSeal(slot, log.min_end_position)));
     }
     if (log.is_registration_damaged) {
       DEED_CO_RETURN_IF_ERROR(co_await restore(GetRegistrationKey(id), "restore the registration",

@@ -237,8 +237,9 @@ class NamespaceRepair {
 
   Task<Status> SealAndRetire(PartialLog& log) {
     DEED_CO_RETURN_IF_ERROR(co_await log.Seal());
-    co_return co_await RetireHead(context_.pool, log.id(), log.end_position(),
-                                  context_.GetDeadline());
+    co_return (
+        co_await RetireHead(context_.pool, log.id(), log.DescribeEnd(), context_.GetDeadline()))
+        .status();
   }
 
   RepairContext& context_;

@@ -8,7 +8,9 @@
 #include "attempt/listing.h"
 #include "attempt/replacement.h"
 #include "attempt/resolver.h"
+#include "log/log_options.h"
 #include "log/log_tail.h"
+#include "log/segment_copy.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -27,6 +29,7 @@ Task<Status> PartialLog::Scan() {
   const auto clear_caches = [this] {
     slots_.clear();
     segments_.clear();
+    durable_positions_.clear();
     checkpoints_.clear();
     first_loaded_position_ = UINT64_MAX;
   };
@@ -52,17 +55,44 @@ Task<Status> PartialLog::FindEnd() {
       if (slot == end && (state == SlotState::kSegment || state == SlotState::kDamaged)) {
         ++end;
       } else if (state == SlotState::kSegment || state == SlotState::kSeal) {
-        end = std::max(end, state == SlotState::kSeal ? slot : segments_[slot]->proven_position());
+        end = std::max(end, durable_positions_[slot]);
       }
     }
     if (end == first_slot) {
       break;
     }
   }
-  is_sealed_ = surveyed_.IsRetired() || slots_.at(end) == SlotState::kSeal;
+  unsealed_slots_.clear();
+  sealed_.set_seal_position(end);
+  sealed_.clear_extra_seals();
+  DEED_CO_ASSIGN_OR_RETURN(const uint32_t distance, co_await FindRepeatDistance(end));
+  for (uint64_t slot = end; slot <= end + distance && !surveyed_.IsRetired(); ++slot) {
+    if (slots_.at(slot) == SlotState::kEmpty) {
+      unsealed_slots_.push_back(slot);
+    } else if (slot > end && slots_.at(slot) != SlotState::kSegment) {
+      sealed_.add_extra_seals(slot);
+    }
+  }
   // A running writer may have filled these slots since they were read.
   std::erase_if(slots_, [](const auto& slot) { return slot.second == SlotState::kEmpty; });
   co_return Status();
+}
+
+// Returns the maximum if neither the previous segment nor the head's checkpoint tells.
+Task<Result<uint32_t>> PartialLog::FindRepeatDistance(uint64_t slot) {
+  if (slot == 0 || surveyed_.IsRetired()) {
+    co_return 0;
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await ReadRange(slot - 1, slot));
+  uint32_t distance = kMaxRepeatDistance;
+  if (segments_.contains(slot - 1)) {
+    distance = segments_[slot - 1]->next_repeat_distance();
+  } else if (slot == head().floor()) {
+    DEED_CO_ASSIGN_OR_RETURN(const CheckpointPointer checkpoint,
+                             co_await FindCheckpoint(head().checkpoint_number()));
+    distance = checkpoint != nullptr ? checkpoint->link().repeat_distance() : distance;
+  }
+  co_return std::min(distance, kMaxRepeatDistance);
 }
 
 Task<Status> PartialLog::FindTerms() {
@@ -83,19 +113,21 @@ Task<Status> PartialLog::FindTerms() {
 }
 
 Task<Status> PartialLog::Seal() {
-  if (is_sealed_) {
+  if (is_sealed()) {
     co_return Status();
   }
   DEED_CO_ASSIGN_OR_RETURN(surveyed_.head,
                            co_await FenceHead(context_.pool, id_, context_.GetDeadline()));
   while (true) {
     DEED_CO_RETURN_IF_ERROR(co_await Scan());
-    if (is_sealed_) {
+    if (is_sealed()) {
       co_return Status();
     }
-    DEED_CO_RETURN_IF_ERROR(co_await EnsureObject(context_.pool,
-                                                  ObjectId::ForSegment(id_, end_position()).ToKey(),
-                                                  {ObjectKind::kSeal}, context_.GetDeadline()));
+    for (const uint64_t slot : unsealed_slots_) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await EnsureObject(context_.pool, ObjectId::ForSegment(id_, slot).ToKey(),
+                                EncodeSeal(slot, end_position()), context_.GetDeadline()));
+    }
   }
 }
 
@@ -144,21 +176,56 @@ Task<Status> PartialLog::ReadSlots(std::vector<uint64_t> slots) {
   std::erase_if(slots, [this](uint64_t slot) { return slots_.contains(slot); });
   const auto read = [&](size_t index) -> Task<Status> {
     const uint64_t slot = slots[index];
-    const Result<SegmentPointer> segment =
+    const Result<SlotObject> object =
         co_await ReadSlot(context_.pool, id_, slot, context_.GetDeadline());
-    if (IsDamage(segment.code())) {
+    if (IsDamage(object.code())) {
       slots_[slot] =
-          segment.code() == StatusCode::kCorrupt ? SlotState::kDamaged : SlotState::kEmpty;
+          object.code() == StatusCode::kCorrupt ? SlotState::kDamaged : SlotState::kEmpty;
       co_return Status();
     }
-    DEED_CO_RETURN_IF_ERROR(segment.status());
-    slots_[slot] = *segment == nullptr ? SlotState::kSeal : SlotState::kSegment;
-    if (*segment != nullptr) {
-      segments_[slot] = *segment;
+    DEED_CO_RETURN_IF_ERROR(object.status());
+    slots_[slot] = object->segment == nullptr ? SlotState::kSeal : SlotState::kSegment;
+    durable_positions_[slot] = object->durable_position;
+    if (object->segment != nullptr) {
+      segments_[slot] = object->segment;
     }
     co_return Status();
   };
-  co_return co_await RunInParallel(context_.pool.runtime, slots.size(), kMaxReadsInFlight, read);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(context_.pool.runtime, slots.size(), kMaxReadsInFlight, read));
+  co_return co_await ReadCopies();
+}
+
+// Fills the empty and the sealed slots that a loaded segment repeats (S29).
+Task<Status> PartialLog::ReadCopies() {
+  for (const auto& [carrier_slot, carrier] : SegmentMap(segments_)) {
+    for (const pb::Segment::Copy& entry : carrier->copies()) {
+      const auto slot = slots_.find(entry.sequence());
+      if (slot == slots_.end() ||
+          (slot->second != SlotState::kEmpty && slot->second != SlotState::kSeal)) {
+        continue;
+      }
+      const Result<SegmentPointer> copy =
+          co_await ReadCopiedSegment(context_.pool, *carrier, entry, context_.GetDeadline());
+      DEED_CO_RETURN_IF_ERROR(IsDamage(copy.code()) ? Status() : copy.status());
+      if (copy.ok()) {
+        slot->second = SlotState::kSegment;
+        segments_[slot->first] = *copy;
+        copied_slots_.insert(slot->first);
+      }
+    }
+  }
+  co_return Status();
+}
+
+pb::LogCut::Sealed PartialLog::DescribeEnd() const {
+  pb::LogCut::Sealed sealed = sealed_;
+  for (const uint64_t slot : copied_slots_) {
+    if (slot >= head().floor() && slot < end_position()) {
+      sealed.add_copied_slots(slot);
+    }
+  }
+  return sealed;
 }
 
 }  // namespace deed

@@ -39,20 +39,27 @@ class PartialLog {
   const std::set<uint64_t>& checkpoint_numbers() const { return surveyed_.checkpoint_numbers; }
   const std::set<TermKey>& terms() const { return terms_; }
   uint64_t end_position() const { return surveyed_.min_end_position; }
-  bool is_sealed() const { return is_sealed_; }
+  bool is_sealed() const { return unsealed_slots_.empty(); }
+  // Returns the seals and the copies of a sealed log, without its terms and checkpoints.
+  pb::LogCut::Sealed DescribeEnd() const;
 
  private:
   enum class SlotState { kEmpty, kDamaged, kSeal, kSegment };
 
   Task<Status> FindEnd();
+  Task<Result<uint32_t>> FindRepeatDistance(uint64_t slot);
   Task<Status> FindTerms();
   Task<Status> ReadSlots(std::vector<uint64_t> slots);
+  Task<Status> ReadCopies();
   Task<Status> ReadRange(uint64_t first_slot, uint64_t end_slot);
 
   FsckContext& context_;
   const LogId id_;
   SurveyedLog surveyed_;
-  bool is_sealed_ = false;
+  pb::LogCut::Sealed sealed_;
+  std::vector<uint64_t> unsealed_slots_;
+  std::set<uint64_t> copied_slots_;
+  std::map<uint64_t, uint64_t> durable_positions_;  // What the object in each slot states.
   std::set<TermKey> terms_;
   std::map<uint64_t, SlotState> slots_;
   SegmentMap segments_;

@@ -2,30 +2,29 @@
 
 #include <algorithm>
 
-#include "attempt/reader.h"
 #include "base/names.h"
-#include "format/records.pb.h"
+#include "log/segment_copy.h"
 
 namespace deed {
 
 Task<Status> VerifyEvidence(PoolAccess& pool, Outcome outcome, TimePoint deadline) {
-  if (!outcome.evidence || !ObjectId::ParseKey(outcome.evidence->segment_key)) {
+  const std::optional<ObjectId> id =
+      outcome.evidence ? ObjectId::ParseKey(outcome.evidence->segment_key) : std::nullopt;
+  if (!outcome.evidence || !id || id->kind() != ObjectId::Kind::kSegment) {
     co_return MakeError(StatusCode::kExpired, "the outcome names no segment");
   }
   const std::string& key = outcome.evidence->segment_key;
-  const Result<ObjectMetadata> object = co_await ReadMetadata(pool, key, deadline);
-  // A late seal can be in the slot of a collected segment (S8).
-  if (object.code() == StatusCode::kMissingObject ||
-      (object.ok() && object->trailer.kind == ObjectKind::kSeal)) {
+  const Result<SegmentPointer> stored =
+      co_await ReadSegment(pool, id->GetLog(), id->GetNumber(), deadline);
+  if (stored.code() == StatusCode::kMissingObject) {
     co_return MakeError(StatusCode::kExpired,
                         "segment {} is not in this pool; the collector deletes a segment once a "
                         "checkpoint holds its receipts and no part needs its bytes",
                         key);
   }
-  DEED_CO_RETURN_IF_ERROR(object.status());
-  pb::Segment segment;
-  DEED_CO_RETURN_IF_ERROR(ParseMetadata(key, *object, ObjectKind::kSegment, segment));
-  const std::string attempt_id = EncodeHex(ViewBytes(object->trailer.attempt_id.bytes));
+  DEED_CO_RETURN_IF_ERROR(stored.status());
+  const pb::Segment& segment = **stored;
+  const std::string attempt_id = EncodeHex(segment.slot().attempt_id());
   if (attempt_id != outcome.evidence->attempt_id) {
     co_return MakeError(StatusCode::kCorrupt, "segment {} has attempt id {}, not {}", key,
                         attempt_id, QuoteText(outcome.evidence->attempt_id));

@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "catalog/queries.h"
 #include "catalog/version.h"
+#include "log/segment_copy.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -119,9 +120,8 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadRemovedParts(std::st
                                                                          TimePoint deadline) {
   ResolveBudget::Reservation reservation(resolve_budget_);
   const auto admit = [&](size_t size_bytes) { return reservation.GrowTo(size_bytes, deadline); };
-  Result<SegmentPointer> segment =
-      co_await ReadSlot(pool_, log, sequence, deadline, kDefaultMetadataBytes, admit);
-  if (segment.code() == StatusCode::kMissingObject || (segment.ok() && *segment == nullptr)) {
+  Result<SegmentPointer> segment = co_await ReadSegment(pool_, log, sequence, deadline, admit);
+  if (segment.code() == StatusCode::kMissingObject) {
     co_return MakeError(StatusCode::kExpired, "the history of namespace {} is no longer retained",
                         QuoteText(namespace_name));
   }

@@ -85,7 +85,7 @@ Status FuzzLoader(std::string_view input) {
 
 Seeds CreateLoaderSeeds() {
   const auto describe_segment = [](int sequence, int term) {
-    return fmt::format(R"(slot {{ log_id: 1 sequence: {0} }} proven_position: {0}
+    return fmt::format(R"(slot {{ log_id: 1 sequence: {0} }} durable_position: {0}
         changes {{ namespace_name: "t" term: {1} removed {{ name: "a" version {{ index: {0} }} }}
                    added {{ name: "a" version {{ index: {2} }} }} last_index: {2}
                    receipt {{ operation_id: "{0}123456789abcdef" }} is_release: {3} }})",

@@ -23,7 +23,7 @@ Verdict Evaluate(const ObjectId& object, ObjectChange change = {.is_candidate = 
   cut.set_checkpoint_number(5);
   cut.set_position(100);
   change.object_id = object.encoded();
-  const RoundResult result = EvaluateRound({parent, {change}, {{kRetiredLog, 7}}});
+  const RoundResult result = EvaluateRound({parent, {change}, {{kRetiredLog, {7}}}});
   if (!result.inconsistency.empty()) {
     return Verdict::kInconsistent;
   }

@@ -6,6 +6,7 @@
 #include "log/log_tail.h"
 #include "log/log_writer.h"
 #include "log/members.h"
+#include "log/segment_copy.h"
 #include "runtime/combinators.h"
 #include "tests/attempt/store_fixture.h"
 
@@ -186,7 +187,8 @@ TEST_F(LogTest, BusyWriterIsSealedAndLosesNoAcknowledgedSegment) {
   EXPECT_LT(scheduler_.GetTime() - start_time, 2s);
   scheduler_.RunFor(5s);
   EXPECT_TRUE(view.is_sealed && writer_->is_ended());
-  EXPECT_EQ(writer_->effective_position(), view.end_position);
+  EXPECT_EQ(writer_->slots().durable_position(), view.end_position);
+  EXPECT_LE(writer_->effective_position(), view.end_position);
 }
 
 TEST_F(LogTest, PausedWriterCannotCommitAfterItsLogWasSealedAndTrimmed) {
@@ -200,6 +202,111 @@ TEST_F(LogTest, PausedWriterCannotCommitAfterItsLogWasSealedAndTrimmed) {
   EXPECT_FALSE(WaitUntilEffective(Append()).ok());
   EXPECT_TRUE(writer_->is_ended());
   EXPECT_EQ(writer_->effective_position(), 3);
+}
+
+// Slot 0 is durable, and slots 1 to 3 may be repeated.
+class RepeatTest : public LogTest {
+ protected:
+  void SetUp() override {
+    OpenLog({.flush_bytes = 1, .min_overlap_count = 0});
+    CommitSegments(1);
+  }
+
+  uint64_t AppendPayload(const std::string& payload) {
+    pb::Change change;
+    change.set_namespace_name(payload);
+    Record record{{Change{change}}, Cord(payload)};
+    const uint64_t position = writer_->Append(record, [](const auto&, const auto&) {});
+    scheduler_.RunFor(1ms);
+    return position;
+  }
+
+  // Leaves slot 1 empty, and its segment in slot 2.
+  void CommitThroughCopy() {
+    BlockSlot(1);
+    AppendPayload("first");
+    ASSERT_TRUE(WaitUntilEffective(AppendPayload("second")).ok());
+    ASSERT_FALSE(server_.objects().Contains(GetSlotKey(1)));
+  }
+
+  Result<Cord> ReadFirstCopy() {
+    return second_.runtime.Run(
+        ReadCopy(second_.pool, ObjectId::ForSegment(kLog, 1), GetDeadline()));
+  }
+};
+
+TEST_F(RepeatTest, ReaderFindsASegmentInItsCarrier) {
+  CommitThroughCopy();
+  const LogView view = Refresh();
+  ASSERT_EQ(view.segments.size(), 3);
+  EXPECT_EQ(view.segments[1]->changes(0).namespace_name(), "first");
+  EXPECT_EQ(view.copied_slots, std::set<uint64_t>{1});
+  EXPECT_TRUE(ReadFirstCopy()->StartsWith("first"));
+}
+
+TEST_F(RepeatTest, CheckpointWaitsForTheSlotItself) {
+  CommitThroughCopy();
+  TaskScope scope(first_.runtime);
+  const Future<Status> proof = SpawnFuture(scope, writer_->WaitUntilProven(3));
+  scheduler_.RunFor(500ms);
+  EXPECT_FALSE(proof.IsReady());
+  server_.SetFaults({});
+  EXPECT_TRUE(first_.runtime.Run(proof.Take()).ok());
+}
+
+TEST_F(RepeatTest, SealerContinuesPastASealWhoseSlotHasACopy) {
+  CommitThroughCopy();
+  first_.runtime.Pause();
+  ASSERT_TRUE(server_.objects().Overwrite(GetSlotKey(1), EncodeObject(EncodeSeal(1, 1), {})).ok());
+  const LogView view = Seal();
+  EXPECT_EQ(view.end_position, 3);
+  EXPECT_EQ(view.extra_seals, (std::vector<uint64_t>{4, 5}));
+  EXPECT_TRUE(ReadFirstCopy()->StartsWith("first"));
+}
+
+TEST_F(RepeatTest, PreservedCopyOutlastsItsCarrier) {
+  CommitThroughCopy();
+  first_.runtime.Pause();
+  const ObjectId id = ObjectId::ForSegment(kLog, 1);
+  ASSERT_TRUE(second_.runtime.Run(PreserveCopy(second_.pool, id, GetDeadline())).ok());
+  TrimBelow(3);
+  EXPECT_TRUE(ReadFirstCopy()->StartsWith("first"));
+  EXPECT_EQ(ObjectId::ParseKey(id.ToCopyKey()), id);
+  ASSERT_TRUE(server_.objects().Delete(id.ToCopyKey()).ok());
+  EXPECT_EQ(ReadFirstCopy().code(), StatusCode::kMissingObject);
+}
+
+TEST_F(RepeatTest, DamagedCopyIsCorrupt) {
+  CommitThroughCopy();
+  ASSERT_TRUE(server_.objects().Corrupt(GetSlotKey(2), std::string_view("second").size()).ok());
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+}
+
+TEST_F(RepeatTest, CopyDoesNotCountIfItsSlotHoldsAForeignSegment) {
+  ASSERT_TRUE(server_.objects()
+                  .Overwrite(GetSlotKey(1), EncodeObject({ObjectKind::kSegment, "other"}, {}))
+                  .ok());
+  BlockSlot(1);
+  const uint64_t position = AppendPayload("first");
+  AppendPayload("second");
+  EXPECT_FALSE(WaitUntilEffective(position).ok());
+  EXPECT_TRUE(writer_->is_ended());
+}
+
+TEST_F(RepeatTest, ForeignCarrierPreventsAcknowledgementsAndReads) {
+  ASSERT_TRUE(server_.objects()
+                  .Overwrite(GetSlotKey(3), EncodeObject({ObjectKind::kSegment, "other"}, {}))
+                  .ok());
+  const uint64_t position = AppendPayload("first");
+  EXPECT_FALSE(first_.runtime.Run(monitor_->ProveOpen(GetDeadline())).ok());
+  EXPECT_FALSE(WaitUntilEffective(position).ok());
+}
+
+TEST_F(RepeatTest, IdleLogStopsRepeatingAndNeedsOneSeal) {
+  scheduler_.RunFor(5s);
+  const LogView view = Seal();
+  EXPECT_EQ(view.end_position, 2);
+  EXPECT_TRUE(view.extra_seals.empty());
 }
 
 TEST_F(LogTest, FencedHeadGivesNoReadProofAndNamesNoCheckpoint) {
@@ -318,7 +425,12 @@ TEST_F(LogTest, RegistrationReturnsTheEarlierLogsOfTheSameServer) {
     return member;
   };
   const auto register_log = [&](const pb::Member& member) {
-    return *first_.runtime.Run(RegisterLog(first_.pool, 1, member, GetDeadline()));
+    const std::vector<pb::Member> members =
+        *first_.runtime.Run(RegisterLog(first_.pool, 1, member, GetDeadline()));
+    std::vector<LogId> logs(members.size());
+    std::ranges::transform(members, logs.begin(),
+                           [](const auto& other) { return LogId{other.log_id()}; });
+    return logs;
   };
   EXPECT_TRUE(register_log(make_member(1, "a")).empty());
   EXPECT_TRUE(register_log(make_member(2, "b")).empty());

@@ -1,0 +1,242 @@
+#include "sim/identity_scenarios.h"
+
+#include <array>
+#include <map>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "runtime/combinators.h"
+#include "sim/cluster/cluster.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr uint64_t kSeedPeriod = 17;
+// docs/operations.md states this bound.
+constexpr Duration kDetectionWindow = 3s;
+
+using ObjectMap = std::map<std::string, StoredObject>;
+// The contents of the acknowledged parts, by name.
+using ContentMap = std::map<std::string, std::string>;
+
+// A pool with one table. Two of them with one seed stay identical while they get the same calls.
+class Deployment {
+ public:
+  explicit Deployment(uint64_t seed) : cluster({.latency = kS3Latency, .seed = seed}) {
+    NodeConfig& config = cluster.default_config();
+    config.options.collector = {.is_enabled = DrawBelow(4) > 0, .interval = 300ms, .retention = 1s};
+    config.options.pool_settings.member_shard_count = 2;
+    config.options.pool_settings.pack_threshold_bytes = 100 * DrawBelow(2);
+    config.tuning.leader.log.min_overlap_count = static_cast<int>(4 * DrawBelow(2));
+    config.tuning.leader.log.checkpoint_segment_count = 1 + DrawBelow(20);
+  }
+
+  uint64_t DrawBelow(uint64_t bound) { return cluster.runtime().GenerateBelow(bound); }
+
+  // The duration is nearly as often short as long.
+  void RunForAtMost(Duration duration) {
+    cluster.scheduler().RunFor(Duration(DrawBelow(duration.count() >> (4 * DrawBelow(3)))));
+  }
+
+  // Publishes some of a few names at nearly the same time, each with `tag` in its content.
+  ContentMap PublishParts(SimNode& node, const std::string& tag, Duration timeout = 10s) {
+    std::map<std::string, Future<Result<Outcome>>> outcomes;
+    for (uint64_t count = 1 + DrawBelow(3); count > 0; --count) {
+      const std::string name = fmt::format("part-{}", DrawBelow(12));
+      outcomes.try_emplace(name, SpawnFuture(node.tasks(), node.Publish({"table", name, {}},
+                                                                        {{"data", name + tag}})));
+      RunForAtMost(100ms);
+    }
+    ContentMap committed;
+    for (const auto& [name, outcome] : outcomes) {
+      if (node.Run(outcome.Wait(node.runtime().GetTime() + timeout)) && outcome.Get().ok() &&
+          outcome.Get()->kind == OutcomeKind::kCommitted) {
+        committed[name] = name + tag;
+      }
+    }
+    return committed;
+  }
+
+  ObjectMap CopyObjects() {
+    ObjectMap copy;
+    for (const std::string& key : cluster.server().objects().ListKeys()) {
+      copy.emplace(key, *cluster.server().objects().Get(key));
+    }
+    return copy;
+  }
+
+  static void ReplaceObjects(ObjectTable& objects, const ObjectMap& copy) {
+    for (const std::string& key : objects.ListKeys()) {
+      std::ignore = objects.Delete(key);
+    }
+    for (const auto& [key, object] : copy) {
+      objects.Restore(key, object);
+    }
+  }
+
+  Cluster cluster;
+};
+
+class Scenario {
+ public:
+  Scenario(uint64_t seed, bool is_tracing)
+      : seed_(seed), deployment_(seed), reporter_(cluster_.scheduler(), is_tracing) {}
+
+  SeedResult Run() {
+    static constexpr std::array kScenarios = {&Scenario::RestoreMemory, &Scenario::RestoreMemory,
+                                              &Scenario::CopyPool, &Scenario::ReplacePool};
+    (this->*kScenarios.at(seed_ / kSeedPeriod % kScenarios.size()))();
+    for (const auto& [key, object] : deployment_.CopyObjects()) {
+      reporter_.AddToDigest(object.body);
+    }
+    return {.violations = reporter_.violations(),
+            .digest = reporter_.digest(),
+            .virtual_seconds =
+                std::chrono::duration<double>(cluster_.scheduler().GetElapsedTime()).count(),
+            .counters = cluster_.GetCounters()};
+  }
+
+ private:
+  // A second simulation with the same seed is a clone of the node, with its random generator and
+  // its clocks. The clone runs on alone, and then its store replaces that of the node.
+  void RestoreMemory() {
+    Deployment clone(seed_);
+    SimNode& clone_node = clone.cluster.StartNode("node");
+    SimNode& node = cluster_.StartNode("node");
+    const ContentMap initial_parts = clone.PublishParts(clone_node, "-first");
+    Acknowledge(deployment_.PublishParts(node, "-first"));
+    DEED_CHECK(initial_parts == acknowledged_);
+    clone.RunForAtMost(5s);
+    deployment_.RunForAtMost(5s);
+
+    const uint64_t variant = seed_ / kSeedPeriod / 4 % 3;
+    if (variant == 0) {  // The collector deletes the segments of refusals.
+      for (int count = 0; count < 4; ++count) {
+        std::ignore = clone_node.Run(clone_node.core().Commit({{Remove{"table", "absent"}}}));
+      }
+    }
+    if (variant == 1) {  // The clone stops with a gap in its log.
+      clone.cluster.server().SetFaults(
+          {{.key_prefix = "logs/", .late_apply = 0.7, .late_apply_ms = 60'000}});
+    }
+    Acknowledge(clone.PublishParts(clone_node, "-clone", variant == 1 ? 100ms : 10s));
+    clone.RunForAtMost(variant == 1 ? 1ms : 30s);
+    reporter_.Trace("the memory is restored");
+    Deployment::ReplaceObjects(cluster_.server().objects(), clone.CopyObjects());
+
+    const uint64_t first_action = seed_ / kSeedPeriod / 12 % 4;
+    if (first_action == 0) {
+      cluster_.scheduler().RunFor(30s);
+    }
+    if (first_action <= 1) {
+      CheckParts(node);
+    }
+    Acknowledge(deployment_.PublishParts(node, "-again"));
+    CheckAfterRestart(node);
+  }
+
+  // The nodes of the copy and of the original share a network, and one takes another's address.
+  void CopyPool() {
+    SimNode& leader = cluster_.StartNode("node");
+    SimNode& follower = cluster_.StartNode(
+        "follower", deployment_.DrawBelow(2) == 0 ? NodeMode::kServer : NodeMode::kTransient);
+    Acknowledge(deployment_.PublishParts(leader, "-first"));
+    Acknowledge(deployment_.PublishParts(follower, "-forwarded"));
+    ModelServer copy(cluster_.runtime(), {.latency = kS3Latency, .seed = seed_});
+    Deployment::ReplaceObjects(copy.objects(), deployment_.CopyObjects());
+    ContentMap copy_parts = acknowledged_;
+
+    NodeConfig config = leader.config();
+    if (deployment_.DrawBelow(2) == 0) {
+      cluster_.CrashNode(leader);
+    } else {
+      config.address = config.options.server_id = "copy";
+      config.options.mode = follower.config().options.mode;
+    }
+    SimNode copy_node(cluster_.scheduler(), copy, cluster_.network(), config);
+    DEED_CHECK(copy_node.Run(copy_node.Start()).ok());
+    copy_parts.merge(deployment_.PublishParts(copy_node, "-copy"));
+    Acknowledge(deployment_.PublishParts(follower, "-original"));
+    CheckParts(cluster_.StartNode("reader", NodeMode::kReadOnly));
+
+    config.options.mode = NodeMode::kReadOnly;
+    SimNode copy_reader(cluster_.scheduler(), copy, cluster_.network(), config);
+    DEED_CHECK(copy_reader.Run(copy_reader.Start()).ok());
+    acknowledged_ = copy_parts;
+    CheckParts(copy_reader);
+  }
+
+  // The pool is deleted, created again or restored while its node runs.
+  void ReplacePool() {
+    SimNode& node = cluster_.StartNode("node");
+    Acknowledge(deployment_.PublishParts(node, "-first"));
+    deployment_.RunForAtMost(10s);
+    ObjectMap replacement = deployment_.CopyObjects();
+    std::ignore = node.Run(node.core().Commit({{Drop{"table"}}}));
+    deployment_.RunForAtMost(3s);
+    if (deployment_.DrawBelow(2) == 0) {
+      Deployment other(seed_ + 1);
+      acknowledged_.clear();
+      if (deployment_.DrawBelow(2) == 0) {
+        Acknowledge(other.PublishParts(other.cluster.StartNode("other"), "-other"));
+      }
+      replacement = other.CopyObjects();
+    }
+    reporter_.Trace("the pool is replaced");
+    Deployment::ReplaceObjects(cluster_.server().objects(), replacement);
+    cluster_.scheduler().RunFor(kDetectionWindow);
+    reporter_.Check(!node.core().GetStatus().stop_reason.empty(), "the node has not stopped");
+
+    // The window may have changed the pool. From here on, nothing does.
+    Deployment::ReplaceObjects(cluster_.server().objects(), replacement);
+    reporter_.Check(deployment_.PublishParts(node, "-late").empty(), "a stopped node commits");
+    reporter_.Check(
+        node.Run(node.core().Resolve({"table", "part-0"})).code() == StatusCode::kCorrupt,
+        "a stopped node answers");
+    cluster_.scheduler().RunFor(10s);
+    CheckAfterRestart(node);
+  }
+
+  void Acknowledge(const ContentMap& parts) {
+    for (const auto& [name, content] : parts) {
+      reporter_.Trace("{} is acknowledged", content);
+      reporter_.Check(acknowledged_.emplace(name, content).second, "{} has two owners", name);
+    }
+  }
+
+  void CheckParts(SimNode& node) {
+    for (const auto& [name, content] : acknowledged_) {
+      const Result<FileMap> files = node.Run(node.Fetch({"table", name}));
+      reporter_.Check(files.ok() && files->at("data") == content,
+                      "the acknowledged part {} reads as: {}", content,
+                      files.ok() ? files->at("data") : files.status().message());
+    }
+  }
+
+  void CheckAfterRestart(SimNode& node) {
+    cluster_.CrashNode(node);
+    SimNode& successor = cluster_.StartNode("node");
+    Acknowledge(deployment_.PublishParts(successor, "-last"));
+    cluster_.scheduler().RunFor(15s);
+    CheckParts(successor);
+  }
+
+  const uint64_t seed_;
+  Deployment deployment_;
+  Cluster& cluster_ = deployment_.cluster;
+  Reporter reporter_;
+  ContentMap acknowledged_;
+};
+
+}  // namespace
+
+bool IsIdentitySeed(uint64_t seed) { return seed % kSeedPeriod == kSeedPeriod - 1; }
+
+SeedResult RunIdentityScenario(uint64_t seed, bool is_tracing) {
+  return Scenario(seed, is_tracing).Run();
+}
+
+}  // namespace deed::sim

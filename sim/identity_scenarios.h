@@ -1,0 +1,14 @@
+// Scenarios in which a whole pool, or the memory of a node, is copied or restored (S25, S27).
+#pragma once
+
+#include <cstdint>
+
+#include "sim/simulation.h"
+
+namespace deed::sim {
+
+bool IsIdentitySeed(uint64_t seed);
+
+SeedResult RunIdentityScenario(uint64_t seed, bool is_tracing);
+
+}  // namespace deed::sim
