@@ -6,6 +6,7 @@
  *
  * Properties:
  *   - No slot is acknowledged by both lives.
+ *   - A reader never takes the second life's version of a slot that the first one acknowledged.
  *   - The second life proves no read if the first one has acknowledged a slot.
  * Bounds: SEGMENT_COUNT segments in the first life, and one less in the second. Each may be repeated
  * in the next DISTANCE slots.
@@ -67,6 +68,13 @@ bool is_empty_for_read[SLOT_COUNT], is_head_own_for_read;
     (slot < 1 || is_checked(0)) && (slot < 2 || is_checked(1)))
 #endif
 
+#define has_version(owner) (slots[0] == owner || slots[1] == owner || slots[2] == owner)
+#ifdef MUTANT_FORK_NOT_DETECTED
+#define reads_second_version (slots[0] == SECOND)
+#else
+#define reads_second_version (has_version(SECOND) && !has_version(FIRST))
+#endif
+
 #define apply(slot) \
     :: d_step { slot < closed_count && slots[slot] == EMPTY -> \
                 slots[slot] = life; is_proven[slot] = true }
@@ -94,6 +102,8 @@ active proctype run_writer() {
                 slot = 0 }
     :: d_step { life == SECOND && floor == 0 ->
                 head_mark = closed_count + 1; is_head_own_for_read = has_read }
+    :: d_step { life == SECOND && floor == 0 && reads_second_version ->
+                assert(first_life_count == 0) }
     :: d_step { life == SECOND && !has_read -> has_read = true }
     :: d_step { life == SECOND && acknowledged_count < closed_count &&
                 is_durable(acknowledged_count) && is_checked(acknowledged_count) &&

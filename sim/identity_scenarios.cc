@@ -83,7 +83,9 @@ class Deployment {
 class Scenario {
  public:
   Scenario(uint64_t seed, bool is_tracing)
-      : seed_(seed), deployment_(seed), reporter_(cluster_.scheduler(), is_tracing) {}
+      : seed_(seed), deployment_(seed), reporter_(cluster_.scheduler(), is_tracing) {
+    TraceChanges(cluster_, "store");
+  }
 
   SeedResult Run() {
     static constexpr std::array kScenarios = {&Scenario::RestoreMemory, &Scenario::RestoreMemory,
@@ -100,10 +102,18 @@ class Scenario {
   }
 
  private:
+  void TraceChanges(Cluster& cluster, const char* store_name) {
+    cluster.server().SetObserver([this, store_name](const AppliedChange& change) {
+      reporter_.Trace("{} {} {} ({} bytes)", store_name, change.is_delete ? "deleted" : "wrote",
+                      change.key, change.body.size());
+    });
+  }
+
   // A second simulation with the same seed is a clone of the node, with its random generator and
   // its clocks. The clone runs on alone, and then its store replaces that of the node.
   void RestoreMemory() {
     Deployment clone(seed_);
+    TraceChanges(clone.cluster, "the clone's store");
     SimNode& clone_node = clone.cluster.StartNode("node");
     SimNode& node = cluster_.StartNode("node");
     const ContentMap initial_parts = clone.PublishParts(clone_node, "-first");
@@ -176,6 +186,7 @@ class Scenario {
     deployment_.RunForAtMost(10s);
     ObjectMap replacement = deployment_.CopyObjects();
     std::ignore = node.Run(node.core().Commit({{Drop{"table"}}}));
+    cluster_.scheduler().RunFor(500ms);  // A hedge that is still in flight would undo the restore.
     deployment_.RunForAtMost(3s);
     if (deployment_.DrawBelow(2) == 0) {
       Deployment other(seed_ + 1);

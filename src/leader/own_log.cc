@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/names.h"
+#include "log/fork_resolution.h"
 #include "log/log_evidence.h"
 #include "log/members.h"
 #include "runtime/combinators.h"
@@ -116,9 +117,18 @@ Task<> OwnLog::Run() {
       GetLogger().warn("log {} was sealed by another node; opening a new log",
                        session_->log().ToString());
     }
+    tasks_.Spawn(ResolveFork(session_));
     holds_.SetLeader(nullptr);
     checkpointer_ = nullptr;
     session_ = nullptr;
+  }
+}
+
+Task<> OwnLog::ResolveFork(SessionPointer session) {
+  Backoff backoff(runtime_, 50ms, 2s);
+  while (pool_.guard->status().ok() &&
+         !(co_await WithdrawForkedSegments(pool_, session->writer())).ok()) {
+    co_await backoff.Wait();
   }
 }
 

@@ -38,6 +38,7 @@ class OwnLog {
 
  private:
   Task<> Run();
+  Task<> ResolveFork(SessionPointer session);
   Task<Status> OpenLog();
   Task<> SealEarlierLog(LogId log);
   Task<> Maintain();

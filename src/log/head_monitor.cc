@@ -6,7 +6,6 @@
 
 #include "attempt/reader.h"
 #include "format/keys.h"
-#include "log/log_evidence.h"
 
 namespace deed {
 namespace {
@@ -32,7 +31,7 @@ HeadMonitor::HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& 
       rounds_(pool.runtime),
       poller_(pool.runtime) {
   poller_.Spawn(RunPoller());
-  poller_.Spawn(CheckRecentSegments());
+  poller_.Spawn(RunSegmentChecks());
 }
 
 Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
@@ -52,10 +51,12 @@ Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
 Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t position,
                                          Epoch min_epoch) {
   DEED_CHECK(position <= std::min(writer_.effective_position(), writer_.slots().proven_position()));
+  co_await CheckRecentSegments();
   // The head will state that no record from `position` on has an older pin (S16).
   if (min_epoch > proposed_.min_epoch()) {
     DEED_CO_RETURN_IF_ERROR(co_await ProveOpen(kNoDeadline));
   }
+  const bool is_new = checkpoint_number > proposed_.checkpoint_number();
   proposed_.set_checkpoint_number(checkpoint_number);
   proposed_.set_floor(position);
   proposed_.set_min_epoch(min_epoch);
@@ -77,7 +78,11 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head,
                            co_await UpdateRegister<pb::Head>(pool_, GetHeadKey(writer_.log()), edit,
                                                              kNoDeadline, head_));
-  co_return Observe(std::move(head));
+  DEED_CO_RETURN_IF_ERROR(Observe(std::move(head)));
+  if (is_new) {  // A restore may have removed it, and left the head that this write replaced (S27).
+    co_await CheckExists(ObjectId::ForCheckpoint(writer_.log(), checkpoint_number));
+  }
+  co_return pool_.guard->status();
 }
 
 Duration HeadMonitor::GetStallDuration() const {
@@ -138,7 +143,8 @@ Task<> HeadMonitor::RunRound(SlotTracker::Round round, Permit permit) {
 
 Task<> HeadMonitor::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed) {
   pool_.runtime.Count<"log.slot_checks">();
-  const Result<GetReply> reply = co_await ReadTrailer(sequence);
+  const Result<GetReply> reply =
+      co_await ReadTrailer(ObjectId::ForSegment(writer_.log(), sequence));
   if (reply.ok()) {
     writer_.ObserveSlot(sequence, *reply);
   } else if (reply.code() == StatusCode::kMissingObject) {
@@ -160,38 +166,46 @@ Task<Status> HeadMonitor::ReadHead(std::optional<Permit> permit) {
   co_return head.ok() ? Observe(*std::move(head)) : head.status();
 }
 
-Task<Result<GetReply>> HeadMonitor::ReadTrailer(uint64_t sequence) {
-  GetRequest request{.key = ObjectId::ForSegment(writer_.log(), sequence).ToKey(),
-                     .range = ByteRange{.length = kTrailerBytes}};
+Task<Result<GetReply>> HeadMonitor::ReadTrailer(const ObjectId& object) {
+  GetRequest request{.key = object.ToKey(), .range = ByteRange{.length = kTrailerBytes}};
   return ReadVerified(pool_, std::move(request), [](const GetReply&) { return Status(); },
                       {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog});
+}
+
+Task<> HeadMonitor::RunSegmentChecks() {
+  while (!writer_.is_ended()) {
+    co_await Sleep(pool_.runtime,
+                   last_sample_time_ + options_.idle_head_poll_interval - pool_.runtime.GetTime());
+    if (pool_.runtime.GetTime() >= last_sample_time_ + options_.idle_head_poll_interval) {
+      co_await CheckRecentSegments();
+    }
+  }
 }
 
 // A restore from a copy that is newer than the last checkpoint leaves the head as it is, and the
 // writer may add segments after the ones that it removed (S27).
 Task<> HeadMonitor::CheckRecentSegments() {
-  uint64_t first_sequence = 0;
-  while (!writer_.is_ended()) {
-    co_await Sleep(pool_.runtime, options_.idle_head_poll_interval);
-    first_sequence = std::max(first_sequence, proposed_.floor());
-    const uint64_t count =
-        std::max(writer_.slots().proven_position(), first_sequence) - first_sequence;
-    const uint64_t sample_count = std::min(count, kMaxSampledSegmentCount);
-    TaskScope checks(pool_.runtime);
-    for (uint64_t index = 0; index < sample_count; ++index) {
-      checks.Spawn(CheckSegmentExists(first_sequence + count - 1 - index * count / sample_count));
-    }
-    co_await checks.Join();
-    first_sequence += count - std::min<uint64_t>(count, 1);
+  const uint64_t end_position = writer_.slots().proven_position();
+  const uint64_t count =
+      end_position - std::min(end_position, std::max(last_sampled_sequence_, proposed_.floor()));
+  last_sample_time_ = pool_.runtime.GetTime();
+  last_sampled_sequence_ = std::max<uint64_t>(end_position, 1) - 1;
+  const uint64_t sample_count = std::min(count, kMaxSampledSegmentCount);
+  TaskScope checks(pool_.runtime);
+  for (uint64_t index = 0; index < sample_count; ++index) {
+    checks.Spawn(CheckExists(
+        ObjectId::ForSegment(writer_.log(), end_position - 1 - index * count / sample_count)));
   }
+  co_await checks.Join();
 }
 
-Task<> HeadMonitor::CheckSegmentExists(uint64_t sequence) {
-  const Status slot = (co_await ReadTrailer(sequence)).status();
-  if (slot.code() == StatusCode::kMissingObject && (co_await ReadHead(std::nullopt)).ok() &&
-      sequence >= proposed_.floor()) {
+Task<> HeadMonitor::CheckExists(ObjectId object) {
+  const bool is_segment = object.kind() == ObjectId::Kind::kSegment;
+  if ((co_await ReadTrailer(object)).code() == StatusCode::kMissingObject &&
+      (co_await ReadHead(std::nullopt)).ok() &&
+      object.GetNumber() >= (is_segment ? proposed_.floor() : proposed_.checkpoint_number())) {
     EndLog();
-    std::ignore = pool_.guard->Stop(MakeLostSegmentError(writer_.log(), sequence).message());
+    std::ignore = pool_.guard->Stop(object.ToKey() + " was written, but is missing from the store");
   }
 }
 

@@ -41,10 +41,11 @@ class HeadMonitor {
   Duration GetPollInterval() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);
   Task<Status> ReadHead(std::optional<Permit> permit);
-  Task<Result<GetReply>> ReadTrailer(uint64_t sequence);
+  Task<Result<GetReply>> ReadTrailer(const ObjectId& object);
   Task<> CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed);
+  Task<> RunSegmentChecks();
   Task<> CheckRecentSegments();
-  Task<> CheckSegmentExists(uint64_t sequence);
+  Task<> CheckExists(ObjectId object);
   bool IsOwnAndOpen(const pb::Head& head) const;
   void EndLog();
   Status Observe(Revision<pb::Head> head);
@@ -58,6 +59,8 @@ class HeadMonitor {
   pb::ErasureReport erasure_report_;
 
   TimePoint last_read_time_;
+  TimePoint last_sample_time_ = last_read_time_;
+  uint64_t last_sampled_sequence_ = 0;
   // The greatest values that this process has tried to write to the head.
   pb::Head proposed_;
   std::optional<TimePoint> stall_start_time_;

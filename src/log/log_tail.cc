@@ -145,6 +145,12 @@ Task<Status> LogTail::ReadView() {
     if (end_.has_seal && end_position >= head_.floor() && head_.state() == pb::Head::OPEN) {
       co_return MakeUnfencedHeadError(log_, end_position);
     }
+    if (end_.is_forked && end_position >= head_.floor()) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "{} has two versions, from a process whose memory was restored; unless "
+                          "that process still runs, delete the newest of this key and the next {}",
+                          ObjectId::ForSegment(log_, end_position).ToKey(), kMaxRepeatDistance);
+    }
     if (end_.has_foreign_segment && head_.floor() != walked_floor) {
       continue;  // The predecessor of this segment may have been the foreign one (S6).
     }
@@ -210,6 +216,10 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
       co_return slot.status();
     }
     SegmentPointer segment = slot.ok() ? std::move(slot->segment) : nullptr;
+    if (co_await HasTwoVersions(segment, reads)) {
+      end_ = {.is_forked = true};
+      break;
+    }
     if (segment == nullptr || !FollowsLastSegment(*segment)) {
       end_ = {.has_seal = slot.ok() && segment == nullptr,
               .has_foreign_segment = segment != nullptr};
@@ -227,6 +237,24 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
     window = std::min(window + kWindowGrowth, kMaxWindow);
   }
   co_return reads;
+}
+
+// Returns true if the next slot and its carriers disagree about its segment (S29).
+Task<bool> LogTail::HasTwoVersions(const SegmentPointer& segment, const SlotReads& later_reads) {
+  std::set<std::string> attempt_ids;
+  if (segment != nullptr) {
+    attempt_ids.insert(segment->slot().attempt_id());
+  }
+  for (uint32_t index = 0; index < GetLastLink().repeat_distance(); ++index) {
+    co_await later_reads[index].Wait(kNoDeadline);
+    const Result<SlotObject>& carrier = later_reads[index].Get();
+    if (const auto* copy = carrier.ok() && carrier->segment != nullptr
+                               ? FindCopy(*carrier->segment, GetEndPosition())
+                               : nullptr) {
+      attempt_ids.insert(copy->attempt_id());
+    }
+  }
+  co_return attempt_ids.size() > 1;
 }
 
 // Returns the copy of the next segment from the slots that may repeat it, or null (S29).

@@ -65,6 +65,7 @@ class LogTail {
   struct End {
     bool has_seal = false;
     bool has_foreign_segment = false;
+    bool is_forked = false;
     std::vector<uint64_t> empty_slots;
     std::vector<uint64_t> extra_seals;
   };
@@ -74,6 +75,7 @@ class LogTail {
   Task<Status> CreateSeal();
   Task<Status> FollowHead(TimePoint deadline);
   Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline);
+  Task<bool> HasTwoVersions(const SegmentPointer& segment, const SlotReads& later_reads);
   Task<Result<SegmentPointer>> LoadCopy(const SlotReads& later_reads, TimePoint deadline);
   pb::SegmentLink GetLastLink() const;
   bool FollowsLastSegment(const pb::Segment& segment) const;

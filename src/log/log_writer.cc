@@ -26,6 +26,7 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
       log_(log),
       options_(options),
       slots_(options.min_deletion_delay),
+      writes_(pool.runtime),
       tasks_(pool.runtime) {
   DEED_CHECK(options.pipeline_depth <= kMaxPipelineDepth);
   OpenBatch(0);
@@ -127,6 +128,9 @@ Task<Status> LogWriter::WaitUntilProven(uint64_t position) {
 }
 
 void LogWriter::Advance() {
+  if (is_ended_) {
+    return;
+  }
   const uint64_t proven_position = slots_.proven_position();
   const uint64_t durable_position = slots_.durable_position();
   slots_.Advance(pool_.runtime.GetTime());
@@ -136,6 +140,7 @@ void LogWriter::Advance() {
   for (uint64_t sequence = proven_position; sequence < slots_.proven_position(); ++sequence) {
     closed_batches_.pop_front();
   }
+  unanswered_ids_.erase(unanswered_ids_.begin(), unanswered_ids_.lower_bound(effective_position()));
   NotifyWaiters(effective_position());
   advanced_.NotifyAll();
   if (slots_.proven_position() > proven_position || slots_.durable_position() > durable_position) {
@@ -206,7 +211,9 @@ void LogWriter::OpenBatch(uint64_t sequence) {
 void LogWriter::CloseBatch() {
   pb::Segment& segment = open_batch_.segment;
   // S1: no record is added from here on, so a restored process cannot give this id to another body.
-  segment.mutable_slot()->set_attempt_id(std::string(ViewBytes(pool_.CreateAttemptId().bytes)));
+  const AttemptId id =
+      pool_.CreateAttemptId(absl::MakeCordFromExternal(open_batch_.changes, [] {}));
+  segment.mutable_slot()->set_attempt_id(std::string(ViewBytes(id.bytes)));
   close_observer_(segment.slot());
   AddCopies();
   segment.set_durable_position(slots_.durable_position());
@@ -219,8 +226,7 @@ void LogWriter::CloseBatch() {
   const Cord& metadata = untaken_segments_.emplace_back(std::move(open_batch_.changes));
   Attempt attempt =
       Attempt::Create(GetSegmentId(segment.slot()).ToKey(),
-                      {ObjectKind::kSegment, metadata, std::move(open_batch_.payload)},
-                      {CopyBytes<16>(segment.slot().attempt_id())});
+                      {ObjectKind::kSegment, metadata, std::move(open_batch_.payload)}, id);
   slots_.CloseSlot(segment.is_continued(), segment.next_repeat_distance());
   closed_batches_.push_back({std::move(segment), std::move(attempt), open_batch_.total_bytes});
   OpenBatch(slots_.closed_position());
@@ -253,6 +259,7 @@ void LogWriter::AddCopies() {
     }
     pb::Segment::Copy& copy = *open_batch_.segment.add_copies();
     copy.set_sequence(sequence);
+    copy.set_attempt_id(batch.segment.slot().attempt_id());
     copy.set_offset(open_batch_.payload.size());
     copy.set_size(bytes.size());
     copy.set_crc32c(*batch.copy_crc32c);
@@ -354,7 +361,11 @@ Task<> LogWriter::RunFlusher() {
     }
     GetClosedBatch(sent_position_).send_time = now;
     last_send_time_ = now;
-    tasks_.Spawn(WriteBatch(sent_position_++, std::exchange(permit, {})));
+    unanswered_ids_[sent_position_] = GetClosedBatch(sent_position_).segment.slot().attempt_id();
+    if (slots_.GetRepeatDistance(sent_position_) > 0) {
+      repeatable_position_ = sent_position_ + 1;
+    }
+    writes_.Spawn(WriteBatch(sent_position_++, std::exchange(permit, {})));
   }
 }
 

@@ -86,6 +86,11 @@ class LogWriter {
   void End();
   Task<> WaitUntilEnded();
 
+  // For WithdrawForkedSegments. The ids are those of the sent segments that are not in effect.
+  bool MayHaveForked() const { return repeatable_position_ > effective_position(); }
+  Task<> WaitForWrites() { co_await writes_.Join(); }
+  const std::map<uint64_t, std::string>& GetUnansweredAttemptIds() const { return unanswered_ids_; }
+
   LogId log() const { return log_; }
   bool is_ended() const { return is_ended_; }
   // Returns the greatest position for which WaitUntilEffective returns at once.
@@ -153,6 +158,8 @@ class LogWriter {
   bool is_flusher_blocked_ = false;  // It waits for the end of `open_record_`.
   SlotTracker slots_;
   std::deque<ClosedBatch> closed_batches_;  // From the proven position on.
+  std::map<uint64_t, std::string> unanswered_ids_;
+  uint64_t repeatable_position_ = 0;  // After the last sent segment that may be repeated.
   int overlap_count_ = 0;
   uint64_t sent_position_ = 0;
   size_t unproven_bytes_ = 0;
@@ -169,6 +176,7 @@ class LogWriter {
   bool has_deferred_timer_ = false;
   Condition timer_deferred_;
   Condition ended_;
+  TaskScope writes_;
   TaskScope tasks_;
 };
 

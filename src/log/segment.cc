@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "log/log_options.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -32,7 +31,7 @@ pb::SegmentLink GetLink(const pb::Segment& segment) {
 }
 
 ObjectBody EncodeSeal(uint64_t sequence, uint64_t end_position) {
-  DEED_CHECK(sequence - end_position <= kMaxRepeatDistance);
+  DEED_CHECK(sequence >= end_position);
   pb::Seal seal;
   seal.set_distance(sequence - end_position);
   return {ObjectKind::kSeal, seal.SerializeAsString()};

@@ -11,7 +11,7 @@
 namespace deed {
 
 // Every segment is larger.
-inline constexpr size_t kMaxSealBytes = kTrailerBytes + 2;
+inline constexpr size_t kMaxSealBytes = kTrailerBytes + 6;
 
 using SegmentPointer = std::shared_ptr<const pb::Segment>;
 

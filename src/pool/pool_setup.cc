@@ -232,7 +232,10 @@ Task<Status> CheckPoolExists(PoolAccess& pool, TimePoint deadline) {
     co_return pool.guard->Stop(
         fmt::format("the object `{}` is missing or has another pool id", kPoolKey));
   }
-  co_return stored.status();
+  // This process has its settings already, and an unreadable object still shows that a pool exists.
+  const bool is_unreadable =
+      stored.code() == StatusCode::kCorrupt || stored.code() == StatusCode::kUnsupportedFormat;
+  co_return is_unreadable ? Status() : stored.status();
 }
 
 }  // namespace deed

@@ -63,6 +63,7 @@ Task<Status> PartialLog::FindEnd() {
     }
   }
   unsealed_slots_.clear();
+  damaged_seals_.clear();
   sealed_.set_seal_position(end);
   sealed_.clear_extra_seals();
   DEED_CO_ASSIGN_OR_RETURN(const uint32_t distance, co_await FindRepeatDistance(end));
@@ -71,6 +72,9 @@ Task<Status> PartialLog::FindEnd() {
       unsealed_slots_.push_back(slot);
     } else if (slot > end && slots_.at(slot) != SlotState::kSegment) {
       sealed_.add_extra_seals(slot);
+      if (slots_.at(slot) == SlotState::kDamaged) {
+        damaged_seals_.push_back(slot);
+      }
     }
   }
   // A running writer may have filled these slots since they were read.
@@ -113,6 +117,12 @@ Task<Status> PartialLog::FindTerms() {
 }
 
 Task<Status> PartialLog::Seal() {
+  for (const uint64_t slot :
+       is_sealed() ? std::exchange(damaged_seals_, {}) : std::vector<uint64_t>()) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RestoreObject(context_.pool, ObjectId::ForSegment(id_, slot).ToKey(),
+                               EncodeSeal(slot, end_position()), context_.GetDeadline()));
+  }
   if (is_sealed()) {
     co_return Status();
   }
@@ -121,7 +131,7 @@ Task<Status> PartialLog::Seal() {
   while (true) {
     DEED_CO_RETURN_IF_ERROR(co_await Scan());
     if (is_sealed()) {
-      co_return Status();
+      co_return co_await Seal();
     }
     for (const uint64_t slot : unsealed_slots_) {
       DEED_CO_RETURN_IF_ERROR(

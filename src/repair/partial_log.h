@@ -58,6 +58,7 @@ class PartialLog {
   SurveyedLog surveyed_;
   pb::LogCut::Sealed sealed_;
   std::vector<uint64_t> unsealed_slots_;
+  std::vector<uint64_t> damaged_seals_;  // After the end.
   std::set<uint64_t> copied_slots_;
   std::map<uint64_t, uint64_t> durable_positions_;  // What the object in each slot states.
   std::set<TermKey> terms_;

@@ -132,6 +132,7 @@ class ChurnTest : public CollectorFixture {
   ChurnResult RunChurn(const CollectorOptions& collector, Duration mean_lifetime,
                        Duration duration) {
     cluster_.default_config() = {.options = {.collector = collector}};
+    cluster_.default_config().tuning.leader.log.repeat_distance = repeat_distance_;
     ChurnLoad load(cluster_.StartNode("a"), mean_lifetime);
     RunFor(duration * 3 / 4);
     constexpr int kSampleCount = 50;
@@ -154,12 +155,20 @@ class ChurnTest : public CollectorFixture {
         per_part("repack.copied_bytes"));
     return result;
   }
+
+  uint32_t repeat_distance_ = 0;
 };
 
 TEST_F(ChurnTest, StaysWithinTheBudgetsForBytesAndRequests) {
   const ChurnResult result = RunChurn({.interval = 4s, .retention = 0s}, {}, 3min);
   EXPECT_LT(result.stored_ratio, 1.3);
   EXPECT_LT(result.requests_per_part, 0.1);
+}
+
+// A segment is stored up to three times until it is collected or repacked.
+TEST_F(ChurnTest, RepeatedSegmentsAtMostDoubleTheStoredBytes) {
+  repeat_distance_ = LogOptions().repeat_distance;
+  EXPECT_LT(RunChurn({.interval = 4s, .retention = 0s}, {}, 3min).stored_ratio, 2);
 }
 
 TEST_F(ChurnTest, ErasureCopiesEachSurvivingByteOnce) {
