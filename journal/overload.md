@@ -1,5 +1,7 @@
 # A leader with a backlog
 
+The window, the batches, the queue and the size limit of this page were replaced by [admission.md](admission.md).
+
 ## Problem
 
 With 300 nodes at 40,000 parts/s, the shared table takes 4,800 operations/s. When its leader was killed, the

@@ -103,12 +103,17 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.leader.busy_release_delay, 1ms, 2s);
   VaryDuration(random, tuning.leader.serving_release_delay, 1ms, 5s);
   VaryDuration(random, tuning.leader.unshared_release_delay, 1ms, 1s);
-  VarySize(random, tuning.peer.shedding_unproven_bytes, 1, 8192);
-  VarySize(random, tuning.peer.min_inline_limit_bytes, 1, 1024);
+  VaryDuration(random, tuning.admission.target_delay, 1us, 25ms);
+  VarySize(random, tuning.admission.min_inline_limit_bytes, 1, 1024);
+  if (random.DrawSize(1, 4) <= 2) {  // The inline limit stays at its minimum.
+    tuning.admission.target_delayed_fraction = -1;
+  }
   VaryDuration(random, tuning.routing.store_read_delay, 1ms, 500ms);
   VaryDuration(random, tuning.routing.claimed_read_delay, 1ms, 3s);
-  VarySize(random, tuning.peer.batching_request_count, 1, 8);
-  VaryDuration(random, tuning.peer.pack_delay, 1ms, 250ms);
+  VarySize(random, tuning.admission.leader_requests_per_round, 1, 4);
+  VarySize(random, tuning.admission.initial_credit_count, 1, 8);
+  VaryDuration(random, tuning.admission.interval, 1ms, 100ms);
+  VaryDuration(random, tuning.admission.max_transit_delay, 1ms, 500ms);
   VaryDuration(random, tuning.placement.claim_timeout, 1ms, 2s);
   VarySize(random, tuning.placement.min_colocation_rank, 1, 4);
   VaryDuration(random, tuning.leader.maintenance_interval, 50ms, 500ms);

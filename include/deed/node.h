@@ -48,6 +48,17 @@ struct StoreLimit {
   std::string reason;
 };
 
+// What limits the rate of a node's requests, if anything does.
+struct AdmissionStatus {
+  // Empty without a limit. "cpu": the node's thread. "log": the unproven bytes of its log.
+  // "leader": the credits from another node. "network": the path to that node.
+  std::string reason = {};
+  uint64_t requests_per_second =
+      0;                        // The limit: what the node executes or forwards. 0 without one.
+  uint64_t queue_delay_ms = 0;  // The time for which requests wait for the node's thread.
+  uint64_t queued_request_count = 0;  // Those that wait for the thread or for credits.
+};
+
 struct NodeStatus {
   std::string server_id;
   std::string pool_id;
@@ -68,6 +79,7 @@ struct NodeStatus {
   std::string stop_reason = {};
   std::vector<StoreLimit> store_limits = {};
   std::string store_error = {};  // Not empty while a store request keeps failing.
+  AdmissionStatus admission = {};
 };
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.

@@ -14,9 +14,8 @@ namespace {
 
 constexpr size_t kTriesPerNode = 3;
 constexpr size_t kReadTryCount = 2;
-constexpr Duration kResponseSlack = 1s;  // Lets the node's own timeout answer first.
 constexpr Duration kHealthProbeInterval = 100ms;
-constexpr Duration kHealthProbeTimeout = 2s;
+constexpr Timeout kHealthProbeTimeout = 1s;  // The Fleet adds 1 s.
 constexpr auto kVerificationTimeout = 2min;
 constexpr size_t kVerifiedPartsPerTable = 3;
 
@@ -42,10 +41,9 @@ size_t Client::SelectNode(size_t caller, size_t failover_count) const {
 }
 
 template <typename Handler>
-std::invoke_result_t<Handler, SimNode&> Client::SendRequest(size_t node, size_t body_bytes,
-                                                            Handler handler) {
-  auto response = co_await fleet_.CallNode(
-      node, body_bytes, runtime_.GetTime() + request_timeout_ + kResponseSlack, std::move(handler));
+std::invoke_result_t<Handler, SimNode&, Timeout> Client::SendRequest(size_t node, CallHead head,
+                                                                     Handler handler) {
+  auto response = co_await fleet_.CallNode(node, std::move(head), std::move(handler));
   if (response) {
     co_return *std::move(response);
   }
@@ -58,12 +56,12 @@ std::invoke_result_t<Handler, SimNode&> Client::SendRequest(size_t node, size_t 
 
 Task<> Client::ProbeUntilHealthy(size_t node) {
   // Stands for /healthz, which succeeds whenever the node serves calls.
-  const auto check_health = [](SimNode& /*node*/) -> Task<bool> { co_return true; };
+  const auto check_health = [](SimNode&, Timeout) -> Task<Status> { co_return Status(); };
   while (is_node_down_[node]) {
     co_await Sleep(runtime_, kHealthProbeInterval);
-    const std::optional<bool> is_healthy =
-        co_await fleet_.CallNode(node, 0, runtime_.GetTime() + kHealthProbeTimeout, check_health);
-    is_node_down_[node] = !is_healthy.value_or(false);
+    const CallHead head{.timeout = kHealthProbeTimeout};
+    const std::optional<Status> health = co_await fleet_.CallNode(node, head, check_health);
+    is_node_down_[node] = !health || !health->ok();
   }
 }
 
@@ -73,14 +71,24 @@ Task<Outcome> Client::Commit(Operation operation) {
       .mutations = std::move(operation.mutations),
       .operation_id = OperationId::Create(runtime_.GetWallTimeMs(), runtime_.GenerateBytes<16>()),
       .timeout = request_timeout_};
+  // The URL of a transaction names no namespace.
+  CallHead head{FlowKey{.kind = RequestKind::kTransaction}, operation.payload_bytes,
+                request_timeout_};
+  if (const Put* put = std::get_if<Put>(&transaction.mutations.front()); put != nullptr) {
+    head.flow->namespace_name = put->namespace_name;
+    if (transaction.mutations.size() == 1) {
+      head.flow->kind = RequestKind::kPublish;
+    }
+  }
   ledger_.RecordStart(transaction.mutations);
   Backoff backoff(runtime_, 20ms, 1s);
   for (size_t try_index = 0;; ++try_index) {
-    Result<Outcome> outcome = co_await SendRequest(
-        SelectNode(operation.caller, try_index / kTriesPerNode), operation.payload_bytes,
-        [request = transaction](SimNode& node) mutable {
-          return node.core().Commit(std::move(request));
-        });
+    Result<Outcome> outcome =
+        co_await SendRequest(SelectNode(operation.caller, try_index / kTriesPerNode), head,
+                             [request = transaction](SimNode& node, Timeout timeout) mutable {
+                               request.timeout = timeout;
+                               return node.core().Commit(std::move(request));
+                             });
     if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
       ledger_.RecordOutcome(transaction.mutations, *outcome, operation.is_race);
       RecordSuccess(measurements_.commit_probes, outcome->home_namespace, start_time);
@@ -101,11 +109,13 @@ Task<Outcome> Client::Commit(Operation operation) {
 }
 
 template <typename Handler>
-std::invoke_result_t<Handler, SimNode&> Client::SendRead(size_t caller, size_t body_bytes,
-                                                         Handler handler) {
+std::invoke_result_t<Handler, SimNode&, Timeout> Client::SendRead(size_t caller, std::string table,
+                                                                  size_t body_bytes,
+                                                                  Handler handler) {
   Backoff backoff(runtime_, 20ms);
+  const CallHead head{FlowKey{std::move(table), RequestKind::kRead}, body_bytes, request_timeout_};
   for (size_t try_count = 1;; ++try_count) {
-    auto result = co_await SendRequest(SelectNode(caller, 0), body_bytes, handler);
+    auto result = co_await SendRequest(SelectNode(caller, 0), head, handler);
     read_timeout_count_ += result.code() == StatusCode::kUnavailable ? 1 : 0;
     if (!IsTransient(result.code()) || try_count == kReadTryCount ||
         !co_await backoff.Wait(retry_deadline_)) {
@@ -116,10 +126,11 @@ std::invoke_result_t<Handler, SimNode&> Client::SendRead(size_t caller, size_t b
 
 Task<Result<Part>> Client::Resolve(size_t caller, std::string table, std::string name) {
   const TimePoint start_time = runtime_.GetTime();
-  const PartRequest request{
-      .namespace_name = table, .name = std::move(name), .timeout = request_timeout_};
-  Result<Part> part = co_await SendRead(
-      caller, 0, [request](SimNode& node) { return node.core().Resolve(request); });
+
+  Result<Part> part =
+      co_await SendRead(caller, table, 0, [table, name](SimNode& node, Timeout timeout) {
+        return node.core().Resolve({.namespace_name = table, .name = name, .timeout = timeout});
+      });
   if (part.ok() || part.code() == StatusCode::kNotFound) {
     RecordSuccess(measurements_.resolve_probes, table, start_time);
   } else if (!IsTransient(part.code())) {
@@ -130,8 +141,9 @@ Task<Result<Part>> Client::Resolve(size_t caller, std::string table, std::string
 
 Task<Status> Client::Read(size_t caller, Part part) {
   const size_t body_bytes = part.info.size;
+  const std::string table = part.namespace_name;
   const Result<FileMap> files = co_await SendRead(
-      caller, body_bytes, [part = std::move(part), timeout = request_timeout_](SimNode& node) {
+      caller, table, body_bytes, [part = std::move(part)](SimNode& node, Timeout timeout) {
         return node.ReadFiles(part, timeout);
       });
   if (!files.ok() && !IsTransient(files.code()) && files.code() != StatusCode::kExpired) {

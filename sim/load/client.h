@@ -39,11 +39,11 @@ class Client {
  private:
   size_t SelectNode(size_t caller, size_t failover_count) const;
   template <typename Handler>
-  std::invoke_result_t<Handler, SimNode&> SendRequest(size_t node, size_t body_bytes,
-                                                      Handler handler);
+  std::invoke_result_t<Handler, SimNode&, Timeout> SendRequest(size_t node, CallHead head,
+                                                               Handler handler);
   template <typename Handler>
-  std::invoke_result_t<Handler, SimNode&> SendRead(size_t caller, size_t body_bytes,
-                                                   Handler handler);
+  std::invoke_result_t<Handler, SimNode&, Timeout> SendRead(size_t caller, std::string table,
+                                                            size_t body_bytes, Handler handler);
   Task<> ProbeUntilHealthy(size_t node);
   void RecordSuccess(ProbeMap& probes, const std::string& table, TimePoint start_time);
   Task<Status> VerifyTable(SimNode& node, std::string table);

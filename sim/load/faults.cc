@@ -92,6 +92,10 @@ class FaultInjection {
     return ApplyFactor([this](double factor) { generator_.SetRateFactor(factor); });
   }
 
+  Task<> MultiplySharedLoad() {
+    return ApplyFactor([this](double factor) { generator_.SetSharedRateFactor(factor); });
+  }
+
   Task<> KillMachine() { return KillNodes(ProbeTables(SelectVictims()), end_time_); }
 
   Task<> PauseMachine() { return PauseNodes(ProbeTables(SelectVictims()), end_time_); }
@@ -319,6 +323,7 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"slow_cpu", &FaultInjection::SlowDownCpu},
     {"slow_link", &FaultInjection::SlowDownLink},
     {"burst", &FaultInjection::MultiplyLoad},
+    {"shared_burst", &FaultInjection::MultiplySharedLoad},
     {"kill", &FaultInjection::KillMachine},
     {"pause", &FaultInjection::PauseMachine},
     {"stop", &FaultInjection::StopMachine},

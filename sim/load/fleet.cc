@@ -94,10 +94,28 @@ Task<> Fleet::StopNode(size_t index) {
   KillNode(index);
 }
 
-// Like Listener::Accept, takes one connection in each iteration of the event loop.
+// The kernel drops a SYN while the backlog is full, and the client repeats it after 1, 3, 7... s.
+Task<bool> Fleet::Connect(Server& server, TimePoint deadline) {
+  for (Duration delay = 1s; server.node != nullptr && runtime_.GetTime() < deadline; delay *= 2) {
+    const bool is_scarce = server.node->pool().cpu_load->IsScarce(runtime_.GetTime());
+    if (server.unaccepted_connection_count < (is_scarce ? kShortAcceptBacklog : kAcceptBacklog)) {
+      ++server.unaccepted_connection_count;
+      co_return true;
+    }
+    co_await SleepUntil(std::min(runtime_.GetTime() + delay, deadline));
+  }
+  co_return false;
+}
+
+// Like the HTTP server, takes several connections in each iteration of the event loop.
 Task<> Fleet::AcceptConnection(Server& server) {
   const auto permit = co_await server.acceptor->Acquire(1);
-  co_await SleepUntil(TimePoint::min());
+  if (server.node->pool().cpu_load->is_saturated) {
+    co_await Sleep(server.node->runtime(), kSaturatedAcceptInterval);
+  }
+  if (++server.accepted_connection_count % kAcceptsPerYield == 0) {
+    co_await SleepUntil(TimePoint::min());
+  }
   --server.unaccepted_connection_count;
 }
 

@@ -16,6 +16,15 @@
 
 namespace deed::sim::load {
 
+using Timeout = std::chrono::milliseconds;
+
+// What a server knows about a call before it reads the body.
+struct CallHead {
+  std::optional<FlowKey> flow;  // Unset for a health check.
+  size_t body_bytes = 0;
+  Timeout timeout{};
+};
+
 // The servers of a run, identified by their index, and the way from a client to each. Consecutive
 // servers form one of at most 30 machines, which is the unit of a fault. Each has its own core.
 class Fleet {
@@ -49,13 +58,14 @@ class Fleet {
     servers_[index].stall_end_time = end_time;
   }
 
-  // Runs `handler(node)` on the server, as its HTTP API would. Returns nullopt if the connection is
-  // refused or reset, or at `deadline`. A handler continues when its caller has left.
-  template <
-      typename Handler,
-      typename T = decltype(std::declval<std::invoke_result_t<Handler, SimNode&>>().await_resume())>
-  Task<std::optional<T>> CallNode(size_t index, size_t body_bytes, TimePoint deadline,
-                                  Handler handler) {
+  // Runs `handler(node, remaining_timeout)` on the server, as its HTTP API would. Returns nullopt
+  // if the connection is refused or reset, or has no response soon after the timeout. A handler
+  // continues when its caller has left.
+  template <typename Handler,
+            typename T = decltype(std::declval<std::invoke_result_t<Handler, SimNode&, Timeout>>()
+                                      .await_resume())>
+  Task<std::optional<T>> CallNode(size_t index, CallHead head, Handler handler) {
+    const TimePoint deadline = runtime_.GetTime() + head.timeout + kResponseSlack;
     Server& server = servers_[index];
     if (server.node == nullptr || server.is_stopping) {
       co_return std::nullopt;
@@ -63,20 +73,22 @@ class Fleet {
     const bool is_new = server.idle_connection_count == 0;
     if (!is_new) {
       --server.idle_connection_count;
-    } else if (server.unaccepted_connection_count < kAcceptBacklog) {
-      ++server.unaccepted_connection_count;
-    } else {
-      co_await SleepUntil(deadline);
+    } else if (!co_await Connect(server, deadline)) {
       co_return std::nullopt;
     }
+    const int start_count = server.start_count;
     auto connection = std::make_unique<Connection<T>>(is_new, deadline);
     const Future<Response<T>> response = connection->response;
     server.node->tasks().Spawn(
-        ServeCall(server, body_bytes, std::move(handler), std::move(connection)));
+        ServeCall(server, std::move(head), std::move(handler), std::move(connection)));
     if (!co_await response.Wait(deadline)) {
       co_return std::nullopt;
     }
     co_await SleepUntil(response.Get().send_time);
+    if (response.Get().is_persistent && server.start_count == start_count &&
+        server.node != nullptr) {
+      ++server.idle_connection_count;
+    }
     co_return std::move(response.Get().value);
   }
 
@@ -89,6 +101,8 @@ class Fleet {
  private:
   static constexpr size_t kMaxMachineCount = 30;
   static constexpr size_t kAcceptBacklog = 4096;
+  static constexpr size_t kAcceptsPerYield = 32;
+  static constexpr Duration kResponseSlack = 1s;  // Lets the node's own timeout answer first.
 
   struct Server {
     SimNode* node = nullptr;
@@ -98,6 +112,7 @@ class Fleet {
     TimePoint stall_end_time;
     size_t idle_connection_count = 0;
     size_t unaccepted_connection_count = 0;
+    size_t accepted_connection_count = 0;
     std::unique_ptr<Semaphore> acceptor = std::make_unique<Semaphore>(1);
   };
 
@@ -105,6 +120,7 @@ class Fleet {
   struct Response {
     std::optional<T> value;
     TimePoint send_time;
+    bool is_persistent = false;
   };
 
   // The end of the process resets it.
@@ -118,22 +134,38 @@ class Fleet {
   };
 
   template <typename Handler, typename T>
-  Task<> ServeCall(Server& server, size_t body_bytes, Handler handler,
+  Task<> ServeCall(Server& server, CallHead head, Handler handler,
                    std::unique_ptr<Connection<T>> connection) {
     SimNode& node = *server.node;
     if (connection->is_new) {
       co_await AcceptConnection(server);
     }
-    server.pending_bytes += body_bytes;
-    max_pending_bytes_ = std::max(max_pending_bytes_, server.pending_bytes);
-    node.runtime().ChargeCpu(&CpuCosts::client_call, body_bytes);
-    T value = co_await handler(node);
-    node.runtime().ChargeCpu(&CpuCosts::client_call);
-    server.pending_bytes -= body_bytes;
-    server.idle_connection_count += node.runtime().GetTime() < connection->close_time ? 1 : 0;
-    connection->response.Set({std::move(value), node.runtime().GetTime()});
+    SimRuntime& runtime = node.runtime();
+    runtime.ChargeCpu(&CpuCosts::client_message);
+    const TimePoint deadline = runtime.GetTime() + head.timeout;
+    const auto has_caller_left = [&] { return runtime.GetTime() >= connection->close_time; };
+    const Status admission =
+        head.flow ? co_await node.core().AdmitRequest(*head.flow, deadline, has_caller_left)
+                  : Status();
+    std::optional<T> value;
+    if (admission.ok()) {
+      server.pending_bytes += head.body_bytes;
+      max_pending_bytes_ = std::max(max_pending_bytes_, server.pending_bytes);
+      runtime.ChargeCpu(&CpuCosts::client_call, head.body_bytes);
+      value.emplace(co_await handler(
+          node, std::max(Timeout(), std::chrono::ceil<Timeout>(deadline - runtime.GetTime()))));
+      runtime.ChargeCpu(&CpuCosts::client_call);
+      server.pending_bytes -= head.body_bytes;
+    } else {
+      value.emplace(admission);
+    }
+    runtime.ChargeCpu(&CpuCosts::client_message, head.body_bytes);
+    connection->response.Set({std::move(value), runtime.GetTime(),
+                              admission.ok() || !node.pool().cpu_load->is_saturated});
   }
 
+  // Returns false if the connection is refused, or is not in the accept backlog by `deadline`.
+  Task<bool> Connect(Server& server, TimePoint deadline);
   static Task<> AcceptConnection(Server& server);
   NodeConfig CreateConfig(size_t index);
 

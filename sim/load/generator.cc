@@ -91,6 +91,10 @@ Task<> Generator::RunArrivals() {
       co_return;
     }
     const bench::Target target = topology_.GetTarget(arrival_random_.DrawFraction());
+    if (shared_rate_factor_ > 1 && target.table != bench::kSharedTable &&
+        !arrival_random_.DrawBool(1 / shared_rate_factor_)) {
+      continue;
+    }
     measurements_.arrival_times_s.push_back(measurements_.ToSeconds(runtime_.GetTime()));
     if (calls_.size() < kMaxPendingCallsPerNode * parameters_.node_count) {
       calls_.Spawn(PublishNewPart(target));
@@ -193,6 +197,8 @@ Task<> Generator::MergeParts(std::vector<GeneratedPart> sources) {
   RecordSample(CallKind::kMerge, output.target, start_time,
                outcome.kind == OutcomeKind::kCommitted);
   if (outcome.kind == OutcomeKind::kCommitted) {
+    std::vector<double>& times_s = measurements_.merge_times_s;
+    times_s.resize(times_s.size() + sources.size(), measurements_.ToSeconds(runtime_.GetTime()));
     output.id = outcome.parts.at(0);
     SampleReadBack(output);
     if (workload_.lifetime_s > 0) {

@@ -25,6 +25,8 @@ class Generator {
   Task<> RunLoad(TimePoint end_time);
 
   void SetRateFactor(double factor) { rate_factor_ = factor; }
+  // Multiplies only the rate of the shared table.
+  void SetSharedRateFactor(double factor) { rate_factor_ = shared_rate_factor_ = factor; }
 
   // Each starts a call, so that the table's recovery time does not depend on its next arrival.
   void ProbeCommit(const std::string& table, size_t caller);
@@ -61,6 +63,7 @@ class Generator {
   bench::Random random_{bench::CombineSeeds(parameters_.seed, 2)};
   PayloadFactory payloads_;
   double rate_factor_ = 1;
+  double shared_rate_factor_ = 1;
   TimePoint end_time_;
   uint64_t name_count_ = 0;
   std::vector<std::vector<GeneratedPart>> merge_queues_{topology_.GetTableCount()};

@@ -44,6 +44,7 @@ struct Measurements {
   std::vector<Sample> samples;
   std::vector<double> arrival_times_s;  // Of new parts; ascending.
   std::vector<double> commit_times_s;   // Of new parts; ascending.
+  std::vector<double> merge_times_s;    // One for each source of a merge; ascending.
   std::set<size_t> affected_nodes;
   ProbeMap commit_probes;
   ProbeMap resolve_probes;

@@ -91,6 +91,7 @@ class MetricBuilder {
       max_latency_s = std::fmax(max_latency_s, metrics_[name + "_max_ms"] / 1000);
     }
     AddPercentiles("shared_publish", CallKind::kPublish, Callers::kHealthyInSharedTable);
+    AddPercentiles("other_publish", CallKind::kPublish, Callers::kHealthyInOtherTables);
     double& window_p99_ms = metrics_["worst_window_p99_ms"];
     for (int start_s = 0; start_s < parameters_.duration_s; start_s += kWindowS) {
       window_p99_ms =
@@ -144,8 +145,12 @@ class MetricBuilder {
         parameters_.GetRate() / parameters_.capacity_fraction;
     double& min_fraction = metrics_["worst_window_capacity_fraction"] = kInfinity;
     for (int start_s = 0; start_s < parameters_.GetFaultEndS(); start_s += kWindowS) {
-      min_fraction =
-          std::min(min_fraction, GetGoodput({1.0 * start_s, 1.0 * start_s + kWindowS}) / capacity);
+      const Period window{1.0 * start_s, 1.0 * start_s + kWindowS};
+      // The capacity includes the merges, so a new part counts only if one is merged too.
+      const double merge_rate = parameters_.workload.merge_source_count == 0
+                                    ? kInfinity
+                                    : GetEventRate(measurements_.merge_times_s, window);
+      min_fraction = std::min(min_fraction, std::min(GetGoodput(window), merge_rate) / capacity);
     }
     const double backlog =
         fault_.end_s *
@@ -219,6 +224,7 @@ Percentiles GetPercentiles(const Measurements& measurements, CallKind kind, Call
   for (const Sample& sample : GetSamples(measurements, period)) {
     if (sample.kind == kind &&
         (sample.is_shared_table || callers != Callers::kHealthyInSharedTable) &&
+        (!sample.is_shared_table || callers != Callers::kHealthyInOtherTables) &&
         measurements.affected_nodes.contains(sample.caller) == (callers == Callers::kAffected)) {
       latencies_ms.push_back(sample.latency_s * 1000);
     }

@@ -18,7 +18,7 @@ struct Period {
   double end_s = 0;
 };
 
-enum class Callers { kHealthy, kAffected, kHealthyInSharedTable };
+enum class Callers { kHealthy, kAffected, kHealthyInSharedTable, kHealthyInOtherTables };
 
 // Each is NaN if there is no sample.
 struct Percentiles {

@@ -10,7 +10,7 @@ namespace deed::sim::load {
 namespace {
 
 // Keeps a node's core busy, with a latency far below the request timeout.
-constexpr double kSaturatingCallersPerCore = 800;
+constexpr double kSaturatingCallersPerCore = 1200;
 
 class Simulation {
  public:

@@ -11,6 +11,7 @@
 #include "attempt/store_controller.h"
 #include "attempt/wall_clocks.h"
 #include "format/ids.h"
+#include "runtime/cpu_load.h"
 #include "runtime/runtime.h"
 #include "store/object_store.h"
 
@@ -64,7 +65,7 @@ struct PoolAccess {
 
   // Returns an access with the lowest priority, which spends none of this one's retry budgets.
   PoolAccess CreateBackgroundAccess(ObjectStore& background_store, double cost = 1) const {
-    return {runtime, background_store, guard, controller, /*is_background=*/true, cost};
+    return {runtime, background_store, guard, controller, cpu_load, /*is_background=*/true, cost};
   }
 
   Runtime& runtime;
@@ -72,6 +73,7 @@ struct PoolAccess {
   // Shared by all accesses of one process.
   std::shared_ptr<PoolGuard> guard = std::make_shared<PoolGuard>();
   std::shared_ptr<StoreController> controller = std::make_shared<StoreController>(runtime);
+  std::shared_ptr<CpuLoad> cpu_load = std::make_shared<CpuLoad>();
   bool is_background = false;
   double request_cost = 1;  // The share of the node's rate limit that one request takes.
   RequestPolicy control_writes = {LatencyTracker(60ms)};

@@ -82,7 +82,8 @@ class Resolution {
   Task<> HedgeEarly() {
     policy_.early_hedge_budget.RecordFirstTransmission();
     if (!co_await WaitForFailure(policy_.latency.GetEarlyHedgeDelay(size_bytes_)) &&
-        runtime_.GetTime() < context_.deadline && !attempt_.is_repeated()) {
+        runtime_.GetTime() < context_.deadline && !attempt_.is_repeated() &&
+        !pool_.cpu_load->IsScarce(runtime_.GetTime())) {
       StartSpareReadBack();
       if (TransmitSpareCopy(policy_.early_hedge_budget)) {
         runtime_.Count<"attempt.early_hedges">();

@@ -13,6 +13,19 @@ std::optional<std::string> PoolBackend::FindSecretKey(std::string_view access_ke
                                                  : std::nullopt;
 }
 
+Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
+  HttpExchange& exchange = request.exchange;
+  const std::string& method = exchange.GetRequest().method;
+  FlowKey flow{request.bucket, RequestKind::kTransaction};
+  if (method == "PUT") {
+    flow.kind = RequestKind::kPublish;
+  } else if (method == "GET" || method == "HEAD") {
+    flow.kind = RequestKind::kRead;
+  }
+  return service_.AdmitRequest(std::move(flow), service_.GetDeadline(options_.timeout),
+                               [&exchange] { return exchange.HasClientLeft(); });
+}
+
 Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request& request) {
   DEED_CO_ASSIGN_OR_RETURN(const auto names, co_await GetClient(request).ListBuckets(
                                                  [](const std::string& bucket) { return bucket; }));

@@ -22,6 +22,7 @@ class PoolBackend final : public S3Backend {
 
   std::optional<std::string> FindSecretKey(std::string_view access_key_id) override;
   Status CheckBucket(const std::string& bucket) override { return CheckBucketName(bucket); }
+  Task<Status> AdmitRequest(const S3Request& request) override;
 
   Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) override;
   Task<Result<S3BucketInfo>> GetBucket(const S3Request& request) override;

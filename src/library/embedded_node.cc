@@ -101,7 +101,8 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
       std::make_unique<NodeService>(node.pool, *node.core, node.reader, calls_->handle(),
                                     ServiceOptions{options.mode, options.buffer_limit_bytes,
                                                    EncoderOptions::ForPool(opened.settings)});
-  node.clients = std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget);
+  node.clients =
+      std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget, node.pool.cpu_load);
   co_return co_await node.core->Start(deadline);
 }
 

@@ -281,7 +281,8 @@ uint32_t LogWriter::ChooseRepeatDistance() {
 }
 
 bool LogWriter::CanAffordRepeats() const {
-  return !pool_.controller->reads().IsLimited() && !pool_.controller->IsBandwidthScarce();
+  return !pool_.controller->reads().IsLimited() && !pool_.controller->IsBandwidthScarce() &&
+         !pool_.cpu_load->IsScarce(pool_.runtime.GetTime());
 }
 
 LogWriter::ClosedBatch& LogWriter::GetClosedBatch(uint64_t sequence) {

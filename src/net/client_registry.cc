@@ -38,8 +38,9 @@ ClientRegistry::Connection::~Connection() {
   registry.connections_.erase(registry.connections_.iterator_to(*this));
 }
 
-ClientRegistry::ClientRegistry(Runtime& runtime, std::shared_ptr<MemoryBudget> budget)
-    : runtime_(runtime), budget_(std::move(budget)) {
+ClientRegistry::ClientRegistry(Runtime& runtime, std::shared_ptr<MemoryBudget> budget,
+                               std::shared_ptr<const CpuLoad> cpu_load)
+    : runtime_(runtime), budget_(std::move(budget)), cpu_load_(std::move(cpu_load)) {
   tasks_.Spawn(ReclaimMemoryInShortages());
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/log_throttle.h"
+#include "runtime/cpu_load.h"
 #include "runtime/memory_budget.h"
 #include "runtime/task_scope.h"
 
@@ -34,7 +35,10 @@ class ClientRegistry {
     TimePoint request_start_time = kNoDeadline;  // kNoDeadline unless a handler is running.
   };
 
-  ClientRegistry(Runtime& runtime, std::shared_ptr<MemoryBudget> budget);
+  ClientRegistry(Runtime& runtime, std::shared_ptr<MemoryBudget> budget,
+                 std::shared_ptr<const CpuLoad> cpu_load = std::make_shared<CpuLoad>());
+
+  const CpuLoad& cpu_load() const { return *cpu_load_; }
 
   // Returns the sum over the accounts of all connections.
   uint64_t GetReservedBytes() const;
@@ -50,6 +54,7 @@ class ClientRegistry {
 
   Runtime& runtime_;
   const std::shared_ptr<MemoryBudget> budget_;
+  const std::shared_ptr<const CpuLoad> cpu_load_;
   boost::intrusive::list<Connection> connections_;
   LogThrottle connection_warnings_;
   LogThrottle memory_warnings_;

@@ -78,6 +78,13 @@ class SharedLoopHttpServer final : public ListeningHttpServer {
  private:
   Task<> AcceptConnections(Listener listener) {
     while (true) {
+      const CpuLoad& load = clients_.cpu_load();
+      listener.SetBacklog(load.IsScarce(loop_.GetTime()) ? std::optional(kShortAcceptBacklog)
+                                                         : std::nullopt);
+      if (load.is_saturated) {
+        loop_.Count<"net.accepts_delayed">();
+        co_await Sleep(loop_, kSaturatedAcceptInterval);
+      }
       Tcp::socket socket = co_await listener.Accept(loop_);
       co_await clients_.WaitForFreeSlot(
           std::min(options().max_connection_count, GetOpenFileLimit() / 2));

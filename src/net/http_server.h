@@ -46,6 +46,9 @@ class HttpExchange {
   virtual Task<Status> StartResponse(HttpResponse response, uint64_t content_length) = 0;
   virtual Task<Status> WriteBody(Cord bytes) = 0;
 
+  // Returns true if the client has closed its side of the connection. It reads no input.
+  virtual bool HasClientLeft() { return false; }
+
   // Waits until the client closes the connection or `deadline` passes.
   virtual Task<> WaitForDisconnect(TimePoint deadline) = 0;
 };

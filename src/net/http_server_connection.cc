@@ -1,6 +1,7 @@
 #include "net/http_server_connection.h"
 
 #include <absl/strings/match.h>
+#include <poll.h>
 
 #include <boost/beast/http/status.hpp>
 #include <limits>
@@ -116,6 +117,11 @@ class ServerExchange final : public HttpExchange {
     co_return co_await Write(std::move(bytes));
   }
 
+  bool HasClientLeft() override {
+    pollfd descriptor{.fd = stream_.GetSocket().native_handle(), .events = POLLRDHUP};
+    return poll(&descriptor, 1, /*timeout=*/0) > 0;
+  }
+
   Task<> WaitForDisconnect(TimePoint deadline) override {
     // A bounded amount of input is kept, because the handler may still read it.
     while (loop_.GetTime() < deadline && (co_await stream_.ReadMoreInput(deadline)).ok()) {
@@ -143,7 +149,10 @@ class ServerExchange final : public HttpExchange {
       head += fmt::format("Content-Length: {}\r\n", content_length);
     }
     const auto connection_header = FindHeader(response.headers, "Connection");
-    is_persistent_ = connection_header != "close" && CanDrainRequest() && reader_.keep_alive();
+    // A saturated node has more connections than it can serve.
+    const bool is_shed = response.status == 503 && connection_.registry.cpu_load().is_saturated;
+    is_persistent_ =
+        !is_shed && connection_header != "close" && CanDrainRequest() && reader_.keep_alive();
     if (!connection_header && (!is_persistent_ || reader_.IsHttp10())) {
       head += is_persistent_ ? "Connection: keep-alive\r\n" : "Connection: close\r\n";
     }

@@ -14,6 +14,8 @@ using boost::system::error_code;
 namespace {
 
 constexpr int kBacklog = 65'535;  // The kernel caps it at net.core.somaxconn.
+// A burst of connections must not starve other Tasks.
+constexpr uint64_t kAcceptsPerYield = 32;
 constexpr Duration kAcceptRetryDelay = 10ms;
 
 }  // namespace
@@ -56,8 +58,17 @@ Result<Listener> Listener::Bind(EventLoop& loop, const std::string& listen_addre
   }
 }
 
+void Listener::SetBacklog(std::optional<int> connection_count) {
+  if (std::exchange(backlog_, connection_count) != connection_count) {
+    error_code ignored;  // The previous backlog remains.
+    std::ignore = acceptor_.listen(connection_count.value_or(kBacklog), ignored);
+  }
+}
+
 Task<Tcp::socket> Listener::Accept(EventLoop& target_loop) {
-  co_await SleepUntil(TimePoint::min());  // A burst of connections must not starve other Tasks.
+  if (++accepted_count_ % kAcceptsPerYield == 0) {
+    co_await SleepUntil(TimePoint::min());
+  }
   while (true) {
     Tcp::socket socket(target_loop.GetIoContext());
     error_code error;

@@ -1,6 +1,7 @@
 // Internal to the net layer: the accepting side of TCP connections.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,9 @@ class Listener {
   // Returns the next connection, as a socket of `target_loop`. Retries after errors such as EMFILE.
   Task<Tcp::socket> Accept(EventLoop& target_loop);
 
+  // Limits the connections that wait in the kernel. Nullopt is the system's maximum.
+  void SetBacklog(std::optional<int> connection_count);
+
  private:
   Listener(EventLoop& loop, HostPort address);
 
@@ -32,6 +36,8 @@ class Listener {
   Tcp::acceptor acceptor_;
   HostPort address_;
   bool is_wildcard_ = false;
+  uint64_t accepted_count_ = 0;
+  std::optional<int> backlog_;
   LogThrottle warnings_;
 };
 

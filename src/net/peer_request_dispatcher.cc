@@ -35,33 +35,8 @@ void PeerRequestDispatcher::SetHandler(PeerTransport::Handler handler) {
 }
 
 void PeerRequestDispatcher::SubmitRequest(Cord request, ReplyCallback on_reply) {
-  const size_t request_bytes = request.size();
-  const TimePoint now = runtime_.GetTime();
-  if (queue_.IsFull(request_bytes, now)) {
-    runtime_.Count<"net.peer_request_rejected">();
-    on_reply(Status(StatusCode::kOverloaded, "the request queue is full"));
-    return;
-  }
-  auto start = [this, request = std::move(request),
-                pending = std::make_unique<PendingReply>(std::move(on_reply))]() mutable {
-    handlers_.Spawn(RunHandler(std::move(request), std::move(pending)));
-  };
-  if (queue_.Push(request_bytes, now, std::move(start))) {
-    consumer_.Spawn(StartQueuedHandlers());
-  }
-}
-
-Task<> PeerRequestDispatcher::StartQueuedHandlers() {
-  for (auto batch = queue_.TakeBatch(); !batch.empty(); batch = queue_.TakeBatch()) {
-    for (PeerRequestQueue::Handler& start : batch) {
-      start();
-    }
-    started_count_ += batch.size();
-    if (started_count_ >= PeerRequestQueue::kBatchRequestCount) {
-      started_count_ = 0;
-      co_await Sleep(runtime_, Duration::zero());  // Lets these handlers and all I/O run.
-    }
-  }
+  handlers_.Spawn(
+      RunHandler(std::move(request), std::make_unique<PendingReply>(std::move(on_reply))));
 }
 
 Task<> PeerRequestDispatcher::RunHandler(Cord request, std::unique_ptr<PendingReply> pending) {

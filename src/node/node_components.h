@@ -42,6 +42,7 @@ struct NodeComponents {
   LogTailCache tails{pool};
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
   PeerClient peers{pool, identity, tuning.peer, verifier, transport};
+  AdmissionController admission{pool, tuning.admission, options.buffer_limit_bytes};
 
   RetentionClock retention{runtime, options.collector.retention};
   EpochTracker epochs{pool, options.mode, options.collector.interval, retention};
@@ -58,17 +59,18 @@ struct NodeComponents {
   Fleet fleet{pool, settings, identity, own_log, peers, routes};
 
   PendingOperations pending_operations = {};
+  Router router{runtime, routes, peers, admission};
   OutcomeFinder outcomes{pool, receipts};
-  NamespaceReader reader{pool,  identity, tuning.routing, routes,  own_log,
-                         peers, tails,    directory,      outcomes};
+  NamespaceReader reader{pool,  identity, tuning.routing, routes,   own_log,
+                         peers, tails,    directory,      outcomes, router};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader};
   OperationPreparer preparer{runtime, routes, epochs, peers, directory, reader};
-  Executor executor{runtime, own_log, retention, placement, preparer, outcomes};
+  Executor executor{runtime, own_log, retention, placement, preparer, outcomes, admission};
   PeerService peer_service{pool,     identity, tuning.peer, placement, pending_operations,
                            verifier, own_log,  epochs,      directory, executor};
-  Submitter submitter{pool,  settings, identity,  routes,   own_log,   epochs,
-                      holds, peers,    directory, executor, references};
+  Submitter submitter{pool,  settings,  identity, routes,     own_log,   epochs, holds,
+                      peers, directory, executor, references, admission, router};
 
   NodeCollectorHost collector_host{identity, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.

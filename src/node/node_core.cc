@@ -121,6 +121,12 @@ Task<> NodeCore::Close(TimePoint deadline) {
 
 OperationId NodeCore::CreateOperationId() { return components_->submitter.CreateOperationId(); }
 
+Task<Status> NodeCore::AdmitRequest(FlowKey key, TimePoint deadline,
+                                    std::function<bool()> has_caller_left) {
+  return components_->admission.AdmitClientRequest(std::move(key), deadline,
+                                                   std::move(has_caller_left));
+}
+
 Task<Result<Outcome>> NodeCore::Commit(Transaction transaction) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
   transaction.mutations = std::vector<Mutation>();  // Frees them while they are in the CPU's cache.
@@ -215,6 +221,7 @@ NodeStatus NodeCore::GetStatus() const {
   status.stop_reason = node.pool.guard->status().message();
   status.store_limits = node.pool.controller->DescribeLimits();
   status.store_error = node.pool.controller->GetRepeatedError();
+  status.admission = components_->admission.GetStatus();
   status.oldest_pending_operation_age_ms =
       node.pending_operations.GetMaxAge(node.runtime.GetTime()) / 1ms;
   if (const SessionPointer session = components_->own_log.GetSession()) {

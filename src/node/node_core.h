@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -9,6 +10,7 @@
 #include "format/control.pb.h"
 #include "gc/collector.h"
 #include "node/node_tuning.h"
+#include "peer/fair_queue.h"
 #include "runtime/condition.h"
 #include "runtime/peer_transport.h"
 #include "runtime/task.h"
@@ -39,6 +41,9 @@ class NodeCore {
 
   // Thread-safe if the Runtime's wall clock and random generator are.
   OperationId CreateOperationId();
+
+  // See AdmissionController::AdmitClientRequest.
+  Task<Status> AdmitRequest(FlowKey key, TimePoint deadline, std::function<bool()> has_caller_left);
 
   Task<Result<Outcome>> Commit(Transaction transaction);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);

@@ -2,6 +2,7 @@
 
 #include "gc/collector_tuning.h"
 #include "leader/leader_tuning.h"
+#include "peer/admission_tuning.h"
 #include "peer/peer_tuning.h"
 #include "placement/placement_tuning.h"
 #include "pool/store_safety.h"
@@ -20,6 +21,7 @@ struct NodeTuning {
   RoutingTuning routing;
   RepackTuning repack;
   StoreMonitorTuning store_monitor;
+  AdmissionTuning admission;
 };
 
 }  // namespace deed

@@ -20,13 +20,6 @@ constexpr int kFailureLifetimeFactor = 6;
 constexpr int kMaxPingTimeoutFactor = 16;
 constexpr Duration kSlowPingLifetime = 10s;
 constexpr Duration kExitDetectionPeriod = 5s;
-constexpr Duration kInlineLimitLifetime = 2s;
-// A leader that keeps up rarely needs more store round trips than this for a commit.
-constexpr int kPackDelayRoundTrips = 3;
-// A batch of operations waits for the median write latency divided by this.
-constexpr int kBatchesPerWrite = 4;
-// A request for batches expires, since a sender that pauses gets no reply that withdraws it.
-constexpr Duration kBatchingDuration = 1s;
 constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
@@ -68,32 +61,6 @@ Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& reque
   co_return co_await Race(runtime_, SendVerified(peer, request, deadline), WaitForFailure(peer));
 }
 
-Task<Result<pb::Reply>> PeerClient::Forward(std::string address, PeerRequest& request,
-                                            TimePoint deadline) {
-  const PeerPointer peer = GetPeer(address);
-  if (runtime_.GetTime() < peer->batching_end_time) {
-    runtime_.Count<"node.operations_batched">();
-    if (const TimePoint now = runtime_.GetTime(); now >= peer->next_batch_time) {
-      peer->next_batch_time = now + write_latency_.median() / kBatchesPerWrite;
-    }
-    co_await SleepUntil(std::min(peer->next_batch_time, deadline));
-  }
-  if (peer->window.IsFull()) {
-    runtime_.Count<"node.operations_throttled">();
-    if (!co_await peer->window.WaitForSlot(deadline)) {
-      co_return MakeErrorReply(
-          MakeError(StatusCode::kOverloaded, "the leader at {} has a backlog", address));
-    }
-  }
-  CallWindow::Slot slot(peer->window, runtime_.GetTime());
-  Result<pb::Reply> reply = co_await Call(std::move(address), request, deadline);
-  if (reply.ok()) {
-    GetReplyError(*reply).code() == StatusCode::kOverloaded ? slot.RecordRejection()
-                                                            : slot.RecordReply();
-  }
-  co_return reply;
-}
-
 Task<bool> PeerClient::IsReachable(std::string address) {
   const Future<bool> ping = StartPing(GetPeer(address));
   co_await ping.Wait();
@@ -114,19 +81,6 @@ bool PeerClient::AppearsExited(const std::string& address) {
 
 bool PeerClient::IsSlow(const std::string& address) {
   return runtime_.GetTime() < GetPeer(address)->slow_until;
-}
-
-bool PeerClient::ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes) {
-  const PeerPointer peer = GetPeer(address);
-  const TimePoint now = runtime_.GetTime();
-  // Payloads that queue in the network, or in front of the leader's thread, are not in its log.
-  const Duration max_delay = tuning_.pack_delay + kPackDelayRoundTrips * write_latency_.median();
-  if (now - max_delay > peer->window.GetOldestSendTime() &&
-      !store_controller_.writes().IsLimited()) {
-    return payload_bytes > tuning_.min_inline_limit_bytes;
-  }
-  return payload_bytes > peer->inline_limit_bytes.value_or(payload_bytes) &&
-         now < peer->last_reply_time + kInlineLimitLifetime;
 }
 
 PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
@@ -190,10 +144,6 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   CountTransfer(*peer, bytes->size());
   peer->is_stalled = reply.is_stalled();
   peer->store_error = reply.store_error();
-  peer->batching_end_time =
-      reply.asks_for_batches() ? runtime_.GetTime() + kBatchingDuration : TimePoint::min();
-  peer->inline_limit_bytes =
-      reply.has_inline_limit_bytes() ? std::optional(reply.inline_limit_bytes()) : std::nullopt;
   co_return reply;
 }
 

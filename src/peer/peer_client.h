@@ -7,7 +7,6 @@
 
 #include "attempt/pool_access.h"
 #include "format/peer.pb.h"
-#include "peer/call_window.h"
 #include "peer/peer_tuning.h"
 #include "peer/peer_verifier.h"
 #include "pool/node_identity.h"
@@ -32,8 +31,6 @@ class PeerClient {
   PeerClient(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
              PeerVerifier& verifier, PeerTransport* transport)
       : runtime_(pool.runtime),
-        write_latency_(pool.control_writes.latency),
-        store_controller_(*pool.controller),
         identity_(identity),
         tuning_(tuning),
         verifier_(verifier),
@@ -42,9 +39,6 @@ class PeerClient {
 
   // Fails as soon as the peer is unreachable or reports that it is stalled.
   Task<Result<pb::Reply>> Call(std::string address, PeerRequest& request, TimePoint deadline);
-
-  // The same for an operation, which first waits while the peer has a backlog.
-  Task<Result<pb::Reply>> Forward(std::string address, PeerRequest& request, TimePoint deadline);
 
   // Returns true if the peer answers a ping.
   Task<bool> IsReachable(std::string address);
@@ -60,10 +54,6 @@ class PeerClient {
   // Returns true if the peer was recently slow to answer a ping, which suggests overload.
   bool IsSlow(const std::string& address);
 
-  // Returns true if the peer recently asked not to be sent a payload of this size, or if it is too
-  // far behind with earlier operations to ask.
-  bool ExceedsInlineLimit(const std::string& address, uint64_t payload_bytes);
-
   const PeerTuning& tuning() const { return tuning_; }
 
  private:
@@ -76,10 +66,6 @@ class PeerClient {
     // The round trip of the latest ping that was slow, and the time until which it counts.
     Duration slow_round_trip{};
     TimePoint slow_until = TimePoint::min();
-    std::optional<uint64_t> inline_limit_bytes;
-    CallWindow window;
-    TimePoint next_batch_time = TimePoint::min();
-    TimePoint batching_end_time = TimePoint::min();
     bool is_stalled = false;
     std::string store_error;
     bool is_refusing = false;
@@ -98,8 +84,6 @@ class PeerClient {
   void CountTransfer(const Peer& peer, size_t size_bytes);
 
   Runtime& runtime_;
-  const LatencyTracker& write_latency_;
-  StoreController& store_controller_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   PeerVerifier& verifier_;

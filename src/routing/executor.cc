@@ -41,14 +41,22 @@ bool CanAppendDuringPlanning(Preparation& preparation, const pb::Operation& oper
 
 }  // namespace
 
+std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request) {
+  return ClassifyRequest(request.message).transform([&](FlowKey flow) {
+    return CreditClaim{std::move(flow), request.message.used_credit_count()};
+  });
+}
+
 Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
-                   PlacementPolicy& placement, OperationPreparer& preparer, OutcomeFinder& outcomes)
+                   PlacementPolicy& placement, OperationPreparer& preparer, OutcomeFinder& outcomes,
+                   AdmissionController& admission)
     : runtime_(runtime),
       own_log_(own_log),
       retention_(retention),
       placement_(placement),
       preparer_(preparer),
-      outcomes_(outcomes) {}
+      outcomes_(outcomes),
+      admission_(admission) {}
 
 TimePoint Executor::GetTryDeadline(uint64_t timeout_ms) const {
   return runtime_.GetTime() + std::chrono::milliseconds(std::min(timeout_ms, kMaxTryDurationMs));
@@ -60,12 +68,36 @@ Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) 
       co_await ServeUnproven(request, std::min(deadline, GetTryDeadline()), proof, nullptr);
   const Status status = proof.IsNeeded() ? co_await proof.Wait() : Status();
   proof.AddAttemptId(reply);
-  co_return status.ok() ? std::move(reply) : MakeErrorReply(status);
+  if (!status.ok()) {
+    reply = MakeErrorReply(status);
+  }
+  if (const std::optional<CreditClaim> claim = GetCreditClaim(request)) {
+    *reply.mutable_grant() = GrantCredits(*claim);
+  }
+  co_return reply;
+}
+
+pb::Grant Executor::GrantCredits(const CreditClaim& claim) {
+  return admission_.GrantCredits(claim.flow, claim.used_count, GetLogFraction());
+}
+
+double Executor::GetLogFraction() const {
+  const SessionPointer session = own_log_.GetSession();
+  return session == nullptr ? 0
+                            : static_cast<double>(session->writer().unproven_bytes()) /
+                                  static_cast<double>(session->tuning().log.max_unproven_bytes);
 }
 
 Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint deadline,
                                         RequiredProof& proof, PartPointer* resolved_part) {
   const pb::Request& message = request.message;
+  if (const std::optional<FlowKey> flow = ClassifyRequest(message);
+      flow && !admission_.TryStartAsLeader(*flow, GetLogFraction())) {
+    const Status status = co_await admission_.WaitAsLeader(*flow, request.payload.size(), deadline);
+    if (!status.ok()) {
+      co_return MakeErrorReply(status);
+    }
+  }
   const ShardLeaderPointer shard = own_log_.Find(ShardId(message.namespace_name()));
   if (shard == nullptr) {
     co_return MakeReply(pb::Reply::NOT_LEADER);

@@ -3,16 +3,26 @@
 #include <optional>
 
 #include "leader/required_proof.h"
+#include "peer/admission_controller.h"
 #include "routing/operation_preparation.h"
 #include "routing/outcome_finder.h"
 
 namespace deed {
 
+// What a grant depends on. It outlives its request, which is freed before the proof.
+struct CreditClaim {
+  FlowKey flow;
+  uint64_t used_count = 0;
+};
+
+// Returns nullopt for a request that needs no credit.
+std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request);
+
 // The leader's side of requests, from this node's callers and from peers alike.
 class Executor {
  public:
   Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention, PlacementPolicy& placement,
-           OperationPreparer& preparer, OutcomeFinder& outcomes);
+           OperationPreparer& preparer, OutcomeFinder& outcomes, AdmissionController& admission);
 
   // Returns the deadline of a try whose caller waits for `timeout_ms`. Its bound limits the time
   // for which one try can defer a release or hold back the collector.
@@ -26,7 +36,11 @@ class Executor {
   Task<pb::Reply> ServeUnproven(const PeerRequest& request, TimePoint deadline,
                                 RequiredProof& proof, PartPointer* resolved_part);
 
+  pb::Grant GrantCredits(const CreditClaim& claim);
+
  private:
+  // Returns the share of the log's capacity that is unproven.
+  double GetLogFraction() const;
   Task<pb::Reply> Execute(SessionPointer session, const PeerRequest& request, TimePoint deadline,
                           RequiredProof& proof);
   // Returns the receipt, or nullopt for a large record, which is appended later.
@@ -38,6 +52,7 @@ class Executor {
   PlacementPolicy& placement_;
   OperationPreparer& preparer_;
   OutcomeFinder& outcomes_;
+  AdmissionController& admission_;
 };
 
 }  // namespace deed

@@ -44,7 +44,7 @@ std::vector<PartPointer> SelectRemovedParts(const pb::Segment& segment,
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
                                  const RoutingTuning& tuning, RouteTable& routes, OwnLog& own_log,
                                  PeerClient& peers, LogTailCache& tails, LeaderDirectory& directory,
-                                 OutcomeFinder& outcomes)
+                                 OutcomeFinder& outcomes, Router& router)
     : pool_(pool),
       identity_(identity),
       tuning_(tuning),
@@ -54,24 +54,18 @@ NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
       tails_(tails),
       directory_(directory),
       outcomes_(outcomes),
+      router_(router),
       resolve_budget_(tuning),
       evictor_(runtime_) {}
 
 Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint deadline) {
   PeerRequest peer_request{std::move(request)};
-  Backoff backoff(runtime_, 10ms, 200ms);
-  while (true) {
-    Result<pb::Reply> reply =
-        co_await (peer_request.message.has_resolve() ? ResolveWithinBudget(peer_request, deadline)
-                                                     : QueryOnce(peer_request, deadline));
-    const Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
-    if (error.ok()) {
-      co_return reply;
-    }
-    if (!IsTransient(error.code()) || !co_await backoff.Wait(deadline)) {
-      co_return error;
-    }
-  }
+  const auto run_try = [&] {
+    return peer_request.message.has_resolve() ? ResolveWithinBudget(peer_request, deadline)
+                                              : QueryOnce(peer_request, deadline);
+  };
+  co_return co_await router_.RepeatUntilAnswered(std::ref(run_try), Backoff(runtime_, 10ms, 200ms),
+                                                 deadline);
 }
 
 Task<Result<PartPointer>> NamespaceReader::Resolve(std::string namespace_name, std::string name,
@@ -227,10 +221,12 @@ bool NamespaceReader::IsStoreReadDue(const ShardId& id, const pb::Binding& bindi
 Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, PeerRequest& request,
                                                           TimePoint deadline) {
   const ShardId id(request.message.namespace_name());
-  Result<pb::Reply> reply = co_await peers_.Call(
+  Result<pb::Reply> reply = co_await router_.Forward(
       address, request, std::min(deadline, runtime_.GetTime() + kLeaderTimeout));
+  // A rejection is an answer: reading the binding or the shard instead would only add load.
   if (reply.ok() && reply->code() != pb::Reply::NOT_LEADER &&
-      !IsTransient(GetReplyError(*reply).code())) {
+      (!IsTransient(GetReplyError(*reply).code()) ||
+       GetReplyError(*reply).code() == StatusCode::kOverloaded)) {
     outages_.erase(id);
     co_return std::move(*reply);
   }

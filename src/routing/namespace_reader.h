@@ -10,6 +10,7 @@
 #include "placement/leader_directory.h"
 #include "routing/outcome_finder.h"
 #include "routing/resolve_budget.h"
+#include "routing/router.h"
 
 namespace deed {
 
@@ -19,7 +20,7 @@ class NamespaceReader {
  public:
   NamespaceReader(PoolAccess& pool, const NodeIdentity& identity, const RoutingTuning& tuning,
                   RouteTable& routes, OwnLog& own_log, PeerClient& peers, LogTailCache& tails,
-                  LeaderDirectory& directory, OutcomeFinder& outcomes);
+                  LeaderDirectory& directory, OutcomeFinder& outcomes, Router& router);
 
   // Answers a resolve, list or find_operation_id request. A FAILED reply becomes the error.
   Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
@@ -76,6 +77,7 @@ class NamespaceReader {
   LogTailCache& tails_;
   LeaderDirectory& directory_;
   OutcomeFinder& outcomes_;
+  Router& router_;
   ResolveBudget resolve_budget_;
   std::map<ShardId, CachedLoader> loaders_;
   std::map<ShardId, Outage> outages_;

@@ -1,13 +1,10 @@
 #include "routing/peer_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "catalog/queries.h"
 #include "format/wire.h"
-#include "peer/inline_limit.h"
 #include "routing/operation_validation.h"
 
 namespace deed {
@@ -30,6 +27,7 @@ PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const P
     : runtime_(pool.runtime),
       guard_(*pool.guard),
       store_controller_(*pool.controller),
+      cpu_load_(*pool.cpu_load),
       identity_(identity),
       tuning_(tuning),
       placement_(placement),
@@ -41,12 +39,12 @@ PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const P
       executor_(executor) {}
 
 Task<Cord> PeerService::ServePeer(Cord bytes) {
-  ++request_count_;
-  const absl::Cleanup on_end = [this] { --request_count_; };
+  const TimePoint arrival_time = runtime_.GetTime();
   RequiredProof proof;
   PartPointer resolved_part;
+  std::optional<CreditClaim> claim;
   Cord reply_bytes(
-      (co_await ServeDecoded(std::move(bytes), proof, resolved_part)).SerializeAsString());
+      (co_await ServeDecoded(std::move(bytes), proof, resolved_part, claim)).SerializeAsString());
   if (resolved_part != nullptr) {
     AppendPartField(std::move(resolved_part), reply_bytes);
   }
@@ -57,12 +55,13 @@ Task<Cord> PeerService::ServePeer(Cord bytes) {
     proof.AddAttemptId(addition);
     reply_bytes.Append(addition.SerializeAsString());
   }
-  AppendLoadFields(reply_bytes);
+  AppendLoadFields(claim, arrival_time, reply_bytes);
   co_return reply_bytes;
 }
 
 // Concatenated protobuf messages parse as their union.
-void PeerService::AppendLoadFields(Cord& reply_bytes) const {
+void PeerService::AppendLoadFields(const std::optional<CreditClaim>& claim, TimePoint arrival_time,
+                                   Cord& reply_bytes) const {
   pb::Reply reply;
   const SessionPointer session = own_log_.GetSession();
   // A successor would share the bucket's limit, so slow progress under it is no reason to take
@@ -70,18 +69,19 @@ void PeerService::AppendLoadFields(Cord& reply_bytes) const {
   const RequestLimiter& writes = store_controller_.writes();
   reply.set_is_stalled(session && (!writes.IsLimited() || writes.IsAtMinLimit()) &&
                        session->GetStallDuration() > tuning_.stall_threshold);
-  if (const auto limit = GetInlineLimit(tuning_, session ? session->writer().unproven_bytes() : 0,
-                                        store_controller_.writes().IsLimited())) {
-    reply.set_inline_limit_bytes(*limit);
+  if (claim) {
+    *reply.mutable_grant() = executor_.GrantCredits(*claim);
   }
+  reply.set_queue_delay_us(cpu_load_.queue_delay / 1us);
+  reply.set_service_time_us((runtime_.GetTime() - arrival_time) / 1us);
   reply.set_zone(identity_.zone);
   reply.set_store_error(store_controller_.GetRepeatedError());
-  reply.set_asks_for_batches(request_count_ > tuning_.batching_request_count);
   reply_bytes.Append(reply.SerializeAsString());
 }
 
 Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
-                                          PartPointer& resolved_part) {
+                                          PartPointer& resolved_part,
+                                          std::optional<CreditClaim>& claim) {
   if (!guard_.status().ok()) {  // The caller's pool may be intact, so it should take over.
     co_return MakeErrorReply({StatusCode::kUnavailable, guard_.status().message()});
   }
@@ -127,22 +127,9 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
   }
   if (const ShardLeaderPointer shard = own_log_.Find(id)) {
     shard->RecordPeerRequest(runtime_.GetTime());
-    if (IsPayloadRejected(request->payload.size())) {
-      runtime_.Count<"node.payloads_rejected">();
-      co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader has a backlog"));
-    }
+    claim = GetCreditClaim(*request);
   }
   co_return co_await executor_.ServeUnproven(*request, deadline, proof, &resolved_part);
-}
-
-// Keeps the second half of the log's capacity for the requests that obey the inline limit.
-bool PeerService::IsPayloadRejected(size_t payload_bytes) const {
-  const SessionPointer session = own_log_.GetSession();
-  const size_t unproven_bytes = session->writer().unproven_bytes();
-  return unproven_bytes > session->tuning().log.max_unproven_bytes / 2 &&
-         payload_bytes >
-             GetInlineLimit(tuning_, unproven_bytes, store_controller_.writes().IsLimited())
-                 .value_or(payload_bytes);
 }
 
 pb::Reply PeerService::DescribeNode() const {

@@ -5,7 +5,7 @@
 
 namespace deed {
 
-// Decodes, validates and admits the requests of other nodes, and passes them to the Executor.
+// Decodes and validates the requests of other nodes, and passes them to the Executor.
 class PeerService {
  public:
   PeerService(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
@@ -17,15 +17,18 @@ class PeerService {
   Task<Cord> ServePeer(Cord bytes);
 
  private:
-  // Stores the part of a resolve's reply in `resolved_part`.
-  Task<pb::Reply> ServeDecoded(Cord bytes, RequiredProof& proof, PartPointer& resolved_part);
-  void AppendLoadFields(Cord& reply_bytes) const;
-  bool IsPayloadRejected(size_t payload_bytes) const;
+  // Stores the part of a resolve's reply in `resolved_part`. Sets `claim` if the reply needs a
+  // grant.
+  Task<pb::Reply> ServeDecoded(Cord bytes, RequiredProof& proof, PartPointer& resolved_part,
+                               std::optional<CreditClaim>& claim);
+  void AppendLoadFields(const std::optional<CreditClaim>& claim, TimePoint arrival_time,
+                        Cord& reply_bytes) const;
   pb::Reply DescribeNode() const;
 
   Runtime& runtime_;
   const PoolGuard& guard_;
   StoreController& store_controller_;
+  const CpuLoad& cpu_load_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   const PlacementPolicy& placement_;
@@ -35,7 +38,6 @@ class PeerService {
   EpochTracker& epochs_;
   LeaderDirectory& directory_;
   Executor& executor_;
-  uint64_t request_count_ = 0;  // Of those that are being served.
 };
 
 }  // namespace deed

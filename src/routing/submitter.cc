@@ -29,7 +29,7 @@ void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& pa
 Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
                      RouteTable& routes, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
                      PeerClient& peers, LeaderDirectory& directory, Executor& executor,
-                     ReferenceSource& references)
+                     ReferenceSource& references, AdmissionController& admission, Router& router)
     : pool_(pool),
       settings_(settings),
       identity_(identity),
@@ -40,6 +40,8 @@ Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdent
       peers_(peers),
       directory_(directory),
       executor_(executor),
+      admission_(admission),
+      router_(router),
       packs_(pool, references) {}
 
 OperationId Submitter::CreateOperationId() {
@@ -65,7 +67,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
         "the manifests and small files of the transaction exceed the limit of {} bytes",
         kMaxOperationBytes);
   }
-  submission.start_time = runtime_.GetTime();
+  const auto tracked_payload = admission_.TrackPayload(home, submission.request.payload.size());
   while (true) {
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
     const Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
@@ -179,14 +181,14 @@ Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline
 
 // Returns an OK or BELOW_HORIZON reply.
 Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, TimePoint deadline) {
-  Backoff backoff(runtime_, 1ms, 250ms);
-  while (true) {
+  const auto run_try = [&]() -> Task<Result<pb::Reply>> {
     Result<pb::Reply> reply = co_await SendOnce(submission, deadline);
+    if (reply.ok() &&
+        (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON)) {
+      co_return reply;
+    }
     Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
     if (error.ok()) {
-      if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
-        co_return reply;
-      }
       if (reply->code() == pb::Reply::STALE_PIN) {
         runtime_.Count<"node.stale_pins">();
         epochs_.Observe(reply->min_epoch());
@@ -194,28 +196,11 @@ Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, Tim
       error = MakeError(StatusCode::kUnavailable, "the leader answered {}",
                         pb::Reply::Code_Name(reply->code()));
     }
-    if (!IsTransient(error.code()) || !co_await backoff.Wait(deadline)) {
-      co_return error;
-    }
     runtime_.Count<"node.resubmissions">();
-  }
-}
-
-// Uses a long wait to replace the payload with a pack.
-Task<Status> Submitter::WaitForRoute(Submission& submission, TimePoint deadline) {
-  TaskScope scope(runtime_);
-  const Future<Status> search = SpawnFuture(
-      scope, directory_.Establish(submission.home, LeaderDirectory::Goal::kAnyLeader, deadline));
-  const bool is_packed =
-      submission.request.payload.size() > peers_.tuning().min_inline_limit_bytes &&
-      !co_await search.Wait(submission.start_time + peers_.tuning().pack_delay) &&
-      co_await PackPayload(submission, deadline);
-  DEED_CO_RETURN_IF_ERROR(co_await search.Take());
-  if (!is_packed) {
-    co_return Status();
-  }
-  runtime_.Count<"node.payloads_packed_without_leader">();
-  co_return co_await PinReferences(submission, deadline);
+    co_return error;
+  };
+  co_return co_await router_.RepeatUntilAnswered(std::ref(run_try), Backoff(runtime_, 1ms, 250ms),
+                                                 deadline);
 }
 
 Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint deadline) {
@@ -226,27 +211,28 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
   while (own_log_.Find(home) == nullptr) {
     const std::optional<std::string> address = routes_.Find(home);
     if (!address) {
-      DEED_CO_RETURN_IF_ERROR(co_await WaitForRoute(submission, deadline));
+      DEED_CO_RETURN_IF_ERROR(
+          co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
       continue;
     }
-    if (peers_.ExceedsInlineLimit(*address, submission.request.payload.size()) &&
+    if (router_.ExceedsInlineLimit(submission.request) &&
         co_await PackPayload(submission, deadline)) {
       DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
       continue;
     }
     ++submission.try_count;
     runtime_.Count<"node.operations_forwarded">();
-    Result<pb::Reply> reply = co_await peers_.Forward(*address, submission.request, deadline);
+    Result<pb::Reply> reply = co_await router_.Forward(*address, submission.request, deadline);
     if (!reply.ok() || reply->code() != pb::Reply::OK) {
       submission.leader_store_error = peers_.GetStoreError(*address);
-    }
-    if (!reply.ok() || reply->code() == pb::Reply::NOT_LEADER || reply->is_stalled()) {
-      routes_.Invalidate(home, *address);
     }
     co_return reply;
   }
   ++submission.try_count;
-  co_return co_await executor_.Serve(submission.request, deadline);
+  const auto serve = [&]() -> Task<Result<pb::Reply>> {
+    co_return co_await executor_.Serve(submission.request, deadline);
+  };
+  co_return co_await router_.ServeLocally(submission.request, std::ref(serve), deadline);
 }
 
 }  // namespace deed

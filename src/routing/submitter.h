@@ -9,6 +9,7 @@
 #include "routing/executor.h"
 #include "routing/operation_encoding.h"
 #include "routing/pack_writer.h"
+#include "routing/router.h"
 
 namespace deed {
 
@@ -18,7 +19,7 @@ class Submitter {
   Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
             RouteTable& routes, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
             PeerClient& peers, LeaderDirectory& directory, Executor& executor,
-            ReferenceSource& references);
+            ReferenceSource& references, AdmissionController& admission, Router& router);
 
   // Thread-safe if the Runtime's wall clock and random generator are.
   OperationId CreateOperationId();
@@ -42,7 +43,6 @@ class Submitter {
     PeerRequest request;
     std::vector<Hold*> holds;
     std::optional<PackedPayload> packed;
-    TimePoint start_time;
     int try_count = 0;
     std::string leader_store_error;
   };
@@ -52,7 +52,6 @@ class Submitter {
   Task<bool> PackPayload(Submission& submission, TimePoint deadline);
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
-  Task<Status> WaitForRoute(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);
 
   PoolAccess& pool_;
@@ -66,6 +65,8 @@ class Submitter {
   PeerClient& peers_;
   LeaderDirectory& directory_;
   Executor& executor_;
+  AdmissionController& admission_;
+  Router& router_;
   PackWriter packs_;
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;

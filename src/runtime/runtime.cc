@@ -42,6 +42,7 @@ void Runtime::RunDueWaiters() {
     coroutine.resume();
   }
   requested_wakeup_ = kNoDeadline;
+  idle_count_ += ready_waiters_.empty() ? 1 : 0;
   if (!ready_waiters_.empty()) {
     WakeBy(TimePoint::min());
   } else if (!timers_.empty()) {

@@ -90,6 +90,9 @@ class Runtime {
   }
   const Counters& counters() const { return counters_; }
 
+  // Returns how often the runtime has run out of coroutines that are ready.
+  uint64_t idle_count() const { return idle_count_; }
+
   // Queues `waiter` to be resumed, and removes it from any condition and timer.
   void Schedule(Waiter& waiter);
 
@@ -110,6 +113,7 @@ class Runtime {
   WaiterList ready_waiters_;
   boost::intrusive::multiset<Waiter, VariableTimeSize> timers_;
   TimePoint requested_wakeup_ = kNoDeadline;
+  uint64_t idle_count_ = 0;
   Counters counters_;
 };
 

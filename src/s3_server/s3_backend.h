@@ -150,6 +150,9 @@ class S3Backend {
   // Runs before any other method receives `bucket`, also as the source of a copy.
   virtual Status CheckBucket(const std::string& /*bucket*/) { return {}; }
 
+  // Runs after the authentication, before the body is read. An error rejects the request.
+  virtual Task<Status> AdmitRequest(const S3Request& /*request*/) { co_return Status(); }
+
   virtual Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) = 0;
   virtual Task<Result<S3BucketInfo>> GetBucket(const S3Request& request) = 0;
   virtual Task<Status> CreateBucket(const S3Request& request) = 0;

@@ -62,6 +62,7 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
 Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
                              HttpExchange& exchange) {
   DEED_CO_ASSIGN_OR_RETURN(const S3Call call, ParseCall(backend, options, exchange));
+  DEED_CO_RETURN_IF_ERROR(co_await backend.AdmitRequest(call.request));
   const Status status = co_await ExecuteOperation(call);
   if (status.ok() || !call.request.has_unknown_domain || !call.request.key.empty()) {
     co_return status;

@@ -46,6 +46,14 @@ MetricFamily MakeStoreLimitGauge(const std::vector<StoreLimit>& limits) {
   return family;
 }
 
+MetricFamily MakeAdmissionGauge(const AdmissionStatus& status) {
+  MetricFamily family =
+      MakeGauge("deed_admission_limit", "Requests per second to which the node is limited, or 0",
+                status.requests_per_second);
+  family.metric[0].label = {{"reason", status.reason.empty() ? "none" : status.reason}};
+  return family;
+}
+
 // Event counters that are one metric with a label.
 struct CounterGroup {
   const char* name;
@@ -149,6 +157,11 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
       MakeStoreLimitGauge(status.store_limits),
       MakeGauge("deed_store_failing", "1 while a store request keeps failing",
                 status.store_error.empty() ? 0 : 1),
+      MakeSecondsGauge("deed_queue_delay_seconds", "Time for which requests wait for the thread",
+                       status.admission.queue_delay_ms),
+      MakeGauge("deed_queued_requests", "Requests that wait for the thread or for credits",
+                status.admission.queued_request_count),
+      MakeAdmissionGauge(status.admission),
       MakeGauge("deed_log_open", "1 if the node has an open log", status.log_id.empty() ? 0 : 1),
       MakeGauge("deed_collector_state_readable", "1 if this scrape read the collector's state",
                 collector.ok() ? 1 : 0),

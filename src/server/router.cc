@@ -119,6 +119,26 @@ Status BindArguments(const Route& route, ApiRequest& request) {
   return route.has_operation_id ? BindOperationId(request) : Status();
 }
 
+// Reports on the node never wait, so that they show an overload.
+Task<Status> AdmitRequest(const Route& route, ApiRequest& request) {
+  FlowKey flow{request.namespace_name, RequestKind::kTransaction};
+  if (route.method == "PUT") {
+    flow.kind = RequestKind::kPublish;
+  } else if (route.method == "GET") {
+    flow.kind = RequestKind::kRead;
+    if (request.namespace_name.empty()) {
+      co_return Status();
+    }
+  }
+  const TimePoint start_time = request.GetLoop().GetTime();
+  const Status status = co_await request.context.service.AdmitRequest(
+      std::move(flow), start_time + request.timeout,
+      [&] { return request.exchange.HasClientLeft(); });
+  request.timeout -= std::min(request.timeout, std::chrono::floor<std::chrono::milliseconds>(
+                                                   request.GetLoop().GetTime() - start_time));
+  co_return status;
+}
+
 }  // namespace
 
 Task<Status> RouteRequest(ApiRequest& request) {
@@ -134,6 +154,7 @@ Task<Status> RouteRequest(ApiRequest& request) {
     if (route.method == method) {
       DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
+      DEED_CO_RETURN_IF_ERROR(co_await AdmitRequest(route, request));
       co_return co_await route.handler(request);
     }
     allowed_methods.push_back(route.method);

@@ -46,6 +46,11 @@ AsyncPartWriter NodeService::CreatePartWriter(std::shared_ptr<MemoryAccount> acc
               : Status()};
 }
 
+Task<Status> NodeService::AdmitRequest(FlowKey key, TimePoint deadline,
+                                       std::function<bool()> has_caller_left) {
+  return core_.AdmitRequest(std::move(key), deadline, std::move(has_caller_left));
+}
+
 Task<Result<Outcome>> NodeService::Commit(Transaction transaction) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
   co_return co_await core_.Commit(std::move(transaction));

@@ -4,12 +4,14 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "data/part_reader.h"
 #include "deed/node.h"
+#include "peer/fair_queue.h"
 #include "service/async_part_writer.h"
 #include "service/part_cache.h"
 #include "service/read_stream.h"
@@ -47,6 +49,10 @@ class NodeService {
   // These two are thread-safe.
   OperationId CreateOperationId();
   AsyncPartWriter CreatePartWriter(std::shared_ptr<MemoryAccount> account) const;
+
+  // A server calls this before it reads the body of a request. It waits while the node or the
+  // namespace has a backlog. Fails with kOverloaded at `deadline`, or if `has_caller_left`.
+  Task<Status> AdmitRequest(FlowKey key, TimePoint deadline, std::function<bool()> has_caller_left);
 
   Task<Result<Outcome>> Commit(Transaction transaction);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);

@@ -1,16 +1,7 @@
-#include "peer/inline_limit.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
 namespace {
-
-TEST(InlineLimitTest, FallsWithTheSquareOfTheBacklog) {
-  const NodeTuning tuning;
-  EXPECT_EQ(GetInlineLimit(tuning.peer, 4 << 20), std::nullopt);
-  EXPECT_EQ(GetInlineLimit(tuning.peer, 8 << 20), 64 << 10);
-  EXPECT_EQ(GetInlineLimit(tuning.peer, 16 << 20), 16 << 10);
-  EXPECT_EQ(GetInlineLimit(tuning.peer, 256 << 20), tuning.peer.min_inline_limit_bytes);
-}
 
 TEST(RecentRemovalsTest, ReadOfAJustReplacedVersionReadsNoSegment) {
   sim::Cluster cluster;
@@ -26,54 +17,30 @@ TEST(RecentRemovalsTest, ReadOfAJustReplacedVersionReadsNoSegment) {
   EXPECT_EQ(cluster.GetCounters()["node.replaced_versions_read"], 1);
 }
 
-TEST(SlowLeaderTest, PayloadGoesToAPackWhileAnEarlierOneIsLate) {
+TEST(SlowStoreTest, LateOperationCostsNoPack) {
   sim::Cluster cluster{{.latency = kS3Latency}};
   sim::SimNode& leader = cluster.StartNode("leader");
   sim::SimNode& peer = cluster.StartNode("peer");
   EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted());
-  const std::string content(100'000, 'x');
-  EXPECT_THAT(Publish(peer, "shared", "inline", content), IsCommitted());
-  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 0);
-
-  cluster.server().SetFaults({{.client = "leader", .latency_multiplier = 40}});
+  cluster.server().SetFaults({{.client = "leader", .latency_multiplier = 10}});
   const BackgroundLoad load(peer, "shared");
   cluster.scheduler().RunFor(1s);
-  EXPECT_THAT(Publish(peer, "shared", "packed", content), IsCommitted());
-  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 1);
+  EXPECT_THAT(Publish(peer, "shared", "late", std::string(100'000, 'x')), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 0);
 }
 
-TEST(BusyLeaderTest, CallersBatchOnlyWhileTheLeaderServesManyRequests) {
-  sim::Cluster cluster{{.latency = kS3Latency}};
-  cluster.default_config().tuning.peer.batching_request_count = 3;
-  sim::SimNode& leader = cluster.StartNode("leader");
-  sim::SimNode& peer = cluster.StartNode("peer");
-  EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted());
-  {
-    const BackgroundLoad load(peer, "shared");
-    cluster.scheduler().RunFor(2s);
-    EXPECT_EQ(load.failed_count(), 0);
-  }
-  cluster.scheduler().RunFor(2s);
-  // The last reply to the load may still have asked for batches.
-  EXPECT_THAT(Publish(peer, "shared", "idle"), IsCommitted());
-  const uint64_t batched_count = cluster.GetCounters()["node.operations_batched"];
-  EXPECT_GT(batched_count, 50);
-  EXPECT_THAT(Publish(peer, "shared", "last"), IsCommitted());
-  EXPECT_EQ(cluster.GetCounters()["node.operations_batched"], batched_count);
-}
-
-// Any unproven record counts as a backlog, and the leader always has one.
+// The load keeps the small log of the leader nearly full.
 class BacklogTest : public ::testing::Test {
  public:
   BacklogTest() {
     EXPECT_THAT(Publish(leader, "shared", "first"), IsCommitted());
     load.emplace(leader, "shared");
-    cluster.scheduler().RunFor(1s);
+    cluster.scheduler().RunFor(2s);
     EXPECT_THAT(Publish(peer, "shared", "small"), IsCommitted());
   }
 
   sim::SimNode& StartLeader() {
-    cluster.default_config().tuning.peer.shedding_unproven_bytes = 1;
+    cluster.default_config().tuning.leader.log.max_unproven_bytes = 4096;
     return cluster.StartNode("leader");
   }
 
@@ -88,6 +55,15 @@ TEST_F(BacklogTest, LargePayloadGoesToAPackAndIsReadable) {
   EXPECT_THAT(Publish(peer, "shared", "large", content), IsCommitted());
   EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 1);
   EXPECT_EQ(leader.Run(leader.Fetch({"shared", "large"}))->at("data.bin"), content);
+}
+
+TEST_F(BacklogTest, LimitEndsWithTheBacklog) {
+  load.reset();
+  cluster.scheduler().RunFor(15s);
+  EXPECT_THAT(Publish(peer, "shared", "idle"), IsCommitted());
+  EXPECT_THAT(Publish(peer, "shared", "large", content), IsCommitted());
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 0);
+  EXPECT_EQ(leader.core().GetStatus().admission.reason, "");
 }
 
 TEST_F(BacklogTest, PayloadGoesToTheLeaderIfThePackCannotBeWritten) {

@@ -152,27 +152,14 @@ TEST_P(FailoverTest, ReaderWaitsForATakeoverInsteadOfLoadingTheNamespace) {
   EXPECT_EQ(cluster.GetCounters()["node.reads_from_store"], 0);
 }
 
-TEST_P(FailoverTest, WriterUploadsAPackWhileItWaitsForATakeover) {
+TEST_P(FailoverTest, WaitForATakeoverCostsNoPack) {
   const BackgroundLoad load(peer, "shared");
   WarmUp();
   leader.runtime().Pause();
   cluster.scheduler().RunFor(500ms);
   const std::string content(100'000, 'x');
   EXPECT_THAT(Publish(other_peer, "shared", "large", content), IsCommitted());
-  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed_without_leader"], 1);
-  EXPECT_EQ(cluster.GetCounters()["node.terms_bound"], 2);
-  EXPECT_EQ(peer.Run(peer.Fetch({"shared", "large"}))->at("data.bin"), content);
-}
-
-// The takeover from a killed leader skips the release request, so the wait for it is shorter.
-TEST_P(FailoverTest, WriterUploadsAPackWhileItWaitsForATakeoverFromAKilledLeader) {
-  const BackgroundLoad load(peer, "shared");
-  WarmUp();
-  cluster.CrashNode(leader);
-  const std::string content(100'000, 'x');
-  EXPECT_THAT(Publish(other_peer, "shared", "large", content), IsCommitted());
-  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed_without_leader"], 1);
-  EXPECT_EQ(cluster.GetCounters()["node.terms_bound"], 2);
+  EXPECT_EQ(cluster.GetCounters()["node.payloads_packed"], 0);
   EXPECT_EQ(peer.Run(peer.Fetch({"shared", "large"}))->at("data.bin"), content);
 }
 

@@ -136,20 +136,5 @@ TEST_F(NetworkTest, MessagesTakeBandwidthAndCountBetweenZones) {
   EXPECT_EQ(network_.cross_zone_bytes(), 40'000);
 }
 
-TEST_F(NetworkTest, BackloggedCalleeRejectsOperationsAndAnswersPings) {
-  SimRuntime slow_runtime(scheduler_, {.cpu_costs = {.peer_handler = {1ms}}});
-  SimTransport slow_callee(network_, slow_runtime, "slow");
-  slow_callee.SetHandler([](Cord request) -> Task<Cord> { co_return request; });
-  const Cord operation(std::string(200, 'x'));
-  TaskScope scope(runtime_);
-  for (int index = 0; index < 4000; ++index) {
-    SpawnFuture(scope, caller_.Call("slow", operation, kNoDeadline));
-  }
-  scheduler_.RunFor(2500ms);
-  EXPECT_EQ(runtime_.Run(caller_.Call("slow", operation, kNoDeadline)).code(),
-            StatusCode::kOverloaded);
-  EXPECT_TRUE(runtime_.Run(caller_.Call("slow", Cord(), runtime_.GetTime() + 200ms)).ok());
-}
-
 }  // namespace
 }  // namespace deed::sim

@@ -1,0 +1,211 @@
+#include "peer/admission_controller.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+// A full queue still takes the first request of a flow, so it rejects only flows with a backlog.
+constexpr size_t kMaxLeaderQueueSize = 32'768;
+constexpr size_t kMaxLeaderQueueBytes = size_t{256} << 20;
+// The shares of the log's capacity above which payloads bypass the leader, and credits fall.
+constexpr double kBypassLogFraction = 0.25;
+constexpr double kTargetLogFraction = 0.5;
+constexpr Duration kStatusPeriod = 1s;
+constexpr size_t kMinSweepSize = 64;
+
+constexpr std::array kOperationKinds = {RequestKind::kPublish, RequestKind::kTransaction};
+
+FlowKey GetWindowKey(const FlowKey& key) {
+  return {key.namespace_name, key.kind == RequestKind::kRead ? key.kind : RequestKind::kPublish};
+}
+
+}  // namespace
+
+std::optional<FlowKey> ClassifyRequest(const pb::Request& request) {
+  if (request.has_execute()) {
+    const auto& mutations = request.execute().mutations();
+    const bool is_publish = mutations.size() == 1 && mutations[0].type() == pb::Mutation::PUT;
+    return FlowKey{request.namespace_name(),
+                   is_publish ? RequestKind::kPublish : RequestKind::kTransaction};
+  }
+  if (request.has_resolve() || request.has_list() || request.has_find_operation_id()) {
+    return FlowKey{request.namespace_name(), RequestKind::kRead};
+  }
+  return std::nullopt;
+}
+
+AdmissionController::AdmissionController(PoolAccess& pool, const AdmissionTuning& tuning,
+                                         uint64_t buffer_limit_bytes)
+    : pool_(pool),
+      tuning_(tuning),
+      max_namespace_payload_bytes_(buffer_limit_bytes / 4),
+      scheduler_(runtime_, tuning_, *pool.cpu_load,
+                 std::bind_front(&AdmissionController::IsClientFlowBlocked, this)) {}
+
+Task<Status> AdmissionController::AdmitClientRequest(FlowKey key, TimePoint deadline,
+                                                     std::function<bool()> has_caller_left) {
+  RequestScheduler::Lane& lane = scheduler_.clients();
+  if (!lane.TryStart(key)) {
+    // Even a request with a timeout of zero outlasts a burst.
+    deadline = std::max(deadline, runtime_.GetTime() + tuning_.interval);
+    if (!co_await lane.WaitForTurn(std::move(key), /*size_bytes=*/0, deadline)) {
+      co_return Status(
+          StatusCode::kOverloaded,
+          "timeout before the request started: the node or the namespace has a backlog");
+    }
+  }
+  if (GetReason() != pb::Grant::NONE && has_caller_left()) {
+    co_return Status(StatusCode::kOverloaded, "the client closed its connection during a backlog");
+  }
+  co_return Status();
+}
+
+std::shared_ptr<CreditWindow> AdmissionController::GetWindow(const FlowKey& key) {
+  if (windows_.size() >= next_sweep_size_) {
+    std::erase_if(windows_, [](const auto& entry) {
+      return entry.second.use_count() == 1 && entry.second->IsIdle();
+    });
+    next_sweep_size_ = std::max(kMinSweepSize, 2 * windows_.size());
+  }
+  std::shared_ptr<CreditWindow>& window = windows_[GetWindowKey(key)];
+  if (window == nullptr) {
+    window = std::make_shared<CreditWindow>(runtime_, tuning_, [this, name = key.namespace_name] {
+      scheduler_.clients().ResumeFlows(name);
+    });
+  }
+  return window;
+}
+
+void AdmissionController::ObeyGrant(const pb::Grant& grant, CreditWindow& window) {
+  window.RecordGrant(grant);
+  RecordReply(grant.reason() == pb::Grant::NONE || grant.reason() == pb::Grant::NETWORK
+                  ? grant.reason()
+                  : pb::Grant::LEADER);
+}
+
+bool AdmissionController::TryStartAsLeader(const FlowKey& key, double log_fraction) {
+  const bool is_started = scheduler_.leader().TryStart(key);
+  if (key.kind != RequestKind::kRead) {
+    // A pack costs a store request, which is scarcer than the leader while the store is throttling.
+    inline_limit_.RecordOperation((!is_started || log_fraction > kBypassLogFraction) &&
+                                      !pool_.controller->writes().IsLimited(),
+                                  runtime_.GetTime());
+  }
+  return is_started;
+}
+
+Task<Status> AdmissionController::WaitAsLeader(FlowKey key, size_t size_bytes, TimePoint deadline) {
+  RequestScheduler::Lane& lane = scheduler_.leader();
+  const FairQueue& queue = lane.queue();
+  const bool is_full =
+      (queue.size() >= kMaxLeaderQueueSize || queue.size_bytes() >= kMaxLeaderQueueBytes) &&
+      queue.HasFlow(key);
+  const TimePoint now = runtime_.GetTime();
+  if (is_full || !co_await lane.WaitForTurn(key, size_bytes, now + (deadline - now) / 2)) {
+    runtime_.Count<"admission.rejected_requests">();
+    co_return MakeError(StatusCode::kOverloaded, "the leader of namespace {} has a backlog",
+                        QuoteText(key.namespace_name));
+  }
+  co_return Status();
+}
+
+pb::Grant AdmissionController::GrantCredits(const FlowKey& key, uint64_t used_count,
+                                            double log_fraction) {
+  const TimePoint now = runtime_.GetTime();
+  const FairQueue::Backlog backlog = GetLeaderBacklog(key, now);
+  const Duration service_time = pool_.control_writes.latency.median() * 3 / 2;
+  double factor = ComputeQueueFactor(backlog.delay, tuning_.target_delay, service_time);
+  pb::Grant grant;
+  grant.set_reason(backlog.is_standing ? pb::Grant::CPU : pb::Grant::NONE);
+  if (key.kind != RequestKind::kRead) {
+    if (log_fraction > kTargetLogFraction) {
+      grant.set_reason(pb::Grant::LOG);
+      factor = std::min(factor, kTargetLogFraction / log_fraction);
+    }
+    if (const std::optional<uint64_t> limit_bytes = inline_limit_.GetLimitBytes()) {
+      grant.set_inline_limit_bytes(*limit_bytes);
+    }
+  }
+  grant.set_credit_count(ComputeCreditCount(used_count, factor));
+  RecordReply(grant.reason());
+  return grant;
+}
+
+AdmissionStatus AdmissionController::GetStatus() {
+  AdmissionStatus status{.queue_delay_ms = static_cast<uint64_t>(pool_.cpu_load->queue_delay / 1ms),
+                         .queued_request_count = scheduler_.clients().queue().size() +
+                                                 scheduler_.leader().queue().size()};
+  for (const auto& [key, window] : windows_) {
+    status.queued_request_count += window->waiter_count();
+  }
+  if (const pb::Grant::Reason reason = GetReason(); reason != pb::Grant::NONE) {
+    status.reason = absl::AsciiStrToLower(pb::Grant::Reason_Name(reason));
+    status.requests_per_second = replies_per_second_;
+  }
+  return status;
+}
+
+// The operations of a namespace share their credits, so the longest of their queues counts.
+FairQueue::Backlog AdmissionController::GetLeaderBacklog(FlowKey key, TimePoint now) {
+  const FairQueue& queue = scheduler_.leader().queue();
+  if (key.kind == RequestKind::kRead) {
+    return queue.GetBacklog(key, now);
+  }
+  FairQueue::Backlog longest;
+  for (const RequestKind kind : kOperationKinds) {
+    key.kind = kind;
+    longest = std::ranges::max(longest, queue.GetBacklog(key, now), {}, &FairQueue::Backlog::delay);
+  }
+  return longest;
+}
+
+// A request without a credit would only hold memory that other namespaces need.
+bool AdmissionController::IsClientFlowBlocked(const FlowKey& key) const {
+  if (const auto window = windows_.find(GetWindowKey(key));
+      window != windows_.end() && window->second->waiter_count() > 0) {
+    return true;
+  }
+  const auto entry = payload_bytes_.find(key.namespace_name);
+  return key.kind != RequestKind::kRead && entry != payload_bytes_.end() &&
+         entry->second > max_namespace_payload_bytes_;
+}
+
+void AdmissionController::ReleasePayload(const std::string& namespace_name, uint64_t size_bytes) {
+  const auto entry = payload_bytes_.find(namespace_name);
+  if (std::exchange(entry->second, entry->second - size_bytes) > max_namespace_payload_bytes_) {
+    scheduler_.clients().ResumeFlows(namespace_name);
+  }
+  if (entry->second == 0) {
+    payload_bytes_.erase(entry);
+  }
+}
+
+void AdmissionController::RecordReply(pb::Grant::Reason reason) {
+  const TimePoint now = runtime_.GetTime();
+  if (reason != pb::Grant::NONE) {
+    reason_ = reason;
+    reason_end_time_ = now + kStatusPeriod;
+  }
+  if (const Duration elapsed = now - period_start_time_; elapsed >= kStatusPeriod) {
+    replies_per_second_ = std::exchange(reply_count_, 0) * 1000 / (elapsed / 1ms);
+    period_start_time_ = now;
+  }
+  ++reply_count_;
+}
+
+pb::Grant::Reason AdmissionController::GetReason() const {
+  const TimePoint now = runtime_.GetTime();
+  if (pool_.cpu_load->IsScarce(now)) {
+    return pb::Grant::CPU;
+  }
+  return now < reason_end_time_ ? reason_ : pb::Grant::NONE;
+}
+
+}  // namespace deed

@@ -1,0 +1,87 @@
+#include "peer/credit_window.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "peer/credit_policy.h"
+
+namespace deed {
+namespace {
+
+// A caller that pauses gets no reply that lifts its limits.
+constexpr Duration kGrantLifetime = 2s;
+
+}  // namespace
+
+CreditWindow::Credit::Credit(std::shared_ptr<CreditWindow> window, RequestKind kind)
+    : window_(std::move(window)) {
+  if (window_->IsIdle()) {
+    window_->credit_count_ = window_->tuning_.initial_credit_count;
+  }
+  if (window_->used_count_ < window_->credit_count_) {
+    ++window_->used_count_;
+  } else {
+    window_->runtime_.Count<"admission.credit_waits">();
+    window_->has_had_waiter_ = true;
+    entry_.emplace(window_->waiters_, FlowKey{.kind = kind}, window_->runtime_.GetTime());
+  }
+}
+
+CreditWindow::Credit::~Credit() {
+  window_->used_count_ -= IsGranted() ? 1 : 0;
+  entry_.reset();
+  window_->StartWaiters();
+}
+
+void CreditWindow::RecordGrant(const pb::Grant& grant) {
+  if (grant.credit_count() == 0) {  // The reply is not from the leader.
+    return;
+  }
+  last_grant_time_ = runtime_.GetTime();
+  if (grant.reason() == pb::Grant::NONE) {
+    credit_count_ = std::max<size_t>(credit_count_, grant.credit_count());
+  } else {
+    credit_count_ = grant.credit_count();
+    last_overload_time_ = last_grant_time_;
+  }
+  inline_limit_bytes_ =
+      grant.has_inline_limit_bytes() ? std::optional(grant.inline_limit_bytes()) : std::nullopt;
+  StartWaiters();
+}
+
+void CreditWindow::LimitByTransitDelay(Duration transit_delay, uint64_t used_count,
+                                       pb::Grant& grant) {
+  const TimePoint now = runtime_.GetTime();
+  if (transit_delay_.RecordSample(transit_delay, now)) {
+    grant.set_reason(pb::Grant::NETWORK);
+    grant.set_credit_count(ComputeCreditCount(used_count, /*factor=*/0));
+    congestion_end_time_ = now + kGrantLifetime;
+  }
+}
+
+bool CreditWindow::ExceedsInlineLimit(uint64_t payload_bytes) const {
+  if (runtime_.GetTime() < congestion_end_time_) {
+    return payload_bytes > tuning_.min_inline_limit_bytes;
+  }
+  return payload_bytes > inline_limit_bytes_.value_or(payload_bytes) && !IsGrantExpired();
+}
+
+bool CreditWindow::IsLeaderOverloaded() const {
+  return last_overload_time_ > runtime_.GetTime() - kGrantLifetime;
+}
+
+bool CreditWindow::IsGrantExpired() const {
+  return last_grant_time_ <= runtime_.GetTime() - kGrantLifetime;
+}
+
+void CreditWindow::StartWaiters() {
+  while (used_count_ < credit_count_ && waiters_.size() > 0) {
+    waiters_.StartNext(runtime_.GetTime(), [](const FlowKey&) { return false; });
+    ++used_count_;
+  }
+  if (waiters_.size() == 0 && std::exchange(has_had_waiter_, false)) {
+    on_drained_();
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,99 @@
+#include "routing/router.h"
+
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/queries.h"
+
+namespace deed {
+namespace {
+
+// A smaller request overtakes the large ones, or shares no queue with them.
+constexpr size_t kMinTransitSampleBytes = 4096;
+
+FlowKey GetFlow(const PeerRequest& request) {
+  std::optional<FlowKey> key = ClassifyRequest(request.message);
+  DEED_CHECK(key.has_value());
+  return *std::move(key);  // NOLINT(bugprone-unchecked-optional-access)
+}
+
+pb::Reply MakeBacklogReply(const FlowKey& key) {
+  return MakeErrorReply(MakeError(StatusCode::kOverloaded,
+                                  "the leader of namespace {} has a backlog",
+                                  QuoteText(key.namespace_name)));
+}
+
+}  // namespace
+
+Task<Result<pb::Reply>> Router::RepeatUntilAnswered(Try run_try, Backoff backoff,
+                                                    TimePoint deadline) {
+  while (true) {
+    Result<pb::Reply> reply = co_await run_try();
+    Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
+    if (error.ok()) {
+      co_return reply;
+    }
+    if (!IsTransient(error.code()) || !co_await backoff.Wait(deadline)) {
+      co_return error;
+    }
+  }
+}
+
+Task<Result<pb::Reply>> Router::Forward(std::string address, PeerRequest& request,
+                                        TimePoint deadline) {
+  const FlowKey key = GetFlow(request);
+  const ShardId shard(key.namespace_name);
+  const std::shared_ptr<CreditWindow> window = admission_.GetWindow(key);
+  CreditWindow::Credit credit(window, key.kind);
+  if (!credit.IsGranted()) {
+    const std::optional<std::string> route = routes_.Find(shard);
+    if (!co_await credit.WaitUntilGranted(deadline)) {
+      co_return MakeBacklogReply(key);
+    }
+    if (routes_.Find(shard) != route) {
+      co_return MakeError(StatusCode::kUnavailable, "the leader of namespace {} has changed",
+                          QuoteText(key.namespace_name));
+    }
+  }
+  request.message.set_used_credit_count(window->used_count());
+  const TimePoint send_time = runtime_.GetTime();
+  Result<pb::Reply> reply = co_await peers_.Call(address, request, deadline);
+  const TimePoint now = runtime_.GetTime();
+  if (reply.ok() && reply->has_grant()) {
+    if (request.payload.size() >= kMinTransitSampleBytes) {
+      window->LimitByTransitDelay(now - send_time - reply->service_time_us() * Duration(1us),
+                                  request.message.used_credit_count(), *reply->mutable_grant());
+    }
+    admission_.ObeyGrant(reply->grant(), *window);
+  }
+  if (!reply.ok() && now >= deadline && window->IsLeaderOverloaded()) {
+    // The leader is slow, and only a failed ping would show more. Only a read is certain to have no
+    // effect.
+    co_return key.kind == RequestKind::kRead ? MakeBacklogReply(key) : std::move(reply);
+  }
+  if (!reply.ok() || reply->code() == pb::Reply::NOT_LEADER || reply->is_stalled()) {
+    routes_.Invalidate(shard, address);
+  }
+  co_return reply;
+}
+
+Task<Result<pb::Reply>> Router::ServeLocally(PeerRequest& request, Try serve, TimePoint deadline) {
+  const FlowKey key = GetFlow(request);
+  const std::shared_ptr<CreditWindow> window = admission_.GetWindow(key);
+  CreditWindow::Credit credit(window, key.kind);
+  if (!credit.IsGranted() && !co_await credit.WaitUntilGranted(deadline)) {
+    co_return MakeBacklogReply(key);
+  }
+  request.message.set_used_credit_count(window->used_count());
+  Result<pb::Reply> reply = co_await serve();
+  if (reply.ok()) {
+    window->RecordGrant(reply->grant());
+  }
+  co_return reply;
+}
+
+bool Router::ExceedsInlineLimit(const PeerRequest& request) {
+  return admission_.GetWindow(GetFlow(request))->ExceedsInlineLimit(request.payload.size());
+}
+
+}  // namespace deed

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "peer/admission_controller.h"
+#include "peer/peer_client.h"
+#include "placement/route_table.h"
+#include "runtime/backoff.h"
+
+namespace deed {
+
+// The way of operations and reads to a leader: credits, the call, the route's fate and the retries.
+// They differ only in what they do without a route. An operation takes the shard over, and a read
+// goes to the store.
+class Router {
+ public:
+  using Try = std::function<Task<Result<pb::Reply>>()>;
+
+  Router(Runtime& runtime, RouteTable& routes, PeerClient& peers, AdmissionController& admission)
+      : runtime_(runtime), routes_(routes), peers_(peers), admission_(admission) {}
+
+  // Repeats `run_try` while it fails with a transient error. A FAILED reply becomes the error.
+  Task<Result<pb::Reply>> RepeatUntilAnswered(Try run_try, Backoff backoff, TimePoint deadline);
+
+  // Sends an operation or a read to the node at `address`, once it has a credit. Erases the route
+  // if that node does not lead or does not answer, but not if it is overloaded.
+  Task<Result<pb::Reply>> Forward(std::string address, PeerRequest& request, TimePoint deadline);
+
+  // Runs `serve` for an operation that this node leads, once it has a credit.
+  Task<Result<pb::Reply>> ServeLocally(PeerRequest& request, Try serve, TimePoint deadline);
+
+  // Returns true if the payload of an operation should bypass its leader.
+  bool ExceedsInlineLimit(const PeerRequest& request);
+
+ private:
+  Runtime& runtime_;
+  RouteTable& routes_;
+  PeerClient& peers_;
+  AdmissionController& admission_;
+};
+
+}  // namespace deed
