@@ -131,6 +131,7 @@ Metrics Fleet::GetTotals() {
   totals["cpu_us"] = static_cast<double>(cpu_time / 1us);
   totals["peer_calls"] = static_cast<double>(cluster_.network().request_count());
   totals["cross_zone_bytes"] = static_cast<double>(cluster_.network().cross_zone_bytes());
+  totals["stored_objects"] = static_cast<double>(store.object_count);
   totals["stored_bytes"] = static_cast<double>(store.stored_bytes);
   return totals;
 }

@@ -97,6 +97,7 @@ class MetricBuilder {
       window_p99_ms =
           std::fmax(window_p99_ms, GetPublishP99({1.0 * start_s, 1.0 * start_s + kWindowS}));
     }
+    metrics_["settled_publish_p99_ms"] = GetPublishP99(settled_);
     metrics_["final_affected_p99_ms"] = GetPublishP99(final_, Callers::kAffected);
   }
 
@@ -169,6 +170,10 @@ class MetricBuilder {
         GetRate("writes", fault_) / parameters_.ScaleLimit(parameters_.bucket_writes_per_second);
     metrics_["read_limit_ratio"] =
         GetRate("reads", fault_) / parameters_.ScaleLimit(parameters_.bucket_reads_per_second);
+    metrics_["settled_write_limit_ratio"] =
+        GetRate("writes", settled_) / parameters_.ScaleLimit(parameters_.bucket_writes_per_second);
+    metrics_["settled_read_limit_ratio"] =
+        GetRate("reads", settled_) / parameters_.ScaleLimit(parameters_.bucket_reads_per_second);
     double& request_ratio = metrics_["worst_window_request_ratio"];
     for (int end_s = kWindowS; end_s <= parameters_.duration_s; ++end_s) {
       request_ratio =
@@ -199,6 +204,9 @@ class MetricBuilder {
     metrics_["stored_bytes_ratio"] =
         measurements_.totals.at(parameters_.duration_s).at("stored_bytes") /
         measurements_.totals.at(0).at("stored_bytes");
+    metrics_["stored_objects_ratio"] =
+        measurements_.totals.at(parameters_.duration_s).at("stored_objects") /
+        measurements_.totals.at(0).at("stored_objects");
     int max_gap_s = 0;
     for (int end_s = 1, gap_s = 0; end_s <= parameters_.duration_s; ++end_s) {
       gap_s = GetRate("gc.deleted_objects", {end_s - 1.0, 1.0 * end_s}) > 0 ? 0 : gap_s + 1;
@@ -212,6 +220,7 @@ class MetricBuilder {
   const Period baseline_{std::ceil(-parameters_.warmup_s / 2.0), 0};
   const Period whole_{0, 1.0 * parameters_.duration_s};
   const Period fault_{0, 1.0 * parameters_.GetFaultEndS()};
+  const Period settled_{std::floor(whole_.end_s / 4), whole_.end_s};
   const Period final_{whole_.end_s - kWindowS, whole_.end_s};
   Metrics metrics_ = measurements_.values;
 };

@@ -8,9 +8,6 @@ namespace {
 constexpr int kMinRepeatedErrorCount = 3;
 constexpr Duration kInitialRetryDelay = 2ms;
 constexpr int kMaxDoublingCount = 8;
-// A write of this size costs half of a permit. So the rate of a limited log grows with the square
-// root of its byte rate, and a busy leader's segments stay small enough to transfer quickly.
-constexpr double kHalfCostBytes = 2 << 20;
 
 bool IsAnswer(StatusCode code) {
   return code == StatusCode::kOk || code == StatusCode::kMissingObject ||
@@ -63,7 +60,7 @@ Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit 
   DEED_CO_RETURN_IF_ERROR(pool.guard->status());
   RequestLimiter& limiter = pool.controller->writes();
   const size_t size = request.body.size();
-  const double cost = permit.cost() / (1 + (static_cast<double>(size) / kHalfCostBytes));
+  const double cost = permit.cost() * pool.controller->UpdateWriteCost(size);
   limiter.Refund(permit.cost() - cost);
   const TimePoint start_time = pool.runtime.GetTime();
   Result<VersionToken> reply = co_await pool.store.Put(std::move(request), deadline);
@@ -72,6 +69,8 @@ Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit 
   }
   if (reply.ok()) {
     pool.controller->RecordWriteLatency(pool.runtime.GetTime() - start_time, size);
+  } else if (GetStoreErrorKind(reply.status()) == StoreErrorKind::kBodyTooLarge) {
+    pool.controller->RecordRejectedBody(size);
   }
   co_return reply;
 }
@@ -88,7 +87,7 @@ Task<bool> RetrySchedule::Wait(TimePoint deadline) {
       kInitialRetryDelay * (1 << std::clamp(error_count_ - 1, 0, kMaxDoublingCount));
   // A throttled request may have met a limit on its key, which the limiter does not know.
   co_return co_await Backoff(pool_.runtime,
-                             is_throttled_ ? std::min<Duration>(4 * delay, 1s) : delay)
+                             is_throttled_ ? std::min<Duration>(4 * delay, 400ms) : delay)
       .Wait(deadline);
 }
 

@@ -93,7 +93,12 @@ class Resolution {
 
   Task<Status> Retry(bool has_failed) {
     if (unrejected_copy_count_ == 0) {
-      // No copy is likely to be stored, so a read-back would only add to the store's load.
+      // No copy is likely to be stored. A read-back helps only if the limit is that of one key, for
+      // which another writer may have won.
+      if (++rejection_count_ > 1 && context_.priority != Priority::kLog && hedges_.size() == 0 &&
+          (attempt_.revision > 0 || !pool_.controller->writes().IsLimited())) {
+        StartSpareReadBack();
+      }
       runtime_.Count<"attempt.rejected_writes_resent">();
       co_return co_await TransmitWithPermit(start_time_);
     }
@@ -260,6 +265,7 @@ class Resolution {
   // The transmissions that the store has not throttled or rejected. It decides which requests
   // follow, never the outcome (S2).
   int unrejected_copy_count_ = 0;
+  int rejection_count_ = 0;
   std::optional<StoreController::RejectedSegment> rejected_segment_;
   Status last_error_{StatusCode::kUnavailable, "no reply"};
   CorruptionDetector corruption_;

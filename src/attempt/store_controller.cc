@@ -8,6 +8,9 @@
 namespace deed {
 namespace {
 
+constexpr double kHalfCostBytes = 2 << 20;
+constexpr Duration kRejectionLifetime = 60min;
+
 constexpr size_t kMinLargeRequestBytes = size_t{128} << 10;
 constexpr Duration kLargeWriteLifetime = 5s;
 // Small writes may be rare, so reads stand in for them. On S3 they take 0.4 times as long.
@@ -23,6 +26,21 @@ constexpr Duration kErrorLifetime = 10s;
 Task<Permit> StoreController::AcquireSegmentPermit() {
   co_await segment_resolved_.WaitUntil([this] { return rejected_segment_count_ < 2; });
   co_return *co_await writes_.Acquire(Priority::kLog, kNoDeadline);
+}
+
+double StoreController::UpdateWriteCost(size_t size_bytes) {
+  mean_write_bytes_ += (static_cast<double>(size_bytes) - mean_write_bytes_) / 4;
+  return 1 / (1 + (mean_write_bytes_ / kHalfCostBytes));
+}
+
+void StoreController::RecordRejectedBody(size_t size_bytes) {
+  rejected_body_bytes_ = std::min(size_bytes, GetRejectedBodyBytes().value_or(size_bytes));
+  rejection_expiry_time_ = runtime_.GetTime() + kRejectionLifetime;
+}
+
+std::optional<size_t> StoreController::GetRejectedBodyBytes() const {
+  return runtime_.GetTime() < rejection_expiry_time_ ? std::optional(rejected_body_bytes_)
+                                                     : std::nullopt;
 }
 
 bool StoreController::IsBandwidthScarce() const {

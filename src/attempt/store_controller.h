@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,15 @@ class StoreController {
   // A deletion costs 1 per key.
   RequestLimiter& deletes() { return deletes_; }
 
+  // Returns the cost of a write of `size_bytes`, which falls with the recent size of writes. So the
+  // rate of a limited log grows with the square root of its byte rate, and a busy leader's segments
+  // stay small enough to transfer quickly.
+  double UpdateWriteCost(size_t size_bytes);
+
+  void RecordRejectedBody(size_t size_bytes);
+  // Returns the least size that the store has lately rejected as too large.
+  std::optional<size_t> GetRejectedBodyBytes() const;
+
   // Returns true if large writes are much slower than small requests and their size explain, so
   // that optional bytes would delay the others.
   bool IsBandwidthScarce() const;
@@ -74,6 +84,9 @@ class StoreController {
   // The limit outlasts the pause between two collector rounds.
   RequestLimiter deletes_{runtime_, "deletes", 10min};
 
+  double mean_write_bytes_ = 0;
+  size_t rejected_body_bytes_ = 0;
+  TimePoint rejection_expiry_time_ = TimePoint::min();
   int rejected_segment_count_ = 0;
   Condition segment_resolved_;
 

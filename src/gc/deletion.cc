@@ -14,7 +14,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kStepSize = 8 * kMaxKeysPerDelete;
+constexpr size_t kMaxStepSize = 8 * kMaxKeysPerDelete;
 // How late an actor may notice a pause, a stop or a rebuild.
 constexpr Duration kMaxStateAge = 1s;
 // With more refused keys than this, the cause is not in the keys, and the marker stays unfinished.
@@ -63,7 +63,7 @@ class MarkerDeleter {
       }
       DEED_CO_RETURN_IF_ERROR(entries.status());
       for (std::span rest(*entries); !rest.empty();) {
-        const size_t count = std::min(rest.size(), kStepSize);
+        const size_t count = std::min(rest.size(), GetStepSize());
         DEED_CO_RETURN_IF_ERROR(co_await DeleteEntries(rest.first(count), marker.round(), root));
         rest = rest.subspan(count);
       }
@@ -73,6 +73,12 @@ class MarkerDeleter {
   }
 
  private:
+  // The state is checked between two steps, so a throttled step takes only a few seconds.
+  size_t GetStepSize() const {
+    const std::optional<double> limit = actor_.pool.controller->deletes().GetLimit();
+    return limit ? std::min(kMaxStepSize, static_cast<size_t>(3 * *limit)) : kMaxStepSize;
+  }
+
   Task<Status> CheckState(Duration max_age) {
     DEED_CO_RETURN_IF_ERROR(co_await actor_.state.ReadIfOlder(max_age, deadline_));
     if (actor_.state.value().rebuild_count() != rebuild_count_) {

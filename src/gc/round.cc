@@ -73,7 +73,7 @@ class Round {
  private:
   // Deletes yield to writes in a throttled bucket, down to the rate that keeps the backlog flat.
   void ReserveDeleteRate(uint64_t created_object_count) {
-    constexpr double kCatchUpFactor = 1.2;
+    constexpr double kCatchUpFactor = 1.5;
     const std::optional<TimePoint> previous = std::exchange(actor_.fold_start_time, start_time_);
     const Duration period = std::max<Duration>(
         {start_time_ - previous.value_or(start_time_), actor_.options.interval, 1ms});

@@ -111,7 +111,7 @@ class LogSession {
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
-  const LeaderTuning& tuning_;
+  const LeaderTuning tuning_;
   RetentionClock& retention_;
   Epoch min_epoch_;
   std::multiset<Epoch> active_pins_;

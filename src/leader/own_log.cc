@@ -114,8 +114,10 @@ Task<> OwnLog::Run() {
       co_await session_->writer().WaitUntilEnded();
     }
     if (!is_closed_ && pool_.guard->status().ok()) {
-      GetLogger().warn("log {} was sealed by another node; opening a new log",
-                       session_->log().ToString());
+      GetLogger().warn(
+          "log {} was sealed by another node, or the store rejects its next object; opening a new "
+          "log",
+          session_->log().ToString());
     }
     tasks_.Spawn(ResolveFork(session_));
     holds_.SetLeader(nullptr);
@@ -165,7 +167,11 @@ Task<Status> OwnLog::OpenLog() {
   DEED_CO_RETURN_IF_ERROR(co_await registration.Take());
 
   runtime_.Count<"node.logs_opened">();
-  session_ = std::make_shared<LogSession>(pool_, tuning_, retention_, log, std::move(head),
+  LeaderTuning tuning = tuning_;
+  if (const std::optional<size_t> rejected_bytes = pool_.controller->GetRejectedBodyBytes()) {
+    tuning.log.FitBelow(*rejected_bytes);
+  }
+  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, log, std::move(head),
                                           epochs_.epoch());
   checkpointer_ = std::make_shared<Checkpointer>(pool_, *session_, epochs_, holds_);
   holds_.SetLeader(session_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -15,6 +16,18 @@ inline constexpr uint32_t kMaxRepeatDistance = 3;
 inline constexpr uint64_t kMaxUnnamedCheckpointCount = 4;
 
 struct LogOptions {
+  // Keeps the objects of the log below a size that the store has rejected. Each may exceed its
+  // limit by one entry.
+  void FitBelow(size_t rejected_bytes) {
+    for (size_t* limit :
+         {&flush_bytes, &limited_flush_bytes, &max_segment_metadata_bytes, &max_repeated_bytes,
+          &max_operation_bytes, &checkpoint_object_bytes, &section_bytes}) {
+      *limit = std::min(*limit, rejected_bytes / 4);
+    }
+  }
+
+  // A larger operation must store its payload as a pack.
+  size_t max_operation_bytes = SIZE_MAX;
   // A batch of this size is sent without waiting for the flush interval.
   size_t flush_bytes = size_t{1} << 20;
   // The same while the store limits the node's writes.

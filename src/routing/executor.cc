@@ -171,6 +171,10 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       reply.set_min_epoch(session->min_epoch());
       co_return reply;
     }
+    if (const size_t max_bytes = session->tuning().log.max_operation_bytes;
+        max_bytes != SIZE_MAX && request.payload.size() + operation.ByteSizeLong() > max_bytes) {
+      co_return MakeReply(pb::Reply::NEEDS_PACK);
+    }
     if (session->writer().IsOverloaded()) {
       runtime_.Count<"node.log_overloads">();
       co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));

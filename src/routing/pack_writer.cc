@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/errors.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -12,13 +13,16 @@ constexpr size_t kMaxSharedPackBytes = size_t{8} << 20;
 // A shard's packs are the median write latency divided by this apart.
 constexpr int kPacksPerWrite = 2;
 
+Status MakeTimeoutError() { return {StatusCode::kUnavailable, "the pack is not stored yet"}; }
+
 }  // namespace
 
-Task<std::optional<PackWriter::Location>> PackWriter::StorePayload(ShardId shard, Cord payload,
-                                                                   TimePoint deadline) {
+Task<Result<PackWriter::Location>> PackWriter::StorePayload(ShardId shard, Cord payload,
+                                                            TimePoint deadline) {
+  const size_t max_bytes = std::min(
+      kMaxSharedPackBytes, pool_.controller->GetRejectedBodyBytes().value_or(SIZE_MAX) / 2);
   ShardState& state = shards_[shard];
-  if (state.open_pack == nullptr ||
-      state.open_pack->payload.size() + payload.size() > kMaxSharedPackBytes) {
+  if (state.open_pack == nullptr || state.open_pack->payload.size() + payload.size() > max_bytes) {
     state.open_pack = std::make_shared<Pack>();
     tasks_.Spawn(WritePack(shard, state.open_pack, state.next_close_time));
   } else {
@@ -28,9 +32,16 @@ Task<std::optional<PackWriter::Location>> PackWriter::StorePayload(ShardId shard
   const uint64_t offset = pack->payload.size();
   pack->payload.Append(std::move(payload));
   if (!co_await pack->result.Wait(deadline) || pack->result.Get() == nullptr) {
-    co_return std::nullopt;
+    co_return MakeTimeoutError();
   }
   co_return Location{pack->result.Get(), offset, pack->payload.size()};
+}
+
+Task<Result<PackWriter::Location>> PackWriter::StorePayloadAlone(Cord payload, TimePoint deadline) {
+  std::optional<Result<HeldObject>> stored =
+      co_await RunWithDeadline(pool_.runtime, uploader_.StorePack({.payload = payload}), deadline);
+  DEED_CO_RETURN_IF_ERROR(stored ? stored->status() : MakeTimeoutError());
+  co_return Location{std::make_shared<HeldObject>(**std::move(stored)), 0, payload.size()};
 }
 
 Task<> PackWriter::WritePack(ShardId shard, PackPointer pack, TimePoint close_time) {

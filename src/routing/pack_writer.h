@@ -22,9 +22,12 @@ class PackWriter {
   PackWriter(PoolAccess& pool, ReferenceSource& references)
       : pool_(pool), uploader_(pool, references), tasks_(pool.runtime) {}
 
-  // Returns nullopt if the pack is not durable by `deadline` or within 2 s. The bytes should then
+  // Fails if the pack is not durable by `deadline` or within 2 s. The bytes should then
   // go to the leader, which may reach the store although this node does not.
-  Task<std::optional<Location>> StorePayload(ShardId shard, Cord payload, TimePoint deadline);
+  Task<Result<Location>> StorePayload(ShardId shard, Cord payload, TimePoint deadline);
+
+  // Writes a pack of the least size, for a payload that the leader does not accept.
+  Task<Result<Location>> StorePayloadAlone(Cord payload, TimePoint deadline);
 
  private:
   struct Pack {

@@ -95,7 +95,11 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
                           "operation id {} was already used with other mutations or content",
                           id.ToString());
     }
-    co_return DecodeOutcome(id, home, *reply);
+    Outcome outcome = DecodeOutcome(id, home, *reply);
+    if (outcome.reason == Reason::kUploadLost && !submission.content_error.ok()) {
+      outcome.message = submission.content_error.message();
+    }
+    co_return outcome;
   }
 }
 
@@ -124,29 +128,58 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
   co_return Status();
 }
 
-// Returns false, and changes nothing, if the upload fails.
-Task<bool> Submitter::PackPayload(Submission& submission, TimePoint deadline) {
+// Changes nothing if the upload fails.
+Task<Status> Submitter::PackPayload(Submission& submission, TimePoint deadline, bool is_required) {
   Cord& payload = submission.request.payload;
-  std::optional<PackWriter::Location> location =
-      co_await packs_.StorePayload(submission.home, payload, deadline);
-  if (!location) {
-    co_return false;
-  }
+  DEED_CO_ASSIGN_OR_RETURN(
+      const PackWriter::Location location,
+      co_await (is_required ? packs_.StorePayloadAlone(payload, deadline)
+                            : packs_.StorePayload(submission.home, payload, deadline)));
   runtime_.Count<"node.payloads_packed">();
   auto& mutations = *submission.request.message.mutable_execute()->mutable_mutations();
-  submission.packed.emplace(location->pack, std::exchange(payload, {}), mutations);
+  submission.packed.emplace(location.pack, std::exchange(payload, {}), mutations);
   for (pb::Mutation& mutation : mutations) {
     for (int index = 0; index < mutation.content().spans_size(); ++index) {
       if (pb::Span& span = *mutation.mutable_content()->mutable_spans(index);
           span.object_id().empty()) {
-        span.set_object_id(location->pack->id.encoded());
-        span.set_offset(location->offset + span.offset());
-        span.set_object_size(location->pack_size);
+        span.set_object_id(location.pack->id.encoded());
+        span.set_offset(location.offset + span.offset());
+        span.set_object_size(location.pack_size);
       }
     }
   }
-  submission.holds.push_back(location->pack->hold.get());
-  co_return true;
+  submission.holds.push_back(location.pack->hold.get());
+  co_return Status();
+}
+
+// The leader's store limits the size of a body. A rejected pack, unlike a segment, blocks nothing.
+Task<Status> Submitter::ShrinkRequest(Submission& submission, TimePoint deadline) {
+  Status status(
+      StatusCode::kMisconfigured,
+      "the leader's store limits the size of a body, and the operation's manifests exceed it");
+  if (!submission.request.payload.empty()) {
+    status = co_await PackPayload(submission, deadline, /*is_required=*/true);
+    if (GetStoreErrorKind(status) != StoreErrorKind::kBodyTooLarge) {
+      co_return status;
+    }
+  }
+  if (!submission.content_error.ok()) {
+    co_return status;
+  }
+  submission.content_error = status;
+  DiscardContent(submission);
+  co_return Status();
+}
+
+// S13: an earlier copy may have committed, so only the home can refuse the operation.
+void Submitter::DiscardContent(Submission& submission) {
+  pb::Operation& operation = *submission.request.message.mutable_execute();
+  for (pb::Mutation& mutation : *operation.mutable_mutations()) {
+    mutation.clear_content();
+  }
+  operation.clear_pin();
+  submission.request.payload.Clear();
+  submission.holds.clear();
 }
 
 Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline) {
@@ -169,13 +202,7 @@ Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline
     submission.packed.reset();
     co_return Status(StatusCode::kUnavailable, status.message());
   }
-  // S13: an earlier copy may have committed, so only the home can refuse the operation.
-  for (pb::Mutation& mutation : *operation.mutable_mutations()) {
-    mutation.clear_content();
-  }
-  operation.clear_pin();
-  submission.request.payload.Clear();
-  submission.holds.clear();
+  DiscardContent(submission);
   co_return Status();
 }
 
@@ -189,6 +216,9 @@ Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, Tim
     }
     Status error = reply.ok() ? GetReplyError(*reply) : reply.status();
     if (error.ok()) {
+      if (reply->code() == pb::Reply::NEEDS_PACK) {
+        DEED_CO_RETURN_IF_ERROR(co_await ShrinkRequest(submission, deadline));
+      }
       if (reply->code() == pb::Reply::STALE_PIN) {
         runtime_.Count<"node.stale_pins">();
         epochs_.Observe(reply->min_epoch());
@@ -216,7 +246,7 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
       continue;
     }
     if (router_.ExceedsInlineLimit(submission.request) &&
-        co_await PackPayload(submission, deadline)) {
+        (co_await PackPayload(submission, deadline)).ok()) {
       DEED_CO_RETURN_IF_ERROR(co_await PinReferences(submission, deadline));
       continue;
     }

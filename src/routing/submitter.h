@@ -45,11 +45,14 @@ class Submitter {
     std::optional<PackedPayload> packed;
     int try_count = 0;
     std::string leader_store_error;
+    Status content_error;  // Why the store cannot hold the content.
   };
 
   Task<Status> AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
                              TimePoint deadline);
-  Task<bool> PackPayload(Submission& submission, TimePoint deadline);
+  Task<Status> PackPayload(Submission& submission, TimePoint deadline, bool is_required = false);
+  Task<Status> ShrinkRequest(Submission& submission, TimePoint deadline);
+  static void DiscardContent(Submission& submission);
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);

@@ -55,9 +55,10 @@ class CongestionTest : public StoreFixture {
   StoreController& controller_ = *pool_.controller;
 };
 
-TEST_F(CongestionTest, ThrottledWriteBringsNoReadBack) {
+TEST_F(CongestionTest, ThrottledSegmentBringsNoReadBack) {
   server_.SetFaults({{.throttle = 1, .max_fault_count = 3}});
-  EXPECT_EQ(WriteObjects(1), 1);
+  EXPECT_TRUE(std::holds_alternative<Committed>(
+      first_.runtime.Run(ResolveAttemptToEnd(pool_, CreateAttempt("key"), Priority::kLog))));
   EXPECT_EQ(GetRequestCount(StoreMethod::kPut), 4);
   EXPECT_EQ(GetRequestCount(StoreMethod::kGet), 0);
 }
