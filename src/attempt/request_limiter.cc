@@ -8,7 +8,7 @@
 namespace deed {
 namespace {
 
-constexpr std::array<double, 4> kPriorityWeights = {12, 6, 3, 1};
+constexpr std::array<double, 4> kPriorityWeights = {28, 6, 3, 1};
 // The balance accumulates for this long, and at least to one request.
 constexpr double kBurstSeconds = 0.02;
 // A waiter counts as a use of the limit this often, so a limit does not expire under it.
@@ -46,6 +46,13 @@ Task<Result<Permit>> RequestLimiter::Acquire(Priority priority, TimePoint deadli
 Task<Result<Permit>> RequestLimiter::AcquireForRetry(Priority priority, TimePoint deadline,
                                                      double cost, TimePoint first_try_time) {
   return WaitForPermit(priority, deadline, cost, first_try_time);
+}
+
+Permit RequestLimiter::Borrow(Priority priority) {
+  const size_t index = std::to_underlying(priority);
+  UpdateBalance();
+  queues_[index].virtual_time += IsLimited() ? 1 / kPriorityWeights[index] : 0;
+  return GrantPermit(1);
 }
 
 std::optional<Permit> RequestLimiter::TryAcquireSpare(double cost) {

@@ -32,6 +32,10 @@ class RequestLimiter {
   Task<Result<Permit>> AcquireForRetry(Priority priority, TimePoint deadline, double cost,
                                        TimePoint first_try_time);
 
+  // Returns a permit at once, for a request that belongs to one that has just got its own. The next
+  // permits repay it.
+  Permit Borrow(Priority priority);
+
   // Returns a permit only if that delays no other request.
   std::optional<Permit> TryAcquireSpare(double cost = 1);
 

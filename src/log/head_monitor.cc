@@ -15,6 +15,8 @@ constexpr size_t kMaxRoundsInFlight = 16;
 constexpr int kSpacingDivisor = 4;
 constexpr uint64_t kMaxSampledSegmentCount = 4;
 constexpr Duration kReadTimeout = 3s;
+// While the store limits reads, callers' reads wait for this, and leave the permits to segments.
+constexpr Duration kLimitedProofInterval = 500ms;
 // A writer counts as busy for this long after it sent a segment.
 constexpr Duration kBusyPeriod = 5s;
 
@@ -97,7 +99,7 @@ Duration HeadMonitor::GetPollInterval() const {
   if (slots.HasNewSegment()) {
     interval = std::min(interval, pool_.control_writes.latency.median() / kSpacingDivisor);
   }
-  if (slots.HasNewRead()) {
+  if (slots.HasNewRead() && !pool_.controller->reads().IsLimited()) {
     // A log that repeats its segments closes the next one soon, and its round serves reads too.
     const bool is_repeating = slots.GetRepeatDistance(slots.closed_position()) > 0;
     interval = std::min(
@@ -107,6 +109,7 @@ Duration HeadMonitor::GetPollInterval() const {
 }
 
 Task<> HeadMonitor::RunPoller() {
+  TimePoint next_proof_time = TimePoint::min();
   while (!writer_.is_ended()) {
     const TimePoint now = pool_.runtime.GetTime();
     if (const TimePoint read_time = last_read_time_ + GetPollInterval(); now < read_time) {
@@ -118,7 +121,12 @@ Task<> HeadMonitor::RunPoller() {
     Permit permit = *co_await pool_.controller->reads().Acquire(Priority::kLog, kNoDeadline);
     last_read_time_ = pool_.runtime.GetTime();
     stall_start_time_ = stall_start_time_.value_or(last_read_time_);
-    rounds_.Spawn(RunRound(writer_.slots().StartRound(), std::move(permit)));
+    const bool serves_reads =
+        !pool_.controller->reads().IsLimited() || last_read_time_ >= next_proof_time;
+    if (serves_reads && writer_.slots().HasNewRead()) {
+      next_proof_time = last_read_time_ + kLimitedProofInterval;
+    }
+    rounds_.Spawn(RunRound(writer_.slots().StartRound(serves_reads), std::move(permit)));
   }
 }
 
@@ -144,7 +152,8 @@ Task<> HeadMonitor::RunRound(SlotTracker::Round round, Permit permit) {
 Task<> HeadMonitor::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed) {
   pool_.runtime.Count<"log.slot_checks">();
   const Result<GetReply> reply =
-      co_await ReadTrailer(ObjectId::ForSegment(writer_.log(), sequence));
+      co_await ReadTrailer(ObjectId::ForSegment(writer_.log(), sequence),
+                           pool_.controller->reads().Borrow(Priority::kLog));
   if (reply.ok()) {
     writer_.ObserveSlot(sequence, *reply);
   } else if (reply.code() == StatusCode::kMissingObject) {
@@ -166,10 +175,11 @@ Task<Status> HeadMonitor::ReadHead(std::optional<Permit> permit) {
   co_return head.ok() ? Observe(*std::move(head)) : head.status();
 }
 
-Task<Result<GetReply>> HeadMonitor::ReadTrailer(const ObjectId& object) {
+Task<Result<GetReply>> HeadMonitor::ReadTrailer(const ObjectId& object,
+                                                std::optional<Permit> permit) {
   GetRequest request{.key = object.ToKey(), .range = ByteRange{.length = kTrailerBytes}};
   return ReadVerified(pool_, std::move(request), [](const GetReply&) { return Status(); },
-                      {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog});
+                      {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog, std::move(permit)});
 }
 
 Task<> HeadMonitor::RunSegmentChecks() {
@@ -190,7 +200,8 @@ Task<> HeadMonitor::CheckRecentSegments() {
       end_position - std::min(end_position, std::max(last_sampled_sequence_, proposed_.floor()));
   last_sample_time_ = pool_.runtime.GetTime();
   last_sampled_sequence_ = std::max<uint64_t>(end_position, 1) - 1;
-  const uint64_t sample_count = std::min(count, kMaxSampledSegmentCount);
+  const uint64_t sample_count =
+      std::min(count, pool_.controller->reads().IsLimited() ? 1 : kMaxSampledSegmentCount);
   TaskScope checks(pool_.runtime);
   for (uint64_t index = 0; index < sample_count; ++index) {
     checks.Spawn(CheckExists(

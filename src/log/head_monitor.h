@@ -41,7 +41,7 @@ class HeadMonitor {
   Duration GetPollInterval() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);
   Task<Status> ReadHead(std::optional<Permit> permit);
-  Task<Result<GetReply>> ReadTrailer(const ObjectId& object);
+  Task<Result<GetReply>> ReadTrailer(const ObjectId& object, std::optional<Permit> permit = {});
   Task<> CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed);
   Task<> RunSegmentChecks();
   Task<> CheckRecentSegments();

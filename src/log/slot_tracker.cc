@@ -40,18 +40,19 @@ SlotTracker::RoundNumber SlotTracker::RequireReadProof() {
   return required_read_round_ = sent_round_ + 1;
 }
 
-SlotTracker::Round SlotTracker::StartRound() {
+SlotTracker::Round SlotTracker::StartRound(bool serves_reads) {
   Round round{.number = ++sent_round_};
+  const bool has_read = serves_reads && HasUnsettledRead();
   for (uint64_t sequence = checked_position_; sequence < closed_position_; ++sequence) {
     // A segment that nothing repeats is durable only with its own proof, which also checks it.
-    if (GetSlot(sequence).repeat_distance > 0 || HasUnsettledRead()) {
+    if (GetSlot(sequence).repeat_distance > 0 || has_read) {
       AddCheckReads(sequence, round);
     }
   }
-  if (HasUnsettledRead() && (has_new_read_ || end_round_ == 0)) {
+  if (has_read && (has_new_read_ || end_round_ == 0)) {
     AddEndReads(round);
   }
-  has_new_read_ = false;
+  has_new_read_ = has_new_read_ && !serves_reads;
   round_position_ = closed_position_;
   return round;
 }

@@ -39,7 +39,8 @@ class SlotTracker {
   // Returns the round that a read which arrives now needs `proven_read_round` to reach.
   RoundNumber RequireReadProof();
 
-  Round StartRound();
+  // Without `serves_reads`, the round omits the slots that only read proofs need.
+  Round StartRound(bool serves_reads = true);
   void RecordOpenHead(RoundNumber round, TimePoint send_time);
   void RecordEmptySlot(RoundNumber round, uint64_t sequence);
   // Follows the last reply of `round`. After a failure, the next round repeats its reads.

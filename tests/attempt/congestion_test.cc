@@ -93,7 +93,7 @@ TEST_F(CongestionTest, PrioritiesShareALimitByWeight) {
   }
   scheduler_.RunFor(10s);
   ASSERT_EQ(limiter.GetLimit(), 16);
-  EXPECT_THAT(permit_counts, testing::Pointwise(testing::DoubleNear(3), {120, 0, 30, 10}));
+  EXPECT_THAT(permit_counts, testing::Pointwise(testing::DoubleNear(3), {140, 0, 15, 5}));
   EXPECT_FALSE(limiter.TryAcquireSpare());
 }
 
