@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "format/keys.h"
+#include "node/node_components.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/reporter.h"
@@ -30,6 +32,7 @@ class Deployment {
     config.options.collector = {.is_enabled = DrawBelow(4) > 0, .interval = 300ms, .retention = 1s};
     config.options.pool_settings.member_shard_count = 2;
     config.options.pool_settings.pack_threshold_bytes = 100 * DrawBelow(2);
+    config.tuning.leader.log.flush_bytes = DrawBelow(2) == 0 ? 1 : LogOptions().flush_bytes;
     config.tuning.leader.log.min_overlap_count = static_cast<int>(4 * DrawBelow(2));
     config.tuning.leader.log.checkpoint_segment_count = 1 + DrawBelow(20);
   }
@@ -144,7 +147,13 @@ class Scenario {
     if (first_action <= 1) {
       CheckParts(node);
     }
-    Acknowledge(deployment_.PublishParts(node, "-again"));
+    if (first_action == 2) {  // Otherwise the head usually shows the restore before a write ends.
+      const LogId log = node.core().components().own_log.GetSession()->log();
+      cluster_.server().SetFaults({{.key_prefix = GetHeadKey(log), .read_error = 1}});
+    }
+    Acknowledge(deployment_.PublishParts(node, "-again", 2s));
+    cluster_.server().SetFaults({});
+    cluster_.scheduler().RunFor(5s);  // The node withdraws its segments of a fork (S29).
     CheckAfterRestart(node);
   }
 
