@@ -98,23 +98,27 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.peer.ping_timeout, 20ms, 500ms);
   VaryDuration(random, tuning.placement.seal_grace, 1ms, 1s);
   VaryDuration(random, tuning.peer.stall_threshold, 500ms, 4s);
-  VaryDuration(random, tuning.placement.stall_grace, 100ms, 4s);
-  VaryDuration(random, tuning.placement.max_release_wait, 500ms, 10s);
-  VaryDuration(random, tuning.leader.busy_release_delay, 1ms, 2s);
-  VaryDuration(random, tuning.leader.serving_release_delay, 1ms, 5s);
-  VaryDuration(random, tuning.leader.unshared_release_delay, 1ms, 1s);
   VaryDuration(random, tuning.admission.target_delay, 1us, 25ms);
   VarySize(random, tuning.admission.min_inline_limit_bytes, 1, 1024);
   if (random.DrawSize(1, 4) <= 2) {  // The inline limit stays at its minimum.
     tuning.admission.target_delayed_fraction = -1;
   }
-  VaryDuration(random, tuning.routing.store_read_delay, 1ms, 500ms);
-  VaryDuration(random, tuning.routing.claimed_read_delay, 1ms, 3s);
   VarySize(random, tuning.admission.leader_requests_per_round, 1, 4);
   VarySize(random, tuning.admission.initial_credit_count, 1, 8);
   VaryDuration(random, tuning.admission.interval, 1ms, 100ms);
   VaryDuration(random, tuning.admission.max_transit_delay, 1ms, 500ms);
-  VaryDuration(random, tuning.placement.claim_timeout, 1ms, 2s);
+  VaryDuration(random, tuning.placement.release_timeout, 500ms, 10s);
+  VaryDuration(random, tuning.leader.release_delay, 1ms, 2s);
+  VaryDuration(random, tuning.placement.planning_interval, 100ms, 1s);
+  VaryDuration(random, tuning.placement.min_tenure, 100ms, 2s);
+  VaryDuration(random, tuning.placement.slow_store_delay, 100ms, 1s);
+  VaryDuration(random, tuning.placement.degraded_duration, 500ms, 5s);
+  if (random.DrawBool(0.5)) {
+    tuning.placement.busy_load = random.DrawLogUniform(0.5, 10);
+    tuning.placement.capacity = random.DrawLogUniform(2, 100);
+  }
+  VaryDuration(random, tuning.routing.store_read_delay, 1ms, 500ms);
+  VaryDuration(random, tuning.placement.move_timeout, 1ms, 2s);
   VarySize(random, tuning.placement.min_colocation_rank, 1, 4);
   VaryDuration(random, tuning.leader.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.leader.adoption_checkpoint_delay, 1ms, 5s);

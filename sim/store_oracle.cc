@@ -213,7 +213,6 @@ void StoreOracle::ObserveHead(LogId log_id, const pb::Head& head) {
 
 void StoreOracle::ObserveBinding(const std::string& namespace_name, const pb::Binding& binding) {
   if (reporter_.is_tracing()) {
-    reporter_.Trace("    {} claimant={:x}", namespace_name, binding.claimant_log_id());
     for (const pb::Binding::Term& term : binding.terms()) {
       reporter_.Trace("      term {} log {:016x}", term.term(), term.log_id());
     }

@@ -112,7 +112,7 @@ class Load {
   LogWriter writer_{client_.pool, LogId{1}, options_.log};
   HeadMonitor head_{client_.pool, writer_, options_.log,
                     *client_.runtime.Run(CreateHead(client_.pool, writer_.log(), kNoDeadline)),
-                    [](const auto&) {}};
+                    [](const auto&) { return false; }};
 };
 
 }  // namespace

@@ -19,8 +19,9 @@ struct MemberReport {
   uint64_t epoch = 0;
   uint64_t led_namespace_count = 0;
   uint64_t pending_operation_count = 0;
-  bool is_stalled = false;  // It has not reached the store for several seconds.
-  bool is_leaving = false;  // It is handing over its namespaces.
+  bool is_stalled = false;   // It has not reached the store for several seconds.
+  bool is_leaving = false;   // It is handing over its namespaces.
+  bool is_degraded = false;  // See NodeStatus::degraded_reason.
 };
 
 // One registered log. A restarted server has several, until the collector retires the older ones.

@@ -77,6 +77,9 @@ struct NodeStatus {
   // Not empty once the node has found that its pool or its store is unsafe. It then acknowledges,
   // answers and deletes nothing.
   std::string stop_reason = {};
+  // Not empty while the node is far slower than its peers. It then leads no namespace, and callers
+  // that have another node should use that one.
+  std::string degraded_reason = {};
   std::vector<StoreLimit> store_limits = {};
   std::string store_error = {};  // Not empty while a store request keeps failing.
   AdmissionStatus admission = {};

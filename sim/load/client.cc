@@ -44,19 +44,22 @@ template <typename Handler>
 std::invoke_result_t<Handler, SimNode&, Timeout> Client::SendRequest(size_t node, CallHead head,
                                                                      Handler handler) {
   auto response = co_await fleet_.CallNode(node, std::move(head), std::move(handler));
-  if (response) {
-    co_return *std::move(response);
-  }
-  if (!is_node_down_[node]) {
+  // The second condition stands for the Deed-Degraded header of the response.
+  if (!is_node_down_[node] && (!response || fleet_.IsDegraded(node))) {
     is_node_down_[node] = true;
     health_probes_.Spawn(ProbeUntilHealthy(node));
+  }
+  if (response) {
+    co_return *std::move(response);
   }
   co_return Status(StatusCode::kUnavailable, "no response");
 }
 
 Task<> Client::ProbeUntilHealthy(size_t node) {
-  // Stands for /healthz, which succeeds whenever the node serves calls.
-  const auto check_health = [](SimNode&, Timeout) -> Task<Status> { co_return Status(); };
+  // Stands for /healthz, which succeeds unless the node is degraded.
+  const auto check_health = [](SimNode& server, Timeout) -> Task<Status> {
+    co_return server.core().IsDegraded() ? Status(StatusCode::kUnavailable, "degraded") : Status();
+  };
   while (is_node_down_[node]) {
     co_await Sleep(runtime_, kHealthProbeInterval);
     const CallHead head{.timeout = kHealthProbeTimeout};

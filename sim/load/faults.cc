@@ -6,7 +6,7 @@
 #include <numeric>
 #include <utility>
 
-#include "format/keys.h"
+#include "attempt/register.h"
 #include "runtime/combinators.h"
 
 namespace deed::sim::load {
@@ -137,22 +137,26 @@ class FaultInjection {
     network.RestoreLinks();
   }
 
-  // The leader of the first extra table and the node that has just claimed it both restart.
+  // The leader of the first extra table and the node that is taking it over both restart.
   Task<> KillClaimant() {
     const std::string table = kExtraTablePrefix + std::string("0");
     const size_t leader = FindLeader(table);
-    const size_t claimant = (leader + 1) % fleet_.size();
-    measurements_.affected_nodes = {leader, claimant};
+    const size_t writer = (leader + 1) % fleet_.size();
+    const std::string head_key = "logs/" + GetNode(leader).core().GetStatus().log_id + "/head";
     GetNode(leader).runtime().Pause();
-    SpawnFuture(GetNode(claimant).tasks(),
-                GetNode(claimant).core().Commit({{Require{table, "part_1"}}}));
-    const auto get_binding_etag = [&] {
-      return fleet_.cluster().server().objects().Get(GetBindingKey(table))->etag;
-    };
-    for (const std::string etag = get_binding_etag();
-         etag == get_binding_etag() && GetTime() < end_time_;) {
+    SpawnFuture(GetNode(writer).tasks(),
+                GetNode(writer).core().Commit({{Require{table, "part_1"}}}));
+    std::string address;
+    while (address.empty() && GetTime() < end_time_) {
       co_await Sleep(fleet_.runtime(), 5ms);
+      const auto head = co_await ReadHead(GetNode(writer), head_key);
+      address = head.release_requests().empty() ? "" : head.release_requests(0).successor_address();
     }
+    size_t claimant = writer;
+    for (size_t index = 0; index < fleet_.size(); ++index) {
+      claimant = GetNode(index).address() == address ? index : claimant;
+    }
+    measurements_.affected_nodes = {leader, claimant};
     co_await KillNodes({leader, claimant}, GetTime() + kRestartDelay);
     generator_.ProbeResolve(table, claimant);
   }
@@ -190,6 +194,13 @@ class FaultInjection {
   }
 
  private:
+  static Task<pb::Head> ReadHead(SimNode& node, std::string key) {
+    const auto head =
+        co_await SpawnFuture(node.tasks(), ReadRegister<pb::Head>(node.pool(), key, kNoDeadline))
+            .Take();
+    co_return head->value;
+  }
+
   TimePoint GetTime() { return fleet_.runtime().GetTime(); }
   SimNode& GetNode(size_t index) { return *fleet_.FindNode(index); }
 

@@ -46,6 +46,9 @@ class Fleet {
 
   // Returns null unless the server's process has started.
   SimNode* FindNode(size_t index) const { return servers_[index].node; }
+  bool IsDegraded(size_t index) const {
+    return FindNode(index) != nullptr && FindNode(index)->core().IsDegraded();
+  }
   std::vector<std::string> ListLedTables(size_t index) const;
 
   // Starts a process on a new port, and again until one succeeds.

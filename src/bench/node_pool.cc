@@ -59,7 +59,8 @@ Task<Result<HttpResponse>> NodePool::Send(NodeIndex node, HttpRequestHead head, 
   Result<HttpResponse> response =
       co_await target.client->Send(std::move(head), std::move(body), loop_.GetTime() + timeout);
   --target.request_count;
-  if (!response.ok() && !std::exchange(target.is_down, true)) {
+  if ((!response.ok() || FindHeader(response->headers, "Deed-Degraded")) &&
+      !std::exchange(target.is_down, true)) {
     probes_.Spawn(ProbeUntilHealthy(target));
   }
   co_return response;

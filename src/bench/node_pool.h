@@ -30,7 +30,7 @@ class NodePool {
 
   explicit NodePool(EventLoop& loop) : loop_(loop), probes_(loop) {}
 
-  // A node that does not answer counts as down, until it passes a health check.
+  // A node that does not answer or is degraded counts as down, until it passes a health check.
   Task<Result<HttpResponse>> Send(NodeIndex node, HttpRequestHead head, Cord body,
                                   Duration timeout);
 

@@ -21,7 +21,8 @@ using Row = std::array<std::string, kColumnCount>;
 // A log that was sealed belongs to a process that has exited, which is no fault.
 bool IsUnhealthy(const Json& member) {
   return GetString(member, "log_state") == "open" && GetString(member, "mode") == "server" &&
-         (member.value("reachable", Json()) == false || member.value("stalled", Json()) == true);
+         (member.value("reachable", Json()) == false || member.value("stalled", Json()) == true ||
+          member.value("degraded", Json()) == true);
 }
 
 std::string DescribeReachability(const Json& member) {
@@ -29,7 +30,7 @@ std::string DescribeReachability(const Json& member) {
   if (GetString(member, "log_state") != "open" || is_reachable.is_null()) {
     return "-";
   }
-  for (const char* state : {"stalled", "leaving"}) {
+  for (const char* state : {"stalled", "degraded", "leaving"}) {
     if (member.value(state, Json()) == true) {
       return fmt::format("yes, {}", state);
     }

@@ -16,8 +16,9 @@ namespace {
 constexpr Duration kRoundTimeout = 30min;
 constexpr Duration kStateTimeout = 10s;
 constexpr Duration kMinRenewalInterval = 1s;
-// A claim expires after this many renewal intervals without a renewal.
-constexpr int kClaimTimeoutFactor = 4;
+// A claim is renewed, and expires, after these multiples of the renewal interval.
+constexpr double kRenewalFactor = 1.5;
+constexpr double kClaimTimeoutFactor = 2.25;
 constexpr int kMaxPreviewCount = 3;
 // The actor works for all nodes, so one node's share of a throttled store would not suffice.
 constexpr double kRequestCost = 1.0 / 32;
@@ -106,6 +107,9 @@ class Collector::Actor {
   }
 
   TimePoint GetStateDeadline() { return runtime_.GetTime() + kStateTimeout; }
+  Duration ScaleInterval(double factor) const {
+    return std::chrono::duration_cast<Duration>(factor * renewal_interval_);
+  }
   bool HasClaim() const { return state_.value().claim_actor_id() == state_.actor_id(); }
 
   Task<> RunInBackground() {
@@ -124,36 +128,41 @@ class Collector::Actor {
   Task<> AcquireClaim() {
     uint64_t renewal_count = 0;
     TimePoint renewal_time = runtime_.GetTime();
+    TimePoint expiry_time;
     const auto claim = [&](pb::CollectorState& state) {
       if (renewal_count != state.claim_renewal_count()) {
         renewal_count = state.claim_renewal_count();
         renewal_time = runtime_.GetTime();
       }
-      if (ToMilliseconds(runtime_.GetTime() - renewal_time) < state.claim_timeout_ms()) {
+      expiry_time = renewal_time + std::chrono::milliseconds(state.claim_timeout_ms());
+      if (runtime_.GetTime() < expiry_time || context_.host.IsDegraded()) {
         return false;
       }
       state.set_claim_actor_id(state_.actor_id());
       state.set_claim_renewal_count(renewal_count + 1);
-      state.set_claim_timeout_ms(ToMilliseconds(kClaimTimeoutFactor * renewal_interval_));
+      state.set_claim_timeout_ms(ToMilliseconds(ScaleInterval(kClaimTimeoutFactor)));
       return true;
     };
     while (true) {
       if (!(co_await state_.Update(claim, GetStateDeadline())).ok()) {
         renewal_time = runtime_.GetTime();  // An outage of the store stops renewals too.
-      } else if (HasClaim()) {
+      } else if (HasClaim() && !context_.host.IsDegraded()) {
         co_return;
       }
-      co_await Sleep(runtime_, runtime_.AddJitter(2 * renewal_interval_));
+      const TimePoint poll_time = runtime_.GetTime() + runtime_.AddJitter(3 * renewal_interval_);
+      co_await SleepUntil(expiry_time > runtime_.GetTime() ? std::min(poll_time, expiry_time)
+                                                           : poll_time);
     }
   }
 
-  // Returns when another actor has the claim. Every write of the claimant renews it.
+  // Returns when another actor has the claim, or the node is degraded. Every write of the claimant
+  // renews it.
   Task<> RenewClaim() {
-    const Duration period = renewal_interval_ * 3 / 2;
-    while (HasClaim()) {
+    const Duration period = ScaleInterval(kRenewalFactor);
+    while (HasClaim() && !context_.host.IsDegraded()) {
       const TimePoint due_time = state_.last_write_time() + period;
       if (runtime_.GetTime() < due_time) {
-        co_await SleepUntil(due_time);
+        co_await SleepUntil(std::min(due_time, runtime_.GetTime() + kMinRenewalInterval));
       } else if (!(co_await WriteState(GetStateDeadline())).ok()) {
         co_await Sleep(runtime_, period);
       }

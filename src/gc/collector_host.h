@@ -12,6 +12,9 @@ class CollectorHost {
  public:
   virtual ~CollectorHost() = default;
 
+  // Returns true while the node is far slower than its peers, which should then run the rounds.
+  virtual bool IsDegraded() const { return false; }
+
   // Returns true if the node at `peer_address` answers a ping within a short timeout.
   virtual Task<bool> IsReachable(std::string peer_address) = 0;
 

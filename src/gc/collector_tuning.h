@@ -31,8 +31,8 @@ struct CollectorTuning {
   // While rounds find nothing to do, the interval doubles up to this multiple.
   int max_idle_interval_factor = 8;
 
-  // A log that stands still while the actor's own store requests succeed is sealed after one of
-  // these times, plus the epoch delay that its writer registered.
+  // The timeouts of the FailureDetector, to which the epoch delay of the writer is added: for an
+  // unreachable writer whose log stands still, and for any writer that names no checkpoint.
   Duration unreachable_seal_delay = 5s;
   Duration reachable_seal_delay = 60s;
 

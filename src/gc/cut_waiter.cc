@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/keys.h"
 #include "gc/round_evidence.h"
+#include "log/failure_detector.h"
 #include "log/log_evidence.h"
 #include "log/log_tail.h"
 #include "log/members.h"
@@ -23,22 +25,12 @@ constexpr Duration kMaxPollDelay = 1s;
 constexpr Duration kMaxCutDelay = 10s;
 // Logs are suspected only after this time beyond the usual delay.
 constexpr Duration kSuspicionDelay = 1s;
-// A check whose store requests take longer does not count as healthy time.
-constexpr Duration kMaxHealthyCheckDuration = 1s;
-// After a longer check, writers may have been unable to write, so their silence starts again.
-constexpr Duration kOutageCheckDuration = 3s;
 
 struct PendingLog {
   LogStatus* status = nullptr;
   bool is_cut = false;
-  // A long checkpoint or upload can delay the head of a log that still appends.
-  std::unique_ptr<LogTail> tail = nullptr;
-  uint64_t end_position = 0;
-  // Healthy store time since the log last advanced, and the part of it without a reply to a ping.
-  Duration silence = {};
-  Duration unreachable_silence = {};
-
-  void ResetSilence() { silence = unreachable_silence = Duration::zero(); }
+  std::optional<FailureDetector> detector = std::nullopt;
+  std::unique_ptr<LogTail> tail = nullptr;  // Read only while the writer is unreachable.
 };
 
 class CutWaiter {
@@ -72,7 +64,7 @@ class CutWaiter {
       }
       co_await Sleep(runtime_, delay);
       DEED_CO_RETURN_IF_ERROR(
-          co_await (start_time < suspicion_time ? ReadHeads() : CheckWriters(start_time, delay)));
+          co_await (start_time < suspicion_time ? ReadHeads() : CheckWriters()));
     }
     co_return Status();
   }
@@ -115,18 +107,18 @@ class CutWaiter {
       co_return MakeOutdatedStateError(round_ - 1, head.value.min_epoch());
     }
     // Others overwrite the head with release requests, so only the writer's fields show progress.
-    if (head.value.checkpoint_number() != log.status->head.checkpoint_number() ||
-        head.value.min_epoch() != log.status->head.min_epoch()) {
-      log.ResetSilence();
+    if (log.detector && (head.value.checkpoint_number() != log.status->head.checkpoint_number() ||
+                         head.value.min_epoch() != log.status->head.min_epoch())) {
+      log.detector->Restart(runtime_.GetTime());
     }
     log.is_cut = head.value.state() != pb::Head::OPEN || head.value.min_epoch() >= round_;
     log.status->head = std::move(head.value);
     co_return Status();
   }
 
-  // Rereads the heads, and counts the time since `start_time` as silence if the store was healthy.
-  // The write of `gc/state` shows that a writer could have overwritten its head.
-  Task<Status> CheckWriters(TimePoint start_time, Duration sleep_duration) {
+  // Rereads the heads. The write of `gc/state` shows that a writer could have overwritten its head.
+  Task<Status> CheckWriters() {
+    const TimePoint start_time = runtime_.GetTime();
     DEED_CO_ASSIGN_OR_RETURN(
         const bool is_parent_current,
         co_await actor_.RecordBlocker(parent_name_, DescribeWait(), deadline_));
@@ -135,56 +127,41 @@ class CutWaiter {
     }
     DEED_CO_RETURN_IF_ERROR(CheckRunnable(actor_.state.value(), actor_.state.GetClockMs()));
     DEED_CO_RETURN_IF_ERROR(co_await ReadHeads());
-    const Duration elapsed = runtime_.GetTime() - start_time;
-    if (elapsed - sleep_duration > kOutageCheckDuration) {
-      std::ranges::for_each(pending_, &PendingLog::ResetSilence);
-    }
-    if (elapsed - sleep_duration > kMaxHealthyCheckDuration) {
-      runtime_.Count<"gc.unhealthy_writer_checks">();
-      co_return Status();
-    }
+    const FailureDetector::Observation observation{start_time, runtime_.GetTime(),
+                                                   actor_.pool.control_writes.latency.median()};
     co_return co_await VisitPendingLogs(
-        [this, elapsed](PendingLog& log) { return SealIfGone(log, elapsed); });
+        [this, &observation](PendingLog& log) { return SealIfFailed(log, observation); });
   }
 
-  Task<Status> SealIfGone(PendingLog& log, Duration healthy_time) {
-    const std::string address = log.status->member.peer_address();
-    const bool is_unreachable = !address.empty() && !co_await actor_.host.IsReachable(address);
-    log.silence += healthy_time;
-    log.unreachable_silence = is_unreachable ? log.unreachable_silence + healthy_time : Duration();
-    const Duration epoch_delay = std::chrono::milliseconds(log.status->member.epoch_delay_ms());
-    const auto has_reached = [&](int divisor) {
-      const CollectorTuning& tuning = actor_.tuning;
-      return log.unreachable_silence >= epoch_delay + tuning.unreachable_seal_delay / divisor ||
-             log.silence >= epoch_delay + tuning.reachable_seal_delay / divisor;
-    };
-    if (has_reached(log.tail == nullptr ? 2 : 1)) {
-      DEED_CO_RETURN_IF_ERROR(co_await CheckTail(log));
+  Task<Status> SealIfFailed(PendingLog& log, FailureDetector::Observation observation) {
+    const pb::Member& member = log.status->member;
+    if (!log.detector) {
+      const Duration epoch_delay = std::chrono::milliseconds(member.epoch_delay_ms());
+      log.detector.emplace(
+          FailureDetector::Timeouts{epoch_delay + actor_.tuning.unreachable_seal_delay,
+                                    epoch_delay + actor_.tuning.reachable_seal_delay});
+      log.tail = std::make_unique<LogTail>(actor_.pool, log.status->log());
     }
-    if (log.is_cut || !has_reached(1)) {
+    observation.is_reachable =
+        member.peer_address().empty() || co_await actor_.host.IsReachable(member.peer_address());
+    if (!observation.is_reachable) {
+      DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await log.tail->Refresh(deadline_));
+      observation.end_position = view->end_position;
+    }
+    if (!log.detector->Observe(observation)) {
       co_return Status();
     }
-    GetLogger().warn("collector: sealing log {} of server {} after {} ms without progress",
-                     log.status->log().ToString(), QuoteText(log.status->member.server_id()),
-                     ToMilliseconds(log.silence));
+    DEED_CO_RETURN_IF_ERROR(co_await ReadHead(log));
+    if (log.is_cut) {
+      co_return Status();
+    }
+    GetLogger().warn("collector: sealing log {} of server {}, which does not join round {}",
+                     log.status->log().ToString(), QuoteText(member.server_id()), round_);
     runtime_.Count<"gc.seals">();
     DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await log.tail->Seal(deadline_));
     log.status->head = view->head;
     log.is_cut = true;
     co_return Status();
-  }
-
-  Task<Status> CheckTail(PendingLog& log) {
-    const bool is_first_check = log.tail == nullptr;
-    if (is_first_check) {
-      log.tail = std::make_unique<LogTail>(actor_.pool, log.status->log());
-    }
-    DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await log.tail->Refresh(deadline_));
-    if (std::exchange(log.end_position, view->end_position) != view->end_position &&
-        !is_first_check) {
-      log.ResetSilence();
-    }
-    co_return co_await ReadHead(log);
   }
 
   ActorContext& actor_;

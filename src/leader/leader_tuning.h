@@ -25,14 +25,10 @@ struct LeaderTuning {
   LogOptions log;
   ReceiptTuning receipts;
 
-  // A busy leader answers a release request in its head after this delay, and only if the claim
-  // still stands. So one writer's lost packets do not move a table that hundreds of nodes write.
-  Duration busy_release_delay = 2s;
-  // The same while other nodes still forward to it, which suggests overload instead of a partition.
-  Duration serving_release_delay = 10s;
-  // The same if no node has forwarded to it for `serving_release_delay`. It is the length of a turn
-  // when two nodes that cannot reach each other write one namespace.
-  Duration unshared_release_delay = 250ms;
+  // A busy leader answers a release request in its head after this delay, unless it is withdrawn.
+  // So one writer's lost packets do not move a table that hundreds of nodes write. A shard that
+  // has just moved, as across a partition, or that no other node uses waits an eighth of it.
+  Duration release_delay = 1s;
 
   // Period of checkpoint, epoch and horizon checks.
   Duration maintenance_interval = 100ms;

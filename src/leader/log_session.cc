@@ -7,14 +7,12 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "catalog/queries.h"
-#include "pool/binding.h"
 #include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 constexpr Duration kMinReleaseDelay = 5ms;
-constexpr Duration kBindingReadTimeout = 1s;
 
 }  // namespace
 
@@ -185,10 +183,10 @@ uint64_t LogSession::GetOutcomePosition(const ShardLeader& shard, const pb::Repl
   return slot.log_id() == log().value ? slot.sequence() + 1 : 0;
 }
 
-void LogSession::RequestRelease(const ShardId& id, uint64_t term) {
-  if (const ShardLeaderPointer shard = Find(id); shard != nullptr && shard->term() == term) {
-    shard->RequestRelease();
-    ReleaseIfUnlocked(*shard);
+void LogSession::RequestRelease(ShardLeader& shard, std::string successor_address) {
+  if (Find(shard.id()).get() == &shard) {
+    shard.RequestRelease(std::move(successor_address));
+    ReleaseIfUnlocked(shard);
   }
 }
 
@@ -197,8 +195,9 @@ void LogSession::Unlock(ShardLeader& shard) {
   ReleaseIfUnlocked(shard);
 }
 
-Task<Status> LogSession::Release(ShardLeaderPointer shard, TimePoint deadline) {
-  RequestRelease(shard->id(), shard->term());
+Task<Status> LogSession::Release(ShardLeaderPointer shard, TimePoint deadline,
+                                 std::string successor_address) {
+  RequestRelease(*shard, std::move(successor_address));
   if (!co_await released_.WaitUntil([&] { return shard->is_released() || !IsServing(); },
                                     deadline) ||
       !shard->is_released()) {
@@ -209,8 +208,13 @@ Task<Status> LogSession::Release(ShardLeaderPointer shard, TimePoint deadline) {
 }
 
 bool LogSession::HasReleased(const ShardId& id, uint64_t term) const {
-  const auto entry = released_terms_.find(id);
-  return entry != released_terms_.end() && entry->second >= term;
+  const pb::Route* successor = FindSuccessor(id);
+  return successor != nullptr && successor->term() > term;
+}
+
+const pb::Route* LogSession::FindSuccessor(const ShardId& id) const {
+  const auto entry = successors_.find(id);
+  return entry == successors_.end() ? nullptr : &entry->second;
 }
 
 Duration LogSession::GetStallDuration() const {
@@ -231,43 +235,42 @@ std::vector<ShardLeaderPointer> LogSession::TakeAdoptedTerms() {
   return std::exchange(adopted_terms_, {});
 }
 
-void LogSession::HandleHeadRequest(const pb::NamespaceTerm& request) {
+bool LogSession::HandleHeadRequest(const pb::NamespaceTerm& request) {
   const ShardLeaderPointer shard = Find(ShardId(request.namespace_name()));
-  if (shard != nullptr && shard->term() == request.term() &&
-      deferred_terms_.emplace(request.namespace_name(), request.term()).second) {
-    deferred_releases_.Spawn(ReleaseIfStillClaimed(shard));
+  const bool is_led = shard != nullptr && shard->term() == request.term();
+  if (is_led && deferred_terms_.emplace(request.namespace_name(), request.term()).second) {
+    deferred_releases_.Spawn(ReleaseIfStillRequested(shard));
   }
+  return is_led;
 }
 
 // The requester seals a log that stands still, so only an advancing log can afford the delay.
-Task<> LogSession::ReleaseIfStillClaimed(ShardLeaderPointer shard) {
+Task<> LogSession::ReleaseIfStillRequested(ShardLeaderPointer shard) {
   const TimePoint start_time = runtime_.GetTime();
   const auto get_wait_end = [&] {
-    const Duration max_send_gap = 2 * pool_.control_writes.latency.median();
-    const bool is_shared =
-        shard->last_peer_request_time() > start_time - tuning_.serving_release_delay;
-    const TimePoint release_time =
-        std::min(start_time + tuning_.serving_release_delay,
-                 std::max(start_time, shard->last_peer_request_time()) +
-                     (is_shared ? tuning_.busy_release_delay : tuning_.unshared_release_delay));
-    return std::min(release_time, writer_.last_send_time() + max_send_gap);
+    const bool is_settled = shard->last_peer_request_time() > start_time - tuning_.release_delay &&
+                            shard->adoption_time() < start_time - 2 * tuning_.release_delay;
+    return std::min(start_time + tuning_.release_delay / (is_settled ? 1 : 8),
+                    writer_.last_send_time() + 2 * pool_.control_writes.latency.median());
   };
   do {
     co_await SleepUntil(get_wait_end());
     // After a pause, the queued requests show that the log is busy.
     co_await Sleep(runtime_, kMinReleaseDelay);
   } while (runtime_.GetTime() < get_wait_end());
-  const Result<BindingRevision> binding =
-      co_await ReadBinding(pool_, shard->id(), runtime_.GetTime() + kBindingReadTimeout);
   deferred_terms_.erase({shard->namespace_name(), shard->term()});
-  if (binding.ok() && binding->value.claimant_log_id() == 0) {
+  const auto& requests = head_.value().release_requests();
+  const auto request = std::ranges::find_if(requests, [&](const pb::NamespaceTerm& entry) {
+    return entry.term() == shard->term() && entry.namespace_name() == shard->namespace_name();
+  });
+  if (request == requests.end()) {
     runtime_.Count<"node.release_requests_dismissed">();
   } else if (!shard->is_released() && !shard->is_release_requested()) {
     GetLogger().warn(
         "releasing namespace {} to a node that got no answer from this node; if this "
         "repeats, check peer-listen, peer-advertise and the firewall",
         QuoteText(shard->namespace_name()));
-    RequestRelease(shard->id(), shard->term());
+    RequestRelease(*shard, request->successor_address());
   }
 }
 
@@ -281,7 +284,9 @@ void LogSession::ReleaseIfUnlocked(ShardLeader& shard) {
     release.header.set_is_release(true);
     Append({.changes = {std::move(release)}});
     // S10: the leader stops serving when it appends the release.
-    released_terms_[shard.id()] = shard.term();
+    pb::Route& successor = successors_[shard.id()];
+    successor.set_address(shard.successor_address());
+    successor.set_term(shard.term() + 1);
     shards_.erase(shard.id());
   }
   released_.NotifyAll();

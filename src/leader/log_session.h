@@ -60,12 +60,14 @@ class LogSession {
   // Returns the attempt id of the open batch, which is empty until that batch is closed.
   std::shared_ptr<const std::string> open_attempt_id() const { return open_attempt_id_; }
 
-  // Releases `term` as soon as it is not locked. Does nothing unless it is being served.
-  void RequestRelease(const ShardId& id, uint64_t term);
   void Unlock(ShardLeader& shard);
-  // Requests the release and waits until it is in effect.
-  Task<Status> Release(ShardLeaderPointer shard, TimePoint deadline);
+  // Releases `shard` as soon as it is not locked, and waits until that is in effect.
+  Task<Status> Release(ShardLeaderPointer shard, TimePoint deadline,
+                       std::string successor_address = {});
   bool HasReleased(const ShardId& id, uint64_t term) const;
+  // Returns the node that asked for the newest release of the shard, and the term that it will
+  // bind.
+  const pb::Route* FindSuccessor(const ShardId& id) const;
 
   // Serves no further request. Appended records are still proven and answered.
   void StopServing() { is_stopped_ = true; }
@@ -105,8 +107,9 @@ class LogSession {
   uint64_t AppendRecord(Record& record, LogWriter::ChangeVisitor visit);
   void ApplyChange(const Change& change, const pb::Slot& slot);
   void CompleteSlot(const pb::Slot& slot);
-  void HandleHeadRequest(const pb::NamespaceTerm& request);
-  Task<> ReleaseIfStillClaimed(ShardLeaderPointer shard);
+  void RequestRelease(ShardLeader& shard, std::string successor_address);
+  bool HandleHeadRequest(const pb::NamespaceTerm& request);
+  Task<> ReleaseIfStillRequested(ShardLeaderPointer shard);
   void ReleaseIfUnlocked(ShardLeader& shard);
 
   PoolAccess& pool_;
@@ -130,8 +133,7 @@ class LogSession {
   std::shared_ptr<std::string> open_attempt_id_ = std::make_shared<std::string>();
   std::vector<ShardLeaderPointer> adopted_terms_;
   TimePoint first_adoption_time_ = kNoDeadline;
-  // The newest released term of each shard.
-  std::map<ShardId, uint64_t> released_terms_;
+  std::map<ShardId, pb::Route> successors_;  // Of the newest released term of each shard.
   // The terms whose release request in the head is being checked.
   std::set<TermKey> deferred_terms_;
   Condition released_;

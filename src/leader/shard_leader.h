@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "format/peer.pb.h"
 #include "leader/recent_removals.h"
@@ -43,7 +44,12 @@ class ShardLeader {
   // Transactions that wait for other shards hold a lock, which defers a release (S12).
   void Lock() { ++lock_count_; }
   void Unlock();
-  void RequestRelease() { is_release_requested_ = true; }
+  // The first request determines the successor.
+  void RequestRelease(std::string successor_address) {
+    if (!std::exchange(is_release_requested_, true)) {
+      successor_address_ = std::move(successor_address);
+    }
+  }
   bool IsReleaseDue() const { return is_release_requested_ && lock_count_ == 0; }
 
   void RecordPeerRequest(TimePoint now) { last_peer_request_time_ = now; }
@@ -54,6 +60,8 @@ class ShardLeader {
   const NamespaceState& state() const { return replica_.state(); }
   uint64_t appended_position() const { return replica_.position(); }
   bool is_release_requested() const { return is_release_requested_; }
+  const std::string& successor_address() const { return successor_address_; }
+  TimePoint adoption_time() const { return adoption_time_; }
   bool is_released() const { return replica_.is_released(); }
   TimePoint last_peer_request_time() const { return last_peer_request_time_; }
 
@@ -70,6 +78,7 @@ class ShardLeader {
   uint64_t proven_index_ = state().last_index();
   int lock_count_ = 0;
   bool is_release_requested_ = false;
+  std::string successor_address_;
   TimePoint last_peer_request_time_ = TimePoint::min();
 };
 

@@ -66,12 +66,10 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
     if (!IsOwnAndOpen(head)) {
       return false;
     }
-    // A request is answered by a release record, so it can leave the head once it is handled.
-    for (const pb::NamespaceTerm& request : head.release_requests()) {
-      on_release_request_(request);
-    }
-    head.clear_release_requests();
-    *head.mutable_erasure() = erasure_report_;
+    auto& requests = *head.mutable_release_requests();
+    requests.erase(
+        std::remove_if(requests.begin(), requests.end(), std::not_fn(on_release_request_)),
+        requests.end());
     head.set_checkpoint_number(checkpoint_number);
     head.set_floor(position);
     head.set_min_epoch(min_epoch);
@@ -261,20 +259,6 @@ Task<Result<Revision<pb::Head>>> CreateHead(PoolAccess& pool, LogId log, TimePoi
                         log.ToString());
   }
   co_return head;
-}
-
-Task<Result<Revision<pb::Head>>> RequestRelease(PoolAccess& pool, LogId log,
-                                                pb::NamespaceTerm request, TimePoint deadline) {
-  const auto edit = [&](pb::Head& head) {
-    const bool is_requested =
-        std::ranges::any_of(head.release_requests(), [&](const pb::NamespaceTerm& other) {
-          return other.namespace_name() == request.namespace_name() &&
-                 other.term() == request.term();
-        });
-    *head.add_release_requests() = request;
-    return head.has_writer() && head.state() == pb::Head::OPEN && !is_requested;
-  };
-  co_return co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), edit, deadline);
 }
 
 }  // namespace deed

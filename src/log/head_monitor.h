@@ -14,7 +14,8 @@ namespace deed {
 // that this process or its pool was restored from an earlier state (S5, S27).
 class HeadMonitor {
  public:
-  using ReleaseHandler = std::function<void(const pb::NamespaceTerm&)>;
+  // Returns false if the request is obsolete, so that it can leave the head.
+  using ReleaseHandler = std::function<bool(const pb::NamespaceTerm&)>;
 
   // `on_release_request` may be called repeatedly for the same request.
   HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& options,
@@ -71,9 +72,5 @@ class HeadMonitor {
 
 // Creates the head of a new log. Fails if a sealer created it first.
 Task<Result<Revision<pb::Head>>> CreateHead(PoolAccess& pool, LogId log, TimePoint deadline);
-
-// Asks the writer of an open log to release `request`'s term, and returns the head.
-Task<Result<Revision<pb::Head>>> RequestRelease(PoolAccess& pool, LogId log,
-                                                pb::NamespaceTerm request, TimePoint deadline);
 
 }  // namespace deed

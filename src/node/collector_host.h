@@ -11,14 +11,17 @@ namespace deed {
 // Connects collector actors to the node's peers and leadership.
 class NodeCollectorHost final : public CollectorHost {
  public:
-  NodeCollectorHost(const NodeIdentity& identity, PeerClient& peers, LeaderDirectory& directory)
-      : identity_(identity), peers_(peers), directory_(directory) {}
+  NodeCollectorHost(const NodeIdentity& identity, const PlacementPolicy& placement,
+                    PeerClient& peers, LeaderDirectory& directory)
+      : identity_(identity), placement_(placement), peers_(peers), directory_(directory) {}
 
+  bool IsDegraded() const override { return !placement_.degradation().empty(); }
   Task<bool> IsReachable(std::string peer_address) override;
   Task<Status> AdoptNamespace(std::string namespace_name, TimePoint deadline) override;
 
  private:
   const NodeIdentity& identity_;
+  const PlacementPolicy& placement_;
   PeerClient& peers_;
   LeaderDirectory& directory_;
 };

@@ -53,26 +53,27 @@ struct NodeComponents {
   ReceiptMaintainer receipt_maintainer{pool,    settings,   tuning.leader,
                                        own_log, references, receipts};
 
-  PlacementPolicy placement{tuning.placement};
-  RouteTable routes = {};
-  LeaderDirectory directory{{pool, identity, placement, own_log, peers, tails}, routes};
-  Fleet fleet{pool, settings, identity, own_log, peers, routes};
+  PlacementPolicy placement{tuning.placement, identity.process_id};
+  PlacementService placement_service{
+      pool, settings.member_shard_count(), identity, placement, own_log, peers, tails};
+  LeaderDirectory& directory = placement_service.directory;
+  Fleet fleet{pool, settings, identity, peers};
 
   PendingOperations pending_operations = {};
-  Router router{runtime, routes, peers, admission};
+  Router router{runtime, directory, peers, admission};
   OutcomeFinder outcomes{pool, receipts};
-  NamespaceReader reader{pool,  identity, tuning.routing, routes,   own_log,
-                         peers, tails,    directory,      outcomes, router};
+  NamespaceReader reader{pool,  identity,  tuning.routing, own_log,
+                         tails, directory, outcomes,       router};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader};
-  OperationPreparer preparer{runtime, routes, epochs, peers, directory, reader};
+  OperationPreparer preparer{runtime, epochs, peers, directory, reader};
   Executor executor{runtime, own_log, retention, placement, preparer, outcomes, admission};
-  PeerService peer_service{pool,     identity, tuning.peer, placement, pending_operations,
-                           verifier, own_log,  epochs,      directory, executor};
-  Submitter submitter{pool,  settings,  identity, routes,     own_log,   epochs, holds,
+  PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,
+                           verifier, own_log,  epochs,      placement_service, executor};
+  Submitter submitter{pool,  settings,  identity, own_log,    epochs,    holds,
                       peers, directory, executor, references, admission, router};
 
-  NodeCollectorHost collector_host{identity, peers, directory};
+  NodeCollectorHost collector_host{identity, placement, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
   TaskScope store_monitor{runtime};

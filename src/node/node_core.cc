@@ -83,6 +83,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   }
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
+    components_->placement_service.Start();
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();
@@ -102,7 +103,7 @@ Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
   components_->collector = nullptr;  // It would adopt namespaces.
   components_->placement.StartLeaving();
   if (components_->options.mode == NodeMode::kServer) {
-    co_await components_->fleet.HandOverShards(deadline);
+    co_await components_->placement_service.balancer.Evacuate(deadline);
   }
 }
 
@@ -112,6 +113,8 @@ Task<Result<std::vector<MemberStatus>>> NodeCore::ListMembers(TimePoint deadline
 
 Task<> NodeCore::Close(TimePoint deadline) {
   components_->collector = nullptr;
+  components_->placement.StartLeaving();
+  components_->placement_service.tasks.CancelAll();
   components_->repacker.CancelAll();
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();
@@ -218,6 +221,7 @@ NodeStatus NodeCore::GetStatus() const {
                     .epoch = node.epochs.epoch(),
                     .pending_operation_count = node.pending_operations.size(),
                     .counters = node.runtime.counters().GetAll()};
+  status.degraded_reason = node.placement.degradation();
   status.stop_reason = node.pool.guard->status().message();
   status.store_limits = node.pool.controller->DescribeLimits();
   status.store_error = node.pool.controller->GetRepeatedError();
@@ -235,6 +239,8 @@ NodeStatus NodeCore::GetStatus() const {
   }
   return status;
 }
+
+bool NodeCore::IsDegraded() const { return !components_->placement.degradation().empty(); }
 
 ReferenceSource& NodeCore::GetReferenceSource() { return components_->references; }
 
@@ -265,6 +271,7 @@ Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
   }
   OperationId id = given_id ? *given_id : CreateOperationId();
   const std::string home = transaction.home;
+  components_->placement.traffic().RecordSubmission();
   Result<Outcome> outcome = MakeError(StatusCode::kOverloaded, "the node has {} pending operations",
                                       kMaxPendingOperationCount);
   if (components_->pending_operations.size() < kMaxPendingOperationCount) {

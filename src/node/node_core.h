@@ -64,6 +64,9 @@ class NodeCore {
   // Leaves `buffered_bytes` zero.
   NodeStatus GetStatus() const;
 
+  // A cheap form of NodeStatus::degraded_reason.
+  bool IsDegraded() const;
+
   ReferenceSource& GetReferenceSource();
 
   // For the other parts of this layer; see node/node_components.h.

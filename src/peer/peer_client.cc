@@ -14,10 +14,10 @@ namespace {
 // A request is the size of its message, the message, and the payload.
 constexpr size_t kSizeBytes = 4;
 // A failed ping counts for this many ping timeouts, which covers a takeover, unless a reply comes.
-constexpr int kFailureLifetimeFactor = 6;
+constexpr int kFailureLifetimeFactor = 10;
 // A reply counts up to this many ping timeouts late. It extends the peer's timeout for
 // kSlowPingLifetime.
-constexpr int kMaxPingTimeoutFactor = 16;
+constexpr int kMaxPingTimeoutFactor = 24;
 constexpr Duration kSlowPingLifetime = 10s;
 constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kVerificationTimeout = 10s;
@@ -67,6 +67,17 @@ Task<bool> PeerClient::IsReachable(std::string address) {
   co_return ping.Get();
 }
 
+void PeerClient::AddVerifiedProcess(const std::string& address, uint64_t process_id) {
+  verifier_.AddVerified(process_id);
+  if (uint64_t& verified_id = GetPeer(address)->verified_process_id; verified_id == 0) {
+    verified_id = process_id;
+  }
+}
+
+bool PeerClient::HasFailed(const std::string& address) {
+  return runtime_.GetTime() < GetPeer(address)->failed_until;
+}
+
 bool PeerClient::IsStalled(const std::string& address) { return GetPeer(address)->is_stalled; }
 
 std::string PeerClient::GetStoreError(const std::string& address) {
@@ -76,11 +87,15 @@ std::string PeerClient::GetStoreError(const std::string& address) {
 // A firewall or a wrong address refuses too, but for longer than kExitDetectionPeriod.
 bool PeerClient::AppearsExited(const std::string& address) {
   const PeerPointer peer = GetPeer(address);
-  return peer->is_refusing && runtime_.GetTime() < peer->last_reply_time + kExitDetectionPeriod;
+  return peer->is_refusing &&
+         runtime_.GetTime() <
+             std::max(peer->last_reply_time, peer->exit_report_time) + kExitDetectionPeriod;
 }
 
-bool PeerClient::IsSlow(const std::string& address) {
-  return runtime_.GetTime() < GetPeer(address)->slow_until;
+void PeerClient::RecordReportedExit(const std::string& address) {
+  const PeerPointer peer = GetPeer(address);
+  peer->exit_report_time = runtime_.GetTime();
+  StartPing(peer);
 }
 
 PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
@@ -193,9 +208,12 @@ Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
   const Duration timeout = tuning_.ping_timeout;
   const Duration slack = start_time < peer->slow_until ? 2 * peer->slow_round_trip : Duration();
   const Future<bool> reply = SpawnFuture(pings_, SendPing(peer));
+  const TimePoint deadline = start_time + timeout + slack;
+  if (!co_await reply.Wait(deadline) && runtime_.GetTime() > deadline + timeout / 8) {
+    co_await reply.Wait(runtime_.GetTime() + timeout);  // This node's own thread was late.
+  }
   // A reply to any other call is as good as the reply to the ping.
-  const bool is_reachable = (co_await reply.Wait(start_time + timeout + slack) && reply.Get()) ||
-                            peer->last_reply_time > start_time;
+  const bool is_reachable = (reply.IsReady() && reply.Get()) || peer->last_reply_time > start_time;
   if (!is_reachable) {
     runtime_.Count<"node.ping_failures">();
     peer->failed_until = runtime_.GetTime() + kFailureLifetimeFactor * timeout;

@@ -43,6 +43,12 @@ class PeerClient {
   // Returns true if the peer answers a ping.
   Task<bool> IsReachable(std::string address);
 
+  // Returns true if the peer has not replied since a recent ping failed.
+  bool HasFailed(const std::string& address);
+
+  // Records a process that a verified peer has verified in turn (S25).
+  void AddVerifiedProcess(const std::string& address, uint64_t process_id);
+
   // Returns true if the peer is reachable and reported that it cannot reach the store.
   bool IsStalled(const std::string& address);
   // Returns the repeated store error that the last reply of the node named, or nothing.
@@ -50,9 +56,8 @@ class PeerClient {
 
   // Returns true if the peer answered recently, and now refuses connections.
   bool AppearsExited(const std::string& address);
-
-  // Returns true if the peer was recently slow to answer a ping, which suggests overload.
-  bool IsSlow(const std::string& address);
+  // Records that another node has seen this. The peer must refuse this node too.
+  void RecordReportedExit(const std::string& address);
 
   const PeerTuning& tuning() const { return tuning_; }
 
@@ -61,6 +66,7 @@ class PeerClient {
     std::string address;
     uint64_t verified_process_id = 0;
     TimePoint last_reply_time = TimePoint::min();
+    TimePoint exit_report_time = TimePoint::min();
     // Until this time, calls fail without waiting for another ping timeout.
     TimePoint failed_until = TimePoint::min();
     // The round trip of the latest ping that was slow, and the time until which it counts.

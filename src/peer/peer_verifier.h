@@ -27,6 +27,7 @@ class PeerVerifier {
   Task<Status> VerifyCallee(pb::Process callee, TimePoint deadline);
 
   bool IsVerified(const pb::Process& process) const { return process_ids_.contains(process.id()); }
+  void AddVerified(uint64_t process_id) { process_ids_.insert(process_id); }
 
   // Fails with kUnavailable if the pool holds no evidence of `process`.
   Task<Status> VerifyProcess(pb::Process process, TimePoint deadline);

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/names.h"
+#include "catalog/queries.h"
 
 namespace deed {
 namespace {
@@ -14,15 +14,77 @@ constexpr Duration kBackgroundTimeout = 10s;
 LeaderDirectory::LeaderDirectory(const Takeover::Dependencies& dependencies, RouteTable& routes)
     : dependencies_(dependencies), routes_(routes) {}
 
-Task<Status> LeaderDirectory::Establish(ShardId shard, Goal goal, TimePoint deadline) {
+const RouteTable::Entry* LeaderDirectory::FindEntry(const ShardId& shard) {
+  if (const SessionPointer session = dependencies_.own_log.GetSession()) {
+    if (const pb::Route* successor = session->FindSuccessor(shard)) {
+      AddHint(shard, *successor);
+    }
+  }
+  const RouteTable::Entry* entry = routes_.Find(shard);
+  return entry == nullptr || entry->route.address == own_address_ ? nullptr : entry;
+}
+
+std::optional<Route> LeaderDirectory::FindRoute(const ShardId& shard) {
+  const RouteTable::Entry* entry = FindEntry(shard);
+  return entry != nullptr && entry->state == RouteTable::State::kUsable
+             ? std::optional(entry->route)
+             : std::nullopt;
+}
+
+void LeaderDirectory::RecordResult(const ShardId& shard, const Route& route,
+                                   const Result<pb::Reply>& reply) {
+  if (!reply.ok() || reply->is_stalled()) {
+    routes_.SetState(shard, route, RouteTable::State::kUnreachable);
+  } else if (reply->code() == pb::Reply::NOT_LEADER) {
+    routes_.SetState(shard, route, RouteTable::State::kRefused);
+    AddHint(shard, reply->route());
+  } else if (GetReplyError(*reply).code() == StatusCode::kUnavailable) {
+    routes_.SetState(shard, route, RouteTable::State::kRefused);
+  }
+}
+
+Task<Status> LeaderDirectory::Establish(ShardId shard, Goal goal, TimePoint deadline,
+                                        std::string suspect_address) {
   const Future<Status> result = StartSearch(shard, deadline);
   const std::shared_ptr<Takeover> takeover = takeovers_.at(shard);
   takeover->AddGoal(goal);
+  if (!suspect_address.empty()) {
+    takeover->Suspect(std::move(suspect_address));
+  }
   co_return co_await result.Wait(deadline) ? result.Get() : takeover->last_error();
 }
 
 void LeaderDirectory::EstablishInBackground(const ShardId& shard) {
   StartSearch(shard, runtime_.GetTime() + kBackgroundTimeout);
+}
+
+Task<> LeaderDirectory::AwaitReplacement(ShardId shard, TimePoint deadline) {
+  if (searches_.Find(shard)) {
+    co_await WaitForSearch(shard, deadline);
+  } else if (const RouteTable::Entry* entry = FindEntry(shard);
+             entry != nullptr && entry->state == RouteTable::State::kUnreachable) {
+    const Future<Status> result =
+        successor_waits_.Join(shard, [&] { return AwaitSuccessor(shard, entry->route.address); });
+    co_await result.Wait(deadline);
+  }
+}
+
+Task<Status> LeaderDirectory::AwaitSuccessor(ShardId shard, std::string leader_address) {
+  for (const std::string& address : dependencies_.members.RankSuccessors(leader_address, shard)) {
+    if (address == own_address_) {
+      break;
+    }
+    PeerRequest request;
+    request.message.set_namespace_name(shard.namespace_name());
+    request.message.set_await_route(true);
+    const Result<pb::Reply> reply = co_await dependencies_.peers.Call(
+        address, request, runtime_.GetTime() + kBackgroundTimeout);
+    if (reply.ok()) {
+      AddHint(shard, reply->route());
+      break;
+    }
+  }
+  co_return Status();
 }
 
 Task<> LeaderDirectory::WaitForSearch(ShardId shard, TimePoint deadline) {
@@ -31,37 +93,87 @@ Task<> LeaderDirectory::WaitForSearch(ShardId shard, TimePoint deadline) {
   }
 }
 
-// A former leader may get its whole backlog here, so concurrent calls share one check.
-Task<Status> LeaderDirectory::AdoptIfBoundHere(ShardId shard, TimePoint deadline) {
-  const Future<Status> result = adoptions_.Join(shard, [&] { return Adopt(shard); });
-  if (!co_await result.Wait(deadline)) {
-    co_return MakeError(StatusCode::kUnavailable, "timeout while taking over namespace {}",
-                        QuoteText(shard.namespace_name()));
+Task<std::optional<pb::Reply>> LeaderDirectory::Admit(const pb::Request& request,
+                                                      TimePoint deadline) {
+  const ShardId shard(request.namespace_name());
+  const bool is_draining = dependencies_.policy.is_draining();
+  Status status;
+  if (request.has_await_route()) {
+    co_await WaitForSearch(shard, deadline);
+    co_return DescribeRoute(shard);
   }
-  co_return result.Get();
+  if (request.has_replace_leader() && !is_draining) {
+    if (request.has_leader_exited()) {
+      dependencies_.peers.RecordReportedExit(request.replace_leader());
+    }
+    status = co_await Establish(shard, Goal::kReplacement, deadline, request.replace_leader());
+    pb::Reply reply = status.ok() ? DescribeRoute(shard) : MakeErrorReply(status);
+    if (reply.has_route()) {
+      reply.set_code(pb::Reply::OK);
+    }
+    co_return reply;
+  }
+  if (request.has_adopt_by_rank() && !is_draining) {
+    status = co_await Establish(shard, Goal::kHigherRank, deadline);
+  } else if (!request.has_release_term() && dependencies_.own_log.Find(shard) == nullptr) {
+    status = co_await AdoptIfBoundHere(shard, request.route_term(), deadline);
+  }
+  if (!status.ok()) {
+    co_return MakeErrorReply(status);
+  }
+  if (dependencies_.own_log.Find(shard) == nullptr || request.has_replace_leader()) {
+    co_return DescribeRoute(shard);
+  }
+  co_return std::nullopt;
 }
 
-Task<Status> LeaderDirectory::Adopt(ShardId shard) {
-  const TimePoint deadline = runtime_.GetTime() + kBackgroundTimeout;
+pb::Reply LeaderDirectory::DescribeRoute(const ShardId& shard) {
+  const ShardLeaderPointer leader = dependencies_.own_log.Find(shard);
+  pb::Reply reply = MakeReply(leader != nullptr ? pb::Reply::OK : pb::Reply::NOT_LEADER);
+  if (leader != nullptr) {
+    reply.mutable_route()->set_address(own_address_);
+    reply.mutable_route()->set_term(leader->term());
+  } else if (const RouteTable::Entry* entry = FindEntry(shard)) {
+    reply.mutable_route()->set_address(entry->route.address);
+    reply.mutable_route()->set_term(entry->route.term);
+  }
+  return reply;
+}
+
+// For a request that was sent here during a move, or after a restart, a seal or a late binding.
+Task<Status> LeaderDirectory::AdoptIfBoundHere(ShardId shard, uint64_t route_term,
+                                               TimePoint deadline) {
+  if (const auto entry = takeovers_.find(shard); entry != takeovers_.end()) {
+    const std::shared_ptr<Takeover> takeover = entry->second;
+    co_await takeover->WaitWhileAcquiring(deadline);
+  }
+  const RouteTable::Entry* entry = FindEntry(shard);
+  if (dependencies_.own_log.Find(shard) != nullptr || dependencies_.policy.is_draining() ||
+      (entry != nullptr && entry->route.term > route_term)) {
+    co_return Status();
+  }
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
-                           co_await ReadBinding(dependencies_.pool, shard, deadline));
-  if (binding.value.peer_address() != dependencies_.identity.peer_address) {
+                           co_await dependencies_.bindings.Read(shard, deadline));
+  const uint64_t term = GetCurrentTerm(binding.value).term();
+  routes_.AddHint(HashShard(shard), binding.value.peer_address(), term);
+  if (binding.value.peer_address() != own_address_) {
     co_return Status();
   }
   DEED_CO_ASSIGN_OR_RETURN(const SessionPointer session,
                            co_await dependencies_.own_log.WaitForSession(deadline));
-  const pb::Binding::Term& current = GetCurrentTerm(binding.value);
-  const uint64_t claimant = binding.value.claimant_log_id();
-  const bool is_left_to_others = current.log_id() == session->log().value
-                                     ? session->HasReleased(shard, current.term())
-                                     : claimant != 0 && claimant != session->log().value;
-  co_return is_left_to_others ? Status() : co_await Establish(shard, Goal::kAnyLeader, deadline);
+  co_return session->HasReleased(shard, term)
+      ? Status()
+      : co_await Establish(shard, Goal::kReplacement, deadline);
 }
 
 Future<Status> LeaderDirectory::StartSearch(const ShardId& shard, TimePoint deadline) {
   std::shared_ptr<Takeover>& takeover = takeovers_[shard];
   const Future<Status> result = searches_.Join(shard, [&] {
     takeover = std::make_shared<Takeover>(dependencies_, shard);
+    if (const RouteTable::Entry* entry = FindEntry(shard);
+        entry != nullptr && entry->state == RouteTable::State::kUnreachable) {
+      takeover->Suspect(entry->route.address);
+    }
     return RunSearch(shard, takeover);
   });
   takeover->ExtendDeadline(deadline);
@@ -70,9 +182,10 @@ Future<Status> LeaderDirectory::StartSearch(const ShardId& shard, TimePoint dead
 
 Task<Status> LeaderDirectory::RunSearch(ShardId shard, std::shared_ptr<Takeover> takeover) {
   const Result<Takeover::Leadership> leadership = co_await takeover->Run();
-  routes_.Erase(shard);
   if (leadership.ok() && *leadership) {
     routes_.Set(shard, **leadership);
+  } else if (const ShardLeaderPointer leader = dependencies_.own_log.Find(shard)) {
+    routes_.Set(shard, {own_address_, leader->term()});
   }
   takeovers_.erase(shard);
   co_return leadership.status();

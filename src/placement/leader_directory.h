@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "placement/route_table.h"
 #include "placement/takeover.h"
@@ -9,39 +10,62 @@
 
 namespace deed {
 
-// Finds or establishes the leaders of shards, with at most one Takeover for each, and records the
-// remote ones in the RouteTable.
+// Finds or establishes the leaders of shards, with at most one Takeover for each, and keeps the
+// routes to the remote ones.
 class LeaderDirectory {
  public:
   using Goal = Takeover::Goal;
 
   LeaderDirectory(const Takeover::Dependencies& dependencies, RouteTable& routes);
 
+  // Returns the route to a remote leader, unless it has failed. Requires that this node does not
+  // lead the shard.
+  std::optional<Route> FindRoute(const ShardId& shard);
+
+  void AddHint(const ShardId& shard, const pb::Route& route) {
+    routes_.AddHint(HashShard(shard), route.address(), route.term());
+  }
+  // For a route along which a call has just succeeded.
+  void SetRoute(const ShardId& shard, Route route) { routes_.Set(shard, std::move(route)); }
+  BindingCache& bindings() { return dependencies_.bindings; }
+
+  // Updates the route from the result of a call along it. Overload leaves it unchanged.
+  void RecordResult(const ShardId& shard, const Route& route, const Result<pb::Reply>& reply);
+
   // Returns once this node has led the shard or has learned a route. The caller checks which, since
-  // neither need last.
-  Task<Status> Establish(ShardId shard, Goal goal, TimePoint deadline);
+  // neither need last. `suspect_address` is that of a leader that some node could not reach.
+  Task<Status> Establish(ShardId shard, Goal goal, TimePoint deadline,
+                         std::string suspect_address = {});
 
   // Starts the same search without waiting for it.
   void EstablishInBackground(const ShardId& shard);
 
-  // Returns when the running search, if any, has ended, or at `deadline`.
-  Task<> WaitForSearch(ShardId shard, TimePoint deadline);
+  // For a read: waits for a search that a writer has started, here or at the successor of an
+  // unreachable leader. It starts none.
+  Task<> AwaitReplacement(ShardId shard, TimePoint deadline);
 
-  // Takes over a shard whose binding names this node's address, unless another node is doing so.
-  // For a request that was forwarded here after a restart, a seal or a late binding.
-  Task<Status> AdoptIfBoundHere(ShardId shard, TimePoint deadline);
+  // Precedes the execution of a peer's request. Returns the reply if this node does not lead the
+  // shard and is not about to, or if the request only asks for a route.
+  Task<std::optional<pb::Reply>> Admit(const pb::Request& request, TimePoint deadline);
+
+  // Returns OK if this node leads the shard and NOT_LEADER otherwise, with the newest route.
+  pb::Reply DescribeRoute(const ShardId& shard);
 
  private:
+  const RouteTable::Entry* FindEntry(const ShardId& shard);
   Future<Status> StartSearch(const ShardId& shard, TimePoint deadline);
   Task<Status> RunSearch(ShardId shard, std::shared_ptr<Takeover> takeover);
-  Task<Status> Adopt(ShardId shard);
+  Task<Status> AwaitSuccessor(ShardId shard, std::string leader_address);
+  Task<> WaitForSearch(ShardId shard, TimePoint deadline);
+  Task<Status> AdoptIfBoundHere(ShardId shard, uint64_t route_term, TimePoint deadline);
 
   const Takeover::Dependencies dependencies_;
   Runtime& runtime_ = dependencies_.pool.runtime;
+  const std::string& own_address_ = dependencies_.identity.peer_address;
   RouteTable& routes_;
   std::map<ShardId, std::shared_ptr<Takeover>> takeovers_;
   SingleFlight<ShardId> searches_{runtime_};
-  SingleFlight<ShardId> adoptions_{runtime_};
+  SingleFlight<ShardId> successor_waits_{runtime_};
 };
 
 }  // namespace deed

@@ -6,17 +6,35 @@
 
 namespace deed {
 
-// See NodeTuning.
+// See NodeTuning, and journal/placement.md. Loads are those of TrafficMeter: a part of the
+// reference workload, with its share of the merges, counts about 1.6.
 struct PlacementTuning {
   // An unreachable leader is sealed if its log stands still for this long, plus a few store round
-  // trips, after a release request.
-  Duration seal_grace = 300ms;
-  // A stalled leader is sealed by a node that has reached the store for this long.
-  Duration stall_grace = 4s;
-  // A leader whose log advances is sealed only if it ignores a release request for this long.
-  Duration max_release_wait = 20s;
-  // How long a node waits for another node's takeover before it starts its own.
-  Duration claim_timeout = 1500ms;
+  // trips, after a release request. A busy leader rereads its head at this interval.
+  Duration seal_grace = 200ms;
+  // A leader that still writes or answers is sealed if it neither serves nor releases for this
+  // long.
+  Duration release_timeout = 6s;
+  // How long other nodes leave a released shard to the node that asked for it.
+  Duration move_timeout = 1500ms;
+
+  // The least interval between two gossip rounds. Without news, it grows tenfold.
+  Duration gossip_interval = 200ms;
+  Duration planning_interval = 500ms;
+  // A shard stays with a healthy leader for at least this time.
+  Duration min_tenure = 2s;
+  // The load up to which a leader adopts shards.
+  double capacity = 1100;
+  // Above this load a log writes at its flush interval, so further records cost no requests.
+  double busy_load = 80;
+
+  // A node compares itself with its peers once a store request has waited this long,
+  Duration slow_store_delay = 500ms;
+  // or once most of its timers fire this late.
+  Duration max_thread_lag = 15ms;
+  // A degraded node tries again after this time, which doubles with each relapse.
+  Duration degraded_duration = 30s;
+
   // A leader that was sent this many transactions on several namespaces in about 10 s attracts the
   // namespaces of less active leaders. See journal/cross-namespace.md.
   uint64_t min_colocation_rank = 8;

@@ -1,9 +1,11 @@
 #include "placement/takeover.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <tuple>
 #include <utility>
+#include <vector>
 
-#include "base/logging.h"
 #include "base/names.h"
 #include "runtime/combinators.h"
 
@@ -12,237 +14,313 @@ namespace {
 
 constexpr Duration kStateTimeout = 30s;
 constexpr Duration kPollInterval = 40ms;
-constexpr Duration kClaimPollInterval = 60ms;
-constexpr Duration kMinRequestTimeout = 400ms;
+
+bool IsOk(const Result<pb::Reply>& reply) { return reply.ok() && reply->code() == pb::Reply::OK; }
 
 }  // namespace
 
 Takeover::Takeover(const Dependencies& dependencies, ShardId shard)
     : pool_(dependencies.pool),
-      identity_(dependencies.identity),
-      policy_(dependencies.policy),
-      own_log_(dependencies.own_log),
-      peers_(dependencies.peers),
+      dependencies_(dependencies),
       shard_(std::move(shard)),
       loader_(pool_, dependencies.tails, shard_),
       last_error_(MakeError(StatusCode::kUnavailable, "timeout while finding the leader of {}",
                             QuoteText(shard_.namespace_name()))) {}
 
 void Takeover::AddGoal(Goal goal) {
-  goal_ = std::max(goal_, goal);
-  is_preload_due_ = is_preload_due_ || goal == Goal::kHigherRank || goal == Goal::kSuccessor;
+  if (goal > goal_) {
+    goal_ = goal;
+    goal_changed_.NotifyAll();
+  }
 }
 
 Task<Result<Takeover::Leadership>> Takeover::Run() {
+  const absl::Cleanup on_end = [this] {
+    state_ = State::kFoundRemoteLeader;
+    state_changed_.NotifyAll();
+  };
   Backoff backoff(runtime_);
-  State state = State::kReadingBinding;
-  // Once it has asked for a release, a takeover runs to the binding whatever the deadline.
-  while (state > State::kProbingLeader || runtime_.GetTime() < deadline_) {
-    if (state == State::kFoundRemoteLeader) {
-      co_return Leadership(leader_address_);
+  // Once it has begun to end a term, a takeover runs to the binding whatever the deadline.
+  while (dependencies_.own_log.Find(shard_) == nullptr) {
+    if (state_ == State::kFoundRemoteLeader) {
+      co_return Leadership(leader_);
     }
-    if (own_log_.Find(shard_) != nullptr) {
-      co_return Leadership();
+    if (state_ <= State::kProbingLeader && runtime_.GetTime() >= deadline_) {
+      co_return last_error_;
     }
-    const Result<State> next_state = co_await RunState(state, runtime_.GetTime() + kStateTimeout);
-    if (next_state.ok()) {
-      state = *next_state;
-      continue;
+    const Result<State> next_state = co_await RunState(runtime_.GetTime() + kStateTimeout);
+    state_ = next_state.ok() ? *next_state : State::kReadingBinding;
+    state_changed_.NotifyAll();
+    if (!next_state.ok()) {
+      last_error_ = next_state.status();
+      if (!IsTransient(last_error_.code())) {
+        co_return last_error_;
+      }
+      loaded_term_ = 0;
+      co_await backoff.Wait();
     }
-    last_error_ = next_state.status();
-    if (!IsTransient(last_error_.code())) {
-      break;
-    }
-    state = State::kReadingBinding;
-    observed_.seal_policy.RestartObservation();
-    co_await backoff.Wait();
   }
-  co_return last_error_;
+  co_return Leadership();
 }
 
-Task<Result<Takeover::State>> Takeover::RunState(State state, TimePoint deadline) {
-  switch (state) {
+Task<> Takeover::WaitWhileAcquiring(TimePoint deadline) {
+  co_await state_changed_.WaitUntil(
+      [this] { return state_ < State::kAskingForRelease || state_ > State::kBinding; }, deadline);
+}
+
+Task<Result<Takeover::State>> Takeover::RunState(TimePoint deadline) {
+  switch (state_) {
+    case State::kDelegating:
+      return Delegate(deadline);
     case State::kReadingBinding:
       return ReadCurrentBinding(deadline);
     case State::kProbingLeader:
       return ProbeLeader(deadline);
-    case State::kAwaitingClaimant:
-      return AwaitClaimant();
-    case State::kClaiming:
-      return ClaimShard(deadline);
-    case State::kRequestingRelease:
+    case State::kAskingForRelease:
       return AskForRelease(deadline);
-    case State::kLoading:
-      return LoadReplica(deadline);
-    case State::kSealing:
-      return SealLog(deadline);
+    case State::kRecoveringLog:
+      return RecoverLog(deadline);
     default:
-      DEED_CHECK(state == State::kBinding);
+      DEED_CHECK(state_ == State::kBinding);
       return BindNextTerm(deadline);
   }
 }
 
+Task<Result<Takeover::State>> Takeover::Delegate(TimePoint deadline) {
+  if (suspect_address_.empty() && dependencies_.policy.is_draining()) {
+    suspect_address_ = own_address_;
+  }
+  if (suspect_address_.empty() || goal_ != Goal::kAnyLeader) {
+    co_return State::kReadingBinding;
+  }
+  delegated_address_ = suspect_address_;
+  const std::optional<std::string> successor = co_await SelectSuccessor(delegated_address_);
+  if (!successor || goal_ != Goal::kAnyLeader) {
+    co_return State::kReadingBinding;
+  }
+  PeerRequest request;
+  request.message.set_namespace_name(shard_.namespace_name());
+  request.message.set_replace_leader(delegated_address_);
+  request.message.set_has_leader_exited(dependencies_.peers.AppearsExited(delegated_address_));
+  // The successor may have delegated to this node, whose goal then changes.
+  const std::optional<Result<pb::Reply>> reply = co_await goal_changed_.RunUntilNotified(
+      dependencies_.peers.Call(*successor, request, deadline));
+  if (reply && IsOk(*reply)) {
+    leader_ = {(*reply)->route().address(), (*reply)->route().term()};
+    if (leader_.address != delegated_address_ && leader_.address != own_address_) {
+      runtime_.Count<"node.takeovers_delegated">();
+      co_return State::kFoundRemoteLeader;
+    }
+    suspect_address_.clear();
+  } else if (reply && dependencies_.peers.HasFailed(*successor)) {
+    co_return runtime_.GetTime() < deadline_ ? State::kDelegating : State::kReadingBinding;
+  }
+  co_return State::kReadingBinding;
+}
+
+// Returns nullopt if this node is the best successor that it reaches.
+Task<std::optional<std::string>> Takeover::SelectSuccessor(std::string leader_address) {
+  std::vector<std::string> addresses = dependencies_.members.RankSuccessors(leader_address, shard_);
+  addresses.erase(std::ranges::find(addresses, own_address_), addresses.end());
+  std::erase_if(addresses,
+                [&](const std::string& address) { return dependencies_.peers.HasFailed(address); });
+  TaskScope scope(runtime_);
+  std::vector<Future<bool>> pings;
+  pings.reserve(addresses.size());
+  for (const std::string& address : addresses) {
+    pings.push_back(SpawnFuture(scope, dependencies_.peers.IsReachable(address)));
+  }
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (co_await pings[index].Take()) {
+      co_return addresses[index];
+    }
+  }
+  co_return std::nullopt;
+}
+
 Task<Result<Takeover::State>> Takeover::ReadCurrentBinding(TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(binding_, co_await ReadBinding(pool_, shard_, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(binding_, co_await dependencies_.bindings.Read(shard_, deadline));
   co_return State::kProbingLeader;
 }
 
 Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
-  const uint64_t claimant = binding_.value.claimant_log_id();
-  if (const uint64_t term = GetCurrentTerm(binding_.value).term(); observed_.term != term) {
-    observed_ = CreateObservation(term);
-  }
-  if (std::exchange(observed_.claimant_log_id, claimant) != claimant) {
-    observed_.claim_seen_time = runtime_.GetTime();
-  }
-  health_ = co_await CheckLeaderHealth(deadline);
-  if (health_ == LeaderHealth::kServing && goal_ == Goal::kAnyLeader) {
-    if (const SessionPointer session = own_log_.GetSession();
-        session && claimant == session->log().value) {
-      runtime_.Count<"node.claims_withdrawn">();
-      std::ignore = co_await ReplaceClaim(0, deadline);
-    }
-    leader_address_ = binding_.value.peer_address();
-    co_return State::kFoundRemoteLeader;
-  }
-
-  DEED_CO_ASSIGN_OR_RETURN(session_, co_await own_log_.WaitForSession(deadline));
-  // A node that loses its claim continues. Otherwise, if a takeover is slower than `claim_timeout`,
-  // nodes would displace one another for ever.
-  observed_.has_claimed = observed_.has_claimed || claimant == session_->log().value;
+  const Route route = GetBoundRoute();
   if (!binding_.exists()) {
+    DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
     co_return State::kBinding;
   }
-  if ((IsBoundToOwnLog() && !session_->HasReleased(shard_, observed_.term)) ||
-      (observed_.has_claimed && claimant != 0)) {
-    co_return State::kRequestingRelease;
+  if (route.address == own_address_) {
+    const SessionPointer session = dependencies_.own_log.GetSession();
+    const pb::Route* next = session == nullptr ? nullptr : session->FindSuccessor(shard_);
+    if (next != nullptr && next->term() > route.term) {
+      co_return co_await AwaitMove({next->address(), next->term()}, deadline);
+    }
+    co_return State::kRecoveringLog;
   }
-  const bool is_claim_fresh =
-      claimant != 0 &&
-      runtime_.GetTime() < observed_.claim_seen_time + policy_.tuning().claim_timeout;
-  co_return is_claim_fresh ? State::kAwaitingClaimant : State::kClaiming;
+  // The recovery probes a suspect while it loads, so that its timeout does not pass twice.
+  if (goal_ == Goal::kSealLeader || route.address == std::exchange(suspect_address_, {})) {
+    co_return ReplaceLeader();
+  }
+  const Result<pb::Reply> reply = co_await SendProbe(route, deadline);
+  if (reply.ok() && reply->code() == pb::Reply::NOT_LEADER && reply->route().term() > route.term) {
+    co_return co_await AwaitMove({reply->route().address(), reply->route().term()}, deadline);
+  }
+  if (!IsOk(reply) || reply->is_stalled()) {
+    co_return ReplaceLeader();
+  }
+  leader_ = route;
+  const bool is_outranked =
+      goal_ == Goal::kHigherRank &&
+      reply->colocation_rank() > dependencies_.policy.GetColocationRank(runtime_.GetTime());
+  co_return goal_ <= Goal::kReplacement || is_outranked ? State::kFoundRemoteLeader
+                                                        : State::kAskingForRelease;
 }
 
-// Hundreds of nodes may wait for one claim. Asking the claimant is faster than polling the binding,
-// and leaves the binding's request rate to the takeover itself.
-Task<Result<Takeover::State>> Takeover::AwaitClaimant() {
-  const TimePoint now = runtime_.GetTime();
-  const TimePoint poll_time = now + runtime_.AddJitter(kClaimPollInterval);
-  const std::string address = binding_.value.claimant_address();
-  if (!address.empty() && address != identity_.peer_address) {
-    PeerRequest request;
-    request.message.set_namespace_name(shard_.namespace_name());
-    request.message.set_await_takeover(true);
-    const Result<pb::Reply> reply = co_await peers_.Call(
-        address, request, now + runtime_.AddJitter(peers_.tuning().ping_timeout));
-    if (reply.ok() && reply->code() == pb::Reply::OK) {
-      runtime_.Count<"node.takeovers_awaited">();
-      leader_address_ = address;
-      co_return goal_ == Goal::kAnyLeader ? State::kFoundRemoteLeader : State::kReadingBinding;
-    }
+Task<Result<pb::Reply>> Takeover::SendProbe(Route route, TimePoint deadline) {
+  PeerRequest probe;
+  probe.message.set_namespace_name(shard_.namespace_name());
+  probe.message.set_route_term(route.term);
+  co_return co_await dependencies_.peers.Call(route.address, probe, deadline);
+}
+
+// The bound term was released for `successor`. Across a partition, a race for the binding would
+// starve it.
+Task<Result<Takeover::State>> Takeover::AwaitMove(Route successor, TimePoint deadline) {
+  if (std::exchange(awaited_term_, successor.term) != successor.term) {
+    move_deadline_ = runtime_.GetTime() + dependencies_.policy.tuning().move_timeout;
   }
-  co_await SleepUntil(poll_time);
+  if (successor.address.empty() || successor.address == own_address_) {
+    co_return State::kRecoveringLog;
+  }
+  if (IsOk(co_await SendProbe(successor, deadline)) && goal_ <= Goal::kReplacement) {
+    leader_ = std::move(successor);
+    co_return State::kFoundRemoteLeader;
+  }
+  if (runtime_.GetTime() >= move_deadline_ ||
+      dependencies_.peers.AppearsExited(successor.address)) {
+    co_return ReplaceLeader();
+  }
+  co_await Sleep(runtime_, kPollInterval);
   co_return State::kReadingBinding;
 }
 
-Task<Result<Takeover::State>> Takeover::ClaimShard(TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(co_await ReplaceClaim(session_->log().value, deadline));
-  co_return State::kProbingLeader;
+Takeover::State Takeover::ReplaceLeader() {
+  if (goal_ == Goal::kAnyLeader && delegated_address_ != binding_.value.peer_address()) {
+    suspect_address_ = binding_.value.peer_address();
+    return State::kDelegating;
+  }
+  return State::kRecoveringLog;
 }
 
 Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
-  if (health_ == LeaderHealth::kServing && std::exchange(is_preload_due_, false)) {
-    DEED_CO_RETURN_IF_ERROR(co_await loader_.Refresh(deadline));
-  }
-  if (IsBoundToOwnLog()) {
-    co_return State::kLoading;
-  }
-  SealPolicy& seal_policy = observed_.seal_policy;
-  if (health_ == LeaderHealth::kServing) {
-    PeerRequest request;
-    request.message.set_namespace_name(shard_.namespace_name());
-    request.message.set_release_term(observed_.term);
-    // The reply proves nothing. The loader looks for the release in the log.
-    std::ignore = co_await peers_.Call(binding_.value.peer_address(), request, deadline);
-  } else if (health_ == LeaderHealth::kAbsent && !observed_.is_request_written &&
-             (!seal_policy.is_release_requested() || seal_policy.has_log_advanced())) {
-    // A process that has exited answers no request, and its shards would contend for its head.
-    if (!seal_policy.has_log_advanced() && peers_.AppearsExited(binding_.value.peer_address())) {
-      runtime_.Count<"node.release_requests_skipped">();
-      co_return State::kLoading;
-    }
-    pb::NamespaceTerm request;
-    request.set_namespace_name(shard_.namespace_name());
-    request.set_term(observed_.term);
-    const LogId log{GetCurrentTerm(binding_.value).log_id()};
-    // All shards of the log share its head, and a store may allow one write a second to a key. The
-    // fence needs that write, so only a log that advances is asked again after a timeout.
-    const Duration timeout = kMinRequestTimeout + 4 * pool_.control_writes.latency.median();
-    const Status status =
-        (co_await RequestRelease(pool_, log, std::move(request), runtime_.GetTime() + timeout))
-            .status();
-    if (!status.ok() && !IsTransient(status.code())) {
-      co_return status;
-    }
-    observed_.is_request_written = status.ok();
-    if (status.ok() || !seal_policy.is_release_requested()) {
-      seal_policy.RecordReleaseRequest(runtime_.GetTime());
-    }
-  }
-  co_return State::kLoading;
-}
-
-Task<Result<Takeover::State>> Takeover::LoadReplica(TimePoint deadline) {
-  const TimePoint start_time = runtime_.GetTime();
-  DEED_CO_ASSIGN_OR_RETURN(const bool is_loaded, co_await LoadUnlessRecovered(deadline));
-  if (!is_loaded) {
+  DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_current, co_await LoadReplica(deadline));
+  if (!is_current) {
     co_return State::kProbingLeader;
   }
-  binding_ = loader_.binding();
-  if (GetCurrentTerm(binding_.value).term() != observed_.term) {
+  const std::shared_ptr<LogTail> tail = loader_.GetCurrentTail();
+  PeerRequest request;
+  request.message.set_namespace_name(shard_.namespace_name());
+  request.message.set_release_term(loaded_term_);
+  request.message.set_successor_address(own_address_);
+  // The reply proves nothing. The loader looks for the release in the log.
+  std::ignore = co_await dependencies_.peers.Call(binding_.value.peer_address(), request, deadline);
+  DEED_CO_RETURN_IF_ERROR((co_await tail->Refresh(deadline)).status());
+  DEED_CO_RETURN_IF_ERROR(co_await loader_.CatchUp(deadline));
+  co_return loader_.IsTermEnded() ? State::kBinding : State::kReadingBinding;
+}
+
+Task<Result<Takeover::State>> Takeover::RecoverLog(TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
+  if (IsBoundToOwnLog()) {
+    co_return co_await RecoverOwnTerm(deadline);
+  }
+  const TermKey term(shard_.namespace_name(), GetCurrentTerm(binding_.value).term());
+  const std::shared_ptr<LogRecovery> recovery = dependencies_.recoveries.Join(
+      {GetCurrentTerm(binding_.value).log_id()}, binding_.value.peer_address());
+  recovery->AddTerm(term);
+  const absl::Cleanup remove_term = [&] { recovery->RemoveTerm(term); };
+  if (goal_ == Goal::kSealLeader) {
+    goal_ = Goal::kReplacement;  // The request covers no other log.
+    if (binding_.value.peer_address() == suspect_address_) {
+      recovery->SkipDetection();
+    }
+  }
+  co_return co_await FollowRecovery(*recovery, deadline);
+}
+
+Task<Result<Takeover::State>> Takeover::FollowRecovery(LogRecovery& recovery, TimePoint deadline) {
+  const auto wait_for_leader = [&]() -> Task<Result<bool>> {
+    co_await recovery.WaitForInterruption();
+    DEED_CO_RETURN_IF_ERROR(recovery.result().value_or(Status()));
+    // If the writer runs but does not lead the shard, the load must go on to find its release.
+    co_await Sleep(runtime_, IsOk(co_await SendProbe(GetBoundRoute(), deadline))
+                                 ? Duration::zero()
+                                 : 2 * kStateTimeout);
+    co_return false;
+  };
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_current,
+                           co_await Race(runtime_, LoadReplica(deadline), wait_for_leader()));
+  if (!is_current) {
+    co_return State::kProbingLeader;
+  }
+  for (bool is_last_view = false; !is_last_view && !loader_.IsTermEnded();) {
+    co_await recovery.WaitForChange(loader_.GetCurrentView().end_position);
+    is_last_view = recovery.result().has_value();
+    DEED_CO_RETURN_IF_ERROR(recovery.result().value_or(Status()));
+    DEED_CO_RETURN_IF_ERROR(co_await loader_.CatchUp(runtime_.GetTime() + kStateTimeout));
+    if (GetCurrentTerm(loader_.binding().value).term() != loaded_term_) {
+      break;
+    }
+  }
+  if (loader_.IsTermEnded()) {
+    co_return State::kBinding;
+  }
+  loaded_term_ = 0;
+  co_await Sleep(runtime_, kPollInterval);
+  co_return State::kReadingBinding;
+}
+
+Task<Result<Takeover::State>> Takeover::RecoverOwnTerm(TimePoint deadline) {
+  loaded_term_ = 0;
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_current, co_await LoadReplica(deadline));
+  if (!is_current) {
     co_return State::kProbingLeader;
   }
   if (loader_.IsTermEnded()) {
     co_return State::kBinding;
   }
-  if (IsBoundToOwnLog() && !session_->HasReleased(shard_, observed_.term)) {
-    // An earlier attempt of this log was unresolved. No other writer stores this log's id.
-    runtime_.Count<"node.late_bindings_adopted">();
-    co_return co_await PromoteReplica(loader_.TakeReplica(), observed_.term, deadline);
+  if (session_->HasReleased(shard_, loaded_term_)) {
+    co_await Sleep(runtime_, kPollInterval);
+    co_return State::kProbingLeader;
   }
-
-  const LogView& view = loader_.GetCurrentView();
-  const TimePoint now = runtime_.GetTime();
-  if (!IsBoundToOwnLog() &&
-      (view.head.state() != pb::Head::OPEN ||
-       observed_.seal_policy.ObserveLog(view.end_position, health_, start_time, now))) {
-    co_return State::kSealing;
-  }
-  // A load counts towards the seal only if it starts after the grace period.
-  const TimePoint seal_time = observed_.seal_policy.GetSealTime();
-  const bool is_seal_near =
-      seal_time > start_time && seal_time < now + kPollInterval + (now - start_time);
-  co_await SleepUntil(is_seal_near ? seal_time : now + runtime_.AddJitter(kPollInterval));
-  co_return State::kProbingLeader;
+  // An earlier attempt of this log was unresolved. No other writer stores this log's id.
+  runtime_.Count<"node.late_bindings_adopted">();
+  co_return co_await PromoteReplica(loader_.TakeReplica(), std::exchange(loaded_term_, 0),
+                                    deadline);
 }
 
-Task<Result<Takeover::State>> Takeover::SealLog(TimePoint deadline) {
-  if (loader_.GetCurrentView().head.state() == pb::Head::OPEN) {
-    runtime_.Count<"node.leaders_fenced">();
-    GetLogger().warn("sealing log {} of the node at {} to take over namespace {}",
-                     LogId{GetCurrentTerm(binding_.value).log_id()}.ToString(),
-                     binding_.value.peer_address(), QuoteText(shard_.namespace_name()));
+Task<Result<bool>> Takeover::LoadReplica(TimePoint deadline) {
+  const uint64_t term = GetCurrentTerm(binding_.value).term();
+  if (loaded_term_ == term && GetCurrentTerm(loader_.binding().value).term() == term) {
+    co_return true;
   }
-  const std::shared_ptr<LogTail> tail = loader_.GetCurrentTail();
-  DEED_CO_RETURN_IF_ERROR((co_await tail->Seal(deadline)).status());
+  loaded_term_ = 0;
+  loader_.SetInitialBinding(binding_);
   DEED_CO_RETURN_IF_ERROR(co_await loader_.Refresh(deadline));
   binding_ = loader_.binding();
-  co_return loader_.IsTermEnded() ? State::kBinding : State::kProbingLeader;
+  dependencies_.bindings.Add(shard_, binding_);
+  loaded_term_ = GetCurrentTerm(binding_.value).term();
+  co_return loaded_term_ == term;
 }
 
 Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
   DEED_CHECK(loader_.IsTermEnded());  // S10
   ShardReplica replica = loader_.TakeReplica();
+  loaded_term_ = 0;
+  if (loader_.binding().exists()) {
+    binding_ = loader_.binding();
+  }
   const uint64_t term = GetCurrentTerm(binding_.value).term() + 1;
   const auto add_term = [&](pb::Binding& binding) {
     if (GetCurrentTerm(binding).term() + 1 != term) {
@@ -251,13 +329,12 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
     pb::Binding::Term& added = *binding.add_terms();
     added.set_term(term);
     added.set_log_id(session_->log().value);
-    binding.set_peer_address(identity_.peer_address);
-    binding.clear_claimant_log_id();
-    binding.clear_claimant_address();
+    binding.set_peer_address(own_address_);
     return true;
   };
   DEED_CO_ASSIGN_OR_RETURN(binding_,
                            co_await UpdateBinding(pool_, shard_, add_term, deadline, binding_));
+  dependencies_.bindings.Add(shard_, binding_);
   if (binding_.is_own_write) {
     runtime_.Count<"node.terms_bound">();
     co_return co_await PromoteReplica(std::move(replica), term, deadline);
@@ -275,62 +352,12 @@ Task<Result<Takeover::State>> Takeover::PromoteReplica(ShardReplica replica, uin
   co_return State::kProbingLeader;
 }
 
-Takeover::TermObservation Takeover::CreateObservation(uint64_t term) const {
-  return {.term = term, .seal_policy = {policy_.tuning(), pool_.control_writes.latency}};
+Route Takeover::GetBoundRoute() const {
+  return {binding_.value.peer_address(), GetCurrentTerm(binding_.value).term()};
 }
 
 bool Takeover::IsBoundToOwnLog() const {
   return GetCurrentTerm(binding_.value).log_id() == session_->log().value;
-}
-
-Task<LeaderHealth> Takeover::CheckLeaderHealth(TimePoint deadline) {
-  const std::string address = binding_.value.peer_address();
-  if (!binding_.exists() || address == identity_.peer_address) {
-    co_return LeaderHealth::kAbsent;
-  }
-  PeerRequest probe;
-  probe.message.set_namespace_name(shard_.namespace_name());
-  const Result<pb::Reply> reply = co_await peers_.Call(address, probe, deadline);
-  if (peers_.IsStalled(address)) {
-    co_return LeaderHealth::kStalled;
-  }
-  if (goal_ == Goal::kHigherRank && reply.ok() &&
-      reply->colocation_rank() > policy_.GetColocationRank(runtime_.GetTime())) {
-    goal_ = Goal::kAnyLeader;
-  }
-  co_return reply.ok() && reply->code() == pb::Reply::OK ? LeaderHealth::kServing
-                                                         : LeaderHealth::kAbsent;
-}
-
-// Returns false if an absent leader serves again first. Loading a large shard takes longer than the
-// leader waits for the claim to be withdrawn.
-Task<Result<bool>> Takeover::LoadUnlessRecovered(TimePoint deadline) {
-  const auto load = [&]() -> Task<Result<bool>> {
-    DEED_CO_RETURN_IF_ERROR(co_await loader_.Refresh(deadline));
-    co_return true;
-  };
-  const auto wait_for_recovery = [&]() -> Task<Result<bool>> {
-    do {
-      co_await Sleep(runtime_, peers_.tuning().ping_timeout);
-    } while (health_ != LeaderHealth::kAbsent || goal_ != Goal::kAnyLeader ||
-             co_await CheckLeaderHealth(deadline) != LeaderHealth::kServing);
-    co_return false;
-  };
-  co_return co_await Race(runtime_, load(), wait_for_recovery());
-}
-
-// Replaces the claim that was last observed.
-Task<Status> Takeover::ReplaceClaim(uint64_t new_log_id, TimePoint deadline) {
-  const auto replace = [&](pb::Binding& binding) {
-    const bool is_unchanged = GetCurrentTerm(binding).term() == observed_.term &&
-                              binding.claimant_log_id() == observed_.claimant_log_id;
-    binding.set_claimant_log_id(new_log_id);
-    binding.set_claimant_address(new_log_id == 0 ? "" : identity_.peer_address);
-    return is_unchanged;
-  };
-  DEED_CO_ASSIGN_OR_RETURN(binding_,
-                           co_await UpdateBinding(pool_, shard_, replace, deadline, binding_));
-  co_return Status();
 }
 
 }  // namespace deed

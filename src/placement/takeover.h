@@ -6,9 +6,11 @@
 #include <string>
 
 #include "leader/own_log.h"
-#include "peer/peer_client.h"
+#include "placement/binding_cache.h"
+#include "placement/log_recovery.h"
+#include "placement/member_table.h"
 #include "placement/placement_policy.h"
-#include "placement/seal_policy.h"
+#include "placement/route_table.h"
 #include "replica/replica_loader.h"
 
 namespace deed {
@@ -21,97 +23,99 @@ class Takeover {
     PoolAccess& pool;
     const NodeIdentity& identity;
     const PlacementPolicy& policy;
+    const MemberTable& members;
     OwnLog& own_log;
     PeerClient& peers;
     LogTailCache& tails;
+    BindingCache& bindings;
+    LogRecoveries& recoveries;
   };
 
   // Each goal overrides those before it.
   enum class Goal {
-    kAnyLeader,
-    kHigherRank,  // kSuccessor, unless the leader has a higher colocation rank than this node.
-    // kLocalLeader, but loads the shard before it asks a working leader for a release. That takes
-    // longer, but the shard is without a leader only while the last segments are read.
-    kSuccessor,
-    kLocalLeader,  // Takes the shard from a working leader too.
+    kAnyLeader,    // Leaves the replacement of a failed leader to that leader's successor.
+    kReplacement,  // Replaces a failed leader with this node.
+    kHigherRank,   // kLocalLeader, unless the leader has a higher colocation rank than this node.
+    // Takes the shard from a working leader too. It asks for the release after the load, so the
+    // shard is without a leader only while the last segments are read.
+    kLocalLeader,
+    kSealLeader,  // The same by a seal, for which the leader has asked.
   };
 
-  // The address of a remote leader, or nullopt if this node leads.
-  using Leadership = std::optional<std::string>;
+  // The route to a remote leader, or nullopt if this node leads.
+  using Leadership = std::optional<Route>;
 
   Takeover(const Dependencies& dependencies, ShardId shard);
 
   void AddGoal(Goal goal);
-
+  // Records that some node got no answer from the leader at `address`.
+  void Suspect(std::string address) { suspect_address_ = std::move(address); }
   // Lets Run continue until `deadline`.
   void ExtendDeadline(TimePoint deadline) { deadline_ = std::max(deadline_, deadline); }
 
   Task<Result<Leadership>> Run();
 
+  // Waits while this node is about to lead. No state in which this waits depends on another node's
+  // search, so searches cannot wait for each other.
+  Task<> WaitWhileAcquiring(TimePoint deadline);
+
   // Returns the latest transient error, which explains a timeout.
   const Status& last_error() const { return last_error_; }
 
  private:
-  // In the order of a takeover by a seal. Each state may also lead back to kProbingLeader, and an
-  // error leads to kReadingBinding.
+  // Each state may also lead back to kReadingBinding.
   enum class State {
+    kDelegating,
     kReadingBinding,
     kProbingLeader,
-    kAwaitingClaimant,
-    kClaiming,
-    kRequestingRelease,
-    kLoading,
-    kSealing,
+    kAskingForRelease,  // Of a leader that serves.
+    kRecoveringLog,     // Of one that does not.
     kBinding,
     kFoundRemoteLeader,
   };
 
-  // What this node has observed of one term.
-  struct TermObservation {
-    uint64_t term = 0;
-    uint64_t claimant_log_id = 0;
-    TimePoint claim_seen_time;
-    bool has_claimed = false;
-    bool is_request_written = false;
-    SealPolicy seal_policy;
-  };
-
   // Each runs one state and returns the next.
-  Task<Result<State>> RunState(State state, TimePoint deadline);
+  Task<Result<State>> RunState(TimePoint deadline);
+  Task<Result<State>> Delegate(TimePoint deadline);
   Task<Result<State>> ReadCurrentBinding(TimePoint deadline);
   Task<Result<State>> ProbeLeader(TimePoint deadline);
-  Task<Result<State>> AwaitClaimant();
-  Task<Result<State>> ClaimShard(TimePoint deadline);
   Task<Result<State>> AskForRelease(TimePoint deadline);
-  Task<Result<State>> LoadReplica(TimePoint deadline);
-  Task<Result<State>> SealLog(TimePoint deadline);
+  Task<Result<State>> RecoverLog(TimePoint deadline);
   Task<Result<State>> BindNextTerm(TimePoint deadline);
 
+  Task<std::optional<std::string>> SelectSuccessor(std::string leader_address);
+  Task<Result<pb::Reply>> SendProbe(Route route, TimePoint deadline);
+  Task<Result<State>> AwaitMove(Route successor, TimePoint deadline);
+  Task<Result<State>> RecoverOwnTerm(TimePoint deadline);
+  Task<Result<State>> FollowRecovery(LogRecovery& recovery, TimePoint deadline);
+  // Returns false if the binding has a later term.
+  Task<Result<bool>> LoadReplica(TimePoint deadline);
   Task<Result<State>> PromoteReplica(ShardReplica replica, uint64_t term, TimePoint deadline);
-  TermObservation CreateObservation(uint64_t term) const;
+  State ReplaceLeader();
+  Route GetBoundRoute() const;
   bool IsBoundToOwnLog() const;
-  Task<LeaderHealth> CheckLeaderHealth(TimePoint deadline);
-  Task<Result<bool>> LoadUnlessRecovered(TimePoint deadline);
-  Task<Status> ReplaceClaim(uint64_t new_log_id, TimePoint deadline);
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
-  const NodeIdentity& identity_;
-  const PlacementPolicy& policy_;
-  OwnLog& own_log_;
-  PeerClient& peers_;
+  const Dependencies dependencies_;
+  const std::string& own_address_ = dependencies_.identity.peer_address;
   const ShardId shard_;
   ReplicaLoader loader_;
   Goal goal_ = Goal::kAnyLeader;
-  bool is_preload_due_ = false;
+  State state_ = State::kDelegating;
+  Condition goal_changed_;
+  Condition state_changed_;
   TimePoint deadline_;
   Status last_error_;
   BindingRevision binding_;
-  TermObservation observed_ = CreateObservation(0);
-  // The results of kProbingLeader.
-  LeaderHealth health_ = LeaderHealth::kAbsent;
+  uint64_t loaded_term_ = 0;
+  std::string suspect_address_;
+  std::string delegated_address_;  // The last leader whose replacement was left to its successor.
+  // The term that a released leader's successor is to bind, and the time that it has for that.
+  uint64_t awaited_term_ = 0;
+  TimePoint move_deadline_;
   SessionPointer session_;
-  std::string leader_address_;  // For kFoundRemoteLeader.
+  Route leader_;  // For kFoundRemoteLeader.
 };
 
 }  // namespace deed

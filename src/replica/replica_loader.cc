@@ -35,6 +35,19 @@ std::shared_ptr<LogTail> ReplicaLoader::GetCurrentTail() const {
   return tails_.at({GetCurrentTerm(binding_.value).log_id()});
 }
 
+Task<Status> ReplicaLoader::CatchUp(TimePoint deadline) {
+  const std::shared_ptr<const LogView> view = GetCurrentTail()->view();
+  ShardReplica replica = TakeReplica();
+  const uint64_t term = GetCurrentTerm(binding_.value).term();
+  if (replica.term() != term || view->head.state() == pb::Head::RETIRED ||
+      !(co_await LoadTerm(replica, term, *view, deadline)).ok()) {
+    co_return co_await Refresh(deadline);
+  }
+  replica_ = std::move(replica);
+  current_view_ = view;
+  co_return Status();
+}
+
 Task<Status> ReplicaLoader::LoadUntilStable() {
   const TimePoint deadline = pool_.runtime.GetTime() + kLoadTimeout;
   std::string missed_section_error;

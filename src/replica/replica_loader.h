@@ -23,6 +23,18 @@ class ReplicaLoader {
   // Brings the state to an instant during this call. Reads only what is new, where it can.
   Task<Status> Refresh(TimePoint deadline) { return refresher_.Run(deadline); }
 
+  // Lets the first Refresh start from `binding`, which may be outdated, instead of reading it.
+  void SetInitialBinding(BindingRevision binding) {
+    if (!binding_.exists()) {
+      binding_ = std::move(binding);
+    }
+  }
+
+  // Applies the latest view of the current term's log, without reading the binding. The result
+  // holds only if that term is still the last one, which the caller's overwrite of the binding must
+  // show (S11). Requires a successful Refresh, and that none is running.
+  Task<Status> CatchUp(TimePoint deadline);
+
   const NamespaceState& state() const { return replica_.state(); }
   const BindingRevision& binding() const { return binding_; }
 

@@ -104,6 +104,8 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   }
   const SessionPointer session = own_log_.GetSession();
   if (message.has_execute()) {
+    placement_.traffic().RecordOperation(shard->id(), message.caller().id(),
+                                         request.payload.size());
     co_return co_await Execute(session, request, deadline, proof);
   }
   if (message.has_find_operation_id()) {
@@ -114,7 +116,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   }
   Status status;
   if (message.has_release_term() && message.release_term() == shard->term()) {
-    status = co_await session->Release(shard, deadline);
+    status = co_await session->Release(shard, deadline, message.successor_address());
   }
   pb::Reply reply = status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
   reply.set_colocation_rank(placement_.GetColocationRank(runtime_.GetTime()));

@@ -18,9 +18,8 @@ constexpr size_t kMaxOutageCount = 100'000;
 constexpr Duration kLoaderIdleTimeout = 30s;
 // After this, the read goes to the store, which this node may reach although the leader does not.
 constexpr Duration kLeaderTimeout = 5s;
-// The delayed reads of a namespace share one search for its leader in this period. Otherwise their
-// requests for the binding would grow with the outage, until the store throttles the takeover.
-constexpr Duration kProbeInterval = 200ms;
+// The same for a takeover that is running.
+constexpr Duration kReplacementTimeout = 3s;
 
 std::vector<PartPointer> SelectRemovedParts(const pb::Segment& segment,
                                             const std::string& namespace_name,
@@ -42,15 +41,13 @@ std::vector<PartPointer> SelectRemovedParts(const pb::Segment& segment,
 }  // namespace
 
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
-                                 const RoutingTuning& tuning, RouteTable& routes, OwnLog& own_log,
-                                 PeerClient& peers, LogTailCache& tails, LeaderDirectory& directory,
-                                 OutcomeFinder& outcomes, Router& router)
+                                 const RoutingTuning& tuning, OwnLog& own_log, LogTailCache& tails,
+                                 LeaderDirectory& directory, OutcomeFinder& outcomes,
+                                 Router& router)
     : pool_(pool),
       identity_(identity),
       tuning_(tuning),
-      routes_(routes),
       own_log_(own_log),
-      peers_(peers),
       tails_(tails),
       directory_(directory),
       outcomes_(outcomes),
@@ -160,77 +157,82 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
   if (identity_.mode == NodeMode::kReadOnly) {
     co_return co_await QueryStore(request.message, deadline);
   }
-  if (const ShardLeaderPointer shard = own_log_.Find(id)) {
-    const SessionPointer session = own_log_.GetSession();
-    if (request.message.has_find_operation_id()) {
-      co_return co_await outcomes_.QueryLeader(session, request.message, deadline);
+  Route failed_route;
+  for (bool has_waited = false;; has_waited = true) {
+    if (const ShardLeaderPointer shard = own_log_.Find(id)) {
+      const SessionPointer session = own_log_.GetSession();
+      if (request.message.has_find_operation_id()) {
+        co_return co_await outcomes_.QueryLeader(session, request.message, deadline);
+      }
+      co_return co_await session->Query(shard, request.message, deadline);
     }
-    co_return co_await session->Query(shard, request.message, deadline);
-  }
-  const std::optional<std::string> route = routes_.Find(id);
-  if (route) {
-    if (std::optional<pb::Reply> reply = co_await AskLeader(*route, request, deadline)) {
-      co_return std::move(*reply);
+    std::optional<Route> route = directory_.FindRoute(id);
+    while (route) {
+      if (std::optional<pb::Reply> reply = co_await AskLeader(*route, request, deadline)) {
+        co_return std::move(*reply);
+      }
+      failed_route = *route;
+      const std::optional<Route> next = directory_.FindRoute(id);
+      route = next && next->term > route->term ? next : std::nullopt;
     }
+    if (has_waited) {
+      co_return co_await QueryWithoutRoute(request, std::move(failed_route), deadline);
+    }
+    co_await directory_.AwaitReplacement(
+        id, std::min(deadline, runtime_.GetTime() + kReplacementTimeout));
   }
-  if (const auto outage = outages_.find(id);
-      outage != outages_.end() && runtime_.GetTime() < outage->second.next_probe_time) {
-    co_return MakeError(StatusCode::kUnavailable, "the leader of {} does not answer",
-                        QuoteText(id.namespace_name()));
-  }
+}
+
+Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request, Route failed_route,
+                                                           TimePoint deadline) {
+  const ShardId id(request.message.namespace_name());
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
-                           co_await ReadBinding(pool_, id, deadline));
+                           co_await directory_.bindings().Read(id, deadline));
   if (!binding.exists()) {
     co_return request.message.has_find_operation_id() ? MakeReply(pb::Reply::NO_RECEIPT)
                                                       : AnswerQuery({}, request.message, 0);
   }
-  const std::string& address = binding.value.peer_address();
-  if (address != route && address != identity_.peer_address) {
-    if (std::optional<pb::Reply> reply = co_await AskLeader(address, request, deadline)) {
-      routes_.Set(id, address);
+  const Route route{binding.value.peer_address(), GetCurrentTerm(binding.value).term()};
+  if (route.address == identity_.peer_address) {
+    co_return co_await QueryStore(request.message, deadline);
+  }
+  if (route != failed_route) {
+    directory_.SetRoute(id, route);
+    if (std::optional<pb::Reply> reply = co_await AskLeader(route, request, deadline)) {
       co_return std::move(*reply);
     }
   }
-  if (!IsStoreReadDue(id, binding.value)) {
+  if (identity_.mode == NodeMode::kServer && !IsStoreReadDue(id, route.term)) {
     runtime_.Count<"node.reads_delayed">();
-    outages_[id].next_probe_time = runtime_.GetTime() + kProbeInterval;
-    co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer", address);
+    co_return MakeError(StatusCode::kUnavailable, "the leader at {} does not answer",
+                        route.address);
   }
   co_return co_await QueryStore(request.message, deadline);
 }
 
-bool NamespaceReader::IsStoreReadDue(const ShardId& id, const pb::Binding& binding) {
-  const bool is_claimed = binding.claimant_log_id() != 0;
-  if (identity_.mode != NodeMode::kServer ||
-      (binding.peer_address() == identity_.peer_address && !is_claimed)) {
-    return true;
-  }
+bool NamespaceReader::IsStoreReadDue(const ShardId& id, uint64_t term) {
   if (outages_.size() >= kMaxOutageCount) {
     outages_.clear();
   }
   const TimePoint now = runtime_.GetTime();
   Outage& outage = outages_[id];
-  if (outage.term != GetCurrentTerm(binding).term()) {
-    outage = {GetCurrentTerm(binding).term(), now};
+  if (outage.term != term) {
+    outage = {term, now};
   }
-  return now - outage.start_time >= (is_claimed || peers_.IsSlow(binding.peer_address())
-                                         ? tuning_.claimed_read_delay
-                                         : tuning_.store_read_delay);
+  return now - outage.start_time >= tuning_.store_read_delay;
 }
 
-Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(std::string address, PeerRequest& request,
+// A leader that reports overload has answered. Its readers would only add load to the store.
+Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(Route route, PeerRequest& request,
                                                           TimePoint deadline) {
   const ShardId id(request.message.namespace_name());
   Result<pb::Reply> reply = co_await router_.Forward(
-      address, request, std::min(deadline, runtime_.GetTime() + kLeaderTimeout));
-  // A rejection is an answer: reading the binding or the shard instead would only add load.
+      route, request, std::min(deadline, runtime_.GetTime() + kLeaderTimeout));
   if (reply.ok() && reply->code() != pb::Reply::NOT_LEADER &&
-      (!IsTransient(GetReplyError(*reply).code()) ||
-       GetReplyError(*reply).code() == StatusCode::kOverloaded)) {
+      GetReplyError(*reply).code() != StatusCode::kUnavailable) {
     outages_.erase(id);
     co_return std::move(*reply);
   }
-  routes_.Invalidate(id, address);
   co_return std::nullopt;
 }
 

@@ -19,8 +19,8 @@ namespace deed {
 class NamespaceReader {
  public:
   NamespaceReader(PoolAccess& pool, const NodeIdentity& identity, const RoutingTuning& tuning,
-                  RouteTable& routes, OwnLog& own_log, PeerClient& peers, LogTailCache& tails,
-                  LeaderDirectory& directory, OutcomeFinder& outcomes, Router& router);
+                  OwnLog& own_log, LogTailCache& tails, LeaderDirectory& directory,
+                  OutcomeFinder& outcomes, Router& router);
 
   // Answers a resolve, list or find_operation_id request. A FAILED reply becomes the error.
   Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
@@ -47,7 +47,6 @@ class NamespaceReader {
   struct Outage {
     uint64_t term = 0;
     TimePoint start_time;
-    TimePoint next_probe_time = TimePoint::min();
   };
 
   struct CachedLoader {
@@ -60,9 +59,10 @@ class NamespaceReader {
   // Repeats QueryOnce until the reserved memory covers the part.
   Task<Result<pb::Reply>> ResolveWithinBudget(PeerRequest& request, TimePoint deadline);
   Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);
-  bool IsStoreReadDue(const ShardId& id, const pb::Binding& binding);
-  Task<std::optional<pb::Reply>> AskLeader(std::string address, PeerRequest& request,
-                                           TimePoint deadline);
+  Task<Result<pb::Reply>> QueryWithoutRoute(PeerRequest& request, Route failed_route,
+                                            TimePoint deadline);
+  bool IsStoreReadDue(const ShardId& id, uint64_t term);
+  Task<std::optional<pb::Reply>> AskLeader(Route route, PeerRequest& request, TimePoint deadline);
   Task<Result<pb::Reply>> QueryStore(const pb::Request& request, TimePoint deadline);
   std::shared_ptr<ReplicaLoader> GetLoader(const ShardId& id);
   Task<> EvictIdleLoaders();
@@ -71,9 +71,7 @@ class NamespaceReader {
   Runtime& runtime_ = pool_.runtime;
   const NodeIdentity& identity_;
   const RoutingTuning tuning_;
-  RouteTable& routes_;
   OwnLog& own_log_;
-  PeerClient& peers_;
   LogTailCache& tails_;
   LeaderDirectory& directory_;
   OutcomeFinder& outcomes_;

@@ -58,15 +58,9 @@ bool Preparation::CollectNamespaces(const pb::Operation& operation) {
   return add(input.home) && std::ranges::all_of(mutated_names, add);
 }
 
-OperationPreparer::OperationPreparer(Runtime& runtime, const RouteTable& routes,
-                                     EpochTracker& epochs, PeerClient& peers,
+OperationPreparer::OperationPreparer(Runtime& runtime, EpochTracker& epochs, PeerClient& peers,
                                      LeaderDirectory& directory, NamespaceReader& reader)
-    : runtime_(runtime),
-      routes_(routes),
-      epochs_(epochs),
-      peers_(peers),
-      directory_(directory),
-      reader_(reader) {}
+    : runtime_(runtime), epochs_(epochs), peers_(peers), directory_(directory), reader_(reader) {}
 
 Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation,
                                                 const pb::Operation& operation,
@@ -143,12 +137,12 @@ Task<Status> OperationPreparer::ColocateNamespaces(Preparation& preparation, Tim
     }
     runtime_.Count<"node.namespaces_gathered">();
     DEED_CO_RETURN_IF_ERROR(co_await directory_.Establish(ShardId(*name), goal, deadline));
-    const std::optional<std::string> address = routes_.Find(ShardId(*name));
-    if (address && session.Find(ShardId(*name)) == nullptr &&
+    const std::optional<Route> route = directory_.FindRoute(ShardId(*name));
+    if (route && session.Find(ShardId(*name)) == nullptr &&
         goal == LeaderDirectory::Goal::kHigherRank) {
       preparation.UnlockAll();
       name = preparation.mutated_names.begin();
-      if (!co_await OfferNamespace(home, *address, deadline)) {
+      if (!co_await OfferNamespace(home, route->address, deadline)) {
         goal = LeaderDirectory::Goal::kLocalLeader;
       }
     }
@@ -161,8 +155,7 @@ Task<bool> OperationPreparer::OfferNamespace(const std::string& name, const std:
   runtime_.Count<"node.homes_offered">();
   PeerRequest request;
   request.message.set_namespace_name(name);
-  request.message.set_adopt(true);
-  request.message.set_adopts_by_rank(true);
+  request.message.set_adopt_by_rank(true);
   const Result<pb::Reply> reply = co_await peers_.Call(address, request, deadline);
   co_return reply.ok() && reply->code() != pb::Reply::FAILED;
 }

@@ -42,8 +42,8 @@ class Preparation {
 // The steps of a Preparation that involve other nodes.
 class OperationPreparer {
  public:
-  OperationPreparer(Runtime& runtime, const RouteTable& routes, EpochTracker& epochs,
-                    PeerClient& peers, LeaderDirectory& directory, NamespaceReader& reader);
+  OperationPreparer(Runtime& runtime, EpochTracker& epochs, PeerClient& peers,
+                    LeaderDirectory& directory, NamespaceReader& reader);
 
   // Reads the copy sources that this node does not lead into `preparation.input`.
   Task<Status> ReadCopiedParts(Preparation& preparation, const pb::Operation& operation,
@@ -59,7 +59,6 @@ class OperationPreparer {
                             TimePoint deadline);
 
   Runtime& runtime_;
-  const RouteTable& routes_;
   EpochTracker& epochs_;
   PeerClient& peers_;
   LeaderDirectory& directory_;

@@ -22,7 +22,7 @@ void AppendPartField(PartPointer part, Cord& reply_bytes) {
 PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
                          const PlacementPolicy& placement,
                          const PendingOperations& pending_operations, PeerVerifier& verifier,
-                         OwnLog& own_log, EpochTracker& epochs, LeaderDirectory& directory,
+                         OwnLog& own_log, EpochTracker& epochs, PlacementService& placement_service,
                          Executor& executor)
     : runtime_(pool.runtime),
       guard_(*pool.guard),
@@ -35,7 +35,7 @@ PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const P
       verifier_(verifier),
       own_log_(own_log),
       epochs_(epochs),
-      directory_(directory),
+      placement_service_(placement_service),
       executor_(executor) {}
 
 Task<Cord> PeerService::ServePeer(Cord bytes) {
@@ -90,7 +90,8 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
     co_return MakeErrorReply(request.status());
   }
   const std::string& name = request->message.namespace_name();
-  if (name.empty()) {
+  if (name.empty() && (request->message.describe_node() ||
+                       request->message.body_case() == pb::Request::BODY_NOT_SET)) {
     co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
   }
   const TimePoint deadline = executor_.GetTryDeadline(request->message.timeout_ms());
@@ -110,19 +111,9 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
     }
   }
   const ShardId id(name);
-  if (request->message.adopt() && placement_.is_leaving()) {
-    co_return MakeReply(pb::Reply::NOT_LEADER);
-  }
-  if (request->message.await_takeover()) {
-    co_await directory_.WaitForSearch(id, deadline);
-  } else if (own_log_.Find(id) == nullptr) {
-    const auto goal = request->message.adopts_by_rank() ? LeaderDirectory::Goal::kHigherRank
-                                                        : LeaderDirectory::Goal::kSuccessor;
-    const Status status =
-        co_await (request->message.adopt() ? directory_.Establish(id, goal, deadline)
-                                           : directory_.AdoptIfBoundHere(id, deadline));
-    if (!status.ok()) {
-      co_return MakeErrorReply(status);
+  if (!request->message.has_execute() || own_log_.Find(id) == nullptr) {
+    if (auto reply = co_await placement_service_.Serve(request->message, deadline)) {
+      co_return *std::move(reply);
     }
   }
   if (const ShardLeaderPointer shard = own_log_.Find(id)) {
@@ -139,6 +130,7 @@ pb::Reply PeerService::DescribeNode() const {
   report.set_epoch(epochs_.epoch());
   report.set_pending_operation_count(pending_operations_.size());
   report.set_is_leaving(placement_.is_leaving());
+  report.set_is_degraded(!placement_.degradation().empty());
   if (const SessionPointer session = own_log_.GetSession()) {
     report.set_log_id(session->log().value);
     report.set_led_namespace_count(session->shards().size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "placement/placement_service.h"
 #include "routing/executor.h"
 #include "routing/pending_operations.h"
 
@@ -11,7 +12,7 @@ class PeerService {
   PeerService(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
               const PlacementPolicy& placement, const PendingOperations& pending_operations,
               PeerVerifier& verifier, OwnLog& own_log, EpochTracker& epochs,
-              LeaderDirectory& directory, Executor& executor);
+              PlacementService& placement_service, Executor& executor);
 
   // The handler of the PeerTransport.
   Task<Cord> ServePeer(Cord bytes);
@@ -36,7 +37,7 @@ class PeerService {
   PeerVerifier& verifier_;
   OwnLog& own_log_;
   EpochTracker& epochs_;
-  LeaderDirectory& directory_;
+  PlacementService& placement_service_;
   Executor& executor_;
 };
 

@@ -39,25 +39,24 @@ Task<Result<pb::Reply>> Router::RepeatUntilAnswered(Try run_try, Backoff backoff
   }
 }
 
-Task<Result<pb::Reply>> Router::Forward(std::string address, PeerRequest& request,
-                                        TimePoint deadline) {
+Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimePoint deadline) {
   const FlowKey key = GetFlow(request);
   const ShardId shard(key.namespace_name);
   const std::shared_ptr<CreditWindow> window = admission_.GetWindow(key);
   CreditWindow::Credit credit(window, key.kind);
   if (!credit.IsGranted()) {
-    const std::optional<std::string> route = routes_.Find(shard);
     if (!co_await credit.WaitUntilGranted(deadline)) {
       co_return MakeBacklogReply(key);
     }
-    if (routes_.Find(shard) != route) {
+    if (directory_.FindRoute(shard) != route) {
       co_return MakeError(StatusCode::kUnavailable, "the leader of namespace {} has changed",
                           QuoteText(key.namespace_name));
     }
   }
   request.message.set_used_credit_count(window->used_count());
+  request.message.set_route_term(route.term);
   const TimePoint send_time = runtime_.GetTime();
-  Result<pb::Reply> reply = co_await peers_.Call(address, request, deadline);
+  Result<pb::Reply> reply = co_await peers_.Call(route.address, request, deadline);
   const TimePoint now = runtime_.GetTime();
   if (reply.ok() && reply->has_grant()) {
     if (request.payload.size() >= kMinTransitSampleBytes) {
@@ -71,9 +70,7 @@ Task<Result<pb::Reply>> Router::Forward(std::string address, PeerRequest& reques
     // effect.
     co_return key.kind == RequestKind::kRead ? MakeBacklogReply(key) : std::move(reply);
   }
-  if (!reply.ok() || reply->code() == pb::Reply::NOT_LEADER || reply->is_stalled()) {
-    routes_.Invalidate(shard, address);
-  }
+  directory_.RecordResult(shard, route, reply);
   co_return reply;
 }
 

@@ -6,7 +6,7 @@
 
 #include "peer/admission_controller.h"
 #include "peer/peer_client.h"
-#include "placement/route_table.h"
+#include "placement/leader_directory.h"
 #include "runtime/backoff.h"
 
 namespace deed {
@@ -18,15 +18,16 @@ class Router {
  public:
   using Try = std::function<Task<Result<pb::Reply>>()>;
 
-  Router(Runtime& runtime, RouteTable& routes, PeerClient& peers, AdmissionController& admission)
-      : runtime_(runtime), routes_(routes), peers_(peers), admission_(admission) {}
+  Router(Runtime& runtime, LeaderDirectory& directory, PeerClient& peers,
+         AdmissionController& admission)
+      : runtime_(runtime), directory_(directory), peers_(peers), admission_(admission) {}
 
   // Repeats `run_try` while it fails with a transient error. A FAILED reply becomes the error.
   Task<Result<pb::Reply>> RepeatUntilAnswered(Try run_try, Backoff backoff, TimePoint deadline);
 
-  // Sends an operation or a read to the node at `address`, once it has a credit. Erases the route
+  // Sends an operation or a read along `route`, once it has a credit. Gives up the route
   // if that node does not lead or does not answer, but not if it is overloaded.
-  Task<Result<pb::Reply>> Forward(std::string address, PeerRequest& request, TimePoint deadline);
+  Task<Result<pb::Reply>> Forward(Route route, PeerRequest& request, TimePoint deadline);
 
   // Runs `serve` for an operation that this node leads, once it has a credit.
   Task<Result<pb::Reply>> ServeLocally(PeerRequest& request, Try serve, TimePoint deadline);
@@ -36,7 +37,7 @@ class Router {
 
  private:
   Runtime& runtime_;
-  RouteTable& routes_;
+  LeaderDirectory& directory_;
   PeerClient& peers_;
   AdmissionController& admission_;
 };

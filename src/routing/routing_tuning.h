@@ -8,11 +8,9 @@ namespace deed {
 
 // See NodeTuning.
 struct RoutingTuning {
-  // A server loads a namespace from the store once its reads have found no leader for this long, or
-  // for `claimed_read_delay` while a takeover is claimed or the leader is slow. Otherwise every
-  // reader of a table would load it whenever the leader is slow.
+  // A server loads a namespace from the store once its reads have found neither a leader nor a
+  // takeover for this long. Otherwise every reader of a table would load it in each failover.
   Duration store_read_delay = 500ms;
-  Duration claimed_read_delay = 10s;
 
   // Bounds the large manifests that resolves transfer at once, and separately the sum of the other
   // resolves' allowances. See journal/resolve-memory.md.

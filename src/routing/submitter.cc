@@ -27,13 +27,12 @@ void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& pa
 }  // namespace
 
 Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
-                     RouteTable& routes, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
-                     PeerClient& peers, LeaderDirectory& directory, Executor& executor,
-                     ReferenceSource& references, AdmissionController& admission, Router& router)
+                     OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
+                     LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
+                     AdmissionController& admission, Router& router)
     : pool_(pool),
       settings_(settings),
       identity_(identity),
-      routes_(routes),
       own_log_(own_log),
       epochs_(epochs),
       holds_(holds),
@@ -239,8 +238,8 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
   }
   const ShardId& home = submission.home;
   while (own_log_.Find(home) == nullptr) {
-    const std::optional<std::string> address = routes_.Find(home);
-    if (!address) {
+    const std::optional<Route> route = directory_.FindRoute(home);
+    if (!route) {
       DEED_CO_RETURN_IF_ERROR(
           co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
       continue;
@@ -252,9 +251,9 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
     }
     ++submission.try_count;
     runtime_.Count<"node.operations_forwarded">();
-    Result<pb::Reply> reply = co_await router_.Forward(*address, submission.request, deadline);
+    Result<pb::Reply> reply = co_await router_.Forward(*route, submission.request, deadline);
     if (!reply.ok() || reply->code() != pb::Reply::OK) {
-      submission.leader_store_error = peers_.GetStoreError(*address);
+      submission.leader_store_error = peers_.GetStoreError(route->address);
     }
     co_return reply;
   }

@@ -17,9 +17,9 @@ namespace deed {
 class Submitter {
  public:
   Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
-            RouteTable& routes, OwnLog& own_log, EpochTracker& epochs, HoldTable& holds,
-            PeerClient& peers, LeaderDirectory& directory, Executor& executor,
-            ReferenceSource& references, AdmissionController& admission, Router& router);
+            OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
+            LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
+            AdmissionController& admission, Router& router);
 
   // Thread-safe if the Runtime's wall clock and random generator are.
   OperationId CreateOperationId();
@@ -61,7 +61,6 @@ class Submitter {
   Runtime& runtime_ = pool_.runtime;
   const pb::Pool& settings_;
   const NodeIdentity& identity_;
-  RouteTable& routes_;
   OwnLog& own_log_;
   EpochTracker& epochs_;
   HoldTable& holds_;

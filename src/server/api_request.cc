@@ -35,6 +35,9 @@ Task<Status> ApiRequest::Respond(HttpResponse response) {
   if (response.status == 503) {
     response.headers.emplace_back("Retry-After", "1");
   }
+  if (context.service.IsDegraded()) {
+    response.headers.emplace_back("Deed-Degraded", "true");
+  }
   if (context.is_unready) {
     response.headers.emplace_back("Connection", "close");
   }

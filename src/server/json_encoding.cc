@@ -29,6 +29,7 @@ Json EncodeMember(const MemberStatus& member) {
                  {"led_namespace_count", member.report->led_namespace_count},
                  {"pending_operation_count", member.report->pending_operation_count},
                  {"stalled", member.report->is_stalled},
+                 {"degraded", member.report->is_degraded},
                  {"leaving", member.report->is_leaving}});
   }
   return json;
@@ -117,6 +118,7 @@ Json EncodeResult(const NodeStatus& status) {
           {"unresolved_segment_count", status.unresolved_segment_count},
           {"oldest_unresolved_segment_age_ms", status.oldest_unresolved_segment_age_ms},
           {"buffered_bytes", status.buffered_bytes},
+          {"degraded", !status.degraded_reason.empty()},
           {"led_namespaces", status.led_namespaces},
           {"counters", status.counters}};
 }

@@ -162,6 +162,8 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
       MakeGauge("deed_queued_requests", "Requests that wait for the thread or for credits",
                 status.admission.queued_request_count),
       MakeAdmissionGauge(status.admission),
+      MakeGauge("deed_degraded", "1 if the node is far slower than its peers",
+                status.degraded_reason.empty() ? 0 : 1),
       MakeGauge("deed_log_open", "1 if the node has an open log", status.log_id.empty() ? 0 : 1),
       MakeGauge("deed_collector_state_readable", "1 if this scrape read the collector's state",
                 collector.ok() ? 1 : 0),

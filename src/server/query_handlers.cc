@@ -65,6 +65,10 @@ Task<Status> HandleHealth(ApiRequest& request) {
   if (!status.stop_reason.empty()) {
     co_return Status(StatusCode::kCorrupt, status.stop_reason);
   }
+  if (!status.degraded_reason.empty()) {
+    co_return MakeError(StatusCode::kUnavailable, "the node is degraded: {}",
+                        status.degraded_reason);
+  }
   co_return co_await request.RespondWithJson({{"status", "ready"}});
 }
 

@@ -122,6 +122,8 @@ std::unique_ptr<ReadStream> NodeService::OpenReadStream(PartVersion part, ReadPl
       std::move(account), total_window_size_, ClampTimeout(timeout));
 }
 
+bool NodeService::IsDegraded() const { return core_.IsDegraded(); }
+
 NodeStatus NodeService::GetStatus() const {
   NodeStatus status = core_.GetStatus();
   status.buffered_bytes = account_->budget->GetReservedBytes();

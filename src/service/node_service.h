@@ -81,6 +81,7 @@ class NodeService {
                                              std::chrono::milliseconds timeout);
 
   NodeStatus GetStatus() const;
+  bool IsDegraded() const;
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
   Task<Result<CollectorStatus>> GetCollectorStatus(TimePoint deadline);
 

@@ -85,9 +85,10 @@ TEST_F(SealingTest, OutagesDuringAPartitionSealNobody) {
 }
 
 TEST_F(SealingTest, ReachableWriterIsSealedOnlyAfterALongSilence) {
-  StartActorNode();
+  sim::SimNode& actor = StartActorNode();
   sim::SimNode& silent = cluster_.StartNode("silent");
-  Publish(silent, "part", MakeMixedFiles("a"));
+  // As a leader, it would have its log sealed at once.
+  Publish(actor, "part", MakeMixedFiles("a"));
   cluster_.server().SetFaults({{.client = "silent", .error_before_apply = 1, .read_error = 1}});
   RunFor(55s);
   EXPECT_EQ(GetCounter("gc.seals"), 0);

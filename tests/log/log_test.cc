@@ -24,7 +24,10 @@ class LogTest : public StoreFixture {
     writer_.emplace(first_.pool, kLog, options);
     monitor_.emplace(first_.pool, *writer_, options,
                      *first_.runtime.Run(CreateHead(first_.pool, kLog, GetDeadline())),
-                     [this](const pb::NamespaceTerm& term) { released_term_ = term.term(); });
+                     [this](const pb::NamespaceTerm& term) {
+                       released_term_ = term.term();
+                       return released_term_ == 4;
+                     });
   }
 
   uint64_t Append(size_t change_count = 1) {
@@ -402,16 +405,22 @@ TEST_F(LogTest, SealDiscardsAnUnfinishedRecord) {
   EXPECT_EQ(view.segments.size(), 1);
 }
 
-TEST_F(LogTest, ReleaseRequestReachesTheWriterAndCreatesNoHead) {
-  pb::NamespaceTerm request;
-  request.set_term(4);
-  const auto send_request = [&] {
-    return second_.runtime.Run(RequestRelease(second_.pool, kLog, request, GetDeadline()));
-  };
-  EXPECT_EQ(send_request().code(), StatusCode::kCorrupt);
+TEST_F(LogTest, CheckpointKeepsOnlyThePendingReleaseRequests) {
   OpenLog();
-  EXPECT_TRUE(send_request()->is_own_write);
+  CommitSegments(1);
+  const auto add_requests = [](pb::Head& head) {
+    head.add_release_requests()->set_term(3);
+    head.add_release_requests()->set_term(4);
+    return true;
+  };
+  ASSERT_TRUE(second_.runtime
+                  .Run(UpdateRegister<pb::Head>(second_.pool, GetHeadKey(kLog), add_requests,
+                                                GetDeadline()))
+                  .ok());
   EXPECT_TRUE(scheduler_.RunUntil([&] { return released_term_ == 4; }, 2s));
+  CheckpointAndTrim();
+  ASSERT_EQ(monitor_->value().release_requests_size(), 1);
+  EXPECT_EQ(monitor_->value().release_requests(0).term(), 4);
 }
 
 TEST_F(LogTest, RegistrationReturnsTheEarlierLogsOfTheSameServer) {

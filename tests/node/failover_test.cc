@@ -14,9 +14,16 @@ class FailoverTest : public ::testing::TestWithParam<int> {
   uint64_t GetSealCount() { return cluster.GetCounters()["log.seals_created"]; }
 
   sim::Cluster cluster{{.latency = kS3Latency, .seed = static_cast<uint64_t>(GetParam())}};
-  sim::SimNode& leader = cluster.StartNode("leader");
-  sim::SimNode& peer = cluster.StartNode("peer");
-  sim::SimNode& other_peer = cluster.StartNode("other-peer");
+  sim::SimNode& leader = StartNode("leader");
+  sim::SimNode& peer = StartNode("peer");
+  sim::SimNode& other_peer = StartNode("other-peer");
+
+ private:
+  // The first writer of a namespace stays its leader until a fault, so each test knows its victim.
+  sim::SimNode& StartNode(const std::string& name) {
+    cluster.default_config().tuning.placement.min_tenure = 60min;
+    return cluster.StartNode(name);
+  }
 };
 
 TEST_P(FailoverTest, PeersCommitWithinTwoSecondsOfAKill) {
@@ -113,6 +120,7 @@ TEST_P(FailoverTest, TwoWritersAcrossAPartitionTakeShortTurns) {
 
 TEST_P(FailoverTest, LeaderThatAlwaysRefusedIsAskedForARelease) {
   cluster.network().SetAllLinks("leader", sim::LinkState::kRefusing);
+  WarmUp();  // The gossip at the start was answered.
   EXPECT_THAT(Publish(peer, "shared", "second"), IsCommitted());
   EXPECT_EQ(cluster.GetCounters()["node.release_requests_skipped"], 0);
 }
@@ -125,12 +133,12 @@ TEST_P(FailoverTest, ShortLinkFailureOfOneWriterMovesNoNamespace) {
   cluster.scheduler().RunFor(1s);
   cluster.network().RestoreLinks();
   cluster.scheduler().RunFor(10s);
-  EXPECT_EQ(cluster.GetCounters()["node.claims_withdrawn"], 1);
+  EXPECT_EQ(cluster.GetCounters()["node.release_requests_withdrawn"], 1);
   EXPECT_THAT(leader.core().GetStatus().led_namespaces, ::testing::ElementsAre("shared"));
   EXPECT_LT(other_load.max_latency(), 1s);
 }
 
-TEST_P(FailoverTest, LeaderThatAnswersLateKeepsItsNamespace) {
+TEST_P(FailoverTest, LeaderThatAnswersLateHandsOverWithoutASeal) {
   const BackgroundLoad load(peer, "shared");
   const BackgroundLoad other_load(other_peer, "shared");
   WarmUp();
@@ -140,8 +148,10 @@ TEST_P(FailoverTest, LeaderThatAnswersLateKeepsItsNamespace) {
     leader.runtime().Resume();
     cluster.scheduler().RunFor(100ms);
   }
-  EXPECT_THAT(leader.core().GetStatus().led_namespaces, ::testing::ElementsAre("shared"));
-  EXPECT_LE(cluster.GetCounters()["node.ping_failures"], 4);
+  EXPECT_THAT(leader.core().GetStatus().led_namespaces, ::testing::IsEmpty());
+  EXPECT_EQ(cluster.GetCounters()["node.releases"], 1);
+  EXPECT_EQ(GetSealCount(), 0);
+  EXPECT_EQ(load.failed_count() + other_load.failed_count(), 0);
 }
 
 TEST_P(FailoverTest, ReaderWaitsForATakeoverInsteadOfLoadingTheNamespace) {
@@ -166,6 +176,7 @@ TEST_P(FailoverTest, WaitForATakeoverCostsNoPack) {
 TEST_P(FailoverTest, DelayedReadsShareTheirRequestsForTheBinding) {
   WarmUp();
   cluster.CrashNode(leader);
+  const uint64_t lookup_count = cluster.GetCounters()["node.binding_lookups"];
   const auto resolve = [](sim::SimNode& node) -> Task<> {
     EXPECT_TRUE((co_await node.core().Resolve({"shared", "first"})).ok());
   };
@@ -175,8 +186,8 @@ TEST_P(FailoverTest, DelayedReadsShareTheirRequestsForTheBinding) {
   }
   cluster.scheduler().RunFor(5s);
   EXPECT_EQ(peer.tasks().size(), 0);
-  EXPECT_THAT(cluster.GetCounters()["node.reads_delayed"],
-              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(100)));
+  EXPECT_THAT(cluster.GetCounters()["node.reads_delayed"], ::testing::Gt(0));
+  EXPECT_LE(cluster.GetCounters()["node.binding_lookups"] - lookup_count, 5);
 }
 
 TEST_P(FailoverTest, PeerTakesOverFromALeaderThatCannotReachTheStore) {

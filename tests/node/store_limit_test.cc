@@ -76,7 +76,9 @@ TEST_F(StoreLimitTest, PartsOfAnOversizedBatchAreCommitted) {
 }
 
 TEST_F(StoreLimitTest, OutcomeNamesTheErrorOfTheSegmentsWrite) {
-  cluster.server().SetFaults({{.client = "leader", .error_before_apply = 1}});
+  // If all of its writes failed, the leader would hand the namespace over.
+  cluster.server().SetFaults(
+      {{.key_prefix = "logs/", .client = "leader", .error_before_apply = 1}});
   for (sim::SimNode* node : {&peer, &leader}) {
     const Outcome outcome =
         Commit(*node, {.mutations = {CreatePut(*node, "shared", "part")}, .timeout = 2s});

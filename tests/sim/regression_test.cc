@@ -14,9 +14,8 @@ Task<Result<Outcome>> PublishPart(SimNode& node, std::string name) {
   return node.Publish({"table", std::move(name), nullptr}, {{"file", "bytes"}});
 }
 
-TEST(RegressionTest, TakeoverSlowerThanTheClaimTimeoutEnds) {
+TEST(RegressionTest, ConcurrentTakeoversEnd) {
   Cluster cluster;
-  cluster.default_config().tuning.placement.claim_timeout = 50ms;
   SimNode& leader = cluster.StartNode("leader");
   ASSERT_EQ(leader.Run(PublishPart(leader, "first"))->kind, OutcomeKind::kCommitted);
   cluster.CrashNode(leader);

@@ -89,6 +89,8 @@ class NodeConnections:
         if ssl_context and not is_tls:
             raise ValueError(f"ssl_context is set, so node URL {url!r} must start with https://")
         self.url = url
+        self.is_degraded = False
+        """Whether the latest response said that the node is far slower than its peers."""
         self._address = (parts.hostname, parts.port or (443 if is_tls else 80))
         self._ssl_context = (ssl_context or ssl.create_default_context()) if is_tls else None
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
@@ -114,6 +116,7 @@ class NodeConnections:
             is_sent = self._write_request(connection, request, timeout_s)
             with _convert_socket_errors():
                 response = connection.getresponse()
+            self.is_degraded = response.getheader("Deed-Degraded") is not None
             with response:
                 yield Response(response)
                 is_reusable = is_sent and response.isclosed() and not response.will_close

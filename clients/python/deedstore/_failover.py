@@ -43,7 +43,7 @@ class Try:
 
 
 class Failover:
-    """Sends calls to one node, and moves on to the next when a try fails."""
+    """Sends calls to one node, and moves on to the next when a try fails or it is degraded."""
 
     def __init__(
         self, nodes: Sequence[NodeConnections], timeout_s: float, try_timeout_s: float
@@ -98,6 +98,10 @@ class Failover:
         """Yields the nodes in turn until the timeout, with a growing delay after each cycle."""
         deadline = time.monotonic() + self._timeout_s
         urls = list(self.nodes)
+        if self.nodes[self._preferred_url].is_degraded:
+            # The next turn of the node starts with no knowledge, since it may have recovered.
+            self.nodes[self._preferred_url].is_degraded = False
+            self._preferred_url = urls[(urls.index(self._preferred_url) + 1) % len(urls)]
         first_index = urls.index(first_url if first_url in self.nodes else self._preferred_url)
         urls = urls[first_index:] + urls[:first_index]
         remaining_s, delay_s = self._timeout_s, _MIN_DELAY_S

@@ -1,0 +1,250 @@
+#include "placement/balancer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <tuple>
+#include <utility>
+
+#include "catalog/queries.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kMoveTimeout = 20s;
+// A move makes one store request at a time, on connections that it shares with the receiver's log.
+constexpr size_t kMaxMovesPerReceiver = 128;
+constexpr size_t kMaxBusyReceiverCount = 8;
+constexpr size_t kMaxPublishedRouteCount = 256;
+// Smaller changes are not published, so that the gossip of a steady fleet is quiet.
+constexpr double kMinLoadChangeFraction = 0.15;
+constexpr double kMinLoadChange = 10;
+// An evacuation needs the store, so it is pointless to delay the exit during an outage.
+constexpr Duration kMemberListTimeout = 2s;
+// Each try avoids the receivers that the one before found to be down or draining.
+constexpr int kMaxFailedEvacuationCount = 3;
+
+bool IsChangeSignificant(double previous, double current) {
+  return std::abs(current - previous) > kMinLoadChange + kMinLoadChangeFraction * previous;
+}
+
+}  // namespace
+
+Task<> Balancer::Run() {
+  for (TimePoint time = runtime_.GetTime();;) {
+    PublishRecord();
+    if (rebalancing_.size() == 0 && !dependencies_.policy.is_leaving()) {
+      rebalancing_.Spawn(Rebalance());
+    }
+    const bool was_draining = dependencies_.policy.is_draining();
+    co_await dependencies_.health.WaitForChange(runtime_.GetTime() +
+                                                runtime_.AddJitter(tuning_.planning_interval));
+    if (!was_draining && dependencies_.policy.is_draining()) {
+      rebalancing_.CancelAll();
+    }
+    const TimePoint now = runtime_.GetTime();
+    dependencies_.traffic.Advance(now - std::exchange(time, now));
+  }
+}
+
+void Balancer::PublishRecord() {
+  pb::MemberRecord record;
+  record.set_is_draining(dependencies_.policy.is_draining());
+  record.set_is_congested(dependencies_.health.is_congested());
+  record.set_load(std::lround(dependencies_.traffic.GetTotalLoad()));
+  record.set_capacity(std::lround(dependencies_.health.capacity()));
+  std::vector<std::tuple<double, uint64_t, uint64_t>> routes;
+  if (const SessionPointer session = dependencies_.own_log.GetSession()) {
+    record.set_shard_count(session->shards().size());
+    for (const auto& [id, traffic] : dependencies_.traffic.shards()) {
+      if (const ShardLeaderPointer shard = session->Find(id)) {
+        routes.emplace_back(traffic.GetLoad(), HashShard(id), shard->term());
+      }
+    }
+  }
+  // Among very many shards, the busiest change all the time.
+  const bool is_complete = routes.size() <= kMaxPublishedRouteCount;
+  std::ranges::sort(routes, std::greater());
+  routes.resize(std::min(routes.size(), kMaxPublishedRouteCount));
+  const pb::MemberRecord& previous = dependencies_.members.own_record();
+  bool has_new_route = false;
+  for (const auto& [load, hash, term] : routes) {
+    has_new_route = has_new_route || std::ranges::count(previous.shard_hashes(), hash) == 0;
+    record.add_shard_hashes(hash);
+    record.add_shard_terms(term);
+  }
+  if ((has_new_route && is_complete) || record.is_draining() != previous.is_draining() ||
+      record.is_congested() != previous.is_congested() ||
+      IsChangeSignificant(previous.load(), record.load()) ||
+      (record.load() == 0 && previous.load() != 0) ||
+      IsChangeSignificant(previous.capacity(), record.capacity()) ||
+      IsChangeSignificant(previous.shard_count(), record.shard_count())) {
+    dependencies_.members.Publish(std::move(record));
+  }
+}
+
+MovePlanner Balancer::CreatePlanner() const {
+  return {tuning_, dependencies_.members, dependencies_.members.own_record().process_id()};
+}
+
+LedShard Balancer::DescribeShard(const ShardLeader& shard) const {
+  LedShard description{.id = shard.id(), .tenure = runtime_.GetTime() - shard.adoption_time()};
+  const auto& traffic = dependencies_.traffic.shards();
+  if (const auto entry = traffic.find(shard.id()); entry != traffic.end()) {
+    description.load = entry->second.GetLoad();
+    description.operation_counts = entry->second.operation_counts;
+  }
+  return description;
+}
+
+std::vector<LedShard> Balancer::ListActiveShards() const {
+  std::vector<LedShard> shards;
+  for (const auto& [id, traffic] : dependencies_.traffic.shards()) {
+    if (const ShardLeaderPointer shard = dependencies_.own_log.Find(id)) {
+      shards.push_back(DescribeShard(*shard));
+    }
+  }
+  return shards;
+}
+
+Task<> Balancer::Rebalance() {
+  const TimePoint deadline = runtime_.GetTime() + kMoveTimeout;
+  if (dependencies_.policy.is_draining()) {
+    co_await Evacuate(deadline);
+    co_return;
+  }
+  // A move would only add to the trouble of the store, or be undone by the next transaction (S12).
+  if (dependencies_.health.IsStoreTroubled() || dependencies_.traffic.shards().empty() ||
+      dependencies_.policy.GetColocationRank(runtime_.GetTime()) > 0) {
+    co_return;
+  }
+  MovePlanner planner = CreatePlanner();
+  std::vector<PlannedMove> moves = planner.PlanImprovement(ListActiveShards());
+  is_consolidating_ = !moves.empty() && !planner.is_own_log_needed();
+  const absl::Cleanup on_end = [this] { is_consolidating_ = false; };
+  const TimePoint start_time = runtime_.GetTime();
+  if (const size_t count = moves.size(); co_await RunMoves(std::move(moves), deadline) < count) {
+    // A refusal is immediate. A move that fails later, as for damage, may have loaded the shard.
+    is_consolidating_ = false;
+    co_await Sleep(runtime_, runtime_.GetTime() - start_time);
+  }
+}
+
+Task<> Balancer::Evacuate(TimePoint deadline) {
+  const SessionPointer session = dependencies_.own_log.GetSession();
+  if (session == nullptr || session->shards().empty()) {
+    co_return;
+  }
+  if (dependencies_.policy.is_leaving()) {
+    rebalancing_.CancelAll();
+    PublishRecord();
+    co_await dependencies_.gossip.ExchangeWithMany(
+        std::min(deadline, runtime_.GetTime() + kMemberListTimeout));
+  }
+  for (int failure_count = 0; failure_count < kMaxFailedEvacuationCount && session->IsServing() &&
+                              !session->shards().empty() && runtime_.GetTime() < deadline;) {
+    std::vector<LedShard> shards;
+    for (const auto& [id, shard] : session->shards()) {
+      shards.push_back(DescribeShard(*shard));
+    }
+    std::vector<PlannedMove> moves = CreatePlanner().PlanEvacuation(std::move(shards));
+    if (moves.empty()) {
+      co_return;
+    }
+    const bool abandons_log = dependencies_.health.is_store_path_slow();
+    for (PlannedMove& move : moves) {
+      move.request.set_is_log_abandoned(abandons_log);
+    }
+    // A receiver loads a shard before it asks for the release, so damage leaves the shard here.
+    if (co_await RunMoves(std::move(moves), deadline) == 0 &&
+        !(dependencies_.policy.is_leaving() &&
+          co_await dependencies_.own_log.RewriteDamagedCheckpoint(deadline))) {
+      ++failure_count;
+    }
+  }
+}
+
+Task<size_t> Balancer::RunMoves(std::vector<PlannedMove> moves, TimePoint deadline) {
+  std::set<std::string> receivers;
+  for (const PlannedMove& move : moves) {
+    receivers.insert(move.address);
+  }
+  size_t moved_count = 0;
+  std::set<std::string> failed_receivers;
+  const auto run = [&](size_t index) -> Task<Status> {
+    if (failed_receivers.contains(moves[index].address)) {
+      co_return Status();
+    }
+    if (co_await MoveShard(moves[index], deadline)) {
+      ++moved_count;
+    } else {
+      failed_receivers.insert(moves[index].address);
+    }
+    co_return Status();
+  };
+  std::ignore = co_await RunInParallel(
+      runtime_, moves.size(),
+      std::clamp<size_t>(receivers.size(), 1, kMaxBusyReceiverCount) * kMaxMovesPerReceiver, run);
+  TaskScope exchanges(runtime_);
+  for (const std::string& address : failed_receivers) {
+    exchanges.Spawn(dependencies_.gossip.Exchange(address));
+  }
+  co_await exchanges.Join(0, deadline);
+  co_return moved_count;
+}
+
+std::optional<std::string> Balancer::ChooseNode(const ShardId& shard, double load) {
+  const ShardLeaderPointer leader = dependencies_.own_log.Find(shard);
+  LedShard description = leader != nullptr ? DescribeShard(*leader) : LedShard{shard};
+  description.load = load;
+  return CreatePlanner().ChooseNode(description);
+}
+
+Task<bool> Balancer::MoveShard(PlannedMove move, TimePoint deadline) {
+  const SessionPointer session = dependencies_.own_log.GetSession();
+  PeerRequest request;
+  request.message.set_namespace_name(move.shard.namespace_name());
+  move.request.set_leader_address(dependencies_.members.own_record().address());
+  *request.message.mutable_move() = move.request;
+  const Result<pb::Reply> reply =
+      co_await dependencies_.peers.Call(move.address, request, deadline);
+  if (!reply.ok() || reply->code() != pb::Reply::OK) {
+    runtime_.Count<"node.moves_refused">();
+    co_return false;
+  }
+  runtime_.Count<"node.moves">();
+  dependencies_.directory.AddHint(move.shard, reply->route());
+  dependencies_.traffic.Erase(move.shard);
+  if (session != nullptr && session->Find(move.shard) != nullptr &&
+      session->Find(move.shard)->term() < reply->route().term()) {
+    session->writer().End();  // It is sealed, and its callers should not wait for it to find out.
+  }
+  co_return true;
+}
+
+Task<pb::Reply> Balancer::ServeMove(const pb::Request& request, TimePoint deadline) {
+  const pb::Request::Move& move = request.move();
+  const ShardId shard(request.namespace_name());
+  TrafficMeter& traffic = dependencies_.traffic;
+  if (dependencies_.policy.is_draining() || !(move.load() >= 0 && move.load() < 1e9) ||
+      (move.is_consolidation() && is_consolidating_) ||
+      (move.has_max_load() && (dependencies_.health.is_congested() ||
+                               traffic.GetTotalLoad() + move.load() > move.max_load()))) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
+  traffic.AddExpectedLoad(shard, move.load());
+  const Status status = co_await (
+      move.is_log_abandoned()
+          ? dependencies_.directory.Establish(shard, Takeover::Goal::kSealLeader, deadline,
+                                              move.leader_address())
+          : dependencies_.directory.Establish(shard, Takeover::Goal::kLocalLeader, deadline));
+  if (dependencies_.own_log.Find(shard) == nullptr) {
+    traffic.Erase(shard);
+  }
+  co_return status.ok() ? dependencies_.directory.DescribeRoute(shard) : MakeErrorReply(status);
+}
+
+}  // namespace deed

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "placement/gossip.h"
+#include "placement/health_monitor.h"
+#include "placement/leader_directory.h"
+#include "placement/move_planner.h"
+#include "placement/traffic_meter.h"
+
+namespace deed {
+
+// Publishes this server's load, and carries out the moves of the MovePlanner. A move is a takeover
+// that the leader asks for (S10), so a failed one costs only time.
+class Balancer {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    const PlacementPolicy& policy;
+    HealthMonitor& health;
+    MemberTable& members;
+    TrafficMeter& traffic;
+    Gossip& gossip;
+    OwnLog& own_log;
+    PeerClient& peers;
+    LeaderDirectory& directory;
+  };
+
+  explicit Balancer(const Dependencies& dependencies) : dependencies_(dependencies) {}
+
+  Task<> Run();
+
+  // Returns the address of another node that should lead a shard with `load`.
+  std::optional<std::string> ChooseNode(const ShardId& shard, double load);
+
+  // Has the node at `address` load the shard and then take it over. Returns true if that node
+  // leads.
+  Task<bool> MoveShard(PlannedMove move, TimePoint deadline);
+
+  // Moves all shards away, as far as other servers take them.
+  Task<> Evacuate(TimePoint deadline);
+
+  // The receiver's side of MoveShard.
+  Task<pb::Reply> ServeMove(const pb::Request& request, TimePoint deadline);
+
+ private:
+  void PublishRecord();
+  MovePlanner CreatePlanner() const;
+  LedShard DescribeShard(const ShardLeader& shard) const;
+  std::vector<LedShard> ListActiveShards() const;
+  Task<> Rebalance();
+  // Returns the number of shards that have moved.
+  Task<size_t> RunMoves(std::vector<PlannedMove> moves, TimePoint deadline);
+
+  const Dependencies dependencies_;
+  Runtime& runtime_ = dependencies_.runtime;
+  const PlacementTuning& tuning_ = dependencies_.policy.tuning();
+  bool is_consolidating_ = false;
+  TaskScope rebalancing_{runtime_};
+};
+
+}  // namespace deed

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// Tells from the lateness of a periodic timer whether a node's thread is saturated, and from the
+// work that it completes whether it has become slow or only busy. It performs no I/O.
+class CongestionDetector {
+ public:
+  explicit CongestionDetector(Duration max_lag) : max_lag_(max_lag) {}
+
+  // `work_count` operations were handled in the `elapsed` time since the previous sample.
+  void AddSample(Duration lag, Duration elapsed, uint64_t work_count) {
+    const double elapsed_s = std::chrono::duration<double>(elapsed).count();
+    // A long pause stands for more than one sample.
+    const int late_sample_count = lag > 2 * (elapsed - lag) ? 3 : 1;
+    late_count_ = std::clamp(late_count_ + (lag > max_lag_ ? late_sample_count : -1), 0,
+                             kCongestedLateCount + 2);
+    is_congested_ = late_count_ >= (is_congested_ ? 1 : kCongestedLateCount);
+    Rate& rate = late_count_ == 0 ? usual_rate_ : recent_rate_;
+    const double factor = std::exp(-elapsed_s / (late_count_ == 0 ? kUsualPeriodS : 1));
+    rate = {rate.count * factor + static_cast<double>(work_count),
+            rate.duration_s * factor + elapsed_s};
+    if (late_count_ == 0) {
+      recent_rate_ = {};
+    }
+  }
+
+  // One long pause is no congestion.
+  bool is_congested() const { return is_congested_; }
+
+  // Returns true if the thread is saturated by no more work than it used to keep up with.
+  bool HasSlowedDown() const {
+    return is_congested_ && usual_rate_.Get() >= kMinUsualRate &&
+           recent_rate_.Get() <= kMinBusyFactor * usual_rate_.Get();
+  }
+
+ private:
+  struct Rate {
+    double Get() const { return duration_s > 0 ? count / duration_s : 0; }
+
+    double count = 0;
+    double duration_s = 0;
+  };
+
+  static constexpr int kCongestedLateCount = 6;
+  static constexpr double kUsualPeriodS = 10;
+  static constexpr double kMinUsualRate = 20;
+  static constexpr double kMinBusyFactor = 1.25;
+
+  const Duration max_lag_;
+  int late_count_ = 0;
+  bool is_congested_ = false;
+  Rate usual_rate_;
+  Rate recent_rate_;  // Since the timer began to be late.
+};
+
+}  // namespace deed

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "leader/own_log.h"
+#include "placement/congestion_detector.h"
+#include "placement/gossip.h"
+#include "placement/placement_policy.h"
+#include "placement/store_check.h"
+#include "placement/traffic_meter.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// Decides whether this server is degraded: slow in its thread or in its path to the store, while
+// most of its peers are not. Its real work raises the suspicion, and a comparison with a few peers
+// at the same instant confirms it. See journal/slow-nodes.md.
+class HealthMonitor {
+ public:
+  struct Dependencies {
+    PoolAccess& pool;
+    PlacementPolicy& policy;
+    const MemberTable& members;
+    const TrafficMeter& traffic;
+    Gossip& gossip;
+    OwnLog& own_log;
+    PeerClient& peers;
+    StoreCheck& store_check;
+  };
+
+  explicit HealthMonitor(const Dependencies& dependencies) : dependencies_(dependencies) {}
+
+  Task<> Run();
+
+  // Returns when the node becomes degraded or congested, or at `deadline`.
+  Task<> WaitForChange(TimePoint deadline) { co_await changed_.Wait(deadline); }
+
+  // Returns true if the store is slow or limits this node, whoever else is affected.
+  bool IsStoreTroubled() const;
+
+  bool is_congested() const { return congestion_.is_congested(); }
+  bool is_store_path_slow() const { return is_store_path_slow_; }
+  // The load that this node should lead. Congestion lowers it for some minutes.
+  double capacity() const { return capacity_; }
+
+ private:
+  Task<> CheckSuspicion();
+  Task<bool> IsThreadAnOutlier();
+  Task<bool> IsStorePathAnOutlier();
+  std::vector<std::string> DrawWitnesses();
+  Duration GetStoreDelay() const;
+  void Degrade(std::string reason);
+
+  const Dependencies dependencies_;
+  Runtime& runtime_ = dependencies_.pool.runtime;
+  const PlacementTuning& tuning_ = dependencies_.policy.tuning();
+  CongestionDetector congestion_{tuning_.max_thread_lag};
+  double capacity_ = tuning_.capacity;
+  bool is_store_path_slow_ = false;
+  Duration degraded_duration_{};
+  TimePoint recovery_time_;  // Of the current or last degradation.
+  Duration check_delay_{};
+  Condition changed_;
+  TaskScope checks_{runtime_};
+};
+
+}  // namespace deed

@@ -1,0 +1,223 @@
+#include "placement/move_planner.h"
+
+#include <algorithm>
+#include <functional>
+#include <tuple>
+#include <utility>
+
+#include "placement/shard_hash.h"
+
+namespace deed {
+namespace {
+
+// A zone keeps enough logs that they are this full.
+constexpr double kTargetUtilization = 0.85;
+// A leader gives up shards only above this multiple of its capacity, so that none moves back.
+constexpr double kReliefFactor = 1.75;
+// The writers of a shard are known after this many recent operations.
+constexpr double kMinOperationCount = 12;
+// A zone or the other writers do not count below this fraction of a shard's operations.
+constexpr double kNegligibleFraction = 0.1;
+// Forwarding costs a lightly loaded shard about a millisecond, so there is no hurry to end it.
+constexpr int kReturnTenureFactor = 10;
+// Even an idle shard takes time to move, so an evacuation spreads those too.
+constexpr double kMinEvacuationLoad = 2;
+
+double SumValues(const auto& counts) {
+  double sum = 0;
+  for (const auto& [key, count] : counts) {
+    sum += count;
+  }
+  return sum;
+}
+
+auto FindMaxValue(const auto& counts) {
+  return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+}
+
+}  // namespace
+
+MovePlanner::MovePlanner(const PlacementTuning& tuning, const MemberTable& members, uint64_t seed)
+    : tuning_(tuning), members_(members), seed_(seed) {
+  for (const auto& [id, record] : members.records()) {
+    if (&record == &own_ || (!record.is_down() && !record.is_draining())) {
+      nodes_.push_back({&record, static_cast<double>(record.load())});
+    }
+  }
+  std::ranges::sort(nodes_, std::greater(), [](const Node& node) {
+    return std::pair(node.load, node.record->process_id());
+  });
+  MarkNeededLogs();
+  const auto own = std::ranges::find(nodes_, &own_, &Node::record);
+  is_own_log_needed_ = own->is_needed;
+  nodes_.erase(own);
+}
+
+// In each zone, these are the busiest logs whose capacity covers the zone's load. The load beyond a
+// log's capacity is that of a very busy shard, and stays there.
+void MovePlanner::MarkNeededLogs() {
+  std::map<std::string, double> remaining_loads;
+  for (const Node& node : nodes_) {
+    remaining_loads[node.record->zone()] +=
+        std::min(node.load, kTargetUtilization * node.record->capacity());
+  }
+  for (Node& node : nodes_) {
+    double& remaining_load = remaining_loads[node.record->zone()];
+    node.is_needed = remaining_load > 0.5;
+    remaining_load -= kTargetUtilization * node.record->capacity();
+  }
+}
+
+std::vector<PlannedMove> MovePlanner::PlanImprovement(std::vector<LedShard> shards) {
+  double own_load = 0;
+  for (const LedShard& shard : shards) {
+    own_load += shard.load;
+  }
+  std::ranges::sort(shards, std::greater(), &LedShard::load);
+  if (own_load > kReliefFactor * own_.capacity()) {
+    PlanRelief(shards, own_load);
+    return std::move(moves_);
+  }
+  for (const LedShard& shard : shards) {
+    if (shard.tenure < tuning_.min_tenure) {
+      continue;
+    }
+    const bool is_far = IsFarFromWriters(shard);
+    Node* target =
+        is_far || !is_own_log_needed_ ? FindBusyLog(SelectZone(shard), shard.load) : nullptr;
+    if (target == nullptr && !is_own_log_needed_) {
+      target = FindBusyLog(own_.zone(), shard.load);
+    }
+    if (target != nullptr) {
+      AddMove(shard, *target, target->record->capacity(), /*is_consolidation=*/true);
+    } else if (Node* writer = FindSoleWriter(shard);
+               writer != nullptr && (is_far || own_load - shard.load < tuning_.busy_load / 2) &&
+               shard.tenure >= kReturnTenureFactor * tuning_.min_tenure) {
+      AddMove(shard, *writer, std::max<double>(writer->record->capacity(), shard.load * 1.25));
+    }
+  }
+  return std::move(moves_);
+}
+
+// The busiest shard stays, since it would overload the next leader too.
+void MovePlanner::PlanRelief(const std::vector<LedShard>& shards, double load) {
+  for (size_t index = 1; index < shards.size() && load > own_.capacity(); ++index) {
+    const LedShard& shard = shards[index];
+    Node* target = FindNodeWithRoom(shard);
+    if (target == nullptr || target->record->is_congested()) {
+      continue;
+    }
+    const double max_load = std::max<double>(target->record->capacity(), load / 2);
+    if (shard.tenure >= tuning_.min_tenure && target->load + shard.load <= max_load) {
+      AddMove(shard, *target, max_load);
+      load -= shard.load;
+    }
+  }
+}
+
+std::vector<PlannedMove> MovePlanner::PlanEvacuation(std::vector<LedShard> shards) {
+  std::ranges::sort(shards, std::greater(), &LedShard::load);
+  for (LedShard& shard : shards) {
+    const double load = std::exchange(shard.load, std::max(shard.load, kMinEvacuationLoad));
+    if (Node* target = FindNodeWithRoom(shard)) {
+      AddMove(shard, *target, std::nullopt);
+      moves_.back().request.set_load(load);
+    }
+  }
+  return std::move(moves_);
+}
+
+std::optional<std::string> MovePlanner::ChooseNode(const LedShard& shard) {
+  Node* target = FindNodeWithRoom(shard);
+  if (target == nullptr) {
+    return std::nullopt;
+  }
+  target->load += shard.load;
+  return target->record->address();
+}
+
+std::map<std::string, double> MovePlanner::CountByZone(const LedShard& shard) const {
+  std::map<std::string, double> counts;
+  for (const auto& [process_id, count] : shard.operation_counts) {
+    if (const pb::MemberRecord* writer = members_.Find(process_id)) {
+      counts[writer->zone()] += count;
+    }
+  }
+  return counts;
+}
+
+// The own zone wins a near tie, so that a leader's shards stay together.
+std::string MovePlanner::SelectZone(const LedShard& shard) const {
+  std::map<std::string, double> counts = CountByZone(shard);
+  counts[own_.zone()] = 1.5 * counts[own_.zone()] + 0.01;
+  return FindMaxValue(counts)->first;
+}
+
+bool MovePlanner::IsFarFromWriters(const LedShard& shard) const {
+  std::map<std::string, double> counts = CountByZone(shard);
+  const double total_count = SumValues(counts);
+  return total_count >= kMinOperationCount &&
+         counts[own_.zone()] < kNegligibleFraction / 2 * total_count;
+}
+
+// One leader's shards go to few nodes, because each receiver reads the tail of its log.
+MovePlanner::Node* MovePlanner::FindBusyLog(const std::string& zone, double load) {
+  Node* best = nullptr;
+  uint64_t best_rank = 0;
+  for (Node& node : nodes_) {
+    if (node.is_needed && node.record->zone() == zone && !node.record->is_congested() &&
+        node.record->load() >= tuning_.busy_load && node.GetRoom() >= load) {
+      if (const uint64_t rank = HashText(node.record->address(), seed_); rank >= best_rank) {
+        best = &node;
+        best_rank = rank;
+      }
+    }
+  }
+  return best;
+}
+
+// Prefers the writers' zone. There, it prefers a busy log, then a sole writer, then the least load.
+MovePlanner::Node* MovePlanner::FindNodeWithRoom(const LedShard& shard) {
+  const std::string zone = SelectZone(shard);
+  if (Node* node = FindBusyLog(zone, shard.load)) {
+    return node;
+  }
+  if (Node* writer = FindSoleWriter(shard); writer != nullptr && writer->GetRoom() >= shard.load) {
+    return writer;
+  }
+  const auto get_cost = [&](const Node& node) {
+    const bool has_room = node.GetRoom() >= std::min(shard.load, node.record->capacity() / 2.0);
+    const bool is_chosen = node.load > node.record->load();
+    return std::tuple(node.record->is_congested(), !has_room,
+                      has_room && node.record->zone() != zone,
+                      !(is_chosen && node.GetRoom() >= shard.load), node.load,
+                      HashText(node.record->address(), seed_));
+  };
+  return nodes_.empty() ? nullptr : &*std::ranges::min_element(nodes_, {}, get_cost);
+}
+
+MovePlanner::Node* MovePlanner::FindSoleWriter(const LedShard& shard) {
+  const double total_count = SumValues(shard.operation_counts);
+  if (total_count < 2) {
+    return nullptr;
+  }
+  const auto [process_id, count] = *FindMaxValue(shard.operation_counts);
+  const auto node = std::ranges::find(nodes_, members_.Find(process_id), &Node::record);
+  return node != nodes_.end() && !node->record->is_congested() &&
+                 count >= (1 - kNegligibleFraction) * total_count
+             ? &*node
+             : nullptr;
+}
+
+void MovePlanner::AddMove(const LedShard& shard, Node& target, std::optional<double> max_load,
+                          bool is_consolidation) {
+  target.load += shard.load;
+  pb::Request::Move& request = moves_.emplace_back(shard.id, target.record->address()).request;
+  request.set_load(shard.load);
+  if (max_load) {
+    request.set_max_load(*max_load);
+  }
+  request.set_is_consolidation(is_consolidation);
+}
+
+}  // namespace deed

@@ -1,0 +1,38 @@
+#include "placement/placement_service.h"
+
+namespace deed {
+
+void PlacementService::Start() {
+  tasks.Spawn(balancer.Run());
+  tasks.Spawn(gossip.Run());
+  tasks.Spawn(health.Run());
+}
+
+Task<std::optional<pb::Reply>> PlacementService::Serve(const pb::Request& request,
+                                                       TimePoint deadline) {
+  if (request.has_probe_log_id()) {
+    const SessionPointer session = own_log.GetSession();
+    const bool is_writer = session != nullptr && session->log().value == request.probe_log_id();
+    co_return MakeReply(is_writer ? pb::Reply::OK : pb::Reply::NOT_LEADER);
+  }
+  if (identity.mode != NodeMode::kServer &&
+      (request.has_gossip() || request.has_move() || request.has_replace_leader())) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
+  if (request.has_gossip()) {
+    co_return gossip.Serve(request.gossip());
+  }
+  if (request.has_probe_store()) {
+    const Status status = co_await witness_check.Run(deadline);
+    co_return status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
+  }
+  if (request.namespace_name().empty()) {
+    co_return MakeErrorReply({StatusCode::kInvalidArgument, "the request has no namespace"});
+  }
+  if (request.has_move()) {
+    co_return co_await balancer.ServeMove(request, deadline);
+  }
+  co_return co_await directory.Admit(request, deadline);
+}
+
+}  // namespace deed

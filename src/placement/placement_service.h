@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "catalog/queries.h"
+#include "placement/balancer.h"
+#include "runtime/coalescer.h"
+
+namespace deed {
+
+// The wiring of this layer, and its side of the requests of verified peers (S25).
+struct PlacementService {
+  // Only a server gossips, checks its health and moves its shards.
+  void Start();
+
+  // Returns the reply, unless the request is for a shard that this node leads.
+  Task<std::optional<pb::Reply>> Serve(const pb::Request& request, TimePoint deadline);
+
+  PoolAccess& pool;
+  const uint32_t member_shard_count;
+  const NodeIdentity& identity;
+  PlacementPolicy& policy;
+  OwnLog& own_log;
+  PeerClient& peers;
+  LogTailCache& tails;
+
+  MemberTable members{identity};
+  RouteTable routes = {};
+  BindingCache bindings{pool};
+  StoreCheck store_check{pool};
+  Coalescer witness_check{pool.runtime,
+                          [this] { return store_check.Write(pool.runtime.GetTime() + 3s); }};
+  LogRecoveries recoveries{{pool, identity, policy.tuning(), peers, tails, store_check}};
+  LeaderDirectory directory{
+      {pool, identity, policy, members, own_log, peers, tails, bindings, recoveries}, routes};
+  Gossip gossip{pool, member_shard_count, policy.tuning(), peers, members, routes};
+  HealthMonitor health{
+      {pool, policy, members, policy.traffic(), gossip, own_log, peers, store_check}};
+  Balancer balancer{
+      {pool.runtime, policy, health, members, policy.traffic(), gossip, own_log, peers, directory}};
+  TaskScope tasks{pool.runtime};
+};
+
+}  // namespace deed

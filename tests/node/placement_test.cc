@@ -1,0 +1,176 @@
+// Times are virtual, on the s3 latency model.
+#include "log/failure_detector.h"
+#include "placement/congestion_detector.h"
+#include "placement/move_planner.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class FailureDetectorTest : public testing::Test {
+ protected:
+  // Observes for `duration`, 100 ms after the previous observation.
+  bool Observe(uint64_t end_position, bool is_reachable = false, Duration duration = 50ms) {
+    const TimePoint start_time = now_ + 100ms;
+    now_ = start_time + duration;
+    return detector_.Observe({start_time, now_, 50ms, end_position, is_reachable});
+  }
+
+  TimePoint now_;
+  FailureDetector detector_{{.silence = 200ms, .answer = 3s}};
+};
+
+TEST_F(FailureDetectorTest, SealsASilentLogAfterTheGracePeriod) {
+  EXPECT_THAT((std::vector{Observe(7), Observe(7), Observe(7), Observe(7)}),
+              ElementsAre(false, false, false, true));
+}
+
+TEST_F(FailureDetectorTest, ProgressOrAReplyLeavesOnlyTheAnswerTimeout) {
+  for (uint64_t index = 0; index < 20; ++index) {
+    EXPECT_FALSE(Observe(std::min<uint64_t>(index, 10), /*is_reachable=*/index > 10));
+  }
+  EXPECT_TRUE(Observe(11));
+}
+
+TEST_F(FailureDetectorTest, SlowObserverSuspectsNobody) {
+  for (int count = 0; count < 100; ++count) {
+    EXPECT_FALSE(Observe(7, /*is_reachable=*/false, 2s));
+  }
+}
+
+TEST(CongestionDetectorTest, TellsSlowFromBusyAndIgnoresOnePause) {
+  for (const uint64_t work_count : {10, 40}) {
+    CongestionDetector detector(15ms);
+    for (int index = 0; index < 100; ++index) {
+      const Duration lag = index == 20 ? 500ms : 0ms;
+      detector.AddSample(lag, 100ms + lag, 10);
+      EXPECT_FALSE(detector.is_congested());
+    }
+    for (int count = 0; count < 6; ++count) {
+      detector.AddSample(50ms, 150ms, work_count);
+    }
+    EXPECT_TRUE(detector.is_congested());
+    EXPECT_EQ(detector.HasSlowedDown(), work_count == 10);
+  }
+}
+
+class MovePlannerTest : public testing::Test {
+ protected:
+  // The own node has process id 1, in zone "a".
+  void AddMember(uint64_t id, const std::string& zone, uint32_t load) {
+    pb::MemberRecord record;
+    record.set_process_id(id);
+    record.set_version(2);
+    record.set_address("node" + std::to_string(id));
+    record.set_zone(zone);
+    record.set_load(load);
+    record.set_capacity(1100);
+    if (id == 1) {
+      members_.Publish(record);
+    } else {
+      members_.Merge(record, {});
+    }
+  }
+
+  static LedShard CreateShard(std::string name, double load, uint64_t writer_id = 1) {
+    return {ShardId(std::move(name)), load, 1min, {{writer_id, 5 * load}}};
+  }
+
+  std::vector<std::string> Plan(std::vector<LedShard> shards) {
+    std::vector<std::string> moves;
+    for (const auto& move : MovePlanner(tuning_, members_, 0).PlanImprovement(std::move(shards))) {
+      moves.push_back(move.shard.namespace_name() + ">" + move.address);
+    }
+    return moves;
+  }
+
+  PlacementTuning tuning_;
+  MemberTable members_{{.zone = "a", .peer_address = "node1", .process_id = 1}};
+};
+
+TEST_F(MovePlannerTest, JoinsABusierLogInTheWritersZone) {
+  AddMember(1, "a", 150);
+  AddMember(2, "a", 300);
+  AddMember(3, "b", 500);
+  EXPECT_THAT(Plan({CreateShard("near", 100), CreateShard("far", 50, 3)}),
+              ElementsAre("near>node2", "far>node3"));
+}
+
+TEST_F(MovePlannerTest, KeepsItsShardsIfTheZoneNeedsItsLog) {
+  AddMember(1, "a", 500);
+  AddMember(2, "a", 900);
+  EXPECT_THAT(Plan({CreateShard("large", 450), CreateShard("small", 50)}), IsEmpty());
+}
+
+TEST_F(MovePlannerTest, LightlyLoadedFleetLeadsAtItsWriters) {
+  AddMember(1, "a", 20);
+  AddMember(2, "a", 40);
+  EXPECT_THAT(Plan({CreateShard("own", 10), CreateShard("other", 10, 2)}),
+              ElementsAre("other>node2"));
+}
+
+TEST_F(MovePlannerTest, LeaderOfAVeryBusyShardGivesUpTheOthers) {
+  AddMember(1, "a", 6100);
+  AddMember(2, "a", 0);
+  EXPECT_THAT(Plan({CreateShard("small", 100), CreateShard("busy", 6000)}),
+              ElementsAre("small>node2"));
+}
+
+TEST_F(MovePlannerTest, MemberRefutesThatItIsDownAndAnExpiredOneStaysAway) {
+  AddMember(2, "a", 0);
+  members_.MarkDown(2, {});
+  EXPECT_THAT(members_.RankSuccessors("node1", ShardId("table")), IsEmpty());
+  MemberTable other({.peer_address = "node2", .process_id = 2});
+  const pb::MemberRecord down_record = *members_.Find(2);
+  other.Merge(down_record, {});
+  EXPECT_TRUE(members_.Merge(other.own_record(), {}));
+  EXPECT_THAT(members_.RankSuccessors("node1", ShardId("table")), ElementsAre("node2"));
+  members_.MarkDown(2, {});
+  members_.ExpireDownMembers(TimePoint(1s));
+  EXPECT_FALSE(members_.Merge(down_record, {}));
+}
+
+class PlacementTest : public testing::Test {
+ protected:
+  static std::vector<std::string> ListLed(sim::SimNode& node) {
+    return node.core().GetStatus().led_namespaces;
+  }
+
+  sim::Cluster cluster_{{.latency = kS3Latency}};
+  sim::SimNode& first_ = cluster_.StartNode("first");
+  sim::SimNode& second_ = cluster_.StartNode("second");
+  sim::SimNode& third_ = cluster_.StartNode("third");
+};
+
+TEST_F(PlacementTest, BusyLogsMergeAndReadersLearnTheRoutesByGossip) {
+  const BackgroundLoad load(first_, "a");
+  const BackgroundLoad other_load(second_, "b");
+  cluster_.scheduler().RunFor(15s);
+  EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 0);
+  EXPECT_EQ(cluster_.GetCounters()["log.seals_created"], 0);
+  EXPECT_LT(std::max(load.max_latency(), other_load.max_latency()), 1s);
+  const uint64_t lookup_count = cluster_.GetCounters()["node.binding_lookups"];
+  EXPECT_THAT(ListNames(third_, "a"), testing::Not(IsEmpty()));
+  EXPECT_EQ(cluster_.GetCounters()["node.binding_lookups"], lookup_count);
+}
+
+TEST_F(PlacementTest, NodeWithASlowStorePathIsDegradedUntilThePathRecovers) {
+  const BackgroundLoad load(first_, "table");
+  cluster_.scheduler().RunFor(5s);
+  cluster_.server().SetFaults({{.client = "first", .latency_multiplier = 30}});
+  cluster_.scheduler().RunFor(3s);
+  EXPECT_THAT(ListLed(first_), IsEmpty());
+  cluster_.scheduler().RunFor(45s);
+  EXPECT_THAT(first_.core().GetStatus().degraded_reason, testing::HasSubstr("store"));
+  cluster_.server().SetFaults({});
+  cluster_.scheduler().RunFor(20s);
+  EXPECT_FALSE(first_.core().IsDegraded());
+  EXPECT_THAT(ListLed(first_), ElementsAre("table"));
+  EXPECT_LT(load.max_latency(), 3s);
+}
+
+}  // namespace
+}  // namespace deed
