@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/errors.h"
@@ -121,7 +122,10 @@ pb::Grant AdmissionController::GrantCredits(const FlowKey& key, uint64_t used_co
   const TimePoint now = runtime_.GetTime();
   const FairQueue::Backlog backlog = GetLeaderBacklog(key, now);
   const Duration service_time = pool_.control_writes.latency.median() * 3 / 2;
-  double factor = ComputeQueueFactor(backlog.delay, tuning_.target_delay, service_time);
+  // Near an overload, callers have a backlog and use every new credit at once.
+  double factor = GetReason() == pb::Grant::NONE && backlog.delay == Duration::zero()
+                      ? kMaxCreditFactor
+                      : ComputeQueueFactor(backlog.delay, tuning_.target_delay, service_time);
   pb::Grant grant;
   grant.set_reason(backlog.is_standing ? pb::Grant::CPU : pb::Grant::NONE);
   if (key.kind != RequestKind::kRead) {

@@ -10,20 +10,21 @@
 
 namespace deed {
 
+inline constexpr double kMinCreditFactor = 0.5;
+inline constexpr double kMaxCreditFactor = 2;
+
 // Returns the factor by which the requests in flight must change so that `queue_delay` becomes
 // `target_delay` (Little's law). `service_time` is the latency of a request that does not queue.
 inline double ComputeQueueFactor(Duration queue_delay, Duration target_delay,
                                  Duration service_time) {
-  return queue_delay == Duration::zero()
-             ? 2
-             : (1.0 * (service_time + target_delay)) / (service_time + queue_delay);
+  return (1.0 * (service_time + target_delay)) / (service_time + queue_delay);
 }
 
 // Returns the credits of a caller that had `used_count` requests in flight. They depend on no state
 // of the caller at the leader, and change once per round trip however many replies carry them. The
 // added credit makes the shares of the callers converge; its fraction survives the rounding.
 inline uint64_t ComputeCreditCount(uint64_t used_count, double factor) {
-  return static_cast<uint64_t>(static_cast<double>(used_count) * std::clamp(factor, 0.5, 2.0) +
+  return static_cast<uint64_t>(static_cast<double>(used_count) * std::clamp(factor, kMinCreditFactor, kMaxCreditFactor) +
                                1.25);
 }
 

@@ -54,7 +54,7 @@ void CreditWindow::LimitByTransitDelay(Duration transit_delay, uint64_t used_cou
   const TimePoint now = runtime_.GetTime();
   if (transit_delay_.RecordSample(transit_delay, now)) {
     grant.set_reason(pb::Grant::NETWORK);
-    grant.set_credit_count(ComputeCreditCount(used_count, /*factor=*/0));
+    grant.set_credit_count(ComputeCreditCount(used_count, kMinCreditFactor));
     congestion_end_time_ = now + kGrantLifetime;
   }
 }
