@@ -12,7 +12,7 @@ instrument that shows those collapses in seconds, and gives the same answer twic
 |---|---|---|
 | A second program on the same `sim/world` and `sim/cluster` | Limits in `deed-sim` | That simulator draws tiny timeouts and sizes, and its oracles decode every write. Latency and cost mean something only with default settings and thousands of parts a second. |
 | Constant CPU costs, charged where work crosses an injected interface | Charging the measured time of each step | A run replays exactly, on any machine and in any build. The price: it cannot show that code became faster, and it misses work that crosses no interface, such as decoding a large snapshot. |
-| `PeerRequestDispatcher` is shared with the TLS server | A model of the queue | The receive livelock of [overload.md](overload.md) was in that code. |
+| `PeerRequestDispatcher` is shared with the TLS server | A model of the queue | The receive livelock of [overload.md](overload.md) was in that code. Its queue has since moved into the node ([admission.md](admission.md)). |
 | Payloads are encoded once per size class, and ETags hash only the trailer | Real payloads | A part costs the simulator about 100 us, against 1,200 us on a real node. The profile is flat: the allocator leads with 14%. |
 | Most scenarios have 3 to 9 nodes, with the bucket's limits scaled | 300 nodes | The full workload on 300 nodes takes 8 core-seconds per virtual second, and 3.5 GB for 18 s. Two scenarios run 300 nodes at a low rate. |
 | Each target is marked `met` or `missed` | Tests that fail until the fix | CI guards what holds, and the misses stay visible. |

@@ -18,7 +18,7 @@ struct AdmissionTuning {
   size_t client_requests_per_round = 8;
   size_t leader_requests_per_round = 32;
   // The node is saturated while it needs longer than this to start the queued requests of clients.
-  Duration max_client_queue_delay = 500ms;
+  Duration max_client_queue_delay = 300ms;
 
   // The requests that a node may have in flight to one namespace before a reply states its credits.
   size_t initial_credit_count = 1024;

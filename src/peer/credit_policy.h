@@ -24,7 +24,8 @@ inline double ComputeQueueFactor(Duration queue_delay, Duration target_delay,
 // of the caller at the leader, and change once per round trip however many replies carry them. The
 // added credit makes the shares of the callers converge; its fraction survives the rounding.
 inline uint64_t ComputeCreditCount(uint64_t used_count, double factor) {
-  return static_cast<uint64_t>(static_cast<double>(used_count) * std::clamp(factor, kMinCreditFactor, kMaxCreditFactor) +
+  return static_cast<uint64_t>(static_cast<double>(used_count) *
+                                   std::clamp(factor, kMinCreditFactor, kMaxCreditFactor) +
                                1.25);
 }
 

@@ -65,7 +65,9 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
     }
     admission_.ObeyGrant(reply->grant(), *window);
   }
-  if (!reply.ok() && now >= deadline && (window->IsLeaderOverloaded() || admission_.GetWindow({key.namespace_name})->IsLeaderOverloaded())) {
+  if (!reply.ok() && now >= deadline &&
+      (window->IsLeaderOverloaded() ||
+       admission_.GetWindow({key.namespace_name})->IsLeaderOverloaded())) {
     // The leader is slow, and only a failed ping would show more. Only a read is certain to have no
     // effect.
     co_return key.kind == RequestKind::kRead ? MakeBacklogReply(key) : std::move(reply);
