@@ -39,12 +39,12 @@ struct LogOptions {
   // root of the load, which minimizes the fleet's latency at a given cost, and a slow store gets
   // larger batches. See journal/group-commit.md.
   double flush_wait_factor = 3;
-  double min_flush_interval_fraction = 0.25;
-  double max_flush_interval_fraction = 0.9;
+  double min_flush_interval_fraction = 0.15;
+  double max_flush_interval_fraction = 0.43;
   // A busy log repeats each unproven segment in this many later ones, with at most
   // `max_repeated_bytes` of copies in each. See journal/repeated-segments.md.
   uint32_t repeat_distance = 2;
-  size_t max_repeated_bytes = size_t{2} << 20;
+  size_t max_repeated_bytes = size_t{3} << 20;
   // A log is busy after about this many segments that were closed while another was in flight.
   int min_overlap_count = 4;
   uint64_t pipeline_depth = kMaxPipelineDepth;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "attempt/replacement.h"
 #include "attempt/resolver.h"
 #include "log/log_options.h"
 #include "runtime/combinators.h"
@@ -32,15 +33,16 @@ Task<Result<Cord>> ReadCarriedBytes(PoolAccess& pool, const pb::Segment& carrier
 
 Task<Result<Cord>> ReadFromCarrier(PoolAccess& pool, ObjectId segment, uint32_t distance,
                                    TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      const SlotObject carrier,
-      co_await ReadSlot(pool, segment.GetLog(), segment.GetNumber() + distance, deadline));
-  const pb::Segment::Copy* copy =
-      carrier.segment ? FindCopy(*carrier.segment, segment.GetNumber()) : nullptr;
+  const Result<SlotObject> slot =
+      co_await ReadSlot(pool, segment.GetLog(), segment.GetNumber() + distance, deadline);
+  // Usually the segment was collected, and a damaged neighbor must not hide that.
+  DEED_CO_RETURN_IF_ERROR(IsDamage(slot.code()) ? Status() : slot.status());
+  const SegmentPointer carrier = slot.ok() ? slot->segment : nullptr;
+  const pb::Segment::Copy* copy = carrier ? FindCopy(*carrier, segment.GetNumber()) : nullptr;
   if (copy == nullptr) {
     co_return MakeError(StatusCode::kMissingObject, "{} does not exist", segment.ToKey());
   }
-  co_return co_await ReadCarriedBytes(pool, *carrier.segment, *copy, deadline);
+  co_return co_await ReadCarriedBytes(pool, *carrier, *copy, deadline);
 }
 
 Task<Result<Cord>> ReadWholeSegment(PoolAccess& pool, std::string key, TimePoint deadline) {

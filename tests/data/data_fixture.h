@@ -114,6 +114,7 @@ class DataFixture : public testing::Test {
         span.set_object_id(segment.encoded());
         span.set_offset(payload.size());
         payload.Append((*staged)->inline_bytes);
+        payload = EncodeObject({ObjectKind::kSegment, "", payload}, {});
         EXPECT_TRUE(server_.objects().Overwrite(segment.ToKey(), payload).ok());
       }
     }

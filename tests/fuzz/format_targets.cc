@@ -26,6 +26,7 @@ namespace {
 Status FuzzEnvelope(std::string_view input) {
   Attempt attempt = Attempt::Create("key", {ObjectKind::kRegister}, {});
   attempt.revision = 2;
+  attempt.request.if_match.emplace();
   const Cord object = EncodeObject({ObjectKind::kRegister, std::string(input)}, {{1}});
   DEED_CHECK(*DecodeMetadata(object, *DecodeTrailer(object)) == input);
   const bool is_register = ClassifyReadBack(attempt, {.body = object}).ok();

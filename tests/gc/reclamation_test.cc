@@ -204,7 +204,7 @@ TEST_F(ReclamationTest, BacklogIsFoldedInBoundedRoundsThatCondemnNothing) {
   Publish(node, "source", MakeBlobFiles("a"));
   RunRounds(node, 3);
   // The clone is far back in one log's backlog, and the removal is at the start of the other's.
-  for (int index = 0; index < 40; ++index) {
+  for (int index = 0; index < 80; ++index) {
     Commit(other, Clone{"table", "source", "unused", "copies"});
     Commit(other, Remove{"copies", "unused"});
   }
