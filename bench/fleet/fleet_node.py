@@ -6,7 +6,7 @@ from pathlib import Path
 
 from coordination import REQUEST_TIMEOUT_S
 from fleet_plan import FleetPlan, Host
-from fleet_timeline import Sample
+from fleet_timeline import BUCKET_SEPARATOR, STAGE_PREFIX, Sample
 from processes import JsonObject, NodeProcess
 
 # With the default of 8 minutes, the garbage would not fit in the store's memory.
@@ -51,6 +51,8 @@ class FleetNode:
         self._uploaded_totals.append(status["counters"]["store.bytes_sent"])
         self._health_counts[pid] += not self._is_healthy()
         totals = status["counters"] | {"node.unhealthy_samples": self._health_counts[pid]}
+        for stage, buckets in status.get("stages", {}).items():  # Version 0.2.0 has none.
+            totals |= {f"{STAGE_PREFIX}{stage}{BUCKET_SEPARATOR}{us}": n for us, n in buckets}
         return [Sample(pid, totals, {"node.led_table_count": len(self._led_namespaces)})]
 
     def _is_healthy(self) -> bool:

@@ -13,6 +13,9 @@ from processes import JsonObject
 # Bucket n ends at HISTOGRAM_BASE ** n ms, as in the histograms of `deed bench`.
 HISTOGRAM_BASE = 1.01
 MIN_LATENCY_MS = 0.1
+# A total named HISTOGRAM<=BOUND_US is the count of one bucket.
+BUCKET_SEPARATOR = "<="
+STAGE_PREFIX = "stage."
 
 
 class Measurements:
@@ -21,10 +24,19 @@ class Measurements:
         self.peaks: Counter[str] = Counter()
         self.histograms: defaultdict[str, Counter[int]] = defaultdict(Counter)
 
-    def add_latency(self, names: Iterable[str], latency_ms: float) -> None:
+    def add_latency(self, names: Iterable[str], latency_ms: float, count: int = 1) -> None:
         bucket = math.ceil(math.log(max(latency_ms, MIN_LATENCY_MS), HISTOGRAM_BASE))
         for name in names:
-            self.histograms[name][bucket] += 1
+            self.histograms[name][bucket] += count
+
+    def add_increase(self, increase: Counter[str]) -> None:
+        """Adds the increase of the totals of a Sample."""
+        for name, count in increase.items():
+            histogram_name, is_bucket, bound_us = name.partition(BUCKET_SEPARATOR)
+            if is_bucket:
+                self.add_latency([histogram_name], int(bound_us) / 1000, count)
+            else:
+                self.counts[name] += count
 
     def get_quantile_ms(self, name: str, quantile: float) -> float | None:
         """Returns the end of the bucket with the nearest rank, or None without samples."""
@@ -86,5 +98,5 @@ class Timeline:
                     previous_totals[source] = Counter(totals)
                     if time_s >= 0:
                         with self.lock:
-                            self.seconds[int(time_s)].counts.update(increase)
+                            self.seconds[int(time_s)].add_increase(increase)
                             self.seconds[int(time_s)].peaks |= Counter(gauges)

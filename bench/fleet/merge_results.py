@@ -71,6 +71,12 @@ def format_cell(value: object) -> str:
     return "-" if value is None else str(value)
 
 
+def format_stages(stages: JsonObject) -> list[str]:
+    rows = [("stage", list(figures)) for figures in list(stages.values())[:1]]
+    rows += [(name, list(figures.values())) for name, figures in stages.items()]
+    return [f"{name:40}" + "".join(f"{format_cell(c):>12}" for c in cells) for name, cells in rows]
+
+
 def format_table(report: JsonObject) -> str:
     columns = [report["healthy"] | {"name": "healthy"}]
     columns += [event | event["during"] for event in report["events"]]
@@ -79,6 +85,7 @@ def format_table(report: JsonObject) -> str:
         for name in ("name", *TABLE_ROWS.split())
         if any(name in column for column in columns)
     ]
+    lines += format_stages(report["healthy"]["stages"])
     lines += [f"{name}: {report['healthy'].get(name)}" for name in ("node_hosts", "store_hosts")]
     lines.append(", ".join(f"{name} {report[name]}" for name in FAILURE_COUNTS + OTHER_COUNTS))
     return "\n".join(lines + report["errors"])

@@ -2,7 +2,7 @@
 
 import statistics
 
-from fleet_timeline import Measurements, sum_measurements
+from fleet_timeline import STAGE_PREFIX, Measurements, sum_measurements
 from processes import JsonObject
 
 QUANTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1.0}
@@ -49,6 +49,7 @@ def compute_latencies(total: Measurements) -> JsonObject:
     figures: JsonObject = {
         f"{kind}_{name}_ms": total.get_quantile_ms(kind, quantile)
         for kind in sorted({"publish", *total.histograms})
+        if not kind.startswith(STAGE_PREFIX)
         for name, quantile in QUANTILES.items()
     }
     for name in ("p50", "p99"):
@@ -56,6 +57,16 @@ def compute_latencies(total: Measurements) -> JsonObject:
             figures[f"publish_{name}_ms"], figures.get(f"bare_put_{name}_ms")
         )
     return figures
+
+
+def compute_stages(total: Measurements, duration_s: int) -> JsonObject:
+    """A quantile is the end of a node's bucket, so it is up to 14% too high."""
+    return {
+        name.removeprefix(STAGE_PREFIX): {"per_second": round(histogram.total() / duration_s, 1)}
+        | {f"{label}_ms": total.get_quantile_ms(name, value) for label, value in QUANTILES.items()}
+        for name, histogram in sorted(total.histograms.items())
+        if name.startswith(STAGE_PREFIX)
+    }
 
 
 def compute_rates(total: Measurements, duration_s: int) -> JsonObject:
@@ -116,6 +127,7 @@ def compute_figures(
     p99s_ms = [window.get_quantile_ms("publish", 0.99) for window in list_windows(seconds)]
     figures["publish_window_p99_ms"] = p99s_ms
     figures["publish_worst_window_p99_ms"] = max(filter(None, p99s_ms), default=None)
+    figures["stages"] = compute_stages(total, len(period))
     figures["peak_node_resident_mib"] = total.peaks["node.resident_bytes"] >> 20
     for role in {summary["role"] for summary in summaries}:
         hosts = [summary for summary in summaries if summary["role"] == role]

@@ -110,6 +110,8 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
     return MakeError(StatusCode::kInvalidArgument, "--s3-credentials-file requires --s3-listen");
   }
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
+  EventLoop& loop = GetServerHost(*node).loop;
+  loop.Invoke([&] { loop.SetTransferThreadCount(arguments.settings.http_thread_count); });
   DEED_ASSIGN_OR_RETURN(const NodeStatus status, node->GetStatus());
   DEED_ASSIGN_OR_RETURN(const auto server, ApiServer::Start(GetServerHost(*node), server_options));
   Json ready = {{"url", server->GetUrl()},

@@ -32,8 +32,11 @@ void NodeSettings::AddOptions(CLI::App& command) {
                      "Bound on the memory of all requests"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
-      command.add_option("--http-threads", http_thread_count, "Has no effect")
-          ->transform(RequireInteger(1, kMaxHttpThreadCount)),
+      command
+          .add_option("--http-threads", http_thread_count,
+                      "Most threads for TLS handshakes and for sending large bodies over TLS")
+          ->transform(RequireInteger(1, kMaxHttpThreadCount))
+          ->capture_default_str(),
   };
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "deed/options.h"
+#include "runtime/event_loop.h"
 
 namespace deed {
 
@@ -19,7 +20,7 @@ struct NodeSettings {
   PoolSettings pool;
   CollectorOptions collector;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
-  size_t http_thread_count = 1;
+  size_t http_thread_count = EventLoop::kDefaultTransferThreadCount;
   std::chrono::milliseconds shutdown_delay{0};
   std::vector<const CLI::Option*> options;
 };

@@ -37,6 +37,7 @@ HeadMonitor::HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& 
 }
 
 Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
+  const StageTimer<"log.read_proof"> timer(pool_.runtime);
   const SlotTracker::RoundNumber round = writer_.slots().RequireReadProof();
   const auto is_proven = [&] { return writer_.slots().proven_read_round() >= round; };
   writer_.round_needed().NotifyAll();

@@ -98,6 +98,10 @@ uint64_t LogWriter::GetAppendedPosition() const {
 }
 
 Task<Status> LogWriter::WaitUntilEffective(uint64_t position, TimePoint deadline) {
+  std::optional<StageTimer<"log.commit_wait">> timer;
+  if (effective_position() < position) {
+    timer.emplace(pool_.runtime);
+  }
   if (position > open_batch_.segment.slot().sequence() && !std::exchange(is_flush_needed_, true)) {
     flusher_wakeup_.NotifyAll();
   }
@@ -136,6 +140,8 @@ void LogWriter::Advance() {
   slots_.Advance(pool_.runtime.GetTime());
   for (uint64_t sequence = durable_position; sequence < slots_.durable_position(); ++sequence) {
     unproven_bytes_ -= closed_batches_[sequence - proven_position].total_bytes;
+    pool_.runtime.RecordStage<"log.segment_durable">(
+        pool_.runtime.GetTime() - closed_batches_[sequence - proven_position].send_time);
   }
   for (uint64_t sequence = proven_position; sequence < slots_.proven_position(); ++sequence) {
     closed_batches_.pop_front();

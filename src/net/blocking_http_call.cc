@@ -61,10 +61,9 @@ Status BlockingHttpCall::WriteBody(Cord bytes) {
   return loop_.RunBlocking([&]() -> Task<Status> {
     co_await connection_->last_write.Wait();
     DEED_CO_RETURN_IF_ERROR(connection_->last_write.Get());
-    boost::system::error_code ignored;
     Stream& stream = *connection_->stream;
     // Under TLS, received bytes may be a session ticket instead of a response.
-    if (stream.GetSocket().available(ignored) > 0 &&
+    if (stream.GetSocket().GetUnreadBytes() > 0 &&
         (!ca_file_ || (co_await stream.ReadMoreInput(loop_.GetTime() + 1ms)).ok())) {
       co_return MakeError(StatusCode::kUnavailable, "the server stopped reading the request");
     }

@@ -1,16 +1,35 @@
 #include "net/dialer.h"
 
+#include <sys/socket.h>
+
 #include "base/errors.h"
 
 namespace deed {
-
-using boost::system::error_code;
-
 namespace {
 
 constexpr Duration kLookupLifetime = 5s;
 // Covers two retransmissions of the SYN.
 constexpr Duration kConnectTimeout = 4s;
+
+// Returns 0 or an errno value.
+Task<int> ConnectSocket(EventLoop& loop, const Socket& socket, Endpoint endpoint) {
+  if (connect(socket.descriptor(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    co_return errno;
+  }
+  DescriptorWatch watch(loop.GetPoller(), socket.descriptor());
+  if (!co_await watch.writable().condition.Wait(loop.GetTime() + kConnectTimeout)) {
+    co_return ETIMEDOUT;
+  }
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(socket.descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  // Linux may connect a socket to itself if the port has no listener and is an ephemeral one.
+  if (error_number == 0 && socket.GetLocalEndpoint() == endpoint) {
+    socket.EnableResetOnClose();
+    co_return ECONNREFUSED;
+  }
+  co_return error_number;
+}
 
 }  // namespace
 
@@ -29,28 +48,18 @@ Dialer::Lookup Dialer::GetLookup() {
 Dialer::Lookup Dialer::StartLookup() {
   const Lookup lookup = lookup_.emplace();
   lookup_time_ = loop_.GetTime();
-  error_code parse_error;
+  boost::system::error_code parse_error;
   const auto ip_address = boost::asio::ip::make_address(address_.host, parse_error);
   if (!parse_error) {
-    lookup.Set(std::vector{Tcp::endpoint(ip_address, address_.port)});
+    lookup.Set(std::vector{Endpoint(ip_address, address_.port)});
     return lookup;
   }
-  const auto resolver = std::make_shared<Tcp::resolver>(loop_.GetIoContext());
-  const auto set_lookup = [resolver, lookup](error_code error,
-                                             const Tcp::resolver::results_type& results) {
-    if (error) {
-      lookup.Set(MakeError(StatusCode::kUnavailable, "DNS lookup: {}", error.message()));
-    } else {
-      lookup.Set(std::vector<Tcp::endpoint>(results.begin(), results.end()));
-    }
-  };
-  try {
-    resolver->async_resolve(address_.host, std::to_string(address_.port),
-                            Tcp::resolver::numeric_service, set_lookup);
-  } catch (const boost::system::system_error& error) {
-    lookup.Set(MakeError(StatusCode::kUnavailable, "cannot start the thread for DNS lookups: {}",
-                         error.code().message()));
-  }
+  const auto endpoints = std::make_shared<Result<std::vector<Endpoint>>>(std::vector<Endpoint>());
+  loop_.OffloadTo(
+      WorkerKind::kDns, [endpoints, address = address_] { *endpoints = ResolveAddress(address); },
+      [endpoints, lookup] {
+        lookup.Set(endpoints->ok() ? *endpoints : AddContext(endpoints->status(), "DNS lookup"));
+      });
   return lookup;
 }
 
@@ -59,7 +68,7 @@ Task<Result<std::unique_ptr<Stream>>> Dialer::Connect() {
   co_await lookup.Wait();
   DEED_CO_RETURN_IF_ERROR(lookup.Get().status());
   successful_lookup_ = lookup;
-  const std::vector<Tcp::endpoint>& endpoints = *lookup.Get();
+  const std::vector<Endpoint>& endpoints = *lookup.Get();
   const size_t first_index = next_endpoint_index_++;
   for (size_t try_count = 1;; ++try_count) {
     auto stream = co_await ConnectTo(endpoints[(first_index + try_count - 1) % endpoints.size()]);
@@ -69,25 +78,15 @@ Task<Result<std::unique_ptr<Stream>>> Dialer::Connect() {
   }
 }
 
-Task<Result<std::unique_ptr<Stream>>> Dialer::ConnectTo(Tcp::endpoint endpoint) {
-  Tcp::socket socket(loop_.GetIoContext());
-  const Future<error_code> result;
-  socket.async_connect(endpoint, [result](error_code error) { result.Set(error); });
-  if (!co_await result.Wait(loop_.GetTime() + kConnectTimeout)) {
-    result.Set(boost::asio::error::timed_out);
-  }
-  // Linux may connect a socket to itself if the port has no listener and is an ephemeral one.
-  error_code ignored;
-  if (!result.Get() && socket.local_endpoint(ignored) == endpoint) {
-    ResetConnection(socket);
-    result.Get() = boost::asio::error::connection_refused;
-  }
+Task<Result<std::unique_ptr<Stream>>> Dialer::ConnectTo(Endpoint endpoint) {
+  Result<Socket> socket = Socket::Open(endpoint);
+  const int error_number = socket.ok() ? co_await ConnectSocket(loop_, *socket, endpoint) : 0;
   ++try_count_;
-  refusal_count_ += result.Get() == boost::asio::error::connection_refused ? 1 : 0;
-  if (result.Get()) {
-    co_return MakeError(StatusCode::kUnavailable, "connect: {}", result.Get().message());
+  refusal_count_ += error_number == ECONNREFUSED ? 1 : 0;
+  if (!socket.ok() || error_number != 0) {
+    co_return AddContext(socket.ok() ? MakeSocketError(error_number) : socket.status(), "connect");
   }
-  co_return std::make_unique<Stream>(loop_, std::move(socket));
+  co_return std::make_unique<Stream>(loop_, *std::move(socket));
 }
 
 }  // namespace deed

@@ -27,11 +27,11 @@ class Dialer {
   bool WasAlwaysRefused() const { return try_count_ > 0 && refusal_count_ == try_count_; }
 
  private:
-  using Lookup = Future<Result<std::vector<Tcp::endpoint>>>;
+  using Lookup = Future<Result<std::vector<Endpoint>>>;
 
   Lookup GetLookup();
   Lookup StartLookup();
-  Task<Result<std::unique_ptr<Stream>>> ConnectTo(Tcp::endpoint endpoint);
+  Task<Result<std::unique_ptr<Stream>>> ConnectTo(Endpoint endpoint);
 
   EventLoop& loop_;
   HostPort address_;

@@ -18,7 +18,13 @@ namespace {
 
 // S3 closes an idle connection after about 20 s. Closing first avoids a race with the next request.
 constexpr Duration kMaxIdleTime = 15s;
-constexpr Duration kMaxAbandonedTime = 2s;
+// An abandoned request that only awaits its response costs nothing, unlike one that transfers
+// bytes.
+constexpr Duration kMaxAbandonedWaitTime = 10s;
+constexpr Duration kMaxAbandonedTransferTime = 2s;
+// In an overload every request is abandoned. Replacing their connections would add a handshake to
+// each, and sustain the overload. A few evictions suffice to leave connections that have failed.
+constexpr Duration kMinEvictionInterval = 50ms;
 constexpr Duration kSweepInterval = 500ms;
 // A handshake that takes longer has probably lost a packet, and no longer delays the others.
 constexpr Duration kMaxCountedHandshakeTime = 100ms;
@@ -27,7 +33,7 @@ constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 
 // Each call holds one of `max_connection_count` slots, granted in FIFO order. A spare connection
-// (idle, or busy with an abandoned request) holds none, and is closed when a call needs its room.
+// (idle, or busy with an abandoned request) holds none, but counts toward the same limit.
 class ConnectionPool {
  public:
   ConnectionPool(std::shared_ptr<HttpOrigin> origin, const HttpClientOptions& options)
@@ -35,10 +41,12 @@ class ConnectionPool {
         origin_(*shared_origin_),
         max_connection_count_(options.max_connection_count),
         max_handshake_count_(options.max_handshake_count),
-        sweeper_(origin_.loop) {}
+        sweeper_(origin_.loop),
+        granter_(origin_.loop) {}
 
   Task<Result<HttpResponse>> Send(Cord request, bool is_head_request, TimePoint deadline,
                                   TransferProgress* progress) {
+    const TimePoint start_time = origin_.loop.GetTime();
     Call call(*this);
     waiting_calls_.push_back(call);
     GrantSlots();
@@ -49,13 +57,15 @@ class ConnectionPool {
     if (is_closed_) {
       co_return GetClosedError();
     }
-    if (!call.has_slot || origin_.loop.GetTime() >= deadline) {
+    const TimePoint now = origin_.loop.GetTime();
+    origin_.loop.RecordStage<"store.slot_wait">(now - start_time);
+    if (!call.has_slot || now >= deadline) {
       co_return MakeError(StatusCode::kUnavailable, "timeout before the request was sent");
     }
     call.result = call.connection->StartExchange(std::move(request), is_head_request);
     if (call.is_handshake_counted) {
-      co_await call.result.RunUntilReady(call.connection->WaitUntilConnected(
-          std::min(deadline, origin_.loop.GetTime() + kMaxCountedHandshakeTime)));
+      co_await call.result.RunUntilReady(
+          call.connection->WaitUntilConnected(std::min(deadline, now + kMaxCountedHandshakeTime)));
       EndHandshake(call);
       GrantSlots();
     }
@@ -76,6 +86,7 @@ class ConnectionPool {
   void Close() {
     is_closed_ = true;
     sweeper_.CancelAll();
+    granter_.CancelAll();
     spares_.clear();
     for (Call& call : waiting_calls_) {
       call.slot_granted.NotifyAll();
@@ -112,13 +123,18 @@ class ConnectionPool {
   Task<bool> WaitWhileProgressing(const Call& call, TransferProgress& progress,
                                   TimePoint deadline) {
     const TimePoint start_time = origin_.loop.GetTime();
+    bool is_awaiting_response = false;
     for (TimePoint now = start_time; now < std::min(deadline, progress.GetTimeoutTime());) {
       const Duration interval =
           std::clamp((now - start_time) / 8, kMinPollInterval, kMaxPollInterval);
-      std::ignore = co_await call.result.Wait(std::min(deadline, now + interval));
+      if (!call.result.IsReady()) {
+        co_await call.result.RunUntilReady(call.connection->WaitForResponseHead(
+            std::min(deadline, is_awaiting_response ? progress.GetTimeoutTime() : now + interval)));
+      }
       if (call.result.IsReady()) {
         co_return true;
       }
+      is_awaiting_response = call.connection->IsAwaitingResponse();
       call.connection->RecordProgress(progress);
       now = origin_.loop.GetTime();
     }
@@ -130,7 +146,10 @@ class ConnectionPool {
       Call& call = waiting_calls_.front();
       call.connection = TakeIdleConnection();
       if (call.connection == nullptr) {
-        if (handshake_count_ >= max_handshake_count_) {
+        if (handshake_count_ >= max_handshake_count_ || !TryFreeConnection()) {
+          if (!spares_.empty() && granter_.size() == 0) {
+            granter_.Spawn(GrantSlotsAsSparesEnd());
+          }
           return;
         }
         CreateConnection(call);
@@ -185,11 +204,30 @@ class ConnectionPool {
     return nullptr;
   }
 
-  void CreateConnection(Call& call) {
-    if (used_slot_count_ + spares_.size() >= max_connection_count_) {
-      origin_.loop.Count<"net.abandoned_connection_evicted">();
-      spares_.pop_front();
+  // Returns true if the limit admits another connection.
+  bool TryFreeConnection() {
+    if (used_slot_count_ + spares_.size() < max_connection_count_) {
+      return true;
     }
+    const TimePoint now = origin_.loop.GetTime();
+    if (now < next_eviction_time_) {
+      return false;
+    }
+    next_eviction_time_ = now + kMinEvictionInterval;
+    origin_.loop.Count<"net.abandoned_connection_evicted">();
+    spares_.pop_front();
+    return true;
+  }
+
+  Task<> GrantSlotsAsSparesEnd() {
+    while (!waiting_calls_.empty() && !spares_.empty()) {
+      GrantSlots();
+      co_await origin_.abandoned_exchange_ended.Wait(origin_.loop.GetTime() + kMinEvictionInterval);
+    }
+    GrantSlots();
+  }
+
+  void CreateConnection(Call& call) {
     call.connection = std::make_unique<HttpClientConnection>(origin_);
     call.is_handshake_counted = origin_.tls_context != nullptr;
     handshake_count_ += call.is_handshake_counted ? 1 : 0;
@@ -199,6 +237,13 @@ class ConnectionPool {
     handshake_count_ -= std::exchange(call.is_handshake_counted, false) ? 1 : 0;
   }
 
+  static Duration GetMaxSpareTime(const HttpClientConnection& connection) {
+    if (!connection.IsBusy()) {
+      return kMaxIdleTime;
+    }
+    return connection.IsAwaitingResponse() ? kMaxAbandonedWaitTime : kMaxAbandonedTransferTime;
+  }
+
   Task<> SweepSpares() {
     while (!spares_.empty()) {
       co_await Sleep(origin_.loop, kSweepInterval);
@@ -206,8 +251,8 @@ class ConnectionPool {
       std::erase_if(spares_, [now](const Spare& spare) {
         spare.connection->ReportIfOverdue();
         spare.connection->CloseIfStale();
-        const Duration max_age = spare.connection->IsBusy() ? kMaxAbandonedTime : kMaxIdleTime;
-        return spare.connection->IsClosed() || now - spare.release_time >= max_age;
+        return spare.connection->IsClosed() ||
+               now - spare.release_time >= GetMaxSpareTime(*spare.connection);
       });
     }
   }
@@ -218,11 +263,13 @@ class ConnectionPool {
   size_t max_handshake_count_;
   size_t handshake_count_ = 0;
   size_t used_slot_count_ = 0;
+  TimePoint next_eviction_time_ = TimePoint::min();
   bool is_closed_ = false;
   boost::intrusive::list<Call, VariableTimeSize> waiting_calls_;
   boost::intrusive::list<Call, VariableTimeSize> running_calls_;
   std::deque<Spare> spares_;
   TaskScope sweeper_;
+  TaskScope granter_;
 };
 
 Result<Cord> SerializeRequest(const HttpRequestHead& head, const std::string& host, Cord body) {

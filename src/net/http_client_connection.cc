@@ -24,6 +24,7 @@ Future<Result<HttpResponse>> HttpClientConnection::StartExchange(Cord request,
   is_abandoned_ = false;
   start_time_ = origin_.loop.GetTime();
   overdue_time_ = start_time_ + kOverdueTime;
+  is_request_written_ = false;
   has_response_head_ = false;
   initial_byte_count_.reset();
   Future<Result<HttpResponse>> result;
@@ -34,17 +35,33 @@ Future<Result<HttpResponse>> HttpClientConnection::StartExchange(Cord request,
 void HttpClientConnection::RecordProgress(TransferProgress& progress) {
   if (initial_byte_count_ && stream_ != nullptr) {
     const uint64_t byte_count = stream_->GetByteCount() - *initial_byte_count_;
-    const uint64_t unacknowledged_bytes = std::min(byte_count, stream_->GetUnacknowledgedBytes());
+    const uint64_t unacknowledged_bytes =
+        std::min(byte_count, stream_->GetSocket().GetUnacknowledgedBytes());
     progress.Record(origin_.loop.GetTime(), byte_count - unacknowledged_bytes,
                     unacknowledged_bytes > 0 || has_response_head_);
     overdue_time_ = std::max(overdue_time_, progress.GetStallTime(kOverdueTime));
   }
 }
 
+bool HttpClientConnection::IsAwaitingResponse() const {
+  return is_busy_ && is_request_written_ && !has_response_head_ &&
+         stream_->GetSocket().GetUnacknowledgedBytes() == 0;
+}
+
+Task<bool> HttpClientConnection::WaitForResponseHead(TimePoint deadline) {
+  co_return co_await response_head_received_.Wait(deadline);
+}
+
 void HttpClientConnection::ReportIfOverdue() {
-  if (is_busy_ && initial_byte_count_ && !has_response_head_ &&
-      origin_.loop.GetTime() >= overdue_time_) {
+  if (!is_busy_ || !initial_byte_count_ || has_response_head_ ||
+      origin_.loop.GetTime() < overdue_time_) {
+    return;
+  }
+  if (start_time_ < origin_.live_period_start || start_time_ >= origin_.live_period_end) {
     ReportFailure();
+  } else if (origin_.dialer.HasSeveralAddresses() &&
+             (!origin_.faulty_server || origin_.faulty_server->second < start_time_)) {
+    origin_.faulty_server = {endpoint_, start_time_};
   }
 }
 
@@ -80,10 +97,17 @@ Task<> HttpClientConnection::RunExchange(Cord request, bool is_head_request,
     origin_.loop.Count<"net.abandoned_connection_kept">();
   }
   is_busy_ = false;
+  if (is_abandoned_) {
+    origin_.abandoned_exchange_ended.NotifyAll();
+  }
 }
 
 void HttpClientConnection::RecordResponse(const HttpResponse& response) {
   last_response_time_ = origin_.loop.GetTime();
+  origin_.live_period_start = connect_time_ <= origin_.live_period_end
+                                  ? std::min(origin_.live_period_start, connect_time_)
+                                  : connect_time_;
+  origin_.live_period_end = last_response_time_;
   if (response.status == 412) {
     reuse_time_ = last_response_time_ + kReuseDelayAfter412;
   }
@@ -102,10 +126,10 @@ void HttpClientConnection::RecordResponse(const HttpResponse& response) {
 }
 
 Task<Status> HttpClientConnection::Connect() {
+  const StageTimer<"store.connect"> timer(origin_.loop);
   DEED_CO_ASSIGN_OR_RETURN(stream_, co_await origin_.dialer.Connect());
   origin_.loop.Count<"net.http_connection_opened">();
-  boost::system::error_code ignored;
-  endpoint_ = stream_->GetSocket().remote_endpoint(ignored);
+  endpoint_ = stream_->GetSocket().GetRemoteEndpoint();
   if (origin_.tls_context != nullptr) {
     const Status status = co_await RunClientHandshake(*stream_, origin_.tls_context, origin_.host,
                                                       origin_.tls_session);
@@ -115,7 +139,7 @@ Task<Status> HttpClientConnection::Connect() {
     }
     origin_.loop.Count<"net.tls_session_resumed">(SSL_session_reused(stream_->GetTls()));
   }
-  last_response_time_ = origin_.loop.GetTime();
+  connect_time_ = last_response_time_ = origin_.loop.GetTime();
   co_return Status();
 }
 
@@ -131,10 +155,14 @@ Task<Result<HttpResponse>> HttpClientConnection::Exchange(Cord request, bool is_
   initial_byte_count_ = stream_->GetByteCount();
   // The server may respond before it reads the body. A failed write also ends the read.
   TaskScope writer(origin_.loop);
-  const Future<Status> sent = SpawnFuture(writer, stream_->Write(std::move(request)));
+  writer.Spawn(WriteRequest(std::move(request)));
   Result<HttpResponse> response = co_await ReadResponse(is_head_request);
-  is_reusable_ = is_reusable_ && sent.IsReady() && sent.Get().ok();
+  is_reusable_ = is_reusable_ && is_request_written_;
   co_return response;
+}
+
+Task<> HttpClientConnection::WriteRequest(Cord request) {
+  is_request_written_ = (co_await stream_->Write(std::move(request))).ok();
 }
 
 Task<Result<HttpResponse>> HttpClientConnection::ReadResponse(bool is_head_request) {
@@ -149,6 +177,7 @@ Task<Result<HttpResponse>> HttpClientConnection::ReadResponse(bool is_head_reque
       continue;
     }
     has_response_head_ = true;
+    response_head_received_.NotifyAll();
     Result<Cord> body = Cord();
     if (reader.GetUnreadBytes().value_or(0) <= max_bytes) {
       body = co_await reader.ReadBodyPiece(std::max(max_bytes, max_bytes + 1));

@@ -26,7 +26,11 @@ struct HttpOrigin {
   // response since then may have failed with it, as after the restart of a NAT gateway.
   TimePoint failure_time = TimePoint::min();
   // The same for a server that answers with errors, if the host has others.
-  std::optional<std::pair<Tcp::endpoint, TimePoint>> faulty_server = std::nullopt;
+  std::optional<std::pair<Endpoint, TimePoint>> faulty_server = std::nullopt;
+  // For each time in this period, a connection that was open then has received a response since.
+  TimePoint live_period_start = TimePoint::max();
+  TimePoint live_period_end = TimePoint::min();
+  Condition abandoned_exchange_ended = {};
 };
 
 // Runs each exchange in a Task of its own, so that it can outlive a cancelled caller.
@@ -46,13 +50,18 @@ class HttpClientConnection {
   // Records the bytes of the present exchange that the server has acknowledged or sent.
   void RecordProgress(TransferProgress& progress);
 
+  // Returns true if the server has acknowledged the whole request, and has not begun to respond.
+  bool IsAwaitingResponse() const;
+  Task<bool> WaitForResponseHead(TimePoint deadline);
+
   bool IsBusy() const { return is_busy_; }
   bool IsClosed() const { return !is_busy_ && stream_ == nullptr; }
 
   // Returns false while the connection is busy, or the server may be about to close it.
   bool IsAvailable() const { return !is_busy_ && origin_.loop.GetTime() >= reuse_time_; }
 
-  // Records a failure in the origin if the response to the present exchange is overdue.
+  // Records a failure in the origin if the response to the present exchange is overdue, unless
+  // other connections of that age still work, as when the store is only slow.
   void ReportIfOverdue();
 
   // Closes the connection if it is idle, and the server closed it or sent unrequested bytes, or it
@@ -65,12 +74,14 @@ class HttpClientConnection {
   void RecordResponse(const HttpResponse& response);
   void ReportFailure() { origin_.failure_time = std::max(origin_.failure_time, start_time_); }
   Task<Result<HttpResponse>> Exchange(Cord request, bool is_head_request);
+  Task<> WriteRequest(Cord request);
   Task<Result<HttpResponse>> ReadResponse(bool is_head_request);
 
   HttpOrigin& origin_;
   std::unique_ptr<Stream> stream_;
   Future<bool> connected_;
-  Tcp::endpoint endpoint_;
+  Endpoint endpoint_;
+  TimePoint connect_time_;
   TimePoint start_time_;          // Of the last exchange.
   TimePoint last_response_time_;  // Or when the connection was established.
   TimePoint overdue_time_;
@@ -79,7 +90,9 @@ class HttpClientConnection {
   bool is_busy_ = false;
   bool is_abandoned_ = false;
   bool is_reusable_ = false;
+  bool is_request_written_ = false;
   bool has_response_head_ = false;
+  Condition response_head_received_;
   std::optional<uint64_t> initial_byte_count_;  // Of the stream. Unset until the request is sent.
   TaskScope tasks_;
 };

@@ -40,7 +40,7 @@ class ListeningHttpServer : public HttpServer {
     return listener;
   }
 
-  Task<> ServeSocket(EventLoop& loop, ClientRegistry& clients, Tcp::socket socket) {
+  Task<> ServeSocket(EventLoop& loop, ClientRegistry& clients, Socket socket) {
     Stream stream(loop, std::move(socket));
     stream.SetIdleTimeout(options_.idle_timeout);
     ClientRegistry::Connection connection(clients, stream);
@@ -85,7 +85,7 @@ class SharedLoopHttpServer final : public ListeningHttpServer {
         loop_.Count<"net.accepts_delayed">();
         co_await Sleep(loop_, kSaturatedAcceptInterval);
       }
-      Tcp::socket socket = co_await listener.Accept(loop_);
+      Socket socket = co_await listener.Accept();
       co_await clients_.WaitForFreeSlot(
           std::min(options().max_connection_count, GetOpenFileLimit() / 2));
       tasks_.Spawn(ServeSocket(loop_, clients_, std::move(socket)));
@@ -144,7 +144,7 @@ class ThreadedHttpServer final : public ListeningHttpServer {
         co_await Sleep(workers_.front().loop, kConnectionLimitPollInterval);
       }
       Worker& worker = workers_[index];
-      Tcp::socket socket = co_await listener.Accept(worker.loop);
+      Socket socket = co_await listener.Accept();
       ++connection_count_;
       if (index == 0) {
         worker.tasks.Spawn(ServeOnWorker(worker, std::move(socket)));
@@ -156,7 +156,7 @@ class ThreadedHttpServer final : public ListeningHttpServer {
     }
   }
 
-  Task<> ServeOnWorker(Worker& worker, Tcp::socket socket) {
+  Task<> ServeOnWorker(Worker& worker, Socket socket) {
     const absl::Cleanup release_slot = [this] { --connection_count_; };
     co_await ServeSocket(worker.loop, *worker.clients, std::move(socket));
   }
@@ -199,7 +199,7 @@ Result<bool> IsLoopbackAddress(const std::string& listen_address) {
   DEED_ASSIGN_OR_RETURN(const HostPort address, ParseHostPort(listen_address));
   DEED_ASSIGN_OR_RETURN(const auto endpoints, ResolveListenAddress(address));
   return std::ranges::all_of(
-      endpoints, [](const Tcp::endpoint& endpoint) { return endpoint.address().is_loopback(); });
+      endpoints, [](const Endpoint& endpoint) { return endpoint.address().is_loopback(); });
 }
 
 }  // namespace deed

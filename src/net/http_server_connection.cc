@@ -1,7 +1,6 @@
 #include "net/http_server_connection.h"
 
 #include <absl/strings/match.h>
-#include <poll.h>
 
 #include <boost/beast/http/status.hpp>
 #include <limits>
@@ -117,10 +116,7 @@ class ServerExchange final : public HttpExchange {
     co_return co_await Write(std::move(bytes));
   }
 
-  bool HasClientLeft() override {
-    pollfd descriptor{.fd = stream_.GetSocket().native_handle(), .events = POLLRDHUP};
-    return poll(&descriptor, 1, /*timeout=*/0) > 0;
-  }
+  bool HasClientLeft() override { return stream_.IsHungUp(); }
 
   Task<> WaitForDisconnect(TimePoint deadline) override {
     // A bounded amount of input is kept, because the handler may still read it.
@@ -182,9 +178,8 @@ class ServerExchange final : public HttpExchange {
   }
 
   Task<bool> Finish() {
-    boost::system::error_code ignored;
     if (!is_response_started_ || is_write_incomplete_ || unsent_bytes_ > 0) {
-      ResetConnection(stream_.GetSocket());
+      stream_.GetSocket().EnableResetOnClose();
       co_return false;
     }
     if (is_persistent_ && CanDrainRequest()) {
@@ -192,7 +187,7 @@ class ServerExchange final : public HttpExchange {
           (co_await reader_.ReadBodyPiece(kMaxDrainBytes)).ok();
     }
     // Closing with unread input would send RST, which can destroy the response in transit.
-    std::ignore = stream_.GetSocket().shutdown(Tcp::socket::shutdown_send, ignored);
+    stream_.GetSocket().ShutDownOutput();
     stream_.SetIdleTimeout(kLingerIdleTimeout);
     co_await RunWithDeadline(loop_, DiscardInput(stream_), loop_.GetTime() + kMaxLingerTime);
     co_return false;

@@ -74,7 +74,8 @@ Task<Status> RunClientHandshake(Stream& stream, TlsContext context, std::string 
 }
 
 TlsSession CopyResumableSession(Stream& stream) {
-  const SSL_SESSION* session = SSL_get0_session(stream.GetTls());
+  const SSL* tls = stream.GetTls();
+  const SSL_SESSION* session = tls != nullptr ? SSL_get0_session(tls) : nullptr;
   return session != nullptr && SSL_SESSION_is_resumable(session) == 1 ? CopySession(session)
                                                                       : nullptr;
 }

@@ -1,6 +1,6 @@
 #include "net/listener.h"
 
-#include <fcntl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
@@ -8,9 +8,6 @@
 #include "base/logging.h"
 
 namespace deed {
-
-using boost::system::error_code;
-
 namespace {
 
 constexpr int kBacklog = 65'535;  // The kernel caps it at net.core.somaxconn.
@@ -18,74 +15,73 @@ constexpr int kBacklog = 65'535;  // The kernel caps it at net.core.somaxconn.
 constexpr uint64_t kAcceptsPerYield = 32;
 constexpr Duration kAcceptRetryDelay = 10ms;
 
-}  // namespace
-
-Result<std::vector<Tcp::endpoint>> ResolveListenAddress(const HostPort& address) {
-  boost::asio::io_context io_context;
-  error_code error;
-  const auto results = Tcp::resolver(io_context)
-                           .resolve(address.host, std::to_string(address.port),
-                                    Tcp::resolver::numeric_service, error);
-  if (error) {
-    return MakeError(StatusCode::kMisconfigured, "cannot resolve the listen address {}: {}",
-                     FormatHostPort(address), error.message());
+Result<Socket> OpenListeningSocket(const Endpoint& endpoint) {
+  DEED_ASSIGN_OR_RETURN(Socket socket, Socket::Open(endpoint));
+  socket.SetOption(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (bind(socket.descriptor(), endpoint.data(), endpoint.size()) != 0 ||
+      listen(socket.descriptor(), kBacklog) != 0) {
+    return MakeSocketError(errno);
   }
-  return std::vector<Tcp::endpoint>(results.begin(), results.end());
+  return socket;
 }
 
-Listener::Listener(EventLoop& loop, HostPort address)
-    : loop_(&loop), acceptor_(loop.GetIoContext()), address_(std::move(address)) {}
+}  // namespace
+
+Result<std::vector<Endpoint>> ResolveListenAddress(const HostPort& address) {
+  Result<std::vector<Endpoint>> endpoints = ResolveAddress(address);
+  if (!endpoints.ok()) {
+    return MakeError(StatusCode::kMisconfigured, "cannot resolve the listen address {}: {}",
+                     FormatHostPort(address), endpoints.status().message());
+  }
+  return endpoints;
+}
+
+Listener::Listener(EventLoop& loop, HostPort address, Socket socket)
+    : loop_(&loop),
+      socket_(std::move(socket)),
+      watch_(std::make_unique<DescriptorWatch>(loop.GetPoller(), socket_.descriptor())),
+      address_(std::move(address)) {
+  const Endpoint endpoint = socket_.GetLocalEndpoint();
+  address_.port = endpoint.port();
+  is_wildcard_ = endpoint.address().is_unspecified();
+}
 
 Result<Listener> Listener::Bind(EventLoop& loop, const std::string& listen_address) {
   DEED_ASSIGN_OR_RETURN(const HostPort address, ParseHostPort(listen_address));
   DEED_ASSIGN_OR_RETURN(const auto endpoints, ResolveListenAddress(address));
-  const Tcp::endpoint endpoint = std::ranges::min(endpoints);  // IPv4 sorts first.
-  try {
-    Listener listener(loop, address);
-    Tcp::acceptor& acceptor = listener.acceptor_;
-    acceptor.open(endpoint.protocol());
-    fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-    acceptor.set_option(Tcp::acceptor::reuse_address(true));
-    acceptor.non_blocking(true);
-    acceptor.bind(endpoint);
-    acceptor.listen(kBacklog);
-    listener.address_.port = acceptor.local_endpoint().port();
-    listener.is_wildcard_ = endpoint.address().is_unspecified();
-    return listener;
-  } catch (const boost::system::system_error& error) {
+  Result<Socket> socket = OpenListeningSocket(std::ranges::min(endpoints));  // IPv4 sorts first.
+  if (!socket.ok()) {
     return MakeError(StatusCode::kMisconfigured, "cannot listen on {}: {}", listen_address,
-                     error.code().message());
+                     socket.status().message());
   }
+  Listener listener(loop, address, *std::move(socket));
+  DEED_RETURN_IF_ERROR(listener.watch_->status());
+  return listener;
 }
 
 void Listener::SetBacklog(std::optional<int> connection_count) {
   if (std::exchange(backlog_, connection_count) != connection_count) {
-    error_code ignored;  // The previous backlog remains.
-    std::ignore = acceptor_.listen(connection_count.value_or(kBacklog), ignored);
+    listen(socket_.descriptor(), connection_count.value_or(kBacklog));  // Or keeps the old one.
   }
 }
 
-Task<Tcp::socket> Listener::Accept(EventLoop& target_loop) {
+Task<Socket> Listener::Accept() {
   if (++accepted_count_ % kAcceptsPerYield == 0) {
     co_await SleepUntil(TimePoint::min());
   }
   while (true) {
-    Tcp::socket socket(target_loop.GetIoContext());
-    error_code error;
-    std::ignore = acceptor_.accept(socket, error);
-    if (!error) {
-      co_return socket;
+    const int descriptor =
+        accept4(socket_.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (descriptor >= 0) {
+      co_return Socket(descriptor);
     }
-    if (error == boost::asio::error::would_block) {
-      const Future<error_code> ready;
-      acceptor_.async_wait(Tcp::acceptor::wait_read,
-                           [ready](error_code wait_error) { ready.Set(wait_error); });
-      co_await ready.Wait();
-    } else {
+    if (const int error_number = errno; error_number == EAGAIN) {
+      co_await watch_->readable().condition.Wait();
+    } else if (error_number != ECONNABORTED) {
       loop_->Count<"net.accept_failed">();
       if (warnings_.ShouldLog(loop_->GetTime())) {
         GetLogger().warn("cannot accept a connection on {}: {}", FormatHostPort(address_),
-                         error.message());
+                         MakeSocketError(error_number).message());
       }
       co_await Sleep(*loop_, kAcceptRetryDelay);
     }

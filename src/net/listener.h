@@ -12,7 +12,7 @@
 namespace deed {
 
 // Resolves the host of a listen address. Blocks the calling thread.
-Result<std::vector<Tcp::endpoint>> ResolveListenAddress(const HostPort& address);
+Result<std::vector<Endpoint>> ResolveListenAddress(const HostPort& address);
 
 class Listener {
  public:
@@ -23,17 +23,18 @@ class Listener {
   const HostPort& GetAddress() const { return address_; }
   bool IsWildcard() const { return is_wildcard_; }
 
-  // Returns the next connection, as a socket of `target_loop`. Retries after errors such as EMFILE.
-  Task<Tcp::socket> Accept(EventLoop& target_loop);
+  // Returns the next connection, which any loop may serve. Retries after errors such as EMFILE.
+  Task<Socket> Accept();
 
   // Limits the connections that wait in the kernel. Nullopt is the system's maximum.
   void SetBacklog(std::optional<int> connection_count);
 
  private:
-  Listener(EventLoop& loop, HostPort address);
+  Listener(EventLoop& loop, HostPort address, Socket socket);
 
   EventLoop* loop_;
-  Tcp::acceptor acceptor_;
+  Socket socket_;
+  std::unique_ptr<DescriptorWatch> watch_;
   HostPort address_;
   bool is_wildcard_ = false;
   uint64_t accepted_count_ = 0;

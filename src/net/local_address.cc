@@ -34,11 +34,11 @@ bool IsPrivateAddress(const std::string& ip_address) {
 }
 
 std::string FindPrivateSourceAddress(const HostPort& destination) {
-  const Result<std::vector<Tcp::endpoint>> resolved = ResolveListenAddress(destination);
-  std::vector<Tcp::endpoint> endpoints = resolved.ok() ? *resolved : std::vector<Tcp::endpoint>();
+  const Result<std::vector<Endpoint>> resolved = ResolveListenAddress(destination);
+  std::vector<Endpoint> endpoints = resolved.ok() ? *resolved : std::vector<Endpoint>();
   std::ranges::sort(endpoints);  // IPv4 sorts first.
   boost::asio::io_context io_context;
-  for (const Tcp::endpoint& endpoint : endpoints) {
+  for (const Endpoint& endpoint : endpoints) {
     // Connecting a UDP socket only selects a route.
     ip::udp::socket socket(io_context);
     error_code error;

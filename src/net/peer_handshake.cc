@@ -23,8 +23,19 @@ constexpr int kKeepaliveIdleSeconds = 4;
 // Bounds the bytes in the kernel that a small message cannot overtake.
 constexpr int kMaxUnsentBytes = 128 << 10;
 
+// The context owns a copy of the secret, because a cancelled handshake may outlive a PeerHandshake.
+int GetSecretIndex() {
+  // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature.
+  constexpr auto kFreeSecret = [](void*, void* secret, CRYPTO_EX_DATA*, int, long, void*) {
+    delete static_cast<std::string*>(secret);
+  };
+  static const int kIndex = SSL_CTX_get_ex_new_index(0, nullptr, nullptr, nullptr, kFreeSecret);
+  return kIndex;
+}
+
 SSL_SESSION* CreatePskSession(SSL* tls) {
-  const auto& secret = *static_cast<std::string*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(tls)));
+  const auto& secret =
+      *static_cast<std::string*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(tls), GetSecretIndex()));
   const auto* key = reinterpret_cast<const unsigned char*>(secret.data());
   SSL_SESSION* session = SSL_SESSION_new();
   DEED_CHECK(session != nullptr && SSL_SESSION_set1_master_key(session, key, secret.size()) == 1);
@@ -48,23 +59,20 @@ int FindPsk(SSL* tls, const unsigned char* identity, size_t identity_size, SSL_S
 }
 
 // A connection whose packets are dropped fails within seconds, whether it is busy or idle.
-void SetSocketOptions(int descriptor) {
-  const auto set_option = [descriptor](int level, int name, int value) {
-    setsockopt(descriptor, level, name, &value, sizeof(value));
-  };
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
-  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
+void SetSocketOptions(const Socket& socket) {
+  socket.SetOption(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket.SetOption(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  socket.SetOption(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  socket.SetOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  socket.SetOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
 }
 
 }  // namespace
 
-PeerHandshake::PeerHandshake(EventLoop& loop, std::string secret)
-    : loop_(loop), secret_(std::move(secret)), context_(CreateTlsContext()) {
+PeerHandshake::PeerHandshake(EventLoop& loop, const std::string& secret)
+    : loop_(loop), context_(CreateTlsContext()) {
   SSL_CTX* context = context_.get();
-  SSL_CTX_set_app_data(context, &secret_);
+  DEED_CHECK(SSL_CTX_set_ex_data(context, GetSecretIndex(), new std::string(secret)) == 1);
   DEED_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   DEED_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);
@@ -75,7 +83,7 @@ PeerHandshake::PeerHandshake(EventLoop& loop, std::string secret)
 }
 
 Task<Status> PeerHandshake::Run(Stream& stream, TlsRole role) {
-  SetSocketOptions(stream.GetSocket().native_handle());
+  SetSocketOptions(stream.GetSocket());
   SSL* tls = stream.EnableTls(context_.get());
   if (role == TlsRole::kClient) {
     SSL_set_connect_state(tls);

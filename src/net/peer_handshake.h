@@ -16,7 +16,7 @@ enum class TlsRole : uint8_t { kClient, kServer };
 class PeerHandshake {
  public:
   // `secret` has kPeerSecretBytes bytes.
-  PeerHandshake(EventLoop& loop, std::string secret);
+  PeerHandshake(EventLoop& loop, const std::string& secret);
   PeerHandshake(const PeerHandshake&) = delete;
   PeerHandshake& operator=(const PeerHandshake&) = delete;
   ~PeerHandshake() = default;
@@ -26,7 +26,6 @@ class PeerHandshake {
 
  private:
   EventLoop& loop_;
-  std::string secret_;
   TlsContext context_;
 };
 

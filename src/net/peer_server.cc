@@ -54,12 +54,12 @@ Task<> PeerServer::AcceptConnections(Listener listener) {
   while (co_await connections_.Join(kMaxConnectionCount)) {
     co_await handshake_ended_.WaitUntil(
         [this] { return running_handshake_count_ <= GetOpenFileLimit() / kHandshakeShareDivisor; });
-    connections_.Spawn(ServeConnection(co_await listener.Accept(loop_)));
+    connections_.Spawn(ServeConnection(co_await listener.Accept()));
     ++running_handshake_count_;
   }
 }
 
-Task<> PeerServer::ServeConnection(Tcp::socket socket) {
+Task<> PeerServer::ServeConnection(Socket socket) {
   Stream stream(loop_, std::move(socket));
   const Status handshake = co_await handshake_.Run(stream, TlsRole::kServer);
   --running_handshake_count_;

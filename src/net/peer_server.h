@@ -20,8 +20,7 @@ namespace deed {
 // use and destroy the server on the thread of `loop`.
 class PeerServer {
  public:
-  PeerServer(EventLoop& loop, std::string secret)
-      : loop_(loop), handshake_(loop, std::move(secret)) {}
+  PeerServer(EventLoop& loop, const std::string& secret) : loop_(loop), handshake_(loop, secret) {}
 
   struct BoundAddress {
     HostPort address;
@@ -41,7 +40,7 @@ class PeerServer {
   struct Connection;
 
   Task<> AcceptConnections(Listener listener);
-  Task<> ServeConnection(Tcp::socket socket);
+  Task<> ServeConnection(Socket socket);
   Task<Status> ReadRequests(Stream& stream, std::weak_ptr<Connection> connection);
 
   EventLoop& loop_;

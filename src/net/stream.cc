@@ -1,58 +1,52 @@
 #include "net/stream.h"
 
-#include <fcntl.h>
-#include <linux/sockios.h>
-#include <openssl/ssl.h>
-#include <sys/ioctl.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <array>
-#include <boost/container/static_vector.hpp>
 
 #include "base/errors.h"
 
 namespace deed {
-
-namespace asio = boost::asio;
-using boost::system::error_code;
-
 namespace {
 
 constexpr size_t kInputReadBytes = size_t{16} << 10;
 constexpr size_t kMaxIdleInputCapacityBytes = 2048;
 constexpr size_t kMaxBlockBytes = size_t{4} << 20;
-constexpr size_t kMaxTlsBatchBytes = size_t{96} << 10;
-constexpr size_t kMaxGatherCount = 64;  // Asio passes no more buffers to one system call.
+// Between two jobs of a write, the stream can read, and the thread serves other streams.
+constexpr size_t kMaxBytesPerJob = size_t{4} << 20;
 // A connection that never blocks yields after this much work, so that it starves no other.
 constexpr size_t kYieldIntervalBytes = size_t{1} << 20;
 constexpr size_t kSystemCallCostBytes = size_t{16} << 10;
 // Lets a peer that was slow for long recover within a few seconds.
 constexpr Duration kMaxAccumulatedLag = 3s;
 
-Result<size_t> ConvertTransferResult(size_t size, const error_code& error) {
-  if (!error || error == asio::error::would_block) {
-    return size;
-  }
-  if (error == asio::error::eof) {
-    return MakeError(StatusCode::kUnavailable, "connection closed by the peer");
-  }
-  return Status(StatusCode::kUnavailable, error.message());
-}
-
 }  // namespace
 
-void ResetConnection(Tcp::socket& socket) {
-  error_code ignored;
-  std::ignore = socket.set_option(Tcp::socket::linger(true, 0), ignored);
-  std::ignore = socket.close(ignored);  // The destructor would clear the option first.
+Stream::Stream(EventLoop& loop, Socket socket)
+    : loop_(loop),
+      shared_(new SharedState{.channel = Channel(std::move(socket))}),
+      watch_(loop.GetPoller(), GetSocket().descriptor()),
+      abort_error_(watch_.status()) {
+  GetSocket().SetOption(IPPROTO_TCP, TCP_NODELAY, 1);
 }
 
-Stream::Stream(EventLoop& loop, Tcp::socket socket)
-    : loop_(loop), socket_(std::move(socket)), tls_(nullptr, SSL_free) {
-  error_code ignored;  // A broken socket fails its first transfer.
-  std::ignore = socket_.non_blocking(true, ignored);
-  std::ignore = socket_.set_option(Tcp::no_delay(true), ignored);
-  fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+template <typename Work>
+Task<std::invoke_result_t<Work, Channel&>> Stream::OffloadChannel(Work work) {
+  using T = std::invoke_result_t<Work, Channel&>;
+  DEED_CHECK(!std::exchange(shared_->is_offloaded, true));
+  const Future<T> future;
+  auto result = std::make_shared<std::optional<T>>();
+  auto run_work = [result, channel = &channel_, work = std::move(work)]() mutable {
+    result->emplace(work(*channel));
+  };
+  // The writer resumes first, so that a complete write has ended when its response is read.
+  loop_.OffloadTo(WorkerKind::kTransfer, std::move(run_work), [result, future, shared = shared_] {
+    shared->is_offloaded = false;
+    future.Set(std::move(result->value()));
+    shared->offload_ended.NotifyAll();
+  });
+  co_return co_await future.Take();
 }
 
 Duration Stream::GetLag(TimePoint now) const {
@@ -62,8 +56,8 @@ Duration Stream::GetLag(TimePoint now) const {
 void Stream::Abort(Status error) {
   abort_error_ = std::move(error);
   wait_start_time_.reset();
-  readable_->condition.NotifyAll();
-  writable_->condition.NotifyAll();
+  watch_.readable().condition.NotifyAll();
+  watch_.writable().condition.NotifyAll();
 }
 
 void Stream::ConsumeInput(size_t size) {
@@ -78,7 +72,9 @@ void Stream::ConsumeInput(size_t size) {
 }
 
 Task<Status> Stream::ReadMoreInput(std::optional<TimePoint> deadline) {
-  co_await YieldIfBusy(0);
+  if (RecordTransfer()) {
+    co_await SleepUntil(TimePoint::min());
+  }
   while (true) {
     thread_local std::array<char, kInputReadBytes> scratch;
     DEED_CO_ASSIGN_OR_RETURN(const size_t size, TryRead(scratch));
@@ -87,7 +83,7 @@ Task<Status> Stream::ReadMoreInput(std::optional<TimePoint> deadline) {
       input_.append(scratch.data(), size);
       co_return Status();
     }
-    DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(Tcp::socket::wait_read, deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.readable(), deadline));
   }
 }
 
@@ -102,10 +98,10 @@ Task<Result<Cord>> Stream::ReadExactly(size_t size) {
       DEED_CO_ASSIGN_OR_RETURN(const size_t read_size,
                                TryRead({block.get() + offset, block_size - offset}));
       offset += read_size;
-      if (read_size > 0) {
-        co_await YieldIfBusy(read_size);
-      } else {
-        DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(Tcp::socket::wait_read));
+      if (read_size == 0) {
+        DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.readable()));
+      } else if (RecordTransfer()) {
+        co_await SleepUntil(TimePoint::min());
       }
     }
     const absl::string_view view(block.get(), block_size);
@@ -115,108 +111,108 @@ Task<Result<Cord>> Stream::ReadExactly(size_t size) {
 }
 
 bool Stream::IsOpenAndIdle() {
-  is_drained_ = false;
   std::array<char, 1> byte{};
   const Result<size_t> size = TryRead(byte);
   return size.ok() && *size == 0 && GetInput().empty();
 }
 
-uint64_t Stream::GetUnacknowledgedBytes() {
-  int byte_count = 0;
-  return ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count) == 0 ? byte_count : 0;
+Task<Status> Stream::RunHandshake() {
+  while (true) {
+    ConsumeReadEvent();
+    const Result<bool> is_complete =
+        co_await OffloadChannel(std::mem_fn(&Channel::AdvanceHandshake));
+    const Status send_error = co_await Write({});  // After an error, this is the alert.
+    DEED_CO_RETURN_IF_ERROR(is_complete.status());
+    if (*is_complete || !send_error.ok()) {
+      co_return send_error;
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.readable()));
+  }
 }
 
 Task<Status> Stream::Write(Cord bytes) {
-  if (!tls_) {
-    co_return co_await Send(std::move(bytes));
-  }
-  for (size_t offset = 0; offset < bytes.size(); offset += kMaxTlsBatchBytes) {
-    DEED_CO_RETURN_IF_ERROR(Encrypt(bytes.Subcord(offset, kMaxTlsBatchBytes)));
-    DEED_CO_RETURN_IF_ERROR(co_await SendTlsOutput());
-  }
-  co_return Status();
-}
-
-Task<Status> Stream::Send(Cord bytes) {
-  while (!bytes.empty()) {
-    DEED_CO_ASSIGN_OR_RETURN(const size_t size, TrySend(bytes));
-    bytes.RemovePrefix(size);
-    if (size == 0) {
-      DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(Tcp::socket::wait_write));
+  DEED_CHECK(!shared_->is_offloaded);
+  const bool is_offloaded = channel_.tls() != nullptr && bytes.size() >= kMinOffloadedBytes;
+  while (true) {
+    watch_.writable().is_set = false;
+    DEED_CO_ASSIGN_OR_RETURN(const Channel::SendResult result,
+                             is_offloaded ? co_await SendOnTransferThread(bytes)
+                                          : channel_.TrySend(bytes, kYieldIntervalBytes));
+    const bool should_yield = RecordTransfer();
+    if (result == Channel::SendResult::kComplete && (is_offloaded || !should_yield)) {
+      co_return Status();
+    }
+    if (result == Channel::SendResult::kSocketFull && !watch_.writable().is_set) {
+      DEED_CO_RETURN_IF_ERROR(co_await WaitUntilReady(watch_.writable()));
     } else {
-      co_await YieldIfBusy(size);
+      co_await SleepUntil(TimePoint::min());
     }
   }
-  co_return Status();
 }
 
-Task<Status> Stream::WaitUntilReady(Tcp::socket::wait_type direction,
+Task<Result<Channel::SendResult>> Stream::SendOnTransferThread(Cord& bytes) {
+  loop_.Count<"net.transfer_jobs">();
+  auto [result, unsent_bytes] =
+      co_await OffloadChannel([unsent = std::move(bytes)](Channel& channel) mutable {
+        Result<Channel::SendResult> send_result = channel.TrySend(unsent, kMaxBytesPerJob);
+        return std::pair(std::move(send_result), std::move(unsent));
+      });
+  bytes = std::move(unsent_bytes);
+  co_return std::move(result);
+}
+
+Task<Status> Stream::WaitUntilReady(DescriptorWatch::Readiness& readiness,
                                     std::optional<TimePoint> deadline) {
   DEED_CO_RETURN_IF_ERROR(abort_error_);
-  const bool is_read = direction == Tcp::socket::wait_read;
-  const std::shared_ptr<Readiness>& readiness = is_read ? readable_ : writable_;
-  if (!std::exchange(readiness->is_requested, true)) {
-    socket_.async_wait(direction, [readiness](error_code /*error*/) {
-      readiness->is_requested = false;
-      readiness->condition.NotifyAll();
-    });
+  if (!readiness.is_set) {
+    RecordTransfer();
+    const TimePoint start_time = wait_start_time_.emplace(loop_.GetTime());
+    if (!deadline && idle_timeout_) {
+      deadline = start_time + *idle_timeout_;
+    }
+    const bool is_ready = co_await readiness.condition.Wait(deadline.value_or(kNoDeadline));
+    lag_ = std::min(lag_ + (loop_.GetTime() - start_time), kMaxAccumulatedLag);
+    wait_start_time_.reset();
+    DEED_CO_RETURN_IF_ERROR(abort_error_);
+    if (!is_ready) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout on an idle connection");
+    }
+    cost_since_yield_bytes_ = 0;
   }
-  const TimePoint start_time = wait_start_time_.emplace(loop_.GetTime());
-  if (!deadline && idle_timeout_) {
-    deadline = start_time + *idle_timeout_;
+  while (shared_->is_offloaded) {
+    co_await shared_->offload_ended.Wait();
   }
-  const bool is_ready = co_await readiness->condition.Wait(deadline.value_or(kNoDeadline));
-  lag_ = std::min(lag_ + (loop_.GetTime() - start_time), kMaxAccumulatedLag);
-  wait_start_time_.reset();
-  DEED_CO_RETURN_IF_ERROR(abort_error_);
-  if (!is_ready) {
-    co_return MakeError(StatusCode::kUnavailable, "timeout on an idle connection");
-  }
-  cost_since_yield_bytes_ = 0;
-  is_drained_ = is_drained_ && !is_read;
   co_return Status();
 }
 
-Task<> Stream::YieldIfBusy(size_t transferred_bytes) {
-  cost_since_yield_bytes_ += transferred_bytes + kSystemCallCostBytes;
-  if (cost_since_yield_bytes_ >= kYieldIntervalBytes) {
-    cost_since_yield_bytes_ = 0;
-    co_await SleepUntil(TimePoint::min());
+bool Stream::RecordTransfer() {
+  const uint64_t byte_count = GetByteCount();
+  const uint64_t size = byte_count - std::exchange(recorded_byte_count_, byte_count);
+  lag_ -= std::min(lag_, Duration(1s) / kMinBytesPerSecond * static_cast<int64_t>(size));
+  cost_since_yield_bytes_ += size + kSystemCallCostBytes;
+  if (cost_since_yield_bytes_ < kYieldIntervalBytes) {
+    return false;
+  }
+  cost_since_yield_bytes_ = 0;
+  return true;
+}
+
+// One event can announce both the last bytes and the end, so a connection that hung up stays ready.
+void Stream::ConsumeReadEvent() {
+  if (std::exchange(watch_.readable().is_set, watch_.is_hung_up())) {
+    channel_.MarkReadable();
   }
 }
 
-void Stream::ReduceLag(size_t transferred_bytes) {
-  lag_ -=
-      std::min(lag_, Duration(1s) / kMinBytesPerSecond * static_cast<int64_t>(transferred_bytes));
-}
-
-Result<size_t> Stream::TryReceive(std::span<char> output) {
-  if (is_drained_) {
+Result<size_t> Stream::TryRead(std::span<char> output) {
+  if (shared_->is_offloaded) {
+    watch_.readable().is_set = true;  // The session may hold input, for which no event would come.
     return 0;
   }
-  error_code error;
-  const size_t size = socket_.read_some(asio::buffer(output.data(), output.size()), error);
-  ReduceLag(size);
-  is_drained_ = size < output.size();
-  is_at_end_ = error == asio::error::eof;
-  byte_count_ += size;
-  return ConvertTransferResult(size, error);
-}
-
-// Asio sends with MSG_NOSIGNAL, so a closed connection raises no SIGPIPE in the host process.
-Result<size_t> Stream::TrySend(const Cord& bytes) {
-  boost::container::static_vector<asio::const_buffer, kMaxGatherCount> buffers;
-  for (const absl::string_view chunk : bytes.Chunks()) {
-    buffers.emplace_back(chunk.data(), chunk.size());
-    if (buffers.size() == kMaxGatherCount) {
-      break;
-    }
-  }
-  error_code error;
-  const size_t size = socket_.write_some(buffers, error);
-  ReduceLag(size);
-  byte_count_ += size;
-  return ConvertTransferResult(size, error);
+  ConsumeReadEvent();
+  Result<size_t> size = channel_.TryRead(output);
+  is_at_end_ = channel_.is_at_end();
+  return size;
 }
 
 }  // namespace deed

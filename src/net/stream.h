@@ -1,9 +1,6 @@
 // Internal to the net layer: a buffered TCP or TLS connection.
 #pragma once
 
-#include <openssl/bio.h>
-
-#include <boost/asio/ip/tcp.hpp>
 #include <cstddef>
 #include <memory>
 #include <optional>
@@ -13,31 +10,29 @@
 
 #include "base/bytes.h"
 #include "deed/status.h"
+#include "net/channel.h"
 #include "runtime/condition.h"
 #include "runtime/event_loop.h"
+#include "runtime/poller.h"
 #include "runtime/task.h"
 
 namespace deed {
 
-using Tcp = boost::asio::ip::tcp;
-using TlsContext = std::shared_ptr<SSL_CTX>;
-
-// Returns a context that requires TLS 1.2 or later and frees the buffers of idle connections.
-TlsContext CreateTlsContext();
-
-// Closes `socket` with RST, which discards unsent bytes.
-void ResetConnection(Tcp::socket& socket);
-
-// Asio only reports readiness, and each transfer is a non-blocking call made by the Task itself.
-// So no callback refers to a buffer, and a Task may be cancelled at any co_await. One reader and
-// one writer may run at the same time. A cancelled ReadExactly or Write loses its position, after
-// which the stream can only be closed. All errors are kUnavailable unless stated otherwise.
+// The loop only reports readiness, and each transfer is a non-blocking call of the Task itself, or
+// of a transfer thread that shares the Channel. So a Task may be cancelled at any co_await. One
+// reader and one writer may run at the same time. A cancelled ReadExactly, Write or RunHandshake
+// loses its position, after which the stream can only be closed. All errors are kUnavailable unless
+// stated otherwise.
 class Stream {
  public:
   static constexpr int64_t kMinBytesPerSecond = int64_t{256} << 10;
 
-  // `socket` is connected and belongs to the io_context of `loop`.
-  Stream(EventLoop& loop, Tcp::socket socket);
+  // Under TLS, a transfer thread encrypts and sends a write of this size. A smaller one occupies
+  // the loop for less than half a millisecond, and would not repay two wake-ups.
+  static constexpr size_t kMinOffloadedBytes = size_t{1} << 20;
+
+  // `socket` is connected.
+  Stream(EventLoop& loop, Socket socket);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
   ~Stream() = default;
@@ -54,8 +49,8 @@ class Stream {
   void Abort(Status error);
 
   // Routes all further bytes through TLS. Configure the returned session, then call RunHandshake.
-  SSL* EnableTls(SSL_CTX* context);
-  // Fails with kMisconfigured for a rejected certificate.
+  SSL* EnableTls(SSL_CTX* context) { return channel_.EnableTls(context); }
+  // Computes on a transfer thread. Fails with kMisconfigured for a rejected certificate.
   Task<Status> RunHandshake();
 
   std::string_view GetInput() const { return std::string_view(input_).substr(input_offset_); }
@@ -66,58 +61,55 @@ class Stream {
   Task<Result<Cord>> ReadExactly(size_t size);
   // Returns true if a read failed because the peer closed the connection without a reset.
   bool IsAtEnd() const { return is_at_end_; }
-  // Returns true if the connection is open and the peer has sent nothing that is unread.
+  // Returns true if the loop has seen the peer close its side. Input may still be unread.
+  bool IsHungUp() const { return watch_.is_hung_up(); }
+  // Returns true if the connection is open and the loop has seen no input that is unread.
   // Otherwise the stream can only be closed.
   bool IsOpenAndIdle();
 
   Task<Status> Write(Cord bytes);
 
   // Returns the sum of the bytes that were written to the socket and read from it.
-  uint64_t GetByteCount() const { return byte_count_; }
-  uint64_t GetUnacknowledgedBytes();
+  uint64_t GetByteCount() const { return channel_.GetByteCount(); }
 
-  Tcp::socket& GetSocket() { return socket_; }
-  SSL* GetTls() { return tls_.get(); }  // Null without TLS.
+  const Socket& GetSocket() const { return channel_.socket(); }
+  // Returns null without TLS, and while a transfer thread uses the session.
+  SSL* GetTls() const { return shared_->is_offloaded ? nullptr : channel_.tls(); }
 
  private:
-  struct Readiness {
-    Condition condition;
-    bool is_requested = false;
+  // Outlives the stream while a transfer thread uses it.
+  struct SharedState {
+    Channel channel;
+    bool is_offloaded = false;
+    Condition offload_ended;
   };
 
-  static const BIO_METHOD* GetBioMethod();
-
-  Task<Status> WaitUntilReady(Tcp::socket::wait_type direction,
+  // Returns the result of `work`, which runs on a transfer thread with the channel.
+  template <typename Work>
+  Task<std::invoke_result_t<Work, Channel&>> OffloadChannel(Work work);
+  Task<Result<Channel::SendResult>> SendOnTransferThread(Cord& bytes);
+  // Waits also for the end of an offload.
+  Task<Status> WaitUntilReady(DescriptorWatch::Readiness& readiness,
                               std::optional<TimePoint> deadline = std::nullopt);
-  Task<> YieldIfBusy(size_t transferred_bytes);
-  void ReduceLag(size_t transferred_bytes);
-  // These return 0 if the call would block.
+  // Returns true if the caller should yield.
+  bool RecordTransfer();
+  void ConsumeReadEvent();
+  // Returns 0 if the call would block.
   Result<size_t> TryRead(std::span<char> output);
-  Result<size_t> TryReceive(std::span<char> output);
-  Result<size_t> TrySend(const Cord& bytes);
-  Status GetTlsError(int return_value);
-  Status Encrypt(const Cord& bytes);
-  Task<Status> Send(Cord bytes);
-  Task<Status> SendTlsOutput();
 
   EventLoop& loop_;
-  Tcp::socket socket_;
+  const std::shared_ptr<SharedState> shared_;
+  Channel& channel_ = shared_->channel;
+  DescriptorWatch watch_;
   std::optional<Duration> idle_timeout_;
   std::optional<TimePoint> wait_start_time_;
   Duration lag_{};  // Without the present wait.
   Status abort_error_;
-  std::shared_ptr<Readiness> readable_ = std::make_shared<Readiness>();
-  std::shared_ptr<Readiness> writable_ = std::make_shared<Readiness>();
   std::string input_;
   size_t input_offset_ = 0;
-  uint64_t byte_count_ = 0;
+  uint64_t recorded_byte_count_ = 0;
   size_t cost_since_yield_bytes_ = 0;
-  // Set by a short read. It saves the system call that would only report an empty socket.
-  bool is_drained_ = false;
   bool is_at_end_ = false;
-  Status tls_receive_error_;
-  std::string tls_output_;
-  std::unique_ptr<SSL, void (*)(SSL*)> tls_;
 };
 
 }  // namespace deed

@@ -132,6 +132,7 @@ class TlsPeerTransport final : public PeerTransport {
   // Returns the error that ends the connection.
   Task<Status> ExchangeMessages(const std::string& address, OutgoingCalls& calls) {
     DEED_CO_ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(address));
+    const TimePoint start_time = loop_.GetTime();
     Dialer dialer(loop_, std::move(host_port));
     Result<std::unique_ptr<Stream>> connection = co_await dialer.Connect();
     if (dialer.WasAlwaysRefused()) {
@@ -140,6 +141,7 @@ class TlsPeerTransport final : public PeerTransport {
     DEED_CO_ASSIGN_OR_RETURN(const auto stream, std::move(connection));
     DEED_CO_RETURN_IF_ERROR(co_await handshake_.Run(*stream, TlsRole::kClient));
     loop_.Count<"net.peer_connection_opened">();
+    loop_.RecordStage<"peer.connect">(loop_.GetTime() - start_time);
     co_return co_await Race(loop_, calls.writer.Run(*stream), ReadReplies(*stream, calls));
   }
 

@@ -105,6 +105,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
 Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<Upload>& uploads,
                                       TimePoint deadline) {
   pb::Operation& operation = *submission.request.message.mutable_execute();
+  const StageTimer<"operation.upload"> timer(runtime_);
   // One upload can be named many times, so stop copying once Submit is certain to reject the size.
   size_t manifest_bytes = 0;
   for (int index = 0; index < operation.mutations_size() && manifest_bytes <= kMaxOperationBytes;
@@ -129,6 +130,7 @@ Task<Status> Submitter::AttachUploads(Submission& submission, const std::vector<
 
 // Changes nothing if the upload fails.
 Task<Status> Submitter::PackPayload(Submission& submission, TimePoint deadline, bool is_required) {
+  const StageTimer<"operation.pack"> timer(runtime_);
   Cord& payload = submission.request.payload;
   DEED_CO_ASSIGN_OR_RETURN(
       const PackWriter::Location location,
@@ -240,6 +242,7 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
   while (own_log_.Find(home) == nullptr) {
     const std::optional<Route> route = directory_.FindRoute(home);
     if (!route) {
+      const StageTimer<"operation.find_leader"> timer(runtime_);
       DEED_CO_RETURN_IF_ERROR(
           co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
       continue;
@@ -251,6 +254,7 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
     }
     ++submission.try_count;
     runtime_.Count<"node.operations_forwarded">();
+    const StageTimer<"operation.forward"> timer(runtime_);
     Result<pb::Reply> reply = co_await router_.Forward(*route, submission.request, deadline);
     if (!reply.ok() || reply->code() != pb::Reply::OK) {
       submission.leader_store_error = peers_.GetStoreError(route->address);

@@ -4,29 +4,32 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <cerrno>
+#include <mutex>
 #include <random>
 #include <stdexcept>
 #include <thread>
+#include <vector>
 
 #include "base/errors.h"
 #include "base/logging.h"
+#include "runtime/poller.h"
 #include "runtime/worker_pool.h"
 
 namespace deed {
 
-namespace asio = boost::asio;
-
 struct EventLoop::State {
-  asio::io_context io_context{1};
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
-  asio::steady_timer timer{io_context};
-  TimePoint timer_expiry = kNoDeadline;
-  WorkerPool workers{std::clamp(std::thread::hardware_concurrency(), 2U, 8U), /*idle_timeout=*/1s};
+  WorkerPool& GetWorkers(WorkerKind kind) { return workers.at(std::to_underlying(kind)); }
+
+  Poller poller;
+  TimePoint wakeup_time = kNoDeadline;
+  bool is_stopped = false;
+  std::mutex mutex;
+  std::vector<std::move_only_function<void()>> posted_functions;  // Guarded by `mutex`.
+  std::array<WorkerPool, 3> workers = {
+      WorkerPool(std::clamp(std::thread::hardware_concurrency(), 2U, 8U), /*idle_timeout=*/1s),
+      WorkerPool(kDefaultTransferThreadCount, /*idle_timeout=*/5s),
+      WorkerPool(/*max_thread_count=*/4, /*idle_timeout=*/1s)};
   std::mt19937_64 generator;
   std::thread thread;
 };
@@ -45,14 +48,14 @@ Result<std::unique_ptr<EventLoop>> EventLoop::Create() {
 
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {
   state_->generator.seed(std::bit_cast<uint64_t>(GenerateBytes<8>()));
-  state_->thread = std::thread([this] { state_->io_context.run(); });
+  state_->thread = std::thread([this] { Run(); });
 }
 
 EventLoop::~EventLoop() {
   Post([this] {
     blocking_tasks_.CancelAll();
-    state_->workers.Join();
-    state_->io_context.stop();
+    std::ranges::for_each(state_->workers, &WorkerPool::Join);
+    state_->is_stopped = true;
   });
   state_->thread.join();
 }
@@ -75,40 +78,68 @@ uint64_t EventLoop::GenerateBelow(uint64_t bound) { return state_->generator() %
 
 void EventLoop::Offload(std::move_only_function<void()> work,
                         std::move_only_function<void()> on_done) {
-  state_->workers.Post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+  OffloadTo(WorkerKind::kCompute, std::move(work), std::move(on_done));
+}
+
+void EventLoop::OffloadTo(WorkerKind kind, std::move_only_function<void()> work,
+                          std::move_only_function<void()> on_done) {
+  WorkerPool& workers = state_->GetWorkers(kind);
+  workers.Post([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
     work();
     work = nullptr;
     Post(std::move(on_done));
   });
 }
 
+void EventLoop::SetTransferThreadCount(size_t thread_count) {
+  state_->GetWorkers(WorkerKind::kTransfer).SetMaxThreadCount(thread_count);
+}
+
+// Interrupts under the lock, because the function may end the wait of a thread that then destroys
+// the loop.
 void EventLoop::Post(std::move_only_function<void()> function) {
-  asio::post(state_->io_context, std::move(function));
+  const std::scoped_lock lock(state_->mutex);
+  state_->posted_functions.push_back(std::move(function));
+  if (state_->posted_functions.size() == 1) {
+    state_->poller.Interrupt();
+  }
 }
 
 std::shared_ptr<RuntimeHandle> EventLoop::CreateHandle() {
   return std::make_shared<RuntimeHandle>(std::bind_front(&EventLoop::Post, this));
 }
 
-asio::io_context& EventLoop::GetIoContext() { return state_->io_context; }
+Poller& EventLoop::GetPoller() { return state_->poller; }
 
-void EventLoop::RequestWakeup(TimePoint time) {
-  if (time == TimePoint::min()) {
-    asio::post(state_->io_context, [this] { RunDueWaiters(); });
-    return;
-  }
-  // An early wakeup is harmless, and moving the timer costs a system call.
-  if (time >= state_->timer_expiry) {
-    return;
-  }
-  state_->timer_expiry = time;
-  state_->timer.expires_at(time);
-  state_->timer.async_wait([this](boost::system::error_code error) {
-    if (!error) {
-      state_->timer_expiry = kNoDeadline;
+void EventLoop::Run() {
+  for (TimePoint now = GetTime(); !state_->is_stopped;) {
+    const TimePoint wakeup_time = state_->wakeup_time;
+    state_->poller.Poll(std::max(wakeup_time, now) - now);
+    const TimePoint start_time = GetTime();
+    if (now < wakeup_time && wakeup_time <= start_time) {
+      RecordStage<"loop.wakeup_delay">(start_time - wakeup_time);
+    }
+    RunPostedFunctions();
+    if (state_->wakeup_time <= start_time && !state_->is_stopped) {
+      state_->wakeup_time = kNoDeadline;
       RunDueWaiters();
     }
-  });
+    now = GetTime();
+    RecordStage<"loop.iteration">(now - start_time);
+  }
 }
+
+void EventLoop::RunPostedFunctions() {
+  std::vector<std::move_only_function<void()>> functions;
+  {
+    const std::scoped_lock lock(state_->mutex);
+    functions.swap(state_->posted_functions);
+  }
+  for (std::move_only_function<void()>& function : functions) {
+    std::exchange(function, nullptr)();
+  }
+}
+
+void EventLoop::RequestWakeup(TimePoint time) { state_->wakeup_time = time; }
 
 }  // namespace deed

@@ -12,17 +12,20 @@
 #include "runtime/task.h"
 #include "runtime/task_scope.h"
 
-namespace boost::asio {
-class io_context;
-}
-
 namespace deed {
 
-// The real Runtime: one thread that runs an Asio io_context, the system clocks and the kernel's
-// random generator. Create, use and destroy the objects that depend on it on that thread, and
-// destroy them before the loop.
+class Poller;
+
+// Each kind has its own threads, so that a long job of one kind delays no job of another.
+enum class WorkerKind : uint8_t { kCompute, kTransfer, kDns };
+
+// The real Runtime: one thread that polls descriptors, the system clocks and the kernel's random
+// generator. Create, use and destroy the objects that depend on it on that thread, and destroy them
+// before the loop.
 class EventLoop final : public Runtime {
  public:
+  static constexpr size_t kDefaultTransferThreadCount = 4;
+
   // Like the constructor, but returns the error.
   static Result<std::unique_ptr<EventLoop>> Create();
 
@@ -39,6 +42,24 @@ class EventLoop final : public Runtime {
   uint64_t GenerateBelow(uint64_t bound) override;
   void Offload(std::move_only_function<void()> work,
                std::move_only_function<void()> on_done) override;
+
+  // Like Offload, which uses kCompute.
+  void OffloadTo(WorkerKind kind, std::move_only_function<void()> work,
+                 std::move_only_function<void()> on_done);
+
+  // Like RunOnWorker, on a thread of `kind`.
+  template <typename Work, typename T = std::invoke_result_t<Work>>
+  Task<T> RunOn(WorkerKind kind, Work work) {
+    const Future<T> future;
+    auto result = std::make_shared<std::optional<T>>();
+    OffloadTo(
+        kind, [result, work = std::move(work)]() mutable { result->emplace(work()); },
+        [result, future] { future.Set(std::move(result->value())); });
+    co_return co_await future.Take();
+  }
+
+  // Bounds the threads of kTransfer, which run TLS handshakes and prepare and send large bodies.
+  void SetTransferThreadCount(size_t thread_count);
 
   // Runs `function` on the loop's thread. Thread-safe.
   void Post(std::move_only_function<void()> function);
@@ -61,7 +82,7 @@ class EventLoop final : public Runtime {
 
   std::shared_ptr<RuntimeHandle> CreateHandle();
 
-  boost::asio::io_context& GetIoContext();
+  Poller& GetPoller();
 
  private:
   struct State;
@@ -77,6 +98,8 @@ class EventLoop final : public Runtime {
     }
   }
 
+  void Run();
+  void RunPostedFunctions();
   void RequestWakeup(TimePoint time) override;
 
   std::unique_ptr<State> state_;

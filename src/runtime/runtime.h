@@ -11,6 +11,7 @@
 #include <span>
 
 #include "runtime/counters.h"
+#include "runtime/stage_histograms.h"
 
 namespace deed {
 
@@ -83,6 +84,13 @@ class Runtime {
   // Returns a duration in [0.5, 1.5) times `duration`.
   Duration AddJitter(Duration duration);
 
+  // Records the time that a request spent in a stage. docs/operations.md lists the stages.
+  template <CounterName Name>
+  void RecordStage(Duration duration) {
+    stages_.Add(kStageIndex<Name>, duration);
+  }
+  const StageHistograms& stages() const { return stages_; }
+
   // Counts an event. Counters serve as metrics, and show the simulator which branches it reached.
   template <CounterName Name>
   void Count(uint64_t amount = 1) {
@@ -115,6 +123,21 @@ class Runtime {
   TimePoint requested_wakeup_ = kNoDeadline;
   uint64_t idle_count_ = 0;
   Counters counters_;
+  StageHistograms stages_;
+};
+
+// Records its lifetime as the duration of a stage, also if its Task is cancelled.
+template <CounterName Name>
+class StageTimer {
+ public:
+  explicit StageTimer(Runtime& runtime) : runtime_(runtime), start_time_(runtime.GetTime()) {}
+  StageTimer(const StageTimer&) = delete;
+  StageTimer& operator=(const StageTimer&) = delete;
+  ~StageTimer() { runtime_.RecordStage<Name>(runtime_.GetTime() - start_time_); }
+
+ private:
+  Runtime& runtime_;
+  const TimePoint start_time_;
 };
 
 }  // namespace deed

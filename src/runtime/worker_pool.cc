@@ -23,7 +23,7 @@ void WorkerPool::Post(std::move_only_function<void()> job) {
     return;
   }
   const auto ended = std::ranges::find_if(workers_, &Worker::is_ended);
-  if (ended == workers_.end() && workers_.size() == max_thread_count_) {
+  if (ended == workers_.end() && workers_.size() >= max_thread_count_) {
     return;
   }
   Worker& worker = ended != workers_.end() ? *ended : workers_.emplace_back();

@@ -29,6 +29,9 @@ class WorkerPool {
   // thread and the system refuses one, Post runs `job` itself.
   void Post(std::move_only_function<void()> job);
 
+  // Call it from the thread that calls Post. It ends no running thread.
+  void SetMaxThreadCount(size_t thread_count) { max_thread_count_ = thread_count; }
+
   // Waits for all jobs and ends all threads. Later jobs are destroyed without being run.
   void Join();
 
@@ -44,7 +47,7 @@ class WorkerPool {
   void RunWorker(Worker& worker);
   void RunJobs(std::unique_lock<std::mutex>& lock);
 
-  const size_t max_thread_count_;
+  size_t max_thread_count_;
   const std::chrono::nanoseconds idle_timeout_;
   std::mutex mutex_;
   std::deque<std::move_only_function<void()>> jobs_;

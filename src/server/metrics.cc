@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "server/stage_encoding.h"
+
 namespace deed {
 namespace {
 
@@ -140,7 +142,8 @@ void Metrics::RecordResolve(Duration latency) {
 }
 
 std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges,
-                            const Result<CollectorStatus>& collector) const {
+                            const Result<CollectorStatus>& collector,
+                            const StageHistograms& stages) const {
   std::vector<MetricFamily> families = {
       MakeGauge("deed_node_info", "Identity of the node", 1),
       MakeGauge("deed_epoch", "Newest collector round that the node saw", status.epoch),
@@ -182,6 +185,7 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
        {resolve_seconds_.Collect()}},
   };
   families[0].metric[0].label = {{"server_id", status.server_id}, {"pool_id", status.pool_id}};
+  families.push_back(MakeStageFamily(stages));
   AppendCounters(status.counters, families);
   if (collector.ok()) {
     AppendCollectorGauges(*collector, families);

@@ -26,7 +26,7 @@ class Metrics {
 
   // Returns the text exposition format.
   std::string Format(const NodeStatus& status, const ServerGauges& gauges,
-                     const Result<CollectorStatus>& collector) const;
+                     const Result<CollectorStatus>& collector, const StageHistograms& stages) const;
 
  private:
   prometheus::Histogram publish_seconds_;

@@ -91,9 +91,11 @@ Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
 Task<Status> HandlePublish(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(Put put, ParsePut(request));
   DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await StageArchive(request));
+  request.GetLoop().RecordStage<"publish.receive">(request.GetElapsedTime());
   put.upload = std::move(part.upload);
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, {std::move(put)}));
   request.context.metrics.RecordPublish(request.GetElapsedTime());
+  request.GetLoop().RecordStage<"publish.total">(request.GetElapsedTime());
   co_return co_await RespondWithOutcome(request, outcome);
 }
 

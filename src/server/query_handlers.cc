@@ -3,6 +3,7 @@
 
 #include "deed/limits.h"
 #include "server/handlers.h"
+#include "server/stage_encoding.h"
 
 namespace deed {
 namespace {
@@ -44,7 +45,9 @@ Task<Status> HandleListNamespaces(ApiRequest& request) {
 }
 
 Task<Status> HandleStatus(ApiRequest& request) {
-  return request.RespondWithJson(EncodeResult(request.context.service.GetStatus()));
+  Json status = EncodeResult(request.context.service.GetStatus());
+  status["stages"] = EncodeStages(request.GetLoop().stages());
+  return request.RespondWithJson(status);
 }
 
 Task<Status> HandleFleet(ApiRequest& request) {
@@ -82,7 +85,8 @@ Task<Status> HandleMetrics(ApiRequest& request) {
                             .body_bytes = context.clients.GetReservedBytes()};
   co_return co_await request.Respond(
       {.headers = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
-       .body = Cord(context.metrics.Format(status, gauges, collector))});
+       .body =
+           Cord(context.metrics.Format(status, gauges, collector, request.GetLoop().stages()))});
 }
 
 }  // namespace deed

@@ -130,6 +130,7 @@ Task<Status> AdmitRequest(const Route& route, ApiRequest& request) {
       co_return Status();
     }
   }
+  const StageTimer<"request.admission"> timer(request.GetLoop());
   const TimePoint start_time = request.GetLoop().GetTime();
   const Status status = co_await request.context.service.AdmitRequest(
       std::move(flow), start_time + request.timeout,

@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kControlConnectionCount = 128;
 constexpr size_t kBulkConnectionCount = 384;
+// The checksum of a smaller body takes less time than two wake-ups of threads.
+constexpr size_t kMinOffloadedChecksumBytes = size_t{2} << 20;
 
 struct S3Request {
   S3Operation operation;
@@ -42,7 +44,7 @@ std::optional<uint64_t> ParseDateHeader(std::string_view date) {
 
 class S3Store final : public ObjectStore {
  public:
-  S3Store(Runtime& runtime, StoreConfig config, std::unique_ptr<CredentialsProvider> provider,
+  S3Store(EventLoop& runtime, StoreConfig config, std::unique_ptr<CredentialsProvider> provider,
           std::unique_ptr<HttpClient> control_client, std::unique_ptr<HttpClient> bulk_client)
       : runtime_(runtime),
         config_(std::move(config)),
@@ -57,6 +59,10 @@ class S3Store final : public ObjectStore {
                             {StatusCode::kInvalidArgument, "the if_match token is empty"});
     }
     runtime_.Count<"store.put_requests">();
+    if (!request.body_crc32c && request.body.size() >= kMinOffloadedChecksumBytes) {
+      request.body_crc32c = co_await runtime_.RunOn(
+          WorkerKind::kTransfer, [body = request.body] { return ComputeCrc32c(body); });
+    }
     // CRC32C protects the body. A signed payload would need a second SHA-256 pass over each byte.
     S3Request put{.operation = S3Operation::kPutObject,
                   .subject = request.key,
@@ -168,8 +174,10 @@ class S3Store final : public ObjectStore {
         request.traffic_class == TrafficClass::kControl ? *control_client_ : *bulk_client_;
     Sign(credentials, client.GetHost(), request.payload_hash, request.head);
     runtime_.Count<"store.bytes_sent">(request.body.size());
+    const TimePoint start_time = runtime_.GetTime();
     Result<HttpResponse> response = co_await client.Send(
         std::move(request.head), std::move(request.body), deadline, request.progress);
+    RecordLatency(request, runtime_.GetTime() - start_time);
     if (!response.ok()) {
       co_return DescribeTransportError(response.status(), request, deadline);
     }
@@ -186,6 +194,16 @@ class S3Store final : public ObjectStore {
       }
     }
     co_return response;
+  }
+
+  void RecordLatency(const S3Request& request, Duration latency) {
+    if (request.traffic_class == TrafficClass::kBulk) {
+      runtime_.RecordStage<"store.bulk_request">(latency);
+    } else if (request.operation == S3Operation::kPutObject) {
+      runtime_.RecordStage<"store.control_put">(latency);
+    } else {
+      runtime_.RecordStage<"store.control_get">(latency);
+    }
   }
 
   Status DescribeTransportError(const Status& error, const S3Request& request, TimePoint deadline) {
@@ -252,7 +270,7 @@ class S3Store final : public ObjectStore {
                                          QuoteText(key), config_.GetPoolUrl(), config_.endpoint));
   }
 
-  Runtime& runtime_;
+  EventLoop& runtime_;
   const StoreConfig config_;
   const std::unique_ptr<CredentialsProvider> provider_;
   const std::unique_ptr<HttpClient> control_client_;

@@ -40,6 +40,12 @@ def test_alert_rules_are_valid_documented_and_use_existing_metrics(cluster):
     )
 
 
+def test_stages_are_documented(cluster):
+    section = (REPOSITORY_ROOT / "docs/operations.md").read_text().partition("### Stages")[2]
+    for stage in cluster.nodes[0].get_status()["stages"]:
+        assert f"`{stage}`" in section
+
+
 def test_metrics_show_proofs_and_unresolved_writes(start_cluster):
     cluster = start_cluster(1, "--in-memory", "--no-gc")
     node = cluster.nodes[0]
@@ -53,6 +59,8 @@ def test_metrics_show_proofs_and_unresolved_writes(start_cluster):
         assert samples[f'deed_operations_total{{outcome="{outcome}"}}'] == 1
     assert samples['deed_write_attempts_total{proof="read_back"}'] >= 1
     assert samples['deed_store_requests_total{method="put"}'] >= 3
+    assert samples['deed_stage_duration_seconds_count{stage="publish.total"}'] == 3
+    assert samples['deed_stage_duration_seconds_bucket{stage="publish.total",le="0.262144"}'] < 3
     assert samples["deed_unresolved_segments"] >= 1
     assert samples["deed_unresolved_segment_age_seconds"] >= 0.1
     assert samples["deed_collector_state_readable"] == 0

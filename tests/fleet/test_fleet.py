@@ -39,6 +39,8 @@ def test_events_of_the_store_and_the_load(tmp_path):
     assert healthy["publish_p50_ms"] <= healthy["publish_p99_ms"] <= healthy["publish_max_ms"]
     for name in ("bare_put_p50_ms", "node_cpu_us_per_part", "cross_zone_bytes_per_part"):
         assert healthy[name] > 0
+    assert 40 < healthy["stages"]["publish.total"]["per_second"] < 100
+    assert healthy["stages"]["log.commit_wait"]["p50_ms"] > 10
     assert "emulator.request_limit" not in healthy["counters"]
     assert 140 < events["burst"]["during"]["offered_parts_per_second"] < 220
     assert len(events["slow-store"]["affected_nodes"]) == 2

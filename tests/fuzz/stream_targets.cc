@@ -42,7 +42,7 @@ Status ReadFromSocket(std::string_view input, Task<Status> (*read)(Stream&)) {
   close(sockets[1]);
   EventLoop& loop = GetSharedLoop();
   return loop.RunBlocking([&]() -> Task<Status> {
-    Stream stream(loop, Tcp::socket(loop.GetIoContext(), Tcp::v4(), sockets[0]));
+    Stream stream(loop, Socket(sockets[0]));
     co_return co_await read(stream);
   });
 }

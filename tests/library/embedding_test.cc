@@ -76,7 +76,7 @@ TEST_F(EmbeddingTest, ThreadLimitFailsOpenAndOnlySlowsAnOpenNode) {
 TEST_F(EmbeddingTest, DescriptorLimitFailsOpenAndProbe) {
   rlimit original_limit{};
   getrlimit(RLIMIT_NOFILE, &original_limit);
-  // The sanitizers need a pipe, and an event loop three descriptors.
+  // The sanitizers need a pipe, and a node more than two descriptors.
   std::array<int, 2> free_descriptors{};
   ASSERT_EQ(pipe(free_descriptors.data()), 0);
   std::ranges::for_each(free_descriptors, close);

@@ -30,7 +30,7 @@ class HttpClientTest : public testing::Test {
 
   // Accepts a connection and reads a request head from it.
   Task<std::unique_ptr<Stream>> AcceptRequest() {
-    auto stream = std::make_unique<Stream>(loop_, co_await listener_->Accept(loop_));
+    auto stream = std::make_unique<Stream>(loop_, co_await listener_->Accept());
     stream->SetIdleTimeout(kTestTimeout);
     co_await ReadText(*stream, "\r\n\r\n");
     co_return stream;
@@ -97,6 +97,7 @@ TEST_F(HttpClientTest, ClosesTheConnectionAfterConnectionCloseOrAServerFault) {
       const auto stream = co_await AcceptRequest();
       co_await WriteText(*stream, std::string(head) + "\r\nContent-Length: 0\r\n\r\n");
       EXPECT_TRUE((co_await response.Take()).ok());
+      co_await SleepUntil(TimePoint::min());  // The loop polls once.
       EXPECT_FALSE(stream->IsOpenAndIdle());
     }
   };
@@ -146,6 +147,30 @@ TEST_F(HttpClientTest, RetryAvoidsIdleConnectionsAfterAFailureOrAnOverdueRespons
   });
 }
 
+TEST_F(HttpClientTest, OverdueResponseClosesNoConnectionWhileOthersReceiveResponses) {
+  RunTest([&]() -> Task<> {
+    const auto first = StartSend();
+    const auto idle_stream = co_await AcceptRequest();
+    const auto second = StartSend();
+    const auto busy_stream = co_await AcceptRequest();
+    const auto third = StartSend();
+    const auto slow_stream = co_await AcceptRequest();
+    co_await WriteText(*idle_stream, kOkResponse);
+    EXPECT_TRUE((co_await first.Take()).ok());
+    co_await WriteText(*slow_stream, kOkResponse);
+    EXPECT_TRUE((co_await third.Take()).ok());
+    StartSend();
+    co_await ReadText(*slow_stream, "\r\n\r\n");
+    co_await WriteText(*busy_stream, kOkResponse);
+    EXPECT_TRUE((co_await second.Take()).ok());
+    co_await Sleep(loop_, 600ms);
+    StartSend();
+    StartSend();
+    EXPECT_THAT(co_await ReadText(*idle_stream, "\r\n\r\n"), HasSubstr("PUT"));
+    EXPECT_EQ(GetCounter(loop_, "net.suspect_connection_closed"), 0);
+  });
+}
+
 TEST_F(HttpClientTest, ProgressPostponesTheTimeoutUntilTheTransferStalls) {
   RunTest([&]() -> Task<> {
     const auto progress = std::make_shared<TransferProgress>(loop_.GetTime(), 1s);
@@ -167,10 +192,11 @@ TEST_F(HttpClientTest, EarlyResponseEndsALargeUpload) {
   RunTest([&]() -> Task<> {
     for (const bool is_reset : {false, true}) {
       const auto response = StartSend(CreatePattern(32 << 20));
-      const auto stream = co_await AcceptRequest();
+      auto stream = co_await AcceptRequest();
       co_await WriteText(*stream, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n");
       if (is_reset) {
-        ResetConnection(stream->GetSocket());
+        stream->GetSocket().EnableResetOnClose();
+        stream.reset();
       }
       EXPECT_EQ(GetValue(co_await response.Take()).status, 403);
     }
@@ -213,6 +239,35 @@ TEST_F(HttpClientTest, CallsWaitForLiveRequestsButEvictAbandonedOnes) {
     EXPECT_EQ(GetCounter(loop_, "net.abandoned_connection_evicted"), 1);
   };
   RunTest(test, {.max_connection_count = 1});
+}
+
+TEST_F(HttpClientTest, OverloadOpensFewConnectionsAndReusesThoseOfAbandonedRequests) {
+  constexpr size_t kConnectionCount = 4;
+  const auto test = [&]() -> Task<> {
+    TaskScope server(loop_);
+    const auto respond_late = [&](std::unique_ptr<Stream> stream) -> Task<> {
+      do {
+        co_await Sleep(loop_, 30ms);
+      } while ((co_await stream->Write(Cord(kOkResponse))).ok() &&
+               !(co_await ReadText(*stream, "\r\n\r\n")).empty());
+    };
+    const auto accept = [&]() -> Task<> {
+      while (true) {
+        server.Spawn(respond_late(co_await AcceptRequest()));
+      }
+    };
+    server.Spawn(accept());
+    const TimePoint start_time = loop_.GetTime();
+    for (int count = 0; count < 200; ++count) {
+      std::ignore = co_await StartSend({}, 2ms).Take();
+    }
+    EXPECT_LE(GetCounter(loop_, "net.abandoned_connection_evicted"),
+              1 + (loop_.GetTime() - start_time) / 50ms);
+    EXPECT_GT(GetCounter(loop_, "net.abandoned_connection_kept"), 0);
+    EXPECT_EQ(GetValue(co_await StartSend().Take()).body, "ok");
+    server.CancelAll();
+  };
+  RunTest(test, {.max_connection_count = kConnectionCount});
 }
 
 TEST_F(HttpClientTest, DeadlineAndDestructionFailRunningAndWaitingCalls) {

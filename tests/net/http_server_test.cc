@@ -210,11 +210,11 @@ TEST(ListenerTest, AcceptsAgainAfterDescriptorExhaustion) {
     getrlimit(RLIMIT_NOFILE, &original_limit);
     const rlimit zero_limit{0, original_limit.rlim_max};
     TaskScope scope(loop);
-    const auto socket = SpawnFuture(scope, listener.Accept(loop));
+    const auto socket = SpawnFuture(scope, listener.Accept());
     setrlimit(RLIMIT_NOFILE, &zero_limit);
     co_await WaitUntil(loop, [&] { return GetCounter(loop, "net.accept_failed") > 1; });
     setrlimit(RLIMIT_NOFILE, &original_limit);
-    EXPECT_TRUE((co_await socket.Take()).is_open());
+    EXPECT_GE((co_await socket.Take()).descriptor(), 0);
   });
 }
 

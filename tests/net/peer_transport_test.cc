@@ -149,7 +149,7 @@ TEST_F(PeerTransportTest, ConnectionThatAcceptsNoBytesFailsWithoutADeadline) {
     const auto reply = SpawnFuture(scope, client_->Call(FormatHostPort(listener.GetAddress()),
                                                         CreateSharedPayload(64), kNoDeadline));
     PeerHandshake handshake(loop_, GetSecret());
-    Stream stream(loop_, co_await listener.Accept(loop_));
+    Stream stream(loop_, co_await listener.Accept());
     EXPECT_TRUE((co_await handshake.Run(stream, TlsRole::kServer)).ok());
     EXPECT_EQ((co_await reply.Take()).code(), StatusCode::kUnavailable);
   });

@@ -45,11 +45,9 @@ class TlsTest : public testing::Test {
   }
 
   // Serves one connection, so a second call succeeds only if the client reuses it.
-  Task<> ServeConnection(Listener listener) {
-    co_await ServeSocket(co_await listener.Accept(loop_));
-  }
+  Task<> ServeConnection(Listener listener) { co_await ServeSocket(co_await listener.Accept()); }
 
-  Task<> ServeSocket(Tcp::socket socket) {
+  Task<> ServeSocket(Socket socket) {
     Stream stream(loop_, std::move(socket));
     SSL* tls = stream.EnableTls(context_.get());
     SSL_set_accept_state(tls);
@@ -100,7 +98,7 @@ TEST_F(TlsTest, BurstOfCallsReusesConnectionsInsteadOfStartingAHandshakeEach) {
     const auto serve = [&]() -> Task<> {
       TaskScope connections(loop_);
       while (true) {
-        connections.Spawn(ServeSocket(co_await listener.Accept(loop_)));
+        connections.Spawn(ServeSocket(co_await listener.Accept()));
       }
     };
     TaskScope scope(loop_);
@@ -112,6 +110,33 @@ TEST_F(TlsTest, BurstOfCallsReusesConnectionsInsteadOfStartingAHandshakeEach) {
     };
     EXPECT_TRUE((co_await RunInParallel(loop_, kCallCount, kCallCount, send)).ok());
     EXPECT_LT(GetCounter(loop_, "net.http_connection_opened"), kCallCount / 2);
+  });
+}
+
+TEST_F(TlsTest, OffloadedWriteYieldsToAnEarlyResponseAndOutlivesItsClient) {
+  CreateCertificate("IP:127.0.0.1");
+  loop_.RunBlocking([&]() -> Task<> {
+    Listener listener = GetValue(Listener::Bind(loop_, "127.0.0.1:0"));
+    const Cord body = CreatePattern(32 << 20);
+    for (const bool is_destroyed : {false, true}) {
+      auto client = GetValue(HttpClient::Create(
+          loop_, {"https://" + FormatHostPort(listener.GetAddress()), ca_file_}));
+      const uint64_t job_count = GetCounter(loop_, "net.transfer_jobs");
+      TaskScope scope(loop_);
+      const auto response = SpawnFuture(scope, client->Send({"PUT", "/", {}}, body, kNoDeadline));
+      Stream stream(loop_, co_await listener.Accept());
+      EXPECT_TRUE((co_await RunServerHandshake(stream, context_)).ok());
+      co_await ReadText(stream, "\r\n\r\n");
+      EXPECT_GT(GetCounter(loop_, "net.transfer_jobs"), job_count);
+      if (is_destroyed) {
+        client.reset();
+        EXPECT_FALSE((co_await stream.ReadExactly(body.size())).ok());
+        EXPECT_THAT((co_await response.Take()).status().message(), HasSubstr("destroyed"));
+      } else {
+        co_await WriteText(stream, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n");
+        EXPECT_EQ(GetValue(co_await response.Take()).status, 403);
+      }
+    }
   });
 }
 
@@ -159,7 +184,7 @@ TEST_F(TlsTest, SecondConnectionResumesTheSession) {
     for (int count = 0; count < 3; ++count) {
       const auto sibling = client->CreateSibling(1);
       const auto response = SpawnFuture(scope, sibling->Send({"GET", "/", {}}, {}, kNoDeadline));
-      Stream stream(loop_, co_await listener.Accept(loop_));
+      Stream stream(loop_, co_await listener.Accept());
       EXPECT_TRUE((co_await RunServerHandshake(stream, context_)).ok());
       co_await ReadText(stream, "\r\n\r\n");
       co_await WriteText(stream, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n");

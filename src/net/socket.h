@@ -1,0 +1,52 @@
+// Internal to the net layer: non-blocking TCP sockets and their addresses.
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "deed/status.h"
+#include "net/url.h"
+
+namespace deed {
+
+using Endpoint = boost::asio::ip::tcp::endpoint;
+
+// Blocks the calling thread. Fails with kUnavailable.
+Result<std::vector<Endpoint>> ResolveAddress(const HostPort& address);
+
+// Returns kUnavailable with the text of an errno value.
+Status MakeSocketError(int error_number);
+
+// Owns a descriptor. Its const methods are thread-safe.
+class Socket {
+ public:
+  // Returns a socket that is non-blocking and closed on exec.
+  static Result<Socket> Open(const Endpoint& endpoint);
+
+  explicit Socket(int descriptor) : descriptor_(descriptor) {}
+  Socket(Socket&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  Socket& operator=(Socket&& other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~Socket();
+
+  int descriptor() const { return descriptor_; }
+
+  // These ignore errors, because a broken socket fails its next transfer.
+  void SetOption(int level, int name, int value) const;
+  // Makes the destructor send RST, which discards unsent bytes.
+  void EnableResetOnClose() const;
+  void ShutDownOutput() const;
+  Endpoint GetLocalEndpoint() const;
+  Endpoint GetRemoteEndpoint() const;
+  uint64_t GetUnreadBytes() const;
+  uint64_t GetUnacknowledgedBytes() const;
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace deed
