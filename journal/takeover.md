@@ -15,7 +15,7 @@ forwarded call takes longer than the whole failover budget allows for detection.
 | Seal at once on a refused connection | Saves the grace period, but a firewall that rejects, or a loopback address on another machine, looks the same, and two halves would seal each other in a loop. |
 | Pings, then the log as the witness | Chosen. A ping does not depend on the store. A leader that fails pings gets a release request through its head, and is sealed only if its log stands still. |
 
-A claim in the binding keeps 300 writers of one table from all loading it. It costs one write.
+At first, a claim in the binding kept 300 writers of one table from all loading it. It cost one write.
 
 ## Numbers
 
@@ -44,6 +44,27 @@ connection fails at once.
   the waiting nodes displaced one another for ever. The simulator found it.
 - A snapshot of a million parts blocked the event loop for seconds, which looks exactly like a pause. Any
   record above 1,000 parts is now planned on a worker and appended in steps.
+
+## One decision per log
+
+With a claim and a release request for each table, 3,000 requests contended with the fence for one head, and every node
+loaded every dead log. Now all nodes derive one successor from the leader's address, so the claims are gone. The successor's
+takeovers share one `LogRecovery`, and apply its view without rereading their bindings. The ping timeout fell from 250 to 150 ms, and the
+grace period from 300 to 200 ms. These changes were measured together only.
+
+| `deed-load-sim`, longest first commit in seconds | Before, median | After, seeds 1 to 5 | Target |
+|---|---|---|---|
+| Killed leader; with 100 tables | 1.11; 1.09 | 0.85 to 1.05; 0.77 to 1.06 | 1 |
+| Paused leader; with 100 tables | 1.75; 2.15 | 1.37 to 1.58; 1.31 to 1.52 | 1.5 |
+| 3,000 tables, killed; paused | 5.8; 35 | 3.4; 3.5 (seed 1) | 3 |
+| One write a second per key | 21.6 | 1.7 to 1.9 | 3 |
+| Partition: longest call; requests | 12.3; 11x | 3.05; 5x (seed 1) | 3; 1.5x |
+
+The roofline after a pause is about 1.2 s at median latencies: 300 ms to suspect, 380 ms of grace, and five sequential PUTs with
+their reads. The slowest of many tables adds the tail of the last two. Each of 3,000 tables needs four GETs and a PUT, on two survivors.
+Across a partition, each turn of a table costs a load and a binding. Forwarding through the store would avoid turns, and was not built.
+
+A first version sealed a log whose release was in the view, but not yet in the slower loader. The recovery now looks for the release itself.
 
 ## What remains
 

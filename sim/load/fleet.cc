@@ -52,6 +52,7 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.address = fmt::format("node{}:{}", index, ++servers_[index].start_count);
   config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.
   config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
+  config.tuning.placement = parameters_.placement;
   config.runtime.cpu_costs = kMeasuredCpuCosts;
   config.peer_bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib;
   return config;

@@ -84,6 +84,10 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       ->check(CLI::Range(0.01, 1e6));
   app.add_option("--zone-latency-us", parameters.zone_latency_us, "Added between zones, each way")
       ->check(CLI::Range(0, 1'000'000));
+  app.add_option("--log-capacity", parameters.placement.capacity,
+                 "The load up to which a leader adopts tables");
+  app.add_option("--busy-load", parameters.placement.busy_load,
+                 "The load from which a log attracts tables; 1e9 keeps them at their writers");
   app.add_option_function<uint64_t>(
       "--connection-mib", [&latency](uint64_t mib) { latency.bytes_per_second = mib << 20; },
       "MiB/s of one store request");

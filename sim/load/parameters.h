@@ -8,6 +8,7 @@
 #include "bench/workload.h"
 #include "deed/options.h"
 #include "emulator/model/store_model.h"
+#include "placement/placement_tuning.h"
 
 namespace deed::sim::load {
 
@@ -45,6 +46,7 @@ struct Parameters {
   double cpu_slowdown = 1;
   double link_mib_per_second = 400;
   int zone_latency_us = 500;
+  PlacementTuning placement;
   StoreModelOptions store{.latency = kS3Latency};
   CollectorOptions collector;
   PoolSettings pool_settings;

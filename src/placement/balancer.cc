@@ -18,10 +18,13 @@ constexpr Duration kMoveTimeout = 20s;
 // A move makes one store request at a time, on connections that it shares with the receiver's log.
 constexpr size_t kMaxMovesPerReceiver = 128;
 constexpr size_t kMaxBusyReceiverCount = 8;
+// A receiver reads the tail of each sender, with up to 64 of those connections.
+constexpr size_t kMaxSenderCount = 2;
 constexpr size_t kMaxPublishedRouteCount = 256;
 // Smaller changes are not published, so that the gossip of a steady fleet is quiet.
 constexpr double kMinLoadChangeFraction = 0.15;
 constexpr double kMinLoadChange = 10;
+constexpr double kMinNewRouteLoad = 1.5;
 // An evacuation needs the store, so it is pointless to delay the exit during an outage.
 constexpr Duration kMemberListTimeout = 2s;
 // Each try avoids the receivers that the one before found to be down or draining.
@@ -72,14 +75,14 @@ void Balancer::PublishRecord() {
   const pb::MemberRecord& previous = dependencies_.members.own_record();
   bool has_new_route = false;
   for (const auto& [load, hash, term] : routes) {
-    has_new_route = has_new_route || std::ranges::count(previous.shard_hashes(), hash) == 0;
+    has_new_route = has_new_route || (load >= kMinNewRouteLoad &&
+                                      std::ranges::count(previous.shard_hashes(), hash) == 0);
     record.add_shard_hashes(hash);
     record.add_shard_terms(term);
   }
   if ((has_new_route && is_complete) || record.is_draining() != previous.is_draining() ||
       record.is_congested() != previous.is_congested() ||
       IsChangeSignificant(previous.load(), record.load()) ||
-      (record.load() == 0 && previous.load() != 0) ||
       IsChangeSignificant(previous.capacity(), record.capacity()) ||
       IsChangeSignificant(previous.shard_count(), record.shard_count())) {
     dependencies_.members.Publish(std::move(record));
@@ -129,7 +132,8 @@ Task<> Balancer::Rebalance() {
   if (const size_t count = moves.size(); co_await RunMoves(std::move(moves), deadline) < count) {
     // A refusal is immediate. A move that fails later, as for damage, may have loaded the shard.
     is_consolidating_ = false;
-    co_await Sleep(runtime_, runtime_.GetTime() - start_time);
+    co_await Sleep(runtime_,
+                   runtime_.GetTime() - start_time + runtime_.AddJitter(tuning_.planning_interval));
   }
 }
 
@@ -235,6 +239,17 @@ Task<pb::Reply> Balancer::ServeMove(const pb::Request& request, TimePoint deadli
                                traffic.GetTotalLoad() + move.load() > move.max_load()))) {
     co_return MakeReply(pb::Reply::NOT_LEADER);
   }
+  if (move.has_max_load() && !incoming_counts_.contains(move.leader_address()) &&
+      incoming_counts_.size() >= kMaxSenderCount) {
+    co_return MakeReply(pb::Reply::NOT_LEADER);
+  }
+  const auto sender = incoming_counts_.try_emplace(move.leader_address()).first;
+  ++sender->second;
+  const absl::Cleanup on_end = [&] {
+    if (--sender->second == 0) {
+      incoming_counts_.erase(sender);
+    }
+  };
   traffic.AddExpectedLoad(shard, move.load());
   const Status status = co_await (
       move.is_log_abandoned()

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -59,6 +60,8 @@ class Balancer {
   Runtime& runtime_ = dependencies_.runtime;
   const PlacementTuning& tuning_ = dependencies_.policy.tuning();
   bool is_consolidating_ = false;
+  std::map<std::string, size_t>
+      incoming_counts_;  // Of running moves, by the address of the sender.
   TaskScope rebalancing_{runtime_};
 };
 

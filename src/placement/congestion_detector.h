@@ -31,6 +31,7 @@ class CongestionDetector {
     }
   }
 
+  bool is_late() const { return late_count_ > 0; }
   // One long pause is no congestion.
   bool is_congested() const { return is_congested_; }
 

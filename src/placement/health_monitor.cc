@@ -32,7 +32,9 @@ Task<> HealthMonitor::Run() {
   uint64_t work_count = dependencies_.traffic.work_count();
   while (true) {
     const TimePoint start_time = runtime_.GetTime();
-    const TimePoint due_time = start_time + runtime_.AddJitter(kSampleInterval);
+    const TimePoint due_time =
+        start_time +
+        runtime_.AddJitter(congestion_.is_late() ? kSampleInterval / 2 : kSampleInterval);
     co_await SleepUntil(due_time);
     const TimePoint now = runtime_.GetTime();
     const bool was_congested = is_congested();

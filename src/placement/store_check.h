@@ -4,12 +4,13 @@
 #include <utility>
 
 #include "attempt/deleter.h"
+#include "attempt/reader.h"
 #include "attempt/resolver.h"
 #include "runtime/task_scope.h"
 
 namespace deed {
 
-// Writes throwaway objects, to time this node's path to the store.
+// Writes and reads throwaway objects, to time this node's path to the store.
 class StoreCheck {
  public:
   explicit StoreCheck(PoolAccess& pool) : pool_(pool) {}
@@ -19,8 +20,9 @@ class StoreCheck {
         fmt::format("probe/{:016x}{:016x}/latency", pool_.CreateUniqueId(), pool_.CreateUniqueId());
     DEED_CO_RETURN_IF_ERROR(co_await EnsureObject(
         pool_, key, {ObjectKind::kProbe, {}, Cord(std::string(kSizeBytes, '\0'))}, deadline));
+    const Status status = (co_await ReadMetadata(pool_, key, deadline, size_t{1} << 10)).status();
     deletions_.Spawn(Delete(std::move(key)));
-    co_return Status();
+    co_return status.code() == StatusCode::kMissingObject ? Status() : status;  // It was swept.
   }
 
  private:

@@ -12,7 +12,7 @@ from client_fixtures import (
     reserve_refusing_url,
     run_proxy,
 )
-from harness import read_directory, write_directory
+from harness import read_directory, wait_until, write_directory
 
 FILES = {"a": os.urandom(1024), "b": os.urandom(2 << 20)}
 
@@ -102,3 +102,17 @@ def test_store_outage_is_unresolved_until_a_retry(start_cluster):
     client = create_client(*urls)
     expect_committed(client.commit(mutations, operation_id=outcome.operation_id))
     assert client.read_part(client.resolve("t", "p")) == FILES
+
+
+def test_client_leaves_a_degraded_node(start_cluster, namespace):
+    cluster = start_cluster(3, "--in-memory")
+    slow = cluster.nodes[0]
+    client = create_client(slow.url, cluster.nodes[1].url)
+    expect_committed(client.publish(namespace, "first", {"a": b"a"}))
+    cluster.set_faults(client="server-0", latency_multiplier=50)
+    expect_committed(client.publish(namespace, "second", {"a": b"a"}))
+    wait_until(lambda: slow.request("GET", "/healthz").status == 503)
+    assert b"deed_degraded 1" in slow.request("GET", "/metrics", timeout_ms=1).body
+    for name in ("third", "fourth"):
+        expect_committed(client.publish(namespace, name, {"a": b"a"}))
+    assert client.resolve(namespace, "fourth").owner == "server-1"
