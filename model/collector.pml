@@ -7,12 +7,15 @@
  *
  * Reachability checks:
  *   REACH_DELETE                    an object that was referenced is deleted
+ *   REACH_UNMERGED_GARBAGE          an object without references is evidence under S17(c)
  *   REACH_NEGATIVE_COUNT            a committed index has a negative count
  *   REACH_REFERENCED_CANDIDATE      an object is a candidate while a part references it
  * Mutants:
  *   MUTANT_NO_FENCE                 S16: the leader does not compare the pin with min_epoch
  *   MUTANT_KEEP_REFERENCE_ON_REPIN  S16: a pack or a cached location is kept under a newer pin
  *   MUTANT_TRUST_OLD_GENERATION     S17(b): an existing object of any older generation is referenced
+ *   MUTANT_TRUST_MERGED_ENTRY       S17(c): an entry that a slice has merged is still evidence
+ *   MUTANT_CANDIDATE_WITH_ENTRIES   S24: an object whose entries cancel is a candidate before they are merged
  *   MUTANT_KEY_REUSE                S18: the key omits the generation
  *   MUTANT_YOUNG_CANDIDATE          S18: generation g is a candidate in round g + 1
  *   MUTANT_TRUST_SEALED_HOLD        S19: a hold is read without an S15 proof
@@ -28,6 +31,8 @@
  * - S1-S15 are assumed: an append is atomic, a sealed log accepts no record, and a read is linearizable.
  * - Any open log may record an operation on any part. This covers every namespace move between logs.
  * - A log is represented by its reference deltas since the last cut. Each log is cut in a separate step.
+ * - The index has the sum of each object, and whether it has an entry and a positive one. A slice may merge any
+ *   object after any round.
  * - A PUT or DELETE that was sent once may be applied at any later step, any number of times, or never.
  * - A pause or a crash is a process that is never scheduled again.
  * - There is one sequence of committed rounds, and a stale actor only repeats a DELETE. collector_actors.pml checks
@@ -77,8 +82,9 @@ byte add_count;
 byte announced_round;
 short index_count[OBJECT_COUNT];
 bool index_has_entry[OBJECT_COUNT];
+bool index_has_positive_entry[OBJECT_COUNT];
 bool is_candidate[OBJECT_COUNT];
-byte positive_count_mask;                /* bit o: object o has a positive count in index announced_round - 1 */
+byte positive_count_mask;                /* bit o: object o has a positive entry in index announced_round - 1 */
 
 #ifdef REACH_DELETE
 bool was_referenced[OBJECT_COUNT];
@@ -328,7 +334,7 @@ end:
      }
   :: d_step {                            /* the listing may be arbitrarily old; the entry is a delta of 0 */
        put_sent[object] ->
-       index_has_entry[object] = true;
+       index_has_entry[object] = !is_candidate[object];
 #ifdef MUTANT_SWEEP_OVERWRITES_COUNT
        index_count[object] = 0
 #endif
@@ -344,8 +350,9 @@ inline fold_log(log) {
   for (i : 0 .. OBJECT_COUNT - 1) {
     index_count[i] = index_count[i] + logs[log].unfolded_delta[i];
     index_has_entry[i] = index_has_entry[i] || logs[log].has_unfolded_add[i] || logs[log].unfolded_delta[i] != 0;
+    index_has_positive_entry[i] = index_has_positive_entry[i] || logs[log].unfolded_delta[i] > 0;
 #ifndef MUTANT_NET_COUNT
-    is_candidate[i] = is_candidate[i] && !logs[log].has_unfolded_add[i];
+    is_candidate[i] = is_candidate[i] && !logs[log].has_unfolded_add[i] && logs[log].unfolded_delta[i] == 0;
 #endif
     logs[log].unfolded_delta[i] = 0;
     logs[log].has_unfolded_add[i] = false
@@ -353,16 +360,37 @@ inline fold_log(log) {
   skip
 }
 
+/* Replaces the entries of an object with their sum, or with an entry in the candidates. */
+inline merge_object(merged_object) {
+#ifndef MUTANT_TRUST_MERGED_ENTRY
+  index_has_positive_entry[merged_object] = (index_count[merged_object] > 0);
+#endif
+  index_has_entry[merged_object] = (index_count[merged_object] != 0);
+  is_candidate[merged_object] = (index_count[merged_object] == 0)
+}
+
 proctype run_collector() {
 end:
   do
+  :: d_step { index_has_entry[0] -> merge_object(0) }
+#if OBJECT_COUNT > 1
+  :: d_step { index_has_entry[1] -> merge_object(1) }
+#endif
+#if OBJECT_COUNT > 2
+  :: d_step { index_has_entry[2] -> merge_object(2) }
+#endif
   :: d_step {                            /* step 1 */
        announced_round < MAX_ROUND ->
        announced_round++;
        positive_count_mask = 0;
        for (i : 0 .. OBJECT_COUNT - 1) {
-         positive_count_mask = positive_count_mask | ((index_count[i] > 0) << i);
-         is_candidate[i] = index_has_entry[i] && index_count[i] == 0 && is_old_enough(i)
+         positive_count_mask = positive_count_mask | (index_has_positive_entry[i] << i);
+#ifdef MUTANT_CANDIDATE_WITH_ENTRIES
+         is_candidate[i] = is_candidate[i] || (index_has_entry[i] && index_count[i] == 0);
+#endif
+#ifdef REACH_UNMERGED_GARBAGE
+         assert(!index_has_positive_entry[i] || index_count[i] > 0);
+#endif
        }
 #ifdef REACH_REFERENCED_CANDIDATE
        assert(part_object[0] == NONE || !is_candidate[part_object[0]]);
@@ -386,7 +414,8 @@ end:
             is_candidate[i] = is_candidate[i] && index_count[i] == 0;
 #endif
             if
-            :: is_candidate[i] -> delete_sent[i] = true; index_has_entry[i] = false; is_candidate[i] = false
+            :: is_candidate[i] && is_old_enough(i) ->
+               delete_sent[i] = true; index_has_entry[i] = false; is_candidate[i] = false
             :: else
             fi
           }

@@ -63,10 +63,10 @@ CollectorTuning DrawCollectorTuning(RandomSource& random) {
   CollectorTuning tuning;
   VarySize(random, tuning.index.block_bytes, 1, 1024);
   VarySize(random, tuning.index.max_run_entry_count, 2, 64);
-  VarySize(random, tuning.index.max_level0_tier_count, 1, 4);
-  VarySize(random, tuning.index.level1_entry_count, 1, 32);
-  VarySize(random, tuning.index.level_ratio, 2, 4);
-  VarySize(random, tuning.index.max_filtered_level, 1, 2);
+  VarySize(random, tuning.index.min_slice_entry_count, 1, 32);
+  tuning.index.max_pass_round_count = random.DrawSize(1, 8);
+  VarySize(random, tuning.index.merge_buffer_bytes, 256, 4096);
+  VarySize(random, tuning.index.max_filtered_entry_count, 1, 64);
   VarySize(random, tuning.index.cache_bytes, 1, 65'536);
   if (random.DrawBool(0.2)) {
     tuning.max_round_entry_count = random.DrawSize(8, 256);

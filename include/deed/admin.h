@@ -63,7 +63,8 @@ struct FsckOptions {
   // First replaces the index with traced counts, which restarts a stopped collector. Fails with
   // kCorrupt, and changes nothing, if a namespace, a log or a control object is damaged.
   bool rebuild_index = false;
-  // Bounds memory, at up to 153 bytes per object. A larger pool is traced several times.
+  // The references and listed keys that are sorted in memory, at up to 100 bytes each. The others
+  // go to temporary objects in the pool, or stay in memory if the credentials are read-only.
   size_t max_objects_per_pass = size_t{8} << 20;
   // Runs on an internal thread, and must not block.
   std::function<void(const FsckProgress&)> on_progress = {};

@@ -90,7 +90,7 @@ void AddFsckCommands(Program& program) {
   fsck.add_flag("--rebuild-index", fsck_options->rebuild_index,
                 "First replace the collector's index, which restarts a stopped collector");
   fsck.add_option("--max-objects-per-pass", fsck_options->max_objects_per_pass,
-                  "Bounds memory; a pool with more objects is traced several times")
+                  "Bounds memory; further references and keys are sorted in temporary objects")
       ->transform(RequireInteger(1, uint64_t{1} << 40))
       ->capture_default_str();
 

@@ -1,23 +1,26 @@
 #include "fsck/fsck.h"
 
+#include <limits>
 #include <tuple>
 #include <utility>
 
 #include "attempt/register.h"
+#include "data/semaphore.h"
 #include "format/keys.h"
 #include "fsck/fsck_blobs.h"
 #include "fsck/fsck_cut.h"
 #include "fsck/fsck_data.h"
 #include "fsck/fsck_index.h"
 #include "gc/control.h"
+#include "gc/index_pin.h"
 
 namespace deed {
 namespace {
 
-constexpr Duration kSuspensionDuration = 60s;
-constexpr Duration kRenewalInterval = 5s;
-// A try is repeated if a round commits during it. That takes the end of another check's
-// suspension, a `deed gc resume`, or credentials that cannot suspend the collector.
+constexpr Duration kLeaseDuration = 60s;
+constexpr Duration kRenewalInterval = 10s;
+// A try is repeated if it fails after a round has committed and its pin is lost. That takes a pause
+// of this process, a `deed gc resume`, or credentials that cannot write a pin.
 constexpr int kMaxTryCount = 5;
 
 // Returns a state without an index if the survey has reported the stored one.
@@ -46,44 +49,23 @@ Cut GetCut(const pb::IndexRoot& root) {
   return cut;
 }
 
-// The checks that rely on the collector's state staying `state`.
+// The checks that rely on the index of `state` and the logs from its cut on.
 class IndexCheck {
  public:
-  IndexCheck(FsckContext& context, pb::CollectorState state)
-      : context_(context), index_{std::move(state), nullptr}, problems_(context) {}
+  IndexCheck(FsckContext& context, pb::CollectorState state, bool is_pinned)
+      : context_(context),
+        index_{std::move(state), nullptr},
+        problems_(context),
+        counts_(context,
+                is_pinned ? std::optional(index_.state.committed_round() + 1) : std::nullopt) {}
 
-  Task<Status> Rebuild() {
-    const Result<IndexRootPointer> root = co_await ReadRoot();
-    if (!root.ok() && root.code() != StatusCode::kCorrupt) {
-      co_return root.status();
-    }
-    // Segments and checkpoints below the present cut are not needed, so they may be lost.
-    DEED_CO_ASSIGN_OR_RETURN(const Cut cut,
-                             co_await ReadCurrentCut(context_, root.ok() ? GetCut(**root) : Cut()));
-    co_return co_await RebuildIndex(context_, index_.state, cut);
+  Task<Status> Run(bool is_rebuilding) {
+    DEED_CO_RETURN_IF_ERROR(co_await ListObjects(context_, counts_));
+    const Status status = co_await (is_rebuilding ? Rebuild() : Check());
+    co_await counts_.DeleteTemporaryRuns();
+    co_return status;
   }
 
-  Task<Status> Check() {
-    if (!index_.state.stop_reason().empty()) {
-      context_.report.is_collector_stopped = true;
-      context_.AddProblem({FsckProblemKind::kCollectorStopped, index_.state.stop_reason()});
-    }
-    DEED_CO_ASSIGN_OR_RETURN(const Cut cut, co_await PrepareComparison());
-    for (std::optional<std::string> lower_bound = ""; lower_bound;) {
-      TracedCounts counts(*lower_bound, context_.options.max_objects_per_pass);
-      DEED_CO_RETURN_IF_ERROR(co_await CheckRange(cut, counts, lower_bound->empty()));
-      lower_bound = counts.upper_bound();
-    }
-    context_.report.namespace_count = summary_.namespace_names.size();
-    context_.report.part_count = summary_.part_count;
-    context_.report.logical_bytes = summary_.logical_bytes;
-    if (comparison_) {
-      context_.report.compared_round = index_.state.committed_round();
-    }
-    co_return co_await problems_.ReportWithParts(summary_.namespace_names);
-  }
-
-  // Returns false if objects that the check needed may have been collected during it.
   Task<Result<bool>> IsIndexUnchanged() {
     DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorState state, co_await ReadState(context_));
     co_return IsSameObject(state.index(), index_.state.index());
@@ -93,6 +75,48 @@ class IndexCheck {
   std::vector<std::string> TakeNamespaceNames() { return std::move(summary_.namespace_names); }
 
  private:
+  Task<Status> Rebuild() {
+    const Result<IndexRootPointer> root = co_await ReadRoot();
+    if (!root.ok() && root.code() != StatusCode::kCorrupt) {
+      co_return root.status();
+    }
+    // Segments and checkpoints below the present cut are not needed, so they may be lost.
+    DEED_CO_ASSIGN_OR_RETURN(const Cut cut,
+                             co_await ReadCurrentCut(context_, root.ok() ? GetCut(**root) : Cut()));
+    co_return co_await RebuildIndex(context_, index_.state, cut, counts_);
+  }
+
+  Task<Status> Check() {
+    if (!index_.state.stop_reason().empty()) {
+      context_.report.is_collector_stopped = true;
+      context_.AddProblem({FsckProblemKind::kCollectorStopped, index_.state.stop_reason()});
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const Cut cut, co_await PrepareComparison());
+    DEED_CO_ASSIGN_OR_RETURN(summary_, co_await TraceReferences(context_, cut, counts_));
+    // A repair may need the older checkpoints and segments that are condemned already.
+    is_unsafe_ = is_unsafe_ || summary_.has_unregistered_log || context_.survey.PreventsRebuild() ||
+                 !summary_.unreadable_namespaces.empty();
+    is_comparable_ = index_.root != nullptr && summary_.IsComplete();
+    if (is_comparable_) {
+      AddIndexInputs(index_, merger_);
+    }
+    const auto check = [this](std::vector<MergedEntry> batch) {
+      return CheckBatch(std::move(batch));
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await counts_.Merge(merger_, "checking objects", check));
+    DEED_CO_RETURN_IF_ERROR(CheckIndexWasRead());
+    for (const std::string& object_id : counts_.invalid_ids()) {
+      problems_.Add(object_id, FsckProblemKind::kMissingObject, "the object id is invalid");
+    }
+    context_.report.namespace_count = summary_.namespace_names.size();
+    context_.report.part_count = summary_.part_count;
+    context_.report.logical_bytes = summary_.logical_bytes;
+    if (is_comparable_) {
+      context_.report.compared_round = index_.state.committed_round();
+    }
+    co_return co_await problems_.ReportWithParts(summary_.namespace_names);
+  }
+
   Task<Result<IndexRootPointer>> ReadRoot() {
     return ReadIndexRoot(context_.pool, index_.state.index(), context_.GetDeadline());
   }
@@ -107,7 +131,9 @@ class IndexCheck {
       Result<IndexRootPointer> root = co_await ReadRoot();
       if (root.ok()) {
         index_.root = *std::move(root);
-        comparison_.emplace(context_, index_, problems_);
+        context_.is_merged_in_slices =
+            !index_.root->tiers().empty() ||
+            CountEntries(index_.root->base()) > IndexTuning().min_slice_entry_count;
         co_return GetCut(*index_.root);
       }
       DEED_CO_RETURN_IF_ERROR(AddIndexDamage(root.status()));
@@ -115,29 +141,22 @@ class IndexCheck {
     co_return co_await ReadCurrentCut(context_, {});
   }
 
-  Task<Status> CheckRange(const Cut& cut, TracedCounts& counts, bool is_first_range) {
-    const FsckReport earlier_report = context_.report;
-    DEED_CO_ASSIGN_OR_RETURN(TraceSummary summary, co_await TraceReferences(context_, cut, counts));
-    // Every trace meets the damage that the first one has reported.
-    if (!is_first_range && (!summary_.IsComplete() || summary_.has_unregistered_log)) {
-      context_.report = earlier_report;
+  Task<Status> CheckBatch(std::vector<MergedEntry> batch) {
+    DEED_CO_RETURN_IF_ERROR(CheckIndexWasRead());
+    for (const MergedEntry& entry : batch) {
+      is_unsafe_ = (is_comparable_ && CompareWithIndex(entry, problems_)) || is_unsafe_;
     }
-    summary_ = std::move(summary);
-    is_unsafe_ = is_unsafe_ || summary_.has_unregistered_log || context_.survey.PreventsRebuild();
-    // A repair may need the older checkpoints and segments that are condemned already.
-    is_unsafe_ = is_unsafe_ || !summary_.unreadable_namespaces.empty();
-    if (!summary_.IsComplete()) {
-      comparison_.reset();
-    }
-    if (comparison_) {
-      const Status status = co_await comparison_->CompareRange(counts);
-      is_unsafe_ = is_unsafe_ || comparison_->is_unsafe();
-      if (!status.ok()) {
-        comparison_.reset();
-        DEED_CO_RETURN_IF_ERROR(AddIndexDamage(status));
-      }
-    }
-    co_return co_await CheckObjectsExist(context_, counts, problems_);
+    const Epoch max_generation = context_.survey.is_state_damaged
+                                     ? std::numeric_limits<Epoch>::max()
+                                     : index_.state.announced_round();
+    co_return co_await CheckObjectsExist(context_, batch, max_generation, problems_);
+  }
+
+  // The comparison ends at the first run that the merger has skipped.
+  Status CheckIndexWasRead() {
+    return !merger_.skipped_error().ok() && std::exchange(is_comparable_, false)
+               ? AddIndexDamage(merger_.skipped_error())
+               : Status();
   }
 
   Status AddIndexDamage(const Status& error) {
@@ -148,7 +167,9 @@ class IndexCheck {
   FsckContext& context_;
   CommittedIndex index_;
   ObjectProblems problems_;
-  std::optional<IndexComparison> comparison_;
+  TracedCounts counts_;
+  TierMerger merger_{context_.runs, kMergeBufferBytes};
+  bool is_comparable_ = false;
   TraceSummary summary_;
   bool is_unsafe_ = false;
 };
@@ -173,39 +194,83 @@ Task<Status> StopUnsafeCollector(FsckContext& context) {
   co_return IgnoreUnwritableState(status);
 }
 
-Task<Status> Suspend(FsckContext& context, Duration duration) {
-  co_return IgnoreUnwritableState(
-      co_await SuspendCollector(context.pool, duration, context.GetDeadline()));
-}
+// A pin of the committed index and, for a rebuild, a suspension of the collector.
+class Lease {
+ public:
+  explicit Lease(FsckContext& context) : context_(context) { renewal_.Spawn(RenewForEver()); }
 
-Task<> RenewSuspension(FsckContext& context) {
-  while (true) {
-    co_await Sleep(context.pool.runtime, kRenewalInterval);
-    // If the suspension expires, IsIndexUnchanged detects the consequences.
-    std::ignore = co_await Suspend(context, kSuspensionDuration);
+  // Returns the state that names the pinned index, or nullopt if `gc/state` cannot be written.
+  Task<Result<std::optional<pb::CollectorState>>> Acquire(bool suspends) {
+    const auto permit = co_await lock_.Acquire(1);
+    DEED_CO_RETURN_IF_ERROR(co_await SetSuspended(suspends));
+    Result<pb::CollectorState> state =
+        co_await pin_.Acquire(kLeaseDuration, context_.GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(IgnoreUnwritableState(state.status()));
+    co_return state.ok() ? std::optional(*std::move(state)) : std::nullopt;
   }
-}
+
+  // Returns false if objects that the check needed may have been collected during it.
+  Task<Result<bool>> Renew() {
+    const auto permit = co_await lock_.Acquire(1);
+    DEED_CO_RETURN_IF_ERROR(co_await SetSuspended(is_suspended_));
+    const Result<bool> is_held = co_await pin_.Renew(kLeaseDuration, context_.GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(IgnoreUnwritableState(is_held.status()));
+    co_return is_held.ok() && *is_held;
+  }
+
+  // Both also expire.
+  Task<> Release() {
+    renewal_.CancelAll();
+    std::ignore = co_await SetSuspended(false);
+    std::ignore = co_await pin_.Renew(Duration::zero(), context_.GetDeadline());
+  }
+
+ private:
+  Task<Status> SetSuspended(bool is_suspended) {
+    if (!std::exchange(is_suspended_, is_suspended) && !is_suspended) {
+      co_return Status();
+    }
+    co_return IgnoreUnwritableState(co_await SuspendCollector(
+        context_.pool, is_suspended ? kLeaseDuration : Duration::zero(), context_.GetDeadline()));
+  }
+
+  Task<> RenewForEver() {
+    while (true) {
+      co_await Sleep(context_.pool.runtime, kRenewalInterval);
+      std::ignore = co_await Renew();  // A try that fails asks again.
+    }
+  }
+
+  FsckContext& context_;
+  IndexPin pin_{context_.pool};
+  bool is_suspended_ = false;
+  Semaphore lock_{1};
+  TaskScope renewal_{context_.pool.runtime};
+};
 
 // Returns the names of the readable namespaces.
-Task<Result<std::vector<std::string>>> CheckWhileSuspended(FsckContext& context) {
-  TaskScope renewal(context.pool.runtime);
-  renewal.Spawn(RenewSuspension(context));
+Task<Result<std::vector<std::string>>> CheckUnderLease(FsckContext& context, Lease& lease) {
   bool is_rebuilt = false;
   for (int try_count = 0; try_count < kMaxTryCount;) {
     context.report = {.is_index_rebuilt = is_rebuilt};
-    DEED_CO_RETURN_IF_ERROR(co_await Suspend(context, kSuspensionDuration));
-    DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context));
-    DEED_CO_ASSIGN_OR_RETURN(pb::CollectorState state, co_await ReadState(context));
-    IndexCheck check(context, std::move(state));
     const bool is_rebuilding = context.options.rebuild_index && !is_rebuilt;
-    const Status status = co_await (is_rebuilding ? check.Rebuild() : check.Check());
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::CollectorState> state,
+                             co_await lease.Acquire(is_rebuilding));
+    DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context));
+    const bool is_pinned = state && !context.survey.is_state_damaged;
+    if (!is_pinned) {
+      DEED_CO_ASSIGN_OR_RETURN(state, co_await ReadState(context));
+    }
+    IndexCheck check(context, std::move(state).value_or(pb::CollectorState()), is_pinned);
+    const Status status = co_await check.Run(is_rebuilding);
     if (status.ok() && is_rebuilding) {
       is_rebuilt = true;
       continue;
     }
     if (!status.ok() || context.report.problem_count > 0) {
+      DEED_CO_ASSIGN_OR_RETURN(const bool is_held, co_await lease.Renew());
       DEED_CO_ASSIGN_OR_RETURN(const bool is_unchanged, co_await check.IsIndexUnchanged());
-      if (!is_unchanged) {
+      if (!is_unchanged && (!is_held || is_rebuilding)) {
         context.pool.runtime.Count<"fsck.repeated_tries">();
         ++try_count;
         continue;
@@ -231,8 +296,9 @@ Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count
     co_return MakeError(StatusCode::kInvalidArgument, "max_objects_per_pass must be positive");
   }
   FsckContext context{pool, member_shard_count, options, timeout};
-  const Result<std::vector<std::string>> namespace_names = co_await CheckWhileSuspended(context);
-  std::ignore = co_await Suspend(context, Duration::zero());  // It also expires.
+  Lease lease(context);
+  const Result<std::vector<std::string>> namespace_names = co_await CheckUnderLease(context, lease);
+  co_await lease.Release();
   DEED_CO_RETURN_IF_ERROR(namespace_names.status());
   if (options.verify_data) {
     DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context, *namespace_names));

@@ -6,8 +6,8 @@
 
 namespace deed {
 
-// Implements Admin::CheckPool. `timeout` bounds each wait for the store. If it is cancelled, the
-// collector resumes within a minute.
+// Implements Admin::CheckPool. `timeout` bounds each wait for the store. If it is cancelled, its
+// pin and its suspension of the collector expire within a minute.
 Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count,
                                    FsckOptions options, Duration timeout);
 

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Epoch kNoTrustingPin = std::numeric_limits<Epoch>::max();
 // fsck does not read a blob that has lost its last reference. After this many rounds, S17 no longer
-// admits such a blob.
+// admits such a blob, unless its removal waits for a slice. A pass over a growing base is longer.
 constexpr Epoch kReuseRoundCount = 3;
 
 }  // namespace
@@ -38,7 +38,9 @@ Task<Status> RecordDamagedBlobs(FsckContext& context) {
     if (has_unlisted_problems) {
       list.set_min_trusting_pin(kNoTrustingPin);
     } else if (is_all_data_intact && old_pin == kNoTrustingPin) {
-      list.set_min_trusting_pin(state.announced_round() + kReuseRoundCount);
+      list.set_min_trusting_pin(
+          state.announced_round() + kReuseRoundCount +
+          (context.is_merged_in_slices ? 2 * IndexTuning().max_pass_round_count : 0));
     }
     return std::ranges::count_if(
                blobs, [&](const ObjectId& blob) { return AddDamagedBlob(blob, list); }) > 0 ||

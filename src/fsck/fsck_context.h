@@ -8,6 +8,8 @@
 #include "attempt/pool_access.h"
 #include "deed/admin.h"
 #include "fsck/fsck_survey.h"
+#include "gc/collector_tuning.h"
+#include "gc/run_cache.h"
 #include "replica/log_tail_cache.h"
 
 namespace deed {
@@ -33,6 +35,9 @@ struct FsckContext {
   const FsckOptions& options;
   const Duration timeout;
   LogTailCache tails{pool};
+  RunCache runs{pool, IndexTuning().cache_bytes};
+  // The index may list a blob for a whole pass after its last reference was removed.
+  bool is_merged_in_slices = false;
   PoolSurvey survey = {};
   FsckReport report = {};
 };

@@ -1,110 +1,85 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <algorithm>
-#include <cstdint>
+#include <deque>
 #include <optional>
 #include <string>
-#include <utility>
+#include <vector>
 
-#include "format/ids.h"
 #include "format/records.pb.h"
-#include "gc/index_entry.h"
+#include "fsck/fsck_context.h"
+#include "gc/tier_merger.h"
 
 namespace deed {
 
-struct TracedObject {
-  bool IsReachable() const { return required_bytes > 0; }
-
-  IndexValue value;             // At the cut, once the trace is complete.
-  uint64_t required_bytes = 0;  // The end of its last span in any traced part.
-  bool is_listed = false;       // LIST showed it with a sufficient size.
+// The groups of the merge that joins everything that fsck knows about an object.
+enum TraceGroup : size_t {
+  kReachableGroup,   // The present references. `object_size` is the end of the last span.
+  kAdjustmentGroup,  // The difference between those and the references at the cut.
+  kListedGroup,      // `object_size` includes the metadata and the trailer.
+  kIndexGroup,
+  kMarkerGroup,
+  kCandidateGroup,
 };
 
-// The traced references to the objects in a range of encoded ids. The range shrinks from above to
-// keep the number of objects bounded.
+// With 900 million objects, a merge has about 400 tiers.
+inline constexpr size_t kMergeBufferBytes = size_t{512} << 20;
+
+// Returns the value that the index must have at the cut, without its size.
+IndexValue GetTracedValue(const MergedEntry& entry);
+
+// Returns true if a traced part has bytes in the object.
+inline bool IsReachable(const MergedEntry& entry) {
+  return entry.sums[kReachableGroup].value_or(IndexValue()).object_size > 0;
+}
+
+// An external sort of the traced references and the listed objects. A node has no disk, so what
+// exceeds `max_objects_per_pass` goes to temporary runs in the store.
 class TracedCounts {
  public:
-  using ObjectMap = absl::btree_map<std::string, TracedObject>;
+  // Discards everything.
+  TracedCounts() = default;
 
-  TracedCounts(std::string lower_bound, size_t max_object_count)
-      : lower_bound_(std::move(lower_bound)), max_object_count_(max_object_count) {}
+  // The temporary runs belong to `spill_round`, which a pin must keep. Without one, all stays in
+  // memory.
+  TracedCounts(FsckContext& context, std::optional<Epoch> spill_round);
 
   // Adds the references of a part that a namespace has now.
-  void AddReachablePart(const pb::Part& part) {
-    for (const pb::Span& span : part.content().spans()) {
-      AddReachableSpan(span);
-    }
-  }
+  void AddReachablePart(const pb::Part& part);
+  void AddReachableSpan(const pb::Span& span);
 
-  void AddReachableSpan(const pb::Span& span) {
-    AddSpan(span, 1);
-    if (TracedObject* object = Find(span.object_id())) {
-      object->required_bytes = std::max(object->required_bytes, span.offset() + span.size());
-    }
-  }
+  void UndoChange(const pb::Change& change);
+  void Add(const std::string& object_id, const IndexValue& change);
+  void AddListedObject(const ListedObject& listed);
 
-  void UndoChange(const pb::Change& change) {
-    for (const pb::ReceiptRun& run : change.receipt_edit().added_runs()) {
-      AddSpan(run.span(), -1);
-    }
-    for (const pb::ReceiptRun& run : change.receipt_edit().removed_runs()) {
-      AddSpan(run.span(), 1);
-    }
-    for (const pb::Part& part : change.added()) {
-      AddPart(part, -1);
-    }
-    for (const pb::Part& part : change.removed()) {
-      AddPart(part, 1);
-    }
-  }
+  // Bounds the memory. Call it after every few thousand objects; calls may be concurrent.
+  Task<Status> Flush();
 
-  // `change.object_size` is the size itself, or 0 if it is unknown.
-  void Add(const std::string& object_id, const IndexValue& change) {
-    if (object_id < lower_bound_ || IsAboveRange(object_id)) {
-      return;
-    }
-    IndexValue& value = objects_[object_id].value;
-    value.count += change.count;
-    value.referenced_bytes += change.referenced_bytes;
-    value.object_size = std::max(value.object_size, change.object_size);
-    if (objects_.size() > max_object_count_) {
-      upper_bound_ = objects_.rbegin()->first;
-      objects_.erase(*upper_bound_);
-    }
-  }
+  // Moves everything that was added into `merger`, and calls `visit` for each of its batches.
+  Task<Status> Merge(TierMerger& merger, std::string_view phase,
+                     std::function<Task<Status>(std::vector<MergedEntry>)> visit);
 
-  TracedObject* Find(const std::string& object_id) {
-    const auto entry = objects_.find(object_id);
-    return entry == objects_.end() ? nullptr : &entry->second;
-  }
+  // The sweep finds what this fails to delete.
+  Task<> DeleteTemporaryRuns();
 
-  bool IsAboveRange(const std::string& object_id) const {
-    return upper_bound_ && object_id >= *upper_bound_;
-  }
-
-  // Exclusive. Unset if the range includes all greater ids.
-  const std::optional<std::string>& upper_bound() const { return upper_bound_; }
-  ObjectMap& objects() { return objects_; }
+  // The referenced ids that are not valid, and so were not added.
+  const std::vector<std::string>& invalid_ids() const { return invalid_ids_; }
+  uint64_t listed_object_count() const { return listed_object_count_; }
 
  private:
-  void AddPart(const pb::Part& part, int64_t count) {
-    for (const pb::Span& span : part.content().spans()) {
-      AddSpan(span, count);
-    }
-  }
+  void AddEntry(TraceGroup group, const std::string& object_id, const IndexValue& value);
+  void AddSpan(const pb::Span& span, int64_t count);
+  bool IsFull() const;
+  Task<> Spill();
+  Task<Status> SpillGroup(size_t group, std::vector<Chunk> chunks);
 
-  void AddSpan(const pb::Span& span, int64_t count) {
-    Add(span.object_id(), {.count = count,
-                           .referenced_bytes = count * static_cast<int64_t>(span.size()),
-                           .object_size = static_cast<int64_t>(span.object_size())});
-  }
-
-  std::string lower_bound_;
-  std::optional<std::string> upper_bound_;
-  size_t max_object_count_;
-  ObjectMap objects_;
+  FsckContext* const context_ = nullptr;
+  const std::optional<Epoch> spill_round_;
+  std::deque<EntrySorter> sorters_;  // By group.
+  std::vector<std::pair<size_t, pb::Tier>> spilled_tiers_;
+  std::vector<std::string> invalid_ids_;
+  uint64_t listed_object_count_ = 0;
+  Status spill_error_;
+  std::optional<TaskScope> spills_;
 };
 
 }  // namespace deed

@@ -1,47 +1,22 @@
 // Comparing traced counts with the collector's index, and replacing the index with them.
 #pragma once
 
-#include <deque>
-
 #include "fsck/fsck_objects.h"
 #include "fsck/fsck_trace.h"
 #include "gc/index_root.h"
-#include "gc/index_scanner.h"
 
 namespace deed {
 
-// Compares one index with the consecutive ranges of a trace at its cut.
-class IndexComparison {
- public:
-  // The arguments must outlive the comparison.
-  IndexComparison(FsckContext& context, const CommittedIndex& index, ObjectProblems& problems)
-      : context_(context),
-        index_(index),
-        problems_(problems),
-        scanner_(context.pool, index.root->tiers()) {}
+// Adds the index, its unfinished markers and its candidates to `merger`, as optional tiers.
+void AddIndexInputs(const CommittedIndex& index, TierMerger& merger);
 
-  // Fails with kCorrupt if a run is damaged or missing, and is then unusable.
-  Task<Status> CompareRange(TracedCounts& counts);
+// Adds a problem if the index and the trace at its cut disagree about `entry`. Returns true if the
+// collector could delete a reachable object.
+bool CompareWithIndex(const MergedEntry& entry, ObjectProblems& problems);
 
-  // Returns true if the collector could delete a reachable object.
-  bool is_unsafe() const { return is_unsafe_; }
-
- private:
-  Task<Status> CompareCounts(TracedCounts& counts);
-  Task<Status> CheckGarbageLists(TracedCounts& counts);
-  void CompareObject(const std::string& object_id, const IndexValue& indexed,
-                     const IndexValue& traced);
-
-  FsckContext& context_;
-  const CommittedIndex& index_;
-  ObjectProblems& problems_;
-  IndexScanner scanner_;
-  std::deque<IndexEntry> pending_entries_;  // Scanned, and not yet compared.
-  uint64_t compared_count_ = 0;
-  bool is_unsafe_ = false;
-};
-
-// Installs the counts of a trace at `cut` as the index of `state`'s committed round (S22).
-Task<Status> RebuildIndex(FsckContext& context, const pb::CollectorState& state, const Cut& cut);
+// Installs the counts of a trace at `cut` as the index of `state`'s committed round (S22). The
+// other listed objects become its candidates.
+Task<Status> RebuildIndex(FsckContext& context, const pb::CollectorState& state, const Cut& cut,
+                          TracedCounts& counts);
 
 }  // namespace deed

@@ -4,9 +4,9 @@
 #include <array>
 #include <utility>
 
-#include "attempt/listing.h"
 #include "attempt/reader.h"
 #include "catalog/version.h"
+#include "fsck/fsck_listing.h"
 #include "fsck/fsck_receipts.h"
 #include "log/log_evidence.h"
 #include "log/segment_copy.h"
@@ -18,25 +18,16 @@ namespace {
 
 constexpr size_t kConcurrentNamespaceCount = 8;
 constexpr size_t kConcurrentTrailerCount = 64;
-constexpr uint64_t kObjectsPerProgressReport = 1000;
+// Most may be objects that the collector has deleted since the trace.
+constexpr size_t kMaxSuspectCount = size_t{1} << 20;
 
-// One request covers 1,000 objects. An object that LIST omits is read instead.
-Task<Status> MarkListedObjects(FsckContext& context, TracedCounts& counts) {
-  static constexpr std::array kPrefixes = {"logs/", "packs/", "blobs/"};
-  uint64_t listed_count = 0;
-  const auto mark = [&](const ListedObject& listed) {
-    const std::optional<ObjectId> id = ObjectId::ParseKey(listed.key);
-    if (TracedObject* object = id ? counts.Find(id->encoded()) : nullptr) {
-      object->is_listed |= listed.size >= object->required_bytes + kTrailerBytes;
-    }
-    if (listed_count++ % kObjectsPerProgressReport == 0) {
-      context.ReportProgress("listing objects", listed_count, 0);
-    }
-  };
-  const auto list = [&](size_t index) {
-    return ListAllObjects(context.pool, {.prefix = kPrefixes.at(index)}, mark, context.timeout);
-  };
-  co_return co_await RunInParallel(context.pool.runtime, kPrefixes.size(), kPrefixes.size(), list);
+bool IsDataProblem(FsckProblemKind kind) {
+  return kind == FsckProblemKind::kMissingObject || kind == FsckProblemKind::kCorruptData;
+}
+
+bool IsNewerUpload(const ObjectId& object, Epoch max_generation) {
+  return (object.kind() == ObjectId::Kind::kBlob || object.kind() == ObjectId::Kind::kPack) &&
+         object.GetGeneration() > max_generation;
 }
 
 // For a segment whose slot is empty or sealed: returns the size of a copy that the collector keeps.
@@ -61,7 +52,8 @@ std::string GetObjectKey(const std::string& object_id) {
 
 void ObjectProblems::Add(const std::string& object_id, FsckProblemKind kind, std::string message) {
   FsckProblem problem{kind, std::move(message), GetObjectKey(object_id)};
-  if (problems_.size() < context_.options.max_listed_problem_count) {
+  if (problems_.size() <
+      context_.options.max_listed_problem_count + (IsDataProblem(kind) ? kMaxSuspectCount : 0)) {
     problems_.emplace(object_id, Entry{std::move(problem)});
   } else {
     ++context_.report.problem_count;
@@ -84,7 +76,7 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
                                                      empty() ? 0 : namespace_names.size(),
                                                      kConcurrentNamespaceCount, search));
   for (auto& [object_id, entry] : std::exchange(problems_, {})) {
-    if (!entry.has_part) {
+    if (!entry.has_part && !IsDataProblem(entry.problem.kind)) {
       context_.AddProblem(std::move(entry.problem));
     }
   }
@@ -109,8 +101,7 @@ void ObjectProblems::ReportReceiptRun(const std::string& namespace_name,
   for (auto [entry, end] = problems_.equal_range(run.span().object_id()); entry != end; ++entry) {
     entry->second.has_part = true;
     FsckProblem problem = entry->second.problem;
-    if (problem.kind == FsckProblemKind::kMissingObject ||
-        problem.kind == FsckProblemKind::kCorruptData) {
+    if (IsDataProblem(problem.kind)) {
       problem = DescribeLostReceipts(namespace_name, run, problem.message);
     }
     context_.AddProblem(std::move(problem));
@@ -144,38 +135,58 @@ Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& 
   co_return payload_size;
 }
 
-Task<Status> CheckObjectsExist(FsckContext& context, TracedCounts& counts,
-                               ObjectProblems& problems) {
-  DEED_CO_RETURN_IF_ERROR(co_await MarkListedObjects(context, counts));
-  std::vector<const TracedCounts::ObjectMap::value_type*> unlisted;
-  for (const auto& entry : counts.objects()) {
-    context.report.object_count += entry.second.IsReachable() ? 1 : 0;
-    if (entry.second.IsReachable() && !entry.second.is_listed) {
+Task<Status> ListObjects(FsckContext& context, TracedCounts& counts) {
+  static constexpr std::array kPrefixes = {"logs/", "packs/", "blobs/"};
+  const auto add_page = [&](const std::vector<ListedObject>& page) {
+    for (const ListedObject& listed : page) {
+      counts.AddListedObject(listed);
+    }
+    context.ReportProgress("listing objects", counts.listed_object_count(), 0);
+    return counts.Flush();
+  };
+  const auto list = [&](size_t index) {
+    return ListInParallel(context, kPrefixes.at(index), add_page);
+  };
+  co_return co_await RunInParallel(context.pool.runtime, kPrefixes.size(), kPrefixes.size(), list);
+}
+
+Task<Status> CheckObjectsExist(FsckContext& context, const std::vector<MergedEntry>& entries,
+                               Epoch max_generation, ObjectProblems& problems) {
+  const auto get_size = [](const MergedEntry& entry, TraceGroup group) {
+    return static_cast<uint64_t>(entry.sums.at(group).value_or(IndexValue()).object_size);
+  };
+  std::vector<const MergedEntry*> unlisted;
+  for (const MergedEntry& entry : entries) {
+    context.report.object_count += IsReachable(entry) ? 1 : 0;
+    if (IsReachable(entry) &&
+        get_size(entry, kListedGroup) < get_size(entry, kReachableGroup) + kTrailerBytes &&
+        !IsNewerUpload(DecodeValidId(entry.object_id), max_generation)) {
       unlisted.push_back(&entry);
     }
   }
   const auto check = [&](size_t index) -> Task<Status> {
-    const auto& [object_id, object] = *unlisted[index];
+    const std::string& object_id = unlisted[index]->object_id;
+    const uint64_t required_bytes = get_size(*unlisted[index], kReachableGroup);
     uint64_t object_size = 0;
     const Result<uint64_t> size = co_await ReadPayloadSize(context, object_id, &object_size);
     if (size.code() == StatusCode::kMissingObject) {
       problems.Add(object_id, FsckProblemKind::kMissingObject, "the object does not exist");
-    } else if (size.code() == StatusCode::kCorrupt && object_size >= object.required_bytes) {
+    } else if (size.code() == StatusCode::kCorrupt && object_size >= required_bytes) {
       context.AddProblem(
           {FsckProblemKind::kDamagedTrailer, size.status().message(), GetObjectKey(object_id)});
     } else if (size.code() == StatusCode::kCorrupt) {
       problems.Add(object_id, FsckProblemKind::kCorruptData, size.status().message());
     } else if (!size.ok()) {
       co_return size.status();
-    } else if (*size < object.required_bytes) {
+    } else if (*size < required_bytes) {
       problems.Add(
           object_id, FsckProblemKind::kCorruptData,
-          fmt::format("the payload has {} bytes, and parts need {}", *size, object.required_bytes));
+          fmt::format("the payload has {} bytes, and parts need {}", *size, required_bytes));
     }
     co_return Status();
   };
-  co_return co_await context.RunPhase("reading unlisted objects", unlisted.size(),
-                                      kConcurrentTrailerCount, check);
+  co_return co_await RunInParallel(context.pool.runtime, unlisted.size(), kConcurrentTrailerCount,
+                                   check);
 }
 
 }  // namespace deed

@@ -21,7 +21,8 @@ class ObjectProblems {
   void Add(const std::string& object_id, FsckProblemKind kind, std::string message);
 
   // Adds each problem to the report: once for each part or receipt run of `namespace_names` that
-  // has a span in its object, or once without any.
+  // has a span in its object, or once without any. An unreadable object without any is garbage by
+  // now (S18), and no problem.
   Task<Status> ReportWithParts(const std::vector<std::string>& namespace_names);
 
   bool empty() const { return problems_.empty(); }
@@ -39,9 +40,14 @@ class ObjectProblems {
   std::multimap<std::string, Entry> problems_;
 };
 
-// Checks that each reachable object of `counts` exists and is long enough for its spans.
-Task<Status> CheckObjectsExist(FsckContext& context, TracedCounts& counts,
-                               ObjectProblems& problems);
+// Adds the stored objects to `counts`. It precedes the trace, since the collector may delete an
+// object after that.
+Task<Status> ListObjects(FsckContext& context, TracedCounts& counts);
+
+// Checks that each reachable object of `entries` exists and is long enough for its spans. One that
+// LIST omitted is read, unless it is a pack or a blob after `max_generation`, and so a new upload.
+Task<Status> CheckObjectsExist(FsckContext& context, const std::vector<MergedEntry>& entries,
+                               Epoch max_generation, ObjectProblems& problems);
 
 // Returns the payload size of an object, from its trailer. Sets `object_size`, unless it is null,
 // even if the trailer is corrupt.

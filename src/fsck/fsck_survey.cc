@@ -5,10 +5,10 @@
 #include <utility>
 #include <vector>
 
-#include "attempt/listing.h"
 #include "attempt/replacement.h"
 #include "format/keys.h"
 #include "fsck/fsck_context.h"
+#include "fsck/fsck_listing.h"
 #include "gc/index_root.h"
 #include "gc/round_evidence.h"
 #include "log/log_evidence.h"
@@ -73,8 +73,11 @@ class Surveyor {
         log.seal_position = id->GetNumber();
       }
     };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await ListAllObjects(pool_, {.prefix = "logs/"}, add_object, context_.timeout));
+    const auto add_page = [&](const std::vector<ListedObject>& page) -> Task<Status> {
+      std::ranges::for_each(page, add_object);
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await ListInParallel(context_, "logs/", add_page));
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<LogId> logs,
                              co_await ListRegistrations(pool_, context_.timeout));
     for (const LogId log : logs) {

@@ -187,6 +187,7 @@ class Tracer {
     for (const auto& [part_name, part] : loader.state().parts()) {
       counts_.AddReachablePart(part->Decode());
       summary_.logical_bytes += part->GetFields().content.size;
+      DEED_CO_RETURN_IF_ERROR(co_await counts_.Flush());
     }
     for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
       counts_.AddReachableSpan(run->span());
@@ -238,6 +239,7 @@ class Tracer {
     }
     for (const SegmentPointer& segment : view.segments) {
       UndoSegment(*segment);
+      DEED_CO_RETURN_IF_ERROR(co_await counts_.Flush());
     }
     co_return co_await RunInParallel(
         pool_.runtime, view.checkpoint->position() - cut.position(), kConcurrentReadsPerLog,
@@ -271,7 +273,7 @@ class Tracer {
       co_return MakeError(StatusCode::kCorrupt, "{} is a seal below the floor of its log", key);
     }
     UndoSegment(*slot->segment);
-    co_return Status();
+    co_return co_await counts_.Flush();
   }
 
   // Undoes the changes that the traced states include. A namespace that no log named when the trace

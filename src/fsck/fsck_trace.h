@@ -26,7 +26,7 @@ struct TraceSummary {
 };
 
 // Adds to `counts` the objects that are reachable now, and the value that the index must have for
-// each object at `cut`. Damage becomes a problem of `context`. No round may commit meanwhile.
+// each object at `cut`. Damage becomes a problem of `context`. A pin must keep the logs.
 //
 // Each namespace is loaded at its own instant. Its changes between the cut and that instant are
 // then undone, which leaves exactly the sum of all changes below the cut.

@@ -54,6 +54,8 @@ struct ActorContext {
   Duration cut_delay = std::min<Duration>(options.interval / 2, 10s);
   // The start of the newest round that this actor has folded.
   std::optional<TimePoint> fold_start_time = {};
+  // The most segments that one log added in the last round.
+  uint64_t max_log_growth = 0;
   // The next round enters them as garbage again.
   std::vector<IndexEntry> undeleted_objects = {};
   TaskScope adoptions{pool.runtime};

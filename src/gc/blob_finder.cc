@@ -1,22 +1,46 @@
 #include "gc/blob_finder.h"
 
-#include <array>
+#include <algorithm>
 #include <map>
 
 #include "attempt/register.h"
 #include "format/keys.h"
-#include "gc/index_lookup.h"
+#include "gc/blob_search.h"
 #include "gc/run_format.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 constexpr Duration kLoadTimeout = 5s;
+constexpr size_t kMaxRunsInFlight = 256;
+// The rest holds the filters of a small base, and blocks.
+constexpr size_t kCacheBytesPerTierByte = 3;
+
+// Returns the index of the oldest tier that is searched.
+int FindFirstTier(const pb::IndexRoot& root, size_t cache_bytes) {
+  // In formats 1 and 2, a deleted blob may keep entries that cancel, so all must be summed.
+  if (!root.has_base()) {
+    return 0;
+  }
+  size_t size = 0;
+  for (int index = root.tiers_size(); index > 0; --index) {
+    for (const pb::Run& run : root.tiers(index - 1).runs()) {
+      size += HasKind(run.lower_bound(), ObjectId::Kind::kBlob) ? RunCache::EstimateSearchBytes(run)
+                                                                : 0;
+    }
+    if (size * kCacheBytesPerTierByte > cache_bytes) {
+      return index;
+    }
+  }
+  return 0;
+}
 
 }  // namespace
 
 BlobFinder::BlobFinder(PoolAccess& pool, size_t cache_bytes)
     : pool_(pool),
+      cache_bytes_(cache_bytes),
       cache_(pool, cache_bytes),
       loader_(pool.runtime, [this] { return LoadRoot(); }) {}
 
@@ -30,21 +54,39 @@ Task<std::optional<ObjectId>> BlobFinder::FindBlob(Sha256Digest hash, Epoch roun
     co_return std::nullopt;
   }
   const std::string prefix = ObjectId::ForBlob(hash, 0).encoded().substr(0, kBlobPrefixBytes);
-  const std::array<std::string_view, 1> queries = {prefix};
+  const std::vector<const pb::Run*> runs = SelectRuns(*root, prefix);
   std::map<std::string, IndexValue> sums;
-  const auto add = [&](size_t, const IndexEntry& entry) { sums[entry.object_id] += entry.value; };
-  if (!(co_await LookUpEntries(cache_, root->tiers(), queries, add, deadline)).ok()) {
+  const auto search = [&](size_t index) {
+    return SearchRunForBlob(cache_, *runs[index], prefix, sums, deadline);
+  };
+  if (!(co_await RunInParallel(pool_.runtime, runs.size(), kMaxRunsInFlight, search)).ok()) {
     pool_.runtime.Count<"gc.failed_blob_lookups">();
     co_return std::nullopt;
   }
   // A blob is held before it is written, so only the bytes of a span prove that it exists.
   std::optional<ObjectId> newest;
   for (const auto& [object_id, sum] : sums) {
-    if (sum.count > 0 && sum.referenced_bytes > 0) {
+    if (sum.referenced_bytes > 0) {
       newest = ObjectId::Decode(object_id);
     }
   }
   co_return newest;
+}
+
+std::vector<const pb::Run*> BlobFinder::SelectRuns(const pb::IndexRoot& root,
+                                                   std::string_view prefix) const {
+  std::vector<const pb::Run*> runs;
+  const auto select = [&](const pb::Tier& tier) {
+    auto run = std::partition_point(
+        tier.runs().begin(), tier.runs().end(),
+        [&](const pb::Run& run) { return ComparePrefixes(run.upper_bound(), prefix) < 0; });
+    for (; run != tier.runs().end() && ComparePrefixes(run->lower_bound(), prefix) <= 0; ++run) {
+      runs.push_back(&*run);
+    }
+  };
+  select(root.base());
+  std::for_each(root.tiers().begin() + first_tier_index_, root.tiers().end(), select);
+  return runs;
 }
 
 // Loads the index that belongs to the newest announced round.
@@ -63,7 +105,8 @@ Task<Status> BlobFinder::LoadRoot() {
     DEED_CO_ASSIGN_OR_RETURN(
         root, co_await ReadIndexRoot(pool_, is_committed ? state.previous_index() : state.index(),
                                      deadline));
-    cache_.RetainRuns(root->tiers());
+    cache_.RetainRuns(*root);
+    first_tier_index_ = FindFirstTier(*root, cache_bytes_);
   }
   loaded_round_ = state.announced_round() - 1;
   root_ = std::move(root);

@@ -14,18 +14,21 @@ class BlobFinder {
  public:
   explicit BlobFinder(PoolAccess& pool, size_t cache_bytes = IndexTuning().cache_bytes);
 
-  // Returns a blob with `hash` that a part references in the index of exactly `round`, which is
-  // the caller's pin minus one. Returns nullopt if there is none, if `gc/state` no longer names
-  // that index, or if a run that may hold the hash cannot be read.
+  // Returns a blob with `hash` to which the index of exactly `round`, the caller's pin minus one,
+  // adds referenced bytes. Returns nullopt if the base and the newest tiers have none, if
+  // `gc/state` no longer names that index, or if a run that may hold the hash cannot be read.
   Task<std::optional<ObjectId>> FindBlob(Sha256Digest hash, Epoch round, TimePoint deadline);
 
  private:
   Task<Status> LoadRoot();
+  std::vector<const pb::Run*> SelectRuns(const pb::IndexRoot& root, std::string_view prefix) const;
 
   PoolAccess& pool_;
+  const size_t cache_bytes_;
   RunCache cache_;
   Epoch loaded_round_ = 0;
-  IndexRootPointer root_;  // Of `loaded_round_`; null if that index must not be used.
+  IndexRootPointer root_;     // Of `loaded_round_`; null if that index must not be used.
+  int first_tier_index_ = 0;  // The filters of the older tiers of `root_` exceed the cache.
   Coalescer loader_;
 };
 

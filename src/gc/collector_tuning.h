@@ -11,13 +11,14 @@ namespace deed {
 struct IndexTuning {
   size_t block_bytes = size_t{32} << 10;
   size_t max_run_entry_count = size_t{128} << 10;
-  // Level 0 is merged when it has this many tiers.
-  int max_level0_tier_count = 4;
-  // The capacity of level 1, and the ratio of the capacities of consecutive levels.
-  uint64_t level1_entry_count = uint64_t{8} << 10;
-  uint64_t level_ratio = 8;
-  // Deeper levels have no Bloom filters, because those would not fit in a node's cache.
-  uint32_t max_filtered_level = 4;
+  // A round merges pending changes into at least this many entries of the base, and into enough of
+  // them to pass over the whole base in `max_pass_round_count` rounds. Untouched runs do not count.
+  uint64_t min_slice_entry_count = uint64_t{1} << 20;
+  uint64_t max_pass_round_count = 160;
+  // A larger base has no Bloom filters, because those would not fit in a node's cache.
+  uint64_t max_filtered_entry_count = uint64_t{4} << 20;
+  // The bytes that a merge reads at a time from all tiers together, and from the base.
+  size_t merge_buffer_bytes = size_t{16} << 20;
   size_t cache_bytes = size_t{64} << 20;
 };
 
@@ -26,8 +27,8 @@ struct IndexTuning {
 struct CollectorTuning {
   IndexTuning index;
   // A round that has read this many reference deltas commits them and condemns nothing, so a
-  // backlog of any size is folded in bounded memory. It also bounds the candidates of a round.
-  size_t max_round_entry_count = size_t{1} << 20;
+  // backlog of any size is folded in bounded memory, at up to 50 bytes per delta.
+  size_t max_round_entry_count = size_t{4} << 20;
   // While rounds find nothing to do, the interval doubles up to this multiple.
   int max_idle_interval_factor = 8;
 

@@ -1,55 +1,22 @@
 #include "gc/condemnation.h"
 
-#include <algorithm>
-#include <functional>
-#include <utility>
-
 #include "base/errors.h"
 
 namespace deed {
 namespace {
 
-// Adds the difference that `change` makes to the index, and returns the object's new value.
-IndexValue ApplyChange(const ObjectChange& change, int64_t object_size, RoundResult& result) {
-  const IndexValue& before = change.parent_value;
-  IndexValue after{before.count + change.delta.count,
-                   before.referenced_bytes + change.delta.referenced_bytes};
-  after.object_size = after.HasReferences() ? object_size : 0;
-  if (after != before) {
-    result.index_deltas.push_back({change.object_id, after - before});
-    AddToTotals(before, -1, result.totals);
-    AddToTotals(after, 1, result.totals);
-  }
-  return after;
-}
-
-void EvaluateChange(const ObjectChange& change, const RoundInput& input, RoundResult& result) {
-  const ObjectId object = DecodeValidId(change.object_id);
-  const IndexValue& before = change.parent_value;
-  const int64_t object_size = std::max(before.object_size, change.delta.object_size);
-  DEED_CHECK(!change.is_absent_from_parent || (change.is_candidate && before == IndexValue()));
-  const IndexValue after = ApplyChange(change, object_size, result);
-
-  const bool is_candidate_without_add = change.is_candidate && !change.has_add;
-  // A cut can see a remove before its add (S24), but the next complete cut includes that add.
-  if (is_candidate_without_add && before.HasReferences() && before.count <= 0) {
-    result.inconsistency =
-        fmt::format("{} has {} references to {} bytes in round {}, and the next round adds none",
-                    object.ToKey(), before.count, before.referenced_bytes, input.parent->round());
-  }
-  if (after.count > 0) {
-    return;
-  }
+// `sum` has no references.
+Verdict JudgeGarbage(const ObjectId& object, const IndexValue& sum, bool may_condemn,
+                     const RoundRules& rules) {
+  const Epoch round = rules.parent->round() + 1;
   const bool is_eligible =
-      IsEligible(object, input.parent->round() + 1, *input.parent, input.retired_logs);
-  IndexEntry entry{change.object_id,
-                   {change.is_recorded ? 1 : 0, after.HasReferences() ? 1 : 0, object_size}};
-  if (is_candidate_without_add && is_eligible && !before.HasReferences() &&
-      !after.HasReferences()) {
-    result.condemned.push_back(std::move(entry));
-  } else if (is_eligible || change.is_recorded) {
-    result.candidates.push_back(std::move(entry));
+      IsEligible(object, round, *rules.parent, rules.retired_logs) &&
+      (rules.pinned == nullptr || IsEligible(object, round, *rules.pinned, rules.retired_logs));
+  const IndexValue value = ToGarbageValue(sum);
+  if (may_condemn && is_eligible) {
+    return {Verdict::kMarker, value};
   }
+  return {is_eligible || sum.IsRecorded() ? Verdict::kCandidates : Verdict::kNone, value};
 }
 
 }  // namespace
@@ -76,15 +43,33 @@ bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent
          object.GetNumber() < (is_segment ? cut->position() : cut->checkpoint_number());
 }
 
-RoundResult EvaluateRound(const RoundInput& input) {
-  // A second entry of an object would be evaluated without the references of the first.
-  DEED_CHECK(std::ranges::adjacent_find(input.changes, std::greater_equal(),
-                                        &ObjectChange::object_id) == input.changes.end());
-  RoundResult result{.totals = input.parent->totals()};
-  for (const ObjectChange& change : input.changes) {
-    EvaluateChange(change, input, result);
+Verdict JudgeObject(std::string_view object_id, const KnownObject& known, const RoundRules& rules) {
+  if (!known.change && !known.candidate && !known.indexed) {
+    return {};
   }
-  return result;
+  IndexValue sum = known.candidate ? ToZeroChange(*known.candidate) : kUnrecordedChange;
+  sum += known.change.value_or(kUnrecordedChange);
+  sum += known.indexed.value_or(kUnrecordedChange);
+  // Even a change of zero may hide a brief reference.
+  const bool is_changed = known.change && known.change->IsRecorded();
+  const bool is_final = rules.is_complete && !is_changed && !rules.parent->is_rebuilt();
+  if (known.candidate && !is_changed && !known.indexed) {
+    return JudgeGarbage(DecodeValidId(object_id), sum, is_final, rules);
+  }
+  if (!known.is_in_slice) {
+    return {Verdict::kPending, sum};
+  }
+  if (sum.count > 0) {
+    return {Verdict::kBase, sum};
+  }
+  const bool is_legacy = !rules.parent->has_base();
+  if (sum.HasReferences()) {
+    // A cut can see a remove before its add (S24), but the next complete cut includes that add.
+    return {is_final && !is_legacy ? Verdict::kInconsistent : Verdict::kPending, sum};
+  }
+  // An index of format 1 or 2 has listed its garbage already.
+  return is_legacy && !known.change ? Verdict()
+                                    : JudgeGarbage(DecodeValidId(object_id), sum, false, rules);
 }
 
 }  // namespace deed

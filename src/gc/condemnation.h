@@ -2,13 +2,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "format/control.pb.h"
 #include "gc/index_root.h"
-#include "gc/object_change.h"
 
 namespace deed {
 
@@ -18,24 +17,28 @@ using RetiredLogs = std::map<LogId, std::set<uint64_t>>;
 // Returns the entry of RetiredLogs for a retired head.
 std::set<uint64_t> GetSealSlots(const pb::Head& head);
 
-struct RoundInput {
+struct RoundRules {
   IndexRootPointer parent;
-  // Combined, and with their values in the parent. Candidates are included only if the cut is past
-  // the announcement in every log.
-  std::vector<ObjectChange> changes;
-  // Those that `changes` refers to.
-  RetiredLogs retired_logs;
+  IndexRootPointer pinned = nullptr;  // The logs from its cut on are kept.
+  bool is_complete = false;           // The cut is past the announcement in every log.
+  RetiredLogs retired_logs = {};      // Those of the objects that are being judged.
 };
 
-// All lists are in key order.
-struct RoundResult {
-  std::vector<IndexEntry> index_deltas;
-  // In the form of a GarbageList.
-  std::vector<IndexEntry> candidates;
-  std::vector<IndexEntry> condemned;
-  pb::IndexRoot::Totals totals;
-  // Not empty if the counts contradict the protocol. Nothing may be committed then.
-  std::string inconsistency;
+// What a round knows about one object.
+struct KnownObject {
+  std::optional<IndexValue> change = std::nullopt;     // Between the two cuts, or from the sweep.
+  std::optional<IndexValue> candidate = std::nullopt;  // Its entry in the parent's candidates.
+  // The round merges the object's key, so `indexed` is the sum of all its entries in the parent.
+  bool is_in_slice = false;
+  std::optional<IndexValue> indexed = std::nullopt;
+};
+
+// Where the new index has an object, and with which value.
+struct Verdict {
+  enum List { kNone, kBase, kPending, kCandidates, kMarker, kInconsistent };
+
+  List list = kNone;
+  IndexValue value = {};
 };
 
 // Returns true if, from `round` on, only a counted reference can keep `object` in use (S18).
@@ -43,6 +46,6 @@ struct RoundResult {
 bool IsEligible(const ObjectId& object, Epoch round, const pb::IndexRoot& parent,
                 const RetiredLogs& retired_logs);
 
-RoundResult EvaluateRound(const RoundInput& input);
+Verdict JudgeObject(std::string_view object_id, const KnownObject& known, const RoundRules& rules);
 
 }  // namespace deed

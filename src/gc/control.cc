@@ -68,6 +68,7 @@ Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint de
       .blocker = DescribeBlocker(state, root),
       .last_error = state.last_error(),
       .unerased_bytes = root.erasure().unerased_bytes()};
+  status.index_run_count = root.base().runs_size();
   for (const pb::Tier& tier : root.tiers()) {
     status.index_run_count += tier.runs_size();
   }
@@ -83,6 +84,7 @@ Task<Status> ResumeCollector(PoolAccess& pool, TimePoint deadline) {
   const auto resume = [](pb::CollectorState& state) {
     state.clear_is_paused();
     state.clear_suspended_until_clock_ms();
+    state.clear_pins();
     state.clear_last_error();
   };
   return EditState(pool, resume, deadline);

@@ -15,7 +15,7 @@ Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint de
 // After it returns, no round commits and actors start no deletion once they have seen the state.
 Task<Status> PauseCollector(PoolAccess& pool, TimePoint deadline);
 
-// Ends a pause and a suspension, but not a stop, and clears `last_error`.
+// Ends a pause, a suspension and all pins, but not a stop, and clears `last_error`.
 Task<Status> ResumeCollector(PoolAccess& pool, TimePoint deadline);
 
 // A pause that ends by itself, at least `duration` after the call. It keeps the committed index

@@ -7,8 +7,7 @@
 #include "attempt/deleter.h"
 #include "data/damaged_blobs.h"
 #include "gc/condemnation.h"
-#include "gc/index_scanner.h"
-#include "gc/round_evaluation.h"
+#include "gc/retired_logs.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -56,7 +55,7 @@ class MarkerDeleter {
   Task<Status> DeleteMarker(const pb::Marker& marker, const IndexRootPointer& root) {
     for (const pb::GarbageList& list : marker.lists()) {
       const Result<std::vector<IndexEntry>> entries =
-          co_await ReadRunEntries(actor_.pool, list.run(), deadline_, &actor_.cache);
+          co_await actor_.cache.ReadEntries(list.run(), deadline_);
       if (entries.code() == StatusCode::kCorrupt) {
         DEED_CO_RETURN_IF_ERROR(co_await SkipList(marker, entries.status()));
         continue;

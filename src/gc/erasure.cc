@@ -25,10 +25,7 @@ class Erasure {
     const Status status = co_await WaitForLeaders();
     co_await WithdrawRequest();
     DEED_CO_RETURN_IF_ERROR(status);
-    for (int count = 0; count < kCondemnationRoundCount;) {
-      DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await RunStep({}));
-      count += index.root->is_behind() ? 0 : 1;
-    }
+    DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
     DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
     co_return report_;
   }
@@ -77,6 +74,34 @@ class Erasure {
     }
   }
 
+  // The first complete round folds the last removals. The others count once those are merged.
+  Task<Status> WaitForCondemnation() {
+    Epoch fold_round = 0;
+    for (int count = 0; count < kCondemnationRoundCount;) {
+      DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await RunStep({}));
+      const pb::IndexRoot& root = *index.root;
+      if (root.is_behind() || root.is_rebuilt()) {
+        co_await Sleep(pool_.runtime, kRoundSpacing);
+        continue;
+      }
+      fold_round = fold_round == 0 ? root.round() : fold_round;
+      count += root.tiers().empty() || root.tiers(0).round() > fold_round ? 1 : 0;
+    }
+    co_return Status();
+  }
+
+  // A suspension ends by itself.
+  Task<Result<CollectorRunReport>> RunUnsuspended(CollectorRunOptions options) {
+    while (true) {
+      Result<CollectorRunReport> report = co_await actor_.RunOnce(options, deadline_);
+      if (report.code() != StatusCode::kUnavailable || GetRemainingTime() <= kRoundSpacing ||
+          !(co_await state_.Read(deadline_)).ok() || state_.value().is_paused()) {
+        co_return report;
+      }
+      co_await Sleep(pool_.runtime, kRoundSpacing);
+    }
+  }
+
   Task<Status> DeleteCondemned(std::optional<Duration> retention_override) {
     const Epoch last_round = report_.round;
     const CollectorRunOptions options{.max_round_count = 0,
@@ -100,8 +125,7 @@ class Erasure {
 
   // Runs the actor once, and returns the index after it.
   Task<Result<CommittedIndex>> RunStep(CollectorRunOptions options) {
-    DEED_CO_ASSIGN_OR_RETURN(CollectorRunReport report,
-                             co_await actor_.RunOnce(options, deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(CollectorRunReport report, co_await RunUnsuspended(options));
     report.authored_round_count += report_.authored_round_count;
     report.contested_marker_count += report_.contested_marker_count;
     report.deleted_object_count += report_.deleted_object_count;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/errors.h"
 #include "gc/index_root.h"
 #include "gc/run_format.h"
 #include "runtime/combinators.h"
@@ -11,26 +10,9 @@
 namespace deed {
 namespace {
 
-// Half of the S3 client's bulk connections, so that a lookup does not delay the node's reads.
-constexpr size_t kMaxReadsInFlight = 128;
-
-using Queries = std::span<const std::string_view>;
-
-struct RunRead {
-  const pb::Run* run;
-  Queries queries;
-};
-
-struct BlockRead {
-  const pb::Run* run;
-  pb::RunMetadata::Block block;
-  Queries queries;
-};
-
-// Compares as many bytes as both strings have, because either may be a prefix of a key.
-int ComparePrefixes(std::string_view a, std::string_view b) {
-  return a.substr(0, b.size()).compare(b.substr(0, a.size()));
-}
+// Together half of the S3 client's bulk connections, so that a lookup does not delay other reads.
+constexpr size_t kMaxRunsInFlight = 16;
+constexpr size_t kMaxBlocksInFlight = 8;
 
 // Returns the queries that may match a key of a run or a block.
 template <typename KeyRange>
@@ -44,37 +26,13 @@ Queries SelectQueries(Queries queries, const KeyRange& range) {
   return {begin, end};
 }
 
-bool MayMatch(std::string_view query, const pb::Run& run, const pb::RunMetadata& metadata) {
-  return GetGenerationOrZero(query) <= run.max_generation() &&
-         (!HasKind(query, ObjectId::Kind::kBlob) || MayContainBlob(metadata, query));
-}
-
-Task<Status> PlanBlockReads(RunCache& cache, RunRead read, std::vector<BlockRead>& block_reads,
-                            TimePoint deadline) {
-  const auto may_match = [&](Queries queries, const pb::RunMetadata& metadata) {
-    return std::ranges::any_of(
-        queries, [&](std::string_view query) { return MayMatch(query, *read.run, metadata); });
-  };
-  if (!may_match(read.queries, pb::RunMetadata::default_instance())) {
-    co_return Status();
-  }
-  DEED_CO_ASSIGN_OR_RETURN(const RunCache::MetadataPointer metadata,
-                           co_await cache.ReadBlockIndex(*read.run, deadline));
-  for (const pb::RunMetadata::Block& block : metadata->blocks()) {
-    if (const Queries queries = SelectQueries(read.queries, block); may_match(queries, *metadata)) {
-      block_reads.push_back({read.run, block, queries});
-    }
-  }
-  co_await Sleep(cache.runtime(), Duration::zero());
-  co_return Status();
-}
-
-Task<Status> SearchBlock(RunCache& cache, const BlockRead& read, Queries all_queries,
-                         const EntryVisitor& visit, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const RunCache::BlockPointer bytes,
-                           co_await cache.ReadBlock(*read.run, read.block, deadline));
+Task<Status> SearchBlock(RunCache& cache, const pb::Run& run, const pb::RunMetadata::Block& block,
+                         Queries all_queries, const EntryVisitor& visit, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const Chunk bytes, co_await cache.ReadBlock(run, block, deadline));
   RunCursor cursor(*bytes);
-  Queries queries = read.queries;
+  // S17: the entries below the bound were merged, and their objects may be deleted.
+  cursor.SkipBelow(run.lower_bound());
+  Queries queries = SelectQueries(all_queries, block);
   while (!queries.empty() && cursor.Advance()) {
     const std::string& key = cursor.entry().object_id;
     while (!queries.empty() && ComparePrefixes(queries.front(), key) < 0) {
@@ -85,7 +43,7 @@ Task<Status> SearchBlock(RunCache& cache, const BlockRead& read, Queries all_que
     }
   }
   if (cursor.is_malformed()) {
-    co_return MakeMalformedRunError(*read.run);
+    co_return MakeMalformedRunError(run);
   }
   // Cached blocks need no I/O, so a long lookup would otherwise delay the node's other work.
   co_await Sleep(cache.runtime(), Duration::zero());
@@ -94,25 +52,44 @@ Task<Status> SearchBlock(RunCache& cache, const BlockRead& read, Queries all_que
 
 }  // namespace
 
-Task<Status> LookUpEntries(RunCache& cache, const TierList& tiers, Queries queries,
-                           EntryVisitor visit, TimePoint deadline) {
-  std::vector<RunRead> run_reads;
-  for (const pb::Tier& tier : tiers) {
-    for (const pb::Run& run : tier.runs()) {
-      if (const Queries selected = SelectQueries(queries, run); !selected.empty()) {
-        run_reads.push_back({&run, selected});
-      }
+Task<Status> LookUpInRun(RunCache& cache, const pb::Run& run, Queries queries,
+                         const EntryVisitor& visit, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const RunCache::MetadataPointer metadata,
+                           co_await cache.ReadBlockIndex(run, deadline));
+  const auto may_match = [&](std::string_view query) {
+    return query.size() != kBlobPrefixBytes || MayContainBlob(*metadata, query);
+  };
+  const Queries selected = SelectQueries(queries, run);
+  if (std::ranges::none_of(selected, may_match)) {
+    co_return Status();
+  }
+  std::vector<const pb::RunMetadata::Block*> blocks;
+  for (const pb::RunMetadata::Block& block : metadata->blocks()) {
+    if (!SelectQueries(selected, block).empty()) {
+      blocks.push_back(&block);
     }
   }
-  std::vector<BlockRead> block_reads;
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
-      cache.runtime(), run_reads.size(), kMaxReadsInFlight, [&](size_t index) {
-        return PlanBlockReads(cache, run_reads[index], block_reads, deadline);
-      }));
   co_return co_await RunInParallel(
-      cache.runtime(), block_reads.size(), kMaxReadsInFlight, [&](size_t index) {
-        return SearchBlock(cache, block_reads[index], queries, visit, deadline);
+      cache.runtime(), blocks.size(), kMaxBlocksInFlight, [&](size_t index) {
+        return SearchBlock(cache, run, *blocks[index], queries, visit, deadline);
       });
+}
+
+Task<Status> LookUpEntries(RunCache& cache, const pb::IndexRoot& root, Queries queries,
+                           EntryVisitor visit, TimePoint deadline) {
+  std::vector<const pb::Run*> runs;
+  const auto select = [&](const pb::Tier& tier) {
+    for (const pb::Run& run : tier.runs()) {
+      if (!SelectQueries(queries, run).empty()) {
+        runs.push_back(&run);
+      }
+    }
+  };
+  select(root.base());
+  std::ranges::for_each(root.tiers(), select);
+  co_return co_await RunInParallel(
+      cache.runtime(), runs.size(), kMaxRunsInFlight,
+      [&](size_t index) { return LookUpInRun(cache, *runs[index], queries, visit, deadline); });
 }
 
 }  // namespace deed

@@ -10,14 +10,17 @@
 
 namespace deed {
 
-using TierList = google::protobuf::RepeatedPtrField<pb::Tier>;
+// Sorted and distinct. Each is an encoded ObjectId, or the prefix that the generations of a blob
+// share. For a prefix, a lookup may omit entries that add no referenced bytes.
+using Queries = std::span<const std::string_view>;
 using EntryVisitor = std::function<void(size_t query_index, const IndexEntry& entry)>;
 
-// Calls `visit` for each entry of each run of `tiers` whose key starts with one of `queries`.
-// Queries are sorted and distinct, and each is an encoded ObjectId or the prefix that the
-// generations of a blob share. After an error the visited entries prove nothing (S17).
-Task<Status> LookUpEntries(RunCache& cache, const TierList& tiers,
-                           std::span<const std::string_view> queries, EntryVisitor visit,
-                           TimePoint deadline);
+// Calls `visit` for each entry of `run` whose key starts with one of `queries`.
+Task<Status> LookUpInRun(RunCache& cache, const pb::Run& run, Queries queries,
+                         const EntryVisitor& visit, TimePoint deadline);
+
+// The same for the base and all tiers of `root`.
+Task<Status> LookUpEntries(RunCache& cache, const pb::IndexRoot& root, Queries queries,
+                           EntryVisitor visit, TimePoint deadline);
 
 }  // namespace deed

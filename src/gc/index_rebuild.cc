@@ -3,29 +3,34 @@
 #include <algorithm>
 #include <utility>
 
-#include "gc/compaction.h"
 #include "gc/state_register.h"
 
 namespace deed {
 
 // The objects carry the number of the next round, so that no sweep deletes them while they can
 // still be installed.
-IndexRebuild::IndexRebuild(PoolAccess& pool, pb::CollectorState base, const IndexTuning& tuning)
+IndexRebuild::IndexRebuild(PoolAccess& pool, pb::CollectorState base,
+                           uint64_t estimated_object_count, const IndexTuning& tuning)
     : pool_(pool),
       base_(std::move(base)),
-      tuning_(tuning),
-      writer_(pool, base_.committed_round() + 1, tuning.max_filtered_level + 1, tuning) {}
+      writer_(pool, base_.committed_round() + 1, tuning,
+              estimated_object_count <= tuning.max_filtered_entry_count),
+      candidates_(pool, base_.committed_round() + 1, tuning) {}
 
 Task<Status> IndexRebuild::Add(std::vector<IndexEntry> entries, TimePoint deadline) {
-  std::erase_if(entries, [](const IndexEntry& entry) { return !entry.value.HasReferences(); });
-  for (const IndexEntry& entry : entries) {
-    AddToTotals(entry.value, 1, totals_);
+  std::vector<IndexEntry> garbage;
+  for (const auto& [object_id, value] : entries) {
+    AddToTotals(value, 1, totals_);
+    if (!value.HasReferences()) {
+      garbage.push_back({object_id, ToGarbageValue(value)});
+    }
   }
-  return writer_.Add(std::move(entries), deadline);
+  std::erase_if(entries, [](const IndexEntry& entry) { return !entry.value.HasReferences(); });
+  DEED_CO_RETURN_IF_ERROR(co_await candidates_.Add(std::move(garbage), deadline));
+  co_return co_await writer_.Add(std::move(entries), deadline);
 }
 
 Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadline) {
-  // The root has no candidates, so the next round condemns nothing.
   pb::IndexRoot root;
   root.set_round(base_.committed_round());
   *root.mutable_parent() = base_.index();
@@ -33,11 +38,9 @@ Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadli
   std::ranges::sort(cut, {}, &pb::LogCut::log_id);
   DEED_CHECK(std::ranges::adjacent_find(cut, {}, &pb::LogCut::log_id) == cut.end());
   root.mutable_cut()->Add(cut.begin(), cut.end());
-  DEED_CO_ASSIGN_OR_RETURN(pb::Tier tier, co_await writer_.Finish(deadline));
-  if (!tier.runs().empty()) {
-    tier.set_level(GetLevelForSize(CountEntries(tier), tuning_));
-    root.mutable_tiers()->Add(std::move(tier));
-  }
+  root.set_is_rebuilt(true);
+  DEED_CO_ASSIGN_OR_RETURN(*root.mutable_base(), co_await writer_.Finish(deadline));
+  DEED_CO_ASSIGN_OR_RETURN(*root.mutable_candidates(), co_await candidates_.FinishLists(deadline));
   std::string metadata = root.SerializeAsString();
   const pb::CollectorObject name = CreateObjectName(pool_, base_.committed_round() + 1, metadata);
   DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
@@ -49,6 +52,7 @@ Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadli
     }
     *state.mutable_index() = name;
     state.clear_previous_index();
+    state.clear_pins();  // A problem that their holders find is not one of the new index.
     state.set_rebuild_count(state.rebuild_count() + 1);
     state.clear_stop_reason();
     state.clear_round_blocker();

@@ -12,9 +12,10 @@ class IndexRebuild {
  public:
   // `base` is the state that the counts were computed under. Stop or suspend the collector before
   // reading it, or a round may commit first.
-  IndexRebuild(PoolAccess& pool, pb::CollectorState base, const IndexTuning& tuning = {});
+  IndexRebuild(PoolAccess& pool, pb::CollectorState base, uint64_t estimated_object_count = 0,
+               const IndexTuning& tuning = {});
 
-  // Adds the referenced objects, in rising order of object id. The sweep finds the others.
+  // Adds objects in rising order of object id. Those without references become candidates.
   Task<Status> Add(std::vector<IndexEntry> entries, TimePoint deadline);
 
   // Installs the index as that of the committed round, voids all markers and ends a stop. The next
@@ -28,8 +29,8 @@ class IndexRebuild {
  private:
   PoolAccess& pool_;
   const pb::CollectorState base_;
-  const IndexTuning tuning_;
   RunWriter writer_;
+  RunWriter candidates_;
   pb::IndexRoot::Totals totals_;
 };
 

@@ -13,16 +13,14 @@ namespace {
 constexpr std::string_view kKeyPrefix = "gc/";
 constexpr size_t kRoundDigits = 12;
 constexpr size_t kExpectedRootBytes = size_t{256} << 10;
-// The capacity at least doubles with each level.
-constexpr uint32_t kMaxLevel = 63;
 
-// Compaction ends only if each of its steps consumes entries.
 bool IsWellFormed(const pb::Tier& tier) {
-  return tier.level() <= kMaxLevel && !tier.runs().empty() &&
-         std::ranges::all_of(tier.runs(), [](const pb::Run& run) {
-           return run.entry_count() > 0 && run.entry_count() <= run.payload_size() &&
-                  run.payload_size() <= UINT32_MAX;
-         });
+  std::string_view last_key;
+  return std::ranges::all_of(tier.runs(), [&](const pb::Run& run) {
+    return run.entry_count() > 0 && run.entry_count() <= run.payload_size() &&
+           run.payload_size() <= UINT32_MAX && run.lower_bound() <= run.upper_bound() &&
+           std::exchange(last_key, run.upper_bound()) < run.lower_bound();
+  });
 }
 
 }  // namespace
@@ -96,7 +94,10 @@ Task<Result<IndexRootPointer>> ReadIndexRoot(PoolAccess& pool, pb::CollectorObje
     DEED_CO_RETURN_IF_ERROR(co_await ReadCollectorMetadata(pool, object, ObjectKind::kIndexRoot,
                                                            kExpectedRootBytes, *root, deadline));
   }
-  if (!std::ranges::all_of(root->tiers(), IsWellFormed)) {
+  const auto is_valid = [](const pb::Tier& tier) {
+    return !tier.runs().empty() && IsWellFormed(tier);
+  };
+  if (!IsWellFormed(root->base()) || !std::ranges::all_of(root->tiers(), is_valid)) {
     co_return MakeError(StatusCode::kCorrupt, "{}: corrupt index root: a tier is malformed",
                         GetCollectorKey(object));
   }
@@ -130,8 +131,27 @@ Task<Result<pb::LogCut>> FindCommittedCut(PoolAccess& pool, LogId log, TimePoint
   co_return cut == nullptr ? pb::LogCut() : *cut;
 }
 
+uint64_t CountEntries(const pb::Tier& tier) {
+  uint64_t entry_count = 0;
+  for (const pb::Run& run : tier.runs()) {
+    entry_count += run.entry_count();
+  }
+  return entry_count;
+}
+
+pb::Tier ToTier(const GarbageLists& lists) {
+  pb::Tier tier;
+  for (const pb::GarbageList& list : lists) {
+    *tier.add_runs() = list.run();
+  }
+  return tier;
+}
+
 std::vector<pb::CollectorObject> GetNamedObjects(const pb::IndexRoot& root) {
   std::vector<pb::CollectorObject> objects;
+  for (const pb::Run& run : root.base().runs()) {
+    objects.push_back(run.object());
+  }
   for (const pb::Tier& tier : root.tiers()) {
     for (const pb::Run& run : tier.runs()) {
       objects.push_back(run.object());
@@ -157,7 +177,7 @@ const pb::LogCut* FindLogCut(const pb::IndexRoot& root, LogId log) {
 
 GarbageTotals SumGarbage(const pb::IndexRoot& root, Epoch deleted_round) {
   GarbageTotals totals;
-  const auto add_lists = [&](const google::protobuf::RepeatedPtrField<pb::GarbageList>& lists) {
+  const auto add_lists = [&](const GarbageLists& lists) {
     for (const pb::GarbageList& list : lists) {
       totals.object_count += list.object_count();
       totals.byte_count += list.byte_count();

@@ -18,6 +18,8 @@ namespace deed {
 
 using IndexRootPointer = std::shared_ptr<const pb::IndexRoot>;
 
+using GarbageLists = google::protobuf::RepeatedPtrField<pb::GarbageList>;
+
 // One revision of `gc/state` and the index that it names. `root->cut()` is the committed cut.
 struct CommittedIndex {
   pb::CollectorState state;
@@ -59,14 +61,19 @@ Task<Status> ReadCollectorMetadata(PoolAccess& pool, pb::CollectorObject object,
 Task<Result<IndexRootPointer>> ReadIndexRoot(PoolAccess& pool, pb::CollectorObject object,
                                              TimePoint deadline);
 
-// The runs of the result are deleted two rounds later; SuspendCollector prevents that.
+// The runs of the result are deleted two rounds later; an IndexPin prevents that.
 Task<Result<CommittedIndex>> ReadCommittedIndex(PoolAccess& pool, TimePoint deadline);
 
 // Returns the entry of `log` in the committed cut. Returns the default value if there is none, or
 // if the collector's objects are damaged, since reads and writes do not need them.
 Task<Result<pb::LogCut>> FindCommittedCut(PoolAccess& pool, LogId log, TimePoint deadline);
 
-// Returns the runs of the tiers, candidates and markers of `root`.
+uint64_t CountEntries(const pb::Tier& tier);
+
+// `lists` must be in key order.
+pb::Tier ToTier(const GarbageLists& lists);
+
+// Returns the runs of the base, tiers, candidates and markers of `root`.
 std::vector<pb::CollectorObject> GetNamedObjects(const pb::IndexRoot& root);
 
 // Returns the entry of `log` in the cut of `root`, or null.

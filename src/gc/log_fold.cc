@@ -19,7 +19,9 @@ namespace {
 constexpr size_t kMaxLogsInFlight = 32;
 // A tail holds up to a hundred segments in memory.
 constexpr size_t kMaxTailsInFlight = 4;
-constexpr uint64_t kMaxCheckpointsInFlight = 8;
+constexpr uint64_t kMaxCheckpointsInFlight = 4;
+// Adding this many takes about a millisecond, after which other work runs.
+constexpr size_t kChangesPerStep = 8192;
 
 // Returns the changes of the tail of a log, and, for a sealed one, the release of its holds (S19)
 // and the collector's references to its slots.
@@ -49,8 +51,8 @@ ReferenceDeltas SumTail(LogId log, const LogView& view) {
 
 class LogFold {
  public:
-  LogFold(ActorContext& actor, bool is_preview, TimePoint deadline)
-      : actor_(actor), is_preview_(is_preview), deadline_(deadline) {
+  LogFold(ActorContext& actor, EntrySorter& changes, bool is_preview, TimePoint deadline)
+      : actor_(actor), changes_(changes), is_preview_(is_preview), deadline_(deadline) {
     fold_.is_complete = !is_preview;
   }
 
@@ -87,7 +89,7 @@ class LogFold {
         [this, &logs, visit](size_t index) { return (this->*visit)(*logs[index]); });
   }
 
-  bool IsFull() const { return fold_.changes.size() >= actor_.tuning.max_round_entry_count; }
+  bool IsFull() const { return changes_.entry_count() >= actor_.tuning.max_round_entry_count; }
 
   // A reference to an older pack or blob comes from a clone or from deduplication.
   bool IsNewUpload(const ObjectId& object) const {
@@ -104,13 +106,11 @@ class LogFold {
                             log.ToString(), EncodeHex(delta.object_id().substr(0, 64)));
       }
       fold_.created_object_count += delta.has_add() && IsNewUpload(*object) ? 1 : 0;
-      fold_.changes.push_back({.object_id = delta.object_id(),
-                               .delta = {delta.count(), delta.referenced_bytes(),
-                                         static_cast<int64_t>(delta.object_size())},
-                               .has_add = delta.has_add(),
-                               .is_recorded = true});
-      if (fold_.changes.size() % kChangesPerStep == 0) {
+      const auto size = static_cast<int64_t>(std::min<uint64_t>(delta.object_size(), INT64_MAX));
+      changes_.Add({delta.object_id(), {delta.count(), delta.referenced_bytes(), size}});
+      if (changes_.entry_count() % kChangesPerStep == 0) {
         co_await Sleep(actor_.pool.runtime, Duration::zero());
+        co_await changes_.SortIfFull();
       }
     }
     co_return Status();
@@ -201,7 +201,7 @@ class LogFold {
     pb::LogCut cut = *log.parent_cut;
     DEED_CO_RETURN_IF_ERROR(
         co_await DropUnlistedTerms(actor_, log.log(), *cut.mutable_sealed(), deadline_));
-    if (!cut.sealed().terms().empty()) {
+    if (!cut.sealed().terms().empty() || !actor_.state.value().pins().empty()) {
       fold_.cut.push_back(std::move(cut));
       co_return Status();
     }
@@ -209,32 +209,33 @@ class LogFold {
     // Once the cut lacks the log, only its head would keep it from being folded again.
     DEED_CO_RETURN_IF_ERROR(
         co_await UnregisterLog(actor_.pool, actor_.member_shard_count, log.member, deadline_));
-    AppendRetirementChanges(cut, fold_.changes);
+    AppendRetirementChanges(cut, changes_);
     co_return Status();
   }
 
   ActorContext& actor_;
+  EntrySorter& changes_;
   const bool is_preview_;
   const TimePoint deadline_;
   Fold fold_;
 };
 
 Task<Result<Fold>> RunLogFold(ActorContext& actor, const std::vector<LogStatus>& logs,
-                              bool is_preview, TimePoint deadline) {
-  LogFold log_fold(actor, is_preview, deadline);
+                              EntrySorter& changes, bool is_preview, TimePoint deadline) {
+  LogFold log_fold(actor, changes, is_preview, deadline);
   co_return co_await log_fold.Run(logs);
 }
 
 }  // namespace
 
 Task<Result<Fold>> FoldLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
-                            TimePoint deadline) {
-  return RunLogFold(actor, logs, false, deadline);
+                            EntrySorter& changes, TimePoint deadline) {
+  return RunLogFold(actor, logs, changes, false, deadline);
 }
 
 Task<Result<Fold>> PreviewLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
-                               TimePoint deadline) {
-  return RunLogFold(actor, logs, true, deadline);
+                               EntrySorter& changes, TimePoint deadline) {
+  return RunLogFold(actor, logs, changes, true, deadline);
 }
 
 }  // namespace deed

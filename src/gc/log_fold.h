@@ -4,12 +4,11 @@
 #include <vector>
 
 #include "gc/cut_waiter.h"
-#include "gc/object_change.h"
+#include "gc/entry_sorter.h"
 
 namespace deed {
 
 struct Fold {
-  ChangeList changes;           // An object may occur many times.
   std::vector<pb::LogCut> cut;  // Sorted by log id.
   // False if the cut lies before the announcement in some log. The round then condemns nothing.
   bool is_complete = true;
@@ -17,14 +16,14 @@ struct Fold {
   uint64_t created_object_count = 0;
 };
 
-// Folds the checkpoints up to each head, and the tails of sealed logs. Retires the logs that the
-// parent has as sealed and that no binding needs. Fails with kCorrupt if an input is damaged or
-// missing.
+// Adds to `changes` the checkpoints up to each head, and the tails of sealed logs. Unless an index
+// is pinned, retires the logs that the parent has as sealed and that no binding needs. Fails with
+// kCorrupt if an input is damaged or missing.
 Task<Result<Fold>> FoldLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
-                            TimePoint deadline);
+                            EntrySorter& changes, TimePoint deadline);
 
 // Folds everything that the logs hold now, and writes nothing. The result is not complete.
 Task<Result<Fold>> PreviewLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
-                               TimePoint deadline);
+                               EntrySorter& changes, TimePoint deadline);
 
 }  // namespace deed

@@ -167,11 +167,11 @@ Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint dea
   co_return Status();
 }
 
-void AppendRetirementChanges(const pb::LogCut& cut, ChangeList& changes) {
+void AppendRetirementChanges(const pb::LogCut& cut, EntrySorter& changes) {
   const LogId log{cut.log_id()};
   const uint64_t seal_position = cut.sealed().seal_position();
   const auto release = [&](const ObjectId& object) {
-    changes.push_back({.object_id = object.encoded(), .delta = {.count = -1}, .is_recorded = true});
+    changes.Add({object.encoded(), {.count = -1}});
   };
   for (uint64_t slot = cut.position(); slot < seal_position; ++slot) {
     release(ObjectId::ForSegment(log, slot));
@@ -180,11 +180,11 @@ void AppendRetirementChanges(const pb::LogCut& cut, ChangeList& changes) {
     release(ObjectId::ForCheckpoint(log, number));
   }
   for (uint64_t offset = 1; offset <= kMaxPipelineDepth; ++offset) {
-    changes.push_back({.object_id = ObjectId::ForSegment(log, seal_position + offset).encoded()});
+    changes.Add({ObjectId::ForSegment(log, seal_position + offset).encoded(), kUnrecordedChange});
   }
   for (uint64_t offset = 1; offset <= kMaxUnnamedCheckpointCount; ++offset) {
-    changes.push_back(
-        {.object_id = ObjectId::ForCheckpoint(log, cut.checkpoint_number() + offset).encoded()});
+    changes.Add({ObjectId::ForCheckpoint(log, cut.checkpoint_number() + offset).encoded(),
+                 kUnrecordedChange});
   }
 }
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "gc/actor_context.h"
-#include "gc/object_change.h"
+#include "gc/entry_sorter.h"
 #include "log/log_tail.h"
 
 namespace deed {
@@ -31,6 +31,6 @@ Task<Status> RetireLog(ActorContext& actor, const pb::LogCut& cut, TimePoint dea
 // Releases the references that kept the log readable, and enters the objects that its writer may
 // have created after the seal. They take effect with the commit that drops the log from the cut,
 // and so exactly once.
-void AppendRetirementChanges(const pb::LogCut& cut, ChangeList& changes);
+void AppendRetirementChanges(const pb::LogCut& cut, EntrySorter& changes);
 
 }  // namespace deed

@@ -6,12 +6,11 @@
 
 #include "attempt/deleter.h"
 #include "base/logging.h"
-#include "gc/compaction.h"
 #include "gc/erasure_summary.h"
+#include "gc/index_merge.h"
+#include "gc/index_pin.h"
 #include "gc/log_fold.h"
-#include "gc/round_evaluation.h"
 #include "gc/round_evidence.h"
-#include "gc/round_output.h"
 #include "gc/sweep.h"
 #include "runtime/combinators.h"
 
@@ -19,6 +18,11 @@ namespace deed {
 namespace {
 
 constexpr Duration kCleanupTimeout = 10s;
+
+// One worker sorts, so that the collector takes at most one core of its node.
+EntrySorter CreateChangeSorter(const ActorContext& actor) {
+  return {actor.pool.runtime, actor.tuning.index.max_run_entry_count, 1};
+}
 
 class Round {
  public:
@@ -40,11 +44,8 @@ class Round {
       co_return MakeOutdatedStateError(announced_.committed_round(), parent_->round());
     }
     const auto state_check = SpawnFuture(tasks_, CheckNoLaterRound(actor_.pool, round_));
-    // Neither depends on the cut, so they use the time that the writers need to reach it.
-    const auto compaction = SpawnFuture(
-        tasks_, CompactTiers(actor_.pool, actor_.cache, *parent_, actor_.tuning.index, deadline_));
-    const auto sweep =
-        SpawnFuture(tasks_, SweepPool(actor_, announced_.index(), *parent_, deadline_));
+    // It does not depend on the cut, so it uses the time that the writers need to reach it.
+    const auto sweep = SpawnFuture(tasks_, SweepPool(actor_, announced_, *parent_, deadline_));
     DEED_CO_ASSIGN_OR_RETURN(std::vector<LogStatus> logs,
                              co_await ListLogs(actor_, *parent_, deadline_));
     const auto member_check = SpawnFuture(tasks_, CheckRegistrations(actor_, logs, deadline_));
@@ -53,18 +54,14 @@ class Round {
     // S30: a round that misses a log, or starts from an old cut, would miss references.
     DEED_CO_RETURN_IF_ERROR(co_await state_check.Take());
     DEED_CO_ASSIGN_OR_RETURN(unused_registration_keys_, co_await member_check.Take());
-    DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await FoldLogs(actor_, logs, deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await FoldLogs(actor_, logs, changes_, deadline_));
     ReserveDeleteRate(fold.created_object_count);
-    DEED_CO_ASSIGN_OR_RETURN(RoundResult result,
-                             co_await Evaluate(std::move(fold), co_await sweep.Take()));
+    DEED_CO_ASSIGN_OR_RETURN(MergeResult result, co_await Merge(fold, co_await sweep.Take()));
     if (!result.inconsistency.empty()) {
       co_return co_await Stop(result.inconsistency);
     }
-    DEED_CO_RETURN_IF_ERROR(co_await WriteResult(std::move(result)));
-    DEED_CO_ASSIGN_OR_RETURN(const CompactedTiers compacted, co_await compaction.Take());
-    root_->mutable_tiers()->MergeFrom(compacted.tiers);
-    AddSupersededObjects(compacted.written_objects);
-    outcome_.is_idle = outcome_.is_idle && compacted.written_objects.empty();
+    DEED_CO_RETURN_IF_ERROR(co_await ReportSkippedList(result.skipped_list_error));
+    CompleteRoot(std::move(result));
     DEED_CO_RETURN_IF_ERROR(co_await Commit(logs));
     co_await tasks_.Join();
     co_return outcome_;
@@ -81,32 +78,41 @@ class Round {
         kCatchUpFactor * static_cast<double>(created_object_count) / (period / (1.0 * 1s)));
   }
 
-  Task<Result<RoundResult>> Evaluate(Fold fold, SweepResult sweep) {
+  Task<Result<MergeResult>> Merge(const Fold& fold, SweepResult sweep) {
     tasks_.Spawn(DeleteUnusedObjects(std::move(sweep.unused_keys)));
     root_->set_round(round_);
     *root_->mutable_parent() = announced_.index();
     *root_->mutable_sweep() = sweep.cursor;
     root_->mutable_cut()->Add(fold.cut.begin(), fold.cut.end());
     outcome_.is_idle =
-        fold.changes.empty() && std::ranges::none_of(fold.cut, &pb::LogCut::has_sealed);
-    for (const ObjectId& object : sweep.objects) {
-      fold.changes.push_back({.object_id = object.encoded()});
-    }
-    for (IndexEntry& entry : std::exchange(actor_.undeleted_objects, {})) {
-      fold.changes.push_back(MakeZeroChange(std::move(entry)));
-    }
-    int used_list_count = 0;
-    if (fold.is_complete) {
-      DEED_CO_ASSIGN_OR_RETURN(
-          used_list_count,
-          co_await LoadCandidates(actor_, announced_.index(), *parent_, fold.changes, deadline_));
-    } else {
+        changes_.entry_count() == 0 && std::ranges::none_of(fold.cut, &pb::LogCut::has_sealed);
+    outcome_.is_behind = !fold.is_complete;
+    if (!fold.is_complete) {
       runtime_.Count<"gc.partial_rounds">();
     }
-    root_->mutable_candidates()->Add(parent_->candidates().begin() + used_list_count,
-                                     parent_->candidates().end());
-    outcome_.is_behind = !fold.is_complete || !root_->candidates().empty();
-    co_return co_await EvaluateChanges(actor_, parent_, std::move(fold.changes), deadline_);
+    actor_.max_log_growth = GetMaxLogGrowth(*parent_, *root_);
+    for (const ObjectId& object : sweep.objects) {
+      changes_.Add({object.encoded(), kUnrecordedChange});
+    }
+    for (IndexEntry& entry : std::exchange(actor_.undeleted_objects, {})) {
+      changes_.Add({std::move(entry.object_id), ToZeroChange(entry.value)});
+    }
+    RoundRules rules{.parent = parent_, .is_complete = fold.is_complete};
+    DEED_CO_ASSIGN_OR_RETURN(rules.pinned,
+                             co_await ReadPinnedRoot(actor_.pool, announced_, deadline_));
+    co_return co_await MergeIndex(actor_, std::move(rules), changes_, false, deadline_);
+  }
+
+  // The sweep finds the objects of an unreadable list again. Later rounds delete the list too.
+  Task<Status> ReportSkippedList(Status error) {
+    if (error.ok()) {
+      co_return Status();
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await actor_.state.Read(deadline_));
+    if (!IsSameObject(actor_.state.value().index(), announced_.index())) {
+      co_return error;
+    }
+    co_return co_await actor_.RecordError(AddContext(error, "skipped a candidate list"), deadline_);
   }
 
   // No operation with an earlier pin can commit any more, so the index before the parent is unused.
@@ -115,8 +121,9 @@ class Round {
     std::set<std::string> keys(swept_keys.begin(), swept_keys.end());
     keys.insert(unused_registration_keys_.begin(), unused_registration_keys_.end());
     for (const pb::CollectorObject& object : parent_->superseded_objects()) {
-      keys.insert(GetCollectorKey(object));
-      actor_.cache.EraseRun(object);
+      if (!IsPinned(object, announced_)) {
+        keys.insert(GetCollectorKey(object));
+      }
     }
     // S21: only a committed marker deletes a segment, a checkpoint, a pack or a blob.
     DEED_CHECK(std::ranges::none_of(
@@ -125,46 +132,35 @@ class Round {
                                       std::min(deadline_, runtime_.GetTime() + kCleanupTimeout));
   }
 
-  Task<Status> WriteResult(RoundResult result) {
-    *root_->mutable_totals() = result.totals;
-    outcome_.is_idle = outcome_.is_idle && SumRecorded(result.candidates).object_count == 0;
-    const auto candidate_write = SpawnFuture(
-        tasks_, WriteGarbageLists(actor_, round_, std::move(result.candidates), deadline_));
-    const auto marker_write = SpawnFuture(
-        tasks_, WriteGarbageLists(actor_, round_, std::move(result.condemned), deadline_));
-    DEED_CO_ASSIGN_OR_RETURN(
-        pb::Tier tier,
-        co_await WriteTier(actor_, round_, 0, std::move(result.index_deltas), deadline_));
-    if (!tier.runs().empty()) {
-      root_->mutable_tiers()->Add(std::move(tier));
-    }
-    DEED_CO_ASSIGN_OR_RETURN(const GarbageLists candidates, co_await candidate_write.Take());
-    root_->mutable_candidates()->MergeFrom(candidates);
-
+  void CompleteRoot(MergeResult result) {
+    root_->MergeFrom(result.root);
+    outcome_.is_idle =
+        outcome_.is_idle && root_->tiers().empty() && SumGarbage(*root_, round_).object_count == 0;
     for (const pb::Marker& marker : parent_->markers()) {
       if (marker.round() > announced_.deleted_round()) {
         pb::Marker& copy = *root_->add_markers() = marker;
         copy.set_commit_clock_ms(GetCommitClockMs(marker, announced_));
       }
     }
-    DEED_CO_ASSIGN_OR_RETURN(GarbageLists condemned, co_await marker_write.Take());
-    has_marker_ = !condemned.empty();
+    has_marker_ = !result.condemned.empty();
     if (has_marker_) {
       pb::Marker& marker = *root_->add_markers();
       marker.set_round(round_);
-      *marker.mutable_lists() = std::move(condemned);
+      *marker.mutable_lists() = std::move(result.condemned);
     }
-    co_return Status();
+    AddSupersededObjects();
   }
 
-  void AddSupersededObjects(const std::vector<pb::CollectorObject>& compaction_outputs) {
+  void AddSupersededObjects() {
     std::set<std::string> named_ids = {""};
     for (const pb::CollectorObject& object : GetNamedObjects(*root_)) {
       named_ids.insert(object.attempt_id());
     }
     std::vector<pb::CollectorObject> objects = GetNamedObjects(*parent_);
     objects.push_back(announced_.index());
-    objects.insert(objects.end(), compaction_outputs.begin(), compaction_outputs.end());
+    std::ranges::copy_if(
+        parent_->superseded_objects(), std::back_inserter(objects),
+        [&](const pb::CollectorObject& object) { return IsPinned(object, announced_); });
     for (const pb::CollectorObject& object : objects) {
       if (!named_ids.contains(object.attempt_id())) {
         *root_->add_superseded_objects() = object;
@@ -173,7 +169,7 @@ class Round {
   }
 
   Task<Status> Commit(const std::vector<LogStatus>& logs) {
-    root_->set_is_behind(outcome_.is_behind);
+    root_->set_is_behind(outcome_.is_behind || !announced_.pins().empty());
     *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs);
     std::string metadata = root_->SerializeAsString();
     const pb::CollectorObject name = CreateObjectName(actor_.pool, round_, metadata);
@@ -206,6 +202,7 @@ class Round {
       runtime_.Count<"gc.rounds">();
       actor_.root_name = name;
       actor_.root = root_;
+      actor_.cache.RetainRuns(*root_);
     } else if (IsSameObject(state.index(), announced_.index())) {
       co_return MakeError(StatusCode::kUnavailable, "the collector was paused during round {}",
                           round_);
@@ -249,6 +246,7 @@ class Round {
   IndexRootPointer parent_;
   const std::shared_ptr<pb::IndexRoot> root_ = std::make_shared<pb::IndexRoot>();
   std::vector<std::string> unused_registration_keys_;
+  EntrySorter changes_ = CreateChangeSorter(actor_);
   bool has_marker_ = false;
   RoundOutcome outcome_;
   TaskScope tasks_;
@@ -263,6 +261,9 @@ Task<Result<pb::CollectorState>> AnnounceRound(ActorContext& actor, TimePoint de
     const bool is_new = state.announced_round() == state.committed_round();
     state.set_announced_round(state.committed_round() + 1);
     state.clear_previous_index();
+    if (is_new) {
+      RemoveExpiredPins(state);
+    }
     announced = state;
     return refusal.ok() && is_new;
   };
@@ -303,14 +304,12 @@ Task<Result<GarbageTotals>> PreviewRound(ActorContext& actor, TimePoint deadline
                            co_await actor.LoadRoot(state.index(), deadline));
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<LogStatus> logs,
                            co_await ListLogs(actor, *parent, deadline));
-  DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await PreviewLogs(actor, logs, deadline));
-  DEED_CO_ASSIGN_OR_RETURN(
-      const RoundResult result,
-      co_await EvaluateChanges(actor, parent, std::move(fold.changes), deadline));
-  const GarbageTotals known = SumGarbage(*parent, state.deleted_round());
-  const GarbageTotals added = SumRecorded(result.candidates);
-  co_return GarbageTotals{known.object_count + added.object_count,
-                          known.byte_count + added.byte_count};
+  EntrySorter changes = CreateChangeSorter(actor);
+  DEED_CO_RETURN_IF_ERROR((co_await PreviewLogs(actor, logs, changes, deadline)).status());
+  DEED_CO_ASSIGN_OR_RETURN(MergeResult result,
+                           co_await MergeIndex(actor, {parent}, changes, true, deadline));
+  *result.root.mutable_markers() = parent->markers();
+  co_return SumGarbage(result.root, state.deleted_round());
 }
 
 }  // namespace deed

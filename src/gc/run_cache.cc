@@ -4,6 +4,8 @@
 
 #include "attempt/reader.h"
 #include "gc/index_root.h"
+#include "gc/run_format.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -11,8 +13,7 @@ namespace {
 constexpr int64_t kMetadataOffset = -1;
 // The memory of an item's bookkeeping, or of a parsed block description.
 constexpr size_t kItemOverheadBytes = 192;
-
-}  // namespace
+constexpr size_t kCapacityPerOfferedByte = 16;
 
 pb::RunMetadata::Block GetWholeBlock(const pb::Run& run) {
   pb::RunMetadata::Block block;
@@ -23,31 +24,60 @@ pb::RunMetadata::Block GetWholeBlock(const pb::Run& run) {
   return block;
 }
 
-Task<Result<std::string>> ReadRunBlock(PoolAccess& pool, pb::CollectorObject run,
-                                       pb::RunMetadata::Block block, TimePoint deadline) {
+}  // namespace
+
+Task<Result<std::string>> ReadRunBlocks(PoolAccess& pool, pb::CollectorObject run,
+                                        std::vector<pb::RunMetadata::Block> blocks,
+                                        TimePoint deadline) {
   const std::string key = GetCollectorKey(run);
-  if (block.size() == 0) {
-    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt run: the block at offset {} is empty",
-                        key, block.offset());
+  uint64_t size = 0;
+  for (const pb::RunMetadata::Block& block : blocks) {
+    size += block.size();
+  }
+  if (size == 0) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt run: a range of blocks is empty", key);
   }
   const auto verify = [&](const GetReply& reply) {
-    if (reply.body.size() == block.size() && ComputeCrc32c(reply.body) == block.crc32c()) {
-      return Status();
+    size_t offset = 0;
+    for (const pb::RunMetadata::Block& block : blocks) {
+      if (reply.body.size() != size ||
+          ComputeCrc32c(reply.body.Subcord(offset, block.size())) != block.crc32c()) {
+        return MakeError(StatusCode::kCorrupt,
+                         "corrupt run: the block at offset {} fails its checksum", block.offset());
+      }
+      offset += block.size();
     }
-    return MakeError(StatusCode::kCorrupt, "corrupt run: the block at offset {} fails its checksum",
-                     block.offset());
+    return Status();
   };
-  GetRequest request{key, ByteRange{block.offset(), block.size()}, TrafficClass::kBulk};
+  GetRequest request{key, ByteRange{blocks.front().offset(), size}, TrafficClass::kBulk};
   const Result<GetReply> reply = co_await ReadVerified(pool, std::move(request), verify, deadline);
   DEED_CO_RETURN_IF_ERROR(RequireExistence(reply.status(), key));
   co_return std::string(reply->body);
 }
 
+// After each round, all uploads of a node need the same new metadata at once.
 Task<Result<RunCache::MetadataPointer>> RunCache::ReadBlockIndex(const pb::Run& run,
                                                                  TimePoint deadline) {
-  if (const Item* item = Find({run.object().attempt_id(), kMetadataOffset})) {
+  const Key key(run.object().attempt_id(), kMetadataOffset);
+  if (!items_by_key_.contains(key)) {
+    const Future<Status> read =
+        metadata_reads_.Join(key.first, [&] { return CacheMetadata(run, deadline); });
+    if (co_await read.Wait(deadline)) {
+      DEED_CO_RETURN_IF_ERROR(read.Get());
+    }
+  }
+  const Item* item = Find(key);
+  if (item != nullptr) {
     co_return item->metadata;
   }
+  co_return co_await LoadMetadata(run, deadline);
+}
+
+Task<Status> RunCache::CacheMetadata(pb::Run run, TimePoint deadline) {
+  co_return (co_await LoadMetadata(std::move(run), deadline)).status();
+}
+
+Task<Result<RunCache::MetadataPointer>> RunCache::LoadMetadata(pb::Run run, TimePoint deadline) {
   auto metadata = std::make_shared<pb::RunMetadata>();
   if (run.metadata_size() == 0) {
     *metadata->add_blocks() = GetWholeBlock(run);
@@ -60,18 +90,50 @@ Task<Result<RunCache::MetadataPointer>> RunCache::ReadBlockIndex(const pb::Run& 
   co_return MetadataPointer(std::move(metadata));
 }
 
-Task<Result<RunCache::BlockPointer>> RunCache::ReadBlock(const pb::Run& run,
-                                                         const pb::RunMetadata::Block& block,
-                                                         TimePoint deadline) {
+Task<Result<Chunk>> RunCache::ReadBlock(const pb::Run& run, const pb::RunMetadata::Block& block,
+                                        TimePoint deadline) {
   const Key key(run.object().attempt_id(), block.offset());
   if (const Item* item = Find(key)) {
     co_return item->block;
   }
   DEED_CO_ASSIGN_OR_RETURN(std::string bytes,
-                           co_await ReadRunBlock(pool_, run.object(), block, deadline));
+                           co_await ReadRunBlocks(pool_, run.object(), {block}, deadline));
   auto pointer = std::make_shared<const std::string>(std::move(bytes));
-  Insert({.partition = &read_blocks_, .key = key, .size = pointer->size(), .block = pointer});
+  Insert({.partition = &blocks_, .key = key, .size = pointer->size(), .block = pointer});
   co_return pointer;
+}
+
+Task<Result<Chunk>> RunCache::ReadPayload(pb::Run run, TimePoint deadline) {
+  std::optional<std::string> payload = FindPayload(run);
+  if (payload) {
+    pool_.runtime.Count<"gc.cached_runs_read">();
+  } else {
+    DEED_CO_ASSIGN_OR_RETURN(
+        payload, co_await ReadRunBlocks(pool_, run.object(), {GetWholeBlock(run)}, deadline));
+  }
+  co_return Chunk(std::make_shared<std::string>(*std::move(payload)));
+}
+
+Task<Result<std::vector<IndexEntry>>> RunCache::ReadEntries(pb::Run run, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const Chunk payload, co_await ReadPayload(run, deadline));
+  auto decode = [run, payload]() -> Result<std::vector<IndexEntry>> {
+    std::vector<IndexEntry> entries;
+    RunCursor cursor(*payload);
+    while (cursor.Advance()) {
+      entries.push_back(cursor.entry());
+    }
+    if (cursor.is_malformed() || entries.size() != run.entry_count()) {
+      return MakeMalformedRunError(run);
+    }
+    return entries;
+  };
+  co_return co_await RunOnWorker(pool_.runtime, std::move(decode));
+}
+
+size_t RunCache::EstimateSearchBytes(const pb::Run& run) {
+  return run.metadata_size() == 0 ? run.payload_size()
+                                  : run.metadata_size() + kItemOverheadBytes * run.payload_size() /
+                                                              IndexTuning().block_bytes;
 }
 
 std::optional<std::string> RunCache::FindPayload(const pb::Run& run) {
@@ -90,14 +152,17 @@ std::optional<std::string> RunCache::FindPayload(const pb::Run& run) {
   return payload;
 }
 
-void RunCache::InsertRun(const pb::Run& run, const pb::RunMetadata& metadata,
-                         std::string_view payload) {
+void RunCache::OfferRun(const pb::Run& run, const pb::RunMetadata& metadata,
+                        std::string_view payload) {
+  if (payload.size() * kCapacityPerOfferedByte > capacity_bytes_) {
+    return;
+  }
   auto copy = std::make_shared<pb::RunMetadata>(metadata);
   if (run.metadata_size() == 0) {
     *copy->add_blocks() = GetWholeBlock(run);
   }
   for (const pb::RunMetadata::Block& block : copy->blocks()) {
-    Insert({.partition = &written_blocks_,
+    Insert({.partition = &blocks_,
             .key = {run.object().attempt_id(), block.offset()},
             .size = block.size(),
             .block = std::make_shared<std::string>(payload.substr(block.offset(), block.size()))});
@@ -105,19 +170,10 @@ void RunCache::InsertRun(const pb::Run& run, const pb::RunMetadata& metadata,
   InsertMetadata(run, std::move(copy));
 }
 
-void RunCache::EraseRun(const pb::CollectorObject& object) {
-  auto position = items_by_key_.lower_bound({object.attempt_id(), kMetadataOffset});
-  while (position != items_by_key_.end() && position->first.first == object.attempt_id()) {
-    position = Erase(position);
-  }
-}
-
-void RunCache::RetainRuns(const google::protobuf::RepeatedPtrField<pb::Tier>& tiers) {
-  std::set<std::string_view> attempt_ids;
-  for (const pb::Tier& tier : tiers) {
-    for (const pb::Run& run : tier.runs()) {
-      attempt_ids.insert(run.object().attempt_id());
-    }
+void RunCache::RetainRuns(const pb::IndexRoot& root) {
+  std::set<std::string> attempt_ids;
+  for (const pb::CollectorObject& object : GetNamedObjects(root)) {
+    attempt_ids.insert(object.attempt_id());
   }
   for (auto position = items_by_key_.begin(); position != items_by_key_.end();) {
     position = attempt_ids.contains(position->first.first) ? std::next(position) : Erase(position);
@@ -148,7 +204,7 @@ void RunCache::Insert(Item item) {
   partition.used_bytes += item.size;
   partition.items.push_front(std::move(item));
   items_by_key_.emplace(partition.items.front().key, partition.items.begin());
-  while (partition.used_bytes > capacity_bytes_ / 3) {
+  while (partition.used_bytes > capacity_bytes_ / 2) {
     Erase(items_by_key_.find(partition.items.back().key));
   }
 }

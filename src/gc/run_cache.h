@@ -7,46 +7,48 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "attempt/pool_access.h"
 #include "format/collector.pb.h"
-#include "runtime/task.h"
+#include "gc/entry_sorter.h"
+#include "runtime/single_flight.h"
 
 namespace deed {
 
-// Returns the whole payload of `run` as one block.
-pb::RunMetadata::Block GetWholeBlock(const pb::Run& run);
+// Reads and verifies consecutive blocks of `run` with one request.
+Task<Result<std::string>> ReadRunBlocks(PoolAccess& pool, pb::CollectorObject run,
+                                        std::vector<pb::RunMetadata::Block> blocks,
+                                        TimePoint deadline);
 
-// Reads and verifies one block of `run`. Fails with kCorrupt if it is damaged or missing.
-Task<Result<std::string>> ReadRunBlock(PoolAccess& pool, pb::CollectorObject run,
-                                       pb::RunMetadata::Block block, TimePoint deadline);
-
-// Keeps the most recently used metadata and blocks of runs. Runs are immutable and verified, so
-// an entry is never stale.
+// Reads runs, and keeps the most recently used metadata and blocks. Runs are immutable and
+// verified, so an entry is never stale. Every read fails with kCorrupt if its run is damaged or
+// missing.
 class RunCache {
  public:
   using MetadataPointer = std::shared_ptr<const pb::RunMetadata>;
-  using BlockPointer = std::shared_ptr<const std::string>;
 
   RunCache(PoolAccess& pool, size_t capacity_bytes)
-      : pool_(pool), capacity_bytes_(capacity_bytes) {}
+      : pool_(pool), capacity_bytes_(capacity_bytes), metadata_reads_(pool.runtime) {}
 
   Task<Result<MetadataPointer>> ReadBlockIndex(const pb::Run& run, TimePoint deadline);
-  Task<Result<BlockPointer>> ReadBlock(const pb::Run& run, const pb::RunMetadata::Block& block,
-                                       TimePoint deadline);
+  Task<Result<Chunk>> ReadBlock(const pb::Run& run, const pb::RunMetadata::Block& block,
+                                TimePoint deadline);
 
-  // Returns the payload of `run` if all its blocks are cached.
-  std::optional<std::string> FindPayload(const pb::Run& run);
+  // These two read the whole of `run`, and add nothing to the cache.
+  Task<Result<Chunk>> ReadPayload(pb::Run run, TimePoint deadline);
+  Task<Result<std::vector<IndexEntry>>> ReadEntries(pb::Run run, TimePoint deadline);
 
-  // Adds a run that this node wrote.
-  void InsertRun(const pb::Run& run, const pb::RunMetadata& metadata, std::string_view payload);
+  // Adds a run that this node wrote, unless it is so large that it would soon be evicted.
+  void OfferRun(const pb::Run& run, const pb::RunMetadata& metadata, std::string_view payload);
 
-  // Frees the entries of a run that is no longer in use.
-  void EraseRun(const pb::CollectorObject& object);
+  // Frees the entries of all runs that `root` does not name.
+  void RetainRuns(const pb::IndexRoot& root);
 
-  // Frees the entries of all runs that are not in `tiers`.
-  void RetainRuns(const google::protobuf::RepeatedPtrField<pb::Tier>& tiers);
+  // Returns about the memory that a search of `run` keeps in the cache.
+  static size_t EstimateSearchBytes(const pb::Run& run);
 
+  PoolAccess& pool() { return pool_; }
   Runtime& runtime() { return pool_.runtime; }
 
  private:
@@ -58,16 +60,18 @@ class RunCache {
     Key key;
     size_t size = 0;
     MetadataPointer metadata = nullptr;
-    BlockPointer block = nullptr;
+    Chunk block = nullptr;
   };
   using ItemMap = std::map<Key, std::list<Item>::iterator>;
-  // Each partition has a third of the capacity, so that blocks of cold objects, which are read
-  // once, evict neither the metadata nor the output of recent rounds.
+  // Each partition has half of the capacity, so that blocks evict no metadata.
   struct Partition {
     std::list<Item> items;  // Most recently used first.
     size_t used_bytes = 0;
   };
 
+  Task<Result<MetadataPointer>> LoadMetadata(pb::Run run, TimePoint deadline);
+  Task<Status> CacheMetadata(pb::Run run, TimePoint deadline);
+  std::optional<std::string> FindPayload(const pb::Run& run);
   const Item* Find(const Key& key);
   void Insert(Item item);
   void InsertMetadata(const pb::Run& run, MetadataPointer metadata);
@@ -76,9 +80,9 @@ class RunCache {
   PoolAccess& pool_;
   const size_t capacity_bytes_;
   Partition metadata_;
-  Partition written_blocks_;
-  Partition read_blocks_;
+  Partition blocks_;
   ItemMap items_by_key_;
+  SingleFlight<std::string> metadata_reads_;
 };
 
 }  // namespace deed

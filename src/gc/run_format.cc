@@ -16,14 +16,12 @@ using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;
 using google::protobuf::io::CodedOutputStream;
 
-// The kind and the log id of a segment, or the kind and the start of a blob's hash.
-constexpr size_t kGroupBytes = 9;
+// The kind and the start of a blob's hash.
+constexpr size_t kBlobBoundBytes = 9;
 constexpr size_t kMaxVarintBytes = 10;
-constexpr size_t kFilterBitsPerBlob = 10;
+// A search tests the filters of up to 160 tiers, and 0.07% of these tests cause a read.
+constexpr size_t kFilterBitsPerBlob = 16;
 constexpr uint32_t kFilterProbeCount = 7;
-// A block that is at least this fraction of its limit ends where the segments of a log end. A
-// lookup of a log's new segments then falls between two blocks and reads neither.
-constexpr size_t kMinBlockDivisor = 16;
 
 uint32_t HashBlob(std::string_view object_id) {
   return ComputeCrc32c(object_id.substr(0, kBlobPrefixBytes));
@@ -45,7 +43,7 @@ std::string BuildFilter(const std::vector<uint32_t>& hashes) {
 }
 
 std::string GetBlockBound(const std::string& key) {
-  return HasKind(key, ObjectId::Kind::kBlob) ? key.substr(0, kGroupBytes) : key;
+  return HasKind(key, ObjectId::Kind::kBlob) ? key.substr(0, kBlobBoundBytes) : key;
 }
 
 void AppendValue(const IndexValue& value, std::string& output) {
@@ -58,14 +56,6 @@ void AppendValue(const IndexValue& value, std::string& output) {
 }
 
 }  // namespace
-
-Epoch GetGenerationOrZero(std::string_view object_id) {
-  if (!HasKind(object_id, ObjectId::Kind::kBlob) && !HasKind(object_id, ObjectId::Kind::kPack)) {
-    return 0;
-  }
-  const std::optional<ObjectId> id = ObjectId::Decode(object_id);
-  return id ? id->GetGeneration() : 0;
-}
 
 bool MayContainBlob(const pb::RunMetadata& metadata, std::string_view blob_prefix) {
   const std::string& filter = metadata.blob_filter();
@@ -83,7 +73,8 @@ bool MayContainBlob(const pb::RunMetadata& metadata, std::string_view blob_prefi
 void RunBuilder::Add(const IndexEntry& entry) {
   const std::string& key = entry.object_id;
   DEED_CHECK(key > last_key_ && key.size() <= UINT8_MAX);
-  if (open_block_ != nullptr && IsBlockFull(key)) {
+  if (open_block_ != nullptr &&
+      open_run_.payload.size() - open_block_->offset() >= tuning_.block_bytes) {
     CloseBlock();
   }
   pb::Run& run = open_run_.run;
@@ -105,21 +96,15 @@ void RunBuilder::Add(const IndexEntry& entry) {
     run.set_lower_bound(key);
   }
   run.set_entry_count(run.entry_count() + 1);
-  run.set_max_generation(std::max(run.max_generation(), GetGenerationOrZero(key)));
-  if (has_filter_ && HasKind(key, ObjectId::Kind::kBlob)) {
+  open_run_.count_sum += entry.value.count;
+  open_run_.size_sum += entry.value.object_size;
+  if (has_filter_ && entry.value.referenced_bytes > 0 && HasKind(key, ObjectId::Kind::kBlob)) {
     blob_hashes_.push_back(HashBlob(key));
   }
   last_key_ = key;
   if (run.entry_count() >= tuning_.max_run_entry_count) {
     CloseRun();
   }
-}
-
-bool RunBuilder::IsBlockFull(std::string_view next_key) const {
-  const size_t size = open_run_.payload.size() - open_block_->offset();
-  return size >= tuning_.block_bytes || (size >= tuning_.block_bytes / kMinBlockDivisor &&
-                                         HasKind(next_key, ObjectId::Kind::kSegment) &&
-                                         !last_key_.starts_with(next_key.substr(0, kGroupBytes)));
 }
 
 void RunBuilder::CloseBlock() {
@@ -139,6 +124,8 @@ void RunBuilder::CloseRun() {
     open_run_.metadata.Clear();
   } else if (has_filter_) {
     open_run_.metadata.set_blob_filter(BuildFilter(blob_hashes_));
+  } else {
+    open_run_.run.set_lacks_filter(true);
   }
   pb::Run& run = open_run_.run;
   run.set_upper_bound(last_key_);
@@ -149,8 +136,17 @@ void RunBuilder::CloseRun() {
   completed_runs_.push_back(std::exchange(open_run_, {}));
 }
 
+void RunCursor::SkipBelow(std::string_view key) {
+  while (!is_entry_unread_ && Advance()) {
+    is_entry_unread_ = entry_.object_id >= key;
+  }
+}
+
 bool RunCursor::Advance() {
-  if (remaining_.empty()) {
+  if (std::exchange(is_entry_unread_, false)) {
+    return true;
+  }
+  if (remaining_.empty() || is_malformed_) {
     return false;
   }
   is_malformed_ = true;

@@ -25,16 +25,21 @@ inline bool HasKind(std::string_view object_id, ObjectId::Kind kind) {
   return object_id.starts_with(static_cast<char>(kind));
 }
 
-// Returns the generation of an encoded pack or blob id, and 0 for any other string.
-Epoch GetGenerationOrZero(std::string_view object_id);
+// Compares as many bytes as both strings have, because either may be a prefix of a key.
+inline int ComparePrefixes(std::string_view a, std::string_view b) {
+  return a.substr(0, b.size()).compare(b.substr(0, a.size()));
+}
 
-// Returns false only if the run with `metadata` has no blob with the hash in `blob_prefix`.
+// Returns false only if the run with `metadata` adds no referenced bytes to `blob_prefix`.
 bool MayContainBlob(const pb::RunMetadata& metadata, std::string_view blob_prefix);
 
 struct BuiltRun {
   pb::Run run;  // Without `object`.
   pb::RunMetadata metadata;
   std::string payload;
+  // Over its entries, for a GarbageList.
+  uint64_t count_sum = 0;
+  uint64_t size_sum = 0;
 };
 
 // Encodes entries with rising keys as runs. Performs no I/O.
@@ -49,9 +54,9 @@ class RunBuilder {
   void CloseRun();
 
   std::vector<BuiltRun> TakeCompletedRuns() { return std::exchange(completed_runs_, {}); }
+  const std::string& last_key() const { return last_key_; }
 
  private:
-  bool IsBlockFull(std::string_view next_key) const;
   void CloseBlock();
 
   const IndexTuning tuning_;
@@ -73,12 +78,19 @@ class RunCursor {
   // a valid, greater key.
   bool Advance();
 
+  // Makes Advance continue with the first key that is not less than `key`.
+  void SkipBelow(std::string_view key);
+
+  // Replaces the remaining bytes with later blocks.
+  void Continue(std::string_view bytes) { remaining_ = bytes; }
+
   const IndexEntry& entry() const { return entry_; }
   bool is_malformed() const { return is_malformed_; }
 
  private:
   std::string_view remaining_;
   IndexEntry entry_;
+  bool is_entry_unread_ = false;
   bool is_malformed_ = false;
 };
 

@@ -3,9 +3,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "gc/index_root.h"
-#include "gc/run_cache.h"
-#include "gc/run_format.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -15,14 +12,45 @@ constexpr size_t kMaxWritesInFlight = 4;
 
 }  // namespace
 
-RunWriter::RunWriter(PoolAccess& pool, Epoch round, uint32_t level, const IndexTuning& tuning,
-                     RunCache* cache)
-    : pool_(pool),
-      round_(round),
-      cache_(cache),
-      builder_(std::make_shared<RunBuilder>(tuning, level <= tuning.max_filtered_level)),
-      writes_(pool.runtime) {
-  tier_.set_level(level);
+Task<Status> RunUploader::Upload(std::vector<BuiltRun> runs, TimePoint deadline) {
+  for (BuiltRun& built : runs) {
+    co_await writes_.Join(kMaxWritesInFlight - 1);
+    DEED_CO_RETURN_IF_ERROR(write_error_);
+    *built.run.mutable_object() = CreateObjectName(pool_, round_, built.payload);
+    pb::GarbageList& list = *lists_.Add();
+    *list.mutable_run() = built.run;
+    list.set_object_count(built.count_sum);
+    list.set_byte_count(built.size_sum);
+    if (is_dry_run_) {
+      continue;
+    }
+    if (cache_ != nullptr) {
+      cache_->OfferRun(built.run, built.metadata, built.payload);
+    }
+    writes_.Spawn(WriteRun(std::move(built), deadline));
+  }
+  co_return write_error_;
+}
+
+Task<Result<GarbageLists>> RunUploader::FinishLists() {
+  co_await writes_.Join();
+  DEED_CO_RETURN_IF_ERROR(write_error_);
+  co_return lists_;
+}
+
+Task<Result<pb::Tier>> RunUploader::Finish() {
+  DEED_CO_ASSIGN_OR_RETURN(const GarbageLists lists, co_await FinishLists());
+  co_return ToTier(lists);
+}
+
+Task<> RunUploader::WriteRun(BuiltRun built, TimePoint deadline) {
+  ObjectBody body{ObjectKind::kRun, built.metadata.SerializeAsString(),
+                  Cord(std::move(built.payload))};
+  const Status status =
+      co_await WriteCollectorObject(pool_, built.run.object(), std::move(body), deadline);
+  if (!status.ok()) {
+    write_error_ = status;
+  }
 }
 
 Task<Status> RunWriter::Add(std::vector<IndexEntry> entries, TimePoint deadline) {
@@ -32,43 +60,22 @@ Task<Status> RunWriter::Add(std::vector<IndexEntry> entries, TimePoint deadline)
     }
     return builder->TakeCompletedRuns();
   };
-  co_return co_await StartWrites(co_await RunOnWorker(pool_.runtime, std::move(encode)), deadline);
+  co_return co_await uploader_.Upload(co_await RunOnWorker(runtime_, std::move(encode)), deadline);
 }
 
-Task<Result<pb::Tier>> RunWriter::Finish(TimePoint deadline) {
+Task<Result<GarbageLists>> RunWriter::FinishLists(TimePoint deadline) {
   const auto close = [builder = builder_] {
     builder->CloseRun();
     return builder->TakeCompletedRuns();
   };
   DEED_CO_RETURN_IF_ERROR(
-      co_await StartWrites(co_await RunOnWorker(pool_.runtime, close), deadline));
-  co_await writes_.Join();
-  DEED_CO_RETURN_IF_ERROR(write_error_);
-  co_return tier_;
+      co_await uploader_.Upload(co_await RunOnWorker(runtime_, close), deadline));
+  co_return co_await uploader_.FinishLists();
 }
 
-Task<Status> RunWriter::StartWrites(std::vector<BuiltRun> runs, TimePoint deadline) {
-  for (BuiltRun& built : runs) {
-    co_await writes_.Join(kMaxWritesInFlight - 1);
-    DEED_CO_RETURN_IF_ERROR(write_error_);
-    *built.run.mutable_object() = CreateObjectName(pool_, round_, built.payload);
-    *tier_.add_runs() = built.run;
-    if (cache_ != nullptr) {
-      cache_->InsertRun(built.run, built.metadata, built.payload);
-    }
-    writes_.Spawn(WriteRun(std::move(built), deadline));
-  }
-  co_return write_error_;
-}
-
-Task<> RunWriter::WriteRun(BuiltRun built, TimePoint deadline) {
-  ObjectBody body{ObjectKind::kRun, built.metadata.SerializeAsString(),
-                  Cord(std::move(built.payload))};
-  const Status status =
-      co_await WriteCollectorObject(pool_, built.run.object(), std::move(body), deadline);
-  if (!status.ok()) {
-    write_error_ = status;
-  }
+Task<Result<pb::Tier>> RunWriter::Finish(TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const GarbageLists lists, co_await FinishLists(deadline));
+  co_return ToTier(lists);
 }
 
 }  // namespace deed

@@ -3,33 +3,52 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
 #include "attempt/reader.h"
+#include "gc/index_pin.h"
 
 namespace deed {
 namespace {
 
 constexpr Duration kPageTimeout = 5s;
-// While rounds have garbage to process, only one in this many sweeps a small pool.
-constexpr Epoch kBusyRoundsPerSweep = 4;
-constexpr int64_t kObjectsPerExtraPage = 20'000'000;
-constexpr int64_t kMaxPageCount = 8;
 constexpr size_t kMaxTrackedProbeCount = 1000;
+constexpr double kKeysPerPage = 1000;
+// While rounds have garbage to process, a small pool gets a page in only every fourth round.
+constexpr double kMinBusyPagesPerRound = 0.25;
+// A pass takes the short time as long as that needs at most the rate, and never more than the long
+// time. The rate costs $0.30 a day on S3.
+constexpr std::chrono::duration<double> kShortPassDuration = 30min;
+constexpr std::chrono::duration<double> kLongPassDuration = std::chrono::days(5);
+constexpr double kShortPassKeysPerSecond = 700;
+constexpr double kMaxPagesPerRound = 256;
 
-int64_t GetPageCount(const pb::IndexRoot& parent, const CollectorTuning& tuning) {
-  uint64_t candidate_count = 0;
-  for (const pb::GarbageList& list : parent.candidates()) {
-    candidate_count += list.run().entry_count();
-  }
+uint64_t GetPageCount(const ActorContext& actor, const pb::CollectorState& announced,
+                      const pb::IndexRoot& parent) {
   // The sweep would list the objects of a backlog again, and so lengthen it.
-  if (candidate_count > tuning.max_round_entry_count) {
+  if (parent.is_behind() && announced.pins().empty()) {
     return 0;
   }
-  const bool is_due = parent.candidates().empty() || parent.round() % kBusyRoundsPerSweep == 0;
-  return std::min(kMaxPageCount,
-                  (is_due ? 1 : 0) + parent.totals().object_count() / kObjectsPerExtraPage);
+  const double key_count =
+      static_cast<double>(parent.totals().object_count()) +
+      static_cast<double>(SumGarbage(parent, announced.deleted_round()).object_count);
+  const double keys_per_second =
+      std::max(std::min(key_count / kShortPassDuration.count(), kShortPassKeysPerSecond),
+               key_count / kLongPassDuration.count());
+  const std::chrono::duration<double> period = std::max<Duration>(
+      actor.GetTime() - actor.fold_start_time.value_or(actor.GetTime()), actor.options.interval);
+  // The cursor must also outrun the log that it is in.
+  const double keys_per_round =
+      keys_per_second * period.count() + static_cast<double>(actor.max_log_growth);
+  const double pages_per_round =
+      std::min(kMaxPagesPerRound, keys_per_round / kKeysPerPage +
+                                      (parent.candidates().empty() ? 1 : kMinBusyPagesPerRound));
+  // A fraction of a page becomes a whole page in that fraction of the rounds.
+  const auto round = static_cast<double>(parent.round());
+  return static_cast<uint64_t>(std::ceil((round + 1) * pages_per_round) -
+                               std::ceil(round * pages_per_round));
 }
 
 // Returns the next page, or none after an error, and moves `cursor`.
@@ -78,17 +97,18 @@ void TakeExpiredProbes(ActorContext& actor, std::vector<std::string>& keys) {
 // Only the commit of its own round can introduce an object, so one from the parent's round or
 // earlier that the parent does not name is never named again.
 void AddUnnamedObjects(const std::vector<pb::CollectorObject>& listed_objects,
-                       const pb::CollectorObject& parent_name, const pb::IndexRoot& parent,
+                       const pb::CollectorState& announced, const pb::IndexRoot& parent,
                        std::vector<std::string>& keys) {
   if (listed_objects.empty()) {
     return;
   }
-  std::set<std::string> named_ids = {parent_name.attempt_id()};
+  std::set<std::string> named_ids = {announced.index().attempt_id()};
   for (const pb::CollectorObject& object : GetNamedObjects(parent)) {
     named_ids.insert(object.attempt_id());
   }
   for (const pb::CollectorObject& object : listed_objects) {
-    if (object.round() <= parent.round() && !named_ids.contains(object.attempt_id())) {
+    if (object.round() <= parent.round() && !named_ids.contains(object.attempt_id()) &&
+        !IsPinned(object, announced)) {
       keys.push_back(GetCollectorKey(object));
     }
   }
@@ -96,11 +116,23 @@ void AddUnnamedObjects(const std::vector<pb::CollectorObject>& listed_objects,
 
 }  // namespace
 
-Task<SweepResult> SweepPool(ActorContext& actor, pb::CollectorObject parent_name,
+uint64_t GetMaxLogGrowth(const pb::IndexRoot& parent, const pb::IndexRoot& root) {
+  uint64_t growth = 0;
+  for (const pb::LogCut& cut : root.cut()) {
+    const pb::LogCut* parent_cut = FindLogCut(parent, {cut.log_id()});
+    growth =
+        std::max(growth, cut.position() - (parent_cut != nullptr ? parent_cut->position() : 0));
+  }
+  return growth;
+}
+
+Task<SweepResult> SweepPool(ActorContext& actor, const pb::CollectorState& announced,
                             const pb::IndexRoot& parent, TimePoint deadline) {
   SweepResult result{.cursor = parent.sweep()};
+  // A slow listing does not lengthen the rounds.
+  const TimePoint end_time = actor.GetTime() + std::max<Duration>(actor.options.interval / 2, 1s);
   std::vector<pb::CollectorObject> collector_objects;
-  for (int64_t page_index = 0; page_index < GetPageCount(parent, actor.tuning); ++page_index) {
+  for (uint64_t count = GetPageCount(actor, announced, parent); count > 0; --count) {
     const std::vector<ListedObject> page = co_await ListNextPage(actor, result.cursor, deadline);
     for (const ListedObject& listed : page) {
       if (std::optional<ObjectId> object = ObjectId::ParseKey(listed.key)) {
@@ -112,13 +144,11 @@ Task<SweepResult> SweepPool(ActorContext& actor, pb::CollectorObject parent_name
         actor.probe_listing_times.emplace(listed.key, actor.GetTime());
       }
     }
-    // Packs are not listed in index order, so each may cost a read of its own.
-    if (result.cursor.continuation_token().empty() ||
-        result.cursor.last_key().starts_with("packs/")) {
+    if (result.cursor.continuation_token().empty() || actor.GetTime() >= end_time) {
       break;
     }
   }
-  AddUnnamedObjects(collector_objects, parent_name, parent, result.unused_keys);
+  AddUnnamedObjects(collector_objects, announced, parent, result.unused_keys);
   TakeExpiredProbes(actor, result.unused_keys);
   co_return result;
 }

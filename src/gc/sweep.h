@@ -16,8 +16,11 @@ struct SweepResult {
   std::vector<std::string> unused_keys;
 };
 
-// Lists the pages that belong to the round after `parent`, which `parent_name` names.
-Task<SweepResult> SweepPool(ActorContext& actor, pb::CollectorObject parent_name,
+// Returns the most segments that one log has between the cuts of the two roots.
+uint64_t GetMaxLogGrowth(const pb::IndexRoot& parent, const pb::IndexRoot& root);
+
+// Lists the pages that belong to the round after `parent`, which `announced` names.
+Task<SweepResult> SweepPool(ActorContext& actor, const pb::CollectorState& announced,
                             const pb::IndexRoot& parent, TimePoint deadline);
 
 }  // namespace deed

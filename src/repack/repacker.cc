@@ -21,7 +21,7 @@ namespace {
 constexpr size_t kMaxReviewCount = 1024;
 constexpr size_t kMaxMeasuredCount = 16;
 constexpr size_t kMaxRepackCount = 256;
-constexpr size_t kIndexCacheBytes = size_t{4} << 20;
+constexpr size_t kIndexCacheBytes = size_t{16} << 20;
 constexpr Duration kStepTimeout = 30s;
 // A rename or a clone between two records leaves a part for the next pass over the references.
 constexpr int kMaxRelocationPassCount = 4;
@@ -147,7 +147,7 @@ class LogRepacker {
     if (!index || runtime_.GetTime() > index_read_time_ + interval_) {
       index_read_time_ = runtime_.GetTime();
       DEED_CO_ASSIGN_OR_RETURN(index, co_await ReadCommittedIndex(pool_, GetDeadline()));
-      index_cache_.RetainRuns(index->root->tiers());
+      index_cache_.RetainRuns(*index->root);
     }
     co_return Status();
   }
@@ -196,7 +196,7 @@ class LogRepacker {
     DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
     std::vector<IndexValue> values(sparse_ids.size());
     DEED_CO_RETURN_IF_ERROR(co_await LookUpEntries(
-        index_cache_, index->root->tiers(), sparse_ids,
+        index_cache_, *index->root, sparse_ids,
         [&](size_t position, const IndexEntry& entry) { values[position] += entry.value; },
         GetDeadline()));
     for (size_t position = 0; position < sparse_ids.size(); ++position) {

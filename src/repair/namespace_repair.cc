@@ -54,7 +54,7 @@ class NamespaceRepair {
 
   Task<Status> TracePool() {
     DEED_CO_ASSIGN_OR_RETURN(const Cut cut, co_await ReadCurrentCut(context_.fsck, {}));
-    TracedCounts counts("", /*max_object_count=*/1);
+    TracedCounts counts;
     DEED_CO_ASSIGN_OR_RETURN(trace_, co_await TraceReferences(context_.fsck, cut, counts));
     co_return Status();
   }

@@ -7,11 +7,10 @@
 
 #include "catalog/queries.h"
 #include "format/keys.h"
-#include "gc/compaction.h"
-#include "gc/index_lookup.h"
+#include "gc/blob_search.h"
 #include "gc/index_root.h"
-#include "gc/index_scanner.h"
 #include "gc/run_format.h"
+#include "gc/tier_merger.h"
 #include "replica/replica_loader.h"
 #include "sim/cluster/cluster.h"
 #include "sim/world/store_client.h"
@@ -136,25 +135,21 @@ Result<pb::IndexRoot> StoreIndex(const std::vector<std::string>& fields, FuzzedP
 Task<Status> UseIndex(PoolAccess& pool, const pb::IndexRoot& root, TimePoint deadline) {
   RunCache cache(pool, 4096);
   const std::string blob = ObjectId::ForBlob({}, 1).encoded().substr(0, kBlobPrefixBytes);
-  const std::string segment = ObjectId::ForSegment(kLog, 1).encoded();
-  const std::array<std::string_view, 2> queries = {blob, segment};
-  IndexValue sum;
-  const auto add = [&](size_t, const IndexEntry& entry) { sum += entry.value; };
-  const Status lookup_status = co_await LookUpEntries(cache, root.tiers(), queries, add, deadline);
-  const IndexTuning tuning{.max_level0_tier_count = 1, .level1_entry_count = 2};
-  std::ignore = co_await CompactTiers(pool, cache, root, tuning, deadline);
+  std::map<std::string, IndexValue> sums;
+  TierMerger merger(cache, 64);
   for (const pb::Tier& tier : root.tiers()) {
+    merger.AddTier(0, tier);
     for (const pb::Run& run : tier.runs()) {
-      std::ignore = co_await ReadRunEntries(pool, run, deadline);
+      std::ignore = co_await SearchRunForBlob(cache, run, blob, sums, deadline);
+      std::ignore = co_await cache.ReadEntries(run, deadline);
     }
   }
-  IndexScanner scanner(pool, root.tiers());
-  DEED_CO_ASSIGN_OR_RETURN(const std::vector<IndexEntry> entries,
-                           co_await scanner.ReadBatch(deadline));
-  for (const IndexEntry& entry : entries) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<MergedEntry> entries,
+                           co_await merger.ReadBatch(deadline));
+  for (const MergedEntry& entry : entries) {
     DecodeValidId(entry.object_id);
   }
-  co_return lookup_status.ok() ? RequireAccepted(sum.count > 0) : lookup_status;
+  co_return RequireAccepted(!sums.empty());
 }
 
 Status FuzzIndex(std::string_view input) {
@@ -173,9 +168,9 @@ Seeds CreateIndexSeeds() {
   BuiltRun built = builder.TakeCompletedRuns().at(0);
   built.run.set_payload_size(1);  // StoreIndex replaces this value with the true size.
   pb::IndexRoot root;
-  for (const uint32_t level : {0, 0, 1}) {
+  for (const Epoch round : {1, 2, 3}) {
     pb::Tier& tier = *root.add_tiers();
-    tier.set_level(level);
+    tier.set_round(round);
     *tier.add_runs() = built.run;
   }
   return {

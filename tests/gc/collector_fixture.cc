@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gc/tier_merger.h"
 #include "log/members.h"
 
 namespace deed {
@@ -18,6 +19,25 @@ std::string RepeatText(const std::string& text, size_t size) {
 }
 
 }  // namespace
+
+Result<std::vector<IndexEntry>> ScanIndex(sim::StoreClient& client, const pb::IndexRoot& root) {
+  RunCache cache(client.pool, 0);
+  TierMerger merger(cache, 1024);
+  merger.AddTier(0, root.base());
+  for (const pb::Tier& tier : root.tiers()) {
+    merger.AddTier(0, tier);
+  }
+  std::vector<IndexEntry> entries;
+  while (true) {
+    DEED_ASSIGN_OR_RETURN(const auto batch, client.runtime.Run(merger.ReadBatch(kNoDeadline)));
+    if (batch.empty()) {
+      return entries;
+    }
+    for (const MergedEntry& entry : batch) {
+      entries.push_back({entry.object_id, entry.sums[0].value_or(IndexValue())});
+    }
+  }
+}
 
 CollectorFixture::CollectorFixture(uint64_t seed)
     : cluster_({.latency = kS3Latency, .seed = seed}) {

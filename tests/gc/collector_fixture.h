@@ -13,14 +13,12 @@
 
 namespace deed {
 
-// Reaches deep levels, many runs and many blocks with few entries.
-inline constexpr IndexTuning kSmallIndexTuning{.block_bytes = 128,
-                                               .max_run_entry_count = 40,
-                                               .max_level0_tier_count = 3,
-                                               .level1_entry_count = 16,
-                                               .level_ratio = 3,
-                                               .max_filtered_level = 2,
-                                               .cache_bytes = 8192};
+// Reaches many runs and many blocks with few entries.
+inline constexpr IndexTuning kSmallIndexTuning{
+    .block_bytes = 128, .max_run_entry_count = 40, .cache_bytes = 8192};
+
+// Returns the sum of the entries of each object in the base and the tiers of `root`.
+Result<std::vector<IndexEntry>> ScanIndex(sim::StoreClient& client, const pb::IndexRoot& root);
 
 // A cluster with one-second rounds and no retention. Nodes run no background actor unless a test
 // enables it.

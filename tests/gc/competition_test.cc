@@ -1,6 +1,5 @@
 // Actors that compete, pause and crash (S21).
 #include "format/keys.h"
-#include "gc/index_scanner.h"
 #include "runtime/combinators.h"
 #include "tests/gc/collector_fixture.h"
 

@@ -1,88 +1,106 @@
 // Each condition of a condemnation, alone.
 #include "gc/condemnation.h"
 
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 namespace deed {
 namespace {
 
+using enum Verdict::List;
+
 constexpr LogId kOpenLog{1};
 constexpr LogId kRetiredLog{2};
 constexpr LogId kNewLog{3};
+constexpr IndexValue kListed{0, 0, 0};
+constexpr IndexValue kRecorded{1, 0, 100};
 
-enum class Verdict { kCondemned, kCandidate, kUnlisted, kInconsistent };
-
-// Evaluates round 10, in which the open log is cut at checkpoint 5 and position 100, and the
-// retired log has its seal in slot 7.
-Verdict Evaluate(const ObjectId& object, ObjectChange change = {.is_candidate = true}) {
-  auto parent = std::make_shared<pb::IndexRoot>();
-  parent->set_round(9);
-  pb::LogCut& cut = *parent->add_cut();
-  cut.set_log_id(kOpenLog.value);
-  cut.set_checkpoint_number(5);
-  cut.set_position(100);
-  change.object_id = object.encoded();
-  const RoundResult result = EvaluateRound({parent, {change}, {{kRetiredLog, {7}}}});
-  if (!result.inconsistency.empty()) {
-    return Verdict::kInconsistent;
+// Round 10 is complete. The open log is cut at checkpoint 5 and position 100, and the retired log
+// has its seal in slot 7.
+class CondemnationTest : public testing::Test {
+ protected:
+  CondemnationTest() {
+    parent_->set_round(9);
+    parent_->mutable_base();
+    pb::LogCut& cut = *parent_->add_cut();
+    cut.set_log_id(kOpenLog.value);
+    cut.set_checkpoint_number(5);
+    cut.set_position(100);
   }
-  if (!result.condemned.empty()) {
-    return Verdict::kCondemned;
+
+  Verdict::List Judge(const ObjectId& object, const KnownObject& known = {.candidate = kListed}) {
+    return JudgeObject(object.encoded(), known, rules_).list;
   }
-  return result.candidates.empty() ? Verdict::kUnlisted : Verdict::kCandidate;
+
+  const ObjectId old_blob_ = ObjectId::ForBlob({}, 8);
+  const std::shared_ptr<pb::IndexRoot> parent_ = std::make_shared<pb::IndexRoot>();
+  RoundRules rules_{.parent = parent_, .is_complete = true, .retired_logs = {{kRetiredLog, {7}}}};
+};
+
+TEST_F(CondemnationTest, RequiresACandidateOfTheParent) {
+  EXPECT_EQ(Judge(old_blob_), kMarker);
+  EXPECT_EQ(Judge(old_blob_, {.change = kUnrecordedChange, .candidate = kListed}), kMarker);
+  EXPECT_EQ(Judge(old_blob_, {.change = kUnrecordedChange, .is_in_slice = true}), kCandidates);
+  EXPECT_EQ(Judge(old_blob_, {.is_in_slice = true, .indexed = IndexValue()}), kCandidates);
 }
 
-ObjectId GetOldBlob() { return ObjectId::ForBlob({}, 8); }
-
-TEST(CondemnationTest, RequiresACandidateOfTheParent) {
-  EXPECT_EQ(Evaluate(GetOldBlob()), Verdict::kCondemned);
-  EXPECT_EQ(Evaluate(GetOldBlob(), {}), Verdict::kCandidate);
-  EXPECT_EQ(Evaluate(GetOldBlob(), {.delta = {-1}, .is_candidate = true, .parent_value = {1}}),
-            Verdict::kCandidate);
+TEST_F(CondemnationTest, ObjectOutsideTheSliceStaysPending) {
+  EXPECT_EQ(Judge(old_blob_, {.change = kUnrecordedChange}), kPending);
+  EXPECT_EQ(Judge(old_blob_, {.change = IndexValue{1}}), kPending);
+  EXPECT_EQ(Judge(old_blob_, {.change = IndexValue(), .candidate = kListed}), kPending);
 }
 
-TEST(CondemnationTest, BriefReferenceDefersIt) {
-  EXPECT_EQ(Evaluate(GetOldBlob(), {.has_add = true, .is_candidate = true}), Verdict::kCandidate);
+TEST_F(CondemnationTest, RequiresACompleteRoundAndNoRebuild) {
+  rules_.is_complete = false;
+  EXPECT_EQ(Judge(old_blob_), kCandidates);
+  rules_.is_complete = true;
+  parent_->set_is_rebuilt(true);
+  EXPECT_EQ(Judge(old_blob_), kCandidates);
 }
 
-TEST(CondemnationTest, CountInTheParentOverridesTheCandidateList) {
-  EXPECT_EQ(Evaluate(GetOldBlob(), {.is_candidate = true, .parent_value = {1}}),
-            Verdict::kUnlisted);
+TEST_F(CondemnationTest, BriefReferenceDefersIt) {
+  EXPECT_EQ(Judge(old_blob_, {IndexValue(), kListed, true}), kCandidates);
 }
 
-TEST(CondemnationTest, YoungGenerationWaits) {
-  const ObjectChange recorded{.is_recorded = true, .is_candidate = true};
-  EXPECT_EQ(Evaluate(ObjectId::ForBlob({}, 9), recorded), Verdict::kCandidate);
-  EXPECT_EQ(Evaluate(ObjectId::ForPack(9, {}), recorded), Verdict::kCandidate);
-  EXPECT_EQ(Evaluate(ObjectId::ForPack(8, {}), recorded), Verdict::kCondemned);
+TEST_F(CondemnationTest, CountInTheParentOverridesTheCandidateList) {
+  EXPECT_EQ(Judge(old_blob_, {std::nullopt, kListed, true, IndexValue{1}}), kBase);
 }
 
-TEST(CondemnationTest, ObjectsOfALogMustBeBelowTheCut) {
-  EXPECT_EQ(Evaluate(ObjectId::ForSegment(kOpenLog, 99)), Verdict::kCondemned);
-  EXPECT_EQ(Evaluate(ObjectId::ForSegment(kOpenLog, 100)), Verdict::kUnlisted);
-  EXPECT_EQ(Evaluate(ObjectId::ForCheckpoint(kOpenLog, 4)), Verdict::kCondemned);
-  EXPECT_EQ(Evaluate(ObjectId::ForCheckpoint(kOpenLog, 5)), Verdict::kUnlisted);
-  EXPECT_EQ(Evaluate(ObjectId::ForSegment(kNewLog, 0)), Verdict::kUnlisted);
-  EXPECT_EQ(Evaluate(ObjectId::ForCheckpoint(kNewLog, 1)), Verdict::kUnlisted);
+TEST_F(CondemnationTest, YoungGenerationWaits) {
+  EXPECT_EQ(Judge(ObjectId::ForBlob({}, 9), {.candidate = kRecorded}), kCandidates);
+  EXPECT_EQ(Judge(ObjectId::ForPack(9, {}), {.candidate = kRecorded}), kCandidates);
+  EXPECT_EQ(Judge(ObjectId::ForPack(8, {}), {.candidate = kRecorded}), kMarker);
 }
 
-TEST(CondemnationTest, RetiredLogKeepsOnlyItsSeal) {
-  EXPECT_EQ(Evaluate(ObjectId::ForSegment(kRetiredLog, 6)), Verdict::kCondemned);
-  EXPECT_EQ(Evaluate(ObjectId::ForSegment(kRetiredLog, 7)), Verdict::kUnlisted);
-  EXPECT_EQ(Evaluate(ObjectId::ForSegment(kRetiredLog, 8)), Verdict::kCondemned);
-  EXPECT_EQ(Evaluate(ObjectId::ForCheckpoint(kRetiredLog, 7)), Verdict::kCondemned);
+TEST_F(CondemnationTest, ObjectsOfALogMustBeBelowTheCut) {
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kOpenLog, 99)), kMarker);
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kOpenLog, 100)), kNone);
+  EXPECT_EQ(Judge(ObjectId::ForCheckpoint(kOpenLog, 4)), kMarker);
+  EXPECT_EQ(Judge(ObjectId::ForCheckpoint(kOpenLog, 5)), kNone);
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kNewLog, 0)), kNone);
+  EXPECT_EQ(Judge(ObjectId::ForCheckpoint(kNewLog, 1)), kNone);
 }
 
-TEST(CondemnationTest, RemoveMayPrecedeItsAddByOneRound) {
-  EXPECT_EQ(Evaluate(GetOldBlob(), {.delta = {-1}, .is_candidate = true}), Verdict::kCandidate);
-  EXPECT_EQ(Evaluate(GetOldBlob(),
-                     {.delta = {1}, .has_add = true, .is_candidate = true, .parent_value = {-1}}),
-            Verdict::kCandidate);
-  EXPECT_EQ(Evaluate(GetOldBlob(), {.is_candidate = true, .parent_value = {-1}}),
-            Verdict::kInconsistent);
-  EXPECT_EQ(Evaluate(GetOldBlob(), {.is_candidate = true, .parent_value = {0, 100}}),
-            Verdict::kInconsistent);
+TEST_F(CondemnationTest, PinKeepsOnlyTheLogsFromItsCutOn) {
+  const auto pinned = std::make_shared<pb::IndexRoot>(*parent_);
+  pinned->mutable_cut(0)->set_position(50);
+  rules_.pinned = pinned;
+  EXPECT_EQ(Judge(old_blob_), kMarker);
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kOpenLog, 49)), kMarker);
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kOpenLog, 50), {.candidate = kRecorded}), kCandidates);
+}
+
+TEST_F(CondemnationTest, RetiredLogKeepsOnlyItsSeal) {
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kRetiredLog, 6)), kMarker);
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kRetiredLog, 7)), kNone);
+  EXPECT_EQ(Judge(ObjectId::ForSegment(kRetiredLog, 8)), kMarker);
+  EXPECT_EQ(Judge(ObjectId::ForCheckpoint(kRetiredLog, 7)), kMarker);
+}
+
+TEST_F(CondemnationTest, RemoveMayPrecedeItsAddByOneRound) {
+  EXPECT_EQ(Judge(old_blob_, {IndexValue{-1}, kListed, true}), kPending);
+  EXPECT_EQ(Judge(old_blob_, {IndexValue{1}, std::nullopt, true, IndexValue{-1}}), kCandidates);
+  EXPECT_EQ(Judge(old_blob_, {.is_in_slice = true, .indexed = IndexValue{-1}}), kInconsistent);
+  EXPECT_EQ(Judge(old_blob_, {.is_in_slice = true, .indexed = IndexValue{0, 100}}), kInconsistent);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "format/keys.h"
 #include "gc/blob_finder.h"
 #include "gc/index_rebuild.h"
-#include "gc/index_scanner.h"
 #include "tests/gc/collector_fixture.h"
 
 namespace deed {
@@ -30,23 +29,17 @@ class IndexedPoolTest : public CollectorFixture {
   }
 
   std::string GetKeyOfBlobRun() {
-    return GetCollectorKey(ReadIndex().root->tiers().rbegin()->runs(0).object());
+    return GetCollectorKey(ReadIndex().root->base().runs(0).object());
   }
 
   // Installs the committed index again, with `blob_change` added to the value of the blob.
   Status Rebuild(const CommittedIndex& index, IndexValue blob_change = {}) {
-    IndexScanner scanner(operator_.pool, index.root->tiers());
     IndexRebuild rebuild(operator_.pool, index.state);
-    while (true) {
-      auto entries = *operator_.runtime.Run(scanner.ReadBatch(GetDeadline()));
-      if (entries.empty()) {
-        break;
-      }
-      if (HasKind(entries.front().object_id, ObjectId::Kind::kBlob)) {
-        entries.front().value += blob_change;
-      }
-      DEED_RETURN_IF_ERROR(operator_.runtime.Run(rebuild.Add(entries, GetDeadline())));
+    DEED_ASSIGN_OR_RETURN(std::vector<IndexEntry> entries, ScanIndex(operator_, *index.root));
+    if (HasKind(entries.front().object_id, ObjectId::Kind::kBlob)) {
+      entries.front().value += blob_change;
     }
+    DEED_RETURN_IF_ERROR(operator_.runtime.Run(rebuild.Add(entries, GetDeadline())));
     return operator_.runtime.Run(
         rebuild.Install({index.root->cut().begin(), index.root->cut().end()}, GetDeadline()));
   }

@@ -3,8 +3,8 @@
 
 #include "data/part_locations.h"
 #include "format/keys.h"
+#include "fsck/fsck_listing.h"
 #include "gc/index_rebuild.h"
-#include "gc/index_scanner.h"
 #include "node/node_components.h"
 #include "runtime/combinators.h"
 #include "tests/gc/collector_fixture.h"
@@ -64,15 +64,12 @@ class FsckTest : public CollectorFixture {
   void ChangeCount(const std::string& name, int64_t change) {
     const std::string object_id = GetSpan(name).object_id();
     const CommittedIndex index = ReadIndex();
-    IndexScanner scanner(operator_.pool, index.root->tiers());
     IndexRebuild rebuild(operator_.pool, index.state);
-    std::vector<IndexEntry> entries;
-    while (!(entries = *operator_.runtime.Run(scanner.ReadBatch(GetDeadline()))).empty()) {
-      for (IndexEntry& entry : entries) {
-        entry.value.count += entry.object_id == object_id ? change : 0;
-      }
-      ASSERT_TRUE(operator_.runtime.Run(rebuild.Add(entries, GetDeadline())).ok());
+    std::vector<IndexEntry> entries = *ScanIndex(operator_, *index.root);
+    for (IndexEntry& entry : entries) {
+      entry.value.count += entry.object_id == object_id ? change : 0;
     }
+    ASSERT_TRUE(operator_.runtime.Run(rebuild.Add(entries, GetDeadline())).ok());
     const auto& cut = index.root->cut();
     ASSERT_TRUE(
         operator_.runtime.Run(rebuild.Install({cut.begin(), cut.end()}, GetDeadline())).ok());
@@ -174,7 +171,7 @@ TEST_F(FsckTest, IsSilentUnderLoadWithMovingNamespacesAndFaults) {
   EXPECT_GT(GetCounter("node.releases"), 20);
 }
 
-TEST_F(FsckTest, RepeatsATryWhoseSuspensionWasEnded) {
+TEST_F(FsckTest, RepeatsATryWhosePinWasEnded) {
   std::string phase;
   TaskScope scope(operator_.runtime);
   const auto report = SpawnFuture(
@@ -192,6 +189,62 @@ TEST_F(FsckTest, RepeatsATryWhoseSuspensionWasEnded) {
   ASSERT_TRUE(report.Get().ok()) << report.Get().status().message();
   EXPECT_THAT(DescribeProblems(*report.Get()), IsEmpty());
   EXPECT_EQ(operator_.GetCounter("fsck.repeated_tries"), 1);
+}
+
+TEST_F(FsckTest, ReclamationContinuesDuringACheckThatSpills) {
+  std::string phase;
+  TaskScope scope(operator_.runtime);
+  const FsckOptions options{.max_objects_per_pass = 2,
+                            .on_progress = [&](const FsckProgress& step) { phase = step.phase; }};
+  const auto report = SpawnFuture(scope, CheckPool(operator_.pool, 2, options, 5min));
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return phase == "tracing logs"; }, 1min));
+  operator_.runtime.Pause();
+  Commit(*node_, Drop{"table"});
+  RunRounds(*node_, 5);
+  EXPECT_THAT(objects().ListKeys("blobs/"), IsEmpty());
+  operator_.runtime.Resume();
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return report.IsReady(); }, 1min));
+  ASSERT_TRUE(report.Get().ok()) << report.Get().status().message();
+  EXPECT_THAT(DescribeProblems(*report.Get()), IsEmpty());
+  EXPECT_EQ(report.Get()->compared_round, 3);
+  EXPECT_GT(operator_.GetCounter("fsck.spills"), 0);
+  EXPECT_EQ(operator_.GetCounter("fsck.repeated_tries"), 0);
+  RunRounds(*node_, 4);
+  ExpectDrained(1);
+}
+
+TEST_F(FsckTest, ARebuildKeepsTheGarbageInTheBacklog) {
+  Commit(*node_, Drop{"table"});
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(TryRound(*node_, {.retention_override = 10min}).ok());
+  }
+  const uint64_t backlog_count = ReadStatus().backlog_object_count;
+  ASSERT_GE(backlog_count, 5);
+  EXPECT_TRUE(Check({.rebuild_index = true}).is_index_rebuilt);
+  EXPECT_GE(ReadStatus().backlog_object_count, backlog_count);
+  cluster_.server().SetFaults({{.incomplete_list = 1}});
+  RunRounds(*node_, 2);
+  EXPECT_THAT(ListDataKeys(), IsEmpty());
+}
+
+TEST_F(FsckTest, ListsALargePoolInParallelAndEachKeyOnce) {
+  std::vector<std::string> expected_keys = objects().ListKeys("blobs/");
+  for (int index = 0; index < 150'000; ++index) {
+    expected_keys.push_back(ObjectId::ForBlob(ComputeSha256(std::to_string(index)), 1).ToKey());
+    ASSERT_TRUE(objects().Overwrite(expected_keys.back(), Cord()).ok());
+  }
+  const FsckOptions options;
+  FsckContext context{operator_.pool, 2, options, 30s};
+  std::vector<std::string> keys;
+  const auto add_page = [&](const std::vector<ListedObject>& page) -> Task<Status> {
+    std::ranges::transform(page, std::back_inserter(keys), &ListedObject::key);
+    co_return Status();
+  };
+  ASSERT_TRUE(operator_.runtime.Run(ListInParallel(context, "blobs/", add_page)).ok());
+  EXPECT_FALSE(std::ranges::is_sorted(keys));
+  std::ranges::sort(keys);
+  std::ranges::sort(expected_keys);
+  EXPECT_TRUE(keys == expected_keys);
 }
 
 TEST_F(FsckTest, APartThatIsCollectedDuringDataVerificationIsNoProblem) {
@@ -299,7 +352,7 @@ TEST_F(FsckTest, ARebuildVoidsAMarkerThatNamesAReachableObject) {
 }
 
 TEST_F(FsckTest, RebuildsAfterARunIsCorrupted) {
-  const std::string key = GetCollectorKey(ReadIndex().root->tiers(0).runs(0).object());
+  const std::string key = GetCollectorKey(ReadIndex().root->base().runs(0).object());
   ASSERT_TRUE(objects().Corrupt(key, 3).ok());
   const FsckReport report = Check();
   EXPECT_THAT(DescribeProblems(report), ElementsAre(Describe(kUnreadableIndex, key)));

@@ -61,7 +61,7 @@ TEST_F(MalformedObjectTest, EmptyTierOrBlockIsCorrupt) {
                                     {ObjectKind::kIndexRoot, root.SerializeAsString()}, deadline_))
           .ok());
   ExpectCorrupt(ReadIndexRoot(node_.pool(), name, deadline_), "a tier is malformed");
-  ExpectCorrupt(ReadRunBlock(node_.pool(), name, {}, deadline_), "is empty");
+  ExpectCorrupt(ReadRunBlocks(node_.pool(), name, {}, deadline_), "is empty");
 }
 
 TEST(MalformedInputTest, RunWhoseKeysDoNotRiseIsMalformed) {

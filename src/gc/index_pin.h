@@ -1,0 +1,38 @@
+// Pins, which let a reader use one index, and the logs from its cut on, while rounds continue.
+#pragma once
+
+#include "gc/index_root.h"
+#include "gc/state_register.h"
+
+namespace deed {
+
+// A lease on the pool clock. A round that is announced during it deletes no root or run up to the
+// round after the pinned one, condemns no segment or checkpoint from the pinned cut on, and retires
+// no log. No safety rule depends on it.
+class IndexPin {
+ public:
+  explicit IndexPin(PoolAccess& pool) : state_(pool) {}
+
+  // Pins the committed index for `duration`, in place of this object's earlier pin, and returns the
+  // state that names it.
+  Task<Result<pb::CollectorState>> Acquire(Duration duration, TimePoint deadline);
+
+  // Sets the remaining time of the pin; zero ends it. Returns false if it has been lost, which
+  // means that the pinned objects may be deleted.
+  Task<Result<bool>> Renew(Duration duration, TimePoint deadline);
+
+ private:
+  StateRegister state_;
+};
+
+// A round ignores only the pins that its announcement has removed, so their holders can tell.
+void RemoveExpiredPins(pb::CollectorState& state);
+
+// Returns true if a pin of `state` keeps `object`.
+bool IsPinned(const pb::CollectorObject& object, const pb::CollectorState& state);
+
+// Returns the root of the oldest pin; an empty one if it is damaged, and null without a pin.
+Task<Result<IndexRootPointer>> ReadPinnedRoot(PoolAccess& pool, const pb::CollectorState& state,
+                                              TimePoint deadline);
+
+}  // namespace deed
