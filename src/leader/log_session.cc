@@ -287,6 +287,9 @@ void LogSession::ReleaseIfUnlocked(ShardLeader& shard) {
     pb::Route& successor = successors_[shard.id()];
     successor.set_address(shard.successor_address());
     successor.set_term(shard.term() + 1);
+    if (release_observer_ && !successor.address().empty()) {
+      release_observer_(shard.id(), shard.term());
+    }
     shards_.erase(shard.id());
   }
   released_.NotifyAll();

@@ -68,6 +68,9 @@ class LogSession {
   // Returns the node that asked for the newest release of the shard, and the term that it will
   // bind.
   const pb::Route* FindSuccessor(const ShardId& id) const;
+  // `observer` is called with the shard and the term of each release that is appended.
+  using ReleaseObserver = std::function<void(const ShardId&, uint64_t)>;
+  void SetReleaseObserver(ReleaseObserver observer) { release_observer_ = std::move(observer); }
 
   // Serves no further request. Appended records are still proven and answered.
   void StopServing() { is_stopped_ = true; }
@@ -126,6 +129,7 @@ class LogSession {
   std::set<ShardId> frozen_shards_;
   Condition idle_;
   ChangeObserver change_observer_;
+  ReleaseObserver release_observer_;
   ErasureProgress erasure_;
   std::map<ShardId, ShardLeaderPointer> shards_;
   // The shards that have a receipt in the open batch. An entry may repeat.

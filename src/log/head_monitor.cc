@@ -71,6 +71,7 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
     requests.erase(
         std::remove_if(requests.begin(), requests.end(), std::not_fn(on_release_request_)),
         requests.end());
+    *head.mutable_erasure() = erasure_report_;
     head.set_checkpoint_number(checkpoint_number);
     head.set_floor(position);
     head.set_min_epoch(min_epoch);

@@ -8,6 +8,7 @@ namespace deed {
 namespace {
 
 constexpr Duration kBackgroundTimeout = 10s;
+constexpr int kReclaimTimeoutFactor = 2;
 
 }  // namespace
 
@@ -66,6 +67,24 @@ Task<> LeaderDirectory::AwaitReplacement(ShardId shard, TimePoint deadline) {
     const Future<Status> result =
         successor_waits_.Join(shard, [&] { return AwaitSuccessor(shard, entry->route.address); });
     co_await result.Wait(deadline);
+  }
+}
+
+// The successor may fail. Until a call needs the shard, nobody would then expire or repack its
+// data.
+Task<> LeaderDirectory::ReclaimIfUnbound(ShardId shard, uint64_t term) {
+  co_await Sleep(runtime_, kReclaimTimeoutFactor * dependencies_.policy.tuning().move_timeout);
+  const Result<BindingRevision> binding = co_await dependencies_.bindings.Read(shard, kNoDeadline);
+  if (!binding.ok() && IsTransient(binding.code())) {
+    reclaims_.Spawn(ReclaimIfUnbound(std::move(shard), term));
+  } else if (binding.ok() && GetCurrentTerm(binding->value).term() == term &&
+             !dependencies_.policy.is_leaving()) {
+    runtime_.Count<"node.releases_reclaimed">();
+    if (IsTransient(
+            (co_await Establish(shard, Goal::kAnyLeader, runtime_.GetTime() + kBackgroundTimeout))
+                .code())) {
+      reclaims_.Spawn(ReclaimIfUnbound(std::move(shard), term));
+    }
   }
 }
 
@@ -186,6 +205,8 @@ Task<Status> LeaderDirectory::RunSearch(ShardId shard, std::shared_ptr<Takeover>
     routes_.Set(shard, **leadership);
   } else if (const ShardLeaderPointer leader = dependencies_.own_log.Find(shard)) {
     routes_.Set(shard, {own_address_, leader->term()});
+    dependencies_.own_log.GetSession()->SetReleaseObserver(
+        [this](const ShardId& id, uint64_t term) { reclaims_.Spawn(ReclaimIfUnbound(id, term)); });
   }
   takeovers_.erase(shard);
   co_return leadership.status();

@@ -55,6 +55,7 @@ class LeaderDirectory {
   const RouteTable::Entry* FindEntry(const ShardId& shard);
   Future<Status> StartSearch(const ShardId& shard, TimePoint deadline);
   Task<Status> RunSearch(ShardId shard, std::shared_ptr<Takeover> takeover);
+  Task<> ReclaimIfUnbound(ShardId shard, uint64_t term);
   Task<Status> AwaitSuccessor(ShardId shard, std::string leader_address);
   Task<> WaitForSearch(ShardId shard, TimePoint deadline);
   Task<Status> AdoptIfBoundHere(ShardId shard, uint64_t route_term, TimePoint deadline);
@@ -66,6 +67,7 @@ class LeaderDirectory {
   std::map<ShardId, std::shared_ptr<Takeover>> takeovers_;
   SingleFlight<ShardId> searches_{runtime_};
   SingleFlight<ShardId> successor_waits_{runtime_};
+  TaskScope reclaims_{runtime_};
 };
 
 }  // namespace deed

@@ -43,8 +43,8 @@ LogRecovery::LogRecovery(const Dependencies& dependencies, LogId log, std::strin
 
 Task<> LogRecovery::Run() {
   result_ = co_await Race(runtime_, DetectAndSeal(), WaitForServingWriter());
-  if (terms_.empty()) {
-    requested_terms_.clear();  // They are answered, and the writer removes them.
+  if (const auto& view = tail_->view()) {
+    EraseReleasedTerms(*view, requested_terms_);  // The writer removes those requests.
   }
   changed_.NotifyAll();
 }

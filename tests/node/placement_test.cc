@@ -1,5 +1,6 @@
 // Times are virtual, on the s3 latency model.
 #include "log/failure_detector.h"
+#include "node/node_components.h"
 #include "placement/congestion_detector.h"
 #include "placement/move_planner.h"
 #include "tests/node/cluster_fixture.h"
@@ -155,6 +156,16 @@ TEST_F(PlacementTest, BusyLogsMergeAndReadersLearnTheRoutesByGossip) {
   const uint64_t lookup_count = cluster_.GetCounters()["node.binding_lookups"];
   EXPECT_THAT(ListNames(third_, "a"), testing::Not(IsEmpty()));
   EXPECT_EQ(cluster_.GetCounters()["node.binding_lookups"], lookup_count);
+}
+
+TEST_F(PlacementTest, LeaderTakesBackAShardWhoseSuccessorHasFailed) {
+  ASSERT_THAT(Publish(first_, "table", "part"), IsCommitted());
+  OwnLog& log = first_.core().components().own_log;
+  const ShardLeaderPointer shard = log.Find(ShardId("table"));
+  ASSERT_TRUE(first_.Run(log.GetSession()->Release(shard, kNoDeadline, "absent")).ok());
+  EXPECT_THAT(ListLed(first_), IsEmpty());
+  cluster_.scheduler().RunFor(10s);
+  EXPECT_EQ(ListLed(first_).size() + ListLed(second_).size() + ListLed(third_).size(), 1);
 }
 
 TEST_F(PlacementTest, NodeWithASlowStorePathIsDegradedUntilThePathRecovers) {

@@ -105,7 +105,7 @@ def test_store_outage_is_unresolved_until_a_retry(start_cluster):
 
 
 def test_client_leaves_a_degraded_node(start_cluster, namespace):
-    cluster = start_cluster(3, "--in-memory")
+    cluster = start_cluster(3, "--in-memory", "--latency", "s3")
     slow = cluster.nodes[0]
     client = create_client(slow.url, cluster.nodes[1].url)
     expect_committed(client.publish(namespace, "first", {"a": b"a"}))
