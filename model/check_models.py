@@ -28,6 +28,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "collector_actors.pml": [[]],
     "continued_records.pml": [[]],
     "receipts.pml": [[]],
+    "unloading.pml": [[]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
 }

@@ -10,7 +10,7 @@ PROTOCOL_LAYERS = {
     f"src/{name}"
     for name in (
         *("attempt", "catalog", "log", "pool", "data", "gc", "replica", "peer", "leader"),
-        *("placement", "routing", "repack", "node", "fsck", "repair", "service"),
+        *("placement", "routing", "repack", "unload", "node", "fsck", "repair", "service"),
     )
 }
 

@@ -9,7 +9,48 @@
 
 namespace deed::sim {
 
+// A deferred drop removes its parts at once, but their purge releases their references (S37).
 void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
+  NamespaceModel& model = namespaces_[change.namespace_name()];
+  if (change.is_purge()) {
+    for (const pb::Part& part : change.removed()) {
+      const auto node = model.dropped_parts.extract(part.name());
+      reporter_.Check(node && node.mapped().SerializeAsString() == part.SerializeAsString(),
+                      "S37: a record purges {}/{}, which is not dropped", change.namespace_name(),
+                      part.name());
+      AddReferences(part, -1);
+    }
+    return;
+  }
+  if (!change.has_drop_list() || change.last_index() == 0) {
+    ApplyListedChange(change, slot);
+    return;
+  }
+  pb::Change listed = change;
+  for (const auto& [name, part] : model.parts) {
+    if (name.starts_with(change.drop_list().drops().rbegin()->prefix())) {
+      *listed.add_removed() = model.dropped_parts[name] = part;
+      AddReferences(part, 1);
+    }
+  }
+  ApplyListedChange(listed, slot);
+}
+
+void CatalogOracle::CheckUnloadedNamespace(const std::string& name, bool is_in_directory) {
+  const NamespaceModel& model = namespaces_[name];
+  reporter_.Check(model.dropped_parts.empty() && (model.parts.empty() || is_in_directory),
+                  "S36: {} is unloaded with dropped parts, or without an entry in the directory",
+                  name);
+  for (const auto& [part_name, part] : model.parts) {
+    for (const pb::Span& span : part.content().spans()) {
+      reporter_.Check(span.size() == 0 ||
+                          ObjectId::Decode(span.object_id())->kind() != ObjectId::Kind::kSegment,
+                      "S36: {} is unloaded while its part {} is in a segment", name, part_name);
+    }
+  }
+}
+
+void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& slot) {
   NamespaceModel& model = namespaces_[change.namespace_name()];
   if (change.is_relocation()) {
     const auto get_identity = [](const pb::Part& part) {
@@ -67,9 +108,9 @@ void CatalogOracle::RemovePart(const pb::Part& part, const pb::Change& change,
 void CatalogOracle::AddPart(const pb::Part& part, const pb::Change& change, NamespaceModel& model) {
   const std::string version = FormatVersion(part.version());
   reporter_.Trace("    added {}/{} {}", change.namespace_name(), part.name(), version);
-  reporter_.Check(model.parts.emplace(part.name(), part).second,
-                  "promise 2: a record binds {}/{}, which is bound", change.namespace_name(),
-                  part.name());
+  reporter_.Check(
+      model.parts.emplace(part.name(), part).second && !model.dropped_parts.contains(part.name()),
+      "promise 2: a record binds {}/{}, which is bound", change.namespace_name(), part.name());
   reporter_.Check(
       change.is_relocation() || model.version_indexes.insert(part.version().index()).second,
       "promise 2: {} reuses the index of version {}", change.namespace_name(), version);

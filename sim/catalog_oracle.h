@@ -29,6 +29,7 @@ struct NamespaceModel {
   };
 
   std::map<std::string, pb::Part> parts;
+  std::map<std::string, pb::Part> dropped_parts;  // Not yet purged.
   // For each serialized part that was ever bound: when it was removed or relocated, if it was.
   std::map<std::string, int64_t> part_end_times_ns;
   std::vector<State> states = {State()};  // The last is current.
@@ -62,6 +63,9 @@ class CatalogOracle {
   // Promises 1 and 3: a final outcome repeats a receipt that has taken effect.
   void CheckOutcome(const Outcome& outcome);
 
+  // S36: checks a namespace whose binding has just become unloaded.
+  void CheckUnloadedNamespace(const std::string& name, bool is_in_directory);
+
   // Returns the indexes of the states that were current at some time of `interval`, newest first.
   std::vector<size_t> FindStates(const std::string& namespace_name, history::Interval interval);
 
@@ -70,6 +74,7 @@ class CatalogOracle {
                         const std::function<bool(const VersionMap&)>& is_match);
 
  private:
+  void ApplyListedChange(const pb::Change& change, const pb::Slot& slot);
   void RemovePart(const pb::Part& part, const pb::Change& change, NamespaceModel& model);
   void AddPart(const pb::Part& part, const pb::Change& change, NamespaceModel& model);
   void AddReceipt(const pb::Change& change, const pb::Slot& slot, NamespaceModel& model);

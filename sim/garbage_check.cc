@@ -83,6 +83,11 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
       }
     }
   }
+  for (const std::string& name : context.settings.workload.namespace_names) {
+    if (!context.catalog.GetNamespace(name).dropped_parts.empty()) {
+      return "the dropped parts of " + name;
+    }
+  }
   const std::set<std::string> index_keys = GetIndexKeys(context);
   for (const std::string& key : objects.ListKeys()) {
     if (IsGarbage(key, context, old_keys, index_keys)) {

@@ -54,6 +54,7 @@ LogOptions DrawLogOptions(RandomSource& random) {
   VarySize(random, log.checkpoint_object_bytes, 16, 8192);
   VarySize(random, log.section_bytes, 32, 4096);
   log.section_cost_bytes = random.DrawSize(1, 1024);
+  VarySize(random, log.min_summarized_bytes, 64, 4096);
   VaryDuration(random, log.busy_head_poll_interval, 100ms, 3s);
   VaryDuration(random, log.idle_head_poll_interval, 500ms, 5s);
   return log;
@@ -132,6 +133,12 @@ NodeTuning DrawTuning(RandomSource& random) {
                    .batch_bytes = random.DrawSize(1, 16'384),
                    .record_manifest_bytes = random.DrawSize(1, 1024)};
   VarySize(random, tuning.leader.max_parts_per_change, 1, 4);
+  VarySize(random, tuning.leader.purge_step_bytes, 1, 1024);
+  if (random.DrawBool(0.4)) {
+    tuning.unload = {.idle_timeout = random.DrawDuration(50ms, 2s),
+                     .min_led_time = random.DrawDuration(200ms, 2s),
+                     .batch_shard_count = random.DrawSize(1, 4)};
+  }
   VarySize(random, tuning.routing.resolve_budget_bytes, 1, 4096);
   VarySize(random, tuning.routing.max_small_part_bytes, 1, 512);
   VarySize(random, tuning.routing.max_skipped_part_count, 1, 4);

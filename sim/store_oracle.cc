@@ -153,7 +153,8 @@ void StoreOracle::ObserveCheckpoint(const pb::Checkpoint& checkpoint) {
     required.insert(section.checkpoint_number());
   }
   for (const pb::Checkpoint::TermState& term : checkpoint.terms()) {
-    for (const auto* sections : {&term.snapshot(), &term.deltas()}) {
+    for (const auto* sections :
+         {&term.snapshot(), &term.deltas(), &term.summary(), &term.name_indexes()}) {
       for (const pb::Checkpoint::Section& section : *sections) {
         required.insert(section.checkpoint_number());
       }
@@ -166,6 +167,11 @@ void StoreOracle::ObserveRegister(const std::string& key, const pb::Register& co
     ObserveHead(*log, ParseOrAbort<pb::Head>(contents.value()));
   } else if (const std::optional<std::string> namespace_name = ParseBindingKey(key)) {
     ObserveBinding(*namespace_name, ParseOrAbort<pb::Binding>(contents.value()));
+  } else if (key.starts_with(kUnloadedDirectoryPrefix)) {
+    const auto directory = ParseOrAbort<pb::UnloadedDirectory>(contents.value());
+    for (const pb::UnloadedDirectory::Entry& entry : directory.entries()) {
+      unloaded_names_.insert(entry.namespace_name());
+    }
   } else if (key == kCollectorStateKey) {
     ObserveCollectorState(ParseOrAbort<pb::CollectorState>(contents.value()));
   }
@@ -223,8 +229,11 @@ void StoreOracle::ObserveBinding(const std::string& namespace_name, const pb::Bi
   if (next.term() == previous.term() && next.log_id() == previous.log_id()) {
     return;
   }
-  const bool has_previous_ended = previous.term() == 0 || logs_[{previous.log_id()}].is_sealed ||
+  const bool has_previous_ended = previous.log_id() == 0 || logs_[{previous.log_id()}].is_sealed ||
                                   released_terms_.contains({namespace_name, previous.term()});
+  if (next.log_id() == 0) {
+    catalog_.CheckUnloadedNamespace(namespace_name, unloaded_names_.contains(namespace_name));
+  }
   reporter_.Check(next.term() == previous.term() + 1 && has_previous_ended,
                   "S10: term {} of {} was bound before term {} ended", next.term(), namespace_name,
                   previous.term());

@@ -75,6 +75,7 @@ class StoreOracle {
   pb::CollectorState collector_state_;
   std::map<std::string, pb::Binding::Term> current_terms_;
   std::set<std::pair<std::string, uint64_t>> released_terms_;
+  std::set<std::string> unloaded_names_;  // That the directory has ever listed.
   std::set<ObjectId> written_objects_;
   std::set<ObjectId> deleted_objects_;
 };

@@ -31,11 +31,11 @@ TRANSFER_BYTES = 40 << 20
 
 
 @contextlib.contextmanager
-def run_cluster(node_count: int) -> Iterator[LocalCluster]:
+def run_cluster(node_count: int, *options: str) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(DEED), Path(directory))
         try:
-            cluster.start([f"--nodes={node_count}", "--in-memory"])
+            cluster.start([f"--nodes={node_count}", "--in-memory", *options])
             yield cluster
         finally:
             cluster.stop()

@@ -50,6 +50,11 @@ void Draft::Remove(std::string_view name) {
   entry.is_edited = true;
 }
 
+void Draft::DeferDrop(std::string prefix) {
+  is_changed_ = true;
+  dropped_prefix_ = std::move(prefix);
+}
+
 Change Draft::CreateChange(uint64_t time_ms) const {
   Change change;
   change.header.set_namespace_name(name_.data(), name_.size());
@@ -65,7 +70,15 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
   }
   // S15: a transaction that only removes parts also leads to a new position.
   last_index_ = std::max(last_index_, view_.last_index + 1);
+  AppendPurges(changes, time_ms, max_part_count);
   changes.emplace_back(CreateChange(time_ms)).header.set_last_index(last_index_);
+  if (dropped_prefix_) {
+    DEED_CHECK(entries_.empty());
+    pb::DropList& list = *changes.back().header.mutable_drop_list() = view_.parts.drop_list();
+    pb::DropList::Drop& drop = *list.add_drops();
+    drop.set_prefix(*dropped_prefix_);
+    drop.set_position(last_index_);
+  }
   int part_count = 0;
   size_t part_bytes = 0;
   for (auto& [name, entry] : entries_) {
@@ -89,6 +102,31 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
       part_bytes += entry.current->bytes().size();
       changes.back().added.push_back(std::move(entry.current));
     }
+  }
+}
+
+// S37: a dropped part is purged before its name is bound again.
+void Draft::AppendPurges(std::vector<Change>& changes, uint64_t time_ms, int max_part_count) const {
+  if (!view_.parts.has_drops()) {
+    return;
+  }
+  uint64_t position = 0;
+  size_t part_bytes = 0;
+  for (const auto& [name, entry] : entries_) {
+    PartPointer part = entry.current == nullptr ? nullptr : view_.parts.FindDropped(name);
+    if (part == nullptr) {
+      continue;
+    }
+    const uint64_t previous_position = std::exchange(position, view_.parts.FindDropPosition(*part));
+    if (position != previous_position || std::ssize(changes.back().removed) >= max_part_count ||
+        part_bytes >= kMaxPartBytesPerChange) {
+      pb::Change& header = changes.emplace_back(CreateChange(time_ms)).header;
+      header.set_is_purge(true);
+      header.set_last_index(position);
+      part_bytes = 0;
+    }
+    part_bytes += part->bytes().size();
+    changes.back().removed.push_back(std::move(part));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,9 @@ class Draft {
   // Binds `fields.name` to a part with these fields and the next version, which it returns.
   pb::Version Bind(PartFields fields);
   void Remove(std::string_view name);
+  // Unbinds all names with `prefix` without listing them (S37). It must be the only mutation.
+  void DeferDrop(std::string prefix);
+  const PartTable& table() const { return view_.parts; }
 
   // Returns a change of this term that has no effect yet.
   Change CreateChange(uint64_t time_ms) const;
@@ -57,6 +61,7 @@ class Draft {
     bool is_edited = false;
   };
 
+  void AppendPurges(std::vector<Change>& changes, uint64_t time_ms, int max_part_count) const;
   // Searches the state only once for each name.
   Entry& GetEntry(std::string_view name);
 
@@ -64,6 +69,7 @@ class Draft {
   const NamespaceView& view_;
   uint64_t last_index_;
   bool is_changed_ = false;
+  std::optional<std::string> dropped_prefix_;
   std::map<std::string, Entry, std::less<>> entries_;
 };
 

@@ -40,15 +40,21 @@ size_t CountEntries(const pb::Reply& page) {
   return page.parts().size() + page.common_prefixes().size();
 }
 
-// Adds the bound parts up to `max_index` to `reply`. Returns a bound on the names that it covers.
-std::string ScanBoundParts(const PartTable::Map& parts, const List& list, uint64_t max_index,
+// Adds the parts of `table` that were bound at `max_index` to `reply`. Returns a bound on the names
+// that it covers.
+std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t max_index,
                            pb::Reply& reply) {
   const std::string& start = std::max(list.start_after(), list.scan_after());
-  auto entry = start < list.prefix() ? parts.lower_bound(list.prefix()) : parts.upper_bound(start);
+  const bool has_later_drop =
+      table.has_drops() && table.drop_list().drops().rbegin()->position() > max_index;
+  PartTable::Cursor cursor(table, /*includes_dropped=*/has_later_drop);
+  start < list.prefix() ? cursor.SeekTo(list.prefix()) : cursor.SeekAfter(start);
   uint64_t skipped_count = 0;
-  while (entry != parts.end() && entry->second->name().starts_with(list.prefix())) {
-    const PartFields part = (entry++)->second->GetFields();
-    if (part.index > max_index) {
+  for (const PartPointer* entry = cursor.Next();
+       entry != nullptr && (*entry)->name().starts_with(list.prefix()); entry = cursor.Next()) {
+    const PartFields part = (*entry)->GetFields();
+    const uint64_t drop_position = has_later_drop ? table.FindDropPosition(**entry) : 0;
+    if (part.index > max_index || (drop_position != 0 && drop_position <= max_index)) {
       if (++skipped_count >= list.max_skipped_count()) {
         reply.mutable_listing()->set_scan_end(std::string(part.name));
         return std::string(part.name);
@@ -60,7 +66,7 @@ std::string ScanBoundParts(const PartTable::Map& parts, const List& list, uint64
       if (*prefix > list.start_after()) {
         reply.add_common_prefixes(std::string(*prefix));
       }
-      entry = parts.lower_bound(std::string(*prefix) + kMaxByte);
+      cursor.SeekTo(std::string(*prefix) + kMaxByte);
     } else {
       CopyWithoutLocations(part, *reply.add_parts());
     }
@@ -99,7 +105,7 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
       (list.has_position() && list.position().log_id() != listing.position().log_id())) {
     return MakeExpiredReply("is from a copy of the pool, or from before a restore");
   }
-  const std::string end_name = ScanBoundParts(state.parts(), list, index, reply);
+  const std::string end_name = ScanBoundParts(state.part_table(), list, index, reply);
   DEED_CHECK(CountEntries(reply) <= list.limit());
 
   bool is_expired = false;

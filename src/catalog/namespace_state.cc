@@ -45,6 +45,9 @@ Status NamespaceState::Apply(const Change& change, const pb::Slot& slot) {
 
 Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   pb::SnapshotPiece& piece = decoded.other_fields;
+  if (piece.has_drop_list()) {
+    parts_.SetDropList(piece.drop_list(), last_index_);
+  }
   last_index_ = std::max(last_index_, piece.last_index());
   if (piece.has_horizon()) {
     SetHorizon(piece.horizon());
@@ -77,10 +80,23 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   return {};
 }
 
+void NamespaceState::AdoptParts(NamespaceState base, const std::set<std::string>& changed_names) {
+  for (const std::string& name : changed_names) {
+    base.UnbindPart(name);
+    if (PartPointer part = parts_.FindBoundOrDropped(name)) {
+      DEED_CHECK(base.BindPart(std::move(part)).ok());
+    }
+  }
+  parts_ = std::move(base.parts_);
+  operation_index_ = std::move(base.operation_index_);
+}
+
 NamespaceSnapshot NamespaceState::TakeSnapshot() const {
   NamespaceSnapshot snapshot = TakeSnapshotWithoutParts();
-  const auto parts = std::views::values(parts_.map());
-  snapshot.parts.assign(parts.begin(), parts.end());
+  for (const PartMap* map : {&parts(), &dropped_parts()}) {
+    const auto values = std::views::values(*map);
+    snapshot.parts.insert(snapshot.parts.end(), values.begin(), values.end());
+  }
   return snapshot;
 }
 
@@ -89,7 +105,8 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .horizon = horizon_,
           .receipts = receipts_.TakeSnapshot(),
           .replaced_versions = replaced_versions_,
-          .lineage = lineage_.message()};
+          .lineage = lineage_.message(),
+          .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt};
 }
 
 size_t NamespaceState::EstimateEncodedBytes() const {
@@ -138,7 +155,10 @@ Status NamespaceState::RemovePart(std::string_view name, const pb::Version& vers
 
 void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
                                    const pb::Slot& slot) {
-  if (header.last_index() > last_index_) {
+  if (header.has_drop_list()) {
+    parts_.SetDropList(header.drop_list(), last_index_);
+  }
+  if (header.last_index() > last_index_ && !header.is_purge()) {
     lineage_.Advance(header.last_index(), slot.log_id());
   }
   if (!removals.version_indexes.empty() && !header.is_relocation()) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,7 @@ struct NamespaceSnapshot {
   ReceiptSnapshot receipts;
   RemovalIndex replaced_versions;
   pb::Lineage lineage;
+  std::optional<pb::DropList> drop_list;
 };
 
 // A piece whose parts are in their in-memory form, so that pieces can be decoded in parallel.
@@ -54,6 +56,10 @@ class NamespaceState {
 
   // Applies a piece of an encoded snapshot or net change. Pieces are loaded in order.
   Status LoadPiece(DecodedPiece decoded);
+
+  // Takes the parts of `base`, except that it keeps its own for `changed_names`. Requires that both
+  // have the same drop list.
+  void AdoptParts(NamespaceState base, const std::set<std::string>& changed_names);
 
   NamespaceSnapshot TakeSnapshot() const;
   NamespaceSnapshot TakeSnapshotWithoutParts() const;
@@ -82,6 +88,7 @@ class NamespaceState {
 
   // The reference is valid until the next change.
   const PartMap& parts() const { return parts_.map(); }
+  const PartMap& dropped_parts() const { return parts_.dropped_map(); }
   const PartTable& part_table() const { return parts_; }
   const RemovalIndex& replaced_versions() const { return replaced_versions_; }
   const Lineage& lineage() const { return lineage_; }

@@ -120,7 +120,7 @@ Status OutcomeSearch::SelectPendingRuns(const ReceiptRunList& runs) {
   return {};
 }
 
-pb::Reply OutcomeSearch::AnswerWithoutReceipt(const NamespaceState& state) const {
+pb::Reply OutcomeSearch::AnswerWithoutReceipt(const NamespaceState& state) {
   const pb::Horizon& horizon = state.horizon();
   const uint64_t min_time_ms =
       std::min(id_.GetTimestampMs(), min_try_time_ms_.value_or(UINT64_MAX));
@@ -128,6 +128,7 @@ pb::Reply OutcomeSearch::AnswerWithoutReceipt(const NamespaceState& state) const
   const bool is_below_horizon = is_id_from_key_run_ || min_time_ms < horizon.horizon_ms();
   if (is_below_horizon || min_time_ms < horizon.revoked_horizon_ms()) {
     // The receipt may have been dropped. A part that the operation bound still proves its commit.
+    has_searched_parts_ = true;
     if (std::optional<pb::Receipt> receipt = FindLiveParts(state, operation_, id_)) {
       return MakeReceiptReply(*std::move(receipt));
     }

@@ -35,13 +35,15 @@ class OutcomeSearch {
   const OperationId& id() const { return id_; }
   const std::vector<ReceiptRunPointer>& pending_runs() const { return pending_runs_; }
   bool has_missing_run() const { return has_missing_run_; }
+  // An answer has depended on all parts of the state.
+  bool has_searched_parts() const { return has_searched_parts_; }
 
  private:
   enum class RunResult { kSearched, kMissing };
   using RunLocation = std::pair<std::string, uint64_t>;
 
   Status SelectPendingRuns(const ReceiptRunList& runs);
-  pb::Reply AnswerWithoutReceipt(const NamespaceState& state) const;
+  pb::Reply AnswerWithoutReceipt(const NamespaceState& state);
 
   const pb::Operation& operation_;
   // The id of the operation, until a key run shows that of the try that has the receipt.
@@ -51,6 +53,7 @@ class OutcomeSearch {
   std::vector<ReceiptRunPointer> pending_runs_;
   std::map<RunLocation, RunResult> run_results_;
   bool has_missing_run_ = false;
+  bool has_searched_parts_ = false;
   std::optional<pb::Receipt> archived_receipt_;
 };
 

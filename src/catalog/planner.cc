@@ -16,6 +16,11 @@
 namespace deed {
 namespace {
 
+// A larger drop is deferred, so that it does not delay the other records of its segment (S37).
+constexpr size_t kMaxImmediateDropBytes = size_t{256} << 10;
+// Each insertion into a namespace searches its pending drops.
+constexpr int kMaxPendingDropCount = 256;
+
 std::string EncodeAttributes(const pb::Mutation& mutation) {
   std::string bytes;
   for (const pb::Attribute& attribute : mutation.attributes()) {
@@ -208,8 +213,29 @@ class Planner {
     return std::nullopt;
   }
 
+  bool ShouldDeferDrop(const pb::Mutation& drop, const Draft& draft) const {
+    const std::vector<PartPointer> parts =
+        draft.GetParts(drop.source_name(), input_.max_parts_per_change);
+    size_t part_bytes = 0;
+    for (const PartPointer& part : parts) {
+      part_bytes += part->bytes().size();
+    }
+    const auto uses_namespace = [&](const pb::Mutation& mutation) {
+      return mutation.source_namespace() == drop.source_namespace() ||
+             mutation.target_namespace() == drop.source_namespace();
+    };
+    return (std::ssize(parts) > input_.max_parts_per_change ||
+            part_bytes > kMaxImmediateDropBytes) &&
+           draft.table().drop_list().drops_size() < kMaxPendingDropCount &&
+           std::ranges::count_if(operation_.mutations(), uses_namespace) == 1;
+  }
+
   MaybeRefusal ApplyDrop(const pb::Mutation& mutation) {
     Draft& draft = drafts_.at(mutation.source_namespace());
+    if (ShouldDeferDrop(mutation, draft)) {
+      draft.DeferDrop(mutation.source_name());
+      return std::nullopt;
+    }
     const std::vector<PartPointer> parts =
         draft.GetParts(mutation.source_name(), work_.max_part_count());
     work_.SpendOnParts(parts.size());

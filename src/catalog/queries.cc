@@ -57,7 +57,8 @@ Status GetReplyError(const pb::Reply& reply) {
 }
 
 PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve) {
-  PartPointer part = state.FindPart(resolve.name());
+  PartPointer part = resolve.has_version() ? state.part_table().FindBoundOrDropped(resolve.name())
+                                           : state.FindPart(resolve.name());
   if (part != nullptr && resolve.has_version() &&
       resolve.version() != FormatVersion(part->version())) {
     return nullptr;

@@ -15,7 +15,7 @@ pb::Reply MakeErrorReply(const Status& error);
 // Returns the error of a FAILED reply, and an OK status for any other.
 Status GetReplyError(const pb::Reply& reply);
 
-// Returns null if the name is unbound, or bound to another version than the requested one.
+// Returns the bound part, or the requested version if it is bound or awaits its purge; or null.
 PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Resolve& resolve);
 
 // Answers a resolve or a list request. Versions that were replaced before

@@ -146,6 +146,14 @@ std::optional<uint64_t> ReceiptTable::FindNewestDroppedTimeMs(uint64_t horizon_m
   return time_ms;
 }
 
+std::optional<uint64_t> ReceiptTable::FindNewestTimeMs() const {
+  constexpr uint64_t kMaxTimestampMs = (uint64_t{1} << 48) - 1;
+  const std::optional<uint64_t> time_ms = FindNewestDroppedTimeMs(kMaxTimestampMs);
+  return runs_.entries().empty()
+             ? time_ms
+             : std::max(time_ms.value_or(0), runs_.entries().back()->max_time_ms());
+}
+
 ReceiptSnapshot ReceiptTable::TakeSnapshot() const {
   const auto recent = std::views::values(recent_);
   return {.recent = {recent.begin(), recent.end()},

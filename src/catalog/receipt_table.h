@@ -53,6 +53,9 @@ class ReceiptTable {
   // Returns the greatest timestamp of the ids that DropBefore would drop.
   std::optional<uint64_t> FindNewestDroppedTimeMs(uint64_t horizon_ms) const;
 
+  // Returns the greatest timestamp of any id, in memory or in a run.
+  std::optional<uint64_t> FindNewestTimeMs() const;
+
   ReceiptSnapshot TakeSnapshot() const;
   size_t EstimateEncodedBytes() const;
 

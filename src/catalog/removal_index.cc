@@ -36,7 +36,9 @@ void RemovalIndex::AddRemovals(const Removals& removals, const pb::Slot& slot) {
   }
   pb::ReplacedVersions& versions = recent_.back();
   versions.set_time_ms(removals.time_ms);
-  versions.set_max_position(removals.position);
+  // A purge has the earlier position of its drop.
+  versions.set_min_position(std::min(versions.min_position(), removals.position));
+  versions.set_max_position(std::max(versions.max_position(), removals.position));
   versions.mutable_indexes()->Add(removals.version_indexes.begin(), removals.version_indexes.end());
 }
 

@@ -19,6 +19,7 @@ class StateDelta {
  private:
   NamespaceState additions_;
   std::vector<std::string> removed_names_;
+  std::optional<pb::DropList> drop_list_;
   bool has_horizon_ = false;
   bool clears_receipts_ = false;
   std::vector<ReceiptRunPointer> removed_runs_;

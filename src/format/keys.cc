@@ -24,6 +24,10 @@ std::string GetMemberShardKey(uint32_t shard_index) {
   return fmt::format("members/{}", shard_index);
 }
 
+std::string GetUnloadedDirectoryKey(uint32_t directory_index) {
+  return fmt::format("{}{}", kUnloadedDirectoryPrefix, directory_index);
+}
+
 std::string GetHeadKey(LogId log) { return fmt::format("logs/{}/head", log.ToString()); }
 
 std::string GetRegistrationKey(LogId log) { return kRegistrationDirectory + log.ToString(); }

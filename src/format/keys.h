@@ -17,6 +17,8 @@ inline constexpr const char* kCollectorStateKey = "gc/state";
 std::string GetMemberShardKey(uint32_t shard_index);
 
 std::string GetHeadKey(LogId log);
+inline constexpr std::string_view kUnloadedDirectoryPrefix = "unloaded/";
+std::string GetUnloadedDirectoryKey(uint32_t directory_index);
 
 inline constexpr const char* kRegistrationDirectory = "registrations/";
 

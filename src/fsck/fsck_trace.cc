@@ -9,6 +9,7 @@
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
+#include "pool/unloaded_directory.h"
 #include "replica/replica_loader.h"
 #include "runtime/combinators.h"
 
@@ -31,6 +32,7 @@ class Tracer {
   Task<Result<TraceSummary>> Run() {
     DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("finding namespaces in logs", &Tracer::FindTerms));
     DEED_CO_RETURN_IF_ERROR(co_await ListNamespaces());
+    DEED_CO_RETURN_IF_ERROR(co_await FindUnloadedNamespaces());
     DEED_CO_RETURN_IF_ERROR(co_await TraceNamespaces());
     DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("tracing logs", &Tracer::TraceLog));
     co_return std::move(summary_);
@@ -38,8 +40,9 @@ class Tracer {
 
  private:
   struct Namespace {
-    uint64_t logged_term = 0;  // The newest term that a log showed before the trace.
-    LogId log;                 // Of that term.
+    uint64_t logged_term = 0;    // The newest term that a log showed before the trace.
+    LogId log;                   // Of that term.
+    uint64_t unloaded_term = 0;  // Of its entry in the directory.
     // The traced state includes all earlier terms, and `traced_term` below `traced_position`.
     uint64_t traced_term = 0;
     uint64_t traced_position = 0;
@@ -103,7 +106,8 @@ class Tracer {
   }
 
   // LIST may omit a binding. But when the phase starts, each namespace with parts is named by the
-  // checkpoint or the tail of some registered log, and so by one of the objects that this reads.
+  // checkpoint or the tail of some registered log, and so by one of the objects that this reads, or
+  // by the directory.
   Task<Status> FindTerms(LogId log, const pb::LogCut& cut, const LogView& view) {
     const auto add_terms = [&](const auto& entries) {
       for (const auto& entry : entries) {
@@ -146,6 +150,21 @@ class Tracer {
     co_return Status();
   }
 
+  // S36: a namespace has its entry before its log forgets it.
+  Task<Status> FindUnloadedNamespaces() {
+    const auto read = [&](size_t index) -> Task<Status> {
+      DEED_CO_ASSIGN_OR_RETURN(
+          const UnloadedEntryMap entries,
+          co_await ReadUnloadedDirectory(pool_, index, context_.GetDeadline()));
+      for (const auto& [name, entry] : entries) {
+        namespaces_[name].unloaded_term = entry.term();
+      }
+      co_return Status();
+    };
+    co_return co_await RunInParallel(pool_.runtime, kUnloadedDirectoryCount,
+                                     kUnloadedDirectoryCount, read);
+  }
+
   Task<Status> TraceNamespaces() {
     // The loaders of one log share its tail while they overlap.
     std::vector<std::pair<LogId, std::string>> names;
@@ -182,28 +201,63 @@ class Tracer {
     const LogView& view = loader.GetCurrentView();
     traced.traced_position = view.checkpoint->position() + view.segments.size();
     for (const pb::Binding::Term& term : loader.binding().value.terms()) {
-      logs_.insert({term.log_id()});
+      if (term.log_id() != 0) {
+        logs_.insert({term.log_id()});
+      }
     }
     for (const auto& [part_name, part] : loader.state().parts()) {
       counts_.AddReachablePart(part->Decode());
       summary_.logical_bytes += part->GetFields().content.size;
       DEED_CO_RETURN_IF_ERROR(co_await counts_.Flush());
     }
+    for (const auto& [part_name, part] : loader.state().dropped_parts()) {
+      counts_.AddReachablePart(part->Decode());
+    }
     for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
       counts_.AddReachableSpan(run->span());
     }
     summary_.part_count += loader.state().parts().size();
     summary_.namespace_names.push_back(name);
+    if (IsUnloaded(loader.binding().value) && traced.unloaded_term + 1 < traced.traced_term) {
+      DEED_CO_RETURN_IF_ERROR(co_await CheckUnloadedEntry(ShardId(name), loader));
+    }
     co_return context_.AddDamage(co_await CheckMarker(name, loader),
                                  {.kind = FsckProblemKind::kDamagedControlObject,
                                   .object_key = GetBindingMarkerKey(name),
                                   .namespace_name = name});
   }
 
+  // The namespace may have been unloaded since the directory was read. Only a later term removes
+  // its entry.
+  Task<Status> CheckUnloadedEntry(ShardId shard, ReplicaLoader& loader) {
+    const uint64_t term = GetCurrentTerm(loader.binding().value).term();
+    if (!CreateUnloadedEntry(shard, term - 1, loader.state(), 0, 0)) {
+      co_return Status();
+    }
+    const uint32_t index = GetUnloadedDirectoryIndex(shard);
+    DEED_CO_ASSIGN_OR_RETURN(const UnloadedEntryMap entries,
+                             co_await ReadUnloadedDirectory(pool_, index, context_.GetDeadline()));
+    const auto entry = entries.find(shard.namespace_name());
+    if (entry != entries.end() && entry->second.term() + 1 >= term) {
+      co_return Status();
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                             co_await ReadBinding(pool_, shard, context_.GetDeadline()));
+    if (GetCurrentTerm(binding.value).term() == term) {
+      const std::string key = GetUnloadedDirectoryKey(index);
+      context_.AddProblem(
+          {.kind = FsckProblemKind::kDamagedControlObject,
+           .message = key + " is corrupt, missing or outdated: it lacks an unloaded namespace",
+           .object_key = key,
+           .namespace_name = shard.namespace_name()});
+    }
+    co_return Status();
+  }
+
   // The marker precedes the first record, and the removal of a term from the binding.
   Task<Status> CheckMarker(const std::string& name, const ReplicaLoader& loader) {
     const bool is_required = pool_.guard->is_upgraded() && loader.state().last_index() > 0;
-    const uint64_t min_term = is_required ? GetOldestTermNumber(loader.binding().value) : 0;
+    const uint64_t min_term = is_required ? GetMinMarkerTerm(loader.binding().value) : 0;
     const std::string key = GetBindingMarkerKey(name);
     DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await FindRegister<pb::BindingMarker>(
                                                     pool_, key, context_.GetDeadline()));

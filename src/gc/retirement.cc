@@ -17,8 +17,8 @@ namespace deed {
 namespace {
 
 // Per log and round.
-constexpr int kMaxCheckedTermCount = 256;
-constexpr size_t kMaxRequestsInFlight = 8;
+constexpr int kMaxCheckedTermCount = 8192;
+constexpr size_t kMaxRequestsInFlight = 64;
 constexpr Duration kAdoptionTimeout = 30s;
 
 int GetCheckedTermCount(const pb::LogCut::Sealed& sealed) {

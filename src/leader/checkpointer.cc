@@ -1,6 +1,7 @@
 #include "leader/checkpointer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -56,8 +57,10 @@ Task<bool> Checkpointer::DetectDamage(TimePoint deadline) {
 }
 
 bool Checkpointer::IsRewriteDue() const {
+  // The memory of a partial shard does not suffice for a rewrite.
   return GetOldestRetainedNumber(latest_) <
-         std::max(min_intact_number_, session_.head().value().min_checkpoint_number());
+             std::max(min_intact_number_, session_.head().value().min_checkpoint_number()) &&
+         std::ranges::none_of(std::views::values(listed_terms_), &ShardLeader::is_partial);
 }
 
 Task<Status> Checkpointer::RunCheckpoint() {
@@ -74,10 +77,15 @@ Task<Status> Checkpointer::RunCheckpoint() {
   session_.RaiseMinEpoch(epoch);
   CheckpointInput input = CaptureInput(std::move(scans));
   if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty() ||
-      IsRewriteDue()) {
+      !input.continued_terms.empty() || !input.summaries.empty() || IsRewriteDue()) {
+    input.unindexed_names = std::move(unindexed_names_);
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
-  session_.head().SetErasureReport(session_.erasure().EndCheckpoint(latest_));
+  pb::ErasureReport report = session_.erasure().EndCheckpoint(latest_);
+  if (!unpruned_terms_.empty()) {
+    report.clear_request_number();  // S36: a marker may still hold parts that are removed.
+  }
+  session_.head().SetErasureReport(std::move(report));
   DEED_CO_RETURN_IF_ERROR(co_await NameLatest(epoch));
   co_return co_await PruneBindings();
 }
@@ -136,7 +144,12 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
     }
   };
   for (const ShardLeaderPointer& shard : session_.TakeAdoptedTerms()) {
-    capture(*shard);
+    if (shard->is_partial()) {
+      runtime_.Count<"node.continued_terms">();
+      input.continued_terms.emplace(shard->namespace_name(), shard->term());
+    } else {
+      capture(*shard);
+    }
     listed_terms_.emplace(TermKey(shard->namespace_name(), shard->term()), shard);
     if (shard->term() > 1) {
       unpruned_terms_.emplace(shard->namespace_name(), shard->term());
@@ -156,14 +169,58 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
       capture(*shard);
     }
   }
+  CaptureSummaries(input);
   return input;
 }
 
+// S38. A new snapshot decides whether its term has summaries.
+void Checkpointer::CaptureSummaries(CheckpointInput& input) {
+  for (const TermKey& key : input.dropped_terms) {
+    unindexed_names_.erase(key);
+  }
+  for (const TermKey& key : std::views::keys(input.snapshots)) {
+    unindexed_names_.erase(key);
+    if (listed_terms_.at(key)->state().EstimateEncodedBytes() >= tuning_.log.min_summarized_bytes) {
+      unindexed_names_.try_emplace(key);
+    }
+  }
+  size_t segment_bytes = 0;
+  for (const Cord& segment : input.segments) {
+    segment_bytes += segment.size();
+  }
+  for (const TermKey& key : std::views::keys(unindexed_names_)) {
+    const NamespaceState& state = listed_terms_.at(key)->state();
+    const size_t summary_bytes =
+        state.EstimateEncodedBytes() - state.part_table().serialized_bytes();
+    // The size of the new delta is not known yet, and the next checkpoint may be a round away.
+    const bool may_have_large_delta =
+        listed_terms_.at(key)->appended_position() > latest_.position() &&
+        segment_bytes > std::max<size_t>(tuning_.log.min_summarized_bytes / 2, summary_bytes);
+    if (input.snapshots.contains(key) || may_have_large_delta ||
+        IsSummaryDue(*FindTerm(latest_, key), summary_bytes, tuning_.log)) {
+      runtime_.Count<"node.summaries">();
+      input.summaries[key] = state.TakeSnapshotWithoutParts();
+    }
+  }
+}
+
 bool Checkpointer::NeedsSnapshot(const ShardLeader& shard, bool is_full) const {
-  const pb::Checkpoint::TermState* term = FindTerm(latest_, {shard.namespace_name(), shard.term()});
-  return term == nullptr || is_full || session_.erasure().is_rewriting() ||
-         (shard.appended_position() > latest_.position() &&
-          IsSnapshotDue(*term, shard.state().EstimateEncodedBytes(), tuning_.log));
+  if (shard.is_partial()) {
+    return false;
+  }
+  const pb::Checkpoint::TermState* term =
+      FindSnapshot(latest_, {shard.namespace_name(), shard.term()});
+  if (term == nullptr || is_full || session_.erasure().is_rewriting()) {
+    return true;
+  }
+  // A purge would otherwise cause a snapshot of the dropped parts whenever they have halved.
+  const NamespaceState& state = shard.state();
+  if (shard.appended_position() <= latest_.position() || state.part_table().has_drops()) {
+    return false;
+  }
+  const size_t snapshot_bytes = state.EstimateEncodedBytes();
+  return IsSnapshotDue(*term, snapshot_bytes, tuning_.log) ||
+         (term->summary().empty() && snapshot_bytes >= tuning_.log.min_summarized_bytes);
 }
 
 Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
@@ -180,6 +237,7 @@ Task<Status> Checkpointer::WriteCheckpoint(CheckpointInput input) {
     DEED_CO_RETURN_IF_ERROR(
         co_await WriteObjects(builder, part_count >= tuning_.min_offloaded_part_count));
     if (builder->is_finished()) {
+      unindexed_names_ = builder->TakeUnindexedNames();
       runtime_.Count<"node.checkpoints">();
       co_return Status();
     }
@@ -236,6 +294,8 @@ Task<> Checkpointer::WriteObject(uint64_t number, ObjectBody body, Status& error
 
 Task<Status> Checkpointer::PruneBindings() {
   std::set<TermKey> key_set = unpruned_terms_;
+  std::erase_if(key_set,
+                [this](const TermKey& key) { return FindSnapshot(latest_, key) == nullptr; });
   for (const pb::Checkpoint::TermState& term : latest_.terms()) {
     if (term.is_released()) {
       key_set.emplace(term.namespace_name(), term.term());
@@ -258,13 +318,14 @@ Task<Status> Checkpointer::PruneBindings() {
 // Drops the predecessors of a term that the named checkpoint contains (S11).
 Task<Status> Checkpointer::PruneBinding(TermKey key) {
   const ShardId shard(key.first);
-  if (unpruned_terms_.contains(key)) {
+  const bool has_snapshot = FindSnapshot(latest_, key) != nullptr;
+  if (has_snapshot && unpruned_terms_.contains(key)) {
     DEED_CO_RETURN_IF_ERROR(co_await RaiseBindingMarker(pool_, shard, key.second,
                                                         runtime_.GetTime() + kBindingTimeout));
   }
   const auto prune = [&](pb::Binding& binding) {
     const uint64_t oldest_term = GetOldestTermNumber(binding);
-    if (oldest_term >= key.second ||
+    if (!has_snapshot || oldest_term >= key.second ||
         !CheckBindingFollowsLog(binding, shard, key.second, session_.log()).ok()) {
       return false;
     }
@@ -275,10 +336,14 @@ Task<Status> Checkpointer::PruneBinding(TermKey key) {
       const BindingRevision binding,
       co_await UpdateBinding(pool_, shard, prune, runtime_.GetTime() + kBindingTimeout));
   DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsLog(binding.value, shard, key.second, session_.log()));
-  unpruned_terms_.erase(key);
+  if (GetOldestTermNumber(binding.value) >= key.second) {
+    unpruned_terms_.erase(key);
+  }
   // The checkpoint must hold the release, or a later segment would name a term that it lacks.
   if (GetOldestTermNumber(binding.value) > key.second && FindTerm(latest_, key)->is_released()) {
-    listed_terms_.erase(key);
+    if (const auto listed = listed_terms_.extract(key)) {
+      session_.ForgetRelease(*listed.mapped());
+    }
     unlisted_terms_.insert(std::move(key));
   }
   co_return Status();

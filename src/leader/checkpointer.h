@@ -40,6 +40,7 @@ class Checkpointer {
   Task<Status> RunCheckpoint();
   Task<ScanMap> ScanLargeSnapshots();
   CheckpointInput CaptureInput(ScanMap scans);
+  void CaptureSummaries(CheckpointInput& input);
   bool NeedsSnapshot(const ShardLeader& shard, bool is_full) const;
   Task<Status> WriteCheckpoint(CheckpointInput input);
   Task<Status> WriteObjects(std::shared_ptr<CheckpointBuilder> builder, bool is_offloaded);
@@ -62,6 +63,8 @@ class Checkpointer {
   std::set<TermKey> unlisted_terms_;
   // The state of each term that its binding may list, also after its release, for a rewrite.
   std::map<TermKey, ShardLeaderPointer> listed_terms_;
+  // See CheckpointInput. The builder has them during a checkpoint.
+  std::map<TermKey, NameIndexBuilder> unindexed_names_;
   uint64_t min_intact_number_ = 0;  // Checkpoints with lower numbers may be damaged.
   Coalescer runs_;
 };

@@ -40,6 +40,8 @@ struct LeaderTuning {
   size_t parts_per_capture_step = 4096;
   // A large record is split into changes of at most this many parts.
   int max_parts_per_change = 1000;
+  // The manifests of one step of a purge, which shares its segment with commits.
+  size_t purge_step_bytes = size_t{256} << 10;
 };
 
 }  // namespace deed

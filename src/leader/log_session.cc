@@ -17,7 +17,7 @@ constexpr Duration kMinReleaseDelay = 5ms;
 }  // namespace
 
 LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
-                       LogId log, Revision<pb::Head> head, Epoch min_epoch)
+                       LogTailCache& tails, LogId log, Revision<pb::Head> head, Epoch min_epoch)
     : pool_(pool),
       tuning_(tuning),
       retention_(retention),
@@ -25,6 +25,7 @@ LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionCl
       writer_(pool, log, tuning.log),
       head_(pool, writer_, tuning.log, std::move(head),
             std::bind_front(&LogSession::HandleHeadRequest, this)),
+      part_loader_(pool, tails, std::bind_front(&LogSession::StartMaintenance, this)),
       large_append_(runtime_),
       deferred_releases_(runtime_) {
   writer_.SetCloseObserver(std::bind_front(&LogSession::CompleteSlot, this));
@@ -36,14 +37,28 @@ ShardLeaderPointer LogSession::Find(const ShardId& id) const {
 }
 
 void LogSession::Adopt(ShardReplica replica, uint64_t term) {
+  if (replica.term() == term && replica.position() < forgotten_release_position_) {
+    return;
+  }
   const TimePoint now = runtime_.GetTime();
   const auto shard = std::make_shared<ShardLeader>(std::move(replica), term, retention_, now);
   DEED_CHECK(!HasReleased(shard->id(), term));
   adopted_terms_.push_back(shard);
   new_receipt_bytes_ += shard->state().receipts().unarchived_bytes();
-  erasure_.ResetRepackedRequest();
-  first_adoption_time_ = std::min(first_adoption_time_, now);
   DEED_CHECK(shards_.emplace(shard->id(), shard).second);
+  StartMaintenance(*shard);
+  if (shard->is_partial()) {
+    part_loader_.StartLoad(shard);
+  }
+}
+
+// For a shard that is adopted, and again once all its parts are loaded.
+void LogSession::StartMaintenance(const ShardLeader& shard) {
+  erasure_.ResetRepackedRequest();
+  RequestCheckpoint();
+  if (shard.state().part_table().has_drops()) {
+    purged_shards_.insert(shard.id());
+  }
 }
 
 uint64_t LogSession::Append(Record record) {
@@ -123,6 +138,13 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
     incomplete_shards_.push_back(entry);
   }
   ShardLeader& shard = *entry;
+  if (change.header.has_receipt() ||
+      (change.header.last_index() > 0 && !change.header.is_purge())) {
+    shard.RecordUse(runtime_.GetTime());
+  }
+  if (change.header.has_drop_list()) {
+    purged_shards_.insert(shard.id());
+  }
   shard.Apply(change, slot, writer_.effective_position());
   if (change_observer_) {
     change_observer_(shard, change);
@@ -139,6 +161,16 @@ void LogSession::CompleteSlot(const pb::Slot& slot) {
 
 Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& request,
                                   TimePoint deadline, PartPointer* shared_part) {
+  shard->RecordUse(runtime_.GetTime());
+  if (shard->is_partial()) {
+    const auto names =
+        request.has_resolve() ? std::optional(std::vector{request.resolve().name()}) : std::nullopt;
+    const Status status = co_await part_loader_.LoadNames(shard, names, deadline);
+    if (!status.ok() || Find(shard->id()) != shard) {
+      co_return MakeErrorReply(
+          status.ok() ? MakeError(StatusCode::kUnavailable, "the leader has changed") : status);
+    }
+  }
   if (large_append_phase_ == LargeAppendPhase::kAppending && frozen_shards_.contains(shard->id())) {
     const Status status = co_await WaitUntilIdle(deadline);
     if (!status.ok() || Find(shard->id()) != shard) {
@@ -215,6 +247,13 @@ bool LogSession::HasReleased(const ShardId& id, uint64_t term) const {
 const pb::Route* LogSession::FindSuccessor(const ShardId& id) const {
   const auto entry = successors_.find(id);
   return entry == successors_.end() ? nullptr : &entry->second;
+}
+
+void LogSession::ForgetRelease(const ShardLeader& shard) {
+  forgotten_release_position_ = std::max(forgotten_release_position_, shard.appended_position());
+  if (!HasReleased(shard.id(), shard.term() + 1)) {
+    successors_.erase(shard.id());
+  }
 }
 
 Duration LogSession::GetStallDuration() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -9,6 +10,7 @@
 #include "format/peer.pb.h"
 #include "leader/erasure_progress.h"
 #include "leader/leader_tuning.h"
+#include "leader/part_loader.h"
 #include "leader/shard_leader.h"
 #include "log/checkpoint.h"
 #include "log/head_monitor.h"
@@ -19,13 +21,14 @@ namespace deed {
 // One open log and the shards that it leads. Once the log has ended it leads none.
 class LogSession {
  public:
-  LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention, LogId log,
-             Revision<pb::Head> head, Epoch min_epoch);
+  LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
+             LogTailCache& tails, LogId log, Revision<pb::Head> head, Epoch min_epoch);
 
   // Returns null unless the shard is being served.
   ShardLeaderPointer Find(const ShardId& id) const;
 
-  // Starts serving a term whose binding is proven to name this log (S10).
+  // Starts serving a term whose binding is proven to name this log (S10). Does nothing if `replica`
+  // is in that term, and may predate a release that is forgotten.
   void Adopt(ShardReplica replica, uint64_t term);
 
   // Applies `record` to its shards and appends it. Returns its position. Requires that
@@ -72,6 +75,9 @@ class LogSession {
   using ReleaseObserver = std::function<void(const ShardId&, uint64_t)>;
   void SetReleaseObserver(ReleaseObserver observer) { release_observer_ = std::move(observer); }
 
+  // Frees the record of the release of `shard`, whose binding has a later term.
+  void ForgetRelease(const ShardLeader& shard);
+
   // Serves no further request. Appended records are still proven and answered.
   void StopServing() { is_stopped_ = true; }
   bool IsServing() const { return !is_stopped_ && !writer_.is_ended(); }
@@ -89,7 +95,11 @@ class LogSession {
 
   // Returns the terms adopted since the previous call, including those already released.
   std::vector<ShardLeaderPointer> TakeAdoptedTerms();
-  // Returns the time of the oldest adoption that TakeAdoptedTerms has not returned.
+  // Lets a checkpoint follow soon, because the set of terms has changed.
+  void RequestCheckpoint() {
+    first_adoption_time_ = std::min(first_adoption_time_, runtime_.GetTime());
+  }
+  // Returns the time of the oldest such request since the last TakeAdoptedTerms.
   TimePoint first_adoption_time() const { return first_adoption_time_; }
 
   // The size of the receipts that were appended or adopted since the last reset.
@@ -97,6 +107,9 @@ class LogSession {
   void ResetNewReceiptBytes() { new_receipt_bytes_ = 0; }
 
   const std::map<ShardId, ShardLeaderPointer>& shards() const { return shards_; }
+  // Includes the shards that have a pending drop (S37). The caller erases the others.
+  std::set<ShardId>& purged_shards() { return purged_shards_; }
+  PartLoader& part_loader() { return part_loader_; }
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
   LogWriter& writer() { return writer_; }
@@ -110,6 +123,7 @@ class LogSession {
   uint64_t AppendRecord(Record& record, LogWriter::ChangeVisitor visit);
   void ApplyChange(const Change& change, const pb::Slot& slot);
   void CompleteSlot(const pb::Slot& slot);
+  void StartMaintenance(const ShardLeader& shard);
   void RequestRelease(ShardLeader& shard, std::string successor_address);
   bool HandleHeadRequest(const pb::NamespaceTerm& request);
   Task<> ReleaseIfStillRequested(ShardLeaderPointer shard);
@@ -137,12 +151,15 @@ class LogSession {
   std::shared_ptr<std::string> open_attempt_id_ = std::make_shared<std::string>();
   std::vector<ShardLeaderPointer> adopted_terms_;
   TimePoint first_adoption_time_ = kNoDeadline;
+  std::set<ShardId> purged_shards_;
+  uint64_t forgotten_release_position_ = 0;  // The greatest.
   std::map<ShardId, pb::Route> successors_;  // Of the newest released term of each shard.
   // The terms whose release request in the head is being checked.
   std::set<TermKey> deferred_terms_;
   Condition released_;
   LogWriter writer_;
   HeadMonitor head_;
+  PartLoader part_loader_;
   TaskScope large_append_;
   TaskScope deferred_releases_;
 };

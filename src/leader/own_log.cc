@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/names.h"
+#include "leader/drop_purger.h"
 #include "log/fork_resolution.h"
 #include "log/log_evidence.h"
 #include "log/members.h"
@@ -86,6 +87,10 @@ Task<> OwnLog::Close(TimePoint deadline) {
   if (session == nullptr) {
     co_return;
   }
+  if (identity_.mode != NodeMode::kServer) {  // The pool may have no server that continues them.
+    co_await FinishPurges(runtime_, *session, retention_,
+                          runtime_.GetTime() + (deadline - runtime_.GetTime()) / 2);
+  }
   // S31: after the exit, the checkpoint is the only copy. Half of the time is left for its rewrite.
   co_await checkpointer->DetectDamage(runtime_.GetTime() + (deadline - runtime_.GetTime()) / 2);
   // Each step only saves work for the successors, so the next follows even if it fails.
@@ -111,6 +116,7 @@ Task<> OwnLog::Run() {
     {
       TaskScope maintenance(runtime_);
       maintenance.Spawn(Maintain());
+      maintenance.Spawn(PurgeDroppedParts(runtime_, *session_, retention_));
       co_await session_->writer().WaitUntilEnded();
     }
     if (!is_closed_ && pool_.guard->status().ok()) {
@@ -171,7 +177,7 @@ Task<Status> OwnLog::OpenLog() {
   if (const std::optional<size_t> rejected_bytes = pool_.controller->GetRejectedBodyBytes()) {
     tuning.log.FitBelow(*rejected_bytes);
   }
-  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, log, std::move(head),
+  session_ = std::make_shared<LogSession>(pool_, tuning, retention_, tails_, log, std::move(head),
                                           epochs_.epoch());
   checkpointer_ = std::make_shared<Checkpointer>(pool_, *session_, epochs_, holds_);
   holds_.SetLeader(session_);

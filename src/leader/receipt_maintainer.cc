@@ -102,23 +102,25 @@ Task<Status> ReceiptMaintainer::RunPass() {
   co_return co_await ArchiveDueShards(*session);
 }
 
-Task<Status> ReceiptMaintainer::ExpireReceipts(LogSession& session) {
+void ReceiptMaintainer::ExpireShard(LogSession& session, const ShardLeader& shard) {
   const uint64_t now_ms = pool_.clocks.GetMinTimeMs();
   const uint64_t limit_ms =
       is_finishing_ ? service_.GetFinalExpiryLimitMs(now_ms) : service_.GetExpiryLimitMs(now_ms);
+  if (Change change = shard.CreateChange(); PlanExpiry(shard.state(), limit_ms, change.header)) {
+    runtime_.Count<"node.receipt_runs_expired">(change.header.receipt_edit().removed_runs_size());
+    session.Append({.changes = {std::move(change)}});
+  }
+}
+
+Task<Status> ReceiptMaintainer::ExpireReceipts(LogSession& session) {
   size_t visited_count = 0;
   for (const ShardLeaderPointer& shard : GetShards(session)) {
     if (++visited_count % kShardsPerStep == 0) {
       co_await Sleep(runtime_, Duration::zero());
     }
     DEED_CO_RETURN_IF_ERROR(co_await session.WaitUntilIdle(kNoDeadline));
-    if (session.Find(shard->id()) != shard) {
-      continue;
-    }
-    if (Change change = shard->CreateChange();
-        PlanExpiry(shard->state(), limit_ms, change.header)) {
-      runtime_.Count<"node.receipt_runs_expired">(change.header.receipt_edit().removed_runs_size());
-      session.Append({.changes = {std::move(change)}});
+    if (session.Find(shard->id()) == shard) {
+      ExpireShard(session, *shard);
     }
   }
   co_return Status();

@@ -18,6 +18,9 @@ class ReceiptMaintainer {
 
   void Start();
 
+  // Drops the expired receipts of one shard that `session` serves. Requires that it can append.
+  void ExpireShard(LogSession& session, const ShardLeader& shard);
+
   // Runs a last pass with a lower threshold, since a short-lived process may have had no other.
   Task<> Finish(TimePoint deadline);
 

@@ -22,6 +22,10 @@ void RecentRemovals::Add(const Change& change, uint64_t sequence) {
     return;
   }
   const uint64_t position = change.header.last_index();
+  if (change.header.is_purge()) {
+    max_uncached_position_ = std::max(max_uncached_position_, position);
+    return;
+  }
   DEED_CHECK(position >= max_uncached_position_);
   DEED_CHECK(entries_.empty() || position >= entries_.back().position);
   if (change.removed.size() > RemovalIndex::kMaxSmallRemovalCount) {

@@ -30,6 +30,7 @@ Change ShardLeader::CreateChange() const {
 void ShardLeader::Apply(const Change& change, const pb::Slot& slot, uint64_t effective_position) {
   recent_removals_.Add(change, slot.sequence());
   replica_.ApplyAppended(change, slot);
+  ++change_count_;
   unproven_edits_.Add(change, appended_position(), effective_position);
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -38,6 +39,12 @@ class ShardLeader {
   bool IsProvenPage(const pb::Request& request, const pb::Reply& reply) const;
   // Records that the proof of `reply` has succeeded.
   void RecordProof(const pb::Reply& reply);
+  // See ShardReplica.
+  Status AddStoredPart(const std::string& name, PartPointer part) {
+    return replica_.AddStoredPart(name, std::move(part));
+  }
+  void Complete(ShardReplica base) { replica_.Complete(std::move(base)); }
+
   // Forgets the replaced versions whose retention period has ended.
   void ExpireRemovals();
 
@@ -52,8 +59,11 @@ class ShardLeader {
   }
   bool IsReleaseDue() const { return is_release_requested_ && lock_count_ == 0; }
 
+  // For an operation or a read, but not for maintenance.
+  void RecordUse(TimePoint now) { last_use_time_ = now; }
   void RecordPeerRequest(TimePoint now) { last_peer_request_time_ = now; }
 
+  const ShardReplica& replica() const { return replica_; }
   const ShardId& id() const { return replica_.id(); }
   const std::string& namespace_name() const { return id().namespace_name(); }
   uint64_t term() const { return replica_.term(); }
@@ -63,6 +73,10 @@ class ShardLeader {
   const std::string& successor_address() const { return successor_address_; }
   TimePoint adoption_time() const { return adoption_time_; }
   bool is_released() const { return replica_.is_released(); }
+  bool is_partial() const { return replica_.is_partial(); }
+  uint64_t change_count() const { return change_count_; }  // In this term.
+  bool is_locked() const { return lock_count_ > 0; }
+  std::optional<TimePoint> last_use_time() const { return last_use_time_; }
   TimePoint last_peer_request_time() const { return last_peer_request_time_; }
 
  private:
@@ -76,6 +90,8 @@ class ShardLeader {
   RecentRemovals recent_removals_{state().last_index()};
   // The positions up to this version index are known to be in effect.
   uint64_t proven_index_ = state().last_index();
+  std::optional<TimePoint> last_use_time_;
+  uint64_t change_count_ = 0;
   int lock_count_ = 0;
   bool is_release_requested_ = false;
   std::string successor_address_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -25,6 +26,9 @@ class UnprovenEdits {
     if (edits_.empty()) {
       last_positions_.clear();  // Frees the table that a large record needed.
     }
+    if (change.header.has_drop_list() && change.header.last_index() > 0) {
+      drop_position_ = position;
+    }
     for (const auto* parts : {&change.removed, &change.added}) {
       for (const PartPointer& part : *parts) {
         edits_.push_back({HashName(part->name()), position});
@@ -36,7 +40,7 @@ class UnprovenEdits {
   // Returns a position that covers the unproven edits of `name`.
   uint64_t GetLastPosition(std::string_view name) const {
     const auto entry = last_positions_.find(HashName(name));
-    return entry == last_positions_.end() ? 0 : entry->second;
+    return std::max(drop_position_, entry == last_positions_.end() ? 0 : entry->second);
   }
 
  private:
@@ -47,6 +51,7 @@ class UnprovenEdits {
 
   static size_t HashName(std::string_view name) { return std::hash<std::string_view>()(name); }
 
+  uint64_t drop_position_ = 0;  // Of the last drop that lists no names.
   std::deque<Edit> edits_;
   absl::flat_hash_map<size_t, uint64_t> last_positions_;  // By name hash.
 };

@@ -67,6 +67,8 @@ Result<Json> DecodeRegister(const std::string& key, std::string_view metadata) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::MemberShard>(contents.value()));
   } else if (key.starts_with("logs/")) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::Head>(contents.value()));
+  } else if (key.starts_with(kUnloadedDirectoryPrefix)) {
+    DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::UnloadedDirectory>(contents.value()));
   } else if (key.starts_with(kBindingMarkerPrefix)) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::BindingMarker>(contents.value()));
   } else if (ParseBindingKey(key)) {

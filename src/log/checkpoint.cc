@@ -12,12 +12,10 @@ using Section = pb::Checkpoint::Section;
 using TermState = pb::Checkpoint::TermState;
 using SectionList = google::protobuf::RepeatedPtrField<Section>;
 
-uint64_t SumSizes(const TermState& term, uint64_t (*get_size)(const Section&)) {
+uint64_t SumDecodedSizes(const SectionList& sections) {
   uint64_t size = 0;
-  for (const SectionList* sections : {&term.snapshot(), &term.deltas()}) {
-    for (const Section& section : *sections) {
-      size += get_size(section);
-    }
+  for (const Section& section : sections) {
+    size += GetDecodedSize(section);
   }
   return size;
 }
@@ -35,14 +33,28 @@ const TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key) 
 }
 
 bool IsSnapshotDue(const TermState& term, uint64_t snapshot_bytes, const LogOptions& options) {
-  return SumSizes(term, GetDecodedSize) + options.section_cost_bytes * term.deltas_size() >
+  return SumDecodedSizes(term.snapshot()) + SumDecodedSizes(term.deltas()) +
+             options.section_cost_bytes * term.deltas_size() >
          2 * snapshot_bytes;
+}
+
+bool IsSummaryDue(const TermState& term, uint64_t summary_bytes, const LogOptions& options) {
+  uint64_t cost_bytes = 0;
+  for (auto delta = term.deltas().rbegin();
+       delta != term.deltas().rend() && delta->position() > term.summary(0).position(); ++delta) {
+    cost_bytes += GetDecodedSize(*delta) + options.section_cost_bytes;
+  }
+  return cost_bytes > std::max(options.min_summarized_bytes / 2, summary_bytes);
 }
 
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint) {
   uint64_t used_bytes = 0;
   for (const TermState& term : checkpoint.terms()) {
-    used_bytes += SumSizes(term, [](const Section& section) { return section.size(); });
+    for (const SectionList* sections : GetSectionLists(term)) {
+      for (const Section& section : *sections) {
+        used_bytes += section.size();
+      }
+    }
   }
   uint64_t retained_bytes = 0;
   for (const pb::Checkpoint::Retained& retained : checkpoint.retained()) {
@@ -61,8 +73,9 @@ Task<Result<pb::Checkpoint>> ReadCheckpoint(PoolAccess& pool, LogId log, uint64_
     co_return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it holds another checkpoint",
                         key);
   }
-  if (std::ranges::any_of(checkpoint.terms(),
-                          [](const TermState& term) { return term.snapshot().empty(); })) {
+  if (std::ranges::any_of(checkpoint.terms(), [](const TermState& term) {
+        return term.snapshot().empty() != term.is_continuation();
+      })) {
     co_return MakeError(StatusCode::kCorrupt, "{}: corrupt checkpoint: a term has no snapshot",
                         key);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <set>
 #include <string>
@@ -35,13 +36,29 @@ inline uint64_t GetOldestRetainedNumber(const pb::Checkpoint& checkpoint) {
   return checkpoint.retained().empty() ? 0 : checkpoint.retained(0).number();
 }
 
+inline auto GetSectionLists(const pb::Checkpoint::TermState& term) {
+  return std::array{&term.snapshot(), &term.deltas(), &term.summary(), &term.name_indexes()};
+}
+
 // Returns the entry of a term, or null.
 const pb::Checkpoint::TermState* FindTerm(const pb::Checkpoint& checkpoint, const TermKey& key);
+
+// The same, but returns null for a continuation too.
+inline const pb::Checkpoint::TermState* FindSnapshot(const pb::Checkpoint& checkpoint,
+                                                     const TermKey& key) {
+  const pb::Checkpoint::TermState* term = FindTerm(checkpoint, key);
+  return term == nullptr || term->is_continuation() ? nullptr : term;
+}
 
 // Returns true if reading the sections of `term` costs twice as much as reading a new snapshot of
 // `snapshot_bytes` would.
 bool IsSnapshotDue(const pb::Checkpoint::TermState& term, uint64_t snapshot_bytes,
                    const LogOptions& options);
+
+// Returns true if the deltas after the summary of `term` cost more to read than a new summary of
+// `summary_bytes` justifies.
+bool IsSummaryDue(const pb::Checkpoint::TermState& term, uint64_t summary_bytes,
+                  const LogOptions& options);
 
 // Returns true if most bytes of the retained checkpoints are no longer in use.
 bool IsFullCheckpointDue(const pb::Checkpoint& checkpoint);

@@ -19,8 +19,9 @@ Task<Status> VerifyCheckpoint(PoolAccess& pool, LogId log, uint64_t number, Time
   std::vector sections(checkpoint.reference_sections().begin(),
                        checkpoint.reference_sections().end());
   for (const pb::Checkpoint::TermState& term : checkpoint.terms()) {
-    sections.insert(sections.end(), term.snapshot().begin(), term.snapshot().end());
-    sections.insert(sections.end(), term.deltas().begin(), term.deltas().end());
+    for (const auto* list : GetSectionLists(term)) {
+      sections.insert(sections.end(), list->begin(), list->end());
+    }
   }
   const auto verify = [&](size_t index) -> Task<Status> {
     co_return (co_await ReadSection(pool, log, sections[index], TrafficClass::kBulk, deadline))

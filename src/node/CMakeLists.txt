@@ -1,1 +1,1 @@
-deed_add_layer(node deed_repack deed_routing)
+deed_add_layer(node deed_routing deed_unload)

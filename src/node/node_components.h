@@ -76,6 +76,7 @@ struct NodeComponents {
   NodeCollectorHost collector_host{identity, placement, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
+  TaskScope unloader{runtime};  // Also runs the waker.
   TaskScope store_monitor{runtime};
 };
 

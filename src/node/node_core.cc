@@ -16,6 +16,8 @@
 #include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
 #include "runtime/timeout.h"
+#include "unload/unloader.h"
+#include "unload/waker.h"
 
 namespace deed {
 namespace {
@@ -95,12 +97,20 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     tuning.saves_space = node.collector != nullptr;
     node.repacker.Spawn(RunRepacker(node.pool, tuning, options.collector, node.own_log, node.epochs,
                                     node.holds, node.references));
+    node.unloader.Spawn(RunUnloader({node.pool, node.settings, node.own_log, node.epochs,
+                                     node.holds, node.references, node.receipt_maintainer},
+                                    node.tuning.unload, tuning, options.collector.retention));
+    if (node.collector != nullptr) {
+      node.unloader.Spawn(
+          RunWaker(node.pool, node.collector_host, node.settings.receipt_retention_ms()));
+    }
   }
   co_return Status();
 }
 
 Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
   components_->collector = nullptr;  // It would adopt namespaces.
+  components_->unloader.CancelAll();
   components_->placement.StartLeaving();
   if (components_->options.mode == NodeMode::kServer) {
     co_await components_->placement_service.balancer.Evacuate(deadline);
@@ -116,6 +126,7 @@ Task<> NodeCore::Close(TimePoint deadline) {
   components_->placement.StartLeaving();
   components_->placement_service.tasks.CancelAll();
   components_->repacker.CancelAll();
+  components_->unloader.CancelAll();
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();
   co_await components_->own_log.Close(deadline);

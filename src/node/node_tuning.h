@@ -8,6 +8,7 @@
 #include "pool/store_safety.h"
 #include "repack/repack_tuning.h"
 #include "routing/routing_tuning.h"
+#include "unload/unload_tuning.h"
 
 namespace deed {
 
@@ -20,6 +21,7 @@ struct NodeTuning {
   PlacementTuning placement;
   RoutingTuning routing;
   RepackTuning repack;
+  UnloadTuning unload;
   StoreMonitorTuning store_monitor;
   AdmissionTuning admission;
 };

@@ -149,6 +149,11 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
     DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
     co_return State::kBinding;
   }
+  if (IsUnloaded(binding_.value)) {
+    DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_current, co_await LoadReplica(deadline));
+    co_return is_current ? State::kBinding : State::kProbingLeader;
+  }
   if (route.address == own_address_) {
     const SessionPointer session = dependencies_.own_log.GetSession();
     const pb::Route* next = session == nullptr ? nullptr : session->FindSuccessor(shard_);
@@ -232,6 +237,7 @@ Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
 
 Task<Result<Takeover::State>> Takeover::RecoverLog(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
+  loader_.AllowPartialState();  // Unlike in a planned move, nobody serves during the load.
   if (IsBoundToOwnLog()) {
     co_return co_await RecoverOwnTerm(deadline);
   }

@@ -27,6 +27,17 @@ Task<Result<bool>> HasBindingMarker(PoolAccess& pool, const ShardId& shard, Time
   co_return marker.ok();
 }
 
+// After damage, `edit` gets the default value.
+Task<Status> UpdateMarker(PoolAccess& pool, const ShardId& shard,
+                          std::function<bool(pb::BindingMarker&)> edit, TimePoint deadline) {
+  const std::string key = GetBindingMarkerKey(shard.namespace_name());
+  const Status status =
+      (co_await UpdateRegister<pb::BindingMarker>(pool, key, edit, deadline)).status();
+  co_return status.code() == StatusCode::kCorrupt
+      ? co_await RepairRegister<pb::BindingMarker>(pool, key, edit, deadline)
+      : status;
+}
+
 }  // namespace
 
 Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline) {
@@ -39,32 +50,52 @@ Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint dead
 
 Task<Status> RaiseBindingMarker(PoolAccess& pool, ShardId shard, uint64_t term,
                                 TimePoint deadline) {
-  const std::string key = GetBindingMarkerKey(shard.namespace_name());
   const auto raise = [term](pb::BindingMarker& marker) {
     const bool is_lower = marker.term() < term;
     marker.set_term(term);
+    marker.clear_snapshot();
     return is_lower;
   };
-  const Status status =
-      (co_await UpdateRegister<pb::BindingMarker>(pool, key, raise, deadline)).status();
-  co_return status.code() == StatusCode::kCorrupt
-      ? co_await RepairRegister<pb::BindingMarker>(pool, key, raise, deadline)
-      : status;
+  co_return co_await UpdateMarker(pool, shard, raise, deadline);
 }
 
-Task<Result<uint64_t>> FindMarkerTerm(PoolAccess& pool, ShardId shard, TimePoint deadline) {
-  const auto marker = co_await FindRegister<pb::BindingMarker>(
+Task<Status> BindUnloadedTerm(PoolAccess& pool, ShardId shard, const pb::BindingMarker& marker,
+                              TimePoint deadline) {
+  uint64_t stored_term = 0;
+  const auto store_snapshot = [&](pb::BindingMarker& stored) {
+    stored_term = stored.term() == 0 ? marker.term() : stored.term();
+    const bool is_needed = stored_term == marker.term() && stored.snapshot().empty();
+    stored = marker;
+    return is_needed;
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await UpdateMarker(pool, shard, store_snapshot, deadline));
+  if (stored_term < marker.term()) {
+    co_return MakeError(StatusCode::kUnavailable, "no checkpoint has term {} yet", marker.term());
+  }
+  const auto unload = [&](pb::Binding& binding) {
+    const bool is_current = GetCurrentTerm(binding).term() == marker.term();
+    binding.Clear();
+    binding.add_terms()->set_term(marker.term() + 1);
+    return is_current && stored_term == marker.term();
+  };
+  co_return (co_await UpdateBinding(pool, shard, unload, deadline)).status();
+}
+
+Task<Result<pb::BindingMarker>> FindMarker(PoolAccess& pool, ShardId shard, TimePoint deadline) {
+  auto marker = co_await FindRegister<pb::BindingMarker>(
       pool, GetBindingMarkerKey(shard.namespace_name()), deadline);
   DEED_CO_RETURN_IF_ERROR(IsDamage(marker.code()) ? pool.guard->status() : marker.status());
-  co_return marker.ok() ? marker->value.term() : 0;
+  co_return marker.ok() ? std::move(marker->value) : pb::BindingMarker();
 }
 
 Task<Result<BindingRevision>> ReadVerifiedBinding(PoolAccess& pool, ShardId shard,
-                                                  TimePoint deadline) {
+                                                  uint64_t& snapshot_term, TimePoint deadline) {
   TaskScope scope(pool.runtime);
-  const auto marker_read = SpawnFuture(scope, FindMarkerTerm(pool, shard, deadline));
+  const auto marker_read = SpawnFuture(scope, FindMarker(pool, shard, deadline));
   DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding, co_await ReadBinding(pool, shard, deadline));
-  DEED_CO_ASSIGN_OR_RETURN(const uint64_t marker_term, co_await marker_read.Take());
+  DEED_CO_ASSIGN_OR_RETURN(const pb::BindingMarker marker, co_await marker_read.Take());
+  const uint64_t marker_term = marker.term();
+  snapshot_term = marker.snapshot().empty() ? 0 : marker_term;
   if (GetCurrentTerm(binding.value).term() >= marker_term) {
     co_return binding;
   }
@@ -108,6 +139,7 @@ Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, ShardId shard, TimeP
   bool is_valid = !binding.exists() || expected_term > 0;
   for (const pb::Binding::Term& term : binding.value.terms()) {
     is_valid = is_valid && term.term() == expected_term && expected_term < UINT64_MAX;
+    is_valid = is_valid && (term.log_id() != 0 || &term == &binding.value.terms(0));
     ++expected_term;
   }
   if (!is_valid) {

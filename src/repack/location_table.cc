@@ -35,7 +35,7 @@ Task<> LocationTable::SynchronizeNamespaces() {
   const auto served = std::views::values(session_.shards());
   for (const ShardLeaderPointer& shard : std::vector(served.begin(), served.end())) {
     // Adding and removing are idempotent, so changes may interleave with the scan.
-    if (namespaces_.emplace(shard->namespace_name(), shard).second) {
+    if (!shard->is_partial() && namespaces_.emplace(shard->namespace_name(), shard).second) {
       co_await VisitParts(*shard, [&](const PartPointer& part) {
         AddPart(*shard, part, SpanChange::Cause::kAdoption);
       });
@@ -45,7 +45,9 @@ Task<> LocationTable::SynchronizeNamespaces() {
 
 bool LocationTable::IsSynchronized() const {
   return std::ranges::all_of(std::views::values(session_.shards()),
-                             [this](const ShardLeaderPointer& shard) { return Contains(*shard); });
+                             [this](const ShardLeaderPointer& shard) {
+                               return Contains(*shard) && !shard->state().part_table().has_drops();
+                             });
 }
 
 bool LocationTable::Contains(const ShardLeader& shard) const {
@@ -57,7 +59,10 @@ void LocationTable::FindReferences(std::string_view object_id,
                                    std::vector<PartReference>& references) const {
   if (const auto object = references_.find(ToAbslView(object_id)); object != references_.end()) {
     for (const auto& [key, part] : object->second) {
-      references.push_back({std::string(key.second), part});
+      const PartTable& table = namespaces_.find(key.second)->second->state().part_table();
+      if (table.FindDropPosition(*part) == 0) {
+        references.push_back({std::string(key.second), part});
+      }
     }
   }
 }
@@ -67,7 +72,8 @@ void LocationTable::ApplyChange(const ShardLeader& shard, const Change& change) 
     return;
   }
   for (const PartPointer& part : change.removed) {
-    RemovePart(shard, part);
+    RemovePart(shard, part,
+               change.header.is_purge() ? SpanChange::Cause::kPurge : SpanChange::Cause::kRecord);
   }
   for (const PartPointer& part : change.added) {
     AddPart(shard, part, SpanChange::Cause::kRecord);
@@ -97,7 +103,8 @@ void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part,
   }
 }
 
-void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part) {
+void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part,
+                               SpanChange::Cause cause) {
   for (const SpanFields& span : part->GetSpans()) {
     const auto object = references_.find(ToAbslView(span.object_id));
     if (object != references_.end() &&
@@ -105,7 +112,7 @@ void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part
       if (object->second.empty()) {
         references_.erase(object);
       }
-      ReportChange(*part, span, SpanChange::Cause::kRecord);
+      ReportChange(*part, span, cause);
     }
   }
 }

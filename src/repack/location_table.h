@@ -21,6 +21,7 @@ struct SpanChange {
     kPayload,   // The record that stores its bytes in a segment of this log.
     kRecord,    // Any other record, or the release of a namespace.
     kAdoption,  // Of a namespace.
+    kPurge,     // The removal of a part whose drop was committed earlier.
   };
 
   SpanFields span;  // Its `write_time_ms` is set.
@@ -41,9 +42,10 @@ class LocationTable {
   // Adds the namespaces that were adopted since the previous call, and removes the released ones.
   // Other changes take effect at once. Calls must not overlap.
   Task<> SynchronizeNamespaces();
+  // Returns true if the table has all parts, and none of them awaits its purge.
   bool IsSynchronized() const;
 
-  // Appends the parts that have a span in the object to `references`.
+  // Appends the bound parts that have a span in the object to `references`.
   void FindReferences(std::string_view object_id, std::vector<PartReference>& references) const;
 
  private:
@@ -55,13 +57,14 @@ class LocationTable {
   bool Contains(const ShardLeader& shard) const;
   void AddPart(const ShardLeader& shard, const PartPointer& part, SpanChange::Cause cause);
   void ReportChange(const SerializedPart& part, SpanFields span, SpanChange::Cause cause);
-  void RemovePart(const ShardLeader& shard, const PartPointer& part);
+  void RemovePart(const ShardLeader& shard, const PartPointer& part,
+                  SpanChange::Cause cause = SpanChange::Cause::kRecord);
   Task<> VisitParts(const ShardLeader& shard, std::function<void(const PartPointer&)> visit);
 
   Runtime& runtime_;
   LogSession& session_;
   ChangeHandler on_change_;
-  std::map<std::string, ShardLeaderPointer> namespaces_;
+  std::map<std::string, ShardLeaderPointer, std::less<>> namespaces_;
   absl::flat_hash_map<std::string, PartMap> references_;  // By encoded object id.
 };
 

@@ -166,8 +166,9 @@ void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
   if (time + tuning_.min_delay < entry.erasure_time) {
     SetErasureTime(object_id, entry, time);
   }
-  if (request_time_ms_ && (change.cause == SpanChange::Cause::kAdoption ||
-                           (is_new && write_time_ms < *request_time_ms_))) {
+  if (request_time_ms_ &&
+      (change.cause == SpanChange::Cause::kAdoption || change.cause == SpanChange::Cause::kPurge ||
+       (is_new && write_time_ms < *request_time_ms_))) {
     RequestErasure(object_id, entry);
   }
 }

@@ -1,7 +1,5 @@
 #include "repack/repacker.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <span>
 #include <utility>
@@ -9,8 +7,8 @@
 #include "gc/index_lookup.h"
 #include "gc/index_root.h"
 #include "repack/location_table.h"
+#include "repack/relocator.h"
 #include "repack/repack_queue.h"
-#include "repack/span_copier.h"
 #include "runtime/combinators.h"
 #include "store/counting_store.h"
 
@@ -23,8 +21,7 @@ constexpr size_t kMaxMeasuredCount = 16;
 constexpr size_t kMaxRepackCount = 256;
 constexpr size_t kIndexCacheBytes = size_t{16} << 20;
 constexpr Duration kStepTimeout = 30s;
-// A rename or a clone between two records leaves a part for the next pass over the references.
-constexpr int kMaxRelocationPassCount = 4;
+
 constexpr Duration kRequestPassInterval = 1s;  // While an erasure request is active.
 // A slower store gets no load from repacking.
 constexpr Duration kMaxHealthyStall = 500ms;
@@ -41,7 +38,7 @@ class LogRepacker {
         runtime_(pool.runtime),
         session_(session),
         epochs_(epochs),
-        holds_(holds),
+
         interval_(options.interval),
         settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
         store_(runtime_, pool.store),
@@ -49,7 +46,7 @@ class LogRepacker {
         queue_(runtime_, settle_delay_, options.erasure_period, tuning_),
         table_(runtime_, session, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
         index_cache_(pool_, kIndexCacheBytes),
-        copier_(pool_, references) {
+        relocator_(pool_, tuning, session, epochs, holds, references) {
     session_.erasure().Start(runtime_.GetTime(), options.erasure_period);
   }
 
@@ -124,11 +121,10 @@ class LogRepacker {
     co_return co_await RepackObjects(std::move(batch));
   }
 
-  // Returns false for an object that may keep removed data. A segment always may, since it holds
-  // records too.
+  // Returns false for an object that may keep removed data.
   bool RecordIfUnusedOrFull(const std::string& object_id, const ObjectUsage& usage,
                             TimePoint start_time) {
-    if (usage.used_bytes != 0 && usage.used_bytes != usage.object_size) {
+    if (MayKeepRemovedData(usage)) {
       return false;
     }
     queue_.RecordReview(object_id, start_time, {.used_bytes = usage.used_bytes, .is_full = true});
@@ -226,85 +222,14 @@ class LogRepacker {
 
   Task<Status> RepackObjects(std::vector<std::string> object_ids) {
     const UsageMap usages = co_await MeasureObjects(object_ids, /*keeps_spans=*/true);
-    DEED_CO_ASSIGN_OR_RETURN(const CopiedSpans copied,
-                             co_await copier_.CopySpans(usages, GetDeadline()));
-    runtime_.Count<"repack.objects">(object_ids.size());
-    // The references are found after the copy, so they include renames and clones made during it.
-    for (int pass = 0; pass < kMaxRelocationPassCount && !copied.moves.empty(); ++pass) {
-      const std::vector<PartReference> references = FindReferences(object_ids);
-      for (std::span<const PartReference> remaining = references; !remaining.empty();) {
-        DEED_CO_RETURN_IF_ERROR(co_await PrepareAppend(copied));
-        if (const std::optional<uint64_t> position = AppendRelocation(remaining, copied.moves)) {
-          DEED_CO_RETURN_IF_ERROR(
-              co_await session_.writer().WaitUntilEffective(*position, GetDeadline()));
-        }
-      }
-    }
-    co_return Status();
-  }
-
-  // After it succeeds, a record may reference the packs until the caller suspends (S16).
-  Task<Status> PrepareAppend(const CopiedSpans& copied) {
-    std::vector<Hold*> holds;
-    for (const std::unique_ptr<Hold>& hold : copied.holds) {
-      holds.push_back(hold.get());
-    }
-    while (session_.IsServing()) {
-      const Epoch pin = epochs_.epoch();
-      DEED_CO_RETURN_IF_ERROR(co_await holds_.Renew(holds, pin, GetDeadline()));
-      DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(GetDeadline()));
-      if (session_.IsServing() && pin >= session_.min_epoch()) {
-        co_return Status();
-      }
-      runtime_.Count<"repack.stale_pins">();
-    }
-    co_return MakeError(StatusCode::kUnavailable, "log {} has ended", session_.log().ToString());
-  }
-
-  // Appends one record for a prefix of `references`, and removes that prefix. Returns the record's
-  // position, or nullopt if none of these parts moves.
-  std::optional<uint64_t> AppendRelocation(std::span<const PartReference>& references,
-                                           const MoveMap& moves) {
-    Record record;
-    absl::flat_hash_set<const SerializedPart*> visited_parts;
-    size_t manifest_bytes = 0;
-    for (; !references.empty() && manifest_bytes < tuning_.record_manifest_bytes;
-         references = references.subspan(1)) {
-      const auto& [namespace_name, part] = references.front();
-      const ShardLeaderPointer shard = session_.Find(ShardId(namespace_name));
-      // S23: the part is still the one whose locations are replaced.
-      if (shard == nullptr || shard->state().FindPart(part->name()) != part ||
-          !visited_parts.insert(part.get()).second) {
-        continue;
-      }
-      pb::Part added = part->Decode();
-      std::optional<pb::Content> content = RelocateContent(added.content(), moves);
-      if (!content) {
-        continue;
-      }
-      if (record.changes.empty() ||
-          record.changes.back().header.namespace_name() != namespace_name) {
-        pb::Change& change = record.changes.emplace_back(shard->CreateChange()).header;
-        change.set_time_ms(runtime_.GetWallTimeMs());
-        change.set_is_relocation(true);
-      }
-      manifest_bytes += content->files().size();
-      *added.mutable_content() = *std::move(content);
-      record.changes.back().removed.push_back(part);
-      record.changes.back().added.push_back(SerializePart(added));
-      runtime_.Count<"repack.relocated_parts">();
-    }
-    if (record.changes.empty()) {
-      return std::nullopt;
-    }
-    return session_.Append(std::move(record));
+    co_return co_await relocator_.MoveObjects(usages, [&] { return FindReferences(object_ids); });
   }
 
   const RepackTuning& tuning_;
   Runtime& runtime_;
   LogSession& session_;
   EpochTracker& epochs_;
-  HoldTable& holds_;
+
   const Duration interval_;  // Of the collector.
   const Duration settle_delay_;
   CountingStore<"repack.store_requests"> store_;
@@ -314,7 +239,7 @@ class LogRepacker {
   RunCache index_cache_;
   TimePoint index_read_time_;
   uint64_t request_number_ = 0;  // Of the erasure request that `queue_` executes.
-  SpanCopier copier_;
+  Relocator relocator_;
 };
 
 }  // namespace

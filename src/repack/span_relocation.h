@@ -41,6 +41,12 @@ struct ObjectUsage {
 
 using UsageMap = std::map<std::string, ObjectUsage>;  // By encoded object id.
 
+// Returns true if the parts use the object without filling it (S35). They never fill a segment,
+// since it holds records too.
+inline bool MayKeepRemovedData(const ObjectUsage& usage) {
+  return usage.used_bytes != 0 && usage.used_bytes != usage.object_size;
+}
+
 // Returns what `references`, which may repeat a part, use of each of `object_ids`. A corrupt
 // manifest uses no extent, and RelocateContent does not move it.
 UsageMap MeasureUsage(const std::vector<std::string>& object_ids,

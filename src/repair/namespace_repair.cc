@@ -6,7 +6,9 @@
 
 #include "attempt/replacement.h"
 #include "base/names.h"
+#include "catalog/receipt_run.h"
 #include "format/keys.h"
+#include "fsck/fsck_receipts.h"
 #include "fsck/fsck_trace.h"
 #include "gc/retirement.h"
 #include "node/node_components.h"
@@ -20,14 +22,15 @@ namespace {
 
 class NamespaceRepair {
  public:
-  explicit NamespaceRepair(RepairContext& context) : context_(context), directory_(context.fsck) {}
+  NamespaceRepair(RepairContext& context, const LostRunMap& lost_runs)
+      : context_(context), lost_runs_(lost_runs), directory_(context.fsck) {}
 
   Task<Result<bool>> Run() {
     DEED_CO_RETURN_IF_ERROR(co_await TracePool());
     if (!trace_.IsComplete()) {
       DEED_CO_RETURN_IF_ERROR(co_await AskLeaders());
     }
-    if (trace_.IsComplete()) {
+    if (trace_.IsComplete() && lost_runs_.empty()) {
       co_return true;
     }
     DEED_CO_RETURN_IF_ERROR(co_await directory_.ScanLogs());
@@ -35,6 +38,11 @@ class NamespaceRepair {
       DEED_CO_RETURN_IF_ERROR(co_await PlanNamespace(name));
     }
     DEED_CO_RETURN_IF_ERROR(co_await PlanOtherNamespacesOfUnreadableLogs());
+    for (const auto& [name, keys] : lost_runs_) {
+      if (!moves_.contains(name)) {
+        DEED_CO_RETURN_IF_ERROR(co_await PlanNamespace(name));
+      }
+    }
     const bool is_complete = context_.options.discards_lost || !SkipMovesWithLosses();
     DEED_CO_RETURN_IF_ERROR(co_await MoveNamespaces());
     for (const LogId id : is_complete ? trace_.unreadable_logs : std::set<LogId>()) {
@@ -116,6 +124,12 @@ class NamespaceRepair {
           Rebind(name, locations.last_term, last_log->second->member()));
     }
     moves_[name] = {std::move(locations), !salvage.losses.empty()};
+    for (const ReceiptRunPointer& run : FindLostRuns(salvage.replica)) {
+      FsckProblem problem = DescribeLostReceipts(name, *run, "their pack is damaged");
+      salvage.losses.push_back({.namespace_name = name,
+                                .object_key = std::move(problem.object_key),
+                                .message = std::move(problem.message)});
+    }
     std::ranges::move(salvage.losses, std::back_inserter(context_.report.losses));
     co_return Status();
   }
@@ -201,7 +215,10 @@ class NamespaceRepair {
   // Returns the final state of the last term, after a release or a seal (S10).
   Task<Result<ShardReplica>> EndLastTerm(const Move& move) {
     const TermLocations& locations = move.locations;
-    if (!locations.logs.empty()) {
+    // The release of a term that has a snapshot in the marker is in effect.
+    const uint64_t released_term =
+        locations.marker.snapshot().empty() ? 0 : locations.marker.term();
+    if (!locations.logs.empty() && locations.logs.rbegin()->first > released_term) {
       DEED_CO_RETURN_IF_ERROR(co_await locations.logs.rbegin()->second->Seal());
     }
     DEED_CO_ASSIGN_OR_RETURN(Salvage salvage, co_await SalvageNamespace(context_.fsck, locations));
@@ -216,7 +233,28 @@ class NamespaceRepair {
       horizon.set_horizon_ms(std::max(horizon.horizon_ms(), context_.pool.clocks.GetMinTimeMs()));
       DEED_CO_RETURN_IF_ERROR(salvage.replica.ApplyPiece(DecodedPiece(std::move(piece))));
     }
+    DEED_CO_RETURN_IF_ERROR(DiscardLostRuns(salvage.replica));
     co_return std::move(salvage.replica);
+  }
+
+  std::vector<ReceiptRunPointer> FindLostRuns(const ShardReplica& replica) const {
+    const auto keys = lost_runs_.find(replica.id().namespace_name());
+    std::vector<ReceiptRunPointer> runs = replica.state().receipts().runs().entries();
+    std::erase_if(runs, [&](const ReceiptRunPointer& run) {
+      return keys == lost_runs_.end() || !keys->second.contains(GetRunKey(*run));
+    });
+    return runs;
+  }
+
+  // S14: an operation whose receipt such a run may have held stays unresolved.
+  Status DiscardLostRuns(ShardReplica& replica) const {
+    pb::SnapshotPiece piece;
+    pb::Horizon& horizon = *piece.mutable_horizon() = replica.state().horizon();
+    for (const ReceiptRunPointer& run : FindLostRuns(replica)) {
+      *piece.mutable_receipt_edit()->add_removed_runs() = *run;
+      horizon.set_horizon_ms(std::max(horizon.horizon_ms(), run->max_time_ms() + 1));
+    }
+    return replica.ApplyPiece(DecodedPiece(std::move(piece)));
   }
 
   Task<Status> Rebind(std::string name, uint64_t term, pb::Member leader) {
@@ -243,6 +281,7 @@ class NamespaceRepair {
   }
 
   RepairContext& context_;
+  const LostRunMap& lost_runs_;
   TermDirectory directory_;
   TraceSummary trace_;
   std::map<std::string, Move> moves_;
@@ -250,8 +289,8 @@ class NamespaceRepair {
 
 }  // namespace
 
-Task<Result<bool>> RepairNamespaces(RepairContext& context) {
-  NamespaceRepair repair(context);
+Task<Result<bool>> RepairNamespaces(RepairContext& context, const LostRunMap& lost_runs) {
+  NamespaceRepair repair(context, lost_runs);
   co_return co_await repair.Run();
 }
 

@@ -7,12 +7,14 @@
 
 #include "attempt/reader.h"
 #include "attempt/replacement.h"
+#include "base/names.h"
 #include "format/keys.h"
 #include "fsck/fsck.h"
 #include "node/node_core.h"
 #include "pool/binding.h"
 #include "pool/pool_setup.h"
 #include "pool/store_safety.h"
+#include "pool/unloaded_directory.h"
 #include "repair/control_repair.h"
 #include "repair/namespace_repair.h"
 
@@ -96,12 +98,38 @@ Task<Result<pb::Pool>> OpenOrRestorePool(PoolAccess& pool, const RepairOptions& 
 Task<Status> RepairBindingMarker(RepairContext& context, ShardId shard) {
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
                            co_await ReadBinding(context.pool, shard, context.GetDeadline()));
-  co_return co_await RaiseBindingMarker(context.pool, shard, GetOldestTermNumber(binding.value),
+  co_return co_await RaiseBindingMarker(context.pool, shard, GetMinMarkerTerm(binding.value),
                                         context.GetDeadline());
+}
+
+// The entry is due at once, so a leader will replace it by an exact one.
+Task<Status> RepairUnloadedEntry(RepairContext& context, ShardId shard) {
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await ReadBinding(context.pool, shard, context.GetDeadline()));
+  const auto add = [&](UnloadedEntryMap& entries) {
+    UnloadedEntry& entry = entries[shard.namespace_name()];
+    entry.set_namespace_name(shard.namespace_name());
+    entry.set_term(std::max(entry.term(), GetCurrentTerm(binding.value).term() - 1));
+    entry.set_wake_time_ms(1);
+    return true;
+  };
+  co_return co_await UpdateUnloadedDirectory(context.pool, GetUnloadedDirectoryIndex(shard), add,
+                                             context.GetDeadline());
+}
+
+LostRunMap FindDiscardedRuns(const FsckReport& check, const RepairOptions& options) {
+  LostRunMap runs;
+  for (const FsckProblem& problem : check.problems) {
+    if (problem.kind == FsckProblemKind::kLostReceipts && options.discards_lost) {
+      runs[problem.namespace_name].insert(problem.object_key);
+    }
+  }
+  return runs;
 }
 
 // Returns true if the index is to be rebuilt.
 Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& check) {
+  const LostRunMap lost_runs = FindDiscardedRuns(check, context.options);
   DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context.fsck));
   DEED_CO_RETURN_IF_ERROR(co_await RepairWriteOnceObjects(context));
   for (const FsckProblem& problem : check.problems) {
@@ -109,16 +137,20 @@ Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& chec
       DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
           problem.object_key, "rebuild the marker from the binding",
           RepairBindingMarker(context, ShardId(problem.namespace_name))));
+    } else if (problem.object_key.starts_with(kUnloadedDirectoryPrefix)) {
+      DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
+          problem.object_key, "list the unloaded namespace " + QuoteText(problem.namespace_name),
+          RepairUnloadedEntry(context, ShardId(problem.namespace_name))));
     }
   }
-  if (!context.fsck.survey.PreventsRebuild() &&
+  if (!context.fsck.survey.PreventsRebuild() && lost_runs.empty() &&
       std::ranges::none_of(check.problems, AffectsIndex)) {
     co_return false;
   }
   // S31: the counts are invalid from the first of these changes until the rebuild.
   DEED_CO_RETURN_IF_ERROR(co_await StopCollectorForRepair(context));
   DEED_CO_RETURN_IF_ERROR(co_await RepairLogRegisters(context));
-  co_return co_await RepairNamespaces(context);
+  co_return co_await RepairNamespaces(context, lost_runs);
 }
 
 void AddFinalCheck(FsckReport check, const RepairOptions& options, RepairReport& report) {
@@ -178,6 +210,11 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
     DEED_CO_ASSIGN_OR_RETURN(check, co_await CheckPool(pool, shard_count, fsck_options, timeout));
   }
   DEED_CO_RETURN_IF_ERROR(co_await RepairTrailers(context, check));
+  // Only the final check finds the runs that are corrupt, or whose namespace was unreadable.
+  if (!options.is_dry_run && !FindDiscardedRuns(check, options).empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(fsck_options.rebuild_index, co_await RepairProblems(context, check));
+    DEED_CO_ASSIGN_OR_RETURN(check, co_await CheckPool(pool, shard_count, fsck_options, timeout));
+  }
   AddFinalCheck(std::move(check), options, report);
   co_return report;
 }

@@ -8,6 +8,7 @@
 #include "catalog/version.h"
 #include "format/keys.h"
 #include "fsck/fsck_objects.h"
+#include "replica/marker_snapshot.h"
 #include "replica/replica_loading.h"
 #include "runtime/combinators.h"
 
@@ -25,6 +26,12 @@ class Salvager {
 
   // Returns the state at the end of `term`.
   Task<Result<Salvage>> SalvageTerm(uint64_t term) {
+    if (term > 0 && term == GetSnapshotTerm()) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          ShardReplica replica,
+          co_await DecodeMarker(context_.pool.runtime, ShardId(name_), locations_.marker));
+      co_return Salvage{std::move(replica)};
+    }
     if (!locations_.logs.contains(term)) {
       co_return co_await SkipUnknownTerms(term);
     }
@@ -50,9 +57,9 @@ class Salvager {
       const size_t section_loss_count = salvage->losses.size();
       DEED_CO_RETURN_IF_ERROR(co_await ReplayLog(log, checkpoint->position(), *salvage));
       if (salvage->losses.empty()) {
-        salvage->is_from_named_checkpoint = term == locations_.last_term &&
-                                            number == log.head().checkpoint_number() &&
-                                            log.head().state() != pb::Head::RETIRED;
+        salvage->is_from_named_checkpoint =
+            term == locations_.last_term && !entry->is_continuation() &&
+            number == log.head().checkpoint_number() && log.head().state() != pb::Head::RETIRED;
         co_return salvage;
       }
       // Every earlier starting point needs the same segments.
@@ -72,6 +79,10 @@ class Salvager {
   }
 
  private:
+  uint64_t GetSnapshotTerm() const {
+    return locations_.marker.snapshot().empty() ? 0 : locations_.marker.term();
+  }
+
   Salvage CreateEmptySalvage() const { return {ShardReplica(ShardId(name_))}; }
 
   void AddLoss(std::string key, std::string message, Salvage& salvage) const {
@@ -87,10 +98,16 @@ class Salvager {
 
   Task<Result<Salvage>> SkipUnknownTerms(uint64_t term) {
     const auto next = locations_.logs.upper_bound(term);
-    const uint64_t known_term = next == locations_.logs.begin() ? 0 : std::prev(next)->first;
-    const bool has_lost_snapshot = locations_.marker_term > std::max<uint64_t>(known_term, 1);
-    const bool are_terms_empty =
-        locations_.are_unknown_terms_empty && damaged_key_.empty() && !has_lost_snapshot;
+    const uint64_t known_term =
+        std::max(next == locations_.logs.begin() ? 0 : std::prev(next)->first,
+                 GetSnapshotTerm() < term ? GetSnapshotTerm() : 0);
+    const bool has_lost_marker = locations_.unloaded_term > known_term + 1;
+    const bool has_lost_snapshot = locations_.marker.term() > std::max<uint64_t>(known_term, 1);
+    const bool are_terms_empty = locations_.are_unknown_terms_empty && damaged_key_.empty() &&
+                                 !has_lost_snapshot && !has_lost_marker;
+    if (has_lost_marker && damaged_key_.empty()) {
+      damaged_key_ = GetBindingMarkerKey(name_);
+    }
     Salvage salvage = CreateEmptySalvage();
     if (known_term > 0) {
       DEED_CO_ASSIGN_OR_RETURN(salvage, co_await SalvageTerm(known_term));
@@ -109,13 +126,21 @@ class Salvager {
   Task<Result<Salvage>> LoadIntactSections(const pb::Checkpoint& checkpoint, TermState entry,
                                            bool skips_damage) {
     Salvage salvage = CreateEmptySalvage();
-    const auto load = [&] {
+    const auto load = [&]() -> Task<Status> {
       salvage.replica = ShardReplica(ShardId(name_));
+      if (entry.is_continuation()) {
+        DEED_CO_ASSIGN_OR_RETURN(Salvage base, co_await SalvageTerm(entry.term() - 1));
+        salvage.replica = std::move(base.replica);
+        salvage.replica.StartNextTerm();
+        if (salvage.losses.empty()) {
+          salvage.losses = std::move(base.losses);
+        }
+      }
       if (!salvage.losses.empty()) {
         salvage.replica.TolerateLostChanges();
       }
-      return LoadCheckpoint(context_.pool, checkpoint, entry, salvage.replica,
-                            context_.GetDeadline());
+      co_return co_await LoadCheckpoint(context_.pool, checkpoint, entry, salvage.replica,
+                                        context_.GetDeadline());
     };
     const Status status = co_await load();
     if (!IsDamage(status.code()) || !skips_damage) {

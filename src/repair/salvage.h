@@ -19,7 +19,8 @@ struct TermLocations {
   // The binding is intact, or every log is. So a term without an entry in `logs` has no record,
   // unless it precedes a snapshot.
   bool are_unknown_terms_empty = false;
-  uint64_t marker_term = 0;
+  pb::BindingMarker marker = {};
+  uint64_t unloaded_term = 0;  // The one that an intact binding lists (S36), or 0.
 };
 
 struct Salvage {

@@ -36,16 +36,20 @@ Task<Result<NamespaceDiagnosis>> TermDirectory::DiagnoseNamespace(std::string na
   const std::multimap<uint64_t, PartialLog*>& stored_terms = terms_[name];
   NamespaceDiagnosis diagnosis{.locations = {.namespace_name = std::move(name)}};
   TermLocations& locations = diagnosis.locations;
-  DEED_CO_ASSIGN_OR_RETURN(locations.marker_term,
-                           co_await FindMarkerTerm(context_.pool, shard, context_.GetDeadline()));
+  DEED_CO_ASSIGN_OR_RETURN(locations.marker,
+                           co_await FindMarker(context_.pool, shard, context_.GetDeadline()));
   const Result<BindingRevision> binding =
       co_await ReadBinding(context_.pool, shard, context_.GetDeadline());
   DEED_CO_RETURN_IF_ERROR(IsDamage(binding.code()) ? Status() : binding.status());
   const uint64_t bound_term = binding.ok() ? GetCurrentTerm(binding->value).term() : 0;
-  locations.last_term = std::max({uint64_t{1}, bound_term, locations.marker_term,
-                                  stored_terms.empty() ? 0 : stored_terms.rbegin()->first});
+  locations.last_term =
+      std::max({uint64_t{1}, bound_term,
+                locations.marker.term() + (locations.marker.snapshot().empty() ? 0 : 1),
+                stored_terms.empty() ? 0 : stored_terms.rbegin()->first});
   diagnosis.is_binding_lost = bound_term < locations.last_term;
   if (!diagnosis.is_binding_lost) {
+    locations.unloaded_term =
+        binding->value.terms(0).log_id() == 0 ? GetOldestTermNumber(binding->value) : 0;
     for (const pb::Binding::Term& term : binding->value.terms()) {
       if (PartialLog* log = FindLog({term.log_id()})) {
         locations.logs.emplace(term.term(), log);

@@ -1,11 +1,14 @@
 #include "replica/replica_loader.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
+#include "attempt/replacement.h"
 #include "base/names.h"
 #include "log/checkpoint.h"
+#include "replica/marker_snapshot.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -51,14 +54,17 @@ Task<Status> ReplicaLoader::CatchUp(TimePoint deadline) {
 Task<Status> ReplicaLoader::LoadUntilStable() {
   const TimePoint deadline = pool_.runtime.GetTime() + kLoadTimeout;
   std::string missed_section_error;
-  while (true) {
+  for (bool is_binding_fresh = false;; is_binding_fresh = true) {
     ShardReplica replica = TakeReplica();
-    const Status status = binding_.exists() ? co_await Load(replica, deadline) : Status();
-    const bool needs_marker = binding_.exists() && !(status.ok() && IsTermInProgress(replica));
+    Status status = binding_.exists() ? co_await Load(replica, deadline) : Status();
+    // S36: an unloaded term has one state, which was current when the binding was read.
+    if (status.ok() && is_binding_fresh && IsUnloaded(binding_.value)) {
+      replica_ = std::move(replica);
+      co_return Status();
+    }
     // S11: the load counts only if the binding still lists the same terms.
-    DEED_CO_ASSIGN_OR_RETURN(
-        BindingRevision binding,
-        co_await (needs_marker ? ReadVerifiedBinding : ReadBinding)(pool_, shard_, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding,
+                             co_await RereadBinding(replica, status, deadline));
     const bool is_pruned =
         GetOldestTermNumber(binding.value) != GetOldestTermNumber(binding_.value);
     const bool is_stable =
@@ -70,6 +76,9 @@ Task<Status> ReplicaLoader::LoadUntilStable() {
     if (!is_stable) {
       continue;
     }
+    if (status.code() == StatusCode::kCorrupt && std::exchange(allows_partial_, false)) {
+      continue;  // A complete load needs no summary.
+    }
     if (status.code() != StatusCode::kMissingObject) {
       co_return status.ok() ? status
                             : AddContext(status, "namespace " + QuoteText(shard_.namespace_name()));
@@ -78,13 +87,50 @@ Task<Status> ReplicaLoader::LoadUntilStable() {
     // whose key the error names, it is lost.
     pool_.runtime.Count<"node.sections_missed">();
     if (std::exchange(missed_section_error, status.message()) == status.message()) {
-      co_return MakeError(StatusCode::kCorrupt, "namespace {}: a checkpoint is missing: {}",
+      co_return MakeError(StatusCode::kCorrupt, "namespace {}: its stored state is missing: {}",
                           QuoteText(shard_.namespace_name()), status.message());
     }
   }
 }
 
+// Also reads the marker if the binding may be outdated (S30), which may void `load_status`.
+Task<Result<BindingRevision>> ReplicaLoader::RereadBinding(const ShardReplica& replica,
+                                                           Status& load_status,
+                                                           TimePoint deadline) {
+  if (!binding_.exists() ||
+      (load_status.ok() && (IsUnloaded(binding_.value) || IsTermInProgress(replica)))) {
+    co_return co_await ReadBinding(pool_, shard_, deadline);
+  }
+  uint64_t snapshot_term = 0;
+  Result<BindingRevision> binding =
+      co_await ReadVerifiedBinding(pool_, shard_, snapshot_term, deadline);
+  if (load_status.ok() && snapshot_term == replica.term() && !replica.is_released()) {
+    load_status = MakeError(StatusCode::kMissingObject,
+                            "{} is outdated: no log has the release of its term {}",
+                            GetBindingKey(shard_.namespace_name()), snapshot_term);
+  }
+  co_return binding;
+}
+
+Task<Status> ReplicaLoader::LoadUnloadedTerm(ShardReplica& replica, TimePoint deadline) {
+  const uint64_t term = GetOldestTermNumber(binding_.value);
+  DEED_CO_ASSIGN_OR_RETURN(pb::BindingMarker marker, co_await FindMarker(pool_, shard_, deadline));
+  if (marker.term() + 1 != term || marker.snapshot().empty()) {
+    co_return MakeError(StatusCode::kMissingObject, "{} has term {} and no snapshot of term {}",
+                        GetBindingMarkerKey(shard_.namespace_name()), marker.term(), term - 1);
+  }
+  pool_.runtime.Count<"node.marker_snapshots_read">();
+  DEED_CO_ASSIGN_OR_RETURN(replica,
+                           co_await DecodeMarker(pool_.runtime, shard_, std::move(marker)));
+  replica.StartNextTerm();
+  replica.PassCheckpoint(0, /*is_released=*/true);
+  co_return Status();
+}
+
 Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
+  if (GetOldestTermNumber(binding_.value) > last_term_.value_or(UINT64_MAX)) {
+    co_return MakeError(StatusCode::kUnavailable, "the binding has dropped term {}", *last_term_);
+  }
   if (replica.term() < GetOldestTermNumber(binding_.value)) {
     replica.Reset();
   }
@@ -93,7 +139,7 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
   const Status preload_status = co_await PreloadCurrentTerm(replica, deadline);
   DEED_CO_ASSIGN_OR_RETURN(const ViewMap views, co_await refresh.Take());
   DEED_CO_RETURN_IF_ERROR(preload_status);
-  current_view_ = views.rbegin()->second;
+  current_view_ = views.empty() ? std::make_shared<LogView>() : views.rbegin()->second;
   // A log forgets a term once the binding drops it. The changes of later terms must not be applied
   // to a state that lacks it.
   if (views.size() > 1) {
@@ -104,11 +150,15 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
     }
   }
   // The newest snapshot makes all earlier terms unnecessary.
-  auto view = std::prev(views.end());
-  while (view != views.begin() &&
-         FindTerm(*view->second->checkpoint, {shard_.namespace_name(), view->first}) == nullptr) {
-    --view;
+  const auto newest = std::ranges::find_if(views | std::views::reverse, [this](const auto& entry) {
+    return FindSnapshot(*entry.second->checkpoint, {shard_.namespace_name(), entry.first}) !=
+           nullptr;
+  });
+  const bool has_snapshot = newest.base() != views.begin();
+  if (!has_snapshot && replica.term() == 0 && binding_.value.terms(0).log_id() == 0) {
+    DEED_CO_RETURN_IF_ERROR(co_await LoadUnloadedTerm(replica, deadline));
   }
+  auto view = has_snapshot ? std::prev(newest.base()) : views.begin();
   for (; view != views.end(); ++view) {
     DEED_CO_RETURN_IF_ERROR(co_await LoadTerm(replica, view->first, *view->second, deadline));
     if (std::next(view) != views.end() && !replica.is_released() && !view->second->is_sealed) {
@@ -128,15 +178,15 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
 Task<Status> ReplicaLoader::PreloadCurrentTerm(ShardReplica& replica, TimePoint deadline) {
   const pb::Binding::Term term = GetCurrentTerm(binding_.value);
   const std::shared_ptr<LogTail> tail = tail_cache_.Get({term.log_id()});
-  if (replica.term() != 0 || tail->view() != nullptr) {
+  if (replica.term() != 0 || tail->view() != nullptr || term.log_id() == 0 || last_term_) {
     co_return Status();
   }
   DEED_CO_ASSIGN_OR_RETURN(const auto checkpoint, co_await tail->GetCheckpoint(deadline));
   const pb::Checkpoint::TermState* entry =
-      FindTerm(*checkpoint, {shard_.namespace_name(), term.term()});
+      FindSnapshot(*checkpoint, {shard_.namespace_name(), term.term()});
   co_return entry == nullptr
       ? Status()
-      : co_await LoadCheckpoint(pool_, *checkpoint, *entry, replica, deadline);
+      : co_await LoadCheckpoint(pool_, *checkpoint, *entry, replica, deadline, allows_partial_);
 }
 
 Task<Result<ReplicaLoader::ViewMap>> ReplicaLoader::RefreshViews(uint64_t first_term,
@@ -144,7 +194,8 @@ Task<Result<ReplicaLoader::ViewMap>> ReplicaLoader::RefreshViews(uint64_t first_
   std::vector<pb::Binding::Term> terms;
   std::map<LogId, std::shared_ptr<LogTail>> tails;
   for (const pb::Binding::Term& term : binding_.value.terms()) {
-    if (term.term() >= first_term) {
+    if (term.term() >= first_term && term.term() <= last_term_.value_or(UINT64_MAX) &&
+        term.log_id() != 0) {
       terms.push_back(term);
       tails.emplace(LogId{term.log_id()}, tail_cache_.Get({term.log_id()}));
     }
@@ -170,17 +221,20 @@ Task<Result<ReplicaLoader::ViewMap>> ReplicaLoader::RefreshViews(uint64_t first_
 
 Task<Status> ReplicaLoader::LoadTerm(ShardReplica& replica, uint64_t term, const LogView& view,
                                      TimePoint deadline) {
-  if (const pb::Checkpoint::TermState* entry =
-          FindTerm(*view.checkpoint, {shard_.namespace_name(), term})) {
-    DEED_CO_RETURN_IF_ERROR(
-        co_await LoadCheckpoint(pool_, *view.checkpoint, *entry, replica, deadline));
-  } else if (replica.term() + 1 == term) {
+  const pb::Checkpoint::TermState* entry =
+      FindTerm(*view.checkpoint, {shard_.namespace_name(), term});
+  const bool has_snapshot = entry != nullptr && !entry->is_continuation();
+  if (!has_snapshot && replica.term() + 1 == term) {
     replica.StartNextTerm();
-  } else if (replica.term() != term) {
+  } else if (!has_snapshot && replica.term() != term) {
     const auto index = static_cast<int>(term - GetOldestTermNumber(binding_.value));
     co_return MakeError(StatusCode::kCorrupt,
                         "{} is outdated: no checkpoint holds the state before term {}",
                         GetHeadKey({binding_.value.terms(index).log_id()}), term);
+  }
+  if (entry != nullptr) {
+    DEED_CO_RETURN_IF_ERROR(co_await LoadCheckpoint(pool_, *view.checkpoint, *entry, replica,
+                                                    deadline, allows_partial_));
   }
   replica.PassCheckpoint(view.checkpoint->position(), /*is_released=*/false);
   co_return co_await LoadSegments(pool_.runtime, view.segments, replica);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "catalog/namespace_state.h"
@@ -35,13 +36,18 @@ class ReplicaLoader {
   // show (S11). Requires a successful Refresh, and that none is running.
   Task<Status> CatchUp(TimePoint deadline);
 
+  // Lets later calls of Refresh produce a partial replica, which only a leader can use (S38).
+  void AllowPartialState() { allows_partial_ = true; }
+  // Makes Refresh load the state at the end of `term`. That term must have ended.
+  void SetLastTerm(uint64_t term) { last_term_ = term; }
+
   const NamespaceState& state() const { return replica_.state(); }
   const BindingRevision& binding() const { return binding_; }
 
   // Returns true if the current term is released or its log is sealed, so the state is final (S10).
   bool IsTermEnded() const;
 
-  // Returns the current term's log. Requires that the binding exists.
+  // Returns the current term's log. Requires that the binding exists and is not unloaded.
   std::shared_ptr<LogTail> GetCurrentTail() const;
   const LogView& GetCurrentView() const { return *current_view_; }
 
@@ -53,7 +59,10 @@ class ReplicaLoader {
 
   bool IsTermInProgress(const ShardReplica& replica) const;
   Task<Status> LoadUntilStable();
+  Task<Result<BindingRevision>> RereadBinding(const ShardReplica& replica, Status& load_status,
+                                              TimePoint deadline);
   Task<Status> Load(ShardReplica& replica, TimePoint deadline);
+  Task<Status> LoadUnloadedTerm(ShardReplica& replica, TimePoint deadline);
   Task<Status> PreloadCurrentTerm(ShardReplica& replica, TimePoint deadline);
   Task<Result<ViewMap>> RefreshViews(uint64_t first_term, TimePoint deadline);
   Task<Status> LoadTerm(ShardReplica& replica, uint64_t term, const LogView& view,
@@ -62,6 +71,8 @@ class ReplicaLoader {
   PoolAccess& pool_;
   LogTailCache& tail_cache_;
   const ShardId shard_;
+  bool allows_partial_ = false;
+  std::optional<uint64_t> last_term_;
   BindingRevision binding_;
   std::map<LogId, std::shared_ptr<LogTail>> tails_;
   std::shared_ptr<const LogView> current_view_;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "log/checkpoint.h"
+#include "replica/section_reader.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -31,20 +32,6 @@ Task<Status> AdvanceOnWorker(Runtime& runtime, ShardReplica& replica, Step step)
   co_return result.first;
 }
 
-template <typename Message, typename Decoded>
-Task<Result<Decoded>> ReadAndParse(PoolAccess& pool, LogId log, Section section,
-                                   TrafficClass traffic_class, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(Cord bytes,
-                           co_await ReadSection(pool, log, section, traffic_class, deadline));
-  auto parse = [section, bytes = std::move(bytes)]() -> Result<Decoded> {
-    DEED_ASSIGN_OR_RETURN(const std::string decoded, DecodeSection(section, std::string(bytes)));
-    Message message;
-    DEED_RETURN_IF_ERROR(ParseMessage(decoded, message));
-    return Decoded(std::move(message));
-  };
-  co_return co_await RunOnWorker(pool.runtime, std::move(parse));
-}
-
 // Reads and parses `sections` in parallel, and passes each to `apply` in order, on a worker thread.
 template <typename Message, typename Decoded, typename Apply>
 Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> sections,
@@ -55,12 +42,13 @@ Task<Status> LoadSections(PoolAccess& pool, LogId log, std::span<const Section> 
   uint64_t requested_bytes = 0;
   uint64_t applied_bytes = 0;
   Condition applied;
+  const auto convert = [](Message message) { return Decoded(std::move(message)); };
   const auto read = [&](size_t index) -> Task<Status> {
     const uint64_t offset =
         std::exchange(requested_bytes, requested_bytes + GetDecodedSize(sections[index]));
     co_await applied.WaitUntil([&] { return offset - applied_bytes < kMaxReadAheadBytes; });
-    reads[index].Set(co_await ReadAndParse<Message, Decoded>(pool, log, sections[index],
-                                                             traffic_class, deadline));
+    reads[index].Set(co_await ReadAndConvertSection<Message>(pool, log, sections[index],
+                                                             traffic_class, deadline, convert));
     co_return Status();
   };
   TaskScope scope(pool.runtime);
@@ -123,13 +111,22 @@ Task<Status> UndoOverlap(Runtime& runtime, uint64_t delta_start, ShardReplica& r
 
 Task<Status> LoadCheckpoint(PoolAccess& pool, const pb::Checkpoint& checkpoint,
                             const pb::Checkpoint::TermState& entry, ShardReplica& replica,
-                            TimePoint deadline) {
+                            TimePoint deadline, bool allows_partial) {
   const LogId log{checkpoint.log_id()};
+  DEED_CHECK(!entry.is_continuation() || replica.term() == entry.term());
   std::vector<Section> pieces;
-  uint64_t delta_start = entry.snapshot(0).position();
-  if (replica.term() != entry.term() || replica.position() < delta_start) {
+  uint64_t delta_start = entry.is_continuation() ? 0 : entry.snapshot(0).position();
+  const bool starts_over = replica.term() != entry.term() || replica.position() < delta_start;
+  const bool uses_summary =
+      !entry.summary().empty() && (starts_over ? allows_partial : replica.is_partial());
+  if (starts_over) {
+    const auto& sections = uses_summary ? entry.summary() : entry.snapshot();
+    delta_start = sections[0].position();
     replica.Reset(entry.term(), delta_start);
-    pieces.assign(entry.snapshot().begin(), entry.snapshot().end());
+    pieces.assign(sections.begin(), sections.end());
+  }
+  if (uses_summary) {
+    replica.SetSummarizedTerm({log, entry});
   }
   std::vector<Section> segment_lists;
   for (const Section& delta : entry.deltas()) {

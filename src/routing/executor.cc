@@ -152,7 +152,7 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
     // S13, S16: the receipt comes first.
     std::optional<pb::Reply> outcome = outcomes_.FindBeforeExecution(*session, *home, search);
     if (!outcome) {
-      const Status status = co_await outcomes_.ReadPendingRuns(*session, search, deadline);
+      const Status status = co_await outcomes_.ReadMissingState(*session, home, search, deadline);
       if (!status.ok()) {
         co_return MakeErrorReply(status);
       }
@@ -191,7 +191,10 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       is_appended = true;
       continue;  // To the receipt.
     }
-    Status status = co_await preparer_.ReadCopiedParts(preparation, operation, deadline);
+    Status status = co_await preparation.LoadUsedNames(operation, deadline);
+    if (status.ok()) {
+      status = co_await preparer_.ReadCopiedParts(preparation, operation, deadline);
+    }
     if (status.ok()) {
       status = co_await preparer_.ColocateNamespaces(preparation, deadline);
     }

@@ -166,6 +166,10 @@ Task<Result<pb::Reply>> NamespaceReader::QueryOnce(PeerRequest& request, TimePoi
       }
       co_return co_await session->Query(shard, request.message, deadline);
     }
+    if (const auto cached = loaders_.find(id);
+        cached != loaders_.end() && IsUnloaded(cached->second.loader->binding().value)) {
+      co_return co_await QueryStore(request.message, deadline);  // Concurrent reads share one GET.
+    }
     std::optional<Route> route = directory_.FindRoute(id);
     while (route) {
       if (std::optional<pb::Reply> reply = co_await AskLeader(*route, request, deadline)) {
@@ -193,7 +197,7 @@ Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request,
                                                       : AnswerQuery({}, request.message, 0);
   }
   const Route route{binding.value.peer_address(), GetCurrentTerm(binding.value).term()};
-  if (route.address == identity_.peer_address) {
+  if (IsUnloaded(binding.value) || route.address == identity_.peer_address) {
     co_return co_await QueryStore(request.message, deadline);
   }
   if (route != failed_route) {
@@ -243,7 +247,8 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
   // A server adopts a namespace that has no leader, so that later reads are fast again.
-  if (identity_.mode == NodeMode::kServer && loader->binding().exists() && loader->IsTermEnded()) {
+  if (identity_.mode == NodeMode::kServer && loader->binding().exists() && loader->IsTermEnded() &&
+      !IsUnloaded(loader->binding().value)) {
     directory_.EstablishInBackground(id);
   }
   if (request.has_find_operation_id()) {

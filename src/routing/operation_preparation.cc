@@ -4,9 +4,25 @@
 #include <map>
 #include <utility>
 
+#include "catalog/used_names.h"
 #include "runtime/combinators.h"
 
 namespace deed {
+
+namespace {
+
+// S38: a partial shard plans only with the names that it knows.
+bool HasUsedNames(const ShardLeader& shard, const pb::Operation& operation) {
+  if (!shard.is_partial()) {
+    return true;
+  }
+  const auto names = GetUsedNames(operation, shard.namespace_name());
+  return names && std::ranges::all_of(*names, [&](const std::string& name) {
+           return shard.replica().IsNameKnown(name);
+         });
+}
+
+}  // namespace
 
 Preparation::Preparation(LogSession& session, const pb::Operation& operation)
     : session(session), mutated_names(GetMutatedNamespaces(operation)) {}
@@ -39,7 +55,7 @@ bool Preparation::CollectNamespaces(const pb::Operation& operation) {
   input.namespaces.clear();
   const auto add = [&](const std::string& name) {
     const ShardLeaderPointer shard = session.Find(ShardId(name));
-    if (shard == nullptr) {
+    if (shard == nullptr || !HasUsedNames(*shard, operation)) {
       input.namespaces.clear();
       return false;
     }
@@ -56,6 +72,20 @@ bool Preparation::CollectNamespaces(const pb::Operation& operation) {
     }
   }
   return add(input.home) && std::ranges::all_of(mutated_names, add);
+}
+
+Task<Status> Preparation::LoadUsedNames(const pb::Operation& operation, TimePoint deadline) {
+  std::set<std::string> namespace_names(mutated_names.begin(), mutated_names.end());
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    namespace_names.insert(mutation.source_namespace());
+  }
+  for (const std::string& name : namespace_names) {
+    if (ShardLeaderPointer shard = session.Find(ShardId(name)); shard && shard->is_partial()) {
+      DEED_CO_RETURN_IF_ERROR(co_await session.part_loader().LoadNames(
+          std::move(shard), GetUsedNames(operation, name), deadline));
+    }
+  }
+  co_return Status();
 }
 
 OperationPreparer::OperationPreparer(Runtime& runtime, EpochTracker& epochs, PeerClient& peers,

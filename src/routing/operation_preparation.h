@@ -29,6 +29,8 @@ class Preparation {
   // Sets `input.namespaces`, which the caller must release before it suspends or appends. Returns
   // false, and leaves it empty, if a namespace is not led here.
   bool CollectNamespaces(const pb::Operation& operation);
+  // Loads what CollectNamespaces needs of the partial shards that the session leads (S38).
+  Task<Status> LoadUsedNames(const pb::Operation& operation, TimePoint deadline);
 
   LogSession& session;
   const std::set<std::string> mutated_names;

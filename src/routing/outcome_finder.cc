@@ -17,6 +17,12 @@ pb::Operation CreateLookup(const pb::Request& request) {
   return operation;
 }
 
+// Returns nullopt if the search needs receipt runs, or the parts that `shard` lacks (S38).
+std::optional<pb::Reply> FindAtLeader(const ShardLeader& shard, OutcomeSearch& search) {
+  std::optional<pb::Reply> reply = search.FindOutcome(shard.state());
+  return shard.is_partial() && search.has_searched_parts() ? std::nullopt : std::move(reply);
+}
+
 }  // namespace
 
 Task<pb::Reply> OutcomeFinder::QueryLeader(SessionPointer session, const pb::Request& request,
@@ -27,13 +33,13 @@ Task<pb::Reply> OutcomeFinder::QueryLeader(SessionPointer session, const pb::Req
     Status status;
     if (!session->CanAppend(shard->id())) {
       status = co_await session->WaitUntilIdle(deadline);  // The state may be inside a record.
-    } else if (std::optional<pb::Reply> reply = search.FindOutcome(shard->state())) {
+    } else if (std::optional<pb::Reply> reply = FindAtLeader(*shard, search)) {
       const auto proof = RequiredProof::ForOutcome(session, *shard, *reply, deadline);
       status = co_await proof.Wait();
       proof.AddAttemptId(*reply);
       co_return status.ok() ? *std::move(reply) : MakeErrorReply(status);
     } else {
-      status = co_await ReadPendingRuns(*session, search, deadline);
+      status = co_await ReadMissingState(*session, shard, search, deadline);
     }
     if (!status.ok()) {
       co_return MakeErrorReply(status);
@@ -61,7 +67,7 @@ std::optional<pb::Reply> OutcomeFinder::FindBeforeExecution(LogSession& session,
                                                             OutcomeSearch& search) {
   const pb::Horizon& horizon = home.state().horizon();
   if (horizon.service_times_ms().empty() && horizon.revoked_horizon_ms() <= horizon.horizon_ms()) {
-    return search.FindOutcome(home.state());
+    return FindAtLeader(home, search);
   }
   const uint64_t now_ms = pool_.clocks.GetMaxTimeMs();
   const uint64_t start_time_ms = now_ms - (pool_.runtime.GetTime() - start_time_) / 1ms;
@@ -72,7 +78,7 @@ std::optional<pb::Reply> OutcomeFinder::FindBeforeExecution(LogSession& session,
     *change.header.mutable_horizon() = *std::move(lowered);
     session.Append({.changes = {std::move(change)}});
   }
-  std::optional<pb::Reply> reply = search.FindOutcome(home.state());
+  std::optional<pb::Reply> reply = FindAtLeader(home, search);
   if (reply && reply->code() == pb::Reply::NO_RECEIPT &&
       IsFromRevokedClock(horizon, search.id().GetTimestampMs(), now_ms)) {
     reply->set_code(pb::Reply::BELOW_HORIZON);
@@ -81,8 +87,11 @@ std::optional<pb::Reply> OutcomeFinder::FindBeforeExecution(LogSession& session,
   return reply;
 }
 
-Task<Status> OutcomeFinder::ReadPendingRuns(LogSession& session, OutcomeSearch& search,
-                                            TimePoint deadline) {
+Task<Status> OutcomeFinder::ReadMissingState(LogSession& session, ShardLeaderPointer home,
+                                             OutcomeSearch& search, TimePoint deadline) {
+  if (search.has_searched_parts() && home->is_partial()) {
+    co_return co_await session.part_loader().LoadNames(home, std::nullopt, deadline);
+  }
   DEED_CO_RETURN_IF_ERROR(co_await reader_.ReadPendingRuns(search, deadline));
   // A successor may have removed the run.
   co_return search.has_missing_run() ? co_await session.head().ProveOpen(deadline) : Status();

@@ -27,7 +27,8 @@ class OutcomeFinder {
                                                OutcomeSearch& search);
 
   // Reads the runs for which a search at a leader has asked.
-  Task<Status> ReadPendingRuns(LogSession& session, OutcomeSearch& search, TimePoint deadline);
+  Task<Status> ReadMissingState(LogSession& session, ShardLeaderPointer home, OutcomeSearch& search,
+                                TimePoint deadline);
 
  private:
   PoolAccess& pool_;

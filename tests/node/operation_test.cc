@@ -125,7 +125,7 @@ TEST_F(OperationTest, LargeSnapshotAndDropSurviveATakeover) {
   ASSERT_THAT(Commit(leader, transaction), IsCommitted());
   ASSERT_THAT(Commit(peer, {{Snapshot{"table", "backup"}}}), IsCommitted());
   ASSERT_THAT(Commit(peer, {{Drop{"table"}}}), IsCommitted());
-  EXPECT_EQ(cluster.GetCounters()["node.large_appends"], 3);
+  EXPECT_EQ(cluster.GetCounters()["node.large_appends"], 2);  // The drop is deferred.
   transaction = {};
   cluster.CrashNode(leader);
   cluster.CrashNode(peer);

@@ -143,6 +143,7 @@ TEST_F(ReceiptTest, AbortOfADerivedIdObeysTheWindowInItsText) {
 TEST_F(ReceiptTest, IdleNamespacesShareOnePackAndOneSegmentForEachStep) {
   SetRetention(2min);
   tuning().archive_interval = 1min;
+  cluster.default_config().tuning.unload.idle_timeout = 60min;
   sim::SimNode& node = cluster.StartNode("node");
   const uint64_t start_ms = GetTimeMs();
   for (int index = 0; index < 50; ++index) {

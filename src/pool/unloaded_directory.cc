@@ -1,0 +1,82 @@
+#include "pool/unloaded_directory.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "attempt/replacement.h"
+#include "format/keys.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+// Covers the steps of expiry, and the service that a restarted leader needs before it.
+constexpr uint64_t kWakeMarginDivisor = 8;
+
+UnloadedEntryMap GetEntryMap(pb::UnloadedDirectory directory) {
+  UnloadedEntryMap entries;
+  for (UnloadedEntry& entry : *directory.mutable_entries()) {
+    std::string name = entry.namespace_name();
+    entries.try_emplace(entries.end(), std::move(name), std::move(entry));
+  }
+  return entries;
+}
+
+}  // namespace
+
+uint32_t GetUnloadedDirectoryIndex(const ShardId& shard) {
+  return ComputeCrc32c(shard.namespace_name()) % kUnloadedDirectoryCount;
+}
+
+std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t term,
+                                                 const NamespaceState& state,
+                                                 uint64_t receipt_retention_ms, uint64_t now_ms) {
+  const std::optional<uint64_t> newest_ms = state.receipts().FindNewestTimeMs();
+  if (!newest_ms && state.parts().empty()) {
+    return std::nullopt;
+  }
+  UnloadedEntry entry;
+  entry.set_namespace_name(shard.namespace_name());
+  entry.set_term(term);
+  if (newest_ms) {  // An id that is ahead of the clock does not delay the others (S33).
+    entry.set_wake_time_ms(std::max(std::min(*newest_ms, now_ms) + receipt_retention_ms, now_ms) +
+                           receipt_retention_ms / kWakeMarginDivisor);
+  }
+  return entry;
+}
+
+Task<Result<UnloadedEntryMap>> ReadUnloadedDirectory(PoolAccess& pool, uint32_t directory_index,
+                                                     TimePoint deadline) {
+  auto directory = co_await FindRegister<pb::UnloadedDirectory>(
+      pool, GetUnloadedDirectoryKey(directory_index), deadline);
+  DEED_CO_RETURN_IF_ERROR(IsDamage(directory.code()) ? pool.guard->status() : directory.status());
+  co_return directory.ok() ? GetEntryMap(std::move(directory->value)) : UnloadedEntryMap();
+}
+
+Task<Status> UpdateUnloadedDirectory(PoolAccess& pool, uint32_t directory_index,
+                                     std::function<bool(UnloadedEntryMap&)> edit,
+                                     TimePoint deadline) {
+  const auto edit_message = [&](pb::UnloadedDirectory& directory) {
+    UnloadedEntryMap entries = GetEntryMap(std::exchange(directory, {}));
+    const bool is_changed = edit(entries);
+    for (auto& [name, entry] : entries) {
+      *directory.add_entries() = std::move(entry);
+    }
+    return is_changed;
+  };
+  const std::string key = GetUnloadedDirectoryKey(directory_index);
+  auto base = co_await FindRegister<pb::UnloadedDirectory>(pool, key, deadline);
+  if (base.code() == StatusCode::kCorrupt) {
+    co_return co_await RepairRegister<pb::UnloadedDirectory>(pool, key, edit_message, deadline);
+  }
+  DEED_CO_RETURN_IF_ERROR(base.status());
+  const Status status = (co_await UpdateRegister<pb::UnloadedDirectory>(pool, key, edit_message,
+                                                                        deadline, *std::move(base)))
+                            .status();
+  // The object is still missing after an unresolved creation.
+  co_return status.code() == StatusCode::kCorrupt&& pool.guard->status().ok()
+      ? Status(StatusCode::kUnavailable, status.message())
+      : status;
+}
+
+}  // namespace deed

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// When a leader unloads a shard. Every value is safe; see journal/unloading.md.
+struct UnloadTuning {
+  // The time without an operation or a read. By default it is the collector's retention period plus
+  // `min_led_time`. It grows by itself for each `timeout_step_bytes` of state, which cost more to
+  // load again.
+  std::optional<Duration> idle_timeout;
+  size_t timeout_step_bytes = size_t{1} << 20;
+  // After an adoption, so that the request that caused it arrives first.
+  Duration min_led_time = 10s;
+  // A larger state stays with its leader, since a marker is read and written whole.
+  size_t max_state_bytes = size_t{16} << 20;
+  // The shards that share the writes to the directory.
+  size_t batch_shard_count = 1024;
+};
+
+}  // namespace deed

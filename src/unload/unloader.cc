@@ -1,0 +1,238 @@
+#include "unload/unloader.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/logging.h"
+#include "pool/binding.h"
+#include "pool/unloaded_directory.h"
+#include "replica/marker_snapshot.h"
+#include "runtime/backoff.h"
+#include "runtime/offload.h"
+#include "unload/shard_isolator.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxShardsInFlight = 64;
+constexpr size_t kMaxBatchStateBytes = size_t{32} << 20;
+// Encoding this many bytes of state takes about a millisecond.
+constexpr size_t kMaxInlineStateBytes = size_t{64} << 10;
+constexpr Duration kStepTimeout = 30s;
+// A slower store gets no load from unloading.
+constexpr Duration kMaxHealthyStall = 500ms;
+
+using ShardList = std::vector<ShardLeaderPointer>;
+
+// The unloader of one log.
+class LogUnloader {
+ public:
+  LogUnloader(const UnloaderDependencies& node, const UnloadTuning& tuning,
+              const RepackTuning& repack_tuning, Duration retention, LogSession& session)
+      : node_(node),
+        tuning_(tuning),
+        idle_timeout_(tuning.idle_timeout.value_or(retention + tuning.min_led_time)),
+        session_(session),
+        pool_(node.pool.CreateBackgroundAccess(node.pool.store)),
+        isolator_(pool_, repack_tuning, session, node.epochs, node.holds, node.references) {}
+
+  Task<> Run() {
+    while (true) {
+      co_await Sleep(runtime_, runtime_.AddJitter(tuning_.min_led_time / 2));
+      std::deque<ShardLeaderPointer> shards = FindIdleShards();
+      while (!shards.empty() && MayUnload()) {
+        ShardList batch;
+        for (size_t state_bytes = 0; !shards.empty() && state_bytes < kMaxBatchStateBytes &&
+                                     batch.size() < tuning_.batch_shard_count;
+             shards.pop_front()) {
+          state_bytes += batch.emplace_back(shards.front())->state().EstimateEncodedBytes();
+        }
+        co_await UnloadShards(std::move(batch));
+      }
+    }
+  }
+
+ private:
+  // A released term would delay the report of an erasure request.
+  bool MayUnload() const {
+    return session_.IsServing() && session_.GetStallDuration() < kMaxHealthyStall &&
+           node_.epochs.erasure_request_number() == 0;
+  }
+
+  // Returns those of one directory object next to each other.
+  std::deque<ShardLeaderPointer> FindIdleShards() const {
+    std::array<ShardList, kUnloadedDirectoryCount> groups;
+    for (const auto& [id, shard] : session_.shards()) {
+      if (IsIdle(*shard)) {
+        groups.at(GetUnloadedDirectoryIndex(id)).push_back(shard);
+      }
+    }
+    std::deque<ShardLeaderPointer> shards;
+    for (const ShardList& group : groups) {
+      shards.insert(shards.end(), group.begin(), group.end());
+    }
+    return shards;
+  }
+
+  // Before the first use in this term, the newest receipt shows the last one.
+  Duration GetIdleDuration(const ShardLeader& shard) const {
+    const Duration duration =
+        runtime_.GetTime() - shard.last_use_time().value_or(shard.adoption_time());
+    if (shard.last_use_time()) {
+      return duration;
+    }
+    const uint64_t now_ms = runtime_.GetWallTimeMs();
+    const uint64_t newest_ms = shard.state().receipts().FindNewestTimeMs().value_or(0);
+    return std::max<Duration>(duration,
+                              std::chrono::milliseconds(now_ms - std::min(now_ms, newest_ms)));
+  }
+
+  bool IsIdle(const ShardLeader& shard) const {
+    const Duration idle_duration = GetIdleDuration(shard);
+    if (idle_duration < idle_timeout_ ||
+        runtime_.GetTime() - shard.adoption_time() < tuning_.min_led_time) {
+      return false;
+    }
+    const NamespaceState& state = shard.state();
+    const size_t state_bytes = state.EstimateEncodedBytes();
+    bool has_removed_names = false;  // They expire only at a leader.
+    state.replaced_versions().VisitEntriesAfter(0, [&](const pb::ReplacedVersions& versions) {
+      has_removed_names = has_removed_names || !versions.last_name().empty();
+    });
+    return state_bytes <= tuning_.max_state_bytes &&
+           idle_duration >= idle_timeout_ * (1 + state_bytes / tuning_.timeout_step_bytes) &&
+           !has_removed_names && !shard.is_partial() && !state.part_table().has_drops();
+  }
+
+  // A release that is deferred would follow further changes.
+  bool CanRelease(const ShardLeaderPointer& shard) const {
+    return session_.Find(shard->id()) == shard && !session_.is_busy() && !shard->is_locked() &&
+           !shard->is_release_requested() && IsIdle(*shard);
+  }
+
+  Task<> UnloadShards(ShardList shards) {
+    std::map<uint32_t, ShardList> groups;  // The released shards, by directory index.
+    const auto release = [&](size_t index) -> Task<Status> {
+      if (co_await ReleaseIfIdle(shards[index])) {
+        groups[GetUnloadedDirectoryIndex(shards[index]->id())].push_back(shards[index]);
+      }
+      co_return Status();
+    };
+    std::ignore = co_await RunInParallel(runtime_, shards.size(), kMaxShardsInFlight, release);
+    auto group = groups.begin();
+    ShardList listed_shards;
+    const auto list = [&](size_t /*index*/) -> Task<Status> {
+      const auto& [directory_index, members] = *group++;
+      if (co_await Retry([&] { return AddToDirectory(directory_index, members); })) {
+        listed_shards.insert(listed_shards.end(), members.begin(), members.end());
+      }
+      co_return Status();
+    };
+    std::ignore = co_await RunInParallel(runtime_, groups.size(), kMaxShardsInFlight, list);
+    const auto store = [&](size_t index) { return StoreState(*listed_shards[index]); };
+    std::ignore = co_await RunInParallel(runtime_, listed_shards.size(), kMaxShardsInFlight, store);
+    session_.RequestCheckpoint();
+  }
+
+  // Returns true once the release is in effect.
+  Task<bool> ReleaseIfIdle(ShardLeaderPointer shard) {
+    if (!CanRelease(shard)) {
+      co_return false;
+    }
+    if (!co_await isolator_.IsolateShard(*shard)) {
+      shard->RecordUse(runtime_.GetTime());  // Delays the next try.
+      co_return false;
+    }
+    if (!CanRelease(shard)) {
+      co_return false;
+    }
+    shard->ExpireRemovals();
+    node_.receipts.ExpireShard(session_, *shard);
+    co_return (co_await session_.Release(shard, kNoDeadline)).ok();
+  }
+
+  Task<Status> AddToDirectory(uint32_t directory_index, const ShardList& shards) {
+    const auto add = [&](UnloadedEntryMap& entries) {
+      bool is_changed = false;
+      for (const ShardLeaderPointer& shard : shards) {
+        const auto stored = entries.find(shard->namespace_name());
+        if (stored != entries.end() && stored->second.term() >= shard->term()) {
+          continue;
+        }
+        if (std::optional<UnloadedEntry> entry = CreateUnloadedEntry(
+                shard->id(), shard->term(), shard->state(), node_.settings.receipt_retention_ms(),
+                runtime_.GetWallTimeMs())) {
+          entries[shard->namespace_name()] = *std::move(entry);
+          is_changed = true;
+        } else if (stored != entries.end()) {
+          entries.erase(stored);
+          is_changed = true;
+        }
+      }
+      return is_changed;
+    };
+    co_return co_await UpdateUnloadedDirectory(pool_, directory_index, add, GetDeadline());
+  }
+
+  Task<Status> StoreState(const ShardLeader& shard) {
+    auto encode = [term = shard.term(), snapshot = shard.state().TakeSnapshot(),
+                   piece_bytes = session_.tuning().log.section_bytes]() mutable {
+      return EncodeMarker(term, std::move(snapshot), piece_bytes);
+    };
+    const pb::BindingMarker marker = co_await RunOnWorkerIf(
+        shard.state().EstimateEncodedBytes() > kMaxInlineStateBytes, runtime_, std::move(encode));
+    if (co_await Retry(
+            [&] { return BindUnloadedTerm(pool_, shard.id(), marker, GetDeadline()); })) {
+      runtime_.Count<"node.shards_unloaded">();
+    }
+    co_return Status();
+  }
+
+  // After a permanent error, the shard stays in the checkpoint as released, until its next use.
+  Task<bool> Retry(std::function<Task<Status>()> step) {
+    Backoff backoff(runtime_, 100ms, 5s);
+    while (true) {
+      const Status status = co_await step();
+      if (status.ok()) {
+        co_return true;
+      }
+      if (!IsTransient(status.code())) {
+        GetLogger().warn("cannot unload an idle namespace: {}", status.message());
+        co_return false;
+      }
+      co_await backoff.Wait();
+    }
+  }
+
+  TimePoint GetDeadline() const { return runtime_.GetTime() + kStepTimeout; }
+
+  const UnloaderDependencies& node_;
+  Runtime& runtime_ = node_.pool.runtime;
+  const UnloadTuning& tuning_;
+  const Duration idle_timeout_;
+  LogSession& session_;
+  PoolAccess pool_;
+  ShardIsolator isolator_;
+};
+
+}  // namespace
+
+Task<> RunUnloader(UnloaderDependencies node, UnloadTuning tuning, RepackTuning repack_tuning,
+                   Duration retention) {
+  while (true) {
+    co_await node.own_log.WaitUntilOpen();
+    const SessionPointer session = node.own_log.GetSession();
+    LogUnloader unloader(node, tuning, repack_tuning, retention, *session);
+    TaskScope scope(node.pool.runtime);
+    scope.Spawn(unloader.Run());
+    co_await session->writer().WaitUntilEnded();
+  }
+}
+
+}  // namespace deed
