@@ -30,3 +30,18 @@ A listing still waits for all parts, and the successor still writes one snapshot
 
 ## Measurements
 
+`bench/operations/measure_volume.py large 3000000`, on real processes with the `s3` model. Each column is one run, with a
+load average of 46, 87 and 105 on 32 cores. The parts are clones, so their sections compress unusually well, which
+favors the complete load.
+
+| | Before | S37 and S38 | And the two changes below |
+|---|---|---|---|
+| From the kill to the first commit | 4,599 ms | 2,251 ms | 1,386 ms |
+| Then a resolve; then a listing | 22; 29 ms | 67; 3,036 ms | 93; 2,941 ms |
+| Drop | 15,909 ms | 117 ms | 33 ms |
+| p99 of another table at 100 parts/s, before and during | 182; 12,171 ms | 163; 166 ms | 160; 178 ms |
+| Peak memory before and during the drop | 2,523; 3,154 MiB | 2,481; 2,545 MiB | 2,449; 2,535 MiB |
+
+The second column missed the 2 s. A summary was due only once the deltas were stored, so a burst of large records left
+its last deltas without one until the next round. A checkpoint now counts its own segments. The recovery of a failed log
+was rewritten between the same two runs, and the two gains were not measured apart.

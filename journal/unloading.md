@@ -37,3 +37,16 @@ because a register is read and written whole. A namespace that was active within
 
 ## Measurements
 
+`bench/operations/measure_volume.py idle 100000`, on real processes with the `express` model, `--gc-retention 5`, and a load
+average of about 70 on 32 cores. One run each. Half of the namespaces are dropped.
+
+| | Before | After |
+|---|---|---|
+| Led namespaces | 100,001 | 1 |
+| Resident memory; its peak while they are written | 405; 412 MiB | 51; 126 MiB |
+| Metadata of a checkpoint | 4,432,978 bytes | 280 bytes |
+| Exit on SIGTERM | 13.8 s | 0.25 s |
+| Median first and later resolve | 5; 6 ms | 12; 4 ms |
+| Median first and later publish | 9; 10 ms | 28; 9 ms |
+
+The remaining memory was not profiled. The node has bounded caches of routes and of register revisions, and the allocator keeps some.

@@ -11,7 +11,7 @@
 namespace deed {
 namespace {
 
-constexpr uint64_t kPassesPerRetention = 16;
+constexpr uint64_t kPassesPerRetention = 4;
 constexpr Duration kMinStepInterval = 250ms;
 constexpr Duration kStepTimeout = 30s;
 constexpr size_t kMaxShardsPerStep = 4096;

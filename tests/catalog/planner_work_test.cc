@@ -70,14 +70,16 @@ TEST_F(PlannerWorkTest, LargeManifestsExceedTheBudgetWithFewMutations) {
     EXPECT_FALSE(IsSmall(CreateOperation(type, "wide", 4, /*removes_file=*/true)));
   }
   EXPECT_TRUE(IsSmall(CreateOperation(pb::Mutation::REQUIRE, "wide", 50)));
-  EXPECT_FALSE(IsSmall(CreateOperation(pb::Mutation::DROP, "wide", 1)));
+  EXPECT_TRUE(IsSmall(CreateOperation(pb::Mutation::DROP, "wide", 1)));  // It is deferred.
+  EXPECT_FALSE(IsSmall(CreateOperation(pb::Mutation::DROP, "wide", 2)));
 }
 
 TEST_F(PlannerWorkTest, DropCountsOnlyThePartsWithItsPrefix) {
   AddParts("few", 3, 1);
   AddParts("many", 200, 1);
-  EXPECT_TRUE(IsSmall(CreateOperation(pb::Mutation::DROP, "few", 1)));
-  EXPECT_FALSE(IsSmall(CreateOperation(pb::Mutation::DROP, "many", 1)));
+  // Two drops in one namespace are not deferred.
+  EXPECT_TRUE(IsSmall(CreateOperation(pb::Mutation::DROP, "few", 2)));
+  EXPECT_FALSE(IsSmall(CreateOperation(pb::Mutation::DROP, "many", 2)));
   EXPECT_FALSE(IsSmall(CreateOperation(pb::Mutation::SNAPSHOT, "", 1)));
 }
 

@@ -148,11 +148,11 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  // The sum of all deltas is one reference for each extent of each bound part.
+  // The sum of all deltas is one reference for each extent of each bound or dropped part.
   void CheckReferences() {
     std::map<std::string, std::pair<int64_t, int64_t>> expected;
     for (const auto& [namespace_name, state] : states_) {
-      for (const auto& [name, part] : state->parts()) {
+      for (const PartPointer& part : state->TakeSnapshot().parts) {
         const pb::Content content = part->DecodeContent();
         const Result<pb::FileList> files = DecodeFiles(content);
         for (const pb::File& file : files->files()) {
