@@ -13,7 +13,7 @@ the gateway adapt it, and all run on the node's loop. Workers decode bodies abov
 entries, so that neither delays the log.
 
 The cost is that `--http-threads` has no effect: one thread does all of a node's socket I/O and TLS. A node that is
-saturated by its clients' TLS was not measured.
+saturated by its clients' TLS was not measured. [A later change](node-cpu.md) gave the option to the TLS threads.
 
 ## Results
 

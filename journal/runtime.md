@@ -30,6 +30,7 @@ A Task can be destroyed while its I/O is pending. With `async_read` and `async_w
 would have to share ownership of the socket and the buffer. `Stream` asks Asio only for readiness and
 makes the non-blocking call from the Task, so a callback holds nothing but a condition variable. The cost
 is one `epoll_ctl` for each wait. The completion variant was not built, so that cost was not measured.
+[A later change](node-cpu.md) replaced Asio's reactor with one registration for each socket.
 
 Beast parses heads and chunked bodies. A body with a Content-Length bypasses the parser and is read into
 its final memory. OpenSSL runs on a BIO of ours: its socket BIO would raise SIGPIPE in a host process, and

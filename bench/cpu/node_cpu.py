@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Measures the CPU time, wake-ups and system calls of nodes that use a store with TLS.
 
-Needs `perf` and the permission to trace. See docs/benchmark.md.
+Needs `perf` and the permission to trace. See docs/performance.md.
 """
 
 import argparse
 import contextlib
+import functools
 import json
 import secrets
 import shlex
@@ -22,6 +23,7 @@ from cluster_access import ClusterAccess, create_certificate, find_free_ports
 from deed_processes import BINARY_DIRECTORY, create_environment
 from processes import JsonObject, NodeProcess, Process
 
+PERF_TRY_COUNT = 3
 RAMP_S = 4
 WARMUP_S = RAMP_S + 2
 REPORTED_COUNTER_PREFIXES = ("net.", "store.", "log.segments", "attempt.hedged", "node.payloads")
@@ -37,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="has deed and deed-emulator")
     add("--node-bin-directory", type=Path, help="has another version of deed for the nodes")
     add("--node-arguments", type=shlex.split, default=[], help="further options")
+    add("--faults", type=Path, help="JSON file of the emulator's faults, set before the load")
     add("--profile", type=Path, help="write the nodes' samples to this perf.data file")
     return parser.parse_args()
 
@@ -67,7 +70,9 @@ def start_nodes(
         stack.callback(nodes[-1].stop)
         if index in (0, options.nodes - 1):  # The first node creates the pool.
             for node in nodes:
-                node.wait_until_ready(lambda url=node.url: caller.fetch_json(url + "/v1/status"))  # type: ignore[misc]
+                node.wait_until_ready(functools.partial(caller.fetch_json, node.url + "/v1/status"))
+    if options.faults:
+        caller.configure_emulator(access.endpoint, "faults", json.loads(options.faults.read_text()))
     return access, nodes
 
 
@@ -96,17 +101,24 @@ def sample_node(access: ClusterAccess, node: NodeProcess) -> Counter[str]:
     return totals
 
 
+def run_perf(arguments: list[str]) -> str:
+    """Returns its standard error. Retries, because perf fails if a thread ends as it attaches."""
+    for _ in range(PERF_TRY_COUNT):
+        result = subprocess.run(["perf", *arguments], check=False, capture_output=True, text=True)
+        if result.returncode == 0:
+            return result.stderr
+    raise RuntimeError(f"perf failed: {result.stderr}")
+
+
 def count_events(options: argparse.Namespace, nodes: list[NodeProcess]) -> dict[str, int]:
     """Blocks for the measured period."""
     target = ["-p", ",".join(str(node.description["pid"]) for node in nodes)]
     target += ["--", "sleep", str(options.duration)]
     if options.profile:
-        command = ["perf", "record", "-g", "-F", "2999", "-o", str(options.profile)]
-        subprocess.run(command + target, check=True)
+        run_perf(["record", "-g", "-F", "2999", "-o", str(options.profile), *target])
         return {}
-    command = ["perf", "stat", "-x,", "-e", "raw_syscalls:sys_enter", "-e", "sched:sched_switch"]
-    command += ["--filter", "prev_state == 1"]
-    output = subprocess.run(command + target, check=True, capture_output=True, text=True).stderr
+    events = ["-e", "raw_syscalls:sys_enter", "-e", "sched:sched_switch"]
+    output = run_perf(["stat", "-x,", *events, "--filter", "prev_state == 1", *target])
     counts = [int(line.partition(",")[0]) for line in output.splitlines()]
     return dict(zip(("system_calls", "wakeups"), counts, strict=True))
 
