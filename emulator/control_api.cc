@@ -70,6 +70,9 @@ Status ParseMethods(const Json& value, std::vector<StoreMethod>& output) {
 }
 
 Status ParseSetting(const std::string& name, const Json& value, FaultSettings& settings) {
+  if (name == "bucket") {
+    return ParseText(name, value, settings.bucket);
+  }
   if (name == "key_prefix" || name == "client") {
     return ParseText(name, value, name == "client" ? settings.client : settings.key_prefix);
   }

@@ -9,6 +9,7 @@
 #include "emulator/multipart_upload.h"
 #include "runtime/combinators.h"
 #include "s3_server/s3_error.h"
+#include "store/directory_bucket.h"
 
 namespace deed {
 namespace {
@@ -49,13 +50,13 @@ S3ObjectInfo DescribeObject(const StoredObject& object) {
 }
 
 // Hashes each piece as it arrives, while it is still in the cache.
-Task<Result<StoredObject>> ReceiveObject(S3BodyStream& body) {
+Task<Result<StoredObject>> ReceiveObject(S3BodyStream& body, bool is_hashed = true) {
   StoredObject object;
   EtagHasher hasher;
   for (bool has_ended = false; !has_ended;) {
     DEED_CO_ASSIGN_OR_RETURN(Cord piece, co_await body.ReadPiece());
     has_ended = piece.empty();
-    hasher.Update(piece);
+    hasher.Update(is_hashed ? piece : Cord());
     object.body.Append(std::move(piece));
   }
   object.size = object.body.size();
@@ -144,7 +145,11 @@ Task<Status> ModelBackend::DeleteBucket(const S3Request& request) {
 Task<Result<S3ObjectInfo>> ModelBackend::PutObject(const S3Request& request, S3BodyStream& body,
                                                    HttpHeaders metadata,
                                                    S3WriteCondition condition) {
-  DEED_CO_ASSIGN_OR_RETURN(StoredObject object, co_await ReceiveObject(body));
+  const bool has_md5_etag = !IsDirectoryBucket(request.bucket);
+  DEED_CO_ASSIGN_OR_RETURN(StoredObject object, co_await ReceiveObject(body, has_md5_etag));
+  if (!has_md5_etag) {
+    object.etag = EncodeHex(ViewBytes(request.exchange.GetLoop().GenerateBytes<16>()));
+  }
   object.metadata = EncodeMetadata(metadata);
   co_return co_await ExecutePut(request, std::move(object), std::move(condition), PutKind::kUpload);
 }
@@ -287,6 +292,7 @@ Task<Result<StoreReply>> ModelBackend::Execute(const S3Request& request,
   store_request.client =
       request.access_key_id.substr(std::min(client_offset, request.access_key_id.size()));
   store_request.arrival_time = request.arrival_time;
+  store_request.bucket = request.bucket;
   if (model_.IsLimited(store_request)) {
     DEED_CO_ASSIGN_OR_RETURN(store_request.permits, co_await FetchPermits(loop, store_request));
   }

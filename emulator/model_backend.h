@@ -25,6 +25,8 @@ class ModelBackend : public S3Backend {
 
   std::optional<std::string> FindSecretKey(std::string_view access_key_id) override;
 
+  bool SupportsDirectoryBuckets() const override { return true; }
+
   Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) override;
   Task<Result<S3BucketInfo>> GetBucket(const S3Request& request) override;
   Task<Status> CreateBucket(const S3Request& request) override;

@@ -31,6 +31,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "unloading.pml": [[]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
+    "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],
 }
 
 

@@ -9,7 +9,7 @@ PUBLIC_LAYER = "include/deed"
 PROTOCOL_LAYERS = {
     f"src/{name}"
     for name in (
-        *("attempt", "catalog", "log", "pool", "data", "gc", "replica", "peer", "leader"),
+        *("attempt", "zonal", "catalog", "log", "pool", "data", "gc", "replica", "peer", "leader"),
         *("placement", "routing", "repack", "unload", "node", "fsck", "repair", "service"),
     )
 }

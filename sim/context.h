@@ -16,6 +16,7 @@
 #include "sim/reporter.h"
 #include "sim/settings.h"
 #include "sim/store_oracle.h"
+#include "sim/zonal_oracle.h"
 
 namespace deed::sim {
 
@@ -74,6 +75,7 @@ struct Context {
   Reporter reporter;
   CatalogOracle catalog{reporter};
   StoreOracle store_oracle{reporter, catalog, settings.GetCommonOptions().collector.retention};
+  ZonalOracle zonal_oracle{reporter, store_oracle};
   AttemptOracle attempt_oracle{reporter, random};
   history::Checker history;
 

@@ -125,6 +125,7 @@ Task<> FaultDriver::SealLog(std::optional<LogId> log, Duration view_age) {
   }
   ModelStore store(context_.cluster.server(), "sealer");
   PoolAccess pool{context_.cluster.runtime(), store};
+  ZonalStore zonal(pool, context_.cluster.zonal_buckets().CreateFactory("sealer"));
   LogTail tail(pool, *log);
   if (view_age > Duration::zero()) {
     std::ignore = co_await tail.Refresh(end_time_);

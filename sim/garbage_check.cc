@@ -56,7 +56,7 @@ bool IsGarbage(const std::string& key, Context& context, const std::set<std::str
                const std::set<std::string>& index_keys) {
   const std::optional<ObjectId> id = ObjectId::ParseKey(key);
   if (!id) {
-    return key.starts_with("probe/") ||
+    return key.starts_with("probe/") || key.starts_with(kZonalCleanupDirectory) ||
            (ParseCollectorKey(key) && old_keys.contains(key) && !index_keys.contains(key));
   }
   if (id->kind() == ObjectId::Kind::kPack || id->kind() == ObjectId::Kind::kBlob) {
@@ -68,6 +68,39 @@ bool IsGarbage(const std::string& key, Context& context, const std::set<std::str
     return !is_segment || !log.seals.contains(id->GetNumber());
   }
   return old_keys.contains(key) && (is_segment || !log.RequiresCheckpoint(id->GetNumber()));
+}
+
+// Returns the keys of the standard bucket and of the zonal slots.
+std::set<std::string> ListAllKeys(Context& context) {
+  const std::vector<std::string> standard_keys = context.cluster.server().objects().ListKeys();
+  std::set<std::string> keys(standard_keys.begin(), standard_keys.end());
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    for (const std::string& key :
+         context.cluster.zonal_buckets().server(index).objects().ListKeys()) {
+      if (IsZonalSlotKey(RemoveSetDirectory(key))) {
+        keys.insert(RemoveSetDirectory(key));
+      }
+    }
+  }
+  return keys;
+}
+
+// S51: the final slot of a sealed log stays, and must not keep a segment that lost to its seal.
+std::string FindZonalGarbage(Context& context, const std::set<std::string>& old_keys) {
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    const ObjectTable& objects = context.cluster.zonal_buckets().server(index).objects();
+    for (const std::string& stored_key : objects.ListKeys()) {
+      const std::string key = RemoveSetDirectory(stored_key);
+      const std::optional<LogId> log = FindZonalLog(key);
+      if (log && (IsGarbage(key, context, old_keys, {}) ||
+                  (context.store_oracle.logs().at(*log).is_sealed &&
+                   index != context.zonal_oracle.lost_index() &&
+                   objects.Get(stored_key)->size > kTrailerBytes))) {
+        return fmt::format("{} in zonal bucket {}", key, index);
+      }
+    }
+  }
+  return "";
 }
 
 // Describes one thing that remains to be collected. Returns an empty string if there is none.
@@ -94,7 +127,7 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
       return key;
     }
   }
-  return "";
+  return FindZonalGarbage(context, old_keys);
 }
 
 }  // namespace
@@ -107,9 +140,7 @@ void CheckGarbageIsCollected(Context& context) {
     scheduler.RunUntil(has_violation, context.settings.duration);
   }
   context.reporter.Trace("waiting for the collector");
-  const ObjectTable& objects = context.cluster.server().objects();
-  const std::vector<std::string> keys = objects.ListKeys();
-  std::set<std::string> old_keys(keys.begin(), keys.end());
+  std::set<std::string> old_keys = ListAllKeys(context);
   const Duration interval = context.settings.GetCommonOptions().collector.interval;
   const Duration timeout = kCollectionTimeout + kMaxIdleRoundCount *
                                                     CollectorTuning().max_idle_interval_factor *
@@ -131,8 +162,9 @@ void CheckGarbageIsCollected(Context& context) {
     const uint64_t drained_count =
         std::min(empty_slot_budget, previous_count - std::min(previous_count, candidate_count));
     empty_slot_budget -= drained_count;
+    const std::set<std::string> keys = ListAllKeys(context);
     const size_t deleted_count =
-        std::erase_if(old_keys, [&](const std::string& key) { return !objects.Contains(key); });
+        std::erase_if(old_keys, [&](const std::string& key) { return !keys.contains(key); });
     if (deleted_count + drained_count > 0) {
       deadline = context.GetTime() + timeout;
     }

@@ -175,14 +175,16 @@ class Scenario {
       config.address = config.options.server_id = "copy";
       config.options.mode = follower.config().options.mode;
     }
-    SimNode copy_node(cluster_.scheduler(), copy, cluster_.network(), config);
+    SimNode copy_node(cluster_.scheduler(), copy, cluster_.zonal_buckets(), cluster_.network(),
+                      config);
     DEED_CHECK(copy_node.Run(copy_node.Start()).ok());
     copy_parts.merge(deployment_.PublishParts(copy_node, "-copy"));
     Acknowledge(deployment_.PublishParts(follower, "-original"));
     CheckParts(cluster_.StartNode("reader", NodeMode::kReadOnly));
 
     config.options.mode = NodeMode::kReadOnly;
-    SimNode copy_reader(cluster_.scheduler(), copy, cluster_.network(), config);
+    SimNode copy_reader(cluster_.scheduler(), copy, cluster_.zonal_buckets(), cluster_.network(),
+                        config);
     DEED_CHECK(copy_reader.Run(copy_reader.Start()).ok());
     acknowledged_ = copy_parts;
     CheckParts(copy_reader);

@@ -14,6 +14,7 @@
 #include "sim/damage/scenario.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
+#include "sim/zonal_slot_scenario.h"
 
 namespace deed::sim {
 namespace {
@@ -34,6 +35,11 @@ SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
     for (const auto& [name, value] : damage.counters) {
       result.counters[name] += value;
     }
+  }
+  if (seed % kSeedsPerDamageScenario == 1) {
+    const SeedResult slots = RunZonalSlotScenario(seed, is_tracing);
+    result.violations.insert(result.violations.end(), slots.violations.begin(),
+                             slots.violations.end());
   }
   return result;
 }

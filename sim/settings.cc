@@ -286,6 +286,15 @@ FaultMix DrawFaults(RandomSource& random, Duration duration) {
   return faults;
 }
 
+void AddZonalLogs(RandomSource& random, Settings& settings) {
+  settings.has_zonal_logs = true;
+  for (NodeConfig& node : settings.nodes) {
+    node.tuning.leader.zonal_poll_interval = random.DrawDuration(200ms, 2s);
+    VaryDuration(random, node.tuning.leader.log.zonal_fallback_delay, 5ms, 1s);
+    VaryDuration(random, node.tuning.repack.zonal_residence, 500ms, settings.duration);
+  }
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -321,6 +330,9 @@ Settings DrawSettings(RandomSource& random) {
   } else if (!has_collector_focus && !has_deposition_focus && settings.duration < 15s &&
              random.DrawBool(0.15)) {
     FocusOnRepeats(random, settings);
+  }
+  if (random.DrawBool(0.2)) {
+    AddZonalLogs(random, settings);
   }
   return settings;
 }

@@ -123,6 +123,7 @@ struct Settings {
 
   Duration duration{};  // Of the workload and the faults.
   LatencyModel store_latency;
+  bool has_zonal_logs = false;
   std::vector<NodeConfig> nodes;  // The first is a server that runs the collector.
   WorkloadSettings workload;
   FaultMix faults;

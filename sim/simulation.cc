@@ -9,6 +9,7 @@
 #include "sim/identity_scenarios.h"
 #include "sim/recovery_check.h"
 #include "sim/unsafe_store_check.h"
+#include "sim/zonal_faults.h"
 
 namespace deed::sim {
 namespace {
@@ -20,6 +21,7 @@ void RunWithFaults(Context& context, std::list<Host>& hosts) {
     hosts.emplace_back(context, index, settings.nodes[index].options.server_id, end_time);
   }
   const FaultDriver driver(context, hosts, end_time);
+  const ZonalFaultDriver zonal_driver(context, hosts);
   context.cluster.scheduler().RunUntil([&] { return !context.reporter.violations().empty(); },
                                        settings.duration);
   context.reporter.Trace("the faults end");
@@ -44,8 +46,14 @@ SeedResult RunSimulation(uint64_t seed, bool is_tracing) {
   }
   context.cluster.server().SetObserver([&](const AppliedChange& change) {
     context.attempt_oracle.Observe(change);
-    context.store_oracle.Observe(change);
+    context.zonal_oracle.ObserveStandard(change);
   });
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    context.cluster.zonal_buckets().server(index).SetObserver(
+        [&context, index](const AppliedChange& change) {
+          context.zonal_oracle.ObserveZonal(index, change);
+        });
+  }
   std::list<Host> hosts;
   RunWithFaults(context, hosts);
   CheckRecovery(context, hosts);

@@ -28,6 +28,7 @@ EVENT_KINDS = {
     "pause-leader": EventKind(10, 10, "busiest-node"),
     "rolling-restart": EventKind(30, 60),
     "restart-all": EventKind(10, 10),
+    "bucket-outage": EventKind(20, 10),
     "zone-loss": EventKind(15, 20, "last-zone"),
 }
 

@@ -10,6 +10,7 @@ from deed_processes import BINARY_DIRECTORY
 from fleet_events import EVENT_KINDS, schedule_events
 
 ZONE_COUNT = 3
+ZONAL_BUCKETS = [f"deed--az{index + 1}--x-s3" for index in range(ZONE_COUNT)]
 PORTS_PER_HOST = 2  # Coordination and emulator.
 PORTS_PER_NODE = 3  # API, and two alternating peer ports.
 
@@ -38,6 +39,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="has deed and deed-emulator")
     add("--node-bin-directory", type=Path, help="has another version of deed for the nodes")
     add("--no-zones", action="store_true", help="for a version whose nodes lack --zone")
+    add("--zonal-logs", action="store_true", help="keeps the logs in three zonal buckets")
     for program in ("bench", "node", "emulator"):
         add(f"--{program}-arguments", type=shlex.split, default=[], help="further options")
 
@@ -78,6 +80,8 @@ class FleetPlan:
         self.options = options
         self._secret = secret
         self.events = schedule_events(options.events, options.duration)
+        if not options.zonal_logs and any(event.name == "bucket-outage" for event in self.events):
+            raise ValueError("the event bucket-outage needs --zonal-logs")
         self.duration_s: int = self.events[-1].recovery_end_s if self.events else options.duration
         self.node_count: int = len(options.node_hosts) * options.nodes_per_host
         self.hosts: list[Host] = []

@@ -6,9 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from deed_processes import create_environment, run_deed
 from fleet_events import Event
 from fleet_node import FleetNode
-from fleet_plan import FleetPlan, Host
+from fleet_plan import ZONAL_BUCKETS, FleetPlan, Host
 from generator_output import EventScope, import_calls, import_timeline
 from host_run import HostRun
 from processes import Process
@@ -43,6 +44,8 @@ class NodeHost(HostRun):
         indexes = self.host.node_indexes
         if self.host.index == 0:
             self._start_nodes(indexes[:1])  # It creates the pool, so the others skip the probe.
+            if self.options.zonal_logs:
+                self._enable_zonal_logs()
             self.coordinator.publish_value("pool", True)
             indexes = indexes[1:]
         self.coordinator.wait_for_value("pool", self.plan.hosts[0])
@@ -93,6 +96,15 @@ class NodeHost(HostRun):
             self.processes.append(("node", self._nodes[-1].process))
         for node in self._nodes:
             node.wait_until_ready()
+
+    def _enable_zonal_logs(self) -> None:
+        """Restarts the running node, which would keep its log while it is idle."""
+        environment = create_environment(self.plan.get_access(0).get_environment())
+        executable = self.options.bin_directory / "deed"
+        run_deed("zonal", "enable", *ZONAL_BUCKETS, env=environment, executable=executable)
+        send_signal(self._nodes, signal.SIGKILL)
+        restart_killed_nodes(self._nodes)
+        self._nodes[0].wait_until_ready()
 
     def _build_generator_command(self) -> list[str]:
         options, indexes = self.options, self.host.node_indexes

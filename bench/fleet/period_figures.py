@@ -8,6 +8,13 @@ from processes import JsonObject
 QUANTILES = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1.0}
 DOLLARS_PER_MILLION = {"PUT": 5, "LIST": 5, "GET": 0.4, "HEAD": 0.4, "DELETE": 0}
 DOLLARS_PER_CROSS_ZONE_GB = 0.02
+# For a million of each unit that the nodes count. The sent bytes are stored for about 15 minutes.
+ZONAL_DOLLARS_PER_MILLION = {
+    "store.zonal_puts": 1.13,
+    "store.zonal_gets": 0.03,
+    "store.zonal_bytes_sent": (0.0032 + 0.11 * 15 / (30 * 24 * 60)) / 1000,
+    "store.zonal_bytes_received": 0.0006 / 1000,
+}
 WINDOW_S = 5
 MAX_VALID_LAG_MS = 50  # As in `deed bench`.
 
@@ -23,6 +30,7 @@ COSTS_PER_PART = {
     "node_cpu_us_per_part": "node.cpu_us",
     "store_puts_per_part": "emulator.PUT",
     "uploaded_bytes_per_part": "emulator.uploaded_bytes",
+    "zonal_uploaded_bytes_per_part": "store.zonal_bytes_sent",
     "cross_zone_bytes_per_part": "peer.cross_zone_bytes",
     "forwarded_operations_per_part": "node.operations_forwarded",
 }
@@ -79,7 +87,9 @@ def compute_rates(total: Measurements, duration_s: int) -> JsonObject:
 def compute_costs(total: Measurements) -> JsonObject:
     counts = total.counts
     dollars = sum(price * counts[f"emulator.{name}"] for name, price in DOLLARS_PER_MILLION.items())
-    read_dollars = counts["data.client_read_requests"] * DOLLARS_PER_MILLION["GET"]
+    dollars += sum(price * counts[name] for name, price in ZONAL_DOLLARS_PER_MILLION.items())
+    read_count = max(0, counts["data.client_read_requests"] - counts["zonal.byte_reads"])
+    read_dollars = read_count * DOLLARS_PER_MILLION["GET"]
     transfer_dollars = counts["peer.cross_zone_bytes"] * 1e6 / 1e9 * DOLLARS_PER_CROSS_ZONE_GB
     totals: dict[str, float] = {name: counts[term] for name, term in COSTS_PER_PART.items()}
     totals["dollars_per_million_parts"] = dollars

@@ -6,7 +6,7 @@ from pathlib import Path
 from coordination import REQUEST_TIMEOUT_S
 from deed_processes import wait_until
 from fleet_events import Event
-from fleet_plan import FleetPlan, Host
+from fleet_plan import ZONAL_BUCKETS, FleetPlan, Host
 from fleet_timeline import Sample
 from host_run import EXCHANGE_TIMEOUT_S, HostRun
 from host_usage import MEMORY_BYTES
@@ -31,6 +31,8 @@ class StoreHost(HostRun):
         arguments += [f"--tls-certificate-file={certificate}", f"--shard-ca-file={certificate}"]
         arguments += [f"--tls-key-file={options.tls_key_file}", f"--seed={self._shard_index}"]
         arguments += [f"--max-local-bytes={int(MEMORY_BYTES * LOCAL_MEMORY_FRACTION)}"]
+        if options.zonal_logs:
+            arguments += [f"--bucket={name}" for name in ("deed", *ZONAL_BUCKETS)]
         arguments += [f"--shard-index={self._shard_index}", *options.emulator_arguments, "--shard"]
         arguments += [self.plan.get_access(i).endpoint for i in range(len(self.plan.store_hosts))]
         address = f"{options.bind_address}:{self.host.emulator_port}"
@@ -50,6 +52,9 @@ class StoreHost(HostRun):
             name, settings = "limits", event.get_request_limits(self.plan.node_count)
         elif event.name == "brownout":
             settings = json.loads(Path(__file__).with_name("brownout.json").read_text())
+        elif event.name == "bucket-outage":
+            methods = ["PUT", "DELETE", "GET", "LIST"]
+            settings = {"bucket": ZONAL_BUCKETS[0], "methods": methods, "drop_reply": 1}
         elif event.name == "slow-store":
             settings = [
                 {"client": f"server-{index}", "latency_multiplier": SLOW_STORE_FACTOR}

@@ -80,6 +80,7 @@ class FaultInjector::Rule {
 
   bool MatchesRequest(const StoreRequest& request) const {
     return (settings_.client.empty() || settings_.client == request.client) &&
+           (settings_.bucket.empty() || settings_.bucket == request.bucket) &&
            (settings_.methods.empty() ||
             std::ranges::count(settings_.methods, request.method) > 0) &&
            std::ranges::any_of(request.keys, [this](const auto& key) { return MatchesKey(key); });

@@ -18,6 +18,7 @@ struct FaultSettings {
   std::string key_prefix;
   std::vector<StoreMethod> methods;
   std::string client;
+  std::string bucket;
 
   // Probabilities per write. The first four also apply to the reads that `methods` names.
   double drop_reply = 0;

@@ -31,6 +31,9 @@ class ModelServer {
   // Direct access, without faults, latency or counting.
   ObjectTable& objects() { return *objects_; }
 
+  // Empties the bucket. The requests that have arrived act on the old objects.
+  void DropObjects() { objects_ = std::make_shared<ObjectTable>(options().shard_count); }
+
   // Replaces the fault rules; an empty vector clears them.
   void SetFaults(const std::vector<FaultSettings>& rules) { model_.SetFaults(rules); }
 

@@ -143,7 +143,7 @@ FaultDecision StoreModel::AdmitRequest(StoreRequest& request) {
   FaultDecision decision;
   if (std::ranges::count(request.permits, true) == 0) {
     decision.fault = Fault::kRequestLimit;
-  } else if (options_.enforces_prefix_rates &&
+  } else if (options_.enforces_prefix_rates && !IsDirectoryBucket(request.bucket) &&
              !prefix_limiter.TryAcquire(key.substr(0, key.rfind('/') + 1), request.arrival_time)) {
     decision.fault = Fault::kPrefixRateLimit;
   } else {
@@ -164,12 +164,15 @@ FaultDecision StoreModel::AdmitRequest(StoreRequest& request) {
 StoreModel::Timing StoreModel::DrawTiming(const StoreRequest& request,
                                           const FaultDecision& decision) {
   const LatencyModel& model = options_.latency;
+  const bool is_express = IsDirectoryBucket(request.bucket) && model.write.p50 > Duration::zero();
+  const LatencyModel& distributions = is_express ? kExpressLatency : model;
   const bool is_write = IsWrite(request.method);
   SeededRandom random(options_.seed, request_count_++);
   const double z_score =
       model.DrawZScore(random, options_.seed, request.client, request.arrival_time);
-  Duration latency = ScaleDuration((is_write ? model.write : model.read).GetLatency(z_score),
-                                   decision.latency_multiplier);
+  Duration latency =
+      ScaleDuration((is_write ? distributions.write : distributions.read).GetLatency(z_score),
+                    decision.latency_multiplier);
   if (options_.defects.lets_racing_creates_win && request.condition.requires_absence) {
     latency = std::max(latency, kMinRaceLatency);
   }

@@ -68,7 +68,8 @@ class StoreModel {
   PartitionLimiter& limiter() { return limiter_; }
 
   bool IsLimited(const StoreRequest& request) const {
-    return limiter_.HasLimits() && request.client != options_.exempt_client;
+    return limiter_.HasLimits() && request.client != options_.exempt_client &&
+           !IsDirectoryBucket(request.bucket);
   }
 
   // Replaces the fault rules. Requests that have arrived keep their faults.

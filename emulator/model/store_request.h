@@ -11,6 +11,7 @@
 #include "emulator/model/object_table.h"
 #include "emulator/model/partition_limiter.h"
 #include "runtime/runtime.h"
+#include "store/directory_bucket.h"
 #include "store/object_store.h"
 
 namespace deed {
@@ -50,6 +51,8 @@ struct StoreRequest {
   std::optional<ByteRange> range;                        // GET and HEAD.
   ListQuery list_query;                                  // LIST.
   std::shared_ptr<TransferProgress> progress = nullptr;  // Only for a client on the same thread.
+  // A directory bucket has the `express` latencies, and no request limits.
+  std::string bucket = {};
 };
 
 enum class StoreOutcome {

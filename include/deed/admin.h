@@ -14,6 +14,7 @@
 #include "deed/collector_status.h"
 #include "deed/options.h"
 #include "deed/status.h"
+#include "deed/zonal_status.h"
 
 namespace deed {
 
@@ -184,6 +185,16 @@ class Admin {
   // with the collector's index. Stops the collector if the index endangers data. An error means
   // that the check did not finish.
   virtual Result<FsckReport> CheckPool(const FsckOptions& options) = 0;
+
+  // Makes the servers write their log slots to three S3 Express One Zone buckets in different
+  // zones, which must exist. Each server replaces its log within about 15 s. Calling it again
+  // replaces a bucket, or takes one back into use that has lost its objects.
+  virtual Status EnableZonalLogs(const std::vector<std::string>& bucket_names) = 0;
+  // The pool needs the buckets until GetZonalStatus shows that they hold no segments.
+  virtual Status DisableZonalLogs() = 0;
+  // Stops the deletions in a bucket that is lost for good, so that EraseGarbage can succeed.
+  virtual Status ForgetZonalBucket(const std::string& bucket_name) = 0;
+  virtual Result<ZonalStatus> GetZonalStatus() = 0;
 
   // Return a JSON object that describes a stored object, without file bytes or the peer secret.
   // `key` is relative to the pool.

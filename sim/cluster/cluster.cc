@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "zonal/zonal_config.h"
+
 namespace deed::sim {
 namespace {
 
@@ -14,13 +16,15 @@ void AddCounters(const Runtime& runtime, std::map<std::string, uint64_t>& sums) 
 }  // namespace
 
 Cluster::Cluster(const StoreModelOptions& store_options)
-    : scheduler_(store_options.seed), server_(runtime_, store_options) {}
+    : scheduler_(store_options.seed),
+      server_(runtime_, store_options),
+      zonal_buckets_(runtime_, store_options) {}
 
 SimNode& Cluster::AddNode(NodeConfig config) {
   if (config.address.empty()) {
     config.address = config.options.server_id;
   }
-  return nodes_.emplace_back(scheduler_, server_, network_, std::move(config));
+  return nodes_.emplace_back(scheduler_, server_, zonal_buckets_, network_, std::move(config));
 }
 
 SimNode& Cluster::StartNode(const std::string& server_id, NodeMode mode) {
@@ -33,6 +37,13 @@ SimNode& Cluster::StartNode(const std::string& server_id, NodeMode mode) {
     AbortOnFailedCheck(AddContext(status, server_id).message().c_str(), __FILE__, __LINE__);
   }
   return node;
+}
+
+void Cluster::EnableZonalLogs() {
+  ModelStore store(server_, "operator");
+  PoolAccess pool{runtime_, store};
+  ZonalStore zonal(pool, zonal_buckets_.CreateFactory("operator"));
+  DEED_CHECK(runtime_.Run(deed::EnableZonalLogs(pool, ZonalBuckets::GetNames(), kNoDeadline)).ok());
 }
 
 void Cluster::CrashNode(SimNode& node) {

@@ -24,6 +24,7 @@ class Cluster {
 
   Scheduler& scheduler() { return scheduler_; }
   ModelServer& server() { return server_; }
+  ZonalBuckets& zonal_buckets() { return zonal_buckets_; }
   Network& network() { return network_; }
   // A runtime that belongs to no node.
   SimRuntime& runtime() { return runtime_; }
@@ -36,6 +37,9 @@ class Cluster {
   // Runs the simulation until a new node has started, and aborts if it fails to. To restart a node,
   // pass its server id again.
   SimNode& StartNode(const std::string& server_id, NodeMode mode = NodeMode::kServer);
+
+  // Runs the simulation until the pool has zonal logs. Running servers follow later.
+  void EnableZonalLogs();
 
   // Destroys `node`. A Task of any other runtime may call this.
   void CrashNode(SimNode& node);
@@ -50,6 +54,7 @@ class Cluster {
   Scheduler scheduler_;
   SimRuntime runtime_{scheduler_};
   ModelServer server_;
+  ZonalBuckets zonal_buckets_;
   Network network_{scheduler_};
   NodeConfig default_config_;
   std::map<std::string, uint64_t> ended_node_counters_;

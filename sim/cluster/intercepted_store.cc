@@ -49,6 +49,15 @@ Task<Result<T>> InterceptedStore::Intercept(RequestInfo info, Task<Result<T>> re
   co_return *std::move(reply);
 }
 
+std::unique_ptr<InterceptedStore> InterceptedStore::CreateSibling(ObjectStore& store) {
+  auto sibling = std::make_unique<InterceptedStore>(runtime_, store, limits_);
+  sibling->SetInterceptor([this](StoreEvent event) {
+    event.is_zonal = true;
+    return interceptor_ ? interceptor_(event) : Duration::zero();
+  });
+  return sibling;
+}
+
 Task<Result<VersionToken>> InterceptedStore::Put(PutRequest request, TimePoint deadline) {
   RequestInfo info{.method = StoreMethod::kPut,
                    .key = request.key,

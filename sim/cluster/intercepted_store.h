@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,6 +23,7 @@ struct StoreEvent {
   size_t body_bytes = 0;  // Of the request or the reply.
   size_t key_count = 1;
   StatusCode code = StatusCode::kOk;  // Of a reply.
+  bool is_zonal = false;
 };
 
 // The most requests of each TrafficClass in flight. Further ones wait in arrival order.
@@ -40,10 +42,14 @@ class InterceptedStore final : public ObjectStore {
   InterceptedStore(SimRuntime& runtime, ObjectStore& store, ConnectionLimits limits = {})
       : runtime_(runtime),
         store_(store),
+        limits_(limits),
         control_connections_(limits.control_count),
         bulk_connections_(limits.bulk_count) {}
 
   void SetInterceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
+
+  // Returns the store of a zonal bucket, which has its own connections and this one's interceptor.
+  std::unique_ptr<InterceptedStore> CreateSibling(ObjectStore& store);
 
   Task<Result<VersionToken>> Put(PutRequest request, TimePoint deadline) override;
   Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override;
@@ -72,6 +78,7 @@ class InterceptedStore final : public ObjectStore {
 
   SimRuntime& runtime_;
   ObjectStore& store_;
+  const ConnectionLimits limits_;
   Semaphore control_connections_;
   Semaphore bulk_connections_;
   Interceptor interceptor_;

@@ -8,11 +8,13 @@
 
 namespace deed::sim {
 
-SimNode::SimNode(Scheduler& scheduler, ModelServer& server, Network& network, NodeConfig config)
+SimNode::SimNode(Scheduler& scheduler, ModelServer& server, ZonalBuckets& zonal_buckets,
+                 Network& network, NodeConfig config)
     : config_(std::move(config)),
       network_(network),
       runtime_(scheduler, config_.runtime),
-      model_store_(server, config_.address, config_.max_get_bytes) {}
+      model_store_(server, config_.address, config_.max_get_bytes),
+      zonal_(pool_, zonal_buckets.CreateFactory(config_.address, &store_, config_.max_get_bytes)) {}
 
 SimNode::~SimNode() {
   tasks_.CancelAll();

@@ -12,6 +12,7 @@
 #include "emulator/model/model_store.h"
 #include "node/node_core.h"
 #include "sim/cluster/intercepted_store.h"
+#include "sim/cluster/zonal_buckets.h"
 #include "sim/world/network.h"
 #include "sim/world/scheduler.h"
 
@@ -37,7 +38,8 @@ struct NodeConfig {
 // One simulated process with a node. Its Tasks run on runtime(). Uploads must be destroyed first.
 class SimNode {
  public:
-  SimNode(Scheduler& scheduler, ModelServer& server, Network& network, NodeConfig config);
+  SimNode(Scheduler& scheduler, ModelServer& server, ZonalBuckets& zonal_buckets, Network& network,
+          NodeConfig config);
   // A crash.
   ~SimNode();
 
@@ -82,6 +84,7 @@ class SimNode {
   ModelStore model_store_;
   InterceptedStore store_{runtime_, model_store_, config_.store_connections};
   PoolAccess pool_{runtime_, store_};
+  ZonalStore zonal_;
   std::optional<SimTransport> transport_;
   std::optional<NodeCore> core_;
   std::optional<Uploader> uploader_;

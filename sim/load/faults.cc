@@ -45,6 +45,28 @@ class FaultInjection {
     return WaitForEnd();
   }
 
+  Task<> CutOffZonalBucket() {
+    CutOffZonalBuckets(1);
+    return WaitForEnd();
+  }
+
+  Task<> CutOffTwoZonalBuckets() {
+    CutOffZonalBuckets(2);
+    return WaitForEnd();
+  }
+
+  Task<> LoseZonalBucket() {
+    CutOffZonalBuckets(1);
+    co_await Sleep(fleet_.runtime(), 2 * kMaxCheckAge);
+    fleet_.cluster().zonal_buckets().server(0).DropObjects();
+    SetStoreFaults({});
+  }
+
+  Task<> KillZoneWithBucket() {
+    CutOffZonalBuckets(1);
+    return KillZone();
+  }
+
   Task<> SlowDownStorePath() {
     SetNodeFaults(SelectVictims(), {.latency_multiplier = parameters_.fault_factor});
     return WaitForEnd();
@@ -251,6 +273,16 @@ class FaultInjection {
 
   void SetStoreFaults(const std::vector<FaultSettings>& rules) {
     fleet_.cluster().server().SetFaults(rules);
+    fleet_.cluster().zonal_buckets().SetFaults(rules);
+  }
+
+  // Requests get no reply, which takes longer to notice than an error.
+  void CutOffZonalBuckets(size_t count) {
+    using enum StoreMethod;
+    for (size_t index = 0; index < count; ++index) {
+      fleet_.cluster().zonal_buckets().server(index).SetFaults(
+          {{.methods = {kPut, kDelete, kGet, kList}, .drop_reply = 1}});
+    }
   }
 
   void SetNodeFaults(const NodeList& indexes, const FaultSettings& rule) {
@@ -328,6 +360,10 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"none", &FaultInjection::WaitForEnd},
     {"brownout", &FaultInjection::DegradeStore},
     {"lost_read_replies", &FaultInjection::LoseReadReplies},
+    {"zonal_outage", &FaultInjection::CutOffZonalBucket},
+    {"double_zonal_outage", &FaultInjection::CutOffTwoZonalBuckets},
+    {"zonal_loss", &FaultInjection::LoseZonalBucket},
+    {"kill_zone_with_bucket", &FaultInjection::KillZoneWithBucket},
     {"slow_store", &FaultInjection::SlowDownStorePath},
     {"stalled_store", &FaultInjection::StallStorePath},
     {"failing_checkpoints", &FaultInjection::FailCheckpoints},
@@ -367,6 +403,7 @@ Task<> InjectFault(const Parameters& parameters, Fleet& fleet, Generator& genera
   co_await (injection.*fault->inject)();
   co_await injection.WaitForEnd();
   store.SetFaults({});
+  fleet.cluster().zonal_buckets().SetFaults({});
   co_await SleepUntil(measurements.origin + parameters.duration_s * 1s);
   store.SetLimits({});
 }

@@ -27,6 +27,9 @@ Fleet::Fleet(const Parameters& parameters)
       servers_(parameters.node_count),
       cluster_(GetStoreOptions(parameters)) {
   cluster_.network().SetOptions({.cross_zone_latency = parameters.zone_latency_us * 1us});
+  if (parameters.has_zonal_logs) {
+    cluster_.EnableZonalLogs();
+  }
 }
 
 std::vector<size_t> Fleet::ListMachineNodes(size_t machine) const {
@@ -53,6 +56,7 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.
   config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
   config.tuning.placement = parameters_.placement;
+  config.tuning.leader.log.zonal_flush_wait = parameters_.zonal_flush_wait_ms * 1ms;
   config.runtime.cpu_costs = kMeasuredCpuCosts;
   config.peer_bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib;
   return config;

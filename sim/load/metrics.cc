@@ -7,14 +7,12 @@
 #include <span>
 
 #include "base/errors.h"
+#include "bench/prices.h"
 
 namespace deed::sim::load {
 namespace {
 
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
-constexpr double kDollarsPerMillionWrites = 5;
-constexpr double kDollarsPerMillionReads = 0.4;
-constexpr double kDollarsPerCrossZoneGb = 0.02;
 constexpr double kRecoveredP99Ms = 300;
 constexpr int kStepsPerSecond = 4;
 
@@ -69,9 +67,14 @@ class MetricBuilder {
 
   // Per million parts, without the GETs of file bytes for clients.
   double GetDollars(Period period) const {
-    return kDollarsPerMillionWrites * (GetPerPart("PUT", period) + GetPerPart("LIST", period)) +
-           kDollarsPerMillionReads *
-               (GetPerPart("GET", period) - GetPerPart("data.client_read_requests", period));
+    const auto get = [&](const char* name) { return GetPerPart(name, period); };
+    const bench::ZonalUsage zonal{get("zonal_puts"), get("zonal_gets"), get("zonal_sent_bytes"),
+                                  get("zonal_received_bytes")};
+    const double client_reads =
+        std::max(0.0, get("data.client_read_requests") - get("zonal.byte_reads"));
+    return (bench::kDollarsPerMillionPuts * (get("PUT") + get("LIST"))) +
+           (bench::kDollarsPerMillionGets * (get("GET") - client_reads)) +
+           zonal.GetDollarsPerMillion();
   }
 
   void AddPercentiles(const std::string& prefix, CallKind kind, Callers callers) {
@@ -190,7 +193,7 @@ class MetricBuilder {
     metrics_["uploaded_kb_per_part"] = GetPerPart("uploaded_bytes", whole_) / 1000;
     metrics_["cross_zone_kb_per_part"] = GetPerPart("cross_zone_bytes", whole_) / 1000;
     metrics_["dollars_with_transfer"] =
-        metrics_["dollars"] + kDollarsPerCrossZoneGb * metrics_["cross_zone_kb_per_part"];
+        metrics_["dollars"] + bench::kDollarsPerCrossZoneGb * metrics_["cross_zone_kb_per_part"];
     metrics_["cpu_us_per_part"] = GetPerPart("cpu_us", whole_);
     metrics_["final_dollars_ratio"] = GetDollars(final_) / GetDollars(baseline_);
     metrics_["final_peer_calls_ratio"] =

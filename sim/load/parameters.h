@@ -8,6 +8,7 @@
 #include "bench/workload.h"
 #include "deed/options.h"
 #include "emulator/model/store_model.h"
+#include "log/log_options.h"
 #include "placement/placement_tuning.h"
 
 namespace deed::sim::load {
@@ -48,6 +49,8 @@ struct Parameters {
   int zone_latency_us = 500;
   PlacementTuning placement;
   StoreModelOptions store{.latency = kS3Latency};
+  bool has_zonal_logs = false;
+  int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);
   CollectorOptions collector;
   PoolSettings pool_settings;
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sim/cluster/zonal_buckets.h"
+
 namespace deed::sim::load {
 namespace {
 
@@ -30,6 +32,10 @@ KeyClass ClassifyKey(std::string_view key) {
 }  // namespace
 
 void StoreMeter::RecordEvent(size_t node, const StoreEvent& event, TimePoint now) {
+  if (event.is_zonal) {
+    RecordZonalEvent(event, now);
+    return;
+  }
   const KeyClass key_class = ClassifyKey(event.key);
   const bool is_put = event.method == StoreMethod::kPut;
   if (event.is_reply) {
@@ -49,6 +55,19 @@ void StoreMeter::RecordEvent(size_t node, const StoreEvent& event, TimePoint now
   }
   UpdatePeaks(node, event, key_class == KeyClass::kBinding && event.method == StoreMethod::kGet,
               now);
+}
+
+void StoreMeter::RecordZonalEvent(const StoreEvent& event, TimePoint now) {
+  (event.is_reply ? zonal_.received_bytes : zonal_.sent_bytes) +=
+      static_cast<double>(event.body_bytes);
+  if (event.is_reply || event.method == StoreMethod::kDelete) {
+    return;
+  }
+  ++(event.method == StoreMethod::kGet ? zonal_.get_count : zonal_.put_count);
+  if (const std::string key = RemoveSetDirectory(event.key);
+      event.method == StoreMethod::kPut && IsZonalSlotKey(key)) {
+    segment_write_times_[key.substr(0, key.rfind('/'))] = now;
+  }
 }
 
 void StoreMeter::UpdatePeaks(size_t node, const StoreEvent& event, bool is_binding_read,
@@ -81,7 +100,11 @@ void StoreMeter::AddTotals(Metrics& totals) const {
   totals["writes"] = write_count_;
   totals["reads"] = read_count_;
   totals["throttled"] = throttled_count_;
-  totals["uploaded_bytes"] = uploaded_bytes_;
+  totals["uploaded_bytes"] = uploaded_bytes_ + zonal_.sent_bytes;
+  totals["zonal_puts"] = zonal_.put_count;
+  totals["zonal_gets"] = zonal_.get_count;
+  totals["zonal_sent_bytes"] = zonal_.sent_bytes;
+  totals["zonal_received_bytes"] = zonal_.received_bytes;
   totals["checkpoint_bytes"] = checkpoint_bytes_;
 }
 

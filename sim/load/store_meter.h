@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "bench/prices.h"
 #include "sim/cluster/intercepted_store.h"
 #include "sim/load/measurements.h"
 
@@ -38,6 +39,7 @@ class StoreMeter {
   size_t last_collector_node() const { return last_collector_node_; }
 
  private:
+  void RecordZonalEvent(const StoreEvent& event, TimePoint now);
   void UpdatePeaks(size_t node, const StoreEvent& event, bool is_binding_read, TimePoint now);
 
   std::array<std::array<double, kKeyClassNames.size()>, kStoreMethodNames.size()> request_counts_{};
@@ -47,6 +49,7 @@ class StoreMeter {
   double uploaded_bytes_ = 0;
   double checkpoint_bytes_ = 0;
   size_t last_collector_node_ = 0;
+  bench::ZonalUsage zonal_;
   absl::flat_hash_map<std::string, TimePoint> segment_write_times_;  // By log directory.
 
   Peaks peaks_;

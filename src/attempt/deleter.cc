@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "attempt/requests.h"
+#include "attempt/slot_router.h"
 #include "runtime/task_scope.h"
 
 namespace deed {
@@ -137,6 +138,9 @@ class Deleter {
 
 Task<Result<std::vector<DeleteFailure>>> DeleteKeys(PoolAccess& pool, std::vector<std::string> keys,
                                                     TimePoint deadline) {
+  if (pool.slot_router != nullptr) {
+    DEED_CO_RETURN_IF_ERROR(co_await pool.slot_router->DeleteCopies(keys, deadline));
+  }
   Deleter deleter(pool, std::move(keys), deadline);
   co_return co_await deleter.Run();
 }

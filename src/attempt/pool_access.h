@@ -17,6 +17,8 @@
 
 namespace deed {
 
+class SlotRouter;
+
 // The state that the requests of one kind share.
 struct RequestPolicy {
   void RecordFirstTransmission() {
@@ -65,7 +67,8 @@ struct PoolAccess {
 
   // Returns an access with the lowest priority, which spends none of this one's retry budgets.
   PoolAccess CreateBackgroundAccess(ObjectStore& background_store, double cost = 1) const {
-    return {runtime, background_store, guard, controller, cpu_load, /*is_background=*/true, cost};
+    return {runtime,     background_store,       guard, controller, cpu_load,
+            slot_router, /*is_background=*/true, cost};
   }
 
   Runtime& runtime;
@@ -74,6 +77,7 @@ struct PoolAccess {
   std::shared_ptr<PoolGuard> guard = std::make_shared<PoolGuard>();
   std::shared_ptr<StoreController> controller = std::make_shared<StoreController>(runtime);
   std::shared_ptr<CpuLoad> cpu_load = std::make_shared<CpuLoad>();
+  SlotRouter* slot_router = nullptr;  // Without it, each key is in `store` alone.
   bool is_background = false;
   double request_cost = 1;  // The share of the node's rate limit that one request takes.
   RequestPolicy control_writes = {LatencyTracker(60ms)};

@@ -6,7 +6,9 @@
 
 #include "attempt/corruption_detector.h"
 #include "attempt/requests.h"
+#include "attempt/slot_router.h"
 #include "attempt/transfer_set.h"
+#include "format/zonal_keys.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
 
@@ -155,6 +157,10 @@ Task<Result<GetReply>> ReadOnce(PoolAccess& pool, const GetRequest& request, Req
 Task<Result<GetReply>> ReadVerified(PoolAccess& pool, GetRequest request,
                                     std::function<Status(const GetReply&)> verify,
                                     RequestContext context) {
+  if (pool.slot_router != nullptr && IsZonalSlotKey(request.key)) {
+    co_return co_await pool.slot_router->ReadVerified(std::move(request), std::move(verify),
+                                                      context.deadline);
+  }
   RetrySchedule retries(pool);
   // The store is available, and long delays would turn `corrupt` into a timeout.
   Backoff corruption_backoff(pool.runtime, 2ms, 50ms);
@@ -222,9 +228,19 @@ Status ParseMetadata(const std::string& key, const ObjectMetadata& object, Objec
 }
 
 Task<Result<ListReply>> ListPage(PoolAccess& pool, ListRequest request, TimePoint deadline) {
-  co_return co_await SendWithRetries(pool, deadline, [&](TimePoint request_deadline) {
+  SlotRouter* const router = pool.slot_router;
+  if (router != nullptr && router->IsOwnToken(request.continuation_token)) {
+    co_return co_await router->ListPage(std::move(request), deadline);
+  }
+  const auto list = [&](TimePoint request_deadline) {
     return pool.store.List(request, request_deadline);
-  });
+  };
+  DEED_CO_ASSIGN_OR_RETURN(ListReply page, co_await SendWithRetries(pool, deadline, list));
+  if (router != nullptr && page.continuation_token.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(page.continuation_token,
+                             co_await router->GetFirstToken(request.prefix, deadline));
+  }
+  co_return page;
 }
 
 }  // namespace deed

@@ -10,9 +10,11 @@ namespace deed {
 
 Task<Result<std::optional<VersionToken>>> ReadVersionToken(PoolAccess& pool, std::string key,
                                                            TimePoint deadline) {
+  PoolAccess standard = pool;  // ReplaceObject writes only there, also for a zonal slot.
+  standard.slot_router = nullptr;
   // A ranged read of an empty object returns no token.
   Result<GetReply> reply = co_await ReadVerified(
-      pool, {.key = std::move(key)}, [](const GetReply&) { return Status(); }, deadline);
+      standard, {.key = std::move(key)}, [](const GetReply&) { return Status(); }, deadline);
   if (reply.code() == StatusCode::kMissingObject) {
     co_return std::optional<VersionToken>();
   }

@@ -5,8 +5,10 @@
 
 #include "attempt/corruption_detector.h"
 #include "attempt/requests.h"
+#include "attempt/slot_router.h"
 #include "attempt/transfer_set.h"
 #include "base/errors.h"
+#include "format/zonal_keys.h"
 #include "runtime/backoff.h"
 #include "runtime/condition.h"
 #include "runtime/task_scope.h"
@@ -280,6 +282,9 @@ class Resolution {
 }  // namespace
 
 Task<AttemptOutcome> ResolveAttempt(PoolAccess& pool, Attempt attempt, RequestContext context) {
+  if (pool.slot_router != nullptr && IsZonalSlotKey(attempt.request.key)) {
+    co_return co_await pool.slot_router->ResolveAttempt(std::move(attempt), context.deadline);
+  }
   Resolution resolution(pool, std::move(attempt), std::move(context));
   co_return co_await resolution.Run();
 }

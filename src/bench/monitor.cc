@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "bench/put_probe.h"
 #include "runtime/combinators.h"
+#include "store/store_config.h"
 
 namespace deed::bench {
 namespace {
@@ -113,7 +114,8 @@ std::optional<StoreSample> Monitor::SampleStore() {
   Counts requests = DecodeCounts((*statistics)["requests"]);
   Counts totals = DecodeCounts(*statistics);
   for (const auto& [prefix, group] : (*statistics)["prefixes"].items()) {
-    if (prefix.starts_with(kProbeKeyPrefix)) {
+    // The nodes count the requests to zonal buckets, which have other prices.
+    if (prefix.starts_with(kProbeKeyPrefix) || prefix.starts_with(kZonalKeyPrefix)) {
       SubtractCounts(DecodeCounts(group["requests"]), requests);
       SubtractCounts(DecodeCounts(group), totals);
     }

@@ -8,12 +8,12 @@
 #include <map>
 #include <utility>
 
+#include "bench/prices.h"
+
 namespace deed::bench {
 namespace {
 
-constexpr double kDollarsPerMillionPuts = 5;
-constexpr double kDollarsPerMillionGets = 0.4;
-constexpr double kDollarsPerCrossZoneByte = 0.02 / 1e9;
+constexpr double kDollarsPerCrossZoneByte = kDollarsPerCrossZoneGb / 1e9;
 constexpr size_t kWindowSecondCount = 5;
 // Above this p99, the generator is a visible part of the publish latency.
 constexpr double kMaxHealthyLagMs = 10;
@@ -90,10 +90,16 @@ void AddCostFields(const BenchResult& result, const Samples& samples, Json& json
   const Counts requests = store ? store->requests : Counts();
   const double part_count =
       store ? static_cast<double>(samples.GetCount(Counter::kCommittedPart)) : 0;
-  const double dollars = (SumCounts(requests, {"PUT", "LIST"}) * kDollarsPerMillionPuts) +
+  const auto get_count = [&](const char* name) { return SumCounts(result.node_counters, {name}); };
+  const ZonalUsage zonal{get_count("store.zonal_puts"), get_count("store.zonal_gets"),
+                         get_count("store.zonal_bytes_sent"),
+                         get_count("store.zonal_bytes_received")};
+  const double dollars = zonal.GetDollarsPerMillion() +
+                         (SumCounts(requests, {"PUT", "LIST"}) * kDollarsPerMillionPuts) +
                          (SumCounts(requests, {"GET", "HEAD"}) * kDollarsPerMillionGets);
   const double read_dollars =
-      SumCounts(result.node_counters, {"data.client_read_requests"}) * kDollarsPerMillionGets;
+      std::max(0.0, get_count("data.client_read_requests") - get_count("zonal.byte_reads")) *
+      kDollarsPerMillionGets;
   json["store_requests_per_part"] =
       EncodeNumber(SumCounts(requests, {"PUT", "LIST", "GET", "HEAD", "DELETE"}) / part_count);
   json["store_puts_per_part"] = EncodeNumber(SumCounts(requests, {"PUT"}) / part_count);

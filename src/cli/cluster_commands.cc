@@ -27,6 +27,7 @@ struct UpArguments {
   std::optional<std::string> latency_model;
   std::optional<size_t> emulator_thread_count;
   bool is_in_memory = false;
+  bool has_zonal_logs = false;
   NodeSettings settings;
 };
 
@@ -66,14 +67,18 @@ Status CheckNoClusterRuns(const fs::path& directory) {
 Result<ClusterPlan> CreatePlan(const CommonOptions& options, const UpArguments& arguments,
                                const fs::path& directory) {
   if (!options.store.endpoint.empty() &&
-      (arguments.latency_model || arguments.emulator_thread_count || arguments.is_in_memory)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "--latency, --emulator-threads and --in-memory configure the emulator, which "
-                     "--endpoint replaces");
+      (arguments.latency_model || arguments.emulator_thread_count || arguments.is_in_memory ||
+       arguments.has_zonal_logs)) {
+    return MakeError(
+        StatusCode::kInvalidArgument,
+        "--latency, --emulator-threads, --in-memory and --zonal-logs configure the emulator, which "
+        "--endpoint replaces");
   }
   ClusterPlan plan{.node_count = arguments.node_count,
                    .emulator_arguments = {"--latency", arguments.latency_model.value_or("s3")},
-                   .node_arguments = arguments.settings.GetGivenArguments()};
+                   .node_arguments = arguments.settings.GetGivenArguments(),
+                   .has_zonal_logs = arguments.has_zonal_logs,
+                   .pool_settings = arguments.settings.pool};
   const auto add_option = [](std::vector<std::string>& command, const char* name,
                              const auto& value) {
     command.insert(command.end(), {name, fmt::to_string(value)});
@@ -147,6 +152,8 @@ void AddClusterCommands(Program& program) {
   up.add_option("--latency", arguments->latency_model, "The emulator's latency model (default: s3)")
       ->check(CLI::IsMember({"s3", "express", "none"}));
   up.add_flag("--in-memory", arguments->is_in_memory, "Keep the pool in memory, not in DIR/store");
+  up.add_flag("--zonal-logs", arguments->has_zonal_logs,
+              "Keep the logs in three emulated zonal buckets");
   up.add_option("--emulator-threads", arguments->emulator_thread_count, "The emulator's threads")
       ->transform(RequireInteger(1, kMaxEmulatorThreadCount));
   arguments->settings.AddOptions(up);

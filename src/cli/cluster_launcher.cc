@@ -1,6 +1,7 @@
 #include "cli/cluster_launcher.h"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <random>
 #include <tuple>
@@ -18,6 +19,7 @@ namespace {
 constexpr const char* kAnyLoopbackPort = "127.0.0.1:0";
 constexpr const char* kEmulatorAccessKey = "deed-access-key";
 constexpr const char* kEmulatorSecretKey = "deed-secret-key";
+constexpr std::array kZonalBuckets = {"deed--az1--x-s3", "deed--az2--x-s3", "deed--az3--x-s3"};
 
 // Replaces the port 0 of an option with the address that the process bound.
 void PinAddress(ClusterProcess& process, std::string_view option, std::string_view address) {
@@ -60,6 +62,9 @@ Status ClusterLauncher::StartAll() {
   for (size_t index = 0; index < plan_.node_count; ++index) {
     cluster_.nodes.push_back(DescribeNode(index));
   }
+  if (plan_.has_zonal_logs) {
+    DEED_RETURN_IF_ERROR(EnableZonalLogs());
+  }
   // The first node creates the pool, so that the others need not probe the store.
   DEED_RETURN_IF_ERROR(StartNodes(std::span(cluster_.nodes).first(1)));
   DEED_RETURN_IF_ERROR(StartNodes(std::span(cluster_.nodes).subspan(1)));
@@ -78,6 +83,10 @@ Status ClusterLauncher::StartEmulator() {
   emulator.command = {executable_.parent_path() / "deed-emulator", "--listen", kAnyLoopbackPort,
                       "--bucket", config.bucket};
   AppendArguments(plan_.emulator_arguments, emulator);
+  for (const char* bucket :
+       std::span(kZonalBuckets).first(plan_.has_zonal_logs ? kZonalBuckets.size() : 0)) {
+    AppendArguments({"--bucket", bucket}, emulator);
+  }
   emulator.env = cluster_.env;
   DEED_RETURN_IF_ERROR(StartProcess(emulator, GetLogPath(emulator)));
   DEED_ASSIGN_OR_RETURN(const Json ready, WaitUntilReady(emulator));
@@ -106,6 +115,18 @@ Status ClusterLauncher::RecordStore() {
     cluster_.env["AWS_CA_BUNDLE"] = config.ca_file;
   }
   return {};
+}
+
+// It precedes the nodes, so that their first logs are zonal.
+Status ClusterLauncher::EnableZonalLogs() const {
+  NodeOptions options{.store = options_.store,
+                      .mode = NodeMode::kTransient,
+                      .server_id = "cluster-up",
+                      .peer_listen = kAnyLoopbackPort,
+                      .pool_settings = plan_.pool_settings};
+  DEED_RETURN_IF_ERROR(Node::Open(options).status());  // Creates the pool.
+  DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Admin> admin, Admin::Open(options));
+  return admin->EnableZonalLogs({kZonalBuckets.begin(), kZonalBuckets.end()});
 }
 
 ClusterProcess ClusterLauncher::DescribeNode(size_t index) const {

@@ -16,6 +16,8 @@ struct ClusterPlan {
   size_t node_count = 3;
   std::vector<std::string> emulator_arguments;
   std::vector<std::string> node_arguments;
+  bool has_zonal_logs = false;
+  PoolSettings pool_settings = {};  // Those in `node_arguments`.
 };
 
 // Starts the processes of one local cluster.
@@ -31,6 +33,7 @@ class ClusterLauncher {
   Status StartAll();
   Status StartEmulator();
   Status RecordStore();
+  Status EnableZonalLogs() const;
   ClusterProcess DescribeNode(size_t index) const;
   Status StartNodes(std::span<ClusterProcess> nodes);
   Result<Json> WaitUntilReady(const ClusterProcess& process);

@@ -11,6 +11,7 @@ void AddMutationCommands(Program& program);
 void AddReadCommands(Program& program);
 void AddStatusCommands(Program& program);
 void AddCollectorCommands(Program& program);
+void AddZonalCommands(Program& program);
 void AddFsckCommands(Program& program);
 void AddRepairCommand(Program& program);
 void AddBenchCommands(Program& program);

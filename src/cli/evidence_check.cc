@@ -1,6 +1,7 @@
 #include "cli/evidence_check.h"
 
 #include "base/errors.h"
+#include "library/zonal_clients.h"
 #include "routing/evidence.h"
 #include "store/s3_store.h"
 
@@ -21,6 +22,7 @@ Status CheckEvidence(const CommonOptions& options, const OperationRequest& opera
   const auto verify = [&]() -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(const auto store, CreateS3Store(loop, store_options));
     PoolAccess pool{loop, *store};
+    ZonalStore zonal(pool, CreateZonalClientFactory(loop, store_options));
     co_return co_await VerifyEvidence(pool, claim, loop.GetTime() + options.timeout);
   };
   return loop.RunBlocking(verify);

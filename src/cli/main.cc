@@ -12,6 +12,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddReadCommands(program);
   deed::AddStatusCommands(program);
   deed::AddCollectorCommands(program);
+  deed::AddZonalCommands(program);
   deed::AddFsckCommands(program);
   deed::AddRepairCommand(program);
   deed::AddBenchCommands(program);

@@ -38,6 +38,8 @@ enum class ObjectKind : uint16_t {
   kIndexRoot = 10,
   kRun = 11,  // A part of an index, a candidate list or a condemn marker.
   kRegistration = 14,
+  kZonalSet = 50,
+  kZonalCleanup = 51,
 };
 
 struct Trailer {

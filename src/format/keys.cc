@@ -62,7 +62,7 @@ std::string FindObjectKey(const std::string& message) {
   const std::vector<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" :,;\""));
   for (const std::string& word : words) {
     if (ObjectId::ParseKey(word) || ParseBindingKey(word) || word.starts_with("gc/") ||
-        (word.starts_with("logs/") && word.ends_with("/head"))) {
+        word.starts_with("zonal/") || (word.starts_with("logs/") && word.ends_with("/head"))) {
       return word;
     }
   }

@@ -30,6 +30,7 @@ class Surveyor {
   explicit Surveyor(FsckContext& context) : context_(context) {}
 
   Task<Status> Run() {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckZonalConfig());
     DEED_CO_RETURN_IF_ERROR(co_await ListEvidence());
     DEED_CO_RETURN_IF_ERROR(co_await ReadCut());
     DEED_CO_RETURN_IF_ERROR(
@@ -57,6 +58,16 @@ class Surveyor {
                                              .object_key = std::move(key)});
   }
 
+  Task<Status> CheckZonalConfig() {
+    DEED_CO_ASSIGN_OR_RETURN(survey_.zonal_damages,
+                             co_await FindZonalDamage(pool_, context_.GetDeadline()));
+    for (const ZonalDamage& damage : survey_.zonal_damages) {
+      bool is_damaged = false;
+      DEED_CO_RETURN_IF_ERROR(AddDamage(damage.error, damage.key, is_damaged));
+    }
+    co_return Status();
+  }
+
   Task<Status> ListEvidence() {
     const auto add_object = [this](const ListedObject& listed) {
       const std::optional<ObjectId> id = ObjectId::ParseKey(listed.key);
@@ -68,9 +79,9 @@ class Surveyor {
         log.checkpoint_numbers.insert(id->GetNumber());
         return;
       }
-      log.last_slot = id->GetNumber();
+      log.last_slot = std::max(log.last_slot.value_or(0), id->GetNumber());
       if (listed.size == kTrailerBytes) {
-        log.seal_position = id->GetNumber();
+        log.seal_position = std::max(log.seal_position.value_or(0), id->GetNumber());
       }
     };
     const auto add_page = [&](const std::vector<ListedObject>& page) -> Task<Status> {

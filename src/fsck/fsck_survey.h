@@ -9,6 +9,7 @@
 #include "format/collector.pb.h"
 #include "format/ids.h"
 #include "runtime/task.h"
+#include "zonal/zonal_config.h"
 
 namespace deed {
 
@@ -46,6 +47,7 @@ struct PoolSurvey {
   bool is_secret_damaged = false;
   bool is_state_damaged = false;
   std::set<uint32_t> damaged_shard_indexes;
+  std::vector<ZonalDamage> zonal_damages;
 };
 
 // Fills `context.survey`, and adds a problem for each damaged object. Nodes may run meanwhile.

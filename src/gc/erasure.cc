@@ -6,6 +6,7 @@
 #include "gc/index_root.h"
 #include "gc/state_register.h"
 #include "runtime/combinators.h"
+#include "zonal/cleanup.h"
 
 namespace deed {
 namespace {
@@ -27,6 +28,7 @@ class Erasure {
     DEED_CO_RETURN_IF_ERROR(status);
     DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
     DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
+    DEED_CO_RETURN_IF_ERROR(co_await ApplyPendingCleanups(pool_, deadline_));
     co_return report_;
   }
 

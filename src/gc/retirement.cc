@@ -12,6 +12,7 @@
 #include "log/segment_copy.h"
 #include "pool/binding.h"
 #include "runtime/combinators.h"
+#include "zonal/cleanup.h"
 
 namespace deed {
 namespace {
@@ -127,6 +128,8 @@ void StartAdoptions(ActorContext& actor, const std::vector<pb::LogCut>& cut) {
 Task<Result<pb::Head>> RetireHead(PoolAccess& pool, LogId log, const pb::LogCut::Sealed& sealed,
                                   TimePoint deadline) {
   const uint64_t seal_position = sealed.seal_position();
+  DEED_CO_RETURN_IF_ERROR(
+      co_await EraseLosingSegments(pool, ObjectId::ForSegment(log, seal_position), deadline));
   const auto preserve = [&](size_t index) {
     return PreserveCopy(
         pool, ObjectId::ForSegment(log, sealed.copied_slots(static_cast<int>(index))), deadline);

@@ -32,6 +32,8 @@ struct LeaderTuning {
 
   // Period of checkpoint, epoch and horizon checks.
   Duration maintenance_interval = 100ms;
+  // How soon a server notices that zonal logs were turned on or off.
+  Duration zonal_poll_interval = 10s;
   // A checkpoint follows an adoption after this delay, so that the predecessors can be dropped.
   Duration adoption_checkpoint_delay = 2s;
   // A smaller checkpoint is encoded on the node's thread in about a millisecond.

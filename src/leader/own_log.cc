@@ -15,6 +15,8 @@
 namespace deed {
 namespace {
 
+constexpr Duration kReplacementTimeout = 10s;
+
 // A server that registered after this process has started while this one was running.
 void WarnAboutDuplicateServerId(const NodeIdentity& identity, const std::vector<pb::Member>& logs) {
   bool is_after_own_log = false;
@@ -82,9 +84,12 @@ Task<bool> OwnLog::RewriteDamagedCheckpoint(TimePoint deadline) {
 Task<> OwnLog::Close(TimePoint deadline) {
   is_closed_ = true;
   changed_.NotifyAll();
-  const SessionPointer session = session_;
+  co_await FinishLog(session_, deadline);
+}
+
+Task<> OwnLog::FinishLog(SessionPointer session, TimePoint deadline) {
   const std::shared_ptr<Checkpointer> checkpointer = checkpointer_;
-  if (session == nullptr) {
+  if (session == nullptr || session != session_) {
     co_return;
   }
   if (identity_.mode != NodeMode::kServer) {  // The pool may have no server that continues them.
@@ -117,9 +122,10 @@ Task<> OwnLog::Run() {
       TaskScope maintenance(runtime_);
       maintenance.Spawn(Maintain());
       maintenance.Spawn(PurgeDroppedParts(runtime_, *session_, retention_));
+      maintenance.Spawn(ReplaceOutdatedLog());
       co_await session_->writer().WaitUntilEnded();
     }
-    if (!is_closed_ && pool_.guard->status().ok()) {
+    if (!std::exchange(is_replacing_log_, false) && !is_closed_ && pool_.guard->status().ok()) {
       GetLogger().warn(
           "log {} was sealed by another node, or the store rejects its next object; opening a new "
           "log",
@@ -132,6 +138,15 @@ Task<> OwnLog::Run() {
   }
 }
 
+Task<> OwnLog::ReplaceOutdatedLog() {
+  co_await selector_.WaitUntilOutdated(session_->writer());
+  GetLogger().info("replacing log {}, because the zonal configuration has changed",
+                   session_->log().ToString());
+  runtime_.Count<"zonal.replaced_logs">();
+  is_replacing_log_ = true;
+  tasks_.Spawn(FinishLog(session_, runtime_.GetTime() + kReplacementTimeout));
+}
+
 Task<> OwnLog::ResolveFork(SessionPointer session) {
   Backoff backoff(runtime_, 50ms, 2s);
   while (pool_.guard->status().ok() &&
@@ -141,7 +156,7 @@ Task<> OwnLog::ResolveFork(SessionPointer session) {
 }
 
 Task<Status> OwnLog::OpenLog() {
-  const LogId log{pool_.CreateUniqueId()};
+  const LogId log = co_await selector_.SelectLog();
   pb::Member member;
   member.set_log_id(log.value);
   member.set_process_id(identity_.process_id);

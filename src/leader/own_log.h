@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "leader/checkpointer.h"
+#include "leader/log_selector.h"
 #include "pool/node_identity.h"
 #include "replica/log_tail_cache.h"
 
@@ -38,6 +39,8 @@ class OwnLog {
 
  private:
   Task<> Run();
+  Task<> FinishLog(SessionPointer session, TimePoint deadline);
+  Task<> ReplaceOutdatedLog();
   Task<> ResolveFork(SessionPointer session);
   Task<Status> OpenLog();
   Task<> SealEarlierLog(LogId log);
@@ -52,11 +55,13 @@ class OwnLog {
   EpochTracker& epochs_;
   HoldTable& holds_;
   LogTailCache& tails_;
+  LogSelector selector_{pool_, identity_, tuning_};
   SessionPointer session_;
   std::shared_ptr<Checkpointer> checkpointer_;
   Status open_error_;
   bool has_opened_ = false;
   bool is_closed_ = false;
+  bool is_replacing_log_ = false;
   Condition changed_;
   TaskScope tasks_;
 };

@@ -10,6 +10,7 @@
 #include "library/object_inspection.h"
 #include "library/option_checks.h"
 #include "node/node_components.h"
+#include "zonal/zonal_config.h"
 
 namespace deed {
 namespace {
@@ -65,6 +66,19 @@ class PoolAdmin final : public Admin {
                              options, ClampTimeout(options_.open_timeout));
     });
   }
+
+  Status EnableZonalLogs(const std::vector<std::string>& bucket_names) override {
+    return Call([&](PoolAccess& pool, TimePoint deadline) {
+      return deed::EnableZonalLogs(pool, bucket_names, deadline);
+    });
+  }
+  Status DisableZonalLogs() override { return Call(deed::DisableZonalLogs); }
+  Status ForgetZonalBucket(const std::string& bucket_name) override {
+    return Call([&](PoolAccess& pool, TimePoint deadline) {
+      return deed::ForgetZonalBucket(pool, bucket_name, deadline);
+    });
+  }
+  Result<ZonalStatus> GetZonalStatus() override { return Call(ReadZonalStatus); }
 
   Result<std::string> InspectObject(const std::string& key) override {
     // A store that normalizes paths would let ".." leave the pool.

@@ -83,7 +83,7 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
   options.collector.erasure_period =
       std::max(options.collector.erasure_period, options.collector.interval);
   DEED_CO_ASSIGN_OR_RETURN(auto store, CreateS3Store(*loop_, options.store));
-  components_ = std::make_unique<LibraryComponents>(*loop_, std::move(store));
+  components_ = std::make_unique<LibraryComponents>(*loop_, std::move(store), options.store);
   LibraryComponents& node = *components_;
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
   if (options.mode != NodeMode::kReadOnly) {

@@ -9,6 +9,7 @@
 #include "deed/node.h"
 #include "library/call_runner.h"
 #include "library/server_host.h"
+#include "library/zonal_clients.h"
 #include "node/node_core.h"
 #include "runtime/event_loop.h"
 #include "service/node_service.h"
@@ -17,11 +18,16 @@ namespace deed {
 
 // The objects that belong to the node's thread.
 struct LibraryComponents {
-  LibraryComponents(EventLoop& loop, std::unique_ptr<ObjectStore> object_store)
-      : store(std::move(object_store)), pool{loop, *store}, reader(pool) {}
+  LibraryComponents(EventLoop& loop, std::unique_ptr<ObjectStore> object_store,
+                    const StoreOptions& options)
+      : store(std::move(object_store)),
+        pool{loop, *store},
+        zonal(pool, CreateZonalClientFactory(loop, options)),
+        reader(pool) {}
 
   std::unique_ptr<ObjectStore> store;
   PoolAccess pool;
+  ZonalStore zonal;
   ExtentReader reader;
   std::unique_ptr<PeerTransport> transport;  // Null in kReadOnly mode.
   std::unique_ptr<NodeCore> core;

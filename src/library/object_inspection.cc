@@ -7,6 +7,8 @@
 #include "format/collector.pb.h"
 #include "format/control.pb.h"
 #include "format/keys.h"
+#include "format/zonal.pb.h"
+#include "format/zonal_keys.h"
 #include "gc/run_format.h"
 #include "library/message_json.h"
 #include "log/checkpoint.h"
@@ -45,6 +47,10 @@ std::string_view GetKindName(ObjectKind kind) {
       return "run";
     case ObjectKind::kRegistration:
       return "registration";
+    case ObjectKind::kZonalSet:
+      return "zonal_set";
+    case ObjectKind::kZonalCleanup:
+      return "zonal_cleanup";
   }
   return "unknown";
 }
@@ -63,6 +69,8 @@ Result<Json> DecodeRegister(const std::string& key, std::string_view metadata) {
   Json json = EncodeMessageAsJson(contents);
   if (key == kCollectorStateKey) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::CollectorState>(contents.value()));
+  } else if (key == kZonalConfigKey) {
+    DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::ZonalConfig>(contents.value()));
   } else if (key.starts_with("members/")) {
     DEED_ASSIGN_OR_RETURN(json["value"], DecodeAsJson<pb::MemberShard>(contents.value()));
   } else if (key.starts_with("logs/")) {
@@ -84,6 +92,10 @@ Result<Json> DecodeMetadataAsJson(const std::string& key, const ObjectMetadata& 
       return DecodeAsJson<pb::Pool>(object.metadata);
     case ObjectKind::kRegistration:
       return DecodeAsJson<pb::Registration>(object.metadata);
+    case ObjectKind::kZonalSet:
+      return DecodeAsJson<pb::ZonalSet>(object.metadata);
+    case ObjectKind::kZonalCleanup:
+      return DecodeAsJson<pb::ZonalCleanup>(object.metadata);
     case ObjectKind::kRegister:
       return DecodeRegister(key, object.metadata);
     case ObjectKind::kSegment:

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "deed/admin.h"
 #include "library/embedded_node.h"
+#include "library/zonal_clients.h"
 #include "repair/repair.h"
 #include "runtime/event_loop.h"
 #include "runtime/timeout.h"
@@ -18,6 +19,7 @@ Task<Result<RepairReport>> RepairOnLoop(EventLoop& loop, const NodeOptions& node
                                         const RepairOptions& options) {
   DEED_CO_ASSIGN_OR_RETURN(const auto store, CreateS3Store(loop, node_options.store));
   PoolAccess pool{loop, *store};
+  ZonalStore zonal(pool, CreateZonalClientFactory(loop, node_options.store));
   co_return co_await RepairStoredObjects(pool, options, ClampTimeout(node_options.open_timeout));
 }
 

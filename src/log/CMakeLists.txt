@@ -1,1 +1,1 @@
-deed_add_layer(log deed_attempt deed_catalog)
+deed_add_layer(log deed_zonal deed_catalog)

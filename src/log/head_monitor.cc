@@ -6,6 +6,7 @@
 
 #include "attempt/reader.h"
 #include "format/keys.h"
+#include "zonal/zonal_log.h"
 
 namespace deed {
 namespace {
@@ -63,6 +64,11 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
   proposed_.set_checkpoint_number(checkpoint_number);
   proposed_.set_floor(position);
   proposed_.set_min_epoch(min_epoch);
+  if (ZonalLog* zonal = writer_.zonal();
+      zonal != nullptr && !co_await zonal->MirrorCheckpoint(checkpoint_number, min_epoch)) {
+    EndLog();
+    co_return GetSealedError();
+  }
   const auto edit = [&](pb::Head& head) {
     if (!IsOwnAndOpen(head)) {
       return false;
@@ -96,7 +102,7 @@ Duration HeadMonitor::GetPollInterval() const {
   const bool is_busy =
       pool_.runtime.GetTime() - writer_.last_send_time() < kBusyPeriod || slots.HasWaiters();
   Duration interval = is_busy ? options_.busy_head_poll_interval : options_.idle_head_poll_interval;
-  if (slots.HasNewSegment()) {
+  if (writer_.zonal() != nullptr ? slots.HasUnconfirmedSegment() : slots.HasNewSegment()) {
     interval = std::min(interval, pool_.control_writes.latency.median() / kSpacingDivisor);
   }
   if (slots.HasNewRead() && !pool_.controller->reads().IsLimited()) {
@@ -151,9 +157,11 @@ Task<> HeadMonitor::RunRound(SlotTracker::Round round, Permit permit) {
 
 Task<> HeadMonitor::CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed) {
   pool_.runtime.Count<"log.slot_checks">();
-  const Result<GetReply> reply =
-      co_await ReadTrailer(ObjectId::ForSegment(writer_.log(), sequence),
-                           pool_.controller->reads().Borrow(Priority::kLog));
+  const ObjectId slot = ObjectId::ForSegment(writer_.log(), sequence);
+  ZonalLog* const zonal = writer_.zonal();
+  const Result<GetReply> reply = co_await (
+      zonal != nullptr ? zonal->CheckSlot(slot.ToKey(), pool_.runtime.GetTime() + kReadTimeout)
+                       : ReadTrailer(slot, pool_.controller->reads().Borrow(Priority::kLog)));
   if (reply.ok()) {
     writer_.ObserveSlot(sequence, *reply);
   } else if (reply.code() == StatusCode::kMissingObject) {

@@ -47,6 +47,14 @@ struct LogOptions {
   size_t max_repeated_bytes = size_t{3} << 20;
   // A log is busy after about this many segments that were closed while another was in flight.
   int min_overlap_count = 4;
+  // A zonal write is so fast that segments rarely overlap. While records arrive during writes, a
+  // batch of n records follows the previous one after `zonal_flush_wait` / n, within the two
+  // limits. See journal/zonal-logs.md.
+  Duration zonal_flush_wait = 90ms;
+  Duration min_zonal_flush_interval = 3ms;
+  Duration max_zonal_flush_interval = 25ms;
+  // A zonal log uses the standard bucket once two zonal buckets have not answered for this time.
+  Duration zonal_fallback_delay = 2s;
   uint64_t pipeline_depth = kMaxPipelineDepth;
   // Back-pressure starts when the unproven segments hold this many bytes.
   size_t max_unproven_bytes = size_t{256} << 20;

@@ -8,6 +8,8 @@
 #include "base/errors.h"
 #include "format/wire.h"
 #include "log/segment_copy.h"
+#include "zonal/zonal_log.h"
+#include "zonal/zonal_store.h"
 
 namespace deed {
 namespace {
@@ -18,6 +20,17 @@ constexpr Duration kMaxTimerDelay = 1s;
 // A read must check every slot that may repeat the open one. So a log that has been idle this long
 // writes an empty segment, which ends the repeats.
 constexpr Duration kIdleDelay = 1s;
+// A zonal log spaces its segments for this long after a record had to wait for another's write.
+constexpr Duration kZonalPacingPeriod = 200ms;
+
+std::unique_ptr<ZonalLog> OpenZonalLog(PoolAccess& pool, LogId log, const LogOptions& options) {
+  const uint32_t number = GetZonalSetNumber(log);
+  ZonalStore* const store = GetZonalStore(pool);
+  return number == 0 || store == nullptr
+             ? nullptr
+             : std::make_unique<ZonalLog>(store->standard(), **store->GetSet(number), log,
+                                          options.zonal_fallback_delay);
+}
 
 }  // namespace
 
@@ -25,6 +38,7 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
     : pool_(pool),
       log_(log),
       options_(options),
+      zonal_(OpenZonalLog(pool, log, options)),
       slots_(options.min_deletion_delay),
       writes_(pool.runtime),
       tasks_(pool.runtime) {
@@ -33,6 +47,8 @@ LogWriter::LogWriter(PoolAccess& pool, LogId log, const LogOptions& options)
   tasks_.Spawn(RunFlusher());
   tasks_.Spawn(StartDeferredTimers());
 }
+
+LogWriter::~LogWriter() = default;
 
 uint64_t LogWriter::Append(Record& record, ChangeVisitor visit) {
   BeginRecord(std::move(record.payload));
@@ -77,12 +93,15 @@ uint64_t LogWriter::EndRecord() {
   DEED_CHECK(open_record_->has_change);
   open_record_.reset();
   ++open_batch_.record_count;
+  if (sent_position_ > slots_.durable_position()) {
+    last_overlap_time_ = pool_.runtime.GetTime();
+  }
   const uint64_t position = GetAppendedPosition();
   const bool is_limited = pool_.controller->writes().IsLimited();
   if (open_batch_.total_bytes >=
       (is_limited ? options_.limited_flush_bytes : options_.flush_bytes)) {
     CloseBatch();
-  } else if (!std::exchange(is_flush_needed_, true) || is_flusher_blocked_ ||
+  } else if (!std::exchange(is_flush_needed_, true) || is_flusher_blocked_ || zonal_ != nullptr ||
              GetNextSendTime() <= pool_.runtime.GetTime()) {
     flusher_wakeup_.NotifyAll();
   }
@@ -148,6 +167,9 @@ void LogWriter::Advance() {
   }
   unanswered_ids_.erase(unanswered_ids_.begin(), unanswered_ids_.lower_bound(effective_position()));
   NotifyWaiters(effective_position());
+  if (zonal_ != nullptr && slots_.HasUnconfirmedSegment()) {
+    round_needed_.NotifyAll();
+  }
   advanced_.NotifyAll();
   if (slots_.proven_position() > proven_position || slots_.durable_position() > durable_position) {
     flusher_wakeup_.NotifyAll();
@@ -165,7 +187,11 @@ void LogWriter::ObserveSlot(uint64_t sequence, const GetReply& object) {
   const Result<std::optional<AttemptOutcome>> verdict =
       ClassifyReadBack(GetClosedBatch(sequence).attempt, object);
   if (verdict.ok() && verdict->has_value()) {
-    std::holds_alternative<Committed>(**verdict) ? RecordProof(sequence) : End();
+    if (!std::holds_alternative<Committed>(**verdict)) {
+      End();
+    } else if (zonal_ == nullptr) {  // One copy of a zonal segment is no proof (S50).
+      RecordProof(sequence);
+    }
   }
 }
 
@@ -287,7 +313,8 @@ uint32_t LogWriter::ChooseRepeatDistance() {
 }
 
 bool LogWriter::CanAffordRepeats() const {
-  return !pool_.controller->reads().IsLimited() && !pool_.controller->IsBandwidthScarce() &&
+  return zonal_ == nullptr && !pool_.controller->reads().IsLimited() &&
+         !pool_.controller->IsBandwidthScarce() &&
          !pool_.cpu_load->IsScarce(pool_.runtime.GetTime());
 }
 
@@ -337,6 +364,9 @@ TimePoint LogWriter::GetNextSendTime() const {
     return slots_.GetRepeatDistance(sent_position_) > 0 ? last_send_time_ + kIdleDelay
                                                         : kNoDeadline;
   }
+  if (zonal_ != nullptr) {
+    return GetNextZonalSendTime();
+  }
   if (sent_position_ == slots_.durable_position()) {
     return TimePoint::min();
   }
@@ -350,6 +380,19 @@ TimePoint LogWriter::GetNextSendTime() const {
   return last_send_time_ + std::chrono::duration_cast<Duration>(latency * fraction);
 }
 
+TimePoint LogWriter::GetNextZonalSendTime() const {
+  Duration stall{};
+  if (sent_position_ > slots_.durable_position()) {
+    stall = last_send_time_ - GetClosedBatch(slots_.durable_position()).send_time;
+  } else if (last_overlap_time_ + kZonalPacingPeriod < last_send_time_) {
+    return TimePoint::min();
+  }
+  const Duration interval = std::clamp<Duration>(
+      options_.zonal_flush_wait / std::max<size_t>(open_batch_.record_count, 1),
+      options_.min_zonal_flush_interval, options_.max_zonal_flush_interval);
+  return last_send_time_ + std::max(interval, stall / 4);
+}
+
 Task<> LogWriter::RunFlusher() {
   std::optional<Permit> permit;
   while (!is_ended_) {
@@ -359,7 +402,7 @@ Task<> LogWriter::RunFlusher() {
       co_await flusher_wakeup_.Wait(send_time);
       continue;
     }
-    if (!permit) {  // The open batch grows meanwhile.
+    if (!permit && zonal_ == nullptr) {  // The open batch grows meanwhile.
       permit = co_await pool_.controller->AcquireSegmentPermit();
       continue;
     }
@@ -372,7 +415,9 @@ Task<> LogWriter::RunFlusher() {
     if (slots_.GetRepeatDistance(sent_position_) > 0) {
       repeatable_position_ = sent_position_ + 1;
     }
-    writes_.Spawn(WriteBatch(sent_position_++, std::exchange(permit, {})));
+    const uint64_t sequence = sent_position_++;
+    writes_.Spawn(zonal_ != nullptr ? WriteZonalBatch(sequence)
+                                    : WriteBatch(sequence, std::exchange(permit, {})));
   }
 }
 
@@ -387,6 +432,21 @@ Task<> LogWriter::StartDeferredTimers() {
       waiters.without_timer.NotifyAll();
     }
   }
+}
+
+Task<> LogWriter::WriteZonalBatch(uint64_t sequence) {
+  pool_.runtime.Count<"log.segments">();
+  const ZonalLog::WriteOutcome outcome =
+      co_await zonal_->WriteSegment(GetClosedBatch(sequence).attempt);
+  if (outcome == ZonalLog::WriteOutcome::kEnded) {
+    pool_.runtime.Count<"log.seal_found">();
+    End();
+    co_return;
+  }
+  if (outcome == ZonalLog::WriteOutcome::kChecked) {
+    slots_.RecordCheckedProof(sequence);
+  }
+  RecordProof(sequence);
 }
 
 Task<> LogWriter::WriteBatch(uint64_t sequence, std::optional<Permit> permit) {

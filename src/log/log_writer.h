@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,6 +21,8 @@
 #include "runtime/task_scope.h"
 
 namespace deed {
+
+class ZonalLog;
 
 // Changes that take effect together.
 struct Record {
@@ -37,6 +40,7 @@ class LogWriter {
   using ChangeVisitor = absl::FunctionRef<void(const Change&, const pb::Slot&)>;
 
   LogWriter(PoolAccess& pool, LogId log, const LogOptions& options);
+  ~LogWriter();
 
   // Adds `record` to the open batch, fills in its locations, and calls `visit` for each of its
   // changes. Returns the position at which the record takes effect.
@@ -92,6 +96,8 @@ class LogWriter {
   const std::map<uint64_t, std::string>& GetUnansweredAttemptIds() const { return unanswered_ids_; }
 
   LogId log() const { return log_; }
+  // Returns null for a standard log.
+  ZonalLog* zonal() { return zonal_.get(); }
   bool is_ended() const { return is_ended_; }
   // Returns the greatest position for which WaitUntilEffective returns at once.
   uint64_t effective_position() const { return slots_.effective_position(); }
@@ -143,13 +149,16 @@ class LogWriter {
   void NotifyWaiters(uint64_t max_position);
   bool IsOpenBatchEmpty() const;
   TimePoint GetNextSendTime() const;
+  TimePoint GetNextZonalSendTime() const;
   Task<> RunFlusher();
   Task<> StartDeferredTimers();
   Task<> WriteBatch(uint64_t sequence, std::optional<Permit> permit);
+  Task<> WriteZonalBatch(uint64_t sequence);
 
   PoolAccess& pool_;
   const LogId log_;
   const LogOptions options_;
+  const std::unique_ptr<ZonalLog> zonal_;
 
   Batch open_batch_;
   std::function<void(const pb::Slot&)> close_observer_ = [](const pb::Slot&) {};
@@ -164,6 +173,7 @@ class LogWriter {
   uint64_t sent_position_ = 0;
   size_t unproven_bytes_ = 0;
   TimePoint last_send_time_;
+  TimePoint last_overlap_time_ = TimePoint::min();  // A record arrived during a write.
   std::vector<Cord> untaken_segments_;
   size_t untaken_metadata_bytes_ = 0;
   size_t last_metadata_bytes_ = 0;

@@ -7,6 +7,13 @@
 #include "log/log_options.h"
 
 namespace deed {
+namespace {
+
+// A segment with a mirror check accepts a read of the head that is older by this much. That read
+// only detects a replaced pool (S27), and an idle log repeats it at this interval.
+constexpr Duration kExtraHeadAge = 2s;
+
+}  // namespace
 
 SlotTracker::SlotTracker(Duration min_deletion_delay)
     : min_deletion_delay_(min_deletion_delay), slots_(1 + kMaxRepeatDistance) {}
@@ -26,6 +33,11 @@ void SlotTracker::RecordProof(uint64_t sequence) {
     GetSlot(sequence).is_proven = true;
     GetSlot(sequence).is_durable = true;
   }
+}
+
+void SlotTracker::RecordCheckedProof(uint64_t sequence) {
+  RecordProof(sequence);
+  GetSlot(sequence).has_mirror_check = true;
 }
 
 void SlotTracker::RecordProvenCopy(uint64_t sequence) {
@@ -134,7 +146,9 @@ void SlotTracker::Advance(TimePoint now) {
   }
   while (settled_position_ < std::min(durable_position_, checked_position_)) {
     if (const Slot& slot = GetSlot(settled_position_++); !slot.is_continued) {
-      settled_segments_.push_back({slot.first_round, now, settled_position_});
+      settled_segments_.push_back(slot.has_mirror_check
+                                      ? Conclusion{0, now - kExtraHeadAge, settled_position_}
+                                      : Conclusion{slot.first_round, now, settled_position_});
     }
   }
   if (HasUnsettledRead()) {
@@ -171,6 +185,12 @@ void SlotTracker::SettleReads(TimePoint now) {
 }
 
 bool SlotTracker::HasNewSegment() const { return closed_position_ > round_position_; }
+
+bool SlotTracker::HasUnconfirmedSegment() const {
+  return std::ranges::any_of(settled_segments_, [this](const Conclusion& conclusion) {
+    return conclusion.round > sent_round_;
+  });
+}
 
 bool SlotTracker::HasWaiters() const {
   return closed_position_ > settled_position_ || !settled_segments_.empty() ||

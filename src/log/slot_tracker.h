@@ -33,6 +33,8 @@ class SlotTracker {
   void CloseSlot(bool is_continued, uint32_t next_repeat_distance);
   // The slot holds this process's segment (S1).
   void RecordProof(uint64_t sequence);
+  // The same, and the mirrors of the head have shown that the slot was never collected (S52).
+  void RecordCheckedProof(uint64_t sequence);
   // A proven segment holds a copy of the slot's.
   void RecordProvenCopy(uint64_t sequence);
 
@@ -51,6 +53,7 @@ class SlotTracker {
 
   // Each returns true if the next round would help segments or reads that no round has helped yet.
   bool HasNewSegment() const;
+  bool HasUnconfirmedSegment() const;  // It counts only segments that are durable.
   bool HasNewRead() const { return has_new_read_; }
   bool HasWaiters() const;
 
@@ -74,6 +77,7 @@ class SlotTracker {
     bool is_continued = false;
     bool is_proven = false;
     bool is_durable = false;
+    bool has_mirror_check = false;
     RoundNumber first_round = 0;  // The first one after the slot was closed.
     RoundNumber read_round = 0;   // The last one that reads the slot.
     RoundNumber empty_round = 0;  // The last one that found it empty.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "format/zonal_keys.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -14,6 +15,11 @@ constexpr int kMaxBackoffFactor = 64;
 constexpr size_t kEntriesPerStep = 1000;
 // The delay after a failed erasure doubles this many times.
 constexpr uint8_t kMaxErasureBackoffExponent = 10;
+
+bool IsZonalSegment(std::string_view encoded_id) {
+  const std::optional<ObjectId> id = ObjectId::Decode(encoded_id);
+  return id && id->kind() == ObjectId::Kind::kSegment && GetZonalSetNumber(id->GetLog()) != 0;
+}
 
 }  // namespace
 
@@ -160,9 +166,12 @@ void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
                                   const SpanChange& change, bool is_new) {
   const uint64_t write_time_ms = change.span.write_time_ms;
   const uint64_t now_ms = runtime_.GetWallTimeMs();
+  const Duration period = IsZonalSegment(object_id)
+                              ? std::min(erasure_period_, tuning_.zonal_residence)
+                              : erasure_period_;
   const std::chrono::milliseconds age(
-      std::min<uint64_t>(now_ms - std::min(now_ms, write_time_ms), erasure_period_ / 1ms));
-  const TimePoint time = runtime_.GetTime() + erasure_period_ - age;
+      std::min<uint64_t>(now_ms - std::min(now_ms, write_time_ms), period / 1ms));
+  const TimePoint time = runtime_.GetTime() + period - age;
   if (time + tuning_.min_delay < entry.erasure_time) {
     SetErasureTime(object_id, entry, time);
   }

@@ -22,6 +22,9 @@ struct RepackTuning {
   double payback_factor = 1;
   // At S3's prices, one GET costs as much as storing this many bytes for a month.
   uint64_t request_cost_bytes = uint64_t{16} << 10;
+  // The parts in a zonal segment move to the standard bucket after this time. Its three copies cost
+  // 14 times as much to keep, and most parts are merged sooner.
+  Duration zonal_residence = 5min;
   // Bounds the bytes that are in memory at once, give or take one object.
   uint64_t batch_bytes = uint64_t{16} << 20;
   // A relocation shares its segment with commits, so it stays small.

@@ -150,6 +150,11 @@ Task<Status> RepairWriteOnceObjects(RepairContext& context) {
         kPeerSecretKey, "create a new secret; restart the running nodes, which have the old one",
         ReplaceSecret(context.pool, context.GetDeadline())));
   }
+  for (const ZonalDamage& damage : context.fsck.survey.zonal_damages) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await context.RunAction(damage.key, "restore the description of the zonal buckets",
+                                   RepairZonalDamage(context.pool, damage, context.GetDeadline())));
+  }
   for (const auto& [id, log] : context.fsck.survey.logs) {
     for (const uint64_t slot : log.damaged_seals) {
       DEED_CO_RETURN_IF_ERROR(co_await restore(ObjectId::ForSegment(id, slot).ToKey(),

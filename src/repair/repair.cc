@@ -9,6 +9,7 @@
 #include "attempt/replacement.h"
 #include "base/names.h"
 #include "format/keys.h"
+#include "format/zonal_keys.h"
 #include "fsck/fsck.h"
 #include "node/node_core.h"
 #include "pool/binding.h"
@@ -56,7 +57,8 @@ Task<Status> AppendTrailer(PoolAccess& pool, std::string key, TimePoint deadline
 
 Task<Status> RepairTrailers(RepairContext& context, const FsckReport& check) {
   for (const FsckProblem& problem : check.problems) {
-    if (problem.kind == FsckProblemKind::kDamagedTrailer) {
+    // No object in the standard bucket may differ from the zonal content of its slot (S50).
+    if (problem.kind == FsckProblemKind::kDamagedTrailer && !IsZonalSlotKey(problem.object_key)) {
       DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
           problem.object_key, "append a new trailer",
           AppendTrailer(context.pool, problem.object_key, context.GetDeadline())));

@@ -13,7 +13,9 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "s3_server/directory_buckets.h"
 #include "s3_server/s3_error.h"
+#include "store/directory_bucket.h"
 
 namespace deed {
 namespace {
@@ -29,7 +31,8 @@ constexpr auto kSignatureParameters =
 struct Authorization {
   bool IsComplete() const {
     return !signature.empty() && !signed_header_names.empty() && credential.size() == 5 &&
-           credential[3] == "s3" && credential[4] == "aws4_request";
+           (credential[3] == "s3" || credential[3] == kDirectoryBucketService) &&
+           credential[4] == "aws4_request";
   }
 
   std::vector<std::string> credential;  // The fields of kCredentialForm.
@@ -141,7 +144,8 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
                                                          : ParseHeaderAuthorization(head.headers));
   const std::string& access_key_id = authorization.credential[0];
   const SigningScope scope{.date = authorization.credential[1],
-                           .region = authorization.credential[2]};
+                           .region = authorization.credential[2],
+                           .service = authorization.credential[3]};
   const std::optional<std::string> secret = backend.FindSecretKey(access_key_id);
   if (!secret) {
     return MakeS3Error(S3ErrorCode::kInvalidAccessKeyId, "access key id {} does not exist",
@@ -159,7 +163,9 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
       const CanonicalRequest canonical_request,
       BuildCanonicalRequest(head.method, head.target, signed_headers, *authorization.payload_hash));
   thread_local SigningKeyCache key_cache;
-  const SigningKey& key = key_cache.GetKey(*secret, scope);
+  const std::optional<std::string_view> token = FindHeader(head.headers, kSessionTokenHeader);
+  const SigningKey& key =
+      key_cache.GetKey(token ? DeriveSessionSecret(*secret, *token) : *secret, scope);
   if (!AreSecretsEqual(key.SignRequest(authorization.timestamp, canonical_request),
                        authorization.signature)) {
     return MakeS3Error(S3ErrorCode::kSignatureDoesNotMatch,
@@ -170,7 +176,8 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
                           std::string(authorization.timestamp),
                           std::move(authorization.signature),
                           std::string(*authorization.payload_hash),
-                          is_presigned ? std::nullopt : std::optional(signing_time_ms)};
+                          is_presigned ? std::nullopt : std::optional(signing_time_ms),
+                          scope.service};
 }
 
 bool IsSignatureParameter(std::string_view name) {

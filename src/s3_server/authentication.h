@@ -20,6 +20,7 @@ struct RequestSignature {
   std::string signature;
   std::string payload_hash;                 // The value of x-amz-content-sha256.
   std::optional<uint64_t> signing_time_ms;  // Unset for a presigned URL.
+  std::string service = "s3";
 };
 
 // Verifies the Signature Version 4 in the Authorization header or the query. Accepts any region.

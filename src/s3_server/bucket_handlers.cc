@@ -12,6 +12,7 @@
 #include "s3_server/s3_server.h"
 #include "s3_server/xml_request.h"
 #include "s3_server/xml_response.h"
+#include "store/directory_bucket.h"
 
 namespace deed {
 namespace {
@@ -201,7 +202,10 @@ Task<Status> HandleGetBucketLocation(const S3Call& call) {
 Task<Status> HandleListObjects(const S3Call& call) {
   const bool is_version_2 = call.GetParameter("list-type") == "2";
   DEED_CO_ASSIGN_OR_RETURN(const S3ListQuery query, ParseListQuery(call, is_version_2));
-  DEED_CO_ASSIGN_OR_RETURN(const S3ListPage page, co_await FetchPage(call, query, is_version_2));
+  DEED_CO_ASSIGN_OR_RETURN(S3ListPage page, co_await FetchPage(call, query, is_version_2));
+  if (call.signature.service == kDirectoryBucketService) {
+    std::ranges::reverse(page.objects);  // A client must not rely on any order.
+  }
   XmlResponse xml("ListBucketResult");
   AppendEcho(xml.root(), "Name", call.request.bucket);
   xml.Append("Prefix", call.EncodeKey(query.prefix));

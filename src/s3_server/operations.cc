@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "s3_server/directory_buckets.h"
 #include "s3_server/handlers.h"
 
 namespace deed {
@@ -56,7 +57,7 @@ const Patterns& GetBodyHeaders() {
 const Patterns& GetCommonHeaders() {
   static const auto& patterns = *new Patterns{
       "x-amz-content-sha256", "x-amz-date", "x-amz-api-version", "x-amz-request-payer",
-      "x-amz-security-token", "x-amz-te",   "x-amz-user-agent"};
+      "x-amz-security-token", "x-amz-te",   "x-amz-user-agent",  "x-amz-s3session-token"};
   return patterns;
 }
 
@@ -173,6 +174,12 @@ std::vector<Operation> ListBucketOperations() {
        .method = "GET",
        .selector = "versioning",
        .handler = HandleGetBucketVersioning},
+      {.name = "CreateSession",
+       .resource = kBucket,
+       .method = "GET",
+       .selector = "session",
+       .handler = HandleCreateSession,
+       .harmless_headers = {"x-amz-create-session-mode=ReadWrite"}},
       {.name = "GetBucketLocation",
        .resource = kBucket,
        .method = "GET",
@@ -324,6 +331,7 @@ Status CheckHeaders(const Operation& operation, const HttpHeaders& headers) {
 Task<Status> ExecuteOperation(const S3Call& call) {
   HttpExchange& exchange = call.request.exchange;
   DEED_CO_ASSIGN_OR_RETURN(const Operation* operation, FindOperation(call));
+  DEED_CO_RETURN_IF_ERROR(CheckBucketKind(call));
   DEED_CO_RETURN_IF_ERROR(CheckParameters(*operation, call.target));
   DEED_CO_RETURN_IF_ERROR(CheckHeaders(*operation, exchange.GetRequest().headers));
   if (!operation->reads_body && exchange.GetContentLength() != 0) {

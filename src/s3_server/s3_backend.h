@@ -147,6 +147,9 @@ class S3Backend {
 
   virtual std::optional<std::string> FindSecretKey(std::string_view access_key_id) = 0;
 
+  // If true, a bucket whose name ends with --x-s3 follows s3_server/directory_buckets.h.
+  virtual bool SupportsDirectoryBuckets() const { return false; }
+
   // Runs before any other method receives `bucket`, also as the source of a copy.
   virtual Status CheckBucket(const std::string& /*bucket*/) { return {}; }
 

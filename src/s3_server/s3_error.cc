@@ -24,6 +24,7 @@ constexpr auto kErrorTypes = std::to_array<ErrorType>({
     {S3ErrorCode::kConditionalRequestConflict, 409, "ConditionalRequestConflict"},
     {S3ErrorCode::kEntityTooLarge, 400, "EntityTooLarge"},
     {S3ErrorCode::kEntityTooSmall, 400, "EntityTooSmall"},
+    {S3ErrorCode::kExpiredToken, 400, "ExpiredToken"},
     {S3ErrorCode::kIncompleteBody, 400, "IncompleteBody"},
     {S3ErrorCode::kInternalError, 500, "InternalError"},
     {S3ErrorCode::kInvalidAccessKeyId, 403, "InvalidAccessKeyId"},

@@ -21,6 +21,7 @@ enum class S3ErrorCode {
   kConditionalRequestConflict,
   kEntityTooLarge,
   kEntityTooSmall,
+  kExpiredToken,
   kIncompleteBody,
   kInternalError,
   kInvalidAccessKeyId,

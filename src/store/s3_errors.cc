@@ -118,7 +118,8 @@ Diagnosis Diagnose(S3Operation operation, const S3Error& error) {
 std::string_view GetOperationName(S3Operation operation) {
   constexpr std::array kNames = {"PutObject",           "GetObject",
                                  "ListObjectsV2",       "DeleteObjects",
-                                 "GetBucketVersioning", "GetBucketLifecycleConfiguration"};
+                                 "GetBucketVersioning", "GetBucketLifecycleConfiguration",
+                                 "CreateSession"};
   return kNames.at(static_cast<size_t>(operation));
 }
 

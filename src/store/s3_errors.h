@@ -14,7 +14,8 @@ enum class S3Operation {
   kListObjects,
   kDeleteObjects,
   kGetBucketVersioning,
-  kGetBucketLifecycle
+  kGetBucketLifecycle,
+  kCreateSession
 };
 
 // Returns the name of `operation` in the S3 API.

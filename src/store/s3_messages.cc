@@ -286,6 +286,23 @@ Result<std::vector<DeleteFailure>> ParseDeleteResponse(std::string_view key_pref
   return failures;
 }
 
+Result<Credentials> ParseSessionResponse(const HttpResponse& response) {
+  pugi::xml_document document;
+  DEED_ASSIGN_OR_RETURN(
+      const pugi::xml_node root,
+      ParseDocument(S3Operation::kCreateSession, response, "CreateSessionResult", document));
+  const pugi::xml_node fields = root.child("Credentials");
+  Credentials credentials{fields.child_value("AccessKeyId"), fields.child_value("SecretAccessKey"),
+                          fields.child_value("SessionToken")};
+  const auto is_header_value = [](const std::string& text) {
+    return !text.empty() && std::ranges::all_of(text, absl::ascii_isgraph);
+  };
+  if (!is_header_value(credentials.access_key_id) || !is_header_value(credentials.session_token)) {
+    return CreateMalformedError(response, "has no valid credentials");
+  }
+  return credentials;
+}
+
 Result<bool> ParseVersioningResponse(const HttpResponse& response) {
   if (response.status == 501) {
     return false;  // The store does not implement versioning.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "net/http_message.h"
+#include "store/credentials.h"
 #include "store/object_store.h"
 
 namespace deed {
@@ -34,6 +35,8 @@ Result<std::vector<DeleteFailure>> ParseDeleteResponse(std::string_view key_pref
                                                        const HttpResponse& response);
 
 Result<bool> ParseVersioningResponse(const HttpResponse& response);
+
+Result<Credentials> ParseSessionResponse(const HttpResponse& response);
 
 // Returns the rules that ObjectStore::ListDestructiveRules specifies.
 Result<std::vector<LifecycleRule>> ParseLifecycleResponse(std::string_view key_prefix,

@@ -6,9 +6,11 @@
 #include "base/names.h"
 #include "net/http_client.h"
 #include "net/url.h"
+#include "store/directory_bucket.h"
 #include "store/refreshing_credentials.h"
 #include "store/s3_errors.h"
 #include "store/s3_messages.h"
+#include "store/session_credentials.h"
 #include "store/sigv4.h"
 
 namespace deed {
@@ -145,6 +147,31 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  std::unique_ptr<CredentialsProvider> CreateSessions() {
+    return CreateSessionProvider(runtime_, [this](TimePoint deadline) {
+      runtime_.Count<"store.zonal_sessions">();
+      S3Request create{.operation = S3Operation::kCreateSession,
+                       .head = {.method = "GET", .target = BuildBucketTarget("session=")},
+                       .traffic_class = TrafficClass::kControl};
+      return Execute(std::move(create), deadline, ParseSessionResponse);
+    });
+  }
+
+  bool UsesSession(S3Operation operation) const {
+    return config_.is_directory_bucket && operation != S3Operation::kCreateSession;
+  }
+
+  // The other counters include these requests too. A deletion is free.
+  void CountZonalRequest(const S3Request& request) {
+    if (request.operation == S3Operation::kPutObject ||
+        request.operation == S3Operation::kListObjects) {
+      runtime_.Count<"store.zonal_puts">();
+      runtime_.Count<"store.zonal_bytes_sent">(request.body.size());
+    } else if (request.operation != S3Operation::kDeleteObjects) {
+      runtime_.Count<"store.zonal_gets">();
+    }
+  }
+
   std::string BuildObjectTarget(const std::string& key) const {
     return fmt::format("/{}{}", config_.is_path_style ? config_.bucket + "/" : "",
                        PercentEncodePath(config_.key_prefix + key));
@@ -168,11 +195,15 @@ class S3Store final : public ObjectStore {
 
   // Consumes the head and the body of `request`.
   Task<Result<HttpResponse>> Send(S3Request& request, TimePoint deadline) {
+    CredentialsProvider& provider = UsesSession(request.operation) ? *sessions_ : *provider_;
     DEED_CO_ASSIGN_OR_RETURN(const Credentials credentials,
-                             co_await provider_->GetCredentials(deadline));
+                             co_await provider.GetCredentials(deadline));
+    if (config_.is_directory_bucket) {
+      CountZonalRequest(request);
+    }
     HttpClient& client =
         request.traffic_class == TrafficClass::kControl ? *control_client_ : *bulk_client_;
-    Sign(credentials, client.GetHost(), request.payload_hash, request.head);
+    Sign(credentials, client.GetHost(), request);
     runtime_.Count<"store.bytes_sent">(request.body.size());
     const TimePoint start_time = runtime_.GetTime();
     Result<HttpResponse> response = co_await client.Send(
@@ -182,12 +213,14 @@ class S3Store final : public ObjectStore {
       co_return DescribeTransportError(response.status(), request, deadline);
     }
     runtime_.Count<"store.bytes_received">(response->body.size());
+    runtime_.Count<"store.zonal_bytes_received">(config_.is_directory_bucket ? response->body.size()
+                                                                             : 0);
     if (response->status == 400 || response->status == 403) {
       const S3Error error = ParseS3Error(*response);
       if (error.code == "RequestTimeTooSkewed") {
         CorrectClockSkew(*response);
       } else if (IndicatesExpiredCredentials(error) &&
-                 co_await provider_->RenewCredentials(credentials, deadline)) {
+                 co_await provider.RenewCredentials(credentials, deadline)) {
         const Status status = ConvertS3Error(request.operation, error);
         co_return Status(StatusCode::kUnavailable, status.message())
             .WithDetail(*status.GetDetail<StoreError>());
@@ -219,14 +252,17 @@ class S3Store final : public ObjectStore {
   }
 
   // Signs all headers of `head`, so that no intermediary can drop or change a precondition.
-  void Sign(const Credentials& credentials, const std::string& host,
-            const std::string& payload_hash, HttpRequestHead& head) {
+  void Sign(const Credentials& credentials, const std::string& host, S3Request& request) {
+    HttpRequestHead& head = request.head;
+    const std::string& payload_hash = request.payload_hash;
     const std::string timestamp =
         FormatSigningTimestamp(runtime_.GetWallTimeMs() + clock_offset_ms_);
     head.headers.emplace_back("x-amz-content-sha256", payload_hash);
     head.headers.emplace_back("x-amz-date", timestamp);
     if (!credentials.session_token.empty()) {
-      head.headers.emplace_back("x-amz-security-token", credentials.session_token);
+      head.headers.emplace_back(
+          UsesSession(request.operation) ? kSessionTokenHeader : "x-amz-security-token",
+          credentials.session_token);
     }
     head.headers.emplace_back("host", host);
     const auto canonical_request =
@@ -234,7 +270,10 @@ class S3Store final : public ObjectStore {
     DEED_CHECK(canonical_request.ok());
     head.headers.pop_back();  // HttpClient adds Host.
     const SigningKey& key = signing_keys_.GetKey(
-        credentials.secret_access_key, {.date = timestamp.substr(0, 8), .region = config_.region});
+        credentials.secret_access_key,
+        {.date = timestamp.substr(0, 8),
+         .region = config_.region,
+         .service = config_.is_directory_bucket ? kDirectoryBucketService : "s3"});
     head.headers.emplace_back(
         "authorization",
         key.BuildAuthorization(credentials.access_key_id, timestamp, *canonical_request));
@@ -279,6 +318,7 @@ class S3Store final : public ObjectStore {
   int64_t clock_offset_ms_ = 0;
   std::string last_date_;
   std::optional<uint64_t> last_date_ms_;
+  const std::unique_ptr<CredentialsProvider> sessions_ = CreateSessions();
 };
 
 }  // namespace

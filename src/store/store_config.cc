@@ -10,6 +10,7 @@
 #include "base/names.h"
 #include "net/url.h"
 #include "store/aws_profile.h"
+#include "store/directory_bucket.h"
 
 namespace deed {
 namespace {
@@ -89,7 +90,7 @@ Result<boost::urls::url_view> ParseEndpoint(const std::string& endpoint) {
 Status ResolveEndpoint(std::string endpoint, AddressingStyle style,
                        const std::string& profile_style, StoreConfig& config) {
   const bool is_aws = endpoint.empty();
-  if (is_aws && config.bucket.ends_with("--x-s3")) {
+  if (is_aws && IsDirectoryBucket(config.bucket)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "bucket {} is a directory bucket; a pool needs a general purpose bucket",
                      QuoteText(config.bucket));
@@ -127,6 +128,24 @@ std::string StoreConfig::GetPoolUrl() const {
 std::string StoreConfig::GetBaseUrl() const {
   std::string url = endpoint;
   return is_path_style ? url : url.insert(url.find("://") + 3, bucket + ".");
+}
+
+Result<StoreConfig> LocateZonalDirectory(StoreConfig pool, const std::string& bucket_name,
+                                         const std::string& directory) {
+  DEED_ASSIGN_OR_RETURN(const std::string zone_id, ParseZoneId(bucket_name));
+  StoreConfig config = std::move(pool);
+  // A regional endpoint of AWS, in any of its variants, serves no directory bucket.
+  if (config.endpoint.ends_with(".amazonaws.com") ||
+      config.endpoint.ends_with(".amazonaws.com.cn") ||
+      config.endpoint == GetAwsEndpoint("s3", config.region)) {
+    config.endpoint = GetAwsEndpoint("s3express-" + zone_id, config.region);
+    config.is_path_style = false;
+  }
+  config.key_prefix =
+      fmt::format("{}{}/{}{}", kZonalKeyPrefix, config.bucket, config.key_prefix, directory);
+  config.bucket = bucket_name;
+  config.is_directory_bucket = true;
+  return config;
 }
 
 std::string ReadProcessEnvironment(const char* name) {

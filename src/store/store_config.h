@@ -9,6 +9,9 @@
 
 namespace deed {
 
+// The start of every key in a zonal bucket.
+inline constexpr const char* kZonalKeyPrefix = "deedstore/";
+
 // A complete and validated location of a pool.
 struct StoreConfig {
   // Returns s3://BUCKET[/PREFIX].
@@ -23,8 +26,14 @@ struct StoreConfig {
   std::string region;
   std::string ca_file;
   bool is_path_style = true;
+  bool is_directory_bucket = false;  // Its requests need a session.
   CredentialSource credentials;
 };
+
+// Returns the location of `directory` of `pool` in a directory bucket. It includes the bucket and
+// the prefix of the pool, so a copy of the pool cannot reach it (S25).
+Result<StoreConfig> LocateZonalDirectory(StoreConfig pool, const std::string& bucket_name,
+                                         const std::string& directory);
 
 // An EnvironmentReader.
 std::string ReadProcessEnvironment(const char* name);

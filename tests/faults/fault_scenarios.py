@@ -61,7 +61,7 @@ class Step:
 
 @dataclasses.dataclass(frozen=True)
 class Scenario:
-    """At the end of `steps`, no fault remains and every node runs."""
+    """At the end of `steps`, every node runs, and no fault remains but a lost zonal bucket."""
 
     steps: list[Step]
     # The emulator must have injected each of these.
@@ -71,6 +71,7 @@ class Scenario:
     # The number of `deed gc run` loops.
     actor_count: int = 0
     needs_network_namespaces: bool = False
+    has_zonal_logs: bool = False
 
 
 ACTOR_COUNT = 3
@@ -244,10 +245,50 @@ def create_partition_scenario(node_count: int, duration_s: float, seed: int) -> 
     )
 
 
+def create_zonal_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
+    """Forces takeovers at slots of which the successor can reach only one copy."""
+
+    def fail_bucket(index: int, *methods: str) -> FaultSettings:
+        return {
+            "bucket": f"deed--az{index % 3 + 1}--x-s3",
+            "methods": methods or ("PUT", "DELETE", "GET", "LIST"),
+            "error_before_apply": 1,
+        }
+
+    def set_faults(time_s: float, *rules: FaultSettings) -> Step:
+        faults = [*rules, BROWNOUT | {"seed": seed}]
+        return Step(time_s, Action.SET_STORE_FAULTS, store_faults=faults)
+
+    def kill_at_single_copy(time_s: float, number: int) -> list[Step]:
+        return [
+            set_faults(time_s, fail_bucket(number, "PUT")),
+            Step(time_s + 1, Action.KILL, number % node_count),
+            set_faults(time_s + 1, fail_bucket(number + 1)),
+            Step(time_s + 3, Action.RESTART, number % node_count),
+        ]
+
+    last_time_s = int(duration_s) - 14
+    steps = [
+        step
+        for time_s in range(0, last_time_s, 4)
+        for step in kill_at_single_copy(time_s, seed + time_s // 4)
+    ]
+    steps += [
+        set_faults(duration_s - 10, fail_bucket(0), fail_bucket(1)),
+        set_faults(duration_s - 6),
+    ]
+    steps += kill_at_single_copy(duration_s - 4, seed)
+    steps.append(Step(duration_s, Action.SET_STORE_FAULTS, store_faults=[fail_bucket(seed + 1)]))
+    return Scenario(
+        steps, ["error_before_apply"], has_healthy_nodes=False, actor_count=1, has_zonal_logs=True
+    )
+
+
 SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
     "every-fault": create_every_fault_scenario,
     "failover": create_failover_scenario,
     "partitions": create_partition_scenario,
     "processes": create_process_scenario,
     "store": create_store_scenario,
+    "zonal": create_zonal_scenario,
 }

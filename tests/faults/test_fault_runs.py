@@ -26,3 +26,9 @@ def test_store_faults_stop_and_seal_no_node(tmp_path):
     timeline = map(json.loads, (tmp_path / "timeline.jsonl").read_text().splitlines())
     commit_counts = [second["committed_part_count"] for second in timeline]
     assert commit_counts.count(0) >= 5, "the outage did not reach the clients"
+
+
+def test_zonal_logs_keep_the_promises_at_slots_with_one_reachable_copy(tmp_path):
+    result = run_scenario("zonal", tmp_path, "--nodes=6", "--duration=30")
+    for name in ("quorum_segments", "disputed_reads", "standard_segments", "deferred_cleanups"):
+        assert result["counters"][f"zonal.{name}"] > 0, name

@@ -1,0 +1,74 @@
+# Logs on a quorum of zonal buckets
+
+A standard PUT takes 60 / 200 ms (p50 / p99), and repeating segments cannot bring a publish much below 105 ms at p99. A PUT to S3 Express
+One Zone takes 7 / 20 ms, but its bucket is in one zone. The targets were 25 / 45 / 75 ms at $1.40 per million parts, and a p99 of 75 ms
+in a brownout or with one bucket down. The rules are S50-S52, and the model is `model/zonal_slot.pml` (1.2 and 3.9 million states).
+Designs without figures were rejected by argument or by the model, and not built.
+
+## Where the layer is
+
+| Design | Result |
+|---|---|
+| A wrapper that implements `ObjectStore` | Rejected. The resolver would hedge whole quorum writes, and one latency estimate and one rate limit would cover both kinds of bucket. With a median of 7 ms, every standard PUT would be hedged. |
+| Four hooks in `src/attempt`, and one `PoolAccess` for each bucket | Chosen. Each bucket gets the existing proofs, hedges and congestion control. The log's readers and the sweep are unchanged. |
+
+A reader must know a log's kind from a key alone. A lookup in the head would cost a standard GET for each log and process, and a
+lookup in the registration races with a sealer. So the id has a 16-bit tag and the number of its set, which leaves 40 random bits. An old log with the tag by
+chance is harmless, since a zonal log whose slots are all in the standard bucket is valid.
+
+## Replacing the head read
+
+S5's head read (25 / 100 ms) would dominate the write.
+
+| Design | Result |
+|---|---|
+| A lease from the last head read | Unsafe: the clock of a restored process may not have advanced. |
+| The collector raises a trim mark in the zonal buckets before it deletes | It must then wait a second for each batch. It also misses a third purpose of the read: the earlier run may have raised `min_epoch` without writing a segment (S16). |
+| A token that the writer deletes at each checkpoint | A late PUT restores it. |
+| A check after the write | Needs no time limit, but adds a serial GET (3 / 10 ms) to each segment. |
+| A mirror of the head in each bucket, read beside the write | Chosen. It costs three zonal GETs per segment, 3% of its PUTs' price. |
+
+A first draft had only the writer raise the mirror. That missed a log that is sealed and collected without a checkpoint, so sealers fence it too.
+The age limit must hold across both buckets of the quorum: one may be checked before the fence, and the other written after the deletion.
+
+The fallback to the standard bucket cannot be safe for a restored process. Its earlier run's segment may exist only in the two unreachable
+buckets. `REACH_RESTORE_WITH_FALLBACK_FAILS` shows the trace. The fallback stays, and waits 2 s so that stale connections alone rarely start it.
+
+## Disputed slots
+
+The first model let a reader that finds one copy create it in the standard bucket. With a restored writer that is wrong: its other segment can
+then still win the two empty buckets (`MUTANT_RESTORE_READER_SKIPS_ZONAL_WRITE`). So a reader fills the zonal buckets first, as a sealer does.
+
+A segment that loses to a seal would stay in the final slot for ever, which breaks erasure. Deleting that copy once two buckets hold seals
+looked safe, but the model failed, and passed once a seal overwrote the copy instead. An occupied bucket must stay occupied.
+
+## A bucket that returns empty
+
+An empty bucket would accept a paused writer's segment in a sealed slot. Each set therefore has an identity object in each bucket. Making the
+per-log mirror the only identity was rejected: a bucket that is down when a log opens would be lost to that log, and one more failure would prevent its seal.
+
+## Deletions
+
+Waiting for all three buckets would stop the collector during a zone's outage. Leaving the rest to the sweep is too slow at 10,000 segments a
+second, and erasure could not tell when it is done. So a missed batch is stored in the standard bucket and repeated.
+
+## Flush interval
+
+The standard rule sends at once when nothing is in flight, which at 7 ms is most of the time. Measured with
+`deed-load-sim zonal --nodes 3 --rate-per-node 400 --zonal-flush-wait-ms N`, seed 1, 5 or 6 s:
+
+| `zonal_flush_wait` | p50 / p99 / p99.9, ms | Per million parts | Simulated CPU per part, us |
+|---|---|---|---|
+| 0, so every 3 ms | 16 / 35 / 42 | $2.71 | 2,144 |
+| **90 ms** | 19 / 34 / 40 | $1.25 | 1,488 |
+| 180 ms | 23 / 40 / 45 | $1.08 | 1,398 |
+
+Nine nodes at 133 parts/s each reach 19 / 34 / 40 at $1.27, once placement has moved their tables to three logs. While it did so, after a warm-up of 6 s,
+they had 19 / 131 / 196: a move still writes to the standard bucket.
+
+Polling the configuration every 10 s raised ten idle nodes above one request a second each. An idle log of a pool without zonal sets now skips the poll.
+
+## Transfer fee
+
+The pages of AWS's user guide and FAQ that were searched list request, upload, retrieval and storage fees, and no fee between zones. One third-party
+page claims $0.01 per GB. So it is unknown, and the docs give both costs.

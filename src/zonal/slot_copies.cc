@@ -1,0 +1,60 @@
+#include "zonal/slot_copies.h"
+
+#include <utility>
+
+#include "attempt/reader.h"
+
+namespace deed {
+
+bool SlotCopy::HasSameObject(const SlotCopy& other) const {
+  return object && other.object && object->object_size == other.object->object_size &&
+         trailer.attempt_id == other.trailer.attempt_id &&
+         trailer.metadata_crc32c == other.trailer.metadata_crc32c;
+}
+
+Task<Result<SlotCopy>> ReadSlotCopy(PoolAccess& pool, GetRequest request, TimePoint deadline) {
+  SlotCopy copy;
+  const auto decode = [&](const GetReply& reply) -> Status {
+    DEED_ASSIGN_OR_RETURN(copy.trailer, DecodeTrailer(reply.body));
+    const bool has_metadata = copy.trailer.metadata_size + kTrailerBytes <= reply.body.size();
+    return has_metadata ? DecodeMetadata(reply.body, copy.trailer).status() : Status();
+  };
+  Result<GetReply> reply = co_await ReadVerified(pool, std::move(request), decode, deadline);
+  if (reply.code() != StatusCode::kMissingObject) {
+    DEED_CO_ASSIGN_OR_RETURN(copy.object, std::move(reply));
+  }
+  co_return copy;
+}
+
+Task<Result<SlotCopy>> ReadZonalCopy(ZonalBucket& bucket, GetRequest request, TimePoint deadline) {
+  return bucket.RunWithIdentityCheck(ReadSlotCopy(bucket.pool(), std::move(request), deadline),
+                                     deadline);
+}
+
+GetRequest CreateTrailerRequest(std::string key) {
+  return {.key = std::move(key), .range = ByteRange{.length = kTrailerBytes}};
+}
+
+Tally::Tally(const FanOut<SlotCopy>& copies)
+    : has_quorum_of_answers(copies.CountValues() >= kZonalQuorum) {
+  const size_t unanswered_count = kZonalBucketCount - copies.CountValues();
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    const SlotCopy* copy = copies.FindValue(index);
+    if (copy == nullptr || !copy->IsSegment()) {
+      continue;
+    }
+    size_t copy_count = 0;
+    for (size_t other = 0; other < kZonalBucketCount; ++other) {
+      const SlotCopy* other_copy = copies.FindValue(other);
+      copy_count += other_copy != nullptr && copy->HasSameObject(*other_copy) ? 1 : 0;
+    }
+    if (copy_count >= kZonalQuorum) {
+      quorum_index = index;
+    }
+    if (copy_count + unanswered_count >= kZonalQuorum) {
+      contender_indexes.push_back(index);
+    }
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,47 @@
+#include "zonal/zonal_bucket.h"
+
+#include <utility>
+
+#include "attempt/reader.h"
+#include "base/logging.h"
+#include "format/zonal_keys.h"
+
+namespace deed {
+namespace {
+
+// Five times the p99 latency of a write to S3 Express One Zone.
+constexpr Duration kMinLag = 100ms;
+
+}  // namespace
+
+ZonalBucket::Straggler::Straggler(ZonalBucket& bucket) : bucket_(bucket) {
+  ++bucket.straggler_count_;
+  bucket.silence_start_time_ = bucket.silence_start_time_.value_or(bucket.pool_.runtime.GetTime());
+}
+
+ZonalBucket::ZonalBucket(Runtime& runtime, std::string name, std::unique_ptr<ObjectStore> store)
+    : name_(std::move(name)), store_(std::move(store)), pool_{runtime, *store_}, tasks_(runtime) {
+  pool_.control_writes.latency = LatencyTracker(10ms);
+  pool_.control_reads.latency = LatencyTracker(5ms);
+  pool_.bulk_reads.latency = LatencyTracker(10ms);
+}
+
+Task<Status> ZonalBucket::CheckIdentity(TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(loss_);
+  GetRequest request{.key = kZonalIdentityKey, .range = ByteRange{.length = 1}};
+  const Result<GetReply> reply = co_await ReadVerified(
+      pool_, std::move(request), [](const GetReply&) { return Status(); }, deadline);
+  if (reply.code() == StatusCode::kMissingObject && loss_.ok()) {
+    pool_.runtime.Count<"zonal.lost_buckets">();
+    loss_ = MakeError(StatusCode::kCorrupt, "the zonal bucket {} has lost its objects", name_);
+    GetLogger().error("{}; run `deed zonal enable` to use three buckets again", loss_.message());
+  }
+  co_return loss_.ok() ? reply.status() : loss_;
+}
+
+bool ZonalBucket::IsLagging() const {
+  return !loss_.ok() || (straggler_count_ > 0 && silence_start_time_ &&
+                         pool_.runtime.GetTime() > *silence_start_time_ + kMinLag);
+}
+
+}  // namespace deed

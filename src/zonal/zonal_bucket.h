@@ -1,0 +1,85 @@
+// One process's access to the three buckets of a set.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "attempt/pool_access.h"
+#include "base/errors.h"
+#include "format/zonal.pb.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+
+inline constexpr size_t kZonalBucketCount = 3;
+inline constexpr size_t kZonalQuorum = 2;
+
+// A check that was sent beside a request counts for a reply within this time. No bucket loses its
+// objects and serves again sooner, and no slot is deleted sooner after a checkpoint or a fence.
+inline constexpr Duration kMaxCheckAge = 1s;
+
+class ZonalBucket {
+ public:
+  // Exists while a request continues although its caller has its quorum.
+  class Straggler {
+   public:
+    explicit Straggler(ZonalBucket& bucket);
+    Straggler(const Straggler&) = delete;
+    Straggler& operator=(const Straggler&) = delete;
+    ~Straggler() { --bucket_.straggler_count_; }
+
+   private:
+    ZonalBucket& bucket_;
+  };
+
+  ZonalBucket(Runtime& runtime, std::string name, std::unique_ptr<ObjectStore> store);
+
+  const std::string& name() const { return name_; }
+  // Has its own latency estimates, retry budgets and request limits.
+  PoolAccess& pool() { return pool_; }
+  // For requests that outlive their caller.
+  TaskScope& tasks() { return tasks_; }
+
+  // Fails with kCorrupt, from then on, if the bucket has lost its objects (S51).
+  Task<Status> CheckIdentity(TimePoint deadline);
+
+  // Returns the result of `request`, provided that the bucket still had its objects then.
+  template <typename T>
+  Task<Result<T>> RunWithIdentityCheck(Task<Result<T>> request, TimePoint deadline) {
+    DEED_CO_RETURN_IF_ERROR(loss_);
+    const TimePoint start_time = pool_.runtime.GetTime();
+    TaskScope scope(pool_.runtime);
+    const Future<Status> check = SpawnFuture(scope, CheckIdentity(deadline));
+    Result<T> result = co_await request;
+    DEED_CO_RETURN_IF_ERROR(co_await check.Take());
+    if (result.ok() && pool_.runtime.GetTime() > start_time + kMaxCheckAge) {
+      DEED_CO_RETURN_IF_ERROR(co_await CheckIdentity(deadline));
+    }
+    co_return result;
+  }
+
+  // Returns true if the bucket has stragglers, and has answered nothing since the first of them.
+  bool IsLagging() const;
+  void RecordAnswer() { silence_start_time_.reset(); }
+
+ private:
+  const std::string name_;
+  const std::unique_ptr<ObjectStore> store_;
+  PoolAccess pool_;
+  Status loss_;
+  size_t straggler_count_ = 0;
+  std::optional<TimePoint> silence_start_time_;
+  TaskScope tasks_;
+};
+
+struct BucketSet {
+  Runtime& runtime() const { return buckets.front()->pool().runtime; }
+
+  pb::ZonalSet description;
+  std::array<std::unique_ptr<ZonalBucket>, kZonalBucketCount> buckets;
+};
+
+}  // namespace deed

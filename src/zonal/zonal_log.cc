@@ -1,0 +1,199 @@
+#include "zonal/zonal_log.h"
+
+#include <tuple>
+#include <utility>
+
+#include "attempt/register.h"
+#include "base/logging.h"
+#include "format/keys.h"
+#include "zonal/slot_copies.h"
+
+namespace deed {
+namespace {
+
+bool HasVeto(const FanOut<bool>& votes) {
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    if (const bool* vote = votes.FindValue(index); vote != nullptr && !*vote) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool IsDecided(const FanOut<bool>& votes) {
+  return HasVeto(votes) || votes.CountValues() >= kZonalQuorum;
+}
+
+const GetReply* FindObject(const FanOut<SlotCopy>& copies) {
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    if (const SlotCopy* copy = copies.FindValue(index); copy != nullptr && copy->object) {
+      return &*copy->object;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+ZonalLog::ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Duration fallback_delay)
+    : standard_(standard), set_(set), log_(log), fallback_delay_(fallback_delay) {
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    mirror_creations_.Join(index, [&] { return CreateMirror(index); });
+  }
+}
+
+template <typename T, typename Predicate>
+Task<bool> ZonalLog::WaitBeforeFallback(FanOut<T>& results, Predicate is_decided) {
+  co_await results.changed().WaitUntil(
+      [&] { return is_decided() || results.CountErrors() >= kZonalQuorum; },
+      runtime_.GetTime() + (is_in_fallback_ ? Duration::zero() : fallback_delay_));
+  SetFallback(!is_decided());
+  co_return is_decided();
+}
+
+Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
+  if (!standard_.guard->status().ok()) {
+    co_return WriteOutcome::kEnded;
+  }
+  const TimePoint start_time = runtime_.GetTime();
+  attempt.request.body_crc32c = ComputeCrc32c(attempt.request.body);
+  Votes votes(set_, &requests_);
+  votes.StartAll([&](size_t index) { return WriteCopy(index, attempt); });
+  if (co_await WaitBeforeFallback(votes, [&] { return IsDecided(votes); })) {
+    co_return co_await WaitForVotes(votes, start_time);
+  }
+  co_return co_await Race(runtime_, WaitForVotes(votes, start_time),
+                          WriteStandardCopy(std::move(attempt)));
+}
+
+Task<bool> ZonalLog::MirrorCheckpoint(uint64_t checkpoint_number, Epoch min_epoch) {
+  proposed_.set_checkpoint_number(checkpoint_number);
+  proposed_.set_min_epoch(min_epoch);
+  Votes votes(set_, &requests_);
+  votes.StartAll([this](size_t index) { return RaiseMirror(index); });
+  co_await WaitBeforeFallback(votes, [&] { return IsDecided(votes); });
+  co_return !HasVeto(votes);
+}
+
+Task<Result<GetReply>> ZonalLog::CheckSlot(std::string key, TimePoint deadline) {
+  const GetRequest request = CreateTrailerRequest(std::move(key));
+  FanOut<SlotCopy> copies(set_);
+  copies.StartAll(
+      [&](size_t index) { return ReadZonalCopy(*set_.buckets.at(index), request, deadline); });
+  const auto is_decided = [&] {
+    return FindObject(copies) != nullptr || copies.CountValues() >= kZonalQuorum;
+  };
+  Result<SlotCopy> stored = SlotCopy();
+  if (!co_await WaitBeforeFallback(copies, is_decided)) {
+    stored = co_await ReadSlotCopy(standard_, request, deadline);
+    SetFallback(is_in_fallback_ && !is_decided());
+  }
+  if (const GetReply* object = FindObject(copies)) {
+    co_return *object;
+  }
+  DEED_CO_RETURN_IF_ERROR(stored.status());
+  if (!stored->object) {
+    co_return MakeError(StatusCode::kMissingObject, "{} does not exist", request.key);
+  }
+  co_return *std::move(stored->object);
+}
+
+// The second check shows that the mirror was not created in a bucket that had lost its objects.
+Task<Status> ZonalLog::CreateMirror(size_t index) {
+  ZonalBucket& bucket = *set_.buckets.at(index);
+  DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await CreateRegister(bucket.pool(), GetHeadKey(log_), proposed_, kNoDeadline)).status());
+  DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(kNoDeadline));
+  has_mirror_.at(index) = true;
+  co_return Status();
+}
+
+Task<Status> ZonalLog::WaitForMirror(size_t index) {
+  if (has_mirror_.at(index)) {
+    co_return Status();
+  }
+  const Future<Status> creation =
+      mirror_creations_.Join(index, [&] { return CreateMirror(index); });
+  co_await creation.Wait();
+  co_return creation.Get();
+}
+
+bool ZonalLog::IsOwnAndOpen(const pb::Head& mirror) const {
+  return mirror.state() == pb::Head::OPEN &&
+         mirror.checkpoint_number() <= proposed_.checkpoint_number() &&
+         mirror.min_epoch() <= proposed_.min_epoch();
+}
+
+Task<Result<bool>> ZonalLog::ReadMirror(size_t index) {
+  ZonalBucket& bucket = *set_.buckets.at(index);
+  const Result<Revision<pb::Head>> mirror =
+      co_await ReadRegister<pb::Head>(bucket.pool(), GetHeadKey(log_), kNoDeadline);
+  if (mirror.code() == StatusCode::kCorrupt) {
+    std::ignore = co_await bucket.CheckIdentity(kNoDeadline);  // Reports the loss of the bucket.
+  }
+  DEED_CO_RETURN_IF_ERROR(mirror.status());
+  co_return IsOwnAndOpen(mirror->value);
+}
+
+Task<Result<bool>> ZonalLog::RaiseMirror(size_t index) {
+  DEED_CO_RETURN_IF_ERROR(co_await WaitForMirror(index));
+  const auto raise = [this](pb::Head& mirror) {
+    const bool is_behind = mirror.checkpoint_number() < proposed_.checkpoint_number() ||
+                           mirror.min_epoch() < proposed_.min_epoch();
+    return is_behind && IsOwnAndOpen(std::exchange(mirror, proposed_));
+  };
+  DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> mirror,
+                           co_await UpdateRegister<pb::Head>(set_.buckets.at(index)->pool(),
+                                                             GetHeadKey(log_), raise, kNoDeadline));
+  co_return IsOwnAndOpen(mirror.value);
+}
+
+Task<Result<bool>> ZonalLog::WriteCopy(size_t index, Attempt attempt) {
+  DEED_CO_RETURN_IF_ERROR(co_await WaitForMirror(index));
+  const TimePoint start_time = runtime_.GetTime();
+  TaskScope scope(runtime_);
+  const Future<Result<bool>> check = SpawnFuture(scope, ReadMirror(index));
+  const AttemptOutcome outcome =
+      co_await ResolveAttempt(set_.buckets.at(index)->pool(), std::move(attempt), kNoDeadline);
+  if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+    co_return unresolved->cause;
+  }
+  if (std::holds_alternative<Conflict>(outcome)) {
+    co_return false;
+  }
+  // S51: after a slower write, the first check does not show that the bucket kept its objects.
+  co_return co_await (runtime_.GetTime() > start_time + kMaxCheckAge ? ReadMirror(index)
+                                                                     : check.Take());
+}
+
+Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt) {
+  const AttemptOutcome outcome =
+      co_await ResolveAttemptToEnd(standard_, std::move(attempt), Priority::kLog);
+  runtime_.Count<"zonal.standard_segments">();
+  co_return std::holds_alternative<Committed>(outcome) ? WriteOutcome::kUnchecked
+                                                       : WriteOutcome::kEnded;
+}
+
+Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes, TimePoint start_time) {
+  co_await votes.changed().WaitUntil([&] { return IsDecided(votes); });
+  SetFallback(false);
+  if (HasVeto(votes)) {
+    co_return WriteOutcome::kEnded;
+  }
+  runtime_.Count<"zonal.quorum_segments">();
+  // S52: one bucket's check must also be recent at the time of the other bucket's write.
+  co_return runtime_.GetTime() > start_time + kMaxCheckAge ? WriteOutcome::kUnchecked
+                                                           : WriteOutcome::kChecked;
+}
+
+void ZonalLog::SetFallback(bool is_in_fallback) {
+  if (!std::exchange(is_in_fallback_, is_in_fallback) && is_in_fallback) {
+    runtime_.Count<"zonal.fallbacks">();
+    GetLogger().warn(
+        "two zonal buckets do not answer; log {} uses the standard bucket until they do",
+        log_.ToString());
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "attempt/attempt.h"
+#include "format/control.pb.h"
+#include "runtime/single_flight.h"
+#include "zonal/fan_out.h"
+
+namespace deed {
+
+// The writer's side of a zonal log: its segments, and the mirror of its head in each bucket (S52).
+class ZonalLog {
+ public:
+  enum class WriteOutcome {
+    kChecked,    // Two buckets hold the segment, and their mirrors replace the head read of S5.
+    kUnchecked,  // The segment is proven, and still needs that read.
+    kEnded,      // The log is fenced, or is continued by another run of this process.
+  };
+
+  // The writer uses the standard bucket once two zonal buckets have not answered for
+  // `fallback_delay`, and then without that delay until they do.
+  ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Duration fallback_delay);
+
+  Task<WriteOutcome> WriteSegment(Attempt attempt);
+
+  // Precedes the write of these values to the head. Returns false if the log has ended.
+  Task<bool> MirrorCheckpoint(uint64_t checkpoint_number, Epoch min_epoch);
+
+  // For the checks of S15. Fails with kMissingObject if the slot holds no segment that is in
+  // effect. Otherwise returns the trailer of some copy, which proves no write.
+  Task<Result<GetReply>> CheckSlot(std::string key, TimePoint deadline);
+
+ private:
+  // Each bucket votes true, or false if the log has ended.
+  using Votes = FanOut<bool>;
+
+  Task<Status> CreateMirror(size_t index);
+  Task<Status> WaitForMirror(size_t index);
+  bool IsOwnAndOpen(const pb::Head& mirror) const;
+  Task<Result<bool>> ReadMirror(size_t index);
+  Task<Result<bool>> RaiseMirror(size_t index);
+  Task<Result<bool>> WriteCopy(size_t index, Attempt attempt);
+  Task<WriteOutcome> WriteStandardCopy(Attempt attempt);
+  Task<WriteOutcome> WaitForVotes(Votes& votes, TimePoint start_time);
+
+  // Returns false, and starts the fallback, unless `is_decided` holds in time.
+  template <typename T, typename Predicate>
+  Task<bool> WaitBeforeFallback(FanOut<T>& results, Predicate is_decided);
+  void SetFallback(bool is_in_fallback);
+
+  PoolAccess& standard_;
+  Runtime& runtime_ = standard_.runtime;
+  BucketSet& set_;
+  const LogId log_;
+  const Duration fallback_delay_;
+  pb::Head proposed_;
+  bool is_in_fallback_ = false;
+  // The mirror existed while the bucket had its identity, so it now stands for that identity (S51).
+  std::array<bool, kZonalBucketCount> has_mirror_{};
+  SingleFlight<size_t> mirror_creations_{runtime_};
+  TaskScope requests_{runtime_};
+};
+
+}  // namespace deed

@@ -1,0 +1,204 @@
+#include "zonal/zonal_store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "attempt/reader.h"
+#include "attempt/register.h"
+#include "attempt/replacement.h"
+#include "format/keys.h"
+#include "zonal/cleanup.h"
+#include "zonal/slot_decision.h"
+#include "zonal/slot_reader.h"
+#include "zonal/zonal_listing.h"
+
+namespace deed {
+namespace {
+
+// A listing may omit the keys of a set that is younger than this.
+constexpr Duration kConfigLifetime = 30s;
+
+Task<Result<bool>> VoteIfIntact(ZonalBucket& bucket, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(deadline));
+  co_return true;
+}
+
+}  // namespace
+
+ZonalStore::ZonalStore(PoolAccess& pool, StoreFactory create_store)
+    : standard_(pool), create_store_(std::move(create_store)) {
+  DEED_CHECK(std::exchange(pool.slot_router, this) == nullptr);
+}
+
+Task<Status> ZonalStore::RefreshConfig(TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      Revision<pb::ZonalConfig> stored,
+      co_await FindRegister<pb::ZonalConfig>(standard_, kZonalConfigKey, deadline));
+  const auto& sets = stored.value.sets();
+  for (int index = 0; index < sets.size(); ++index) {
+    if (std::cmp_not_equal(sets[index].number(), index + 1)) {
+      co_return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it lacks set {}",
+                          kZonalConfigKey, index + 1);
+    }
+    descriptions_.try_emplace(sets[index].number(), sets[index]);
+  }
+  if (std::cmp_greater(stored.value.active_number(), sets.size())) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it lacks its active set",
+                        kZonalConfigKey);
+  }
+  if (stored.stored.contents.revision() > config_revision_) {
+    config_revision_ = stored.stored.contents.revision();
+    config_ = std::move(stored.value);
+  }
+  config_expiry_time_ = standard_.runtime.GetTime() + kConfigLifetime;
+  co_return Status();
+}
+
+bool ZonalStore::IsForgotten(const ZonalBucket& bucket) const {
+  return std::ranges::count(config_.forgotten_bucket_names(), bucket.name()) > 0;
+}
+
+Result<std::unique_ptr<BucketSet>> ZonalStore::ConnectSet(const pb::ZonalSet& description) const {
+  if (description.bucket_names_size() != kZonalBucketCount) {
+    return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it names {} buckets",
+                     GetZonalSetKey(description.number()), description.bucket_names_size());
+  }
+  auto set = std::make_unique<BucketSet>(description);
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    const std::string& name = description.bucket_names(static_cast<int>(index));
+    DEED_ASSIGN_OR_RETURN(auto store, create_store_(name, EncodeHex(description.id()) + "/"));
+    set->buckets.at(index) =
+        std::make_unique<ZonalBucket>(standard_.runtime, name, std::move(store));
+  }
+  return set;
+}
+
+Result<BucketSet*> ZonalStore::GetSet(uint32_t number) {
+  std::unique_ptr<BucketSet>& set = sets_[number];
+  if (set == nullptr) {
+    DEED_ASSIGN_OR_RETURN(set, ConnectSet(descriptions_.at(number)));
+  }
+  return set.get();
+}
+
+Task<Result<BucketSet*>> ZonalStore::FindSet(LogId log, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(standard_.guard->status());
+  const uint32_t number = GetZonalSetNumber(log);
+  if (number != 0 && !descriptions_.contains(number)) {
+    DEED_CO_RETURN_IF_ERROR(co_await LoadDescription(log, deadline));
+  }
+  co_return descriptions_.contains(number) ? GetSet(number) : static_cast<BucketSet*>(nullptr);
+}
+
+// Both the set's own object and the configuration describe it, and both precede its logs.
+Task<Status> ZonalStore::LoadDescription(LogId log, TimePoint deadline) {
+  const uint32_t number = GetZonalSetNumber(log);
+  const std::string key = GetZonalSetKey(number);
+  Result<pb::ZonalSet> description =
+      co_await ReadMessage<pb::ZonalSet>(standard_, key, ObjectKind::kZonalSet, deadline);
+  if (description.ok()) {
+    descriptions_.try_emplace(number, *std::move(description));
+  } else if (IsDamage(description.code())) {
+    DEED_CO_RETURN_IF_ERROR(co_await RefreshConfig(deadline));
+  }
+  if (descriptions_.contains(number) || description.code() != StatusCode::kMissingObject) {
+    co_return descriptions_.contains(number) ? Status() : description.status();
+  }
+  // Only a log from before format version 3 has the tag by chance, and it has no registration.
+  const Status registration =
+      (co_await ReadMetadata(standard_, GetRegistrationKey(log), deadline)).status();
+  if (registration.ok()) {
+    co_return MakeError(StatusCode::kCorrupt, "{}: the object is missing, but log {} needs it", key,
+                        log.ToString());
+  }
+  co_return registration.code() == StatusCode::kMissingObject ? Status() : registration;
+}
+
+Task<bool> ZonalStore::HasQuorum(uint32_t number, TimePoint deadline) {
+  if (number == 0) {
+    co_return true;
+  }
+  const Result<BucketSet*> set = GetSet(number);
+  if (!set.ok()) {
+    co_return false;
+  }
+  FanOut<bool> votes(**set);
+  votes.StartAll([&](size_t index) { return VoteIfIntact(*(*set)->buckets.at(index), deadline); });
+  co_await votes.changed().WaitUntil(
+      [&] { return votes.CountValues() >= kZonalQuorum || votes.IsFinished(); });
+  co_return votes.CountValues() >= kZonalQuorum;
+}
+
+Task<AttemptOutcome> ZonalStore::ResolveAttempt(Attempt attempt, TimePoint deadline) {
+  // Segments are written by ZonalLog.
+  DEED_CHECK(DecodeTrailer(attempt.request.body)->kind == ObjectKind::kSeal);
+  const Result<BucketSet*> set =
+      co_await FindSet(FindZonalLog(attempt.request.key).value(), deadline);
+  if (!set.ok()) {
+    co_return Unresolved{set.status()};
+  }
+  co_return co_await (*set == nullptr
+                          ? deed::ResolveAttempt(standard_, std::move(attempt), deadline)
+                          : DecideSlot(standard_, **set, std::move(attempt), deadline));
+}
+
+Task<Result<GetReply>> ZonalStore::ReadVerified(GetRequest request,
+                                                std::function<Status(const GetReply&)> verify,
+                                                TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set,
+                           co_await FindSet(FindZonalLog(request.key).value(), deadline));
+  if (set == nullptr) {
+    co_return co_await deed::ReadVerified(standard_, std::move(request), std::move(verify),
+                                          deadline);
+  }
+  if (request.range && request.range->offset) {
+    co_return co_await ReadSegmentBytes(standard_, *set, std::move(request), std::move(verify),
+                                        deadline);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(GetReply reply,
+                           co_await ReadDecidedSlot(standard_, *set, request, deadline));
+  if (const Status status = verify(reply); !status.ok()) {
+    co_return AddContext(status, request.key);
+  }
+  co_return reply;
+}
+
+Task<Status> ZonalStore::DeleteCopies(const std::vector<std::string>& keys, TimePoint deadline) {
+  std::map<uint32_t, pb::ZonalCleanup> cleanups;
+  for (const std::string& key : keys) {
+    if (const std::optional<LogId> log = FindZonalLog(key)) {
+      cleanups[GetZonalSetNumber(*log)].add_deleted_keys(key);
+    }
+  }
+  for (const auto& [number, cleanup] : cleanups) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        BucketSet* const set,
+        co_await FindSet(FindZonalLog(cleanup.deleted_keys(0)).value(), deadline));
+    if (set != nullptr) {
+      DEED_CO_RETURN_IF_ERROR(co_await RunCleanup(*this, *set, cleanup, deadline));
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<std::string>> ZonalStore::GetFirstToken(std::string prefix, TimePoint deadline) {
+  if (!MayCoverSlots(prefix)) {
+    co_return std::string();
+  }
+  if (standard_.runtime.GetTime() >= config_expiry_time_) {
+    // fsck lists a pool whose configuration is damaged.
+    const Status status = co_await RefreshConfig(deadline);
+    DEED_CO_RETURN_IF_ERROR(status.code() == StatusCode::kCorrupt ? Status() : status);
+  }
+  co_return GetFirstZonalToken(config_);
+}
+
+bool ZonalStore::IsOwnToken(const std::string& continuation_token) const {
+  return IsZonalToken(continuation_token);
+}
+
+Task<Result<ListReply>> ZonalStore::ListPage(ListRequest request, TimePoint deadline) {
+  return ListZonalPage(*this, std::move(request), deadline);
+}
+
+}  // namespace deed

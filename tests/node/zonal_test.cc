@@ -1,0 +1,248 @@
+// Logs in zonal buckets (S50-S52).
+#include "format/keys.h"
+#include "fsck/fsck.h"
+#include "repair/repair.h"
+#include "tests/node/cluster_fixture.h"
+#include "zonal/cleanup.h"
+#include "zonal/zonal_config.h"
+#include "zonal/zonal_log.h"
+
+namespace deed {
+namespace {
+
+using enum StoreMethod;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using WriteOutcome = ZonalLog::WriteOutcome;
+
+class ZonalTest : public testing::Test {
+ protected:
+  ZonalTest() { cluster_.EnableZonalLogs(); }
+
+  ModelServer& GetBucket(size_t index) { return cluster_.zonal_buckets().server(index); }
+  void CutOff(size_t index, std::vector<StoreMethod> methods = {kPut, kDelete, kGet, kList}) {
+    GetBucket(index).SetFaults({{.methods = std::move(methods), .error_before_apply = 1}});
+  }
+  void RunFor(Duration duration) {
+    cluster_.scheduler().RunUntil([] { return false; }, duration);
+  }
+  TimePoint GetDeadline() { return cluster_.runtime().GetTime() + 10min; }
+  uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters().at(name); }
+
+  static uint32_t GetSetNumber(sim::SimNode& node) {
+    return GetZonalSetNumber({ParseBigEndian(DecodeHex(node.core().GetStatus().log_id).value())});
+  }
+
+  static std::string Fetch(sim::SimNode& node, std::string name) {
+    Result<sim::FileMap> files = node.Run(node.Fetch({"table", std::move(name)}));
+    return files.ok() ? (*files)["data.bin"] : files.status().message();
+  }
+
+  bool HoldsText(size_t index, std::string_view text) {
+    const ObjectTable& objects = GetBucket(index).objects();
+    return std::ranges::any_of(objects.ListKeys(), [&](const std::string& key) {
+      return std::string(objects.Get(key)->body).contains(text);
+    });
+  }
+
+  FsckReport Check(sim::SimNode& node) {
+    Result<FsckReport> report =
+        node.Run(CheckPool(node.pool(), PoolSettings().member_shard_count, options_, 30s));
+    EXPECT_TRUE(report.ok()) << report.status().message();
+    return report.ok() ? *report : FsckReport();
+  }
+
+  const FsckOptions options_{.verify_data = true};
+  sim::Cluster cluster_;
+};
+
+TEST_F(ZonalTest, PublishesWithoutAWriteOrAReadOfTheStandardBucket) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  cluster_.server().SetFaults({{.methods = {kPut, kGet}, .drop_reply = 1}});
+  EXPECT_THAT(Publish(node, "table", "b", "zonal bytes"), IsCommitted());
+  RunFor(100ms);
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    EXPECT_TRUE(HoldsText(index, "zonal bytes"));
+  }
+  // S27: the writer must notice a replaced pool.
+  RunFor(4s);
+  EXPECT_EQ(Commit(node, {.mutations = {CreatePut(node, "table", "c")}, .timeout = 1s}).kind,
+            OutcomeKind::kUnresolved);
+}
+
+TEST_F(ZonalTest, TakeoverKeepsASegmentThatOnlyOneReachableBucketHolds) {
+  for (const bool is_emptied : {false, true}) {
+    const std::string name = is_emptied ? "b" : "a";
+    sim::SimNode& first = cluster_.StartNode("first " + name);
+    CutOff(2, {kPut});
+    EXPECT_THAT(Publish(first, "table " + name, "part", "acknowledged"), IsCommitted());
+    cluster_.CrashNode(first);
+    CutOff(0);
+    GetBucket(2).SetFaults({});
+    if (is_emptied) {
+      RunFor(2s);
+      GetBucket(0).DropObjects();
+      GetBucket(0).SetFaults({});
+    }
+    sim::SimNode& second = cluster_.StartNode("second " + name);
+    EXPECT_THAT(Publish(second, "table " + name, "next"), IsCommitted());
+    EXPECT_THAT(ListNames(second, "table " + name), ElementsAre("next", "part"));
+    EXPECT_EQ(Check(second).problem_count, 0);
+    cluster_.CloseNode(second);
+    GetBucket(0).SetFaults({});
+  }
+  EXPECT_GE(GetCounter("zonal.disputed_reads"), 2);
+  EXPECT_GT(GetCounter("zonal.lost_buckets"), 0);
+}
+
+TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
+  sim::SimNode& first = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(first, "table", "a", "zonal"), IsCommitted());
+  CutOff(0);
+  CutOff(1);
+  EXPECT_THAT(Publish(first, "table", "b", "standard"), IsCommitted());
+  EXPECT_EQ(Fetch(first, "b"), "standard");
+  EXPECT_EQ(GetSetNumber(cluster_.StartNode("late")), 0);
+  cluster_.CrashNode(first);
+  cluster_.zonal_buckets().SetFaults({});
+  sim::SimNode& second = cluster_.StartNode("second");
+  EXPECT_THAT(Publish(second, "table", "c"), IsCommitted());
+  EXPECT_EQ(Fetch(second, "a"), "zonal");
+  EXPECT_EQ(Fetch(second, "b"), "standard");
+}
+
+TEST_F(ZonalTest, PartsLeaveTheBucketsAfterZonalLogsAreDisabled) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a", "survivor"), IsCommitted());
+  ASSERT_TRUE(node.Run(DisableZonalLogs(node.pool(), GetDeadline())).ok());
+  RunFor(20s);
+  EXPECT_EQ(GetSetNumber(node), 0);
+  RunFor(30min);
+  const Result<ZonalStatus> status = node.Run(ReadZonalStatus(node.pool(), GetDeadline()));
+  ASSERT_EQ(status->buckets.size(), kZonalBucketCount);
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    EXPECT_FALSE(status->buckets[index].holds_segments);
+    GetBucket(index).DropObjects();
+  }
+  EXPECT_EQ(Fetch(node, "a"), "survivor");
+  EXPECT_EQ(Check(node).problem_count, 0);
+
+  ASSERT_TRUE(
+      node.Run(EnableZonalLogs(node.pool(), sim::ZonalBuckets::GetNames(), GetDeadline())).ok());
+  RunFor(20s);
+  EXPECT_EQ(GetSetNumber(node), 2);
+  EXPECT_THAT(Publish(node, "table", "b"), IsCommitted());
+}
+
+TEST_F(ZonalTest, ErasureWaitsForABucketThatHasMissedDeletions) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  const auto erase = [&] { return node.Run(node.core().EraseGarbage(0s, GetDeadline())).status(); };
+  EXPECT_THAT(Publish(node, "table", "a", "secret"), IsCommitted());
+  EXPECT_THAT(Commit(node, {{Remove{"table", "a"}}}), IsCommitted());
+  CutOff(0);
+  EXPECT_THAT(erase().message(), HasSubstr("logs--az0--x-s3 still holds collected segments"));
+  EXPECT_TRUE(HoldsText(0, "secret"));
+  EXPECT_FALSE(HoldsText(1, "secret"));
+  GetBucket(0).SetFaults({});
+  EXPECT_EQ(erase().message(), "");
+  EXPECT_FALSE(HoldsText(0, "secret"));
+}
+
+TEST_F(ZonalTest, ErasureSkipsAForgottenBucket) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  const auto forget = [&] {
+    return node.Run(ForgetZonalBucket(node.pool(), "logs--az0--x-s3", GetDeadline()));
+  };
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  CutOff(0);
+  EXPECT_EQ(forget().code(), StatusCode::kInvalidArgument);
+  ASSERT_TRUE(node.Run(DisableZonalLogs(node.pool(), GetDeadline())).ok());
+  ASSERT_TRUE(forget().ok());
+  EXPECT_EQ(node.Run(node.core().EraseGarbage(0s, GetDeadline())).status().message(), "");
+}
+
+TEST_F(ZonalTest, RepairRestoresEitherDescriptionOfTheBuckets) {
+  sim::SimNode& first = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(first, "table", "a"), IsCommitted());
+  cluster_.CrashNode(first);
+  for (const std::string& key : {GetZonalSetKey(1), std::string(kZonalConfigKey)}) {
+    ASSERT_TRUE(cluster_.server().objects().Delete(key).ok());
+    sim::SimNode& node = cluster_.StartNode("reader", NodeMode::kReadOnly);
+    EXPECT_EQ(Fetch(node, "a"), "content");
+    const FsckReport report = Check(node);
+    ASSERT_EQ(report.problems.size(), 1);
+    EXPECT_EQ(report.problems.front().object_key, key);
+    EXPECT_TRUE(node.Run(RepairStoredObjects(node.pool(), {}, 30s)).ok());
+    EXPECT_EQ(Check(node).problem_count, 0);
+    cluster_.CrashNode(node);
+  }
+}
+
+TEST_F(ZonalTest, LossOfBothDescriptionsIsReportedAndSealsNothing) {
+  sim::SimNode& first = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(first, "table", "a"), IsCommitted());
+  cluster_.CrashNode(first);
+  ASSERT_TRUE(cluster_.server().objects().Delete(GetZonalSetKey(1)).ok());
+  ASSERT_TRUE(cluster_.server().objects().Delete(kZonalConfigKey).ok());
+  EXPECT_THAT(Fetch(cluster_.StartNode("second"), "a"), HasSubstr("zonal/sets/1"));
+}
+
+TEST_F(ZonalTest, RejectsBucketsThatShareAZone) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  const auto enable = [&](std::vector<std::string> names) {
+    return node.Run(EnableZonalLogs(node.pool(), std::move(names), GetDeadline())).message();
+  };
+  EXPECT_THAT(enable({"a--az0--x-s3", "b--az0--x-s3", "c--az1--x-s3"}), HasSubstr("3 in 2 zones"));
+  EXPECT_THAT(enable({"a--az0--x-s3", "b", "c--az1--x-s3"}),
+              HasSubstr("not the name of a directory"));
+}
+
+// Two ZonalLogs with one id are the two lives of a process whose memory is restored.
+class RestoredZonalWriterTest : public ZonalTest {
+ protected:
+  RestoredZonalWriterTest() {
+    EXPECT_EQ(node_.Run(first_life_.WriteSegment(CreateSegment(0, "a"))), WriteOutcome::kChecked);
+    RunFor(100ms);
+  }
+
+  std::string GetKey(uint64_t sequence) const {
+    return ObjectId::ForSegment(log_, sequence).ToKey();
+  }
+  Attempt CreateSegment(uint64_t sequence, std::string metadata) {
+    return Attempt::Create(GetKey(sequence), {ObjectKind::kSegment, std::move(metadata)},
+                           node_.pool().CreateAttemptId());
+  }
+  WriteOutcome WriteAfterDeletion() {
+    EXPECT_TRUE(node_.Run(store_.DeleteCopies({GetKey(0)}, GetDeadline())).ok());
+    return node_.Run(second_life_.WriteSegment(CreateSegment(0, "b")));
+  }
+
+  sim::SimNode& node_ = cluster_.StartNode("first");
+  ZonalStore& store_ = *GetZonalStore(node_.pool());
+  const LogId log_ = CreateLogId(uint64_t{1} << 60, 1);
+  ZonalLog first_life_{store_.standard(), **store_.GetSet(1), log_, 2s};
+  ZonalLog second_life_{store_.standard(), **store_.GetSet(1), log_, 2s};
+};
+
+TEST_F(RestoredZonalWriterTest, FindsTheSegmentOfItsFirstLife) {
+  EXPECT_TRUE(node_.Run(second_life_.CheckSlot(GetKey(0), GetDeadline())).ok());
+  EXPECT_EQ(node_.Run(second_life_.WriteSegment(CreateSegment(0, "b"))), WriteOutcome::kEnded);
+}
+
+TEST_F(RestoredZonalWriterTest, DoesNotReuseASlotBelowALaterCheckpoint) {
+  CutOff(2, {kPut});
+  EXPECT_TRUE(node_.Run(first_life_.MirrorCheckpoint(1, 0)));
+  RunFor(2s);
+  GetBucket(2).SetFaults({});
+  EXPECT_EQ(WriteAfterDeletion(), WriteOutcome::kEnded);
+}
+
+TEST_F(RestoredZonalWriterTest, DoesNotReuseASlotOfASealedLog) {
+  EXPECT_TRUE(
+      node_.Run(EnsureObject(node_.pool(), GetKey(1), {ObjectKind::kSeal}, GetDeadline())).ok());
+  EXPECT_EQ(WriteAfterDeletion(), WriteOutcome::kEnded);
+}
+
+}  // namespace
+}  // namespace deed
