@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "format/collector.pb.h"
+#include "format/keys.h"
 #include "pool/binding.h"
 #include "pool/unloaded_directory.h"
 #include "replica/marker_snapshot.h"
@@ -46,7 +48,7 @@ class LogUnloader {
     while (true) {
       co_await Sleep(runtime_, runtime_.AddJitter(tuning_.min_led_time / 2));
       std::deque<ShardLeaderPointer> shards = FindIdleShards();
-      while (!shards.empty() && MayUnload()) {
+      while (!shards.empty() && MayUnload() && co_await IsCollectorRunning()) {
         ShardList batch;
         for (size_t state_bytes = 0; !shards.empty() && state_bytes < kMaxBatchStateBytes &&
                                      batch.size() < tuning_.batch_shard_count;
@@ -63,6 +65,13 @@ class LogUnloader {
   bool MayUnload() const {
     return session_.IsServing() && session_.GetStallDuration() < kMaxHealthyStall &&
            node_.epochs.erasure_request_number() == 0;
+  }
+
+  // Without deletions, the copies of small files would only add bytes.
+  Task<bool> IsCollectorRunning() {
+    const auto state =
+        co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, GetDeadline());
+    co_return state.ok() && !state->value.is_paused() && state->value.stop_reason().empty();
   }
 
   // Returns those of one directory object next to each other.

@@ -49,6 +49,8 @@ CollectorFixture::CollectorFixture(uint64_t seed)
   options().pool_settings.member_shard_count = 2;
   cluster_.default_config().encoder.max_inline_bytes = 512;
   tuning().index = kSmallIndexTuning;
+  // The tests expect an idle pool to write nothing, and its objects to keep their parts.
+  cluster_.default_config().tuning.unload.idle_timeout = std::chrono::days(365);
 }
 
 sim::FileMap CollectorFixture::MakeInlineFiles(const std::string& tag) {
