@@ -152,8 +152,9 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
   void CheckReferences() {
     std::map<std::string, std::pair<int64_t, int64_t>> expected;
     for (const auto& [namespace_name, state] : states_) {
-      for (const PartPointer& part : state->TakeSnapshot().parts) {
-        const pb::Content content = part->DecodeContent();
+      PartTable::Cursor cursor(state->part_table(), /*includes_dropped=*/true);
+      while (const PartPointer* part = cursor.Next()) {
+        const pb::Content content = (*part)->DecodeContent();
         const Result<pb::FileList> files = DecodeFiles(content);
         for (const pb::File& file : files->files()) {
           for (const pb::Extent& extent : file.extents()) {
