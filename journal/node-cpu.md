@@ -44,6 +44,15 @@ had placement by load.
 
 The brownout resets connections and sends 5xx responses, both of which still close connections.
 
+### On 300 nodes
+
+The first run with these changes collapsed for other reasons, with 3,000 new connections a second instead of 23,000. It
+showed two more faults. Their fixes have unit tests, and were not measured alone.
+
+- 2,300 of those connections replaced evicted ones, although the store was answering. Now only a suspect one is evicted.
+- Takeovers sent 50,000 GETs a second through the connections of the logs. `store.slot_wait` had a p99 of 7.9 s, and a
+  control PUT of 8.4 s, so healthy logs stalled too. Now a node's own log has separate connections.
+
 ## One leader
 
 A transfer thread runs each TLS handshake, encrypts and sends each write of 1 MiB or more, and computes the CRC32C of each

@@ -75,6 +75,7 @@ class HedgedRead {
   Task<> SendCopy(Permit permit) {
     const TimePoint start_time = runtime_.GetTime();
     GetRequest copy = request_;
+    copy.traffic_class = SelectTrafficClass(copy.traffic_class, context_);
     const TimePoint deadline = transfers_.AddCopy(copy, context_.deadline);
     Result<GetReply> reply = co_await SendGet(pool_, std::move(copy), std::move(permit), deadline);
     if (!reply_.IsReady() &&

@@ -24,6 +24,11 @@ std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& li
 // A timeout or a server error says nothing about the rate.
 void RecordReply(RequestLimiter& limiter, double cost, StatusCode code);
 
+// Returns the class with which a request goes to the store.
+inline TrafficClass SelectTrafficClass(TrafficClass traffic_class, const RequestContext& context) {
+  return context.priority == Priority::kLog ? TrafficClass::kLog : traffic_class;
+}
+
 // Sends one GET.
 Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit permit,
                                TimePoint deadline);

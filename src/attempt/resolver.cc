@@ -158,6 +158,7 @@ class Resolution {
   Task<> Transmit(Permit permit, bool is_key_idle) {
     const TimePoint start_time = runtime_.GetTime();
     PutRequest request = attempt_.request;
+    request.traffic_class = SelectTrafficClass(traffic_class_, context_);
     const TimePoint deadline = transfers_.AddCopy(request, context_.deadline);
     Result<VersionToken> reply =
         co_await SendPut(pool_, std::move(request), std::move(permit), is_key_idle, deadline);
@@ -193,7 +194,8 @@ class Resolution {
       co_return;
     }
     runtime_.Count<"attempt.read_backs">();
-    GetRequest request{.key = attempt_.request.key, .traffic_class = traffic_class_};
+    GetRequest request{.key = attempt_.request.key,
+                       .traffic_class = SelectTrafficClass(traffic_class_, context_)};
     if (attempt_.revision == 0) {
       request.range = ByteRange{.length = kTrailerBytes};
     }

@@ -23,7 +23,7 @@ constexpr Duration kMaxIdleTime = 15s;
 constexpr Duration kMaxAbandonedWaitTime = 10s;
 constexpr Duration kMaxAbandonedTransferTime = 2s;
 // In an overload every request is abandoned. Replacing their connections would add a handshake to
-// each, and sustain the overload. A few evictions suffice to leave connections that have failed.
+// each, and sustain the overload. So only suspect connections are evicted, and only a few.
 constexpr Duration kMinEvictionInterval = 50ms;
 constexpr Duration kSweepInterval = 500ms;
 // A handshake that takes longer has probably lost a packet, and no longer delays the others.
@@ -214,8 +214,15 @@ class ConnectionPool {
       return false;
     }
     next_eviction_time_ = now + kMinEvictionInterval;
+    const auto suspect = std::ranges::find_if(spares_, [](const Spare& spare) {
+      spare.connection->ReportIfOverdue();
+      return spare.connection->IsSuspect();
+    });
+    if (suspect == spares_.end()) {
+      return false;
+    }
     origin_.loop.Count<"net.abandoned_connection_evicted">();
-    spares_.pop_front();
+    spares_.erase(suspect);
     return true;
   }
 

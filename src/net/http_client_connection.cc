@@ -57,7 +57,8 @@ void HttpClientConnection::ReportIfOverdue() {
       origin_.loop.GetTime() < overdue_time_) {
     return;
   }
-  if (start_time_ < origin_.live_period_start || start_time_ >= origin_.live_period_end) {
+  if (start_time_ < origin_.live_period_start || start_time_ >= origin_.live_period_end ||
+      origin_.loop.GetTime() >= origin_.live_period_end + kOverdueTime) {
     ReportFailure();
   } else if (origin_.dialer.HasSeveralAddresses() &&
              (!origin_.faulty_server || origin_.faulty_server->second < start_time_)) {
@@ -65,14 +66,20 @@ void HttpClientConnection::ReportIfOverdue() {
   }
 }
 
+bool HttpClientConnection::IsSuspect() const {
+  const auto& faulty_server = origin_.faulty_server;
+  const TimePoint silence_start_time =
+      is_busy_ ? std::min(start_time_, last_response_time_) : last_response_time_;
+  return silence_start_time <= origin_.failure_time ||
+         (faulty_server && faulty_server->first == endpoint_ &&
+          silence_start_time <= faulty_server->second);
+}
+
 void HttpClientConnection::CloseIfStale() {
   if (is_busy_ || stream_ == nullptr) {
     return;
   }
-  const auto& faulty_server = origin_.faulty_server;
-  if (last_response_time_ <= origin_.failure_time ||
-      (faulty_server && faulty_server->first == endpoint_ &&
-       last_response_time_ <= faulty_server->second)) {
+  if (IsSuspect()) {
     origin_.loop.Count<"net.suspect_connection_closed">();
     stream_.reset();
   } else if (!stream_->IsOpenAndIdle()) {

@@ -54,6 +54,9 @@ class HttpClientConnection {
   bool IsAwaitingResponse() const;
   Task<bool> WaitForResponseHead(TimePoint deadline);
 
+  // Returns true if the connection has received nothing since a request that failed or is overdue.
+  bool IsSuspect() const;
+
   bool IsBusy() const { return is_busy_; }
   bool IsClosed() const { return !is_busy_ && stream_ == nullptr; }
 

@@ -16,8 +16,9 @@
 
 namespace deed {
 
-// Each class has its own connections, so that bulk transfers cannot starve the logs.
-enum class TrafficClass { kControl, kBulk };
+// Each class has its own connections, so that neither bulk transfers nor the reads of takeovers can
+// stall a log. Callers use the first two; src/attempt sends the requests of Priority::kLog as kLog.
+enum class TrafficClass { kControl, kBulk, kLog };
 
 // The store's name for one content of a key (an ETag). It says nothing about authorship.
 struct VersionToken {

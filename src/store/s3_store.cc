@@ -18,6 +18,7 @@ namespace {
 
 constexpr size_t kControlConnectionCount = 128;
 constexpr size_t kBulkConnectionCount = 384;
+constexpr size_t kLogConnectionCount = 128;
 // The checksum of a smaller body takes less time than two wake-ups of threads.
 constexpr size_t kMinOffloadedChecksumBytes = size_t{2} << 20;
 
@@ -201,8 +202,7 @@ class S3Store final : public ObjectStore {
     if (config_.is_directory_bucket) {
       CountZonalRequest(request);
     }
-    HttpClient& client =
-        request.traffic_class == TrafficClass::kControl ? *control_client_ : *bulk_client_;
+    HttpClient& client = GetClient(request.traffic_class);
     Sign(credentials, client.GetHost(), request);
     runtime_.Count<"store.bytes_sent">(request.body.size());
     const TimePoint start_time = runtime_.GetTime();
@@ -229,13 +229,22 @@ class S3Store final : public ObjectStore {
     co_return response;
   }
 
+  HttpClient& GetClient(TrafficClass traffic_class) {
+    if (traffic_class == TrafficClass::kLog) {
+      return *log_client_;
+    }
+    return traffic_class == TrafficClass::kControl ? *control_client_ : *bulk_client_;
+  }
+
   void RecordLatency(const S3Request& request, Duration latency) {
     if (request.traffic_class == TrafficClass::kBulk) {
       runtime_.RecordStage<"store.bulk_request">(latency);
+    } else if (request.traffic_class == TrafficClass::kControl) {
+      runtime_.RecordStage<"store.control_request">(latency);
     } else if (request.operation == S3Operation::kPutObject) {
-      runtime_.RecordStage<"store.control_put">(latency);
+      runtime_.RecordStage<"store.log_put">(latency);
     } else {
-      runtime_.RecordStage<"store.control_get">(latency);
+      runtime_.RecordStage<"store.log_get">(latency);
     }
   }
 
@@ -314,6 +323,8 @@ class S3Store final : public ObjectStore {
   const std::unique_ptr<CredentialsProvider> provider_;
   const std::unique_ptr<HttpClient> control_client_;
   const std::unique_ptr<HttpClient> bulk_client_;
+  const std::unique_ptr<HttpClient> log_client_ =
+      control_client_->CreateSibling(kLogConnectionCount);
   SigningKeyCache signing_keys_;
   int64_t clock_offset_ms_ = 0;
   std::string last_date_;

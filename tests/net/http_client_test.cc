@@ -163,7 +163,13 @@ TEST_F(HttpClientTest, OverdueResponseClosesNoConnectionWhileOthersReceiveRespon
     co_await ReadText(*slow_stream, "\r\n\r\n");
     co_await WriteText(*busy_stream, kOkResponse);
     EXPECT_TRUE((co_await second.Take()).ok());
-    co_await Sleep(loop_, 600ms);
+    for (int count = 0; count < 12; ++count) {
+      co_await Sleep(loop_, 50ms);
+      const auto response = StartSend();
+      co_await ReadText(*busy_stream, "\r\n\r\n");
+      co_await WriteText(*busy_stream, kOkResponse);
+      EXPECT_TRUE((co_await response.Take()).ok());
+    }
     StartSend();
     StartSend();
     EXPECT_THAT(co_await ReadText(*idle_stream, "\r\n\r\n"), HasSubstr("PUT"));
@@ -257,12 +263,10 @@ TEST_F(HttpClientTest, OverloadOpensFewConnectionsAndReusesThoseOfAbandonedReque
       }
     };
     server.Spawn(accept());
-    const TimePoint start_time = loop_.GetTime();
     for (int count = 0; count < 200; ++count) {
       std::ignore = co_await StartSend({}, 2ms).Take();
     }
-    EXPECT_LE(GetCounter(loop_, "net.abandoned_connection_evicted"),
-              1 + (loop_.GetTime() - start_time) / 50ms);
+    EXPECT_EQ(GetCounter(loop_, "net.http_connection_opened"), kConnectionCount);
     EXPECT_GT(GetCounter(loop_, "net.abandoned_connection_kept"), 0);
     EXPECT_EQ(GetValue(co_await StartSend().Take()).body, "ok");
     server.CancelAll();

@@ -111,6 +111,19 @@ TEST_F(S3RequestTest, BulkTrafficDoesNotBlockControlTraffic) {
   });
 }
 
+TEST_F(S3RequestTest, ControlTrafficDoesNotBlockLogTraffic) {
+  store_.Run([&](EventLoop& loop, ObjectStore& store, TimePoint deadline) -> Task<> {
+    TaskScope scope(loop);
+    for (int index = 0; index < 150; ++index) {
+      SpawnFuture(scope, store.Get({.key = "stall"}, deadline));
+    }
+    co_await WaitUntil(loop, [&] { return server_.GetRequests().size() >= 128; });
+    EXPECT_TRUE(
+        (co_await store.Put({.key = "a", .traffic_class = TrafficClass::kLog}, deadline)).ok());
+    EXPECT_EQ(server_.GetRequests().size(), 129);
+  });
+}
+
 TEST_F(S3RequestTest, AdoptsStoreTimeAfterClockSkewError) {
   server_.SetError(403, "RequestTimeTooSkewed", {{"Date", "Fri, 24 May 2013 10:00:00 GMT"}});
   EXPECT_THAT(store_.Get({.key = "a"}), FailsWith(StatusCode::kUnavailable, "clock"));
