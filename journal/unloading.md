@@ -50,3 +50,5 @@ average of about 70 on 32 cores. One run each. Half of the namespaces are droppe
 | Median first and later publish | 9; 10 ms | 28; 9 ms |
 
 The remaining memory was not profiled. The node has bounded caches of routes and of register revisions, and the allocator keeps some.
+
+The 15 mutants of S36 to S38 are all caught. `marker_term_ignored` is the hardest: its first failing seeds were near 4,200.

@@ -51,7 +51,7 @@ def measure_publishes(client: Client, prefix: str) -> JsonObject:
         while time.monotonic() < end_time:
             name = f"{prefix}_{len(futures)}"
             futures.append(
-                pool.submit(measure_ms, lambda name=name: publish_part(client, "small", name))
+                pool.submit(measure_ms, functools.partial(publish_part, client, "small", name))
             )
             time.sleep(random.expovariate(PUBLISHES_PER_SECOND))
     latencies_ms = [future.result() for future in futures]
