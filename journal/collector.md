@@ -9,6 +9,8 @@ resulting rules and the current figures.
 
 ## Index
 
+This leveled index was replaced; see [index-slices.md](index-slices.md).
+
 **Chosen: one leveled tree of additive deltas, in range-partitioned runs.** Count, referenced bytes and size all add, and
 an object without references is the zero element. So the index has no tombstones, tiers merge in any order, and a segment
 that is added and removed within four rounds vanishes in the first merge. Unreferenced objects are on separate lists.

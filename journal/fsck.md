@@ -29,6 +29,33 @@ holds is not detected.
 Rejected without being built: loading the states of the cut's checkpoints and folding forward. It reads fewer
 segments, but checks a past state, so the existence check would need a second trace.
 
+## Large pools
+
+The suspension and the ranges above were replaced. Each range listed the whole pool and read every segment since the
+suspension, so 900 million blobs extrapolated to 35 to 50 days without any reclamation.
+
+- **External sort.** References and listed keys are sorted in chunks, spilled as runs under `gc/`, and joined with the index,
+  the markers and the candidates by the merger that rounds use. With 20,000 blobs and memory for a twentieth of them, a check
+  sends 42 LISTs and 690 GETs, against 34 and 624 with enough memory.
+- **A pin instead of a suspension.** fsck needs one index and the logs from its cut on. It does not need the garbage. The
+  listing precedes the trace, because a blob that is traced and then deleted would otherwise cost a GET: 144 million in an
+  hour at 40,000 removals a second. An unreadable object counts only if a later load still references it.
+- **Parallel listing.** A listing splits by the next hexadecimal digit after 8 pages, twice at most.
+- **A rebuild keeps garbage,** because the same join shows each listed object without references. The 30,000 blobs of a
+  dropped table are deleted 2 rounds after a rebuild, as without one.
+
+The parts were not measured separately. [The manual](../docs/collector.md#performance) has the figures up to a million
+blobs. Ten million were not measured: publishing one million took 4 minutes on the busy machine.
+
+Rejected by reasoning, and not built:
+
+| Option | Why not |
+|---|---|
+| A linear digest of the counts per key range | It needs no spill, but a rebuild and the existence check need the sort anyway. |
+| A rebuild while rounds commit | Its index would refold old checkpoints, and so have positive entries of deleted blobs, which deduplication trusts. |
+
+Missed: an interrupted run starts again, and a rebuild with its check extrapolates to over 3 hours.
+
 ## What failed
 
 - A read reported corruption after six damaged replies in a row. With the simulator's corrupted replies,

@@ -1,6 +1,7 @@
 #include "sim/marker_oracle.h"
 
-#include "gc/index_root.h"
+#include <algorithm>
+
 #include "gc/run_format.h"
 #include "sim/stored_message.h"
 
@@ -20,16 +21,44 @@ void MarkerOracle::ObserveCommit(const pb::CollectorState& state) {
       finally_folded_logs_.insert({cut.log_id()});
     }
   }
+  CheckNotIndexed(root.candidates(), root);
   if (root.markers().empty() || root.markers().rbegin()->round() != root.round()) {
     return;
   }
-  for (const pb::GarbageList& list : root.markers().rbegin()->lists()) {
-    const Cord& body = bodies_.at(GetCollectorKey(list.run().object()));
-    const std::string payload(body.Subcord(0, list.run().payload_size()));
+  const GarbageLists& condemned = root.markers().rbegin()->lists();
+  CheckNotIndexed(condemned, parent);
+  for (const std::string& object_id : DecodeIds(ToTier(condemned))) {
+    CheckCondemned(object_id, parent);
+  }
+}
+
+std::vector<std::string> MarkerOracle::DecodeIds(const pb::Tier& tier) const {
+  std::vector<std::string> ids;
+  for (const pb::Run& run : tier.runs()) {
+    const std::string payload(
+        bodies_.at(GetCollectorKey(run.object())).Subcord(0, run.payload_size()));
     for (RunCursor cursor(payload); cursor.Advance();) {
-      CheckCondemned(cursor.entry().object_id, parent);
+      if (cursor.entry().object_id >= run.lower_bound()) {
+        ids.push_back(cursor.entry().object_id);
+      }
     }
   }
+  return ids;
+}
+
+// Deduplication may trust any single entry (S17c).
+void MarkerOracle::CheckNotIndexed(const GarbageLists& lists, const pb::IndexRoot& root) const {
+  const std::vector<std::string> garbage_ids = DecodeIds(ToTier(lists));
+  const auto check = [&](const pb::Tier& tier) {
+    for (const std::string& id : garbage_ids.empty() ? garbage_ids : DecodeIds(tier)) {
+      if (std::ranges::binary_search(garbage_ids, id)) {
+        reporter_.Check(false, "S24: {} is listed as garbage, but index {} has an entry of it",
+                        DecodeValidId(id).ToKey(), root.round());
+      }
+    }
+  };
+  check(root.base());
+  std::ranges::for_each(root.tiers(), check);
 }
 
 pb::IndexRoot MarkerOracle::DecodeRoot(const pb::CollectorObject& name) const {

@@ -8,11 +8,13 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "emulator/model/store_model.h"
 #include "format/collector.pb.h"
 #include "format/ids.h"
 #include "format/records.pb.h"
+#include "gc/index_root.h"
 #include "sim/reporter.h"
 
 namespace deed::sim {
@@ -32,6 +34,8 @@ class MarkerOracle {
 
  private:
   pb::IndexRoot DecodeRoot(const pb::CollectorObject& name) const;
+  std::vector<std::string> DecodeIds(const pb::Tier& tier) const;
+  void CheckNotIndexed(const GarbageLists& lists, const pb::IndexRoot& root) const;
   void CheckCondemned(const std::string& object_id, const pb::IndexRoot& parent);
 
   Reporter& reporter_;

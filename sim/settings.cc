@@ -64,7 +64,9 @@ CollectorTuning DrawCollectorTuning(RandomSource& random) {
   CollectorTuning tuning;
   VarySize(random, tuning.index.block_bytes, 1, 1024);
   VarySize(random, tuning.index.max_run_entry_count, 2, 64);
-  VarySize(random, tuning.index.min_slice_entry_count, 1, 32);
+  if (random.DrawBool(0.8)) {
+    tuning.index.min_slice_entry_count = random.DrawSize(1, 8);
+  }
   tuning.index.max_pass_round_count = random.DrawSize(1, 8);
   VarySize(random, tuning.index.merge_buffer_bytes, 256, 4096);
   VarySize(random, tuning.index.max_filtered_entry_count, 1, 64);

@@ -71,6 +71,7 @@ void TracedCounts::AddListedObject(const ListedObject& listed) {
   if (const std::optional<ObjectId> object = ObjectId::ParseKey(listed.key)) {
     AddEntry(kListedGroup, object->encoded(), {.object_size = static_cast<int64_t>(listed.size)});
     ++listed_object_count_;
+    listed_blob_count_ += object->kind() == ObjectId::Kind::kBlob ? 1 : 0;
   }
 }
 

@@ -64,6 +64,7 @@ class TracedCounts {
   // The referenced ids that are not valid, and so were not added.
   const std::vector<std::string>& invalid_ids() const { return invalid_ids_; }
   uint64_t listed_object_count() const { return listed_object_count_; }
+  uint64_t listed_blob_count() const { return listed_blob_count_; }
 
  private:
   void AddEntry(TraceGroup group, const std::string& object_id, const IndexValue& value);
@@ -78,6 +79,7 @@ class TracedCounts {
   std::vector<std::pair<size_t, pb::Tier>> spilled_tiers_;
   std::vector<std::string> invalid_ids_;
   uint64_t listed_object_count_ = 0;
+  uint64_t listed_blob_count_ = 0;
   Status spill_error_;
   std::optional<TaskScope> spills_;
 };

@@ -121,7 +121,7 @@ Task<Status> RebuildIndex(FsckContext& context, const pb::CollectorState& state,
                         "cannot rebuild the index of a damaged pool; run `deed repair`: {}",
                         context.report.problems.front().message);
   }
-  IndexRebuild rebuild(context.pool, state, counts.listed_object_count());
+  IndexRebuild rebuild(context.pool, state, counts.listed_blob_count());
   TierMerger merger(context.runs, kMergeBufferBytes);
   const auto add = [&](std::vector<MergedEntry> batch) {
     return AddToRebuild(context, std::move(batch), cut, rebuild);

@@ -4,13 +4,27 @@
 #include <utility>
 
 namespace deed {
+namespace {
+
+// The tiers count too, because those of formats 1 and 2 are the whole index.
+uint64_t EstimateBlobCount(const pb::IndexRoot& root) {
+  uint64_t count = 0;
+  const auto add = [&](const pb::Tier& tier) {
+    for (const pb::Run& run : tier.runs()) {
+      count += HasKind(run.upper_bound(), ObjectId::Kind::kBlob) ? run.entry_count() : 0;
+    }
+  };
+  add(root.base());
+  std::ranges::for_each(root.tiers(), add);
+  return count;
+}
+
+}  // namespace
 
 BaseEditor::BaseEditor(IndexRootPointer root, const IndexTuning& tuning)
     : root_(std::move(root)),
       max_run_entry_count_(tuning.max_run_entry_count),
-      builder_(tuning, CountEntries(base_) <= tuning.max_filtered_entry_count &&
-                           std::cmp_less_equal(root_->totals().object_count(),
-                                               tuning.max_filtered_entry_count)) {}
+      builder_(tuning, EstimateBlobCount(*root_) <= tuning.max_filtered_entry_count) {}
 
 int BaseEditor::FindRun(std::string_view key) const {
   const auto is_below = [&](const pb::Run& run) { return run.upper_bound() < key; };

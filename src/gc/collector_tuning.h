@@ -15,7 +15,7 @@ struct IndexTuning {
   // them to pass over the whole base in `max_pass_round_count` rounds. Untouched runs do not count.
   uint64_t min_slice_entry_count = uint64_t{1} << 20;
   uint64_t max_pass_round_count = 160;
-  // A larger base has no Bloom filters, because those would not fit in a node's cache.
+  // A base with more blobs has no Bloom filters, because those would not fit in a node's cache.
   uint64_t max_filtered_entry_count = uint64_t{4} << 20;
   // The bytes that a merge reads at a time from all tiers together, and from the base.
   size_t merge_buffer_bytes = size_t{16} << 20;

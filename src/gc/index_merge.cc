@@ -178,6 +178,7 @@ class IndexMerge {
     }
     DEED_CO_RETURN_IF_ERROR(co_await RunStep(&MergeState::Finish));
     actor_.pool.runtime.Count<"gc.merged_entries">(state_->base.opened_entry_count());
+    actor_.pool.runtime.Count<"gc.partial_slices">(state_->slice_end ? 1 : 0);
     co_return co_await BuildResult();
   }
 

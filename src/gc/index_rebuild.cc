@@ -9,12 +9,12 @@ namespace deed {
 
 // The objects carry the number of the next round, so that no sweep deletes them while they can
 // still be installed.
-IndexRebuild::IndexRebuild(PoolAccess& pool, pb::CollectorState base,
-                           uint64_t estimated_object_count, const IndexTuning& tuning)
+IndexRebuild::IndexRebuild(PoolAccess& pool, pb::CollectorState base, uint64_t estimated_blob_count,
+                           const IndexTuning& tuning)
     : pool_(pool),
       base_(std::move(base)),
       writer_(pool, base_.committed_round() + 1, tuning,
-              estimated_object_count <= tuning.max_filtered_entry_count),
+              estimated_blob_count <= tuning.max_filtered_entry_count),
       candidates_(pool, base_.committed_round() + 1, tuning) {}
 
 Task<Status> IndexRebuild::Add(std::vector<IndexEntry> entries, TimePoint deadline) {

@@ -12,7 +12,7 @@ class IndexRebuild {
  public:
   // `base` is the state that the counts were computed under. Stop or suspend the collector before
   // reading it, or a round may commit first.
-  IndexRebuild(PoolAccess& pool, pb::CollectorState base, uint64_t estimated_object_count = 0,
+  IndexRebuild(PoolAccess& pool, pb::CollectorState base, uint64_t estimated_blob_count = 0,
                const IndexTuning& tuning = {});
 
   // Adds objects in rising order of object id. Those without references become candidates.

@@ -23,7 +23,14 @@ constexpr double kMinBusyPagesPerRound = 0.25;
 constexpr std::chrono::duration<double> kShortPassDuration = 30min;
 constexpr std::chrono::duration<double> kLongPassDuration = std::chrono::days(5);
 constexpr double kShortPassKeysPerSecond = 700;
-constexpr double kMaxPagesPerRound = 256;
+constexpr double kMaxPagesPerRound = 1024;
+
+// Returns the time since the last round began, which is longer in an idle pool.
+Duration GetRoundPeriod(const ActorContext& actor) {
+  const Duration interval = actor.options.interval;
+  return std::clamp<Duration>(actor.GetTime() - actor.fold_start_time.value_or(actor.GetTime()),
+                              interval, actor.tuning.max_idle_interval_factor * interval);
+}
 
 uint64_t GetPageCount(const ActorContext& actor, const pb::CollectorState& announced,
                       const pb::IndexRoot& parent) {
@@ -37,8 +44,7 @@ uint64_t GetPageCount(const ActorContext& actor, const pb::CollectorState& annou
   const double keys_per_second =
       std::max(std::min(key_count / kShortPassDuration.count(), kShortPassKeysPerSecond),
                key_count / kLongPassDuration.count());
-  const std::chrono::duration<double> period = std::max<Duration>(
-      actor.GetTime() - actor.fold_start_time.value_or(actor.GetTime()), actor.options.interval);
+  const std::chrono::duration<double> period = GetRoundPeriod(actor);
   // The cursor must also outrun the log that it is in.
   const double keys_per_round =
       keys_per_second * period.count() + static_cast<double>(actor.max_log_growth);
@@ -130,7 +136,7 @@ Task<SweepResult> SweepPool(ActorContext& actor, const pb::CollectorState& annou
                             const pb::IndexRoot& parent, TimePoint deadline) {
   SweepResult result{.cursor = parent.sweep()};
   // A slow listing does not lengthen the rounds.
-  const TimePoint end_time = actor.GetTime() + std::max<Duration>(actor.options.interval / 2, 1s);
+  const TimePoint end_time = actor.GetTime() + std::max<Duration>(GetRoundPeriod(actor) / 2, 1s);
   std::vector<pb::CollectorObject> collector_objects;
   for (uint64_t count = GetPageCount(actor, announced, parent); count > 0; --count) {
     const std::vector<ListedObject> page = co_await ListNextPage(actor, result.cursor, deadline);
