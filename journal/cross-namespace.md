@@ -1,5 +1,7 @@
 # Transactions across namespaces, and writers across a cut
 
+Two-phase commit has replaced this design; see [shards.md](shards.md).
+
 ## Problem
 
 A transaction is one record of one log (S12), so its namespaces must have one leader. At first the home's leader always took the

@@ -10,7 +10,8 @@ PROTOCOL_LAYERS = {
     f"src/{name}"
     for name in (
         *("attempt", "zonal", "catalog", "log", "pool", "data", "gc", "replica", "peer", "leader"),
-        *("placement", "routing", "repack", "unload", "node", "fsck", "repair", "service"),
+        *("placement", "sharding", "routing", "repack", "unload", "node", "fsck", "repair"),
+        "service",
     )
 }
 

@@ -4,14 +4,16 @@
 #include <limits>
 #include <ranges>
 
+#include "catalog/internal_parts.h"
 #include "catalog/version.h"
+#include "format/shard_name.h"
 #include "log/segment.h"
 
 namespace deed::sim {
 
 // A deferred drop removes its parts at once, but their purge releases their references (S37).
 void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
-  NamespaceModel& model = namespaces_[change.namespace_name()];
+  NamespaceModel& model = shards_[change.namespace_name()];
   if (change.is_purge()) {
     for (const pb::Part& part : change.removed()) {
       const auto node = model.dropped_parts.extract(part.name());
@@ -28,7 +30,7 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
   }
   pb::Change listed = change;
   for (const auto& [name, part] : model.parts) {
-    if (name.starts_with(change.drop_list().drops().rbegin()->prefix())) {
+    if (!IsInternalName(name) && name.starts_with(change.drop_list().drops().rbegin()->prefix())) {
       *listed.add_removed() = model.dropped_parts[name] = part;
       AddReferences(part, 1);
     }
@@ -37,7 +39,7 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
 }
 
 void CatalogOracle::CheckUnloadedNamespace(const std::string& name, bool is_in_directory) {
-  const NamespaceModel& model = namespaces_[name];
+  const NamespaceModel& model = shards_[name];
   reporter_.Check(model.dropped_parts.empty() && (model.parts.empty() || is_in_directory),
                   "S36: {} is unloaded with dropped parts, or without an entry in the directory",
                   name);
@@ -51,14 +53,63 @@ void CatalogOracle::CheckUnloadedNamespace(const std::string& name, bool is_in_d
 }
 
 void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& slot) {
-  NamespaceModel& model = namespaces_[change.namespace_name()];
+  std::vector<pb::Change> visible_changes = intents_.ObserveChange(change);
+  ApplyToShard(change, slot);
+  // S45: an abort leaves a refusal in each child, also if another one has executed the operation.
+  if (change.receipt().refusal() == pb::Receipt::ABORTED &&
+      GetShardNumber(change.namespace_name()) != 0) {
+    visible_changes.back().clear_receipt();
+  }
+  for (const pb::Change& visible : visible_changes) {
+    ApplyToNamespace(visible, slot);
+  }
+}
+
+void CatalogOracle::ApplyToNamespace(const pb::Change& change, const pb::Slot& slot) {
+  const std::string& name = change.namespace_name();
+  NamespaceModel& model = namespaces_[name];
+  for (const pb::Part& part : change.removed()) {
+    const auto node = model.parts.extract(part.name());
+    reporter_.Check(node && FormatVersion(node.mapped().version()) == FormatVersion(part.version()),
+                    "promise 2: a shard removes {}/{}, which has another version", name,
+                    part.name());
+  }
+  for (const pb::Part& part : change.added()) {
+    reporter_.Check(model.parts.emplace(part.name(), part).second,
+                    "promise 2: a shard binds {}/{}, which is bound", name, part.name());
+    reporter_.Check(model.version_indexes.insert(part.version().index()).second,
+                    "promise 2: {} reuses the index of version {}", name,
+                    FormatVersion(part.version()));
+  }
+  model.horizon_ms = std::max(model.horizon_ms, change.horizon().horizon_ms());
+  if (change.has_receipt()) {
+    AddReceipt(change, slot, model);
+  }
+  transactions_.ApplyChange(change);
+  if (change.removed_size() + change.added_size() > 0) {
+    AddState(0, model);
+  }
+}
+
+void CatalogOracle::AddState(uint64_t last_index, NamespaceModel& model) {
+  last_index = std::max(last_index, model.states.back().last_index);
+  NamespaceModel::State& state = model.states.emplace_back(reporter_.TakeTimestamp(), last_index);
+  for (const auto& [name, part] : model.parts) {
+    state.versions.emplace_hint(state.versions.end(), name, FormatVersion(part.version()));
+  }
+}
+
+void CatalogOracle::ApplyToShard(const pb::Change& change, const pb::Slot& slot) {
+  NamespaceModel& model = shards_[change.namespace_name()];
+  const auto is_visible = [](const pb::Part& part) { return !IsInternalName(part.name()); };
   if (change.is_relocation()) {
     const auto get_identity = [](const pb::Part& part) {
       return std::tuple(part.name(), FormatVersion(part.version()), part.owner(),
                         part.operation_id(), part.content().manifest_id());
     };
-    reporter_.Check(std::ranges::is_permutation(change.removed(), change.added(), {}, get_identity,
-                                                get_identity),
+    reporter_.Check(std::ranges::is_permutation(change.removed() | std::views::filter(is_visible),
+                                                change.added() | std::views::filter(is_visible), {},
+                                                get_identity, get_identity),
                     "promise 2: a relocation in {} changes more than locations",
                     change.namespace_name());
   }
@@ -77,13 +128,19 @@ void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& 
   if (change.has_receipt()) {
     AddReceipt(change, slot, model);
   }
-  transactions_.ApplyChange(change);
-  if (change.removed_size() + change.added_size() > 0 && !change.is_relocation()) {
-    NamespaceModel::State& state = model.states.emplace_back(reporter_.TakeTimestamp());
-    for (const auto& [name, part] : model.parts) {
-      state.versions.emplace_hint(state.versions.end(), name, FormatVersion(part.version()));
-    }
+  if (change.last_index() > 0 || !std::ranges::all_of(change.removed(), is_visible) ||
+      !std::ranges::all_of(change.added(), is_visible)) {
+    AddState(change.last_index(), model);
   }
+}
+
+std::vector<std::string> CatalogOracle::ListShards(const std::string& namespace_name) const {
+  std::vector<std::string> names = {namespace_name};
+  for (auto shard = shards_.upper_bound(namespace_name);
+       shard != shards_.end() && GetNamespaceOfShard(shard->first) == namespace_name; ++shard) {
+    names.push_back(shard->first);
+  }
+  return names;
 }
 
 void CatalogOracle::RemovePart(const pb::Part& part, const pb::Change& change,
@@ -98,7 +155,12 @@ void CatalogOracle::RemovePart(const pb::Part& part, const pb::Change& change,
   }
   model.part_end_times_ns[part.SerializeAsString()] = reporter_.TakeTimestamp();
   if (!change.is_relocation()) {
-    model.removal_times_ms[version] = change.time_ms();
+    NamespaceModel& owner = namespaces_[std::string(GetNamespaceOfShard(change.namespace_name()))];
+    if (change.is_move()) {
+      owner.move_times_ms.emplace(version, change.time_ms());
+    } else {
+      owner.removal_times_ms[version] = change.time_ms();
+    }
     for (const pb::Span& span : part.content().spans()) {
       last_removals_ns_[span.object_id()] = reporter_.TakeTimestamp();
     }
@@ -111,9 +173,9 @@ void CatalogOracle::AddPart(const pb::Part& part, const pb::Change& change, Name
   reporter_.Check(
       model.parts.emplace(part.name(), part).second && !model.dropped_parts.contains(part.name()),
       "promise 2: a record binds {}/{}, which is bound", change.namespace_name(), part.name());
-  reporter_.Check(
-      change.is_relocation() || model.version_indexes.insert(part.version().index()).second,
-      "promise 2: {} reuses the index of version {}", change.namespace_name(), version);
+  if (!change.is_relocation()) {
+    model.version_indexes.insert(part.version().index());
+  }
   model.part_end_times_ns[part.SerializeAsString()] = std::numeric_limits<int64_t>::max();
   AddReferences(part, 1);
 }
@@ -124,6 +186,8 @@ void CatalogOracle::AddReceipt(const pb::Change& change, const pb::Slot& slot,
   const std::string id_text = id.ToString();
   reporter_.Trace("    receipt {} {} refusal={}", change.namespace_name(), id_text,
                   pb::Receipt::Refusal_Name(change.receipt().refusal()));
+  reporter_.Check(!model.reported_aborts.contains(GetCanonicalId(id)),
+                  "promise 3: operation {} is executed after it was reported aborted", id_text);
   const auto [entry, is_new] = model.receipts.emplace(GetCanonicalId(id), change.receipt());
   if (reporter_.Check(is_new, "promise 3: operation {} has a second receipt", id_text)) {
     *entry->second.mutable_slot() = slot;
@@ -169,8 +233,27 @@ const pb::Receipt* CatalogOracle::FindReceipt(const std::string& home_namespace,
   return entry == model.receipts.end() ? nullptr : &entry->second;
 }
 
-void CatalogOracle::CheckOutcome(const Outcome& outcome) {
+// An abort that was reported may have its refusal in any child.
+const pb::Receipt* CatalogOracle::FindReportedReceipt(const Outcome& outcome) {
   const pb::Receipt* receipt = FindReceipt(outcome.home_namespace, outcome.operation_id);
+  if (receipt != nullptr || outcome.reason != Reason::kAborted || !outcome.evidence) {
+    return receipt;
+  }
+  const OperationId id = GetCanonicalId(outcome.operation_id);
+  namespaces_[outcome.home_namespace].reported_aborts.insert(id);
+  for (const std::string& shard_name : ListShards(outcome.home_namespace)) {
+    const auto& receipts = shards_[shard_name].receipts;
+    if (const auto entry = receipts.find(id);
+        entry != receipts.end() &&
+        GetSegmentId(entry->second.slot()).ToKey() == outcome.evidence->segment_key) {
+      return &entry->second;
+    }
+  }
+  return nullptr;
+}
+
+void CatalogOracle::CheckOutcome(const Outcome& outcome) {
+  const pb::Receipt* receipt = FindReportedReceipt(outcome);
   const std::string id = outcome.operation_id.ToString();
   const bool is_committed = outcome.kind == OutcomeKind::kCommitted;
   if (!reporter_.Check(
@@ -198,9 +281,8 @@ void CatalogOracle::CheckOutcome(const Outcome& outcome) {
   }
 }
 
-std::vector<size_t> CatalogOracle::FindStates(const std::string& namespace_name,
-                                              history::Interval interval) {
-  const std::vector<NamespaceModel::State>& states = namespaces_[namespace_name].states;
+std::vector<size_t> FindStates(const NamespaceModel& model, history::Interval interval) {
+  const std::vector<NamespaceModel::State>& states = model.states;
   std::vector<size_t> indexes;
   for (size_t index = states.size(); index-- > 0;) {
     if (states[index].start_ns < interval.end_ns) {
@@ -213,11 +295,10 @@ std::vector<size_t> CatalogOracle::FindStates(const std::string& namespace_name,
   return indexes;
 }
 
-bool CatalogOracle::HasMatchingState(const std::string& namespace_name, history::Interval interval,
-                                     const std::function<bool(const VersionMap&)>& is_match) {
-  return std::ranges::any_of(FindStates(namespace_name, interval), [&](size_t index) {
-    return is_match(namespaces_[namespace_name].states[index].versions);
-  });
+bool HasMatchingState(const NamespaceModel& model, history::Interval interval,
+                      const std::function<bool(const VersionMap&)>& is_match) {
+  return std::ranges::any_of(FindStates(model, interval),
+                             [&](size_t index) { return is_match(model.states[index].versions); });
 }
 
 }  // namespace deed::sim

@@ -14,32 +14,11 @@
 #include "format/ids.h"
 #include "format/records.pb.h"
 #include "history/event.h"
+#include "sim/intent_oracle.h"
 #include "sim/reporter.h"
 #include "sim/transaction_oracle.h"
 
 namespace deed::sim {
-
-// Part names and their versions.
-using VersionMap = std::map<std::string, std::string>;
-
-struct NamespaceModel {
-  struct State {
-    int64_t start_ns = 0;
-    VersionMap versions;
-  };
-
-  std::map<std::string, pb::Part> parts;
-  std::map<std::string, pb::Part> dropped_parts;  // Not yet purged.
-  // For each serialized part that was ever bound: when it was removed or relocated, if it was.
-  std::map<std::string, int64_t> part_end_times_ns;
-  std::vector<State> states = {State()};  // The last is current.
-  std::set<uint64_t> version_indexes;
-  uint64_t horizon_ms = 0;
-  // By version: the wall clock of the leader that appended its removal.
-  std::map<std::string, uint64_t> removal_times_ms;
-  std::map<OperationId, pb::Receipt> receipts;              // By canonical id; never dropped.
-  std::map<std::string, int64_t> receipt_run_end_times_ns;  // Like `part_end_times_ns`.
-};
 
 class CatalogOracle {
  public:
@@ -56,6 +35,10 @@ class CatalogOracle {
   TransactionOracle& transactions() { return transactions_; }
 
   const NamespaceModel& GetNamespace(const std::string& name) { return namespaces_[name]; }
+  const NamespaceModel& GetShard(const std::string& name) { return shards_[name]; }
+  // Returns the root and the children that have a record.
+  std::vector<std::string> ListShards(const std::string& namespace_name) const;
+  IntentOracle& intents() { return intents_; }
 
   // Returns the operation's receipt, or null if none has taken effect.
   const pb::Receipt* FindReceipt(const std::string& home_namespace, const OperationId& id);
@@ -66,15 +49,12 @@ class CatalogOracle {
   // S36: checks a namespace whose binding has just become unloaded.
   void CheckUnloadedNamespace(const std::string& name, bool is_in_directory);
 
-  // Returns the indexes of the states that were current at some time of `interval`, newest first.
-  std::vector<size_t> FindStates(const std::string& namespace_name, history::Interval interval);
-
-  // Promise 5: returns true if a state that was current at some time of `interval` matches.
-  bool HasMatchingState(const std::string& namespace_name, history::Interval interval,
-                        const std::function<bool(const VersionMap&)>& is_match);
-
  private:
   void ApplyListedChange(const pb::Change& change, const pb::Slot& slot);
+  void ApplyToShard(const pb::Change& change, const pb::Slot& slot);
+  void ApplyToNamespace(const pb::Change& change, const pb::Slot& slot);
+  void AddState(uint64_t last_index, NamespaceModel& model);
+  const pb::Receipt* FindReportedReceipt(const Outcome& outcome);
   void RemovePart(const pb::Part& part, const pb::Change& change, NamespaceModel& model);
   void AddPart(const pb::Part& part, const pb::Change& change, NamespaceModel& model);
   void AddReceipt(const pb::Change& change, const pb::Slot& slot, NamespaceModel& model);
@@ -83,10 +63,19 @@ class CatalogOracle {
 
   Reporter& reporter_;
   TransactionOracle transactions_{reporter_};
-  std::map<std::string, NamespaceModel> namespaces_;
+  ModelMap namespaces_;
+  ModelMap shards_;
+  IntentOracle intents_{reporter_, shards_};
   // By encoded ObjectId.
   std::map<std::string, int64_t> reference_counts_;
   std::map<std::string, int64_t> last_removals_ns_;
 };
+
+// Returns the indexes of the states that were current at some time of `interval`, newest first.
+std::vector<size_t> FindStates(const NamespaceModel& model, history::Interval interval);
+
+// Promise 5: returns true if a state that was current at some time of `interval` matches.
+bool HasMatchingState(const NamespaceModel& model, history::Interval interval,
+                      const std::function<bool(const VersionMap&)>& is_match);
 
 }  // namespace deed::sim

@@ -1,11 +1,14 @@
 #include "sim/checked_reader.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <ranges>
 #include <utility>
 
 #include "deed/limits.h"
 #include "sim/operation_planner.h"
+#include "sim/stored_message.h"
 
 namespace deed::sim {
 namespace {
@@ -45,6 +48,13 @@ bool IsPageOfState(const PartPage& page, const ListOptions& options, const Versi
          std::ranges::equal(listed, expected | std::views::take(options.limit));
 }
 
+pb::RevisionToken DecodeRevision(const std::string& text) {
+  constexpr size_t kChecksumBytes = 8;
+  std::string bytes;
+  DEED_CHECK(absl::WebSafeBase64Unescape(text, &bytes));
+  return ParseOrAbort<pb::RevisionToken>(bytes.substr(0, bytes.size() - kChecksumBytes));
+}
+
 }  // namespace
 
 Task<Result<Part>> CheckedReader::Resolve(PartRequest request) {
@@ -69,7 +79,8 @@ Task<Result<Part>> CheckedReader::Resolve(PartRequest request) {
     return entry == versions.end() ? !part.ok() : entry->second == version;
   };
   context_.reporter.Check(
-      context_.catalog.HasMatchingState(request.namespace_name, event.interval, is_match),
+      HasMatchingState(context_.catalog.GetNamespace(request.namespace_name), event.interval,
+                       is_match),
       "promise 5: {} resolved {}/{} as {}, which it was at no time during the call",
       node_.address(), request.namespace_name, request.name, version);
   co_return part;
@@ -143,7 +154,11 @@ Task<Result<PartPage>> CheckedReader::ListParts(std::string namespace_name, List
   if (options.delimiter.empty()) {  // The history has no common prefixes.
     context_.Record(node_, event);
   }
-  CheckPage({namespace_name, options, context_.catalog.FindStates(namespace_name, event.interval)},
+  const std::vector<size_t> state_indexes =
+      FindStates(context_.catalog.GetNamespace(namespace_name), event.interval);
+  CheckPage({namespace_name, options, state_indexes, state_indexes.back(),
+             context_.catalog.intents().FindCut(namespace_name, DecodeRevision(page->revision),
+                                                event.interval)},
             *page);
   co_return page;
 }
@@ -174,8 +189,12 @@ void CheckedReader::CheckPage(OpenListing listing, const PartPage& page) {
   std::erase_if(listing.state_indexes, [&](size_t index) {
     return !IsPageOfState(page, options, model.states[index].versions);
   });
+  // The records of different logs need not take effect in the order that the cut shows.
+  if (listing.cut && !IsPageOfState(page, options, *listing.cut)) {
+    listing.cut.reset();
+  }
   if (!context_.reporter.Check(
-          !listing.state_indexes.empty(),
+          listing.cut || !listing.state_indexes.empty(),
           "{}: {} listed a state that {} had at no time during the call for the first page",
           options.page_token.empty() ? "promise 5" : "S15", node_.address(),
           listing.namespace_name) ||
@@ -199,14 +218,18 @@ void CheckedReader::CheckPageFailure(OpenListing listing, const Status& error) {
     return;
   }
   node_.runtime().Count<"sim.expired_listings">();
+  if (!DecodeRevision(listing.options.revision).unresolved_try_ids().empty()) {
+    return;  // S43
+  }
   const auto has_expired_version = [&](const NamespaceModel::State& state) {
     return std::ranges::any_of(std::views::values(state.versions), [&](const std::string& version) {
-      return MayHaveExpired(listing.namespace_name, version);
+      return MayHaveExpired(listing.namespace_name, version) ||
+             MayMoveHaveExpired(listing.namespace_name, version);
     });
   };
   const NamespaceModel& model = context_.catalog.GetNamespace(listing.namespace_name);
   context_.reporter.Check(
-      std::ranges::any_of(model.states | std::views::drop(listing.state_indexes.back()),
+      std::ranges::any_of(model.states | std::views::drop(listing.oldest_state_index),
                           has_expired_version),
       "S15: a revision of {} expired before the end of its retention period: {}",
       listing.namespace_name, error.message());
@@ -247,6 +270,18 @@ void CheckedReader::CheckVersionFailure(const Part& part, const Status& error) {
       MayHaveExpired(part.namespace_name, part.info.version),
       "promise 4: version {} of {}/{} expired before the end of its retention period: {}",
       part.info.version, part.namespace_name, part.info.name, error.message());
+}
+
+// For a revision, a version that has moved to another shard is removed.
+bool CheckedReader::MayMoveHaveExpired(const std::string& namespace_name,
+                                       const std::string& version) {
+  const auto retention = node_.config().options.collector.retention;
+  const auto [begin, end] =
+      context_.catalog.GetNamespace(namespace_name).move_times_ms.equal_range(version);
+  return std::any_of(begin, end, [&](const auto& entry) {
+    return context_.max_clock_error != Duration::zero() ||
+           entry.second <= node_.runtime().GetWallTimeMs() - retention.count();
+  });
 }
 
 // Wall clocks measure the retention of a version's metadata. StoreOracle checks that of its data.

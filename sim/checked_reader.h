@@ -36,6 +36,7 @@ class CheckedReader {
   // Keeps the states of `listing` that match `page`, and queues the listing if it has more pages.
   void CheckPage(OpenListing listing, const PartPage& page);
   void CheckPageFailure(OpenListing listing, const Status& error);
+  bool MayMoveHaveExpired(const std::string& namespace_name, const std::string& version);
   bool MayHaveExpired(const std::string& namespace_name, const std::string& version);
 
   Context& context_;

@@ -46,6 +46,8 @@ struct OpenListing {
   ListOptions options;  // Of the next page, with all that its token implies.
   // The indexes of the namespace's states that match all pages so far.
   std::vector<size_t> state_indexes;
+  size_t oldest_state_index = 0;  // Of those during the first page.
+  std::optional<VersionMap> cut;  // Set while the revision is a cut that matches all pages.
 };
 
 // The state that the parts of one simulation share.

@@ -14,9 +14,11 @@ constexpr Duration kErasureTimeout = 10min;
 std::set<ObjectId> FindSharedObjects(Context& context) {
   std::map<std::string, std::map<uint64_t, pb::Span>> spans;  // By object id and offset.
   for (const std::string& namespace_name : context.settings.workload.namespace_names) {
-    for (const auto& [name, part] : context.catalog.GetNamespace(namespace_name).parts) {
-      for (const pb::Span& span : part.content().spans()) {
-        spans[span.object_id()][span.offset()] = span;
+    for (const std::string& shard_name : context.catalog.ListShards(namespace_name)) {
+      for (const auto& [name, part] : context.catalog.GetShard(shard_name).parts) {
+        for (const pb::Span& span : part.content().spans()) {
+          spans[span.object_id()][span.offset()] = span;
+        }
       }
     }
   }

@@ -14,11 +14,13 @@ constexpr double kMeanCheckedReceiptCount = 100;
 }  // namespace
 
 Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
+  const std::vector<std::string> shard_names = context_.catalog.ListShards(namespace_name);
+  namespace_name = context_.random.DrawElement(shard_names);
   std::unique_ptr<ReplicaLoader>& loader = loaders_[namespace_name];
   if (loader == nullptr || context_.random.DrawBool(0.2)) {
     loader = std::make_unique<ReplicaLoader>(node_.pool(), tails_, ShardId(namespace_name));
   }
-  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
+  const NamespaceModel& model = context_.catalog.GetShard(namespace_name);
   const uint64_t min_horizon_ms = model.horizon_ms;
   const uint64_t min_index = model.version_indexes.empty() ? 0 : *model.version_indexes.rbegin();
   std::vector<OperationId> receipt_ids;
@@ -62,7 +64,7 @@ Task<> LoadCheck::CheckNamespace(std::string namespace_name, Duration timeout) {
 
 void LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceState& state,
                            history::Interval interval) {
-  const auto& end_times_ns = context_.catalog.GetNamespace(namespace_name).part_end_times_ns;
+  const auto& end_times_ns = context_.catalog.GetShard(namespace_name).part_end_times_ns;
   VersionMap versions;
   for (const auto& [name, part] : state.parts()) {
     versions.emplace(name, FormatVersion(part->version()));
@@ -72,8 +74,8 @@ void LoadCheck::CheckParts(const std::string& namespace_name, const NamespaceSta
                             namespace_name, name);
   }
   context_.reporter.Check(
-      context_.catalog.HasMatchingState(namespace_name, interval,
-                                        [&](const VersionMap& other) { return other == versions; }),
+      HasMatchingState(context_.catalog.GetShard(namespace_name), interval,
+                       [&](const VersionMap& other) { return other == versions; }),
       "S8: {} loaded a state that {} had at no time during the load", node_.address(),
       namespace_name);
 }
@@ -87,7 +89,8 @@ Task<Status> LoadCheck::CheckReceipt(const std::string& namespace_name, const Na
   for (; !reply; reply = search.FindOutcome(state)) {
     DEED_CO_RETURN_IF_ERROR(co_await receipts_.ReadPendingRuns(search, deadline));
   }
-  const pb::Receipt& expected = *context_.catalog.FindReceipt(namespace_name, id);
+  const pb::Receipt& expected =
+      context_.catalog.GetShard(namespace_name).receipts.at(GetCanonicalId(id));
   // A run may be collected after the load. StoreOracle checks each deletion.
   context_.reporter.Check(
       search.has_missing_run() ||

@@ -93,10 +93,25 @@ ReceiptTuning DrawReceiptTuning(RandomSource& random) {
   return tuning;
 }
 
+// A client sends a few operations per second, so these loads cause many splits and joins.
+ShardingTuning DrawShardingTuning(RandomSource& random) {
+  ShardingTuning tuning;
+  VaryDuration(random, tuning.inquiry_delay, 20ms, 2s);
+  VaryDuration(random, tuning.drain_lease, 1ms, 1s);
+  VaryDuration(random, tuning.pause_lease, 1ms, 100ms);
+  tuning.load_interval = random.DrawDuration(200ms, 1s);
+  tuning.split_load = random.DrawLogUniform(0.3, 5);
+  tuning.target_load = tuning.split_load / 2;
+  tuning.join_delay = random.DrawDuration(200ms, 10s);
+  tuning.max_shards_per_server = 4;
+  return tuning;
+}
+
 NodeTuning DrawTuning(RandomSource& random) {
   NodeTuning tuning{
       .leader = {.log = DrawLogOptions(random), .receipts = DrawReceiptTuning(random)}};
   tuning.collector = DrawCollectorTuning(random);
+  tuning.sharding = DrawShardingTuning(random);
   VaryDuration(random, tuning.peer.ping_delay, 20ms, 500ms);
   VaryDuration(random, tuning.peer.ping_timeout, 20ms, 500ms);
   VaryDuration(random, tuning.placement.seal_grace, 1ms, 1s);
@@ -122,7 +137,6 @@ NodeTuning DrawTuning(RandomSource& random) {
   }
   VaryDuration(random, tuning.routing.store_read_delay, 1ms, 500ms);
   VaryDuration(random, tuning.placement.move_timeout, 1ms, 2s);
-  VarySize(random, tuning.placement.min_colocation_rank, 1, 4);
   VaryDuration(random, tuning.leader.maintenance_interval, 50ms, 500ms);
   VaryDuration(random, tuning.leader.adoption_checkpoint_delay, 1ms, 5s);
   VarySize(random, tuning.leader.parts_per_capture_step, 1, 8);
@@ -167,6 +181,7 @@ NodeConfig DrawCommonConfig(RandomSource& random, Duration duration) {
   if (random.DrawBool(0.5)) {
     collector.erasure_period = random.DrawMilliseconds(duration / 10, duration);
   }
+  config.options.max_shard_count = random.DrawOneOf({1, 1, 1, 2, 3, 5});
   config.options.open_timeout = random.DrawMilliseconds(5s, 30s);
   VarySize(random, config.encoder.max_inline_bytes, 1, 1024);
   VarySize(random, config.encoder.pack_bytes, 64, 4096);

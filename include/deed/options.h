@@ -84,6 +84,8 @@ struct NodeOptions {
   // If false, Node::Open fails with kMisconfigured instead of upgrading the pool's format. A node
   // in kReadOnly mode needs no upgrade.
   bool upgrades_pool = true;
+  // The most shards into which this server splits a busy namespace that it leads, from 1 to 256.
+  uint32_t max_shard_count = 64;
 };
 
 }  // namespace deed

@@ -233,10 +233,13 @@ class FaultInjection {
   }
 
   // Returns node 0, which created the extra tables, if `table` has no leader.
+  // For a table that has been split, returns the leader of its first child.
   size_t FindLeader(const std::string& table) const {
-    for (size_t index = 0; index < fleet_.size(); ++index) {
-      if (std::ranges::count(fleet_.ListLedTables(index), table) > 0) {
-        return index;
+    for (const std::string& shard : {table + "#1", table}) {
+      for (size_t index = 0; index < fleet_.size(); ++index) {
+        if (std::ranges::count(fleet_.ListLedTables(index), shard) > 0) {
+          return index;
+        }
       }
     }
     return 0;

@@ -51,6 +51,7 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.options.server_id = fmt::format("node{}", index);
   config.options.zone = fmt::format("zone{}", GetZone(index));
   config.options.collector = parameters_.collector;
+  config.options.max_shard_count = parameters_.max_shard_count;
   config.options.pool_settings = parameters_.pool_settings;
   config.address = fmt::format("node{}:{}", index, ++servers_[index].start_count);
   config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.

@@ -78,6 +78,8 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
   LatencyModel& latency = parameters.store.latency;
   app.option_defaults()->group("Fleet and store");
   app.add_option("--nodes", parameters.node_count)->check(CLI::Range(3, 1000));
+  app.add_option("--max-shards", parameters.max_shard_count, "Of one table")
+      ->check(CLI::Range(1, 256));
   app.add_option("--cpu-slowdown", parameters.cpu_slowdown, "Factor of every node's CPU times")
       ->check(CLI::Range(0.01, 100.0));
   app.add_option("--link-mib", parameters.link_mib_per_second, "MiB/s of a node, in each direction")

@@ -43,6 +43,7 @@ struct Parameters {
   size_t extra_table_count = 0;
   size_t parts_per_extra_table = 1;
   size_t dropped_table_count = 0;
+  uint32_t max_shard_count = NodeOptions().max_shard_count;
 
   double cpu_slowdown = 1;
   double link_mib_per_second = 400;

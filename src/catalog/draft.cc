@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/internal_parts.h"
+#include "format/shard_name.h"
 
 namespace deed {
 namespace {
@@ -13,7 +15,7 @@ constexpr size_t kMaxPartBytesPerChange = size_t{2} << 20;
 
 std::vector<PartPointer> Draft::GetParts(std::string_view prefix, size_t max_count) const {
   std::vector<PartPointer> parts;
-  for (auto part = view_.parts.map().lower_bound(prefix);
+  for (auto part = view_.parts.map().lower_bound(GetFirstVisibleName(prefix));
        part != view_.parts.map().end() && part->second->name().starts_with(prefix) &&
        parts.size() <= max_count;
        ++part) {
@@ -35,7 +37,9 @@ pb::Version Draft::Bind(PartFields fields) {
   is_changed_ = true;
   fields.term = view_.term;
   fields.term_nonce = static_cast<uint32_t>(view_.log.value);
-  fields.index = ++last_index_;
+  last_index_ = AdvanceIndex(view_.shard_number, std::max(last_index_, view_.reserved_index));
+  fields.index = last_index_;
+  fields.bound_index = 0;
   Entry& entry = GetEntry(fields.name);
   entry.current = SerializePart(fields);
   entry.is_edited = true;
@@ -57,7 +61,7 @@ void Draft::DeferDrop(std::string prefix) {
 
 Change Draft::CreateChange(uint64_t time_ms) const {
   Change change;
-  change.header.set_namespace_name(name_.data(), name_.size());
+  change.header.set_namespace_name(GetShardName(name_, view_.shard_number));
   change.header.set_term(view_.term);
   change.header.set_time_ms(time_ms);
   return change;

@@ -20,6 +20,8 @@ struct NamespaceView {
   LogId log = {};  // Of the term.
   PartTable parts = {};
   uint64_t last_index = 0;
+  uint32_t shard_number = 0;
+  uint64_t reserved_index = 0;  // New versions are above it too.
 };
 
 // A namespace with the mutations of one transaction laid over it.

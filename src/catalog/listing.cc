@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/internal_parts.h"
 #include "catalog/queries.h"
 
 namespace deed {
@@ -48,13 +49,15 @@ std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t ma
   const bool has_later_drop =
       table.has_drops() && table.drop_list().drops().rbegin()->position() > max_index;
   PartTable::Cursor cursor(table, /*includes_dropped=*/has_later_drop);
-  start < list.prefix() ? cursor.SeekTo(list.prefix()) : cursor.SeekAfter(start);
+  const std::string_view first_name =
+      std::max<std::string_view>(list.prefix(), GetFirstVisibleName(""));
+  start < first_name ? cursor.SeekTo(first_name) : cursor.SeekAfter(start);
   uint64_t skipped_count = 0;
   for (const PartPointer* entry = cursor.Next();
        entry != nullptr && (*entry)->name().starts_with(list.prefix()); entry = cursor.Next()) {
     const PartFields part = (*entry)->GetFields();
     const uint64_t drop_position = has_later_drop ? table.FindDropPosition(**entry) : 0;
-    if (part.index > max_index || (drop_position != 0 && drop_position <= max_index)) {
+    if (part.GetBoundIndex() > max_index || (drop_position != 0 && drop_position <= max_index)) {
       if (++skipped_count >= list.max_skipped_count()) {
         reply.mutable_listing()->set_scan_end(std::string(part.name));
         return std::string(part.name);
@@ -151,7 +154,7 @@ bool RemovedEntries::IsFullAt(std::string_view name) const {
 void RemovedEntries::CopyTo(pb::Reply::Listing& listing) const {
   for (const auto& [key, part] : parts_) {
     const PartFields fields = part->GetFields();
-    DEED_CHECK(fields.index <= listing.position().index());
+    DEED_CHECK(fields.GetBoundIndex() <= listing.position().index());
     CopyWithoutLocations(fields, *listing.add_removed_parts());
   }
 }
@@ -170,6 +173,12 @@ void RemovedEntries::MergeInto(pb::Reply& page) const {
     }
   }
   // A part that was removed between two scans of the page occurs twice.
+  NormalizePage(list_.limit(), page);
+}
+
+void NormalizePage(uint64_t limit, pb::Reply& page) {
+  auto& parts = *page.mutable_parts();
+  auto& prefixes = *page.mutable_common_prefixes();
   std::sort(parts.pointer_begin(), parts.pointer_end(),
             [](const pb::Part* a, const pb::Part* b) { return a->name() < b->name(); });
   parts.erase(
@@ -178,7 +187,7 @@ void RemovedEntries::MergeInto(pb::Reply& page) const {
       parts.end());
   std::sort(prefixes.begin(), prefixes.end());
   prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
-  while (CountEntries(page) > list_.limit()) {
+  while (CountEntries(page) > limit) {
     page.set_is_truncated(true);
     const bool is_part_last =
         prefixes.empty() || (!parts.empty() && parts.rbegin()->name() > *prefixes.rbegin());

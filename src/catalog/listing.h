@@ -26,6 +26,9 @@ struct HistoryBounds {
 pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list,
                      const HistoryBounds& bounds);
 
+// Sorts the entries of `page`, removes repetitions, and truncates it to `limit` entries.
+void NormalizePage(uint64_t limit, pb::Reply& page);
+
 // Collects the entries that removed parts contribute to one page. It keeps only the first
 // `list.limit() + 1`.
 class RemovedEntries {

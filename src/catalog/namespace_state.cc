@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "catalog/version.h"
 
 namespace deed {
@@ -109,6 +110,14 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt};
 }
 
+NamespaceSnapshot NamespaceState::TakeSummary() const {
+  NamespaceSnapshot summary = TakeSnapshotWithoutParts();
+  const auto internal_parts = std::views::values(
+      std::ranges::subrange(parts().begin(), parts().lower_bound(GetFirstVisibleName(""))));
+  summary.parts.assign(internal_parts.begin(), internal_parts.end());
+  return summary;
+}
+
 size_t NamespaceState::EstimateEncodedBytes() const {
   return parts_.serialized_bytes() + receipts_.EstimateEncodedBytes() +
          replaced_versions_.EstimateEncodedBytes();
@@ -116,14 +125,19 @@ size_t NamespaceState::EstimateEncodedBytes() const {
 
 Status NamespaceState::BindPart(PartPointer part) {
   const SerializedPart& bound = *part;
+  if (IsControlName(bound.name())) {
+    DEED_RETURN_IF_ERROR(ValidateControlPart(bound));
+  }
   DEED_RETURN_IF_ERROR(parts_.Insert(std::move(part)));
-  operation_index_.Add(bound);
+  if (!IsInternalName(bound.name())) {  // S14: a staged part proves no commit.
+    operation_index_.Add(bound);
+  }
   return {};
 }
 
 PartPointer NamespaceState::UnbindPart(std::string_view name) {
   PartPointer part = parts_.Extract(name);
-  if (part != nullptr) {
+  if (part != nullptr && !IsInternalName(name)) {
     operation_index_.Remove(*part);
   }
   return part;

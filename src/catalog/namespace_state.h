@@ -63,6 +63,8 @@ class NamespaceState {
 
   NamespaceSnapshot TakeSnapshot() const;
   NamespaceSnapshot TakeSnapshotWithoutParts() const;
+  // Of the parts, it has only the internal ones, which a leader needs from the start (S38).
+  NamespaceSnapshot TakeSummary() const;
 
   void CompressReceipts() { receipts_.CompressRecent(); }
   // See ReceiptTable::CompleteSlot.

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -96,13 +97,14 @@ void PartTable::SetDropList(const pb::DropList& list, uint64_t max_index) {
 // Unless it must compare versions, it reads no part, each of which would miss the CPU's cache.
 void PartTable::DropParts(const pb::DropList::Drop& drop, bool are_all_older) {
   if (are_all_older && dropped_map().empty() && !map().empty() &&
-      HasPrefix(*map().begin(), drop.prefix()) && HasPrefix(*map().rbegin(), drop.prefix())) {
+      !IsInternalName(map().begin()->first) && HasPrefix(*map().begin(), drop.prefix()) &&
+      HasPrefix(*map().rbegin(), drop.prefix())) {
     dropped_map_ = std::exchange(map_, std::make_shared<Map>());
     return;
   }
   Map& bound = GetUnsharedMap(map_);
   Map& dropped = GetUnsharedMap(dropped_map_);
-  const auto first = bound.lower_bound(drop.prefix());
+  const auto first = bound.lower_bound(GetFirstVisibleName(drop.prefix()));
   std::vector<PartPointer> newer_parts;
   auto hint = dropped.lower_bound(drop.prefix());
   auto last = first;
@@ -133,7 +135,8 @@ PartPointer PartTable::FindBoundOrDropped(std::string_view name) const {
 uint64_t PartTable::FindDropPosition(const SerializedPart& part) const {
   const uint64_t index = has_drops() ? part.version().index() : 0;
   for (const pb::DropList::Drop& drop : drop_list().drops()) {
-    if (index < drop.position() && part.name().starts_with(drop.prefix())) {
+    if (index < drop.position() && part.name().starts_with(drop.prefix()) &&
+        !IsInternalName(part.name())) {
       return drop.position();
     }
   }

@@ -11,6 +11,7 @@
 #include "catalog/manifest.h"
 #include "catalog/refusal.h"
 #include "catalog/work_budget.h"
+#include "format/shard_name.h"
 #include "format/wire.h"
 
 namespace deed {
@@ -58,7 +59,8 @@ class Planner {
         draft.MoveChangesTo(changes_, input_.time_ms, input_.max_parts_per_change);
       }
     }
-    if (changes_.empty() || changes_.back().header.namespace_name() != input_.home) {
+    if (changes_.empty() ||
+        GetNamespaceOfShard(changes_.back().header.namespace_name()) != input_.home) {
       changes_.push_back(drafts_.at(input_.home).CreateChange(input_.time_ms));
     }
     *changes_.back().header.mutable_receipt() = std::move(receipt_);

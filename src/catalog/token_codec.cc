@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
-#include "format/token.pb.h"
+#include "format/shard_name.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -14,53 +14,49 @@ namespace {
 
 constexpr size_t kChecksumBytes = 8;
 
-pb::RevisionToken CreateRevision(const pb::ShardPosition& position) {
-  pb::RevisionToken revision;
-  *revision.add_shards()->mutable_position() = position;
-  return revision;
-}
-
-Result<pb::ShardPosition> GetPosition(const pb::RevisionToken& revision) {
-  if (revision.shards_size() != 1 || revision.shards(0).id() != 0) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the revision has other shards than the namespace");
-  }
-  return revision.shards(0).position();
+// The shards of a generation are the root, or the children from 1 on.
+Status ValidateRevision(const pb::RevisionToken& revision) {
+  const uint64_t count = revision.shards_size();
+  uint64_t expected_id = count == 1 ? 0 : 1;
+  const auto is_expected = [&](const pb::RevisionToken::Shard& shard) {
+    return shard.id() == expected_id++;
+  };
+  return count >= 1 && count <= kMaxShardCount &&
+                 std::ranges::all_of(revision.shards(), is_expected)
+             ? Status()
+             : MakeError(StatusCode::kInvalidArgument, "the revision has invalid shards");
 }
 
 }  // namespace
 
-std::string TokenCodec::EncodeRevision(const pb::ShardPosition& position) const {
-  return Encode(CreateRevision(position));
-}
-
-std::string TokenCodec::EncodePageToken(const pb::Request::List& list) const {
-  DEED_CHECK(list.has_position());
+std::string TokenCodec::EncodePageToken(const pb::Request::List& list,
+                                        const pb::RevisionToken& revision) const {
   pb::PageToken token;
-  *token.mutable_revision() = CreateRevision(list.position());
+  *token.mutable_revision() = revision;
   token.set_start_after(list.start_after());
   token.set_prefix_size(list.prefix().size());
   token.set_delimiter(list.delimiter());
   return Encode(token);
 }
 
-Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options) const {
+Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options,
+                                                    pb::RevisionToken& revision) const {
   pb::Request::List list;
   list.set_prefix(options.prefix);
   list.set_start_after(options.start_after);
   list.set_limit(options.limit);
   list.set_delimiter(options.delimiter);
   if (!options.revision.empty()) {
-    pb::RevisionToken revision;
     DEED_RETURN_IF_ERROR(Decode("revision", options.revision, revision));
-    DEED_ASSIGN_OR_RETURN(*list.mutable_position(), GetPosition(revision));
+    DEED_RETURN_IF_ERROR(ValidateRevision(revision));
   }
   if (options.page_token.empty()) {
     return list;
   }
   pb::PageToken token;
   DEED_RETURN_IF_ERROR(Decode("page_token", options.page_token, token));
-  DEED_ASSIGN_OR_RETURN(*list.mutable_position(), GetPosition(token.revision()));
+  revision = token.revision();
+  DEED_RETURN_IF_ERROR(ValidateRevision(revision));
   list.set_prefix(token.start_after().substr(0, token.prefix_size()));
   list.set_start_after(std::max(options.start_after, token.start_after()));
   list.set_delimiter(token.delimiter());

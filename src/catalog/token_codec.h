@@ -6,10 +6,11 @@
 #include "deed/part.h"
 #include "deed/status.h"
 #include "format/peer.pb.h"
+#include "format/token.pb.h"
 
 namespace deed {
 
-// Converts between positions and the revisions and page tokens of one namespace of one pool. A
+// Converts to and from the revisions and page tokens of one namespace of one pool. A
 // token ends with a checksum that covers the pool and the namespace. It is not a secret, and grants
 // no access.
 class TokenCodec {
@@ -18,13 +19,15 @@ class TokenCodec {
   TokenCodec(std::string_view pool_id, std::string_view namespace_name)
       : pool_id_(pool_id), namespace_name_(namespace_name) {}
 
-  std::string EncodeRevision(const pb::ShardPosition& position) const;
-  // `list` is the request for the page. It must have a position, and start after a listed entry.
-  std::string EncodePageToken(const pb::Request::List& list) const;
+  std::string EncodeRevision(const pb::RevisionToken& revision) const { return Encode(revision); }
+  // `list` is the request for the page. It must start after a listed entry.
+  std::string EncodePageToken(const pb::Request::List& list,
+                              const pb::RevisionToken& revision) const;
 
   // Fails with kInvalidArgument for a token that this codec did not encode, or that contradicts
-  // the other options.
-  Result<pb::Request::List> DecodeOptions(const ListOptions& options) const;
+  // the other options. Leaves `revision` empty if the options have none.
+  Result<pb::Request::List> DecodeOptions(const ListOptions& options,
+                                          pb::RevisionToken& revision) const;
 
  private:
   std::string Encode(const google::protobuf::MessageLite& token) const;

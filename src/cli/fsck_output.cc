@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "format/shard_name.h"
+
 namespace deed {
 
 Json EncodeProblems(const std::vector<FsckProblem>& problems) {
@@ -11,7 +13,7 @@ Json EncodeProblems(const std::vector<FsckProblem>& problems) {
   for (const FsckProblem& problem : problems) {
     json.push_back({{"kind", GetProblemName(problem.kind)},
                     {"object_key", problem.object_key},
-                    {"namespace", problem.namespace_name},
+                    {"namespace", FormatShardName(problem.namespace_name)},
                     {"part", problem.part_name},
                     {"message", problem.message}});
   }
@@ -23,7 +25,8 @@ std::string FormatProblems(const std::vector<FsckProblem>& problems) {
   for (const FsckProblem& problem : problems) {
     text += fmt::format("{}: {}\n", GetProblemName(problem.kind), FormatValue(problem.message));
     for (const auto& [label, value] :
-         {std::pair("object", problem.object_key), std::pair("namespace", problem.namespace_name),
+         {std::pair("object", problem.object_key),
+          std::pair("namespace", FormatShardName(problem.namespace_name)),
           std::pair("part", problem.part_name)}) {
       text += value.empty() ? "" : fmt::format("  {}: {}\n", label, FormatValue(value));
     }

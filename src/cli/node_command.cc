@@ -58,6 +58,7 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   node.peer_advertise = arguments.peer_advertise;
   node.zone = arguments.zone;
   node.buffer_limit_bytes = arguments.settings.buffer_limit_bytes;
+  node.max_shard_count = arguments.settings.max_shard_count;
   node.pool_settings = arguments.settings.pool;
   node.collector = arguments.settings.collector;
   // The node's threads inherit the blocked signals, while this one lets them interrupt a slow open.

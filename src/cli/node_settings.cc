@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "cli/program.h"
+#include "format/shard_name.h"
 
 namespace deed {
 
@@ -30,6 +31,11 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->capture_default_str(),
       AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
                      "Bound on the memory of all requests"),
+      command
+          .add_option("--max-shards", max_shard_count,
+                      "Most shards into which the node splits a busy namespace")
+          ->transform(RequireInteger(1, kMaxShardCount))
+          ->capture_default_str(),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
       command

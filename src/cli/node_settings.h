@@ -21,6 +21,7 @@ struct NodeSettings {
   CollectorOptions collector;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   size_t http_thread_count = EventLoop::kDefaultTransferThreadCount;
+  uint32_t max_shard_count = NodeOptions().max_shard_count;
   std::chrono::milliseconds shutdown_delay{0};
   std::vector<const CLI::Option*> options;
 };

@@ -47,7 +47,8 @@ PartFields ReadIdentity(FieldReader& reader) {
       .name = name,
       .term = version.ReadInteger(pb::Version::kTermFieldNumber),
       .index = version.ReadInteger(pb::Version::kIndexFieldNumber),
-      .term_nonce = static_cast<uint32_t>(version.ReadInteger(pb::Version::kTermNonceFieldNumber))};
+      .term_nonce = static_cast<uint32_t>(version.ReadInteger(pb::Version::kTermNonceFieldNumber)),
+      .bound_index = version.ReadInteger(pb::Version::kBoundIndexFieldNumber)};
 }
 
 // Returns the bytes that precede those of the files.
@@ -59,6 +60,7 @@ std::string EncodeHead(const PartFields& fields) {
   AppendInteger(pb::Version::kTermFieldNumber, fields.term, head);
   AppendInteger(pb::Version::kIndexFieldNumber, fields.index, head);
   AppendInteger(pb::Version::kTermNonceFieldNumber, fields.term_nonce, head);
+  AppendInteger(pb::Version::kBoundIndexFieldNumber, fields.bound_index, head);
   EndField(version_start, head);
   AppendBytes(pb::Part::kOwnerFieldNumber, fields.owner, head);
   AppendBytes(pb::Part::kOperationIdFieldNumber, fields.operation_id, head);

@@ -32,10 +32,14 @@ struct ContentFields {
 };
 
 struct PartFields {
+  // Returns the first position of its shard that has the part (S15).
+  uint64_t GetBoundIndex() const { return bound_index == 0 ? index : bound_index; }
+
   std::string_view name;
   uint64_t term = 0;
   uint64_t index = 0;
   uint32_t term_nonce = 0;
+  uint64_t bound_index = 0;
   std::string_view owner;
   std::string_view operation_id;
   uint64_t commit_time_ms = 0;

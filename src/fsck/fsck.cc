@@ -7,6 +7,7 @@
 #include "attempt/register.h"
 #include "data/semaphore.h"
 #include "format/keys.h"
+#include "format/shard_name.h"
 #include "fsck/fsck_blobs.h"
 #include "fsck/fsck_cut.h"
 #include "fsck/fsck_data.h"
@@ -108,7 +109,8 @@ class IndexCheck {
     for (const std::string& object_id : counts_.invalid_ids()) {
       problems_.Add(object_id, FsckProblemKind::kMissingObject, "the object id is invalid");
     }
-    context_.report.namespace_count = summary_.namespace_names.size();
+    context_.report.namespace_count =
+        std::ranges::count(summary_.namespace_names, 0U, GetShardNumber);
     context_.report.part_count = summary_.part_count;
     context_.report.logical_bytes = summary_.logical_bytes;
     if (is_comparable_) {

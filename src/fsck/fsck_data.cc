@@ -8,6 +8,7 @@
 #include <set>
 #include <utility>
 
+#include "catalog/internal_parts.h"
 #include "catalog/manifest.h"
 #include "catalog/version.h"
 #include "data/extent_reader.h"
@@ -89,7 +90,7 @@ class DataVerifier {
   // Follows the part's name while its objects are collected.
   Task<Status> VerifyPart(ReplicaLoader& loader, const std::string& namespace_name,
                           PartPointer part) {
-    while (part != nullptr) {
+    while (part != nullptr && !IsControlName(part->name())) {
       const FsckProblem location{.namespace_name = namespace_name,
                                  .part_name = std::string(part->name()),
                                  .part_version = FormatVersion(part->version())};

@@ -6,6 +6,7 @@
 
 #include "attempt/listing.h"
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "gc/index_root.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
@@ -207,7 +208,10 @@ class Tracer {
     }
     for (const auto& [part_name, part] : loader.state().parts()) {
       counts_.AddReachablePart(part->Decode());
-      summary_.logical_bytes += part->GetFields().content.size;
+      if (!IsInternalName(part->name())) {
+        summary_.logical_bytes += part->GetFields().content.size;
+        ++summary_.part_count;
+      }
       DEED_CO_RETURN_IF_ERROR(co_await counts_.Flush());
     }
     for (const auto& [part_name, part] : loader.state().dropped_parts()) {
@@ -216,7 +220,6 @@ class Tracer {
     for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
       counts_.AddReachableSpan(run->span());
     }
-    summary_.part_count += loader.state().parts().size();
     summary_.namespace_names.push_back(name);
     if (IsUnloaded(loader.binding().value) && traced.unloaded_term + 1 < traced.traced_term) {
       DEED_CO_RETURN_IF_ERROR(co_await CheckUnloadedEntry(ShardId(name), loader));

@@ -199,7 +199,7 @@ void Checkpointer::CaptureSummaries(CheckpointInput& input) {
     if (input.snapshots.contains(key) || may_have_large_delta ||
         IsSummaryDue(*FindTerm(latest_, key), summary_bytes, tuning_.log)) {
       runtime_.Count<"node.summaries">();
-      input.summaries[key] = state.TakeSnapshotWithoutParts();
+      input.summaries[key] = state.TakeSummary();
     }
   }
 }

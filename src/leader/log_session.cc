@@ -13,6 +13,7 @@ namespace deed {
 namespace {
 
 constexpr Duration kMinReleaseDelay = 5ms;
+constexpr double kResolveLoad = 0.5;
 
 }  // namespace
 
@@ -128,7 +129,7 @@ Task<> LogSession::RunLargeAppend(std::move_only_function<Record()> plan) {
   // A release erases its entry.
   for (auto entry = shards_.begin(); entry != shards_.end();) {
     const ShardLeaderPointer shard = (entry++)->second;
-    ReleaseIfUnlocked(*shard);
+    ReleaseIfRequested(*shard);
   }
 }
 
@@ -171,6 +172,9 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
           status.ok() ? MakeError(StatusCode::kUnavailable, "the leader has changed") : status);
     }
   }
+  if (request.has_cut()) {
+    co_await shard->gate().ServeCut(runtime_, request.cut(), deadline);
+  }
   if (large_append_phase_ == LargeAppendPhase::kAppending && frozen_shards_.contains(shard->id())) {
     const Status status = co_await WaitUntilIdle(deadline);
     if (!status.ok() || Find(shard->id()) != shard) {
@@ -178,8 +182,9 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
     }
   }
   const pb::Request::Resolve& resolve = request.resolve();
-  auto [reply, part, position] = shard->AnswerUnproven(request);
-  if (shard->IsProvenPage(request, reply)) {
+  auto [reply, part, position, needs_proof] = shard->AnswerUnproven(request);
+  shard->AddLoad(request.has_resolve() ? kResolveLoad : 0);
+  if (!needs_proof || shard->IsProvenPage(request, reply)) {
     co_return std::move(reply);
   }
   if (part != nullptr && reply.has_removal_slot()) {
@@ -218,13 +223,8 @@ uint64_t LogSession::GetOutcomePosition(const ShardLeader& shard, const pb::Repl
 void LogSession::RequestRelease(ShardLeader& shard, std::string successor_address) {
   if (Find(shard.id()).get() == &shard) {
     shard.RequestRelease(std::move(successor_address));
-    ReleaseIfUnlocked(shard);
+    ReleaseIfRequested(shard);
   }
-}
-
-void LogSession::Unlock(ShardLeader& shard) {
-  shard.Unlock();
-  ReleaseIfUnlocked(shard);
 }
 
 Task<Status> LogSession::Release(ShardLeaderPointer shard, TimePoint deadline,
@@ -313,8 +313,8 @@ Task<> LogSession::ReleaseIfStillRequested(ShardLeaderPointer shard) {
   }
 }
 
-void LogSession::ReleaseIfUnlocked(ShardLeader& shard) {
-  if (!shard.IsReleaseDue() || is_busy()) {
+void LogSession::ReleaseIfRequested(ShardLeader& shard) {
+  if (!shard.is_release_requested() || is_busy()) {
     return;
   }
   if (IsServing()) {

@@ -63,8 +63,8 @@ class LogSession {
   // Returns the attempt id of the open batch, which is empty until that batch is closed.
   std::shared_ptr<const std::string> open_attempt_id() const { return open_attempt_id_; }
 
-  void Unlock(ShardLeader& shard);
-  // Releases `shard` as soon as it is not locked, and waits until that is in effect.
+  // Releases `shard` as soon as no large record is being appended, and waits until that is in
+  // effect.
   Task<Status> Release(ShardLeaderPointer shard, TimePoint deadline,
                        std::string successor_address = {});
   bool HasReleased(const ShardId& id, uint64_t term) const;
@@ -127,7 +127,7 @@ class LogSession {
   void RequestRelease(ShardLeader& shard, std::string successor_address);
   bool HandleHeadRequest(const pb::NamespaceTerm& request);
   Task<> ReleaseIfStillRequested(ShardLeaderPointer shard);
-  void ReleaseIfUnlocked(ShardLeader& shard);
+  void ReleaseIfRequested(ShardLeader& shard);
 
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;

@@ -33,7 +33,8 @@ void RecentRemovals::Add(const Change& change, uint64_t sequence) {
     return;
   }
   for (const PartPointer& part : change.removed) {
-    const bool has_manifest = part->bytes().size() <= kMaxSerializedPartBytes;
+    const bool has_manifest =
+        part->bytes().size() <= kMaxSerializedPartBytes && !change.header.is_move();
     entries_.push_back({sequence, position, part->version().index(), time_ms,
                         has_manifest ? part : SummarizePart(*part), has_manifest});
   }
@@ -62,7 +63,7 @@ PartPointer RecentRemovals::Find(std::string_view name, std::string_view version
 void RecentRemovals::CollectPartsAt(uint64_t position, RemovedEntries& entries) const {
   for (auto entry = std::ranges::upper_bound(entries_, position, {}, &Entry::position);
        entry != entries_.end(); ++entry) {
-    if (entry->version_index <= position) {
+    if (entry->version_index <= position && entry->part->GetFields().GetBoundIndex() <= position) {
       entries.Add(entry->part);
     }
   }

@@ -32,11 +32,21 @@ void ShardLeader::Apply(const Change& change, const pb::Slot& slot, uint64_t eff
   replica_.ApplyAppended(change, slot);
   ++change_count_;
   unproven_edits_.Add(change, appended_position(), effective_position);
+  if (control_.Apply(change)) {
+    gate_.NotifyChange();
+  }
 }
 
 ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) const {
   const pb::Request::Resolve& resolve = request.resolve();
   Answer answer{.position = appended_position()};
+  if (std::optional<pb::Reply> reply = control_.InterceptRead(request, state())) {
+    answer.reply = *std::move(reply);
+    // The caller acts on these only after another read.
+    answer.needs_proof =
+        answer.reply.code() == pb::Reply::OK && request.cut().round() == pb::CutRequest::VERIFY;
+    return answer;
+  }
   if (request.has_list()) {
     answer.reply = AnswerListing(request.list());
     return answer;
@@ -74,7 +84,8 @@ bool ShardLeader::IsProvenPage(const pb::Request& request, const pb::Reply& repl
 }
 
 void ShardLeader::RecordProof(const pb::Reply& reply) {
-  proven_index_ = std::max(proven_index_, reply.listing().position().index());
+  proven_index_ = std::max(
+      {proven_index_, reply.listing().position().index(), reply.shard().position().index()});
   DEED_CHECK(proven_index_ <= state().last_index());
 }
 
@@ -87,11 +98,6 @@ void ShardLeader::ExpireRemovals() {
   const uint64_t min_time_ms = GetMinHistoryTimeMs();
   replica_.DropRemovalsBefore(min_time_ms);
   recent_removals_.DropBefore(min_time_ms);
-}
-
-void ShardLeader::Unlock() {
-  DEED_CHECK(lock_count_ > 0 && !is_released());
-  --lock_count_;
 }
 
 }  // namespace deed

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -10,6 +11,7 @@
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
 #include "leader/unproven_edits.h"
+#include "leader/write_gate.h"
 #include "replica/shard_replica.h"
 
 namespace deed {
@@ -23,6 +25,7 @@ class ShardLeader {
     pb::Reply reply;
     PartPointer part;  // The result of a resolve.
     uint64_t position = 0;
+    bool needs_proof = true;
   };
 
   // Promotes `replica`.
@@ -48,20 +51,31 @@ class ShardLeader {
   // Forgets the replaced versions whose retention period has ended.
   void ExpireRemovals();
 
-  // Transactions that wait for other shards hold a lock, which defers a release (S12).
-  void Lock() { ++lock_count_; }
-  void Unlock();
   // The first request determines the successor.
   void RequestRelease(std::string successor_address) {
     if (!std::exchange(is_release_requested_, true)) {
       successor_address_ = std::move(successor_address);
     }
   }
-  bool IsReleaseDue() const { return is_release_requested_ && lock_count_ == 0; }
 
   // For an operation or a read, but not for maintenance.
   void RecordUse(TimePoint now) { last_use_time_ = now; }
   void RecordPeerRequest(TimePoint now) { last_peer_request_time_ = now; }
+
+  // Returns a position that covers the unproven changes to the part.
+  uint64_t GetUnprovenPosition(std::string_view name) const {
+    return unproven_edits_.GetLastPosition(name);
+  }
+
+  // The work that a split would divide, in operations. See ShardPolicy.
+  void AddLoad(double load) { load_ += load; }
+  double TakeLoad() { return std::exchange(load_, 0); }
+
+  ShardControl& control() { return control_; }
+  const ShardControl& control() const { return control_; }
+  WriteGate& gate() { return gate_; }
+  // The tries that this leader runs and may still decide (S41).
+  std::set<uint64_t>& active_try_ids() { return active_try_ids_; }
 
   const ShardReplica& replica() const { return replica_; }
   const ShardId& id() const { return replica_.id(); }
@@ -75,7 +89,11 @@ class ShardLeader {
   bool is_released() const { return replica_.is_released(); }
   bool is_partial() const { return replica_.is_partial(); }
   uint64_t change_count() const { return change_count_; }  // In this term.
-  bool is_locked() const { return lock_count_ > 0; }
+  // Returns true if a transaction across shards needs the shard to have a leader.
+  bool HasTries() const {
+    return !control_.locks().locks().empty() || !control_.decided_try_ids().empty() ||
+           !active_try_ids_.empty();
+  }
   std::optional<TimePoint> last_use_time() const { return last_use_time_; }
   TimePoint last_peer_request_time() const { return last_peer_request_time_; }
 
@@ -86,13 +104,16 @@ class ShardLeader {
   ShardReplica replica_;
   RetentionClock& retention_;
   const TimePoint adoption_time_;
+  ShardControl control_{namespace_name(), state()};
+  WriteGate gate_{control_};
+  std::set<uint64_t> active_try_ids_;
+  double load_ = 0;
   UnprovenEdits unproven_edits_;
   RecentRemovals recent_removals_{state().last_index()};
   // The positions up to this version index are known to be in effect.
   uint64_t proven_index_ = state().last_index();
   std::optional<TimePoint> last_use_time_;
   uint64_t change_count_ = 0;
-  int lock_count_ = 0;
   bool is_release_requested_ = false;
   std::string successor_address_;
   TimePoint last_peer_request_time_ = TimePoint::min();

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "deed/limits.h"
+#include "format/shard_name.h"
 
 namespace deed {
 namespace {
@@ -46,6 +47,7 @@ Status CheckOptions(const NodeOptions& options) {
   }
   DEED_RETURN_IF_ERROR(
       CheckOption("buffer_limit_bytes", options.buffer_limit_bytes, 1, kMaxBufferLimitBytes));
+  DEED_RETURN_IF_ERROR(CheckOption("max_shard_count", options.max_shard_count, 1, kMaxShardCount));
   DEED_RETURN_IF_ERROR(CheckDuration("open_timeout", options.open_timeout, milliseconds::max()));
   DEED_RETURN_IF_ERROR(CheckDuration("collector.interval", options.collector.interval, kMaxPeriod));
   DEED_RETURN_IF_ERROR(

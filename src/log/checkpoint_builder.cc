@@ -170,7 +170,9 @@ size_t CheckpointBuilder::IndexNames(const PendingSections& pending, BuiltCheckp
   NameIndexBuilder& names = entry->second;
   TermState& term = terms_.at(pending.key);
   const uint32_t section_index = term.snapshot_size() + term.deltas_size() - 1;
-  pending.encoder.VisitPieceNames([&](std::string_view name) { names.Add(name, section_index); });
+  if (pending.destination != term.mutable_summary()) {
+    pending.encoder.VisitPieceNames([&](std::string_view name) { names.Add(name, section_index); });
+  }
   const bool is_due = pending.destination == term.mutable_summary()
                           ? names.EstimateEncodedBytes() > 0
                           : input_.summaries.contains(pending.key) &&

@@ -14,6 +14,7 @@
 #include "routing/part_lister.h"
 #include "routing/peer_service.h"
 #include "routing/submitter.h"
+#include "sharding/resharder.h"
 
 namespace deed {
 
@@ -59,24 +60,33 @@ struct NodeComponents {
   LeaderDirectory& directory = placement_service.directory;
   Fleet fleet{pool, settings, identity, peers};
 
+  ShardMapCache shard_maps = {};
+  ShardCaller shard_caller{runtime, retention, own_log, directory};
+  IntentResolver intent_resolver{runtime, tuning.sharding, own_log, shard_caller};
+  const CommitTry::Dependencies commit{runtime, epochs, shard_maps, shard_caller, intent_resolver};
+  Resharder resharder{commit,  tuning.sharding,           options.max_shard_count,
+                      own_log, placement_service.members, placement_service.balancer};
+
   PendingOperations pending_operations = {};
   Router router{runtime, directory, peers, admission};
   OutcomeFinder outcomes{pool, receipts};
   NamespaceReader reader{pool,  identity,  tuning.routing, own_log,
                          tails, directory, outcomes,       router};
+  ShardedReader sharded_reader{runtime, tuning.sharding, shard_maps, reader};
   PartDecoder part_decoder{runtime, tuning.routing};
-  PartLister lister{runtime, settings.pool_id(), tuning.routing, reader};
-  OperationPreparer preparer{runtime, epochs, peers, directory, reader};
+  PartLister lister{runtime, settings.pool_id(), tuning.routing, reader, sharded_reader};
+  OperationPreparer preparer{commit, reader, sharded_reader};
   Executor executor{runtime, own_log, retention, placement, preparer, outcomes, admission};
   PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,
                            verifier, own_log,  epochs,      placement_service, executor};
-  Submitter submitter{pool,  settings,  identity, own_log,    epochs,    holds,
-                      peers, directory, executor, references, admission, router};
+  Submitter submitter{pool,      settings, identity,   own_log,   epochs, holds,     peers,
+                      directory, executor, references, admission, router, shard_maps};
 
   NodeCollectorHost collector_host{identity, placement, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
   TaskScope unloader{runtime};  // Also runs the waker.
+  TaskScope resharding{runtime};
   TaskScope store_monitor{runtime};
 };
 

@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "catalog/queries.h"
 #include "deed/limits.h"
+#include "format/shard_name.h"
 #include "gc/erasure.h"
 #include "node/node_components.h"
 #include "placement/fleet.h"
@@ -67,6 +68,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("server id", options.server_id, kMaxServerIdBytes));
     components_->receipt_maintainer.Start();
+    components_->intent_resolver.Start();
   }
   if (!options.zone.empty()) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("zone", options.zone, kMaxServerIdBytes));
@@ -86,6 +88,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode == NodeMode::kServer) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
     components_->placement_service.Start();
+    components_->resharding.Spawn(components_->resharder.Run());
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();
@@ -111,6 +114,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
 Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
   components_->collector = nullptr;  // It would adopt namespaces.
   components_->unloader.CancelAll();
+  components_->resharding.CancelAll();
   components_->placement.StartLeaving();
   if (components_->options.mode == NodeMode::kServer) {
     co_await components_->placement_service.balancer.Evacuate(deadline);
@@ -127,6 +131,9 @@ Task<> NodeCore::Close(TimePoint deadline) {
   components_->placement_service.tasks.CancelAll();
   components_->repacker.CancelAll();
   components_->unloader.CancelAll();
+  components_->resharding.CancelAll();
+  const TimePoint now = components_->runtime.GetTime();
+  co_await components_->intent_resolver.Finish(now + (deadline - now) / 4);
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();
   co_await components_->own_log.Close(deadline);
@@ -176,7 +183,7 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request) {
   }
   DEED_CO_ASSIGN_OR_RETURN(
       const PartPointer part,
-      co_await RunUntilClosed(components_->reader.Resolve(
+      co_await RunUntilClosed(components_->sharded_reader.Resolve(
           request.namespace_name, request.name, request.version, GetDeadline(request.timeout))));
   if (part == nullptr) {
     co_return MakeError(StatusCode::kNotFound, "part {}{} does not exist in namespace {}",
@@ -245,7 +252,7 @@ NodeStatus NodeCore::GetStatus() const {
     status.oldest_unresolved_segment_age_ms = writer.GetStallDuration() / 1ms;
     status.log_id = session->log().ToString();
     for (const auto& [id, shard] : session->shards()) {
-      status.led_namespaces.push_back(id.namespace_name());
+      status.led_namespaces.push_back(FormatShardName(id.namespace_name()));
     }
   }
   return status;
@@ -309,13 +316,12 @@ Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) 
   // Even a timeout of zero gets one lookup.
   const TimePoint deadline = GetDeadline(request.timeout);
   const TimePoint query_deadline = std::max(deadline, GetDeadline(2s));
-  pb::Request query;
-  query.set_namespace_name(request.home_namespace);
-  query.set_find_operation_id(std::string(ViewBytes(request.operation_id.bytes)));
+  const std::string id(ViewBytes(request.operation_id.bytes));
   Backoff backoff(components_->runtime, 20ms);
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                             co_await components_->reader.Query(query, query_deadline));
+                             co_await components_->sharded_reader.FindOutcome(
+                                 request.home_namespace, id, query_deadline));
     if (reply.code() != pb::Reply::NO_RECEIPT || !co_await backoff.Wait(deadline)) {
       co_return DecodeOutcome(request.operation_id, request.home_namespace, reply);
     }

@@ -8,6 +8,7 @@
 #include "pool/store_safety.h"
 #include "repack/repack_tuning.h"
 #include "routing/routing_tuning.h"
+#include "sharding/sharding_tuning.h"
 #include "unload/unload_tuning.h"
 
 namespace deed {
@@ -19,6 +20,7 @@ struct NodeTuning {
   PeerTuning peer;
   LeaderTuning leader;
   PlacementTuning placement;
+  ShardingTuning sharding;
   RoutingTuning routing;
   RepackTuning repack;
   UnloadTuning unload;

@@ -119,9 +119,8 @@ Task<> Balancer::Rebalance() {
     co_await Evacuate(deadline);
     co_return;
   }
-  // A move would only add to the trouble of the store, or be undone by the next transaction (S12).
-  if (dependencies_.health.IsStoreTroubled() || dependencies_.traffic.shards().empty() ||
-      dependencies_.policy.GetColocationRank(runtime_.GetTime()) > 0) {
+  // A move would only add to the trouble of the store.
+  if (dependencies_.health.IsStoreTroubled() || dependencies_.traffic.shards().empty()) {
     co_return;
   }
   MovePlanner planner = CreatePlanner();
@@ -200,11 +199,15 @@ Task<size_t> Balancer::RunMoves(std::vector<PlannedMove> moves, TimePoint deadli
   co_return moved_count;
 }
 
-std::optional<std::string> Balancer::ChooseNode(const ShardId& shard, double load) {
-  const ShardLeaderPointer leader = dependencies_.own_log.Find(shard);
-  LedShard description = leader != nullptr ? DescribeShard(*leader) : LedShard{shard};
-  description.load = load;
-  return CreatePlanner().ChooseNode(description);
+Task<> Balancer::PlaceShards(std::vector<ShardId> shards, double load, TimePoint deadline) {
+  MovePlanner planner = CreatePlanner();
+  std::vector<PlannedMove> moves;
+  for (ShardId& shard : shards) {
+    if (std::optional<std::string> address = planner.ChooseNode({.id = shard, .load = load})) {
+      moves.emplace_back(std::move(shard), *std::move(address)).request.set_load(load);
+    }
+  }
+  co_await RunMoves(std::move(moves), deadline);
 }
 
 Task<bool> Balancer::MoveShard(PlannedMove move, TimePoint deadline) {

@@ -34,8 +34,8 @@ class Balancer {
 
   Task<> Run();
 
-  // Returns the address of another node that should lead a shard with `load`.
-  std::optional<std::string> ChooseNode(const ShardId& shard, double load);
+  // Spreads `shards`, each of which is about to get `load`, over the other nodes.
+  Task<> PlaceShards(std::vector<ShardId> shards, double load, TimePoint deadline);
 
   // Has the node at `address` load the shard and then take it over. Returns true if that node
   // leads.

@@ -132,9 +132,7 @@ Task<std::optional<pb::Reply>> LeaderDirectory::Admit(const pb::Request& request
     }
     co_return reply;
   }
-  if (request.has_adopt_by_rank() && !is_draining) {
-    status = co_await Establish(shard, Goal::kHigherRank, deadline);
-  } else if (!request.has_release_term() && dependencies_.own_log.Find(shard) == nullptr) {
+  if (!request.has_release_term() && dependencies_.own_log.Find(shard) == nullptr) {
     status = co_await AdoptIfBoundHere(shard, request.route_term(), deadline);
   }
   if (!status.ok()) {
@@ -144,6 +142,14 @@ Task<std::optional<pb::Reply>> LeaderDirectory::Admit(const pb::Request& request
     co_return DescribeRoute(shard);
   }
   co_return std::nullopt;
+}
+
+Task<Result<pb::Reply>> LeaderDirectory::CallLeader(Route route, PeerRequest& request,
+                                                    TimePoint deadline) {
+  request.message.set_route_term(route.term);
+  Result<pb::Reply> reply = co_await dependencies_.peers.Call(route.address, request, deadline);
+  RecordResult(ShardId(request.message.namespace_name()), route, reply);
+  co_return reply;
 }
 
 pb::Reply LeaderDirectory::DescribeRoute(const ShardId& shard) {

@@ -32,6 +32,9 @@ class LeaderDirectory {
   // Updates the route from the result of a call along it. Overload leaves it unchanged.
   void RecordResult(const ShardId& shard, const Route& route, const Result<pb::Reply>& reply);
 
+  // Sends `request` along a route of its shard, without a credit, and records the result.
+  Task<Result<pb::Reply>> CallLeader(Route route, PeerRequest& request, TimePoint deadline);
+
   // Returns once this node has led the shard or has learned a route. The caller checks which, since
   // neither need last. `suspect_address` is that of a leader that some node could not reach.
   Task<Status> Establish(ShardId shard, Goal goal, TimePoint deadline,

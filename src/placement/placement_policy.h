@@ -4,7 +4,6 @@
 #include <string>
 #include <utility>
 
-#include "placement/decaying_count.h"
 #include "placement/placement_tuning.h"
 #include "placement/traffic_meter.h"
 
@@ -15,17 +14,6 @@ class PlacementPolicy {
  public:
   PlacementPolicy(const PlacementTuning& tuning, uint64_t process_id)
       : tuning_(tuning), traffic_(process_id) {}
-
-  // Counts a try of an operation that mutates several shards and whose home this node leads (S12).
-  void RecordCrossShardTry(TimePoint now) { cross_shard_tries_.Increment(now); }
-
-  // Shards that one transaction mutates move to the leader of the highest rank, or else to the
-  // home's leader. The rank is the number of recent tries, or zero while they are too rare to
-  // contend.
-  uint64_t GetColocationRank(TimePoint now) const {
-    const uint64_t count = cross_shard_tries_.GetCount(now);
-    return count < tuning_.min_colocation_rank || is_draining() ? 0 : count;
-  }
 
   void StartLeaving() { is_leaving_ = true; }
   // An empty `reason` means that the node is healthy.
@@ -41,7 +29,6 @@ class PlacementPolicy {
  private:
   const PlacementTuning tuning_;
   TrafficMeter traffic_;
-  DecayingCount cross_shard_tries_;
   bool is_leaving_ = false;
   std::string degradation_;
 };

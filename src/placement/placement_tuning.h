@@ -34,10 +34,6 @@ struct PlacementTuning {
   Duration max_thread_lag = 15ms;
   // A degraded node tries again after this time, which doubles with each relapse.
   Duration degraded_duration = 30s;
-
-  // A leader that was sent this many transactions on several namespaces in about 10 s attracts the
-  // namespaces of less active leaders. See journal/cross-namespace.md.
-  uint64_t min_colocation_rank = 8;
 };
 
 }  // namespace deed

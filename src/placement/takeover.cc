@@ -174,11 +174,7 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
     co_return ReplaceLeader();
   }
   leader_ = route;
-  const bool is_outranked =
-      goal_ == Goal::kHigherRank &&
-      reply->colocation_rank() > dependencies_.policy.GetColocationRank(runtime_.GetTime());
-  co_return goal_ <= Goal::kReplacement || is_outranked ? State::kFoundRemoteLeader
-                                                        : State::kAskingForRelease;
+  co_return goal_ <= Goal::kReplacement ? State::kFoundRemoteLeader : State::kAskingForRelease;
 }
 
 Task<Result<pb::Reply>> Takeover::SendProbe(Route route, TimePoint deadline) {

@@ -35,7 +35,6 @@ class Takeover {
   enum class Goal {
     kAnyLeader,    // Leaves the replacement of a failed leader to that leader's successor.
     kReplacement,  // Replaces a failed leader with this node.
-    kHigherRank,   // kLocalLeader, unless the leader has a higher colocation rank than this node.
     // Takes the shard from a working leader too. It asks for the release after the load, so the
     // shard is without a leader only while the last segments are read.
     kLocalLeader,

@@ -5,6 +5,7 @@
 #include "attempt/reader.h"
 #include "deed/limits.h"
 #include "format/keys.h"
+#include "format/shard_name.h"
 
 namespace deed {
 
@@ -22,7 +23,7 @@ Task<Result<NamespacePage>> ListBoundNamespaces(PoolAccess& pool, ListOptions op
     DEED_CO_ASSIGN_OR_RETURN(ListReply reply, co_await ListPage(pool, request, deadline));
     for (const ListedObject& object : reply.objects) {
       std::optional<std::string> name = ParseBindingKey(object.key);
-      if (!name) {
+      if (!name || GetShardNumber(*name) != 0) {
         continue;
       }
       if (page.namespace_names.size() == options.limit) {

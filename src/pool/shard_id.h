@@ -7,7 +7,7 @@
 namespace deed {
 
 // Identifies the unit of leadership, which has one binding, one sequence of terms and one state.
-// Each namespace is one shard.
+// Its name is that of a namespace, or of a child shard; see format/shard_name.h.
 class ShardId {
  public:
   explicit ShardId(std::string namespace_name) : namespace_name_(std::move(namespace_name)) {}

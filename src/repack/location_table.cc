@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "catalog/internal_parts.h"
 #include "replica/part_scan.h"
 
 namespace deed {
@@ -12,6 +13,12 @@ namespace {
 // A step takes well under a millisecond, and commits run between steps.
 constexpr size_t kPartsPerStep = 500;
 constexpr Duration kStepInterval = 1ms;
+
+// Identifies a part within its shard. The version of a staged part does not.
+uint64_t GetPartKey(const SerializedPart& part) {
+  return IsInternalName(part.name()) ? ~(std::hash<std::string_view>()(part.name()) >> 1)
+                                     : part.version().index();
+}
 
 }  // namespace
 
@@ -95,7 +102,7 @@ void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part,
     // A part uses all of a chunk, but a derived part may use only some files of a packed blob.
     if (MayHoldSeveralExtents(span.object_id)) {
       references_[ToAbslView(span.object_id)].try_emplace(
-          {part->version().index(), shard.namespace_name()}, part);
+          {GetPartKey(*part), shard.namespace_name()}, part);
       const bool is_payload =
           cause == SpanChange::Cause::kRecord && span.object_id == last_segment.encoded();
       ReportChange(*part, span, is_payload ? SpanChange::Cause::kPayload : cause);
@@ -108,7 +115,7 @@ void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part
   for (const SpanFields& span : part->GetSpans()) {
     const auto object = references_.find(ToAbslView(span.object_id));
     if (object != references_.end() &&
-        object->second.erase({part->version().index(), shard.namespace_name()}) > 0) {
+        object->second.erase({GetPartKey(*part), shard.namespace_name()}) > 0) {
       if (object->second.empty()) {
         references_.erase(object);
       }

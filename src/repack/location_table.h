@@ -49,7 +49,7 @@ class LocationTable {
   void FindReferences(std::string_view object_id, std::vector<PartReference>& references) const;
 
  private:
-  // By version index and namespace, which is a view of a member of `namespaces_`. No key points
+  // By GetPartKey and namespace, which is a view of a member of `namespaces_`. No key points
   // into a part, where each comparison would miss the CPU's cache.
   using PartMap = absl::btree_map<std::pair<uint64_t, std::string_view>, PartPointer>;
 

@@ -15,6 +15,7 @@
 #include "node/node_core.h"
 #include "pool/binding.h"
 #include "repair/leader_rewrite.h"
+#include "repair/shard_map_repair.h"
 #include "repair/term_directory.h"
 
 namespace deed {
@@ -123,6 +124,7 @@ class NamespaceRepair {
                       locations.last_term, last_log->second->id().ToString()),
           Rebind(name, locations.last_term, last_log->second->member()));
     }
+    shard_maps_.AddMap(salvage.replica);
     moves_[name] = {std::move(locations), !salvage.losses.empty()};
     for (const ReceiptRunPointer& run : FindLostRuns(salvage.replica)) {
       FsckProblem problem = DescribeLostReceipts(name, *run, "their pack is damaged");
@@ -232,6 +234,8 @@ class NamespaceRepair {
       pb::Horizon& horizon = *piece.mutable_horizon() = salvage.replica.state().horizon();
       horizon.set_horizon_ms(std::max(horizon.horizon_ms(), context_.pool.clocks.GetMinTimeMs()));
       DEED_CO_RETURN_IF_ERROR(salvage.replica.ApplyPiece(DecodedPiece(std::move(piece))));
+      DEED_CO_RETURN_IF_ERROR(
+          co_await shard_maps_.RestoreMap(context_.fsck, trace_.namespace_names, salvage.replica));
     }
     DEED_CO_RETURN_IF_ERROR(DiscardLostRuns(salvage.replica));
     co_return std::move(salvage.replica);
@@ -285,6 +289,7 @@ class NamespaceRepair {
   TermDirectory directory_;
   TraceSummary trace_;
   std::map<std::string, Move> moves_;
+  ShardMapRepair shard_maps_;
 };
 
 }  // namespace

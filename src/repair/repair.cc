@@ -8,7 +8,9 @@
 #include "attempt/reader.h"
 #include "attempt/replacement.h"
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "format/keys.h"
+#include "format/shard_name.h"
 #include "format/zonal_keys.h"
 #include "fsck/fsck.h"
 #include "node/node_core.h"
@@ -168,6 +170,9 @@ void AddFinalCheck(FsckReport check, const RepairOptions& options, RepairReport&
       report.remaining_problems.push_back(std::move(problem));
     }
   }
+  for (RepairLoss& loss : report.losses) {
+    loss.namespace_name.resize(GetNamespaceOfShard(loss.namespace_name).size());
+  }
   std::ranges::sort(report.losses, {}, [](const RepairLoss& loss) {
     return std::tie(loss.namespace_name, loss.part_name, loss.object_key, loss.message);
   });
@@ -224,7 +229,8 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
 Task<Status> RemoveLostParts(NodeCore& node, std::vector<RepairLoss> losses) {
   std::map<std::string, std::map<std::string, std::string>> versions;  // By namespace and name.
   for (const RepairLoss& loss : losses) {
-    if (!loss.part_name.empty()) {
+    // A staged part gets its name, or is dropped, when its intent is resolved.
+    if (!loss.part_name.empty() && !IsInternalName(loss.part_name)) {
       versions[loss.namespace_name][loss.part_name] = loss.part_version;
     }
   }

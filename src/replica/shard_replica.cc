@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "catalog/internal_parts.h"
 #include "log/segment.h"
 
 namespace deed {
@@ -114,7 +115,8 @@ void ShardReplica::SetSummarizedTerm(SummarizedTerm base) {
 }
 
 bool ShardReplica::IsNameKnown(std::string_view name) const {
-  return !is_partial() || partial_->absent_names.contains(ToAbslView(name)) ||
+  return !is_partial() || IsInternalName(name) ||
+         partial_->absent_names.contains(ToAbslView(name)) ||
          state_.part_table().FindBoundOrDropped(name) != nullptr;
 }
 

@@ -1,1 +1,1 @@
-deed_add_layer(routing deed_placement)
+deed_add_layer(routing deed_sharding)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/names.h"
+#include "format/shard_name.h"
 #include "log/segment_copy.h"
 
 namespace deed {
@@ -31,7 +32,7 @@ Task<Status> VerifyEvidence(PoolAccess& pool, Outcome outcome, TimePoint deadlin
   }
   const auto holds_receipt = [&](const pb::Change& change) {
     const bool is_committed = change.receipt().refusal() == pb::Receipt::NONE;
-    return change.namespace_name() == outcome.home_namespace &&
+    return GetNamespaceOfShard(change.namespace_name()) == outcome.home_namespace &&
            change.receipt().operation_id() == ViewBytes(outcome.operation_id.bytes) &&
            is_committed == (outcome.kind == OutcomeKind::kCommitted);
   };

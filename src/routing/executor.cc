@@ -5,12 +5,15 @@
 
 #include "catalog/planner.h"
 #include "catalog/queries.h"
+#include "format/shard_name.h"
 #include "routing/operation_encoding.h"
+#include "sharding/participant.h"
 
 namespace deed {
 namespace {
 
 constexpr uint64_t kMaxTryDurationMs = 20'000;
+constexpr double kBytesPerLoadUnit = 64 << 10;
 
 Record CreateRecord(const PeerRequest& request, std::vector<Change> changes) {
   Record record{std::move(changes)};
@@ -28,15 +31,30 @@ std::optional<std::vector<Change>> PlanIfSmall(const pb::Operation& operation,
   return changes;
 }
 
-// Returns true if `operation` is small, ready, and independent of the leader's large record.
-bool CanAppendDuringPlanning(Preparation& preparation, const pb::Operation& operation) {
+// Returns true if the operation is small, ready, and independent of the leader's large record.
+bool CanAppendDuringPlanning(Preparation& preparation, TimePoint now) {
   const auto can_append = [&](const std::string& name) {
-    return preparation.session.CanAppend(ShardId(name));
+    return preparation.session->CanAppend(ShardId(name));
   };
-  return can_append(preparation.input.home) &&
-         std::ranges::all_of(preparation.mutated_names, can_append) &&
-         preparation.CollectNamespaces(operation) &&
-         PlanIfSmall(operation, preparation.input).has_value();
+  return preparation.session->CanAppend(preparation.home_id) &&
+         preparation.session->Find(preparation.home_id) != nullptr &&
+         (preparation.transaction != nullptr ||
+          (std::ranges::all_of(preparation.locked_names, can_append) &&
+           preparation.CollectNamespaces(now) == Preparation::Need::kNothing &&
+           PlanIfSmall(preparation.operation, preparation.input).has_value()));
+}
+
+pb::Reply MakeStalePinReply(Epoch min_epoch) {
+  pb::Reply reply = MakeReply(pb::Reply::STALE_PIN);
+  reply.set_min_epoch(min_epoch);
+  return reply;
+}
+
+// The receipts of derived ids stay in the root, so a split would not relieve it of those.
+double GetDivisibleLoad(const PeerRequest& request, const OperationId& id) {
+  return id.GetKeyDigest()
+             ? 0
+             : std::max(1.0, static_cast<double>(request.payload.size()) / kBytesPerLoadUnit);
 }
 
 }  // namespace
@@ -103,119 +121,139 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
     co_return MakeReply(pb::Reply::NOT_LEADER);
   }
   const SessionPointer session = own_log_.GetSession();
-  if (message.has_execute()) {
+  if (message.has_execute() || message.shard().has_prepare()) {
     placement_.traffic().RecordOperation(shard->id(), message.caller().id(),
                                          request.payload.size());
+  }
+  if (message.has_execute()) {
     co_return co_await Execute(session, request, deadline, proof);
   }
   if (message.has_find_operation_id()) {
     co_return co_await outcomes_.QueryLeader(session, message, deadline);
   }
-  if (message.has_resolve() || message.has_list()) {
+  if (message.has_shard()) {
+    co_return co_await ServeShardRequest(runtime_, retention_, session, shard, request, deadline);
+  }
+  if (message.has_resolve() || message.has_list() || message.has_cut()) {
     co_return co_await session->Query(shard, message, deadline, resolved_part);
   }
   Status status;
   if (message.has_release_term() && message.release_term() == shard->term()) {
     status = co_await session->Release(shard, deadline, message.successor_address());
   }
-  pb::Reply reply = status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
-  reply.set_colocation_rank(placement_.GetColocationRank(runtime_.GetTime()));
-  co_return reply;
+  co_return status.ok() ? MakeReply(pb::Reply::OK) : MakeErrorReply(status);
 }
 
 Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& request,
                                   TimePoint deadline, RequiredProof& proof) {
-  const pb::Operation& operation = request.message.execute();
-  const ShardId home_id(request.message.namespace_name());
-  Preparation preparation(*session, operation);
-  preparation.input.home = home_id.namespace_name();
-  preparation.input.max_parts_per_change = session->tuning().max_parts_per_change;
-  if (preparation.mutated_names.size() > 1) {
-    placement_.RecordCrossShardTry(runtime_.GetTime());
-  }
-  OutcomeSearch search(operation);
-  bool is_appended = false;
-  const auto require_proof = [&](const ShardLeader& home, const pb::Reply& reply) {
-    proof = RequiredProof::ForOutcome(session, home, reply, deadline);
-  };
+  Execution execution{{std::move(session), request.message},
+                      OutcomeSearch(request.message.execute())};
+  Preparation& preparation = execution.preparation;
+  LogSession& log = *preparation.session;
   // Every check is repeated after each suspension, and none lies between them and the append.
-  while (true) {
-    if (session->is_busy() && !CanAppendDuringPlanning(preparation, operation)) {
-      if (const Status status = co_await session->WaitUntilIdle(deadline); !status.ok()) {
-        co_return MakeErrorReply(status);
-      }
+  Status status;
+  while (status.ok()) {
+    if (log.is_busy() && !CanAppendDuringPlanning(preparation, runtime_.GetTime())) {
+      status = co_await log.WaitUntilIdle(deadline);
+      continue;
     }
-    const ShardLeaderPointer home = session->Find(home_id);
+    const ShardLeaderPointer home = log.Find(preparation.home_id);
+    const DistributedTransaction* transaction = preparation.transaction.get();
+    // S41. A split may be waiting for the locks of the transaction.
+    if (transaction != nullptr &&
+        (home != transaction->commit_try().home() || home->control().IsResharding())) {
+      co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the home shard has changed"));
+    }
     if (home == nullptr) {
       co_return MakeReply(pb::Reply::NOT_LEADER);
     }
-    // S13, S16: the receipt comes first.
-    std::optional<pb::Reply> outcome = outcomes_.FindBeforeExecution(*session, *home, search);
-    if (!outcome) {
-      const Status status = co_await outcomes_.ReadMissingState(*session, home, search, deadline);
-      if (!status.ok()) {
-        co_return MakeErrorReply(status);
-      }
+    if (home->control().IsResharding()) {  // S45
+      status = co_await preparer_.WaitForUnlock(home, deadline);
       continue;
     }
-    pb::Reply reply = *std::move(outcome);
-    if (is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
-      // On a first try, that reply would mean that the operation was not executed.
-      co_return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));
+    if (!home->control().IsPlain() && !home->control().IsHomeOf(request.message)) {
+      co_return home->control().MakeWrongShardReply();
     }
-    if (reply.code() != pb::Reply::NO_RECEIPT) {
-      runtime_.Count<"node.operations_repeated">(is_appended ? 0 : 1);
-      require_proof(*home, reply);
-      co_return reply;
+    // S13, S16: the receipt comes first.
+    std::optional<pb::Reply> reply = outcomes_.FindBeforeExecution(log, *home, execution.search);
+    if (!reply) {
+      status = co_await outcomes_.ReadMissingState(log, home, execution.search, deadline);
+      continue;
     }
-    if (operation.has_pin() && operation.pin() < session->min_epoch()) {
-      reply = MakeReply(pb::Reply::STALE_PIN);
-      reply.set_min_epoch(session->min_epoch());
-      co_return reply;
-    }
-    if (const size_t max_bytes = session->tuning().log.max_operation_bytes;
-        max_bytes != SIZE_MAX && request.payload.size() + operation.ByteSizeLong() > max_bytes) {
-      co_return MakeReply(pb::Reply::NEEDS_PACK);
-    }
-    if (session->writer().IsOverloaded()) {
-      runtime_.Count<"node.log_overloads">();
-      co_return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));
-    }
-    if (preparation.CollectNamespaces(operation)) {
-      if (std::optional<pb::Receipt> receipt = AppendOperation(preparation, request)) {
-        reply.set_code(pb::Reply::OK);
-        *reply.mutable_receipt() = *std::move(receipt);
-        require_proof(*home, reply);
-        co_return reply;
+    reply = reply->code() == pb::Reply::NO_RECEIPT ? TryAppend(execution, *home, request)
+                                                   : RepeatOutcome(execution, *std::move(reply));
+    if (reply) {
+      if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
+        proof = RequiredProof::ForOutcome(preparation.session, *home, *reply, deadline);
       }
-      is_appended = true;
-      continue;  // To the receipt.
+      co_return *std::move(reply);
     }
-    Status status = co_await preparation.LoadUsedNames(operation, deadline);
-    if (status.ok()) {
-      status = co_await preparer_.ReadCopiedParts(preparation, operation, deadline);
-    }
-    if (status.ok()) {
-      status = co_await preparer_.ColocateNamespaces(preparation, deadline);
-    }
-    if (!status.ok()) {
-      co_return MakeErrorReply(status);
+    if (execution.need != Preparation::Need::kNothing) {
+      preparation.input.time_ms = retention_.CreateTimestampMs();
+      status = co_await preparer_.Satisfy(preparation, execution.need, request, deadline);
     }
   }
+  const Epoch required_epoch = preparation.transaction == nullptr
+                                   ? 0
+                                   : preparation.transaction->commit_try().required_epoch();
+  co_return required_epoch > 0 ? MakeStalePinReply(required_epoch) : MakeErrorReply(status);
+}
+
+pb::Reply Executor::RepeatOutcome(const Execution& execution, pb::Reply reply) {
+  if (execution.is_appended && reply.code() == pb::Reply::BELOW_HORIZON) {
+    // On a first try, that reply would mean that the operation was not executed.
+    return MakeErrorReply(MakeError(StatusCode::kUnavailable, "the receipt has expired"));
+  }
+  runtime_.Count<"node.operations_repeated">(execution.is_appended ? 0 : 1);
+  return reply;
+}
+
+std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& home,
+                                             const PeerRequest& request) {
+  Preparation& preparation = execution.preparation;
+  const pb::Operation& operation = preparation.operation;
+  LogSession& session = *preparation.session;
+  std::optional<pb::Receipt> receipt;
+  if (preparation.transaction != nullptr) {  // Its references are in the intents.
+    receipt = session.AppendOperation(preparation.transaction->Decide());
+  } else if (operation.has_pin() && operation.pin() < session.min_epoch()) {
+    return MakeStalePinReply(session.min_epoch());
+  } else if (const size_t max_bytes = session.tuning().log.max_operation_bytes;
+             max_bytes != SIZE_MAX &&
+             request.payload.size() + operation.ByteSizeLong() > max_bytes) {
+    return MakeReply(pb::Reply::NEEDS_PACK);
+  } else if (session.writer().IsOverloaded()) {
+    runtime_.Count<"node.log_overloads">();
+    return MakeErrorReply(MakeError(StatusCode::kOverloaded, "the leader's log is full"));
+  } else {
+    execution.need = preparation.CollectNamespaces(runtime_.GetTime());
+    if (execution.need != Preparation::Need::kNothing) {
+      return std::nullopt;
+    }
+    receipt = AppendOperation(preparation, request);
+  }
+  home.AddLoad(GetDivisibleLoad(request, execution.search.id()));
+  if (!receipt) {
+    execution.is_appended = true;
+    return std::nullopt;
+  }
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  *reply.mutable_receipt() = *std::move(receipt);
+  return reply;
 }
 
 std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
                                                      const PeerRequest& request) {
   PlannerInput& input = preparation.input;
   input.time_ms = retention_.CreateTimestampMs();
-  LogSession& session = preparation.session;
+  LogSession& session = *preparation.session;
   if (std::optional<std::vector<Change>> changes = PlanIfSmall(request.message.execute(), input)) {
     return session.AppendOperation(CreateRecord(request, *std::move(changes)));
   }
-  DEED_CHECK(preparation.CollectNamespaces(request.message.execute()));
+  DEED_CHECK(preparation.CollectNamespaces(runtime_.GetTime()) == Preparation::Need::kNothing);
   std::set<ShardId> frozen;
-  for (const auto& [name, source] : input.namespaces) {
-    frozen.emplace(name);
+  for (const auto& [name, view] : input.namespaces) {
+    frozen.emplace(GetShardName(name, view.shard_number));
   }
   // The worker releases its views before the record is appended.
   session.StartLargeAppend(std::move(frozen), [request, input]() mutable {

@@ -39,10 +39,22 @@ class Executor {
   pb::Grant GrantCredits(const CreditClaim& claim);
 
  private:
+  struct Execution {
+    Preparation preparation;
+    OutcomeSearch search;
+    Preparation::Need need = Preparation::Need::kNothing;
+    bool is_appended = false;  // As a large record, whose receipt the search will find.
+  };
+
   // Returns the share of the log's capacity that is unproven.
   double GetLogFraction() const;
   Task<pb::Reply> Execute(SessionPointer session, const PeerRequest& request, TimePoint deadline,
                           RequiredProof& proof);
+  pb::Reply RepeatOutcome(const Execution& execution, pb::Reply reply);
+  // For an operation without a receipt. Returns nullopt if it needs something, or is appended
+  // later.
+  std::optional<pb::Reply> TryAppend(Execution& execution, ShardLeader& home,
+                                     const PeerRequest& request);
   // Returns the receipt, or nullopt for a large record, which is appended later.
   std::optional<pb::Receipt> AppendOperation(Preparation& preparation, const PeerRequest& request);
 

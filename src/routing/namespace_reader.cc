@@ -5,10 +5,13 @@
 #include <utility>
 
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "catalog/queries.h"
+#include "catalog/shard_control.h"
 #include "catalog/version.h"
 #include "log/segment_copy.h"
 #include "runtime/combinators.h"
+#include "sharding/resolution.h"
 
 namespace deed {
 namespace {
@@ -38,6 +41,10 @@ std::vector<PartPointer> SelectRemovedParts(const pb::Segment& segment,
   return parts;
 }
 
+std::optional<pb::Reply> InterceptRead(const NamespaceState& state, const pb::Request& request) {
+  return ShardControl(request.namespace_name(), state).InterceptRead(request, state);
+}
+
 }  // namespace
 
 NamespaceReader::NamespaceReader(PoolAccess& pool, const NodeIdentity& identity,
@@ -65,30 +72,13 @@ Task<Result<pb::Reply>> NamespaceReader::Query(pb::Request request, TimePoint de
                                                  deadline);
 }
 
-Task<Result<PartPointer>> NamespaceReader::Resolve(std::string namespace_name, std::string name,
-                                                   std::optional<std::string> version,
-                                                   TimePoint deadline) {
-  pb::Request request;
-  request.set_namespace_name(std::move(namespace_name));
-  request.mutable_resolve()->set_name(std::move(name));
-  if (version) {
-    request.mutable_resolve()->set_version(std::move(*version));
-  }
-  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await Query(request, deadline));
-  if (!reply.parts().empty()) {
-    co_return SerializePart(reply.parts(0));
-  }
-  if (!reply.has_removal_slot()) {
-    co_return PartPointer();
-  }
-  co_return co_await ReadReplacedVersion(request, reply.removal_slot(), deadline);
-}
-
 Task<Result<PartPointer>> NamespaceReader::ReadReplacedVersion(const pb::Request& request,
                                                                const pb::Slot& slot,
                                                                TimePoint deadline) {
-  const auto select = [resolve = request.resolve()](const pb::Change&, const pb::Part& part) {
-    return part.name() == resolve.name() && FormatVersion(part.version()) == resolve.version()
+  const auto select = [resolve = request.resolve()](const pb::Change& change,
+                                                    const pb::Part& part) {
+    return !change.is_move() && part.name() == resolve.name() &&
+                   FormatVersion(part.version()) == resolve.version()
                ? SerializePart(part)
                : nullptr;
   };
@@ -125,14 +115,20 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadRemovedParts(std::st
   co_return co_await RunOnWorker(runtime_, std::move(work));
 }
 
-Task<Result<std::optional<std::vector<PartPointer>>>> NamespaceReader::ReadAllParts(
-    std::string namespace_name, TimePoint deadline) {
+Task<Result<NamespaceReader::AllParts>> NamespaceReader::ReadAllParts(std::string namespace_name,
+                                                                      TimePoint deadline) {
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(ShardId(namespace_name));
   DEED_CO_RETURN_IF_ERROR(co_await loader->Refresh(deadline));
-  const auto parts = std::views::values(loader->state().parts());
-  co_return loader->state().last_index() == 0
-      ? std::nullopt
-      : std::optional(std::vector<PartPointer>(parts.begin(), parts.end()));
+  const NamespaceState& state = loader->state();
+  pb::Request listing;
+  listing.set_namespace_name(std::move(namespace_name));
+  listing.mutable_list();
+  if (InterceptRead(state, listing)) {
+    co_return AllParts{.needs_lock = true};
+  }
+  const auto parts = std::views::values(std::ranges::subrange(
+      state.parts().lower_bound(GetFirstVisibleName("")), state.parts().end()));
+  co_return AllParts{.parts = {parts.begin(), parts.end()}, .is_written = state.last_index() > 0};
 }
 
 Task<Result<pb::Reply>> NamespaceReader::ResolveWithinBudget(PeerRequest& request,
@@ -193,6 +189,9 @@ Task<Result<pb::Reply>> NamespaceReader::QueryWithoutRoute(PeerRequest& request,
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
                            co_await directory_.bindings().Read(id, deadline));
   if (!binding.exists()) {
+    if (std::optional<pb::Reply> reply = InterceptRead({}, request.message)) {
+      co_return *std::move(reply);
+    }
     co_return request.message.has_find_operation_id() ? MakeReply(pb::Reply::NO_RECEIPT)
                                                       : AnswerQuery({}, request.message, 0);
   }
@@ -251,12 +250,26 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
       !IsUnloaded(loader->binding().value)) {
     directory_.EstablishInBackground(id);
   }
+  // S42. The stored state still has the manifest of a version that such a try replaces.
+  DEED_CO_ASSIGN_OR_RETURN(
+      const std::optional<NamespaceState> resolved,
+      ResolveInMemory(request.namespace_name(), loader->state(),
+                      {request.committed_try_ids().begin(), request.committed_try_ids().end()}));
+  if (resolved && request.resolve().has_version() &&
+      FindCurrentPart(loader->state(), request.resolve()) != nullptr) {
+    co_return AnswerQuery(loader->state(), request, /*min_removal_time_ms=*/0);
+  }
+  runtime_.Count<"shard.resolutions_in_memory">(resolved ? 1 : 0);
+  const NamespaceState& state = resolved ? *resolved : loader->state();
+  if (std::optional<pb::Reply> reply = InterceptRead(state, request)) {
+    co_return *std::move(reply);
+  }
   if (request.has_find_operation_id()) {
     co_return co_await outcomes_.QueryLoader(*loader, request, deadline);
   }
   // The removals have the times of other nodes' clocks. A version expires here once the collector
   // has deleted the segment that removed it.
-  co_return AnswerQuery(loader->state(), request, /*min_removal_time_ms=*/0);
+  co_return AnswerQuery(state, request, /*min_removal_time_ms=*/0);
 }
 
 std::shared_ptr<ReplicaLoader> NamespaceReader::GetLoader(const ShardId& id) {

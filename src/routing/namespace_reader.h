@@ -14,7 +14,7 @@
 
 namespace deed {
 
-// Linearizable reads of any namespace: from this node's memory, through the leader, or from the
+// Linearizable reads of any shard: from this node's memory, through the leader, or from the
 // store when no leader answers. A read never disturbs a leader.
 class NamespaceReader {
  public:
@@ -22,18 +22,20 @@ class NamespaceReader {
                   OwnLog& own_log, LogTailCache& tails, LeaderDirectory& directory,
                   OutcomeFinder& outcomes, Router& router);
 
-  // Answers a resolve, list or find_operation_id request. A FAILED reply becomes the error.
+  // Answers a resolve, list, cut or find_operation_id request. A FAILED reply becomes the error.
   Task<Result<pb::Reply>> Query(pb::Request request, TimePoint deadline);
 
-  // Returns the current version of a part, or `version` even if it was replaced. Returns null if
-  // there is no such part.
-  Task<Result<PartPointer>> Resolve(std::string namespace_name, std::string name,
-                                    std::optional<std::string> version, TimePoint deadline);
+  // Returns the version of a resolve `request` that the segment in `slot` replaced, or null.
+  Task<Result<PartPointer>> ReadReplacedVersion(const pb::Request& request, const pb::Slot& slot,
+                                                TimePoint deadline);
 
-  // Returns all parts of a namespace at one instant, from the store, or nullopt if it was never
-  // written.
-  Task<Result<std::optional<std::vector<PartPointer>>>> ReadAllParts(std::string namespace_name,
-                                                                     TimePoint deadline);
+  // Returns all parts of a namespace at one instant, from the store.
+  struct AllParts {
+    std::vector<PartPointer> parts = {};
+    bool is_written = false;
+    bool needs_lock = false;  // It has several shards or an intent, so nothing was read.
+  };
+  Task<Result<AllParts>> ReadAllParts(std::string namespace_name, TimePoint deadline);
 
   // Returns the parts of `namespace_name` that a segment removed, after `select` has converted each
   // or returned null. `select` runs on a worker thread. Fails with kExpired if the segment is gone.
@@ -54,8 +56,6 @@ class NamespaceReader {
     TimePoint last_use_time;
   };
 
-  Task<Result<PartPointer>> ReadReplacedVersion(const pb::Request& request, const pb::Slot& slot,
-                                                TimePoint deadline);
   // Repeats QueryOnce until the reserved memory covers the part.
   Task<Result<pb::Reply>> ResolveWithinBudget(PeerRequest& request, TimePoint deadline);
   Task<Result<pb::Reply>> QueryOnce(PeerRequest& request, TimePoint deadline);

@@ -4,109 +4,156 @@
 #include <map>
 #include <utility>
 
+#include "base/names.h"
 #include "catalog/used_names.h"
+#include "format/shard_name.h"
 #include "runtime/combinators.h"
 
 namespace deed {
-
 namespace {
+
+// Returns true if the mutation copies from a namespace that is neither locked nor read yet.
+bool HasUnreadSource(const Preparation& preparation, int mutation_index) {
+  const pb::Mutation& mutation = preparation.operation.mutations(mutation_index);
+  return IsCopy(mutation) && !preparation.input.copied_parts.contains(mutation_index) &&
+         !preparation.locked_names.contains(mutation.source_namespace());
+}
 
 // S38: a partial shard plans only with the names that it knows.
 bool HasUsedNames(const ShardLeader& shard, const pb::Operation& operation) {
   if (!shard.is_partial()) {
     return true;
   }
-  const auto names = GetUsedNames(operation, shard.namespace_name());
+  const auto names = GetUsedNames(operation, GetNamespaceOfShard(shard.namespace_name()));
   return names && std::ranges::all_of(*names, [&](const std::string& name) {
            return shard.replica().IsNameKnown(name);
          });
 }
 
+bool IsGranted(const LockTable::Lock& lock) { return lock.state != LockTable::State::kQueued; }
+
 }  // namespace
 
-Preparation::Preparation(LogSession& session, const pb::Operation& operation)
-    : session(session), mutated_names(GetMutatedNamespaces(operation)) {}
+Preparation::Preparation(SessionPointer session, const pb::Request& request)
+    : session(std::move(session)),
+      operation(request.execute()),
+      home_id(request.namespace_name()),
+      locked_names(GetMutatedNamespaces(operation)) {
+  input.home = GetNamespaceOfShard(request.namespace_name());
+  input.max_parts_per_change = this->session->tuning().max_parts_per_change;
+}
 
 Preparation::~Preparation() {
-  UnlockAll();
   if (pin_) {
-    session.RemovePin(*pin_);
+    session->RemovePin(*pin_);
   }
 }
 
 void Preparation::Pin(Epoch epoch) {
   if (!pin_) {
-    session.AddPin(pin_.emplace(epoch));
+    session->AddPin(pin_.emplace(epoch));
   }
 }
 
-void Preparation::Lock(ShardLeaderPointer shard) {
-  shard->Lock();
-  locks_.push_back(std::move(shard));
-}
-
-void Preparation::UnlockAll() {
-  for (const ShardLeaderPointer& shard : std::exchange(locks_, {})) {
-    session.Unlock(*shard);
-  }
-}
-
-bool Preparation::CollectNamespaces(const pb::Operation& operation) {
+Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
   input.namespaces.clear();
-  const auto add = [&](const std::string& name) {
-    const ShardLeaderPointer shard = session.Find(ShardId(name));
-    if (shard == nullptr || !HasUsedNames(*shard, operation)) {
-      input.namespaces.clear();
-      return false;
+  Need need = Need::kNothing;
+  for (auto name = locked_names.begin(); name != locked_names.end() && need == Need::kNothing;) {
+    need = CollectLockedNamespace(*name++, now);
+  }
+  for (int index = 0; index < operation.mutations_size() && need == Need::kNothing; ++index) {
+    if (!HasUnreadSource(*this, index)) {
+      continue;
     }
-    const NamespaceState& state = shard->state();
-    input.namespaces.try_emplace(name, shard->term(), session.log(), state.part_table(),
-                                 state.last_index());
-    return true;
-  };
-  for (int index = 0; index < operation.mutations_size(); ++index) {
-    const pb::Mutation& mutation = operation.mutations(index);
-    if (IsCopy(mutation) && !input.copied_parts.contains(index) &&
-        !add(mutation.source_namespace())) {
-      return false;
+    const std::string& name = operation.mutations(index).source_namespace();
+    if (const ShardLeaderPointer shard = session->Find(ShardId(name));
+        shard != nullptr && shard->control().IsPlain()) {
+      need = AddView(name, shard);
+    } else {
+      need = Need::kCopiedParts;
     }
   }
-  return add(input.home) && std::ranges::all_of(mutated_names, add);
+  if (need != Need::kNothing) {
+    input.namespaces.clear();
+  } else if (operation.mutations().empty()) {
+    need = AddView(input.home, session->Find(home_id));
+  }
+  return need;
 }
 
-Task<Status> Preparation::LoadUsedNames(const pb::Operation& operation, TimePoint deadline) {
-  std::set<std::string> namespace_names(mutated_names.begin(), mutated_names.end());
-  for (const pb::Mutation& mutation : operation.mutations()) {
-    namespace_names.insert(mutation.source_namespace());
+Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, TimePoint now) {
+  const ShardLeaderPointer shard = session->Find(name == input.home ? home_id : ShardId(name));
+  if (shard == nullptr) {
+    return Need::kIntents;
   }
-  for (const std::string& name : namespace_names) {
-    if (ShardLeaderPointer shard = session.Find(ShardId(name)); shard && shard->is_partial()) {
-      DEED_CO_RETURN_IF_ERROR(co_await session.part_loader().LoadNames(
-          std::move(shard), GetUsedNames(operation, name), deadline));
+  bool is_blocked = shard->gate().IsPaused(now);
+  if (const ShardControl& control = shard->control(); !control.IsPlain()) {
+    const pb::ShardRequest::Lock lock = GetNamespaceLock(operation, name);
+    if (!control.OwnsScope(lock.scope())) {
+      return Need::kIntents;
     }
+    is_blocked = is_blocked || control.locks().FindOverlap(lock.scope(), IsGranted) != nullptr;
   }
-  co_return Status();
+  if (is_blocked) {
+    blocking_shard = shard;
+    return Need::kUnlock;
+  }
+  return AddView(name, shard);
 }
 
-OperationPreparer::OperationPreparer(Runtime& runtime, EpochTracker& epochs, PeerClient& peers,
-                                     LeaderDirectory& directory, NamespaceReader& reader)
-    : runtime_(runtime), epochs_(epochs), peers_(peers), directory_(directory), reader_(reader) {}
+Preparation::Need Preparation::AddView(const std::string& name, const ShardLeaderPointer& shard) {
+  if (!HasUsedNames(*shard, operation)) {
+    blocking_shard = shard;
+    return Need::kStoredParts;
+  }
+  input.namespaces.try_emplace(name, shard->term(), session->log(), shard->state().part_table(),
+                               shard->state().last_index(), shard->control().number(),
+                               shard->control().reserved_index());
+  return Need::kNothing;
+}
 
-Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation,
-                                                const pb::Operation& operation,
-                                                TimePoint deadline) {
-  preparation.UnlockAll();
+Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::Need need,
+                                        const PeerRequest& request, TimePoint deadline) {
+  if (need == Preparation::Need::kStoredParts) {
+    const ShardLeaderPointer shard = std::move(preparation.blocking_shard);
+    co_return co_await preparation.session->part_loader().LoadNames(
+        shard, GetUsedNames(preparation.operation, GetNamespaceOfShard(shard->namespace_name())),
+        deadline);
+  }
+  if (need == Preparation::Need::kUnlock) {
+    co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);
+  }
+  ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
+  DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
+  if (need == Preparation::Need::kCopiedParts) {
+    co_return Status();
+  }
+  preparation.transaction =
+      std::make_unique<DistributedTransaction>(commit_, preparation.session, std::move(home));
+  co_return co_await preparation.transaction->Prepare(
+      request, preparation.locked_names, std::move(preparation.input), preparation.pin(), deadline);
+}
+
+Task<Status> OperationPreparer::WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline) {
+  runtime_.Count<"shard.waits_for_unlock">();
+  co_await shard->gate().WaitForChange(runtime_.GetTime(), deadline);
+  co_return runtime_.GetTime() < deadline
+      ? Status()
+      : MakeError(StatusCode::kUnavailable, "timeout while another transaction locks names in {}",
+                  QuoteText(FormatShardName(shard->namespace_name())));
+}
+
+Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation, TimePoint deadline) {
+  const pb::Operation& operation = preparation.operation;
   std::vector<int> indexes;
   // Mutations with one source share one read, so that its manifests are in memory only once.
   std::map<std::pair<std::string_view, std::string_view>, int> first_indexes;
   std::vector<std::pair<int, int>> repeated_indexes;
   for (int index = 0; index < operation.mutations_size(); ++index) {
-    const std::string& source = operation.mutations(index).source_namespace();
-    if (IsCopy(operation.mutations(index)) && !preparation.input.copied_parts.contains(index) &&
-        !preparation.mutated_names.contains(source) &&
-        preparation.session.Find(ShardId(source)) == nullptr) {
+    if (const pb::Mutation& mutation = operation.mutations(index);
+        HasUnreadSource(preparation, index)) {
       const auto [first, is_new] =
-          first_indexes.try_emplace({source, operation.mutations(index).source_name()}, index);
+          first_indexes.try_emplace({mutation.source_namespace(), mutation.source_name()}, index);
       if (is_new) {
         indexes.push_back(index);
       } else {
@@ -114,80 +161,45 @@ Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation,
       }
     }
   }
-  const auto read = [&](size_t position) -> Task<Status> {
-    runtime_.Count<"node.remote_copy_sources">();
-    preparation.Pin(epochs_.epoch());  // S17d: the read follows the pin.
-    const pb::Mutation& mutation = operation.mutations(indexes[position]);
-    std::vector<PartPointer>& parts = preparation.input.copied_parts[indexes[position]];
-    if (mutation.type() == pb::Mutation::SNAPSHOT) {
-      DEED_CO_ASSIGN_OR_RETURN(
-          std::optional<std::vector<PartPointer>> source_parts,
-          co_await reader_.ReadAllParts(mutation.source_namespace(), deadline));
-      if (source_parts) {
-        parts = *std::move(source_parts);
-      } else {
-        preparation.input.unwritten_sources.insert(mutation.source_namespace());
-      }
-      co_return Status();
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+      runtime_, indexes.size(), 256,
+      [&](size_t position) { return ReadSource(preparation, indexes[position], deadline); }));
+  auto& copied_parts = preparation.input.copied_parts;
+  for (const auto& [index, first_index] : repeated_indexes) {
+    if (copied_parts.contains(first_index)) {
+      copied_parts[index] = copied_parts.at(first_index);
     }
+  }
+  co_return Status();
+}
+
+Task<Status> OperationPreparer::ReadSource(Preparation& preparation, int mutation_index,
+                                           TimePoint deadline) {
+  runtime_.Count<"node.remote_copy_sources">();
+  preparation.Pin(commit_.epochs.epoch());  // S17d: the read follows the pin.
+  const pb::Mutation& mutation = preparation.operation.mutations(mutation_index);
+  if (mutation.type() == pb::Mutation::CLONE) {
     DEED_CO_ASSIGN_OR_RETURN(PartPointer part,
-                             co_await reader_.Resolve(mutation.source_namespace(),
+                             co_await shards_.Resolve(mutation.source_namespace(),
                                                       mutation.source_name(), {}, deadline));
+    std::vector<PartPointer>& parts = preparation.input.copied_parts[mutation_index];
     if (part != nullptr) {
       parts.push_back(std::move(part));
     }
     co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, indexes.size(), 256, read));
-  for (const auto& [index, first_index] : repeated_indexes) {
-    preparation.input.copied_parts[index] = preparation.input.copied_parts.at(first_index);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(NamespaceReader::AllParts source,
+                           co_await reader_.ReadAllParts(mutation.source_namespace(), deadline));
+  if (source.needs_lock) {
+    runtime_.Count<"shard.locked_snapshot_sources">();
+    preparation.locked_names.insert(mutation.source_namespace());
+    co_return Status();
+  }
+  preparation.input.copied_parts[mutation_index] = std::move(source.parts);
+  if (!source.is_written) {
+    preparation.input.unwritten_sources.insert(mutation.source_namespace());
   }
   co_return Status();
-}
-
-// S12. Namespaces move only towards higher ranks, so leaders do not take them from each other, and
-// a set of namespaces with many such transactions soon needs no more moves.
-Task<Status> OperationPreparer::ColocateNamespaces(Preparation& preparation, TimePoint deadline) {
-  LogSession& session = preparation.session;
-  const std::string& home = preparation.input.home;
-  auto goal = LeaderDirectory::Goal::kHigherRank;
-  for (auto name = preparation.mutated_names.begin(); name != preparation.mutated_names.end();) {
-    if (session.Find(ShardId(home)) == nullptr) {
-      break;
-    }
-    if (ShardLeaderPointer shard = session.Find(ShardId(*name))) {
-      if (shard->is_release_requested()) {
-        DEED_CO_RETURN_IF_ERROR(co_await session.Release(shard, deadline));
-        continue;
-      }
-      // Locking in sorted order keeps two leaders from waiting for each other.
-      preparation.Lock(std::move(shard));
-      ++name;
-      continue;
-    }
-    runtime_.Count<"node.namespaces_gathered">();
-    DEED_CO_RETURN_IF_ERROR(co_await directory_.Establish(ShardId(*name), goal, deadline));
-    const std::optional<Route> route = directory_.FindRoute(ShardId(*name));
-    if (route && session.Find(ShardId(*name)) == nullptr &&
-        goal == LeaderDirectory::Goal::kHigherRank) {
-      preparation.UnlockAll();
-      name = preparation.mutated_names.begin();
-      if (!co_await OfferNamespace(home, route->address, deadline)) {
-        goal = LeaderDirectory::Goal::kLocalLeader;
-      }
-    }
-  }
-  co_return Status();
-}
-
-Task<bool> OperationPreparer::OfferNamespace(const std::string& name, const std::string& address,
-                                             TimePoint deadline) {
-  runtime_.Count<"node.homes_offered">();
-  PeerRequest request;
-  request.message.set_namespace_name(name);
-  request.message.set_adopt_by_rank(true);
-  const Result<pb::Reply> reply = co_await peers_.Call(address, request, deadline);
-  co_return reply.ok() && reply->code() != pb::Reply::FAILED;
 }
 
 }  // namespace deed

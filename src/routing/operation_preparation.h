@@ -1,70 +1,74 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "catalog/planner.h"
-#include "leader/epoch_tracker.h"
-#include "routing/namespace_reader.h"
+#include "routing/sharded_reader.h"
+#include "sharding/distributed_transaction.h"
 
 namespace deed {
 
-// What an operation acquires before it can be planned: the parts that it copies from other leaders
-// under an epoch pin, and locks on the namespaces that it mutates.
+// What an operation acquires before its record can be appended: the parts that it copies from other
+// leaders under an epoch pin, and the intents of the shards that it cannot change in that record.
 class Preparation {
  public:
-  Preparation(LogSession& session, const pb::Operation& operation);
+  enum class Need { kNothing, kStoredParts, kUnlock, kCopiedParts, kIntents };
+
+  Preparation(SessionPointer session, const pb::Request& request);
   Preparation(const Preparation&) = delete;
   Preparation& operator=(const Preparation&) = delete;
   ~Preparation();
 
   // Keeps the log's min_epoch at or below `epoch` (S16).
   void Pin(Epoch epoch);
+  std::optional<Epoch> pin() const { return pin_; }
 
-  void Lock(ShardLeaderPointer shard);
-  void UnlockAll();
+  // Returns what the operation needs before one record of this leader can execute it. With
+  // kNothing, it sets `input.namespaces`, which the caller must release before it suspends or
+  // appends. Requires that the session leads the home shard.
+  Need CollectNamespaces(TimePoint now);
 
-  // Sets `input.namespaces`, which the caller must release before it suspends or appends. Returns
-  // false, and leaves it empty, if a namespace is not led here.
-  bool CollectNamespaces(const pb::Operation& operation);
-  // Loads what CollectNamespaces needs of the partial shards that the session leads (S38).
-  Task<Status> LoadUsedNames(const pb::Operation& operation, TimePoint deadline);
-
-  LogSession& session;
-  const std::set<std::string> mutated_names;
+  const SessionPointer session;
+  const pb::Operation& operation;
+  const ShardId home_id;
+  // The mutated namespaces, and the sources of snapshots that have no other instant.
+  std::set<std::string> locked_names;
   PlannerInput input;
+  ShardLeaderPointer blocking_shard;  // For kStoredParts and kUnlock.
+  std::unique_ptr<DistributedTransaction> transaction;
 
  private:
+  Need CollectLockedNamespace(const std::string& name, TimePoint now);
+  Need AddView(const std::string& name, const ShardLeaderPointer& shard);
+
   std::optional<Epoch> pin_;
-  std::vector<ShardLeaderPointer> locks_;
 };
 
-// The steps of a Preparation that involve other nodes.
+// The steps of a Preparation that suspend.
 class OperationPreparer {
  public:
-  OperationPreparer(Runtime& runtime, EpochTracker& epochs, PeerClient& peers,
-                    LeaderDirectory& directory, NamespaceReader& reader);
+  OperationPreparer(const CommitTry::Dependencies& commit, NamespaceReader& reader,
+                    ShardedReader& shards)
+      : commit_(commit), reader_(reader), shards_(shards) {}
 
-  // Reads the copy sources that this node does not lead into `preparation.input`.
-  Task<Status> ReadCopiedParts(Preparation& preparation, const pb::Operation& operation,
-                               TimePoint deadline);
+  // Tries to satisfy `need`. Success with kIntents sets `preparation.transaction`.
+  Task<Status> Satisfy(Preparation& preparation, Preparation::Need need, const PeerRequest& request,
+                       TimePoint deadline);
 
-  // Takes over and locks the namespaces that the operation mutates. Also returns OK if this node no
-  // longer leads the home, which it passes to a leader of a higher rank.
-  Task<Status> ColocateNamespaces(Preparation& preparation, TimePoint deadline);
+  // Returns after the next change to the locks of `shard`, or earlier. Fails at `deadline`.
+  Task<Status> WaitForUnlock(ShardLeaderPointer shard, TimePoint deadline);
 
  private:
-  // Asks the node at `address` to take `name` over. Returns false if that node failed to decide.
-  Task<bool> OfferNamespace(const std::string& name, const std::string& address,
-                            TimePoint deadline);
+  Task<Status> ReadCopiedParts(Preparation& preparation, TimePoint deadline);
+  Task<Status> ReadSource(Preparation& preparation, int mutation_index, TimePoint deadline);
 
-  Runtime& runtime_;
-  EpochTracker& epochs_;
-  PeerClient& peers_;
-  LeaderDirectory& directory_;
+  const CommitTry::Dependencies& commit_;
+  Runtime& runtime_ = commit_.runtime;
   NamespaceReader& reader_;
+  ShardedReader& shards_;
 };
 
 }  // namespace deed

@@ -1,5 +1,6 @@
 #include "routing/operation_validation.h"
 
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -8,6 +9,7 @@
 #include "deed/limits.h"
 #include "deed/operation_id.h"
 #include "format/ids.h"
+#include "format/shard_name.h"
 
 namespace deed {
 namespace {
@@ -85,6 +87,25 @@ Status ValidateMutation(const pb::Mutation& mutation) {
   return ValidateAttributes(mutation);
 }
 
+Status ValidateShardRequest(const pb::ShardRequest& request, size_t payload_size) {
+  if (request.has_lock()) {
+    DEED_RETURN_IF_ERROR(ValidateName(
+        "home namespace", GetNamespaceOfShard(request.lock().home_shard()), kMaxNamespaceBytes));
+  }
+  std::set<std::string_view> names;
+  for (const pb::Part& part : request.prepare().parts()) {
+    DEED_RETURN_IF_ERROR(ValidateName("name", part.name(), kMaxPartNameBytes));
+    if (!names.insert(part.name()).second) {
+      return MakeError(StatusCode::kInvalidArgument, "part {} is staged twice",
+                       QuoteText(part.name()));
+    }
+    for (const pb::Span& span : part.content().spans()) {
+      DEED_RETURN_IF_ERROR(ValidateSpan(span, payload_size));
+    }
+  }
+  return {};
+}
+
 Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
                              size_t payload_size) {
   if (operation.operation_id().size() != sizeof(OperationId::bytes)) {
@@ -102,7 +123,8 @@ Status ValidatePeerOperation(const pb::Operation& operation, const std::string& 
       DEED_RETURN_IF_ERROR(ValidateSpan(span, payload_size));
     }
   }
-  if (!operation.mutations().empty() && *GetMutatedNamespaces(operation).begin() != home) {
+  if (!operation.mutations().empty() &&
+      *GetMutatedNamespaces(operation).begin() != GetNamespaceOfShard(home)) {
     return MakeError(StatusCode::kInvalidArgument, "{} is not the home of the operation",
                      QuoteText(home));
   }

@@ -15,4 +15,7 @@ Status ValidateMutation(const pb::Mutation& mutation);
 Status ValidatePeerOperation(const pb::Operation& operation, const std::string& home,
                              size_t payload_size);
 
+// The same for a step of a transaction across shards.
+Status ValidateShardRequest(const pb::ShardRequest& request, size_t payload_size);
+
 }  // namespace deed

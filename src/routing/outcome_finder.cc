@@ -33,6 +33,8 @@ Task<pb::Reply> OutcomeFinder::QueryLeader(SessionPointer session, const pb::Req
     Status status;
     if (!session->CanAppend(shard->id())) {
       status = co_await session->WaitUntilIdle(deadline);  // The state may be inside a record.
+    } else if (auto redirection = shard->control().InterceptRead(request, shard->state())) {
+      co_return *std::move(redirection);
     } else if (std::optional<pb::Reply> reply = FindAtLeader(*shard, search)) {
       const auto proof = RequiredProof::ForOutcome(session, *shard, *reply, deadline);
       status = co_await proof.Wait();

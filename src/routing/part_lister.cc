@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "catalog/token_codec.h"
+#include "format/shard_name.h"
 #include "routing/part_decoder.h"
 #include "runtime/combinators.h"
 
@@ -13,6 +14,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxSegmentsInFlight = 32;
+constexpr size_t kMaxShardsInFlight = 16;
 // Estimates of the memory besides the bytes of the parts.
 constexpr uint64_t kBytesPerCacheEntry = 256;
 constexpr uint64_t kBytesPerCachedPart = 32;
@@ -20,38 +22,85 @@ constexpr uint64_t kBytesPerCachedPart = 32;
 }  // namespace
 
 PartLister::PartLister(Runtime& runtime, std::string pool_id, const RoutingTuning& tuning,
-                       NamespaceReader& reader)
-    : runtime_(runtime), pool_id_(std::move(pool_id)), tuning_(tuning), reader_(reader) {}
+                       NamespaceReader& reader, ShardedReader& shards)
+    : runtime_(runtime),
+      pool_id_(std::move(pool_id)),
+      tuning_(tuning),
+      reader_(reader),
+      shards_(shards) {}
 
 Task<Result<PartPage>> PartLister::ListPage(std::string namespace_name, ListOptions options,
                                             TimePoint deadline) {
   const TokenCodec codec(pool_id_, namespace_name);
-  DEED_CO_ASSIGN_OR_RETURN(pb::Request::List list, codec.DecodeOptions(options));
+  pb::RevisionToken revision;
+  DEED_CO_ASSIGN_OR_RETURN(pb::Request::List list, codec.DecodeOptions(options, revision));
   DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                           co_await ReadPage(namespace_name, list, deadline));
+                           co_await ReadAllShards(namespace_name, list, revision, deadline));
   PartPage page{.is_truncated = reply.is_truncated(),
                 .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()},
-                .revision = codec.EncodeRevision(list.position())};
+                .revision = codec.EncodeRevision(revision)};
   page.parts.reserve(reply.parts().size());
   std::ranges::transform(reply.parts(), std::back_inserter(page.parts), GetPartInfo);
   if (page.is_truncated) {
     list.set_start_after(std::max(page.parts.empty() ? "" : page.parts.back().name,
                                   page.common_prefixes.empty() ? "" : page.common_prefixes.back()));
-    page.next_page_token = codec.EncodePageToken(list);
+    page.next_page_token = codec.EncodePageToken(list, revision);
   }
   co_return page;
 }
 
+Task<Result<pb::Reply>> PartLister::ReadAllShards(const std::string& namespace_name,
+                                                  const pb::Request::List& list,
+                                                  pb::RevisionToken& revision, TimePoint deadline) {
+  if (revision.shards().empty() && shards_.MayHaveOneShard(namespace_name)) {
+    pb::Request::List root_list = list;
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply page,
+                             co_await ReadPage(namespace_name, root_list, revision, deadline));
+    if (root_list.has_position()) {
+      *revision.add_shards()->mutable_position() = root_list.position();
+      co_return page;
+    }
+  }
+  if (revision.shards().empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(revision, co_await shards_.FindCut(namespace_name, deadline));
+  }
+  std::optional<pb::Reply> page;
+  const auto read = [&](size_t index) -> Task<Status> {
+    const pb::RevisionToken::Shard& shard = revision.shards(static_cast<int>(index));
+    const std::string shard_name = GetShardName(namespace_name, shard.id());
+    pb::Request::List shard_list = list;
+    *shard_list.mutable_position() = shard.position();
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
+                             co_await ReadPage(shard_name, shard_list, revision, deadline));
+    if (page) {
+      page->MergeFrom(reply);
+      NormalizePage(list.limit(), *page);
+    } else {
+      page = std::move(reply);
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(runtime_, revision.shards_size(), kMaxShardsInFlight, read));
+  co_return std::move(page).value_or(pb::Reply());
+}
+
 Task<Result<pb::Reply>> PartLister::ReadPage(const std::string& namespace_name,
-                                             pb::Request::List& list, TimePoint deadline) {
+                                             pb::Request::List& list,
+                                             const pb::RevisionToken& revision,
+                                             TimePoint deadline) {
   pb::Request request;
   request.set_namespace_name(namespace_name);
+  *request.mutable_committed_try_ids() = revision.unresolved_try_ids();
   pb::Request::List& scan = *request.mutable_list() = list;
   scan.set_max_skipped_count(tuning_.max_skipped_part_count);
   pb::Reply page;
   RemovedEntries removed(list);
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await reader_.Query(request, deadline));
+    if (reply.code() != pb::Reply::OK) {
+      co_return reply;
+    }
     const pb::Reply::Listing& listing = reply.listing();
     DEED_CO_RETURN_IF_ERROR(co_await AddRemovedParts(namespace_name, listing, removed, deadline));
     scan.set_limit(scan.limit() - reply.parts().size() - reply.common_prefixes().size());
@@ -119,7 +168,8 @@ Task<Status> PartLister::AddSegment(CacheKey key, RemovedEntries& entries, TimeP
   }
   const auto& [namespace_name, index, log_id, sequence] = key;
   const auto select = [index](const pb::Change& change, const pb::Part& part) {
-    return part.version().index() <= index && change.last_index() > index
+    return std::max(part.version().index(), part.version().bound_index()) <= index &&
+                   change.last_index() > index
                ? SummarizePart(*SerializePart(part))
                : nullptr;
   };

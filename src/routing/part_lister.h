@@ -8,7 +8,7 @@
 
 #include "catalog/listing.h"
 #include "deed/part.h"
-#include "routing/namespace_reader.h"
+#include "routing/sharded_reader.h"
 
 namespace deed {
 
@@ -17,7 +17,7 @@ namespace deed {
 class PartLister {
  public:
   PartLister(Runtime& runtime, std::string pool_id, const RoutingTuning& tuning,
-             NamespaceReader& reader);
+             NamespaceReader& reader, ShardedReader& shards);
 
   Task<Result<PartPage>> ListPage(std::string namespace_name, ListOptions options,
                                   TimePoint deadline);
@@ -31,9 +31,14 @@ class PartLister {
   };
   using Cache = std::map<CacheKey, CacheEntry>;
 
-  // Also sets the position of `list`.
+  // Sets `revision` if it is empty.
+  Task<Result<pb::Reply>> ReadAllShards(const std::string& namespace_name,
+                                        const pb::Request::List& list, pb::RevisionToken& revision,
+                                        TimePoint deadline);
+  // Reads one shard, and sets the position of `list`. Without a position, it returns WRONG_SHARD or
+  // IN_DOUBT unless that shard has the whole page.
   Task<Result<pb::Reply>> ReadPage(const std::string& namespace_name, pb::Request::List& list,
-                                   TimePoint deadline);
+                                   const pb::RevisionToken& revision, TimePoint deadline);
   Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Reply::Listing& listing,
                                RemovedEntries& entries, TimePoint deadline);
   Task<Status> AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline);
@@ -43,6 +48,7 @@ class PartLister {
   const std::string pool_id_;
   const RoutingTuning tuning_;
   NamespaceReader& reader_;
+  ShardedReader& shards_;
   Cache cache_;
   std::deque<Cache::iterator> insertion_order_;
   uint64_t cache_bytes_ = 0;

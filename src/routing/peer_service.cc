@@ -103,12 +103,12 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
     *reply.mutable_callee() = verifier_.DescribeCallee();
     co_return reply;
   }
-  if (request->message.has_execute()) {
-    const Status status =
-        ValidatePeerOperation(request->message.execute(), name, request->payload.size());
-    if (!status.ok()) {
-      co_return MakeErrorReply(status);
-    }
+  if (const Status status =
+          request->message.has_execute()
+              ? ValidatePeerOperation(request->message.execute(), name, request->payload.size())
+              : ValidateShardRequest(request->message.shard(), request->payload.size());
+      !status.ok()) {
+    co_return MakeErrorReply(status);
   }
   const ShardId id(name);
   if (!request->message.has_execute() || own_log_.Find(id) == nullptr) {

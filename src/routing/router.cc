@@ -40,6 +40,9 @@ Task<Result<pb::Reply>> Router::RepeatUntilAnswered(Try run_try, Backoff backoff
 }
 
 Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimePoint deadline) {
+  if (!ClassifyRequest(request.message)) {  // Writes wait for the later rounds of a cut.
+    co_return co_await directory_.CallLeader(route, request, deadline);
+  }
   const FlowKey key = GetFlow(request);
   const ShardId shard(key.namespace_name);
   const std::shared_ptr<CreditWindow> window = admission_.GetWindow(key);

@@ -5,8 +5,10 @@
 
 #include "catalog/queries.h"
 #include "data/staged_upload.h"
+#include "format/shard_name.h"
 #include "format/size_limits.h"
 #include "routing/outcome_decoding.h"
+#include "routing/outcome_fanout.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -29,7 +31,7 @@ void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& pa
 Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
                      OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
                      LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
-                     AdmissionController& admission, Router& router)
+                     AdmissionController& admission, Router& router, ShardMapCache& maps)
     : pool_(pool),
       settings_(settings),
       identity_(identity),
@@ -41,6 +43,7 @@ Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdent
       executor_(executor),
       admission_(admission),
       router_(router),
+      maps_(maps),
       packs_(pool, references) {}
 
 OperationId Submitter::CreateOperationId() {
@@ -69,7 +72,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   const auto tracked_payload = admission_.TrackPayload(home, submission.request.payload.size());
   while (true) {
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
-    const Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
+    const Result<pb::Reply> reply = co_await SendToHome(submission, deadline);
     if (!reply.ok()) {
       const Status error = AddStoreError(reply.status(), submission.leader_store_error);
       co_return MakeUnresolvedOutcome(id, home, pool_.controller->AddRepeatedError(error));
@@ -208,9 +211,45 @@ Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline
 }
 
 // Returns an OK or BELOW_HORIZON reply.
+Task<Result<pb::Reply>> Submitter::SendToHome(Submission& submission, TimePoint deadline) {
+  const pb::Operation& operation = submission.request.message.execute();
+  if (!operation.mutations().empty()) {
+    return SendUntilAnswered(submission, deadline);
+  }
+  const auto abort = [this, &submission, deadline](std::string shard_name, uint32_t generation) {
+    Submission copy{.home = ShardId(shard_name), .request = submission.request};
+    copy.request.message.set_namespace_name(std::move(shard_name));
+    copy.request.message.set_generation(generation);
+    return SendAbort(std::move(copy), deadline);
+  };
+  return AskPossibleHomes(runtime_, maps_, submission.home.namespace_name(),
+                          operation.operation_id(), abort, deadline);
+}
+
+Task<Result<pb::Reply>> Submitter::SendAbort(Submission submission, TimePoint deadline) {
+  Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
+  co_return reply.ok() ? std::move(reply)
+                       : AddStoreError(reply.status(), submission.leader_store_error);
+}
+
+// Returns an OK or BELOW_HORIZON reply, or WRONG_SHARD for an abort.
 Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, TimePoint deadline) {
   const auto run_try = [&]() -> Task<Result<pb::Reply>> {
+    pb::Request& message = submission.request.message;
+    const std::string home(GetNamespaceOfShard(message.namespace_name()));
+    const bool is_abort = message.execute().mutations().empty();
+    if (const pb::ShardMap& map = maps_.Get(home); !is_abort && !map.generations().empty()) {
+      message.set_namespace_name(GetShardName(home, GetHomeShard(map, home, message.execute())));
+      submission.home = ShardId(message.namespace_name());
+    }
     Result<pb::Reply> reply = co_await SendOnce(submission, deadline);
+    if (reply.ok() && reply->code() == pb::Reply::WRONG_SHARD) {
+      runtime_.Count<"shard.redirections">();
+      maps_.Update(home, reply->shard().map());
+      if (is_abort) {
+        co_return reply;
+      }
+    }
     if (reply.ok() &&
         (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON)) {
       co_return reply;

@@ -19,7 +19,7 @@ class Submitter {
   Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
             OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
             LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
-            AdmissionController& admission, Router& router);
+            AdmissionController& admission, Router& router, ShardMapCache& maps);
 
   // Thread-safe if the Runtime's wall clock and random generator are.
   OperationId CreateOperationId();
@@ -54,6 +54,8 @@ class Submitter {
   Task<Status> ShrinkRequest(Submission& submission, TimePoint deadline);
   static void DiscardContent(Submission& submission);
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
+  Task<Result<pb::Reply>> SendToHome(Submission& submission, TimePoint deadline);
+  Task<Result<pb::Reply>> SendAbort(Submission submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);
 
@@ -69,6 +71,7 @@ class Submitter {
   Executor& executor_;
   AdmissionController& admission_;
   Router& router_;
+  ShardMapCache& maps_;
   PackWriter packs_;
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;

@@ -121,7 +121,7 @@ class LogUnloader {
 
   // A release that is deferred would follow further changes.
   bool CanRelease(const ShardLeaderPointer& shard) const {
-    return session_.Find(shard->id()) == shard && !session_.is_busy() && !shard->is_locked() &&
+    return session_.Find(shard->id()) == shard && !session_.is_busy() && !shard->HasTries() &&
            !shard->is_release_requested() && IsIdle(*shard);
   }
 

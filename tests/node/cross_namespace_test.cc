@@ -1,5 +1,5 @@
-// Transactions that mutate the namespaces of several leaders (S12), on virtual time. The tests
-// print the figures of journal/cross-namespace.md.
+// Transactions that mutate the namespaces of several leaders (S40), on virtual time. The tests
+// print the figures of journal/shards.md.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -13,8 +13,6 @@ namespace {
 
 constexpr size_t kNodeCount = 32;
 constexpr size_t kTableCount = 96;
-constexpr Duration kLoadDuration = 60s;
-constexpr Duration kPublishInterval = 100ms;  // Per node.
 
 struct Latencies {
   Duration GetPercentile(double fraction) {
@@ -32,6 +30,7 @@ struct Latencies {
 // Each node publishes to its own tables, and renames some of the parts into other tables.
 struct CrossNamespaceTest : testing::TestWithParam<uint64_t> {
   CrossNamespaceTest() {
+    cluster.default_config().tuning.placement.min_tenure = 60min;  // No table moves for its load.
     for (size_t index = 0; index < kNodeCount; ++index) {
       nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
       for (size_t table = index; table < kTableCount; table += kNodeCount) {
@@ -42,9 +41,9 @@ struct CrossNamespaceTest : testing::TestWithParam<uint64_t> {
 
   static std::string GetTableName(size_t table) { return fmt::format("t{:02}", table); }
 
-  void StartLoad(uint64_t renames_per_second) {
+  void StartLoad(uint64_t renames_per_second, Duration duration = 60s) {
     rename_rate = renames_per_second;
-    end_time = cluster.scheduler().GetTime() + kLoadDuration;
+    end_time = cluster.scheduler().GetTime() + duration;
     for (size_t index = 0; index < kNodeCount; ++index) {
       nodes[index]->tasks().Spawn(GenerateLoad(index));
     }
@@ -96,14 +95,14 @@ struct CrossNamespaceTest : testing::TestWithParam<uint64_t> {
     while (runtime.GetTime() < end_time) {
       const size_t table = index + kNodeCount * runtime.GenerateBelow(kTableCount / kNodeCount);
       nodes[index]->tasks().Spawn(PublishAndRename(*nodes[index], GetTableName(table)));
-      co_await Sleep(runtime, runtime.AddJitter(kPublishInterval));
+      co_await Sleep(runtime, runtime.AddJitter(publish_interval));
     }
   }
 
   Task<> PublishAndRename(sim::SimNode& node, std::string table) {
     const std::string name = node.core().CreateOperationId().ToString();
     co_await MeasureLatency(node.Publish({table, name, {}}, {{"data.bin", "x"}}, 5min), publishes);
-    if (node.runtime().GenerateBelow(kNodeCount * (1s / kPublishInterval)) < rename_rate) {
+    if (node.runtime().GenerateBelow(kNodeCount * (1s / publish_interval)) < rename_rate) {
       const std::string target = GetTableName(node.runtime().GenerateBelow(kTableCount));
       co_await MeasureLatency(
           node.core().Commit({{Rename{table, name, name + "-renamed", target}}, {}, 5min}),
@@ -120,6 +119,7 @@ struct CrossNamespaceTest : testing::TestWithParam<uint64_t> {
 
   sim::Cluster cluster{{.latency = kS3Latency, .seed = GetParam()}};
   std::vector<sim::SimNode*> nodes;
+  Duration publish_interval = 100ms;  // Per node.
   uint64_t rename_rate = 0;
   TimePoint end_time;
   Latencies publishes;
@@ -127,22 +127,12 @@ struct CrossNamespaceTest : testing::TestWithParam<uint64_t> {
   size_t failed_count = 0;
 };
 
-TEST_P(CrossNamespaceTest, RareRenamesLeaveTheTablesSpread) {
-  StartLoad(3);
+TEST_P(CrossNamespaceTest, AThousandRenamesPerSecondMoveNoTable) {
+  publish_interval = 25ms;
+  StartLoad(1000, 10s);
   FinishLoad();
-  EXPECT_LT(GetMaxLedCount(), kTableCount / 3);
-}
-
-TEST_P(CrossNamespaceTest, FrequentRenamesStopMovingTables) {
-  StartLoad(29);
-  FinishLoad();
-  EXPECT_LT(GetMoveCount(), 4 * kTableCount);
-}
-
-TEST_P(CrossNamespaceTest, RenamesFasterThanMovesDoNotQueue) {
-  StartLoad(120);
-  FinishLoad();
-  EXPECT_LT(renames.GetPercentile(1), 20s);
+  EXPECT_EQ(GetMoveCount(), 0);
+  EXPECT_LT(renames.GetPercentile(0.99), 500ms);
 }
 
 TEST_P(CrossNamespaceTest, RenamesDoNotStarveUnderFaults) {

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "deed/operation_id.h"
+#include "format/records.pb.h"
+
+namespace deed::sim {
+
+// Part names and their versions.
+using VersionMap = std::map<std::string, std::string>;
+
+// A namespace as callers see it, or a shard as it is stored, with its internal parts.
+struct NamespaceModel {
+  struct State {
+    int64_t start_ns = 0;
+    uint64_t last_index = 0;  // Of a shard.
+    VersionMap versions = {};
+  };
+
+  std::map<std::string, pb::Part> parts;  // Only those of a shard have current locations.
+  std::vector<State> states = {State()};  // The last is current.
+  std::set<uint64_t> version_indexes;
+  uint64_t horizon_ms = 0;                      // Of a namespace: the greatest of its shards.
+  std::map<OperationId, pb::Receipt> receipts;  // By canonical id; never dropped.
+
+  // Only for a shard. For each serialized part that was ever bound: when it was removed or
+  // relocated, if it was.
+  std::map<std::string, int64_t> part_end_times_ns;
+  std::map<std::string, int64_t> receipt_run_end_times_ns;
+  std::map<std::string, pb::Part> dropped_parts;  // Not yet purged.
+
+  // Only for a namespace. By version: the wall clock of the leader that appended its removal, and
+  // of those that moved it to another shard.
+  std::map<std::string, uint64_t> removal_times_ms;
+  std::multimap<std::string, uint64_t> move_times_ms;
+  std::set<OperationId> reported_aborts;  // By canonical id.
+};
+
+using ModelMap = std::map<std::string, NamespaceModel>;
+
+}  // namespace deed::sim

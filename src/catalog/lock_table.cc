@@ -1,0 +1,85 @@
+#include "catalog/lock_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace deed {
+
+LockTable::Lock& LockTable::Add(Lock lock) {
+  const uint64_t try_id = lock.intent.try_id();
+  const auto [entry, is_new] = locks_.emplace(try_id, std::move(lock));
+  DEED_CHECK(is_new);
+  Lock& added = entry->second;
+  for (const std::string& name : added.intent.scope().names()) {
+    names_.emplace(name, &added);
+  }
+  if (!added.intent.scope().prefixes().empty()) {
+    prefix_locks_.push_back(&added);
+  }
+  return added;
+}
+
+void LockTable::Erase(uint64_t try_id) {
+  const Lock* lock = Find(try_id);
+  if (lock == nullptr) {
+    return;
+  }
+  for (const std::string& name : lock->intent.scope().names()) {
+    const auto [begin, end] = names_.equal_range(name);
+    names_.erase(std::find_if(begin, end, [&](const auto& entry) { return entry.second == lock; }));
+  }
+  std::erase(prefix_locks_, lock);
+  locks_.erase(try_id);
+}
+
+LockTable::Lock* LockTable::Find(uint64_t try_id) {
+  const auto entry = locks_.find(try_id);
+  return entry == locks_.end() ? nullptr : &entry->second;
+}
+
+const LockTable::Lock* LockTable::FindOverlap(const pb::Scope& scope, Predicate predicate) const {
+  for (const std::string& name : scope.names()) {
+    if (const Lock* lock = FindOverlap(name, predicate)) {
+      return lock;
+    }
+  }
+  for (const std::string& prefix : scope.prefixes()) {
+    for (auto entry = names_.lower_bound(prefix);
+         entry != names_.end() && entry->first.starts_with(prefix); ++entry) {
+      if (predicate(*entry->second)) {
+        return entry->second;
+      }
+    }
+    const auto overlaps = [&](const std::string& other) {
+      return other.starts_with(prefix) || prefix.starts_with(other);
+    };
+    if (const Lock* found = FindPrefixLock([&](const Lock& lock) {
+          return std::ranges::any_of(lock.intent.scope().prefixes(), overlaps) && predicate(lock);
+        })) {
+      return found;
+    }
+  }
+  return nullptr;
+}
+
+const LockTable::Lock* LockTable::FindOverlap(std::string_view name, Predicate predicate) const {
+  for (auto [entry, end] = names_.equal_range(name); entry != end; ++entry) {
+    if (predicate(*entry->second)) {
+      return entry->second;
+    }
+  }
+  const auto covers = [&](const std::string& prefix) { return name.starts_with(prefix); };
+  return FindPrefixLock([&](const Lock& lock) {
+    return std::ranges::any_of(lock.intent.scope().prefixes(), covers) && predicate(lock);
+  });
+}
+
+const LockTable::Lock* LockTable::FindPrefixLock(Predicate predicate) const {
+  const auto found =
+      std::ranges::find_if(prefix_locks_, [&](const Lock* lock) { return predicate(*lock); });
+  return found == prefix_locks_.end() ? nullptr : *found;
+}
+
+}  // namespace deed

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "format/shards.pb.h"
+#include "runtime/runtime.h"
+
+namespace deed {
+
+// The names of one shard that tries of transactions have locked or are waiting for (S40).
+class LockTable {
+ public:
+  enum class State {
+    kQueued,    // It excludes later locks, and waits for earlier ones.
+    kGranted,   // It exists only in this leader's memory.
+    kPrepared,  // The shard's state has its intent.
+  };
+
+  struct Lock {
+    pb::Intent intent;  // Before kPrepared, only `try_id`, `home_shard` and `scope`.
+    pb::ShardRequest::LockMode mode = pb::ShardRequest::NAMES;
+    State state = State::kQueued;
+    uint64_t token = 0;
+    TimePoint start_time = TimePoint::min();
+  };
+  using Predicate = absl::FunctionRef<bool(const Lock&)>;
+
+  LockTable() = default;
+  LockTable(const LockTable&) = delete;
+  LockTable& operator=(const LockTable&) = delete;
+
+  // Requires that the try has no lock. Its scope must not change afterwards.
+  Lock& Add(Lock lock);
+  void Erase(uint64_t try_id);
+  Lock* Find(uint64_t try_id);
+
+  // Returns a lock that overlaps `scope` and satisfies `predicate`, or null.
+  const Lock* FindOverlap(const pb::Scope& scope, Predicate predicate) const;
+  const Lock* FindOverlap(std::string_view name, Predicate predicate) const;
+  // Returns a lock with a prefix that satisfies `predicate`, or null.
+  const Lock* FindPrefixLock(Predicate predicate) const;
+
+  const std::map<uint64_t, Lock>& locks() const { return locks_; }
+
+ private:
+  std::map<uint64_t, Lock> locks_;                             // By try id.
+  absl::btree_multimap<std::string_view, const Lock*> names_;  // The keys point into `locks_`.
+  std::vector<const Lock*> prefix_locks_;
+};
+
+}  // namespace deed

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "catalog/lock_table.h"
+#include "catalog/namespace_state.h"
+#include "format/peer.pb.h"
+
+namespace deed {
+
+// The decoded internal parts of one shard, and the rules that follow from them.
+class ShardControl {
+ public:
+  ShardControl(std::string_view shard_name, const NamespaceState& state);
+
+  // Follows a change to the state. Returns true if it changed a control part.
+  bool Apply(const Change& change);
+
+  // Returns true if the shard is the whole namespace, is the home of all its operations, and has no
+  // lock. Then none of the checks below can fail.
+  bool IsPlain() const {
+    return number_ == 0 && map_.generations().empty() && locks_.locks().empty();
+  }
+
+  bool OwnsScope(const pb::Scope& scope) const;
+  // S45. `request` is an operation, an abort or the lookup of an outcome.
+  bool IsHomeOf(const pb::Request& request) const;
+  // Returns true if a split or a join has read the shard's receipts and is not resolved (S45).
+  bool IsResharding() const;
+
+  // Returns the reply to a read that `state` cannot answer by itself, or to a CutRequest.
+  std::optional<pb::Reply> InterceptRead(const pb::Request& request,
+                                         const NamespaceState& state) const;
+  pb::Reply MakeWrongShardReply() const;
+
+  // Returns the greatest version index that an intent has reserved.
+  uint64_t reserved_index() const { return reserved_index_; }
+  uint32_t number() const { return number_; }
+  // The map as of the last split or join that this shard took part in. The root takes part in all.
+  const pb::ShardMap& map() const { return map_; }
+  const std::set<uint64_t>& decided_try_ids() const { return decided_try_ids_; }
+  LockTable& locks() { return locks_; }
+  const LockTable& locks() const { return locks_; }
+
+ private:
+  void AddControlPart(const SerializedPart& part);
+  bool OwnsName(std::string_view name) const;
+  bool IsInGeneration(uint32_t generation) const;
+  void ListIntents(pb::Reply& reply) const;
+
+  const std::string namespace_name_;
+  const uint32_t number_;
+  pb::ShardMap map_;
+  LockTable locks_;
+  std::set<uint64_t> decided_try_ids_;
+  uint64_t reserved_index_ = 0;
+};
+
+}  // namespace deed

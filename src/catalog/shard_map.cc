@@ -1,0 +1,62 @@
+#include "catalog/shard_map.h"
+
+#include "base/bytes.h"
+#include "catalog/mutated_namespaces.h"
+#include "deed/operation_id.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+// Returns the first name that `operation` binds or requires in `namespace_name`.
+std::string_view FindFirstName(const pb::Operation& operation, std::string_view namespace_name) {
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (mutation.target_namespace() == namespace_name) {
+      return mutation.target_name();
+    }
+    if (mutation.source_namespace() == namespace_name && !IsCopy(mutation)) {
+      return mutation.source_name();
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+uint32_t GetShardCount(const pb::ShardMap& map, uint32_t generation) {
+  return generation == 0 ? 1 : map.generations(static_cast<int>(generation) - 1).shard_count();
+}
+
+std::ranges::iota_view<uint32_t, uint32_t> GetShardNumbers(const pb::ShardMap& map,
+                                                           uint32_t generation) {
+  const uint32_t count = GetShardCount(map, generation);
+  return count == 1 ? std::views::iota(0U, 1U) : std::views::iota(1U, count + 1);
+}
+
+uint32_t GetShardOfName(const pb::ShardMap& map, uint32_t generation, std::string_view name) {
+  // A CRC is linear. The multiplication spreads names that differ in few bits.
+  constexpr uint32_t kMultiplier = 0x9e3779b1;
+  const uint32_t count = GetShardCount(map, generation);
+  if (count == 1) {
+    return 0;
+  }
+  const uint32_t hash = ComputeCrc32c(name) * kMultiplier;
+  return 1 + static_cast<uint32_t>(uint64_t{hash} * count >> 32);
+}
+
+uint32_t GetGenerationOfId(const pb::ShardMap& map, std::string_view operation_id) {
+  const OperationId id{CopyBytes<16>(operation_id)};
+  int generation = map.generations().empty() || id.GetKeyDigest() ? 0 : map.generations_size();
+  while (generation > 0 && id.GetTimestampMs() < map.generations(generation - 1).min_id_time_ms()) {
+    --generation;
+  }
+  return generation;
+}
+
+uint32_t GetHomeShard(const pb::ShardMap& map, std::string_view home_namespace,
+                      const pb::Operation& operation) {
+  return GetShardOfName(map, GetGenerationOfId(map, operation.operation_id()),
+                        FindFirstName(operation, home_namespace));
+}
+
+}  // namespace deed

@@ -1,0 +1,32 @@
+// Which shard holds a name, and which holds the receipt of an operation (S44, S45).
+//
+// A generation with one shard uses the root. One with n > 1 shards uses the children 1 to n.
+#pragma once
+
+#include <cstdint>
+#include <ranges>
+#include <string_view>
+
+#include "format/peer.pb.h"
+
+namespace deed {
+
+inline uint32_t GetCurrentGeneration(const pb::ShardMap& map) { return map.generations_size(); }
+
+uint32_t GetShardCount(const pb::ShardMap& map, uint32_t generation);
+
+// Returns the numbers of the shards of `generation`.
+std::ranges::iota_view<uint32_t, uint32_t> GetShardNumbers(const pb::ShardMap& map,
+                                                           uint32_t generation);
+
+uint32_t GetShardOfName(const pb::ShardMap& map, uint32_t generation, std::string_view name);
+
+// Returns the generation whose shards hold the receipt of `operation_id`. The tries of a derived id
+// have different timestamps, so it belongs to generation 0.
+uint32_t GetGenerationOfId(const pb::ShardMap& map, std::string_view operation_id);
+
+// Returns the shard of `home_namespace` that holds the receipt. Requires a mutation.
+uint32_t GetHomeShard(const pb::ShardMap& map, std::string_view home_namespace,
+                      const pb::Operation& operation);
+
+}  // namespace deed

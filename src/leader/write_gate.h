@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "catalog/shard_control.h"
+#include "runtime/condition.h"
+
+namespace deed {
+
+// Where the writes to one shard wait: for locks, and for the listings that look for an instant of
+// several shards. A listing verifies its result (S43), so its leases only help it to succeed.
+class WriteGate {
+ public:
+  explicit WriteGate(const ShardControl& control) : control_(control) {}
+
+  // Starts or ends the leases of `cut`. For DRAIN, also waits until the shard has no lock.
+  Task<> ServeCut(Runtime& runtime, const pb::CutRequest& cut, TimePoint deadline);
+
+  // Returns true if no part should change now.
+  bool IsPaused(TimePoint now) const { return now < pause_end_time_; }
+  // Returns false if no lock should be granted now. Tries then get their turn after that lease.
+  bool AdmitLock(TimePoint now);
+
+  // Returns after a change of the locks or the leases, or earlier. A term that ends notifies
+  // nobody.
+  Task<> WaitForChange(TimePoint now, TimePoint deadline);
+  void NotifyChange() { changed_.NotifyAll(); }
+
+ private:
+  Task<> DrainLocks(Runtime& runtime, Duration lease, TimePoint deadline);
+
+  const ShardControl& control_;
+  std::map<uint64_t, TimePoint> pause_end_times_;  // By cut id.
+  TimePoint pause_end_time_ = TimePoint::min();    // The greatest of them.
+  TimePoint drain_end_time_ = TimePoint::min();
+  bool has_refused_lock_ = false;  // During the latest drain.
+  Condition changed_;
+};
+
+}  // namespace deed

@@ -1,0 +1,30 @@
+// The map of a shard that has lost records (S31, S44).
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "format/shards.pb.h"
+#include "fsck/fsck_context.h"
+#include "replica/shard_replica.h"
+
+namespace deed {
+
+// Collects the newest map of each namespace. Any shard applies a map only once it has committed.
+class ShardMapRepair {
+ public:
+  void AddMap(const ShardReplica& replica);
+
+  // Gives `replica` the newest map that was added or that one of `readable_shards` has, and drops
+  // the parts that this map gives to other shards. Otherwise a name could have two owners.
+  Task<Status> RestoreMap(FsckContext& context, const std::vector<std::string>& readable_shards,
+                          ShardReplica& replica);
+
+ private:
+  void AddMap(const ShardId& shard, const NamespaceState& state);
+
+  std::map<std::string, pb::ShardMap> maps_;  // By namespace.
+};
+
+}  // namespace deed

@@ -1,0 +1,81 @@
+#include "routing/outcome_fanout.h"
+
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "format/shard_name.h"
+#include "runtime/backoff.h"
+#include "runtime/task_scope.h"
+
+namespace deed {
+namespace {
+
+// The answer of all shards is that of the highest rank.
+enum class Rank {
+  kAborted,  // Every shard logs the refusal of an abort, so one proves nothing.
+  kNoReceipt,
+  kBelowHorizon,
+  kError,
+  kWrongShard,
+  kExecuted,  // Only the home can have such a receipt.
+};
+
+Rank GetRank(const Result<pb::Reply>& reply) {
+  if (!reply.ok()) {
+    return Rank::kError;
+  }
+  switch (reply->code()) {
+    case pb::Reply::OK:
+      return reply->receipt().refusal() == pb::Receipt::ABORTED ? Rank::kAborted : Rank::kExecuted;
+    case pb::Reply::BELOW_HORIZON:
+      return Rank::kBelowHorizon;
+    case pb::Reply::WRONG_SHARD:
+      return Rank::kWrongShard;
+    default:
+      return Rank::kNoReceipt;
+  }
+}
+
+// The replies so far.
+struct Tally {
+  Task<> Add(Task<Result<pb::Reply>> query) {
+    Result<pb::Reply> reply = co_await query;
+    if (!best || GetRank(reply) > GetRank(*best)) {
+      best = std::move(reply);
+    }
+    if (--pending_count == 0 || GetRank(*best) >= Rank::kWrongShard) {
+      result.Set(*best);
+    }
+  }
+
+  uint32_t pending_count = 0;
+  std::optional<Result<pb::Reply>> best = {};
+  Future<Result<pb::Reply>> result = {};
+};
+
+}  // namespace
+
+Task<Result<pb::Reply>> AskPossibleHomes(Runtime& runtime, const ShardMapCache& maps,
+                                         std::string namespace_name, std::string operation_id,
+                                         HomeQuery query, TimePoint deadline) {
+  Backoff backoff(runtime, 1ms, 200ms);
+  do {
+    const pb::ShardMap& map = maps.Get(namespace_name);
+    const uint32_t generation = GetGenerationOfId(map, operation_id);
+    Tally tally{GetShardCount(map, generation)};
+    TaskScope queries(runtime);
+    for (const uint32_t number : GetShardNumbers(map, generation)) {
+      queries.Spawn(tally.Add(query(GetShardName(namespace_name, number), generation)));
+    }
+    Result<pb::Reply> reply = co_await tally.result.Take();
+    if (GetRank(reply) != Rank::kWrongShard) {
+      co_return reply;
+    }
+  } while (co_await backoff.Wait(deadline));
+  co_return MakeError(StatusCode::kUnavailable, "timeout while the shards of namespace {} change",
+                      QuoteText(namespace_name));
+}
+
+}  // namespace deed

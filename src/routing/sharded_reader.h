@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "format/token.pb.h"
+#include "routing/namespace_reader.h"
+#include "sharding/shard_map_cache.h"
+#include "sharding/sharding_tuning.h"
+
+namespace deed {
+
+// Reads of a namespace, whatever its shards and their intents (S42, S43).
+class ShardedReader {
+ public:
+  ShardedReader(Runtime& runtime, const ShardingTuning& tuning, ShardMapCache& maps,
+                NamespaceReader& reader)
+      : runtime_(runtime), tuning_(tuning), maps_(maps), reader_(reader) {}
+
+  // Returns the current version of a part, or `version` even if it was replaced. Returns null if
+  // there is no such part.
+  Task<Result<PartPointer>> Resolve(std::string namespace_name, std::string name,
+                                    std::optional<std::string> version, TimePoint deadline);
+
+  // Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT.
+  Task<Result<pb::Reply>> FindOutcome(std::string namespace_name, std::string operation_id,
+                                      TimePoint deadline);
+
+  // Returns the positions that all shards had at one instant during the call.
+  Task<Result<pb::RevisionToken>> FindCut(std::string namespace_name, TimePoint deadline);
+
+  // Returns false if the namespace had several shards when this node last heard of it.
+  bool MayHaveOneShard(const std::string& namespace_name) const;
+
+ private:
+  using Replies = std::vector<pb::Reply>;
+
+  struct CutSearch {
+    std::string namespace_name;
+    TimePoint start_time;
+    int lease_factor = 1;
+    std::set<uint64_t> unresolved_try_ids = {};  // Committed, and apparently without a leader.
+  };
+
+  // NamespaceReader::Query, which does not return IN_DOUBT. A WRONG_SHARD reply updates the map.
+  Task<Result<pb::Reply>> QueryShard(pb::Request request, TimePoint deadline);
+  Task<Result<bool>> HasDecision(const pb::Intent& intent, TimePoint deadline);
+  Task<Result<PartPointer>> ReadResolvedPart(const pb::Request& request, Result<pb::Reply> reply,
+                                             TimePoint deadline);
+  Task<Result<PartPointer>> SearchEarlierOwners(pb::Request request, Status error,
+                                                TimePoint deadline);
+  // Returns nullopt if the shards have changed meanwhile.
+  Task<Result<std::optional<pb::RevisionToken>>> TryCut(CutSearch& search, TimePoint deadline);
+  // Returns true if none of the intents has a decision.
+  Task<Result<bool>> AreUndecided(const Replies& replies, CutSearch& search, TimePoint deadline);
+  Task<Result<Replies>> RunCutRound(std::vector<pb::Request>& requests, pb::CutRequest::Round round,
+                                    Duration lease, TimePoint deadline);
+
+  Runtime& runtime_;
+  const ShardingTuning tuning_;
+  ShardMapCache& maps_;
+  NamespaceReader& reader_;
+};
+
+}  // namespace deed

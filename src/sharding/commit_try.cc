@@ -1,0 +1,193 @@
+#include "sharding/commit_try.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/internal_parts.h"
+#include "format/shard_name.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxRequestPartBytes = size_t{2} << 20;
+constexpr size_t kMaxPreparesPerShard = 8;
+
+// Calls `function` for all shares at once.
+Task<Status> VisitShares(Runtime& runtime, ShareMap& shares,
+                         std::function<Task<Status>(const ShardId&, Share&)> function) {
+  auto next = shares.begin();
+  co_return co_await RunInParallel(runtime, shares.size(), shares.size(), [&](size_t /*index*/) {
+    auto& [shard, share] = *next++;
+    return function(shard, share);
+  });
+}
+
+// Returns at least one batch.
+std::vector<std::span<const PartPointer>> DivideParts(std::span<const PartPointer> parts,
+                                                      size_t max_part_count) {
+  std::vector<std::span<const PartPointer>> batches;
+  do {
+    size_t count = 0;
+    for (size_t size_bytes = 0;
+         count < std::min(parts.size(), max_part_count) && size_bytes < kMaxRequestPartBytes;) {
+      size_bytes += parts[count++]->bytes().size();
+    }
+    batches.push_back(parts.first(count));
+    parts = parts.subspan(count);
+  } while (!parts.empty());
+  return batches;
+}
+
+bool UsesPayload(const PartPointer& part) {
+  return std::ranges::any_of(part->GetSpans(), &std::string_view::empty, &SpanFields::object_id);
+}
+
+}  // namespace
+
+Task<Status> CommitTry::LockShares(TimePoint deadline) {
+  Backoff backoff(runtime_, 1ms, 20ms);
+  std::optional<ShardId> conflict;
+  do {
+    DEED_CO_ASSIGN_OR_RETURN(conflict, co_await LockOnce(conflict, deadline));
+    if (!conflict) {
+      co_return Status();
+    }
+    Abort();
+  } while (co_await backoff.Wait(deadline));
+  co_return MakeError(StatusCode::kUnavailable, "timeout while waiting for a lock in {}",
+                      QuoteText(FormatShardName(conflict->namespace_name())));
+}
+
+Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> first,
+                                                         TimePoint deadline) {
+  // The abort of an earlier round may still be on its way, so each round has a new id.
+  id_ = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1;
+  home_->active_try_ids().insert(id_);
+  read_pin_ = dependencies_.epochs.epoch();  // S17d: the reads follow the pin.
+  if (first) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_locked, co_await LockShare(*first, shares_.at(*first),
+                                                                      /*waits=*/true, deadline));
+    if (!is_locked) {
+      co_return first;
+    }
+  }
+  std::optional<ShardId> conflict;
+  const auto lock = [&](const ShardId& shard, Share& share) -> Task<Status> {
+    if (shard != first) {
+      DEED_CO_ASSIGN_OR_RETURN(const bool is_locked,
+                               co_await LockShare(shard, share, shares_.size() == 1, deadline));
+      conflict = is_locked ? conflict : shard;
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await VisitShares(runtime_, shares_, lock));
+  co_return conflict;
+}
+
+Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, Share& share, bool waits,
+                                        TimePoint deadline) {
+  contacted_shards_.push_back(shard);
+  PeerRequest request = CreateShardRequest(shard, id_);
+  request.message.set_generation(share.generation);
+  pb::ShardRequest& step = *request.message.mutable_shard();
+  *step.mutable_lock() = share.lock;
+  step.mutable_lock()->set_home_shard(home_->namespace_name());
+  step.mutable_lock()->set_waits(waits);
+  share.read_parts.clear();
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
+                             co_await dependencies_.caller.Call(request, deadline));
+    if (reply.code() == pb::Reply::LOCK_CONFLICT) {
+      co_return false;
+    }
+    if (reply.code() != pb::Reply::OK) {
+      dependencies_.maps.Update(GetNamespaceOfShard(shard.namespace_name()), reply.shard().map());
+      co_return MakeError(StatusCode::kUnavailable, "the shards of namespace {} have changed",
+                          QuoteText(GetNamespaceOfShard(shard.namespace_name())));
+    }
+    for (const pb::Part& part : reply.parts()) {
+      share.read_parts.push_back(SerializePart(part));
+    }
+    share.locked = std::move(*reply.mutable_shard());
+    if (!reply.is_truncated()) {
+      co_return true;
+    }
+    step.set_lock_token(share.locked.lock_token());
+    step.mutable_lock()->set_start_after(reply.parts().rbegin()->name());
+    co_await Sleep(runtime_, Duration::zero());  // A local leader answers without suspending.
+  }
+}
+
+Task<Status> CommitTry::PrepareShares(std::optional<Epoch> pin, const Cord& payload,
+                                      TimePoint deadline) {
+  const Epoch least_pin = std::min(read_pin_, pin.value_or(read_pin_));
+  co_return co_await VisitShares(runtime_, shares_, [&](const ShardId& shard, Share& share) {
+    return PrepareShare(shard, share, least_pin, payload, deadline);
+  });
+}
+
+Task<Status> CommitTry::PrepareShare(const ShardId& shard, Share& share, Epoch pin,
+                                     const Cord& payload, TimePoint deadline) {
+  const auto batches = DivideParts(share.staged_parts, session_->tuning().max_parts_per_change);
+  const auto send = [&](size_t index) {
+    PeerRequest request = CreateShardRequest(shard, id_);
+    request.message.mutable_shard()->set_lock_token(share.locked.lock_token());
+    pb::ShardRequest::Prepare& prepare = *request.message.mutable_shard()->mutable_prepare();
+    *prepare.mutable_intent() = share.intent;
+    for (const PartPointer& part : batches[index]) {
+      *prepare.add_parts() = part->Decode();
+      prepare.set_pin(pin);
+    }
+    if (std::ranges::any_of(batches[index], UsesPayload)) {
+      request.payload = payload;
+    }
+    return SendPrepare(std::move(request), share, deadline);
+  };
+  co_return co_await RunInParallel(runtime_, batches.size(), kMaxPreparesPerShard, send);
+}
+
+Task<Status> CommitTry::SendPrepare(PeerRequest request, Share& share, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                           co_await dependencies_.caller.Call(request, deadline));
+  if (reply.code() != pb::Reply::OK) {
+    required_epoch_ = std::max<Epoch>(required_epoch_, reply.min_epoch());
+    dependencies_.epochs.Observe(reply.min_epoch());
+    co_return MakeError(StatusCode::kUnavailable, "a participant answered {}",
+                        pb::Reply::Code_Name(reply.code()));
+  }
+  share.first_version = reply.shard().first_version();
+  co_return Status();
+}
+
+Change CommitTry::Decide() {
+  DEED_CHECK(id_ != 0 && session_->Find(home_->id()) == home_);
+  runtime_.Count<"shard.commits">();
+  pb::Decision decision;
+  for (const auto& [shard, share] : shares_) {
+    DEED_CHECK(share.first_version.term() != 0);
+    decision.add_shards(shard.namespace_name());
+  }
+  Change change = home_->CreateChange();
+  change.header.set_is_relocation(true);
+  change.added.push_back(CreateControlPart(GetTryPartName(kDecisionPrefix, id_), decision));
+  dependencies_.resolver.StartCompletion(session_, home_, id_);
+  home_->active_try_ids().erase(std::exchange(id_, 0));
+  return change;
+}
+
+void CommitTry::Abort() {
+  if (id_ == 0) {
+    return;
+  }
+  runtime_.Count<"shard.aborted_tries">();
+  for (const ShardId& shard : std::exchange(contacted_shards_, {})) {
+    dependencies_.resolver.StartAbort(shard, id_);
+  }
+  home_->active_try_ids().erase(std::exchange(id_, 0));
+}
+
+}  // namespace deed

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "leader/epoch_tracker.h"
+#include "sharding/intent_resolver.h"
+#include "sharding/shard_map_cache.h"
+#include "sharding/share.h"
+
+namespace deed {
+
+// One try of a two-phase commit, at the leader of its home shard (S40, S41). Destroying it before
+// Decide aborts the try, but not its operation.
+class CommitTry {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    EpochTracker& epochs;
+    ShardMapCache& maps;
+    ShardCaller& caller;
+    IntentResolver& resolver;
+  };
+
+  CommitTry(const Dependencies& dependencies, SessionPointer session, ShardLeaderPointer home)
+      : dependencies_(dependencies), session_(std::move(session)), home_(std::move(home)) {}
+  CommitTry(const CommitTry&) = delete;
+  CommitTry& operator=(const CommitTry&) = delete;
+  ~CommitTry() { Abort(); }
+
+  // Locks the shares and reads their parts. Fails with kUnavailable if a map was outdated, after it
+  // has updated the cache.
+  Task<Status> LockShares(TimePoint deadline);
+
+  // Stores the intents and the staged parts. `pin` covers the references that do not come from the
+  // locked parts. `payload` holds the spans without an object id.
+  Task<Status> PrepareShares(std::optional<Epoch> pin, const Cord& payload, TimePoint deadline);
+
+  // Returns the change that commits the try. The caller must append it before it suspends. Requires
+  // that PrepareShares has succeeded, and that the session can append to the home.
+  Change Decide();
+
+  ShareMap& shares() { return shares_; }
+  const ShardLeaderPointer& home() const { return home_; }
+  // The greatest `min_epoch` with which a participant has rejected a pin.
+  Epoch required_epoch() const { return required_epoch_; }
+
+ private:
+  // Returns false for a conflict.
+  Task<Result<bool>> LockShare(const ShardId& shard, Share& share, bool waits, TimePoint deadline);
+  // Returns a shard with a conflict, if there is one.
+  Task<Result<std::optional<ShardId>>> LockOnce(std::optional<ShardId> first, TimePoint deadline);
+  Task<Status> PrepareShare(const ShardId& shard, Share& share, Epoch pin, const Cord& payload,
+                            TimePoint deadline);
+  Task<Status> SendPrepare(PeerRequest request, Share& share, TimePoint deadline);
+  void Abort();
+
+  const Dependencies& dependencies_;
+  Runtime& runtime_ = dependencies_.runtime;
+  const SessionPointer session_;
+  const ShardLeaderPointer home_;
+  ShareMap shares_;
+  uint64_t id_ = 0;  // 0 unless the try is active.
+  std::vector<ShardId> contacted_shards_;
+  Epoch read_pin_ = 0;
+  Epoch required_epoch_ = 0;
+};
+
+}  // namespace deed

@@ -1,0 +1,73 @@
+#include "sharding/distributed_transaction.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "catalog/work_budget.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+bool IsSmallPlan(const pb::Operation& operation, const PlannerInput& input,
+                 const ShareMap& shares) {
+  WorkBudget budget(input.max_parts_per_change);
+  const auto spend = [&](const PartPointer& part) {
+    return budget.SpendOnParts(1) && budget.SpendOnRebuilding(part->bytes().size());
+  };
+  return budget.SpendOnParts(operation.mutations_size()) &&
+         std::ranges::all_of(
+             input.copied_parts,
+             [&](const auto& entry) { return std::ranges::all_of(entry.second, spend); }) &&
+         std::ranges::all_of(shares, [&](const auto& entry) {
+           return std::ranges::all_of(entry.second.read_parts, spend);
+         });
+}
+
+}  // namespace
+
+Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
+                                             const std::set<std::string>& namespace_names,
+                                             PlannerInput input, std::optional<Epoch> copy_pin,
+                                             TimePoint deadline) {
+  const pb::Operation& operation = request.message.execute();
+  const std::string home_namespace = input.home;
+  dependencies_.maps.Update(home_namespace, try_.home()->control().map());
+  NamespaceMaps maps;
+  for (const std::string& name : namespace_names) {
+    maps[name] = dependencies_.maps.Get(name);
+  }
+  try_.shares() = DivideLocks(operation, maps);
+  DEED_CO_RETURN_IF_ERROR(co_await try_.LockShares(deadline));
+  co_await PlanOperation(operation, std::move(input), maps);
+  std::optional<Epoch> pin = copy_pin;
+  if (operation.has_pin()) {
+    pin = std::min<Epoch>(operation.pin(), pin.value_or(operation.pin()));
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await try_.PrepareShares(pin, request.payload, deadline));
+  AssignVersions(home_namespace, maps, try_.shares(), receipt_);
+  co_return Status();
+}
+
+Task<> DistributedTransaction::PlanOperation(const pb::Operation& operation, PlannerInput input,
+                                             const NamespaceMaps& maps) {
+  if (IsSmallPlan(operation, input, try_.shares())) {
+    receipt_ = PlanShares(operation, std::move(input), maps, try_.shares());
+    co_return;
+  }
+  auto plan = [operation, input = std::move(input), maps,
+               shares = std::move(try_.shares())]() mutable {
+    pb::Receipt receipt = PlanShares(operation, std::move(input), maps, shares);
+    return std::pair(std::move(receipt), std::move(shares));
+  };
+  std::tie(receipt_, try_.shares()) = co_await RunOnWorker(dependencies_.runtime, std::move(plan));
+}
+
+Record DistributedTransaction::Decide() {
+  Change change = try_.Decide();
+  *change.header.mutable_receipt() = std::move(receipt_);
+  return {.changes = {std::move(change)}};
+}
+
+}  // namespace deed

@@ -1,0 +1,133 @@
+#include "sharding/intent_resolver.h"
+
+#include <tuple>
+
+#include "catalog/internal_parts.h"
+#include "runtime/combinators.h"
+#include "sharding/participant.h"
+
+namespace deed {
+namespace {
+
+constexpr Duration kResolutionTimeout = 20s;
+constexpr Duration kInquiryTimeout = 5s;
+
+Task<> RunAndErase(Task<Status> task, auto& keys, auto key) {
+  std::ignore = co_await task;
+  keys.erase(key);
+}
+
+Task<> IgnoreStatus(Task<Status> task) { std::ignore = co_await task; }
+
+}  // namespace
+
+Task<> IntentResolver::Finish(TimePoint deadline) {
+  timer_.CancelAll();
+  ScanShards(runtime_.GetTime());
+  co_await tasks_.Join(0, deadline);
+  is_finished_ = true;
+  tasks_.CancelAll();
+}
+
+void IntentResolver::StartCompletion(const SessionPointer& session, const ShardLeaderPointer& home,
+                                     uint64_t try_id) {
+  StartOnce(completion_keys_, {home.get(), try_id}, CompleteDecision(session, home, try_id));
+}
+
+void IntentResolver::StartAbort(const ShardId& shard, uint64_t try_id) {
+  if (!is_finished_) {
+    tasks_.Spawn(IgnoreStatus(SendResolution(shard, try_id, /*is_committed=*/false)));
+  }
+}
+
+void IntentResolver::StartOnce(std::set<TaskKey>& keys, TaskKey key, Task<Status> task) {
+  if (!is_finished_ && keys.insert(key).second) {
+    tasks_.Spawn(RunAndErase(std::move(task), keys, key));
+  }
+}
+
+Task<> IntentResolver::RunPeriodically() {
+  while (true) {
+    co_await Sleep(runtime_, tuning_.inquiry_delay / 2);
+    ScanShards(runtime_.GetTime() - tuning_.inquiry_delay);
+  }
+}
+
+void IntentResolver::ScanShards(TimePoint max_start_time) {
+  const SessionPointer session = own_log_.GetSession();
+  if (session == nullptr) {
+    return;
+  }
+  for (const auto& [id, shard] : session->shards()) {
+    for (const uint64_t try_id : shard->control().decided_try_ids()) {
+      StartCompletion(session, shard, try_id);
+    }
+    for (const auto& [try_id, lock] : shard->control().locks().locks()) {
+      if (lock.start_time <= max_start_time) {
+        StartOnce(inquiry_keys_, {shard.get(), try_id},
+                  InquireAboutLock(shard, ShardId(lock.intent.home_shard()), try_id));
+      }
+    }
+  }
+}
+
+Task<Status> IntentResolver::CompleteDecision(SessionPointer session, ShardLeaderPointer home,
+                                              uint64_t try_id) {
+  const std::string name = GetTryPartName(kDecisionPrefix, try_id);
+  const PartPointer part = home->state().FindPart(name);
+  if (part == nullptr) {
+    co_return Status();
+  }
+  pb::Decision decision;
+  ParseControlPart(*part, decision);
+  DEED_CO_RETURN_IF_ERROR(co_await session->writer().WaitUntilEffective(
+      home->GetUnprovenPosition(name), runtime_.GetTime() + kResolutionTimeout));
+  Status error;  // A shard that fails does not delay the others.
+  const auto resolve = [&](size_t index) -> Task<Status> {
+    const Status status = co_await SendResolution(ShardId(decision.shards(static_cast<int>(index))),
+                                                  try_id, /*is_committed=*/true);
+    error = status.ok() ? error : status;
+    co_return Status();
+  };
+  const size_t count = decision.shards_size();
+  std::ignore = co_await RunInParallel(runtime_, count, count, resolve);
+  DEED_CO_RETURN_IF_ERROR(error);
+  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(*session, home, kNoDeadline));
+  Change change = home->CreateChange();
+  change.header.set_is_relocation(true);
+  change.removed.push_back(part);
+  session->Append({.changes = {std::move(change)}});
+  co_return Status();
+}
+
+Task<Status> IntentResolver::InquireAboutLock(ShardLeaderPointer shard, ShardId home,
+                                              uint64_t try_id) {
+  runtime_.Count<"shard.inquiries">();
+  PeerRequest request = CreateShardRequest(home, try_id);
+  request.message.mutable_shard()->set_query_decision(true);
+  const Result<pb::Reply> reply =
+      co_await caller_.Call(request, runtime_.GetTime() + kInquiryTimeout);
+  if (!reply.ok()) {
+    // S41: an intent waits for the home. Without its lock, a try cannot prepare.
+    const LockTable::Lock* lock = shard->control().locks().Find(try_id);
+    if (lock != nullptr && lock->state != LockTable::State::kPrepared) {
+      shard->control().locks().Erase(try_id);
+      shard->gate().NotifyChange();
+    }
+    co_return reply.status();
+  }
+  const pb::ShardReply::TryState state = reply->shard().try_state();
+  if (state == pb::ShardReply::ACTIVE) {
+    co_return Status();
+  }
+  runtime_.Count<"shard.resolutions_by_inquiry">();
+  co_return co_await SendResolution(shard->id(), try_id, state == pb::ShardReply::COMMITTED);
+}
+
+Task<Status> IntentResolver::SendResolution(ShardId shard, uint64_t try_id, bool is_committed) {
+  PeerRequest request = CreateShardRequest(shard, try_id);
+  request.message.mutable_shard()->set_resolve_as_committed(is_committed);
+  co_return (co_await caller_.Call(request, runtime_.GetTime() + kResolutionTimeout)).status();
+}
+
+}  // namespace deed

@@ -1,0 +1,330 @@
+#include "sharding/participant.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/internal_parts.h"
+#include "catalog/queries.h"
+#include "catalog/shard_map.h"
+#include "format/shard_name.h"
+#include "sharding/resolution.h"
+
+namespace deed {
+namespace {
+
+using Lock = LockTable::Lock;
+using State = LockTable::State;
+
+constexpr size_t kMaxReplyPartBytes = size_t{2} << 20;
+
+uint64_t GetMaxIdTimeMs(const NamespaceState& state) {
+  return std::max({state.horizon().horizon_ms(), state.horizon().revoked_horizon_ms(),
+                   state.receipts().FindNewestTimeMs().value_or(0)});
+}
+
+// Serves one request.
+class Participant {
+ public:
+  Participant(Runtime& runtime, RetentionClock& retention, LogSession& session,
+              const ShardLeaderPointer& shard, const PeerRequest& request, TimePoint deadline)
+      : runtime_(runtime),
+        retention_(retention),
+        session_(session),
+        shard_(shard),
+        request_(request),
+        deadline_(deadline) {}
+
+  Task<Result<pb::Reply>> Serve() {
+    if (shard_->is_partial()) {
+      DEED_CO_RETURN_IF_ERROR(co_await LoadLockedNames());
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session_, shard_, deadline_));
+    switch (step_.step_case()) {
+      case pb::ShardRequest::kLock:
+        co_return co_await ServeLock();
+      case pb::ShardRequest::kPrepare:
+        co_return co_await ServePrepare();
+      case pb::ShardRequest::kResolveAsCommitted:
+        co_return co_await ServeResolve();
+      default:
+        co_return co_await ServeDecisionQuery();
+    }
+  }
+
+ private:
+  // S38. A new leader has intents whose names it has not loaded.
+  Task<Status> LoadLockedNames() {
+    const Lock* lock = control_.locks().Find(step_.try_id());
+    const pb::Scope& scope = lock != nullptr ? lock->intent.scope() : step_.lock().scope();
+    std::optional<std::vector<std::string>> names;
+    if (scope.prefixes().empty()) {
+      names.emplace(scope.names().begin(), scope.names().end());
+    }
+    return session_.part_loader().LoadNames(shard_, std::move(names), deadline_);
+  }
+
+  Task<Result<pb::Reply>> ServeLock() {
+    uint64_t token = step_.lock_token();
+    if (token == 0) {
+      DEED_CO_ASSIGN_OR_RETURN(token, co_await AcquireLock());
+    }
+    if (token == 0) {
+      runtime_.Count<"shard.lock_conflicts">();
+      co_return MakeReply(pb::Reply::LOCK_CONFLICT);
+    }
+    DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
+    // S44. A child that a split activates has an older map, or none.
+    const uint32_t generation = GetCurrentGeneration(control_.map());
+    const bool is_reshard = step_.lock().mode() == pb::ShardRequest::RESHARD;
+    if (is_reshard ? generation > request_.message.generation()
+                   : generation != request_.message.generation()) {
+      ReleaseLock();
+      co_return control_.MakeWrongShardReply();
+    }
+    pb::Reply reply = MakeReply(pb::Reply::OK);
+    pb::ShardReply& fields = *reply.mutable_shard();
+    fields.set_lock_token(token);
+    fields.mutable_position()->set_index(shard_->state().last_index());
+    fields.set_max_id_time_ms(is_reshard ? GetMaxIdTimeMs(shard_->state()) : 0);
+    ReadLockedParts(reply);
+    // The later intent proves what the conditions need. References need a proof before it (S17d).
+    if (!reply.is_truncated() &&
+        (step_.lock().reads_all_contents() || !step_.lock().content_names().empty())) {
+      DEED_CO_RETURN_IF_ERROR(co_await ProveState());
+    }
+    co_return reply;
+  }
+
+  // Returns the token of the granted lock, or 0 for a conflict. A try waits while it holds other
+  // locks only for a try that never does so, and therefore no tries deadlock.
+  Task<Result<uint64_t>> AcquireLock() {
+    const pb::ShardRequest::Lock& lock = step_.lock();
+    const auto excludes = [&](const Lock& other) {
+      return lock.mode() == pb::ShardRequest::NAMES || other.mode != pb::ShardRequest::NAMES;
+    };
+    while (!shard_->gate().AdmitLock(runtime_.GetTime()) ||
+           control_.locks().FindOverlap(lock.scope(), excludes) != nullptr) {
+      if (!lock.waits()) {
+        co_return 0;
+      }
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
+    }
+    if (control_.locks().Find(step_.try_id()) != nullptr) {
+      co_return 0;
+    }
+    Lock queued{.mode = lock.mode(),
+                .token = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1,
+                .start_time = runtime_.GetTime()};
+    queued.intent.set_try_id(step_.try_id());
+    queued.intent.set_home_shard(lock.home_shard());
+    *queued.intent.mutable_scope() = lock.scope();
+    const uint64_t token = control_.locks().Add(std::move(queued)).token;
+    const auto is_other = [&](const Lock& other) { return other.token != token; };
+    while (control_.locks().FindOverlap(lock.scope(), is_other) != nullptr) {
+      runtime_.Count<"shard.queued_lock_waits">();
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
+      DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
+    }
+    control_.locks().Find(step_.try_id())->state = State::kGranted;
+    co_return token;
+  }
+
+  void ReadLockedParts(pb::Reply& reply) const {
+    const pb::ShardRequest::Lock& lock = step_.lock();
+    size_t size_bytes = 0;
+    const auto add = [&](const PartPointer& part) {
+      if (size_bytes >= kMaxReplyPartBytes ||
+          reply.parts_size() >= session_.tuning().max_parts_per_change) {
+        reply.set_is_truncated(true);
+        return;
+      }
+      const PartPointer sent = lock.reads_all_contents() || std::ranges::binary_search(
+                                                                lock.content_names(), part->name())
+                                   ? part
+                                   : SummarizePart(*part);
+      size_bytes += sent->bytes().size();
+      *reply.add_parts() = sent->Decode();
+    };
+    if (lock.reads_all_parts()) {
+      const auto& parts = shard_->state().parts();
+      for (auto entry = lock.start_after().empty() ? parts.lower_bound(GetFirstVisibleName(""))
+                                                   : parts.upper_bound(lock.start_after());
+           entry != parts.end() && !reply.is_truncated(); ++entry) {
+        add(entry->second);
+      }
+      return;
+    }
+    const auto& names = lock.scope().names();
+    for (auto name = std::ranges::upper_bound(names, lock.start_after());
+         name != names.end() && !reply.is_truncated(); ++name) {
+      if (const PartPointer part = shard_->state().FindPart(*name)) {
+        add(part);
+      }
+    }
+  }
+
+  Task<Result<pb::Reply>> ServePrepare() {
+    const pb::ShardRequest::Prepare& prepare = step_.prepare();
+    // S40: the names have been locked since they were read, and the try is not resolved.
+    DEED_CO_ASSIGN_OR_RETURN(const Lock* lock, FindOwnLock(step_.lock_token()));
+    if (prepare.has_pin() && prepare.pin() < session_.min_epoch()) {
+      pb::Reply reply = MakeReply(pb::Reply::STALE_PIN);
+      reply.set_min_epoch(session_.min_epoch());
+      co_return reply;
+    }
+    if (session_.writer().IsOverloaded()) {
+      co_return MakeError(StatusCode::kOverloaded, "the log of a participant is full");
+    }
+    Change change = shard_->CreateChange();
+    change.header.set_is_relocation(true);
+    if (lock->state != State::kPrepared) {
+      change.added.push_back(CreateIntentPart(*lock));
+      DEED_CO_RETURN_IF_ERROR(ValidateControlPart(*change.added.back()));
+    }
+    const std::string prefix = GetTryPartName(kStagedPrefix, step_.try_id());
+    for (pb::Part part : prepare.parts()) {
+      part.set_name(prefix + part.name());
+      if (shard_->state().FindPart(part.name()) == nullptr) {  // Otherwise a duplicate request.
+        change.added.push_back(SerializePart(part));
+      }
+    }
+    const uint64_t position = session_.Append({{std::move(change)}, request_.payload});
+    pb::Reply reply = MakeReply(pb::Reply::OK);
+    *reply.mutable_shard()->mutable_first_version() =
+        control_.locks().Find(step_.try_id())->intent.first_version();
+    DEED_CO_RETURN_IF_ERROR(co_await session_.writer().WaitUntilEffective(position, deadline_));
+    co_return reply;
+  }
+
+  PartPointer CreateIntentPart(const Lock& lock) const {
+    pb::Intent intent = step_.prepare().intent();
+    intent.MergeFrom(lock.intent);
+    pb::Version& version = *intent.mutable_first_version();
+    version.set_term(shard_->term());
+    version.set_term_nonce(static_cast<uint32_t>(session_.log().value));
+    version.set_index(AdvanceIndex(
+        control_.number(), std::max(shard_->state().last_index(), control_.reserved_index())));
+    return CreateControlPart(GetTryPartName(kIntentPrefix, step_.try_id()), intent);
+  }
+
+  Task<Result<pb::Reply>> ServeResolve() {
+    bool is_appended_here = false;
+    while (const Lock* lock = control_.locks().Find(step_.try_id())) {
+      if (lock->state != State::kPrepared) {
+        ReleaseLock();
+        break;
+      }
+      is_appended_here = AppendResolution(lock->intent);
+      if (!is_appended_here) {
+        DEED_CO_RETURN_IF_ERROR(co_await session_.WaitUntilIdle(deadline_));
+        DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session_, shard_, deadline_));
+      }
+    }
+    // S41: after this reply, the home may forget its decision.
+    if (step_.resolve_as_committed() && is_appended_here) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await session_.writer().WaitUntilEffective(shard_->appended_position(), deadline_));
+    } else if (step_.resolve_as_committed()) {
+      DEED_CO_RETURN_IF_ERROR(co_await ProveState());
+    }
+    co_return MakeReply(pb::Reply::OK);
+  }
+
+  // Returns false for a large record, which it starts unless the session is busy.
+  bool AppendResolution(const pb::Intent& intent) {
+    ResolutionInput input{
+        shard_->CreateChange().header, shard_->state().part_table(),
+        shard_->state().last_index(),  intent,
+        step_.resolve_as_committed(),  static_cast<size_t>(session_.tuning().max_parts_per_change)};
+    input.header.set_time_ms(retention_.CreateTimestampMs());
+    const bool is_small = IsSmallResolution(input);
+    // The view is released before the record is appended.
+    auto plan = [input = std::move(input)]() mutable {
+      return Record{PlanResolution(std::exchange(input, {}))};
+    };
+    if (is_small) {
+      session_.Append(plan());
+    } else if (!session_.is_busy()) {
+      runtime_.Count<"shard.large_resolutions">();
+      session_.StartLargeAppend({shard_->id()}, std::move(plan));
+    }
+    return is_small;
+  }
+
+  // S41: only the leader that runs a try decides it, and only in that term.
+  Task<Result<pb::Reply>> ServeDecisionQuery() {
+    pb::Reply reply = MakeReply(pb::Reply::OK);
+    if (shard_->active_try_ids().contains(step_.try_id())) {
+      co_return reply;
+    }
+    reply.mutable_shard()->set_try_state(control_.decided_try_ids().contains(step_.try_id())
+                                             ? pb::ShardReply::COMMITTED
+                                             : pb::ShardReply::ABORTED);
+    DEED_CO_RETURN_IF_ERROR(co_await ProveState());
+    co_return reply;
+  }
+
+  Result<const Lock*> FindOwnLock(uint64_t token) {
+    const Lock* lock = control_.locks().Find(step_.try_id());
+    if (lock == nullptr || lock->token != token) {
+      return MakeError(StatusCode::kUnavailable, "the transaction has lost its lock in {}",
+                       QuoteText(FormatShardName(shard_->namespace_name())));
+    }
+    return lock;
+  }
+
+  void ReleaseLock() {
+    control_.locks().Erase(step_.try_id());
+    shard_->gate().NotifyChange();
+  }
+
+  // S15, for the whole state at the time of the call.
+  Task<Status> ProveState() {
+    const uint64_t position = shard_->appended_position();
+    DEED_CO_RETURN_IF_ERROR(co_await session_.head().ProveOpen(deadline_));
+    co_return co_await session_.writer().WaitUntilEffective(position, deadline_);
+  }
+
+  Task<Status> WaitForChange() {
+    co_await shard_->gate().WaitForChange(runtime_.GetTime(), deadline_);
+    if (runtime_.GetTime() >= deadline_) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout while waiting for a lock in {}",
+                          QuoteText(FormatShardName(shard_->namespace_name())));
+    }
+    co_return co_await WaitUntilAppendable(session_, shard_, deadline_);
+  }
+
+  Runtime& runtime_;
+  RetentionClock& retention_;
+  LogSession& session_;
+  const ShardLeaderPointer& shard_;
+  const PeerRequest& request_;
+  const TimePoint deadline_;
+  const pb::ShardRequest& step_ = request_.message.shard();
+  ShardControl& control_ = shard_->control();
+};
+
+}  // namespace
+
+Task<pb::Reply> ServeShardRequest(Runtime& runtime, RetentionClock& retention,
+                                  SessionPointer session, ShardLeaderPointer shard,
+                                  const PeerRequest& request, TimePoint deadline) {
+  Participant participant(runtime, retention, *session, shard, request, deadline);
+  Result<pb::Reply> reply = co_await participant.Serve();
+  co_return reply.ok() ? *std::move(reply) : MakeErrorReply(reply.status());
+}
+
+Task<Status> WaitUntilAppendable(LogSession& session, const ShardLeaderPointer& shard,
+                                 TimePoint deadline) {
+  if (!session.CanAppend(shard->id())) {
+    DEED_CO_RETURN_IF_ERROR(co_await session.WaitUntilIdle(deadline));
+  }
+  if (session.Find(shard->id()) != shard) {
+    co_return MakeError(StatusCode::kUnavailable, "the leader of {} has changed",
+                        QuoteText(FormatShardName(shard->namespace_name())));
+  }
+  co_return Status();
+}
+
+}  // namespace deed

@@ -1,0 +1,202 @@
+#include "sharding/resolution.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/errors.h"
+#include "catalog/internal_parts.h"
+#include "catalog/work_budget.h"
+#include "format/shard_name.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxPartBytesPerChange = size_t{2} << 20;
+
+// Returning false ends the visit.
+using PartVisitor = absl::FunctionRef<bool(const PartPointer&)>;
+
+void VisitPrefix(const PartTable& parts, std::string_view prefix, PartVisitor visit) {
+  auto entry = parts.map().lower_bound(GetFirstVisibleName(prefix));
+  while (entry != parts.map().end() && entry->second->name().starts_with(prefix) &&
+         visit(entry->second)) {
+    ++entry;
+  }
+}
+
+// May visit a part twice.
+void VisitRemovedParts(const ResolutionInput& input, PartVisitor visit) {
+  if (!input.is_committed) {
+    return;
+  }
+  for (const std::string& prefix : input.intent.removed().prefixes()) {
+    VisitPrefix(input.parts, prefix, visit);
+  }
+  for (const std::string& name : input.intent.removed().names()) {
+    if (const PartPointer part = input.parts.Find(name); part != nullptr && !visit(part)) {
+      return;
+    }
+  }
+}
+
+// Distributes parts over changes of bounded size.
+class ChangeSequence {
+ public:
+  ChangeSequence(std::vector<Change>& changes, pb::Change header, size_t max_part_count)
+      : changes_(changes), header_(std::move(header)), max_part_count_(max_part_count) {
+    changes_.push_back({header_});
+  }
+
+  void Remove(PartPointer part) { GetChange(*part).removed.push_back(std::move(part)); }
+  void Add(PartPointer part) { GetChange(*part).added.push_back(std::move(part)); }
+
+ private:
+  Change& GetChange(const SerializedPart& part) {
+    if (part_count_ >= max_part_count_ || part_bytes_ >= kMaxPartBytesPerChange) {
+      changes_.push_back({header_});
+      part_count_ = part_bytes_ = 0;
+    }
+    ++part_count_;
+    part_bytes_ += part.bytes().size();
+    return changes_.back();
+  }
+
+  std::vector<Change>& changes_;
+  const pb::Change header_;
+  const size_t max_part_count_;
+  size_t part_count_ = 0;
+  size_t part_bytes_ = 0;
+};
+
+// S37: a dropped part is purged before its name is bound again.
+void PlanPurges(const ResolutionInput& input, const std::vector<PartPointer>& staged,
+                size_t staged_prefix_size, std::vector<Change>& changes) {
+  std::map<uint64_t, std::vector<PartPointer>> dropped_parts;  // By the position of their drop.
+  for (const PartPointer& part : staged) {
+    if (PartPointer dropped = input.parts.FindDropped(part->name().substr(staged_prefix_size))) {
+      dropped_parts[input.parts.FindDropPosition(*dropped)].push_back(dropped);
+    }
+  }
+  for (auto& [position, parts] : dropped_parts) {
+    pb::Change header = input.header;
+    header.set_is_purge(true);
+    header.set_last_index(position);
+    ChangeSequence sequence(changes, header, input.max_parts_per_change);
+    for (PartPointer& part : parts) {
+      sequence.Remove(std::move(part));
+    }
+  }
+}
+
+// Appends the changes that callers see, if there are any.
+void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPointer>& staged,
+                        size_t staged_prefix_size, std::vector<Change>& changes) {
+  const pb::Intent& intent = input.intent;
+  std::vector<PartPointer> removed;
+  VisitRemovedParts(input, [&](const PartPointer& part) { return removed.push_back(part), true; });
+  // The intent removes these too, unless a repair has brought an older part back.
+  for (const PartPointer& part : staged) {
+    if (PartPointer replaced = input.parts.Find(part->name().substr(staged_prefix_size))) {
+      removed.push_back(std::move(replaced));
+    }
+  }
+  std::ranges::sort(removed, {}, &SerializedPart::name);
+  removed.erase(std::ranges::unique(removed).begin(), removed.end());
+  if (removed.empty() && staged.empty() && intent.version_count() == 0 && !intent.has_map()) {
+    return;
+  }
+  const uint32_t shard_number = GetShardNumber(input.header.namespace_name());
+  const pb::Version& first = intent.first_version();
+  const auto get_index = [&](uint64_t provisional_index) {
+    return AdvanceIndex(shard_number, first.index() - 1, provisional_index);
+  };
+  const uint64_t reserved_index =
+      intent.version_count() == 0 ? 0 : get_index(intent.version_count());
+  pb::Change header = input.header;
+  header.set_last_index(
+      AdvanceIndex(shard_number, std::max({input.last_index, reserved_index, intent.min_index()})));
+  header.set_is_move(intent.has_map());
+  header.set_try_id(intent.try_id());
+  ChangeSequence sequence(changes, header, input.max_parts_per_change);
+  for (PartPointer& part : removed) {
+    sequence.Remove(std::move(part));
+  }
+  for (const PartPointer& part : staged) {
+    PartFields fields = part->GetFields();
+    fields.name.remove_prefix(staged_prefix_size);
+    if (!intent.has_map()) {
+      fields.term = first.term();
+      fields.term_nonce = first.term_nonce();
+      fields.index = get_index(fields.index);
+    }
+    fields.bound_index = header.last_index();  // S15: no earlier position shows the part.
+    sequence.Add(SerializePart(fields));
+  }
+}
+
+}  // namespace
+
+bool IsSmallResolution(const ResolutionInput& input) {
+  WorkBudget budget(input.max_parts_per_change);
+  const auto spend = [&](const PartPointer& part) {
+    return budget.SpendOnParts(1) && budget.SpendOnCopying(part->bytes().size());
+  };
+  VisitPrefix(input.parts, GetTryPartName(kStagedPrefix, input.intent.try_id()), spend);
+  VisitRemovedParts(input, spend);
+  return !budget.IsExceeded();
+}
+
+std::vector<Change> PlanResolution(const ResolutionInput& input) {
+  const std::string staged_prefix = GetTryPartName(kStagedPrefix, input.intent.try_id());
+  std::vector<PartPointer> staged;
+  VisitPrefix(input.parts, staged_prefix,
+              [&](const PartPointer& part) { return staged.push_back(part), true; });
+  std::vector<Change> changes;
+  if (input.is_committed) {
+    PlanPurges(input, staged, staged_prefix.size(), changes);
+    PlanVisibleChanges(input, staged, staged_prefix.size(), changes);
+  }
+  pb::Change header = input.header;
+  header.set_is_relocation(true);
+  ChangeSequence sequence(changes, header, input.max_parts_per_change);
+  for (PartPointer& part : staged) {
+    sequence.Remove(std::move(part));
+  }
+  Change& last = changes.back();
+  last.removed.push_back(input.parts.Find(GetTryPartName(kIntentPrefix, input.intent.try_id())));
+  DEED_CHECK(last.removed.back() != nullptr);
+  if (input.is_committed && input.intent.has_map()) {
+    if (PartPointer old_map = input.parts.Find(kMapPartName)) {
+      last.removed.push_back(std::move(old_map));
+    }
+    last.added.push_back(CreateControlPart(kMapPartName, input.intent.map()));
+  }
+  return changes;
+}
+
+Result<std::optional<NamespaceState>> ResolveInMemory(const std::string& shard_name,
+                                                      const NamespaceState& state,
+                                                      const std::set<uint64_t>& try_ids) {
+  std::optional<NamespaceState> resolved;
+  for (const uint64_t try_id : try_ids) {
+    const PartPointer intent_part = state.FindPart(GetTryPartName(kIntentPrefix, try_id));
+    if (intent_part == nullptr) {
+      continue;
+    }
+    NamespaceState& copy = resolved ? *resolved : resolved.emplace(state);
+    ResolutionInput input{{}, copy.part_table(), copy.last_index(), {}, true, SIZE_MAX};
+    input.header.set_namespace_name(shard_name);
+    ParseControlPart(*intent_part, input.intent);
+    pb::Slot slot;
+    slot.set_log_id(try_id);
+    for (const Change& change : PlanResolution(input)) {
+      DEED_RETURN_IF_ERROR(copy.Apply(change, slot));
+    }
+  }
+  return resolved;
+}
+
+}  // namespace deed

@@ -1,0 +1,38 @@
+// The record that ends an intent (S40). Nothing here performs I/O.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/namespace_state.h"
+#include "format/change.h"
+#include "format/shards.pb.h"
+
+namespace deed {
+
+// Owns all that planning reads, so it may move to a worker thread.
+struct ResolutionInput {
+  pb::Change header;  // With the shard, its term and the time.
+  PartTable parts;
+  uint64_t last_index = 0;
+  pb::Intent intent;
+  bool is_committed = false;
+  size_t max_parts_per_change = 0;
+};
+
+// Returns true if planning and appending the record takes at most a few milliseconds.
+bool IsSmallResolution(const ResolutionInput& input);
+
+// The last change removes the intent.
+std::vector<Change> PlanResolution(const ResolutionInput& input);
+
+// Returns a copy of `state` in which the committed `try_ids` are resolved, or nullopt if
+// it has none of their intents. No leader has the positions that this adds, nor their history.
+Result<std::optional<NamespaceState>> ResolveInMemory(const std::string& shard_name,
+                                                      const NamespaceState& state,
+                                                      const std::set<uint64_t>& try_ids);
+
+}  // namespace deed

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "placement/leader_directory.h"
+
+namespace deed {
+
+// Sends the steps of transactions to the leaders of their shards, this node included.
+class ShardCaller {
+ public:
+  ShardCaller(Runtime& runtime, RetentionClock& retention, OwnLog& own_log,
+              LeaderDirectory& directory)
+      : runtime_(runtime), retention_(retention), own_log_(own_log), directory_(directory) {}
+
+  // Establishes a leader if there is none. Repeats the request only after NOT_LEADER. A FAILED
+  // reply becomes the error.
+  Task<Result<pb::Reply>> Call(PeerRequest& request, TimePoint deadline);
+
+ private:
+  Task<Result<pb::Reply>> CallOnce(const ShardId& id, PeerRequest& request, TimePoint deadline);
+
+  Runtime& runtime_;
+  RetentionClock& retention_;
+  OwnLog& own_log_;
+  LeaderDirectory& directory_;
+};
+
+// Returns a request to `shard` about the try, without a step.
+PeerRequest CreateShardRequest(const ShardId& shard, uint64_t try_id);
+
+}  // namespace deed

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "format/serialized_part.h"
+#include "format/shards.pb.h"
+#include "pool/shard_id.h"
+
+namespace deed {
+
+// The share of one shard in one try, at the coordinator. Each step sets one group of fields.
+struct Share {
+  uint32_t generation = 0;
+  pb::ShardRequest::Lock lock;
+
+  pb::ShardReply locked;
+  std::vector<PartPointer> read_parts;
+
+  pb::Intent intent;
+  std::vector<PartPointer> staged_parts;
+
+  pb::Version first_version;
+};
+
+using ShareMap = std::map<ShardId, Share>;
+
+}  // namespace deed

@@ -1,0 +1,177 @@
+#include "sharding/transaction_plan.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "catalog/shard_map.h"
+#include "format/shard_name.h"
+
+namespace deed {
+namespace {
+
+using Lock = pb::ShardRequest::Lock;
+using NameList = google::protobuf::RepeatedPtrField<std::string>;
+
+void SortNames(NameList& names) {
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+}
+
+void AddSource(const pb::Mutation& mutation, Lock& lock) {
+  const auto add_content = [&](const std::string& name) {
+    lock.mutable_scope()->add_names(name);
+    lock.add_content_names(name);
+  };
+  switch (mutation.type()) {
+    case pb::Mutation::SNAPSHOT:
+      lock.set_reads_all_parts(true);
+      lock.set_reads_all_contents(true);
+      [[fallthrough]];
+    case pb::Mutation::DROP:
+      lock.mutable_scope()->add_prefixes(mutation.source_name());
+      break;
+    case pb::Mutation::CONCATENATE:
+      for (const pb::Mutation::Source& source : mutation.sources()) {
+        add_content(source.name());
+      }
+      break;
+    case pb::Mutation::RENAME:
+    case pb::Mutation::CLONE:
+      add_content(mutation.source_name());
+      break;
+    default:
+      lock.mutable_scope()->add_names(mutation.source_name());
+  }
+}
+
+ShardId GetOwner(const std::string& namespace_name, const pb::ShardMap& map,
+                 std::string_view name) {
+  return ShardId(
+      GetShardName(namespace_name, GetShardOfName(map, GetCurrentGeneration(map), name)));
+}
+
+std::string GetNamespace(const ShardId& shard) {
+  return std::string(GetNamespaceOfShard(shard.namespace_name()));
+}
+
+// Gives each namespace a view with only the parts that were read. Its version index is 1 if it was
+// ever written and otherwise 0, so the provisional indexes start just above that.
+void AddViews(ShareMap& shares, PlannerInput& input) {
+  for (auto& [shard, share] : shares) {
+    NamespaceView& view = input.namespaces[GetNamespace(shard)];
+    view.last_index = view.last_index > 0 || share.locked.position().index() > 0 ? 1 : 0;
+    view.log = {share.locked.lock_token()};  // No condition can name a provisional version.
+    for (PartPointer& part : std::exchange(share.read_parts, {})) {
+      DEED_CHECK(view.parts.Insert(std::move(part)).ok());
+    }
+  }
+}
+
+// A drop has read no parts. Each shard finds those with the prefix when it resolves its intent.
+void AddDroppedPrefixes(const pb::Operation& operation, ShareMap& shares) {
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    for (auto& [shard, share] : shares) {
+      if (mutation.type() == pb::Mutation::DROP &&
+          GetNamespace(shard) == mutation.source_namespace()) {
+        share.intent.mutable_removed()->add_prefixes(mutation.source_name());
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Lock GetNamespaceLock(const pb::Operation& operation, const std::string& namespace_name) {
+  Lock lock;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (mutation.source_namespace() == namespace_name) {
+      AddSource(mutation, lock);
+    }
+    if (mutation.target_namespace() != namespace_name) {
+      continue;
+    }
+    if (mutation.type() == pb::Mutation::SNAPSHOT) {
+      lock.set_reads_all_parts(true);
+      lock.mutable_scope()->add_prefixes("");
+    } else {
+      lock.mutable_scope()->add_names(mutation.target_name());
+    }
+  }
+  SortNames(*lock.mutable_scope()->mutable_names());
+  SortNames(*lock.mutable_content_names());
+  return lock;
+}
+
+ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) {
+  ShareMap shares;
+  bool is_bulk = false;
+  for (const auto& [namespace_name, map] : maps) {
+    const Lock whole = GetNamespaceLock(operation, namespace_name);
+    for (const std::string& name : whole.scope().names()) {
+      shares[GetOwner(namespace_name, map, name)].lock.mutable_scope()->add_names(name);
+    }
+    for (const std::string& name : whole.content_names()) {
+      shares[GetOwner(namespace_name, map, name)].lock.add_content_names(name);
+    }
+    if (whole.scope().prefixes().empty()) {
+      continue;
+    }
+    is_bulk = true;
+    for (const uint32_t number : GetShardNumbers(map, GetCurrentGeneration(map))) {
+      Lock& lock = shares[ShardId(GetShardName(namespace_name, number))].lock;
+      *lock.mutable_scope()->mutable_prefixes() = whole.scope().prefixes();
+      lock.set_reads_all_parts(whole.reads_all_parts());
+      lock.set_reads_all_contents(whole.reads_all_contents());
+    }
+  }
+  for (auto& [shard, share] : shares) {
+    share.generation = GetCurrentGeneration(maps.at(GetNamespace(shard)));
+    share.lock.set_mode(is_bulk ? pb::ShardRequest::BULK : pb::ShardRequest::NAMES);
+  }
+  return shares;
+}
+
+pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
+                       const NamespaceMaps& maps, ShareMap& shares) {
+  AddViews(shares, input);
+  std::vector<Change> changes = PlanOperation(operation, input);
+  std::map<std::string, uint64_t> version_counts;
+  for (Change& change : changes) {
+    const std::string& name = change.header.namespace_name();
+    version_counts[name] = std::max(version_counts[name], change.header.last_index());
+    for (const PartPointer& part : change.removed) {
+      Share& share = shares.at(GetOwner(name, maps.at(name), part->name()));
+      // The others are under a dropped prefix.
+      if (std::ranges::binary_search(share.lock.scope().names(), part->name())) {
+        share.intent.mutable_removed()->add_names(std::string(part->name()));
+      }
+    }
+    for (PartPointer& part : change.added) {
+      shares.at(GetOwner(name, maps.at(name), part->name())).staged_parts.push_back(part);
+    }
+  }
+  for (auto& [shard, share] : shares) {
+    share.intent.set_version_count(version_counts[GetNamespace(shard)]);
+  }
+  pb::Receipt& receipt = *changes.back().header.mutable_receipt();
+  if (receipt.refusal() == pb::Receipt::NONE) {
+    AddDroppedPrefixes(operation, shares);
+  }
+  return std::move(receipt);
+}
+
+void AssignVersions(const std::string& home_namespace, const NamespaceMaps& maps,
+                    const ShareMap& shares, pb::Receipt& receipt) {
+  for (pb::Receipt::BoundName& bound : *receipt.mutable_bound_names()) {
+    const std::string& name =
+        bound.namespace_name().empty() ? home_namespace : bound.namespace_name();
+    const ShardId shard = GetOwner(name, maps.at(name), bound.name());
+    const uint64_t provisional_index = bound.version().index();
+    pb::Version& version = *bound.mutable_version() = shares.at(shard).first_version;
+    version.set_index(AdvanceIndex(GetShardNumber(shard.namespace_name()), version.index() - 1,
+                                   provisional_index));
+  }
+}
+
+}  // namespace deed

@@ -1,0 +1,210 @@
+// What callers see of a namespace that is split and joined (S40-S45), on virtual time.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsSupersetOf;
+
+constexpr size_t kNodeCount = 4;
+constexpr size_t kPartCount = 20;
+
+struct ShardTest : testing::Test {
+  ShardTest() {
+    ShardingTuning& tuning = cluster.default_config().tuning.sharding;
+    tuning.split_load = 50;
+    tuning.target_load = 25;
+    tuning.join_delay = 60s;
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
+    }
+    for (size_t index = 0; index < kPartCount; ++index) {
+      names.push_back(fmt::format("p{:02}", index));
+      outcomes.push_back(Publish(*nodes[0], "t", names.back()));
+      EXPECT_THAT(outcomes.back(), IsCommitted());
+    }
+  }
+
+  // Returns the longest latency of a publish meanwhile.
+  Duration SplitUnderLoad() {
+    const uint64_t split_count = GetCounter("shard.splits");
+    const BackgroundLoad load(*nodes[1], "t");
+    cluster.scheduler().RunFor(8s);
+    EXPECT_GT(GetCounter("shard.splits"), split_count);
+    EXPECT_EQ(load.failed_count(), 0);
+    return load.max_latency();
+  }
+
+  void WaitForJoin() {
+    const uint64_t join_count = GetCounter("shard.joins");
+    cluster.scheduler().RunFor(150s);  // A move of the first shard restarts the delay.
+    EXPECT_GT(GetCounter("shard.joins"), join_count);
+  }
+
+  uint64_t GetCounter(const std::string& name) { return cluster.GetCounters().at(name); }
+
+  static Result<PartPage> ListPage(sim::SimNode& node, ListOptions options) {
+    return node.Run(node.core().ListParts("t", std::move(options), node.runtime().GetTime() + 30s));
+  }
+
+  // Returns the names from `page` on.
+  static std::vector<std::string> ReadPages(sim::SimNode& node, Result<PartPage> page) {
+    std::vector<std::string> listed;
+    for (; page.ok(); page = ListPage(node, {.limit = 3, .page_token = page->next_page_token})) {
+      std::ranges::transform(page->parts, std::back_inserter(listed), &PartInfo::name);
+      if (!page->is_truncated) {
+        return listed;
+      }
+    }
+    ADD_FAILURE() << page.status().message();
+    return listed;
+  }
+
+  static std::string ResolveVersion(sim::SimNode& node, const std::string& name,
+                                    std::optional<std::string> version = {}) {
+    const Result<Part> part = node.Run(node.core().Resolve({"t", name, std::move(version)}));
+    return part.ok() ? part->info.version : part.status().message();
+  }
+
+  Transaction CreateMerge(sim::SimNode& node, const std::string& output_name) {
+    Transaction merge{{CreatePut(node, "t", output_name)}};
+    for (size_t index = 0; index < kPartCount; ++index) {
+      merge.mutations.emplace_back(Remove{"t", names[index], outcomes[index].parts[0].version});
+    }
+    return merge;
+  }
+
+  sim::Cluster cluster;
+  std::vector<sim::SimNode*> nodes;
+  std::vector<std::string> names;
+  std::vector<Outcome> outcomes;
+};
+
+TEST_F(ShardTest, ASplitAndAJoinKeepVersionsAndDelayPublishesBriefly) {
+  EXPECT_LT(SplitUnderLoad(), 700ms);
+  const std::vector<std::string> split_names = ListNames(*nodes[2], "t");
+  EXPECT_THAT(split_names, IsSupersetOf(names));
+  EXPECT_EQ(ResolveVersion(*nodes[3], names[7]), outcomes[7].parts[0].version);
+  WaitForJoin();
+  EXPECT_THAT(ListNames(*nodes[2], "t"), IsSupersetOf(split_names));
+  EXPECT_EQ(ResolveVersion(*nodes[3], names[7]), outcomes[7].parts[0].version);
+  EXPECT_THAT(Publish(*nodes[3], "t", names[7]), IsRefused(Reason::kAlreadyExists));
+}
+
+TEST_F(ShardTest, APublishToASplitNamespaceNeedsNoIntent) {
+  SplitUnderLoad();
+  const uint64_t commit_count = GetCounter("shard.commits");
+  for (sim::SimNode* node : nodes) {
+    EXPECT_THAT(Publish(*node, "t", "from " + node->address()), IsCommitted());
+  }
+  EXPECT_EQ(GetCounter("shard.commits"), commit_count);
+}
+
+TEST_F(ShardTest, OnlyOneOfTwoMergesOfTheSameSourcesCommits) {
+  SplitUnderLoad();
+  std::vector<Future<Result<Outcome>>> merges;
+  for (Transaction& merge :
+       std::array{CreateMerge(*nodes[2], "p_a"), CreateMerge(*nodes[3], "p_b")}) {
+    sim::SimNode& node = *nodes[2 + merges.size()];
+    merges.push_back(SpawnFuture(node.tasks(), node.core().Commit(std::move(merge))));
+  }
+  cluster.scheduler().RunFor(5s);
+  const Outcome first = ExpectOutcome(merges[0].Get());
+  const bool is_first = first.kind == OutcomeKind::kCommitted;
+  EXPECT_THAT(is_first ? ExpectOutcome(merges[1].Get()) : first, IsRefused(Reason::kNotFound));
+  EXPECT_THAT(ReadPages(*nodes[0], ListPage(*nodes[0], {.prefix = "p"})),
+              ElementsAre(is_first ? "p_a" : "p_b"));
+}
+
+TEST_F(ShardTest, PagesKeepTheirInstantAcrossASplitAMergeAndAJoin) {
+  const Result<PartPage> before_split = ListPage(*nodes[2], {.prefix = "p", .limit = 3});
+  SplitUnderLoad();
+  const Result<PartPage> after_split = ListPage(*nodes[2], {.prefix = "p", .limit = 3});
+  EXPECT_THAT(Commit(*nodes[3], CreateMerge(*nodes[3], "p_merged")), IsCommitted());
+  WaitForJoin();
+  EXPECT_EQ(ReadPages(*nodes[3], before_split), names);
+  EXPECT_EQ(ReadPages(*nodes[3], after_split), names);
+  const std::string& version = outcomes[5].parts[0].version;
+  EXPECT_EQ(ResolveVersion(*nodes[1], names[5], version), version);
+}
+
+TEST_F(ShardTest, RetriesWaitsAndAbortsFindTheReceiptsOfAllGenerations) {
+  SplitUnderLoad();
+  outcomes.push_back(Publish(*nodes[2], "t", "while split"));
+  WaitForJoin();
+  sim::SimNode& node = cluster.StartNode("new");
+  for (const Outcome& outcome : {outcomes.front(), outcomes.back()}) {
+    const OperationRequest request{"t", outcome.operation_id};
+    const BoundName& part = outcome.parts[0];
+    for (const Outcome& repeated :
+         {ExpectOutcome(node.Run(node.core().WaitForOperation(request))),
+          ExpectOutcome(node.Run(node.core().AbortOperation(request))),
+          Commit(node, {{CreatePut(node, "t", part.name)}, outcome.operation_id})}) {
+      ASSERT_THAT(repeated, IsCommitted());
+      EXPECT_EQ(repeated.parts[0].version, part.version);
+    }
+  }
+}
+
+TEST_F(ShardTest, AnAbortRefusesTheOperationWhateverItsName) {
+  SplitUnderLoad();
+  const OperationId id = nodes[2]->core().CreateOperationId();
+  EXPECT_THAT(ExpectOutcome(nodes[2]->Run(nodes[2]->core().AbortOperation({"t", id}))),
+              IsRefused(Reason::kAborted));
+  for (const std::string& name : names) {
+    EXPECT_THAT(Commit(*nodes[3], {{CreatePut(*nodes[3], "t", "new " + name)}, id}),
+                IsRefused(Reason::kAborted));
+  }
+}
+
+TEST_F(ShardTest, ASnapshotAndADropCoverAllShards) {
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(1s);
+  const std::vector<std::string> all_names = ListNames(*nodes[2], "t");
+  EXPECT_THAT(Commit(*nodes[2], {{Snapshot{"t", "copy"}}}), IsCommitted());
+  EXPECT_THAT(Commit(*nodes[3], {{Drop{"t"}}}), IsCommitted());
+  EXPECT_THAT(ListNames(*nodes[0], "t"), ElementsAre());
+  EXPECT_THAT(Commit(*nodes[1], {{Snapshot{"copy", "t"}}}), IsCommitted());
+  EXPECT_EQ(ListNames(cluster.StartNode("reader", NodeMode::kReadOnly), "t"), all_names);
+  const Result<NamespacePage> page =
+      nodes[0]->Run(nodes[0]->core().ListNamespaces({}, nodes[0]->runtime().GetTime() + 30s));
+  ASSERT_TRUE(page.ok());
+  EXPECT_THAT(page->namespace_names, ElementsAre("copy", "t"));
+}
+
+TEST_F(ShardTest, AReaderSeesACommittedMergeThatNoLeaderHasResolved) {
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(1s);
+  Transaction transaction = CreateMerge(*nodes[2], "p_merged");
+  const OperationId id = transaction.operation_id.emplace(nodes[2]->core().CreateOperationId());
+  const uint64_t commit_count = GetCounter("shard.commits");
+  SpawnFuture(nodes[2]->tasks(), nodes[2]->core().Commit(std::move(transaction)));
+  cluster.scheduler().RunUntil([&] { return GetCounter("shard.commits") > commit_count; });
+  cluster.scheduler().RunFor(15ms);  // The decision is sent, and not proven.
+  for (sim::SimNode* node : nodes) {
+    cluster.CrashNode(*node);
+  }
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  const Outcome merge = ExpectOutcome(reader.Run(reader.core().WaitForOperation({"t", id})));
+  ASSERT_THAT(merge, IsCommitted());
+  EXPECT_EQ(ResolveVersion(reader, "p_merged"), merge.parts[0].version);
+  EXPECT_THAT(ReadPages(reader, ListPage(reader, {.prefix = "p"})), ElementsAre("p_merged"));
+  EXPECT_EQ(ReadPages(reader, ListPage(reader, {.limit = 3})), ListNames(reader, "t"));
+  EXPECT_GT(GetCounter("shard.resolutions_in_memory"), 0);
+}
+
+TEST_F(ShardTest, AListingPrefixDoesNotShowInternalParts) {
+  SplitUnderLoad();
+  EXPECT_THAT(ReadPages(*nodes[0], ListPage(*nodes[0], {.prefix = std::string(1, '\0')})),
+              ElementsAre());
+}
+
+}  // namespace
+}  // namespace deed
