@@ -192,7 +192,7 @@ def test_damaged_run_stops_deletion_until_a_rebuild(manual_cluster, damage):
     cluster.nodes[0].publish("table", "removed", create_large_files()).expect(200)
     cluster.run_deed("gc", "run", "--rounds", 1)
     root_key = run_json(cluster, "inspect", "gc/state")["metadata"]["value"]["index"]
-    run_key = run_json(cluster, "inspect", root_key)["metadata"]["tiers"][0]["runs"][0]["object"]
+    run_key = run_json(cluster, "inspect", root_key)["metadata"]["base"]["runs"][0]["object"]
     getattr(pool, damage)(run_key)
     remove_part(cluster.nodes[0], "removed")
 
