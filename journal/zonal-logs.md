@@ -34,6 +34,9 @@ The age limit must hold across both buckets of the quorum: one may be checked be
 The fallback to the standard bucket cannot be safe for a restored process. Its earlier run's segment may exist only in the two unreachable
 buckets. `REACH_RESTORE_WITH_FALLBACK_FAILS` shows the trace. The fallback stays, and waits 2 s so that stale connections alone rarely start it.
 
+At first any decided request ended the fallback, including a slot check that found the writer's own copy in the one remaining bucket. Each later segment
+then waited 2 s again: p50 was 1,832 ms in `double_zonal_outage` on three nodes. Now only two answers end it, and p50 / p99 is 98 / 206 ms.
+
 ## Disputed slots
 
 The first model let a reader that finds one copy create it in the standard bucket. With a restored writer that is wrong: its other segment can

@@ -138,7 +138,8 @@ class SlotScenario {
     co_return is_collectable;
   }
 
-  // One bucket may get the write at once. The others get it after the deletion.
+  // One bucket may get the write at once. The others get it, and its read-backs, after the
+  // deletion.
   Task<> DelayWrite(ZonalLog& life, TaskScope& scope) {
     cluster_.zonal_buckets().SetFaults({});
     is_write_delayed_ = true;
@@ -148,7 +149,7 @@ class SlotScenario {
   }
 
   Duration InterceptEvent(const StoreEvent& event) {
-    const bool is_delayed = is_write_delayed_ && event.method == kPut && !event.is_reply &&
+    const bool is_delayed = is_write_delayed_ && event.method != kDelete && !event.is_reply &&
                             event.key.ends_with(slot_.ToKey()) && delayed_write_count_++ > 0;
     return is_delayed ? 3 * kMaxCheckAge : Duration::zero();
   }

@@ -44,10 +44,14 @@ ZonalLog::ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Duration fal
 
 template <typename T, typename Predicate>
 Task<bool> ZonalLog::WaitBeforeFallback(FanOut<T>& results, Predicate is_decided) {
-  co_await results.changed().WaitUntil(
-      [&] { return is_decided() || results.CountErrors() >= kZonalQuorum; },
-      runtime_.GetTime() + (is_in_fallback_ ? Duration::zero() : fallback_delay_));
-  SetFallback(!is_decided());
+  if (!is_in_fallback_) {
+    co_await fallback_started_.RunUntilNotified(results.changed().WaitUntil(
+        [&] { return is_decided() || results.CountErrors() >= kZonalQuorum; },
+        runtime_.GetTime() + fallback_delay_));
+  }
+  if (!is_decided()) {
+    StartFallback();
+  }
   co_return is_decided();
 }
 
@@ -86,7 +90,7 @@ Task<Result<GetReply>> ZonalLog::CheckSlot(std::string key, TimePoint deadline) 
   Result<SlotCopy> stored = SlotCopy();
   if (!co_await WaitBeforeFallback(copies, is_decided)) {
     stored = co_await ReadSlotCopy(standard_, request, deadline);
-    SetFallback(is_in_fallback_ && !is_decided());
+    is_in_fallback_ = is_in_fallback_ && copies.CountValues() < kZonalQuorum;
   }
   if (const GetReply* object = FindObject(copies)) {
     co_return *object;
@@ -127,8 +131,8 @@ bool ZonalLog::IsOwnAndOpen(const pb::Head& mirror) const {
 
 Task<Result<bool>> ZonalLog::ReadMirror(size_t index) {
   ZonalBucket& bucket = *set_.buckets.at(index);
-  const Result<Revision<pb::Head>> mirror =
-      co_await ReadRegister<pb::Head>(bucket.pool(), GetHeadKey(log_), kNoDeadline);
+  const Result<Revision<pb::Head>> mirror = co_await ReadRegister<pb::Head>(
+      bucket.pool(), GetHeadKey(log_), {kNoDeadline, Priority::kLog});
   if (mirror.code() == StatusCode::kCorrupt) {
     std::ignore = co_await bucket.CheckIdentity(kNoDeadline);  // Reports the loss of the bucket.
   }
@@ -154,8 +158,8 @@ Task<Result<bool>> ZonalLog::WriteCopy(size_t index, Attempt attempt) {
   const TimePoint start_time = runtime_.GetTime();
   TaskScope scope(runtime_);
   const Future<Result<bool>> check = SpawnFuture(scope, ReadMirror(index));
-  const AttemptOutcome outcome =
-      co_await ResolveAttempt(set_.buckets.at(index)->pool(), std::move(attempt), kNoDeadline);
+  const AttemptOutcome outcome = co_await ResolveAttempt(
+      set_.buckets.at(index)->pool(), std::move(attempt), {kNoDeadline, Priority::kLog});
   if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
     co_return unresolved->cause;
   }
@@ -177,7 +181,7 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteStandardCopy(Attempt attempt) {
 
 Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes, TimePoint start_time) {
   co_await votes.changed().WaitUntil([&] { return IsDecided(votes); });
-  SetFallback(false);
+  is_in_fallback_ = false;
   if (HasVeto(votes)) {
     co_return WriteOutcome::kEnded;
   }
@@ -187,8 +191,9 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WaitForVotes(Votes& votes, TimePoint star
                                                            : WriteOutcome::kChecked;
 }
 
-void ZonalLog::SetFallback(bool is_in_fallback) {
-  if (!std::exchange(is_in_fallback_, is_in_fallback) && is_in_fallback) {
+void ZonalLog::StartFallback() {
+  if (!std::exchange(is_in_fallback_, true)) {
+    fallback_started_.NotifyAll();
     runtime_.Count<"zonal.fallbacks">();
     GetLogger().warn(
         "two zonal buckets do not answer; log {} uses the standard bucket until they do",

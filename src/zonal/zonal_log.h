@@ -49,7 +49,7 @@ class ZonalLog {
   // Returns false, and starts the fallback, unless `is_decided` holds in time.
   template <typename T, typename Predicate>
   Task<bool> WaitBeforeFallback(FanOut<T>& results, Predicate is_decided);
-  void SetFallback(bool is_in_fallback);
+  void StartFallback();
 
   PoolAccess& standard_;
   Runtime& runtime_ = standard_.runtime;
@@ -57,7 +57,8 @@ class ZonalLog {
   const LogId log_;
   const Duration fallback_delay_;
   pb::Head proposed_;
-  bool is_in_fallback_ = false;
+  bool is_in_fallback_ = false;  // Only the answers of two buckets end it.
+  Condition fallback_started_;
   // The mirror existed while the bucket had its identity, so it now stands for that identity (S51).
   std::array<bool, kZonalBucketCount> has_mirror_{};
   SingleFlight<size_t> mirror_creations_{runtime_};

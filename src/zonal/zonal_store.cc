@@ -97,7 +97,7 @@ Task<Status> ZonalStore::LoadDescription(LogId log, TimePoint deadline) {
   Result<pb::ZonalSet> description =
       co_await ReadMessage<pb::ZonalSet>(standard_, key, ObjectKind::kZonalSet, deadline);
   if (description.ok()) {
-    descriptions_.try_emplace(number, *std::move(description));
+    descriptions_.try_emplace(number, *description);
   } else if (IsDamage(description.code())) {
     DEED_CO_RETURN_IF_ERROR(co_await RefreshConfig(deadline));
   }
