@@ -126,6 +126,8 @@ def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
         match key.split("/"):
             case ["pool" | "secret" | "members" | "namespaces" | "probe", *_] | ["logs", _, "head"]:
                 pass
+            case ["unloaded", _]:  # A dropped namespace is listed until its receipts expire.
+                pass
             case ["zonal", *_]:  # A lost bucket keeps its cleanups pending.
                 pass
             case ["logs", log_id, "checkpoints", _] if log_id in open_log_ids:
