@@ -48,7 +48,7 @@ void RateController::RecordReply(TimePoint now, double cost, double throttled_fr
 void RateController::SetMinLimit(TimePoint now, double min_limit) {
   // The caller's estimate lags, and falls as this limit rises, so a full step would oscillate.
   const double damped = std::min((min_limit_ + min_limit) / 2, 2 * limit_);
-  min_limit_ = std::clamp(GetLimit(now) ? damped : min_limit, kMinLimit, kMaxLimit);
+  min_limit_ = std::clamp(GetLimit(now) ? damped : min_limit, floor_, kMaxLimit);
   limit_ = std::max(limit_, min_limit_);
 }
 
@@ -88,7 +88,7 @@ void RateController::AdjustLimit(double cost, double throttled_fraction) {
   }
   const double limit = limit_ * std::exp(gain * change);
   if (recent_throttled_fraction_ > kFullGainThrottledFraction) {
-    min_limit_ = std::clamp(limit, kMinLimit, min_limit_);
+    min_limit_ = std::clamp(limit, floor_, min_limit_);
   }
   limit_ = std::clamp(limit, min_limit_, kMaxLimit);
 }

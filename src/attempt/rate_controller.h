@@ -18,8 +18,10 @@ class RateController {
  public:
   static constexpr double kMinLimit = 1;
 
-  // The limit is removed once it has delayed no request for `idle_timeout`.
-  explicit RateController(Duration idle_timeout) : idle_timeout_(idle_timeout) {}
+  // The limit is removed once it has delayed no request for `idle_timeout`, and is never below
+  // `floor`. It rises with each reply, so it recovers slowly from a low floor.
+  explicit RateController(Duration idle_timeout, double floor = kMinLimit)
+      : idle_timeout_(idle_timeout), floor_(floor) {}
 
   // `throttled_fraction` is 0 or 1, except for a request with several keys.
   void RecordReply(TimePoint now, double cost, double throttled_fraction);
@@ -40,8 +42,9 @@ class RateController {
   void AdjustLimit(double cost, double throttled_fraction);
 
   const Duration idle_timeout_;
-  double min_limit_ = kMinLimit;
-  double limit_ = kMinLimit;
+  const double floor_;
+  double min_limit_ = floor_;
+  double limit_ = floor_;
   std::optional<TimePoint> last_use_time_;  // Unset before the first limit.
 
   // Without a limit: the recent rate, and a CUSUM of the throttled replies.

@@ -19,9 +19,10 @@ struct ShedRequest {};
 // fair order of their priorities. It must outlive its waiters.
 class RequestLimiter {
  public:
-  // `kind` is a plural noun for messages. See RateController for `idle_timeout`.
-  RequestLimiter(Runtime& runtime, std::string_view kind, Duration idle_timeout)
-      : runtime_(runtime), kind_(kind), controller_(idle_timeout) {}
+  // `kind` is a plural noun for messages. See RateController for `idle_timeout` and `floor`.
+  RequestLimiter(Runtime& runtime, std::string_view kind, Duration idle_timeout,
+                 double floor = RateController::kMinLimit)
+      : runtime_(runtime), kind_(kind), controller_(idle_timeout, floor) {}
 
   // Does not suspend while the rate is unlimited. Fails with kOverloaded at `deadline`. A kData
   // request waits for only half of its time, and fails at once if the queue is longer than that.

@@ -136,10 +136,11 @@ class Resolution {
 
   bool TransmitSpareCopy(RetryBudget& budget) {
     std::optional<Permit> permit = TryAcquireHedgePermit(pool_, pool_.controller->writes(), budget);
-    if (permit) {
-      StartTransmission(*std::move(permit));
+    if (!permit) {
+      return false;
     }
-    return permit.has_value();
+    StartTransmission(*std::move(permit));
+    return true;
   }
 
   void StartSpareReadBack() {

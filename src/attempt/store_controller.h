@@ -79,7 +79,8 @@ class StoreController {
 
  private:
   Runtime& runtime_;
-  RequestLimiter reads_{runtime_, "reads", 5s};
+  // A node needs a few reads a second to open a log or to find a leader.
+  RequestLimiter reads_{runtime_, "reads", 5s, 4};
   RequestLimiter writes_{runtime_, "writes", 5s};
   // The limit outlasts the pause between two collector rounds.
   RequestLimiter deletes_{runtime_, "deletes", 10min};

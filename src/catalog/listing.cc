@@ -124,7 +124,8 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
 
 void RemovedEntries::Add(const PartPointer& part) {
   const std::string_view name = part->name();
-  if (!name.starts_with(list_.prefix())) {
+  // An earlier scan of the page has listed such a part, which must not use up this scan's limit.
+  if (!name.starts_with(list_.prefix()) || name <= list_.scan_after()) {
     return;
   }
   const std::string_view key = FindCommonPrefix(name, list_).value_or(name);
