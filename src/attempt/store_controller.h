@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "attempt/latency_tracker.h"
+#include "attempt/repeat_budget.h"
 #include "attempt/request_limiter.h"
 #include "base/log_throttle.h"
 #include "deed/node.h"
@@ -59,6 +60,7 @@ class StoreController {
   // Returns true if large writes are much slower than small requests and their size explain, so
   // that optional bytes would delay the others.
   bool IsBandwidthScarce() const;
+  RepeatBudget& repeat_budget() { return repeat_budget_; }
   void RecordWriteLatency(Duration latency, size_t size_bytes);
   void RecordReadLatency(Duration latency, size_t size_bytes);
 
@@ -91,6 +93,7 @@ class StoreController {
   int rejected_segment_count_ = 0;
   Condition segment_resolved_;
 
+  RepeatBudget repeat_budget_;
   LatencyTracker small_reads_{30ms};
   LatencyTracker small_writes_{60ms};
   LatencyTracker large_writes_{60ms};

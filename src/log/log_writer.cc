@@ -270,10 +270,10 @@ void LogWriter::CloseBatch() {
 // S29. The oldest segment comes first, since all later ones wait for it.
 void LogWriter::AddCopies() {
   const uint64_t own_sequence = slots_.closed_position();
-  if (sent_position_ < own_sequence || !CanAffordRepeats()) {
+  if (sent_position_ < own_sequence) {
     return;
   }
-  size_t remaining_bytes = options_.max_repeated_bytes;
+  size_t remaining_bytes = GetRepeatBudget();
   for (uint64_t sequence = slots_.durable_position(); sequence < own_sequence; ++sequence) {
     if (slots_.IsDurable(sequence) ||
         own_sequence - sequence > slots_.GetRepeatDistance(sequence)) {
@@ -309,13 +309,18 @@ uint32_t LogWriter::ChooseRepeatDistance() {
     overlap_count_ = std::max(overlap_count_ - 1, 0);
   }
   const bool is_busy = overlap_count_ >= options_.min_overlap_count && !IsOpenBatchEmpty();
-  return is_busy && CanAffordRepeats() ? options_.repeat_distance : 0;
+  // The next segment will be about as large as this one.
+  return is_busy && GetRepeatBudget() > open_batch_.total_bytes / 2 ? options_.repeat_distance : 0;
 }
 
-bool LogWriter::CanAffordRepeats() const {
-  return zonal_ == nullptr && !pool_.controller->reads().IsLimited() &&
-         !pool_.controller->IsBandwidthScarce() &&
-         !pool_.cpu_load->IsScarce(pool_.runtime.GetTime());
+size_t LogWriter::GetRepeatBudget() const {
+  StoreController& controller = *pool_.controller;
+  const TimePoint now = pool_.runtime.GetTime();
+  if (zonal_ != nullptr || controller.reads().IsLimited() || controller.IsBandwidthScarce() ||
+      pool_.cpu_load->IsScarce(now)) {
+    return 0;
+  }
+  return std::min(options_.max_repeated_bytes, controller.repeat_budget().GetBytes(now));
 }
 
 LogWriter::ClosedBatch& LogWriter::GetClosedBatch(uint64_t sequence) {

@@ -142,7 +142,7 @@ class LogWriter {
   void CloseBatch();
   void AddCopies();
   uint32_t ChooseRepeatDistance();
-  bool CanAffordRepeats() const;
+  size_t GetRepeatBudget() const;
   ClosedBatch& GetClosedBatch(uint64_t sequence);
   const ClosedBatch& GetClosedBatch(uint64_t sequence) const;
   void RecordProof(uint64_t sequence);

@@ -143,6 +143,12 @@ pb::Grant AdmissionController::GrantCredits(const FlowKey& key, uint64_t used_co
   return grant;
 }
 
+void AdmissionController::RecordTransit(Duration transit, size_t payload_bytes) {
+  if (payload_bytes <= tuning_.min_inline_limit_bytes) {
+    pool_.controller->repeat_budget().RecordTransit(runtime_.GetTime(), transit);
+  }
+}
+
 AdmissionStatus AdmissionController::GetStatus() {
   AdmissionStatus status{.queue_delay_ms = static_cast<uint64_t>(pool_.cpu_load->queue_delay / 1ms),
                          .queued_request_count = scheduler_.clients().queue().size() +

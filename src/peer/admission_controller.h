@@ -49,6 +49,9 @@ class AdmissionController {
   // Applies the grant of a leader on another node.
   void ObeyGrant(const pb::Grant& grant, CreditWindow& window);
 
+  // `transit` is the time of a call without the time that its callee took.
+  void RecordTransit(Duration transit, size_t payload_bytes);
+
   // --- The leader.
 
   // Returns true if a request may be executed at once. Otherwise call WaitAsLeader.

@@ -62,10 +62,12 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   Result<pb::Reply> reply = co_await peers_.Call(route.address, request, deadline);
   const TimePoint now = runtime_.GetTime();
   if (reply.ok() && reply->has_grant()) {
-    runtime_.RecordStage<"peer.transit">(now - send_time - reply->service_time_us() * 1us);
+    const Duration transit = now - send_time - reply->service_time_us() * Duration(1us);
+    runtime_.RecordStage<"peer.transit">(transit);
+    admission_.RecordTransit(transit, request.payload.size());
     if (request.payload.size() >= kMinTransitSampleBytes) {
-      window->LimitByTransitDelay(now - send_time - reply->service_time_us() * Duration(1us),
-                                  request.message.used_credit_count(), *reply->mutable_grant());
+      window->LimitByTransitDelay(transit, request.message.used_credit_count(),
+                                  *reply->mutable_grant());
     }
     admission_.ObeyGrant(reply->grant(), *window);
   }
