@@ -40,7 +40,11 @@ Task<> HealthMonitor::Run() {
     const bool was_congested = is_congested();
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
     congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count);
-    capacity_ = std::min(tuning_.capacity, capacity_ * kCapacityGrowthPerSample);
+    // Fewer logs concentrate their bytes on a few machines, so they need a network without queues.
+    const bool has_spare_bandwidth =
+        dependencies_.pool.controller->repeat_budget().GetBytes(now) >= RepeatBudget::kMaxBytes / 4;
+    capacity_ = std::min({tuning_.capacity, capacity_ * kCapacityGrowthPerSample,
+                          has_spare_bandwidth ? tuning_.capacity : tuning_.safe_capacity});
     if (is_congested() && !was_congested) {
       capacity_ = std::min(capacity_,
                            std::max(tuning_.busy_load, dependencies_.traffic.GetTotalLoad() / 2));

@@ -56,7 +56,7 @@ class HealthMonitor {
   Runtime& runtime_ = dependencies_.pool.runtime;
   const PlacementTuning& tuning_ = dependencies_.policy.tuning();
   CongestionDetector congestion_{tuning_.max_thread_lag};
-  double capacity_ = tuning_.capacity;
+  double capacity_ = std::min(tuning_.capacity, tuning_.initial_capacity);
   bool is_store_path_slow_ = false;
   Duration degraded_duration_{};
   TimePoint recovery_time_;  // Of the current or last degradation.

@@ -25,6 +25,9 @@ struct PlacementTuning {
   Duration min_tenure = 2s;
   // The load up to which a leader adopts shards.
   double capacity = 1100;
+  // The same while the network has queues, and at the start. See journal/standard-fleet.md.
+  double safe_capacity = 380;
+  double initial_capacity = safe_capacity;
   // Above this load a log writes at its flush interval, so further records cost no requests.
   double busy_load = 80;
 

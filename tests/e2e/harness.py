@@ -224,6 +224,9 @@ class Cluster:
         """Replaces the emulator's fault settings; no argument clears them."""
         self._launcher.set_store_faults([faults] if faults else [])
 
+    def set_fault_rules(self, rules):
+        self._launcher.set_store_faults(list(rules))
+
     def get_store_statistics(self):
         return self._launcher.get_store_statistics()
 

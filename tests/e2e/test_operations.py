@@ -23,7 +23,7 @@ def restart_gracefully(cluster, node):
     cluster.restart_node(node)
 
 
-def test_sigterm_hands_namespaces_to_the_least_loaded_peers(start_cluster):
+def test_sigterm_hands_namespaces_to_peers_and_prefers_the_least_loaded(start_cluster):
     cluster = start_cluster(3, "--in-memory", "--no-gc")
     leaving, busy, idle = cluster.nodes
     files = create_files()
@@ -31,7 +31,9 @@ def test_sigterm_hands_namespaces_to_the_least_loaded_peers(start_cluster):
         (leaving if index < 8 else busy).publish(f"t{index}", "part", files).expect(200)
     leaving.kill(signal.SIGTERM)
     # No request has reached the peers, so only the handover can have moved the namespaces.
-    assert [len(node.get_status()["led_namespaces"]) for node in [busy, idle]] == [6, 6]
+    busy_count, idle_count = (len(node.get_status()["led_namespaces"]) for node in [busy, idle])
+    assert busy_count + idle_count == 12
+    assert 4 <= busy_count <= idle_count
     assert all(idle.read_part(f"t{index}", "part") == files for index in range(12))
     assert all(len(cluster.read_log(node).splitlines()) == 1 for node in cluster.nodes)
 
@@ -121,9 +123,12 @@ def test_status_shows_every_member_and_the_collector(start_cluster):
 def test_embedded_read_asks_the_leader_and_writes_nothing(start_cluster):
     cluster = start_cluster(1, "--no-gc")
     cluster.nodes[0].publish("table", "part", {"f": b"1"}).expect(200)
-    # A reader that loaded the namespace would need this log's segments.
+    # A reader that loaded the namespace would need this log's segment or checkpoint.
     log_id = cluster.nodes[0].get_status()["log_id"]
-    cluster.set_faults(error_before_apply=1, methods=["GET"], key_prefix=f"pool/logs/{log_id}/0")
+    cluster.set_fault_rules(
+        {"error_before_apply": 1, "methods": ["GET"], "key_prefix": f"pool/logs/{log_id}/{name}"}
+        for name in ("000000000000", "checkpoints/")
+    )
     assert cluster.run_deed("ls", "table", "--timeout", 10).stdout.startswith(b"part\t")
     assert len(json.loads(cluster.run_deed("status", "--json").stdout)["members"]) == 1
     cluster.nodes[0].kill()
