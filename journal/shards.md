@@ -19,14 +19,18 @@ The rejected designs below were rejected on paper. Only the chosen one was built
 | Who plans? | The home, on a view with only the locked parts. The planner is unchanged. | Each participant its own share: a rename or a concatenation needs both sides. |
 | Deadlock | Release all locks, and wait for the conflicting one first. Bulk tries queue. | Wait-die needs priorities and still aborts; sorted locking costs one round trip per shard. |
 | Commit | Two store round trips | Parallel commits would save one, but recovery must then fence every participant. |
-| The instant of a listing | Read all positions twice, with leases that only help | Comparing appended with proven positions needs no pause. But a reader of the store can see a record before its leader has the proof, and then publish to another shard, which that rule would miss. It also leaves committed intents inside the cut. |
+| The instant of a listing | Read all positions twice, and wait in between until they are in effect. Leases only help. | Comparing appended with proven positions needs no pause. But a reader of the store can see a record before its leader has the proof, and then publish to another shard, which that rule would miss. It also leaves committed intents inside the cut. |
 | Load of a split table | The first shard's, times the count | Reports from all shards: more messages for the same number, unless one name is hot. |
 
 A part's version is reserved at the prepare, since the receipt states it, but the part appears at the resolution. So a
 part also has a `bound_index`; without it, a later page of a listing would show a part that the first page lacked.
 
-## Mistakes that reading the code found
+## What went wrong
 
+- The first cut did not wait for its positions to take effect, so that writes paused for only two network round trips. The
+  history checker found a listing that showed a stalled publish but not a later, acknowledged one of another shard, while the
+  store still showed the opposite. The model had missed it, because its records take effect at once. The fix costs each listing
+  of a split table a pause of one store write.
 - A new generation first started above the receipts of the shards that took part. A child that had been retired earlier could
   have a newer receipt, so the start must also be at least that of the previous generation.
 - The repacker identified a part by its version index. Staged parts share provisional indexes.

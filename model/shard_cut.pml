@@ -8,8 +8,8 @@
  * Bounds: 2 shards, 2 publishes, 1 transaction, 1 listing with any number of tries.
  *
  * Abstractions:
- *   - Records take effect at once, and leaders do not change: a position names its log, and the
- *     last round is a read under S15.
+ *   - Records take effect at once, and leaders do not change: a position names its log, the first
+ *     round waits until its position is in effect, and the last round is a read under S15.
  *   - The leases may end at any time, so they are omitted.
  */
 

@@ -13,7 +13,7 @@ struct ShardingTuning {
 
   // The leases of a listing's first try. Each further try doubles them.
   Duration drain_lease = 500ms;
-  Duration pause_lease = 20ms;
+  Duration pause_lease = 400ms;
 
   // See ShardPolicy. A load is in operations per second.
   Duration load_interval = 1s;
