@@ -36,3 +36,36 @@ part also has a `bound_index`; without it, a later page of a listing would show 
 - The repacker identified a part by its version index. Staged parts share provisional indexes.
 - A reader that met a committed intent first sent the resolution itself. That let a read take a shard over, and a read-only
   node could not read an acknowledged rename after all nodes had crashed. Readers of the store now resolve it in memory.
+- A participant first rejected a prepare while its log was full. A large intent filled that log itself, so it failed in every try.
+
+## Measurements
+
+All runs have the whole reference workload in one table, and one seed. A merge includes the publish under `tmp_` that half
+of the merges start with. Latencies are p50 / p99 in ms. They were taken before the last two fixes above.
+
+| Run | Shards | Publish | Merge | $ per million |
+|---|---|---|---|---|
+| `deed-load-sim one_table`, 2,400 parts/s on 18 nodes | `--max-shards 1` | 95 / 157 | 153 / 272 | 0.34 |
+| | Split | 74 / 133 | 236 / 417 | 1.07 |
+| The same with 4,000 parts/s on 30 nodes | Split | 78 / 136 | 244 / 425 | 0.84 |
+| `deed bench`, 2,000 parts/s on 6 processes of a busy 32-core machine | `--max-shards 1` | 96 / 159 | 154 / 264 | 0.42 |
+| | Split, while the machine was busier | 89 / 186 | 291 / 534 | 1.04 |
+
+So one leader wins on cost and on merges for as long as it keeps up. Shards lower the publish latency in the simulator, since
+smaller segments are written sooner, and remove the leader's limit. The threshold of 1,500 favors latency.
+
+| Event | Result |
+|---|---|
+| A split or a join of a small table (`ShardTest`) | The transaction takes 214 to 245 ms. |
+| An idle table gets 4,000 parts/s (`one_table_burst`) | p99 354 ms in the first 5 s, and 127 ms in the next. The slowest publish takes 634 ms. |
+| One of its leaders is killed (`one_table_killed_leader`) | Publish p99 recovers after 0.75 s, and the slowest takes 900 ms. |
+| 1,000 renames a second across 96 tables (`CrossNamespaceTest`, no CPU costs) | 219 / 316 ms, and no table moves. |
+| An idle table gets 20,000 parts/s on 100 nodes | Missed: p99 is still 7.9 s after 10 s, and 81% of the parts commit within the 15 s. |
+| 40,000 parts/s on 300 nodes, reached within a warm-up of 12 s | Missed: 69% commit, at a p99 of 10.8 s. |
+
+In both misses, a further split of shards that were already overloaded failed. A leader sees only the load that it serves,
+so the first split is too small.
+
+Counting the load of a leader with a standing queue five times raised the 81% to 98.5%, and p99 was 3.5 s after 10 s. But the
+burst of 4,000 parts/s also had such a queue, and then cost $1.22 instead of $0.88, with a merge p99 of 680 instead of 517 ms.
+That change is not kept. Callers that report how many operations wait for a credit would show the demand directly.

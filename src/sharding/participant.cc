@@ -36,6 +36,11 @@ class Participant {
         deadline_(deadline) {}
 
   Task<Result<pb::Reply>> Serve() {
+    // A rejection would repeat in each try whose own earlier requests have filled the log.
+    if (LogWriter& writer = session_.writer(); step_.has_prepare() && writer.IsOverloaded()) {
+      DEED_CO_RETURN_IF_ERROR(
+          co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline_));
+    }
     if (shard_->is_partial()) {
       DEED_CO_RETURN_IF_ERROR(co_await LoadLockedNames());
     }
@@ -172,9 +177,6 @@ class Participant {
       pb::Reply reply = MakeReply(pb::Reply::STALE_PIN);
       reply.set_min_epoch(session_.min_epoch());
       co_return reply;
-    }
-    if (session_.writer().IsOverloaded()) {
-      co_return MakeError(StatusCode::kOverloaded, "the log of a participant is full");
     }
     Change change = shard_->CreateChange();
     change.header.set_is_relocation(true);
