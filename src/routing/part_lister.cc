@@ -34,8 +34,18 @@ Task<Result<PartPage>> PartLister::ListPage(std::string namespace_name, ListOpti
   const TokenCodec codec(pool_id_, namespace_name);
   pb::RevisionToken revision;
   DEED_CO_ASSIGN_OR_RETURN(pb::Request::List list, codec.DecodeOptions(options, revision));
-  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                           co_await ReadAllShards(namespace_name, list, revision, deadline));
+  const bool is_first_page = revision.shards().empty();
+  Result<pb::Reply> result = co_await ReadAllShards(namespace_name, list, revision, deadline);
+  // A cut can expire before its first page is read, such as when a leader resolves one of its
+  // tries.
+  while (is_first_page && result.code() == StatusCode::kExpired && !revision.shards().empty()) {
+    if (runtime_.GetTime() >= deadline) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout before the first page of the listing");
+    }
+    revision.Clear();
+    result = co_await ReadAllShards(namespace_name, list, revision, deadline);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, std::move(result));
   PartPage page{.is_truncated = reply.is_truncated(),
                 .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()},
                 .revision = codec.EncodeRevision(revision)};
