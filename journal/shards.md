@@ -69,3 +69,8 @@ so the first split is too small.
 Counting the load of a leader with a standing queue five times raised the 81% to 98.5%, and p99 was 3.5 s after 10 s. But the
 burst of 4,000 parts/s also had such a queue, and then cost $1.22 instead of $0.88, with a merge p99 of 680 instead of 517 ms.
 That change is not kept. Callers that report how many operations wait for a credit would show the demand directly.
+
+## Mutants
+
+The simulator catches the 14 mutants of S40 to S45. One that omits `bound_index` survived about 6,000 seeds, so a test in
+`tests/node/shard_test.cc` covers that case instead.

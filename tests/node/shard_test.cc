@@ -135,6 +135,25 @@ TEST_F(ShardTest, PagesKeepTheirInstantAcrossASplitAMergeAndAJoin) {
   EXPECT_EQ(ResolveVersion(*nodes[1], names[5], version), version);
 }
 
+// The rename reserves its version before the publish gets one, and is resolved after the first
+// page.
+TEST_F(ShardTest, ALaterPageOmitsAPartThatWasOnlyStagedAtTheFirst) {
+  ASSERT_THAT(Publish(*nodes[1], "a", "source"), IsCommitted());
+  SpawnFuture(nodes[1]->tasks(), nodes[1]->core().Commit({{Rename{"a", "source", "p_new", "t"}}}));
+  const uint64_t commit_count = GetCounter("shard.commits");
+  cluster.scheduler().RunUntil([&] { return GetCounter("shard.commits") > commit_count; });
+  nodes[1]->runtime().Pause();  // Before it has sent its decision.
+  ASSERT_THAT(Publish(*nodes[0], "t", "other"), IsCommitted());
+  const Result<PartPage> first_page = ListPage(*nodes[0], {.prefix = "p0", .limit = 3});
+  ASSERT_TRUE(first_page.ok());
+  nodes[1]->runtime().Resume();
+  cluster.scheduler().RunFor(5s);
+  EXPECT_THAT(ListNames(*nodes[0], "t"), testing::Contains("p_new"));
+  EXPECT_EQ(
+      ReadPages(*nodes[0], ListPage(*nodes[0], {.prefix = "p", .revision = first_page->revision})),
+      names);
+}
+
 TEST_F(ShardTest, RetriesWaitsAndAbortsFindTheReceiptsOfAllGenerations) {
   SplitUnderLoad();
   outcomes.push_back(Publish(*nodes[2], "t", "while split"));
