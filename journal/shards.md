@@ -46,7 +46,7 @@ of the merges start with. Latencies are p50 / p99 in ms. They were taken before 
 | Run | Shards | Publish | Merge | $ per million |
 |---|---|---|---|---|
 | `deed-load-sim one_table`, 2,400 parts/s on 18 nodes | `--max-shards 1` | 95 / 157 | 153 / 272 | 0.34 |
-| | Split | 74 / 133 | 236 / 417 | 1.07 |
+| | `--max-shards 64` | 74 / 133 | 236 / 417 | 1.07 |
 | The same with 4,000 parts/s on 30 nodes | Split | 78 / 136 | 244 / 425 | 0.84 |
 | `deed bench`, 2,000 parts/s on 6 processes of a busy 32-core machine | `--max-shards 1` | 96 / 159 | 154 / 264 | 0.42 |
 | | Split, while the machine was busier | 89 / 186 | 291 / 534 | 1.04 |
@@ -69,6 +69,13 @@ so the first split is too small.
 Counting the load of a leader with a standing queue five times raised the 81% to 98.5%, and p99 was 3.5 s after 10 s. But the
 burst of 4,000 parts/s also had such a queue, and then cost $1.22 instead of $0.88, with a merge p99 of 680 instead of 517 ms.
 That change is not kept. Callers that report how many operations wait for a credit would show the demand directly.
+
+## Splitting is off by default
+
+On 300 real nodes with the reference workload, and with leaders at their writers, shards had a publish p99 of 220 to 257 ms
+in calm seconds. But it was 1.4 to 2.5 s whenever a degraded node moved a shard, and 763 ms overall. One leader had 266 and
+690 ms in two runs. With shards on merged logs, the fleet collapsed. So `max-shards` is 1, and only the commit across
+namespaces is always in use.
 
 ## Mutants
 

@@ -85,7 +85,9 @@ struct NodeOptions {
   // in kReadOnly mode needs no upgrade.
   bool upgrades_pool = true;
   // The most shards into which this server splits a busy namespace that it leads, from 1 to 256.
-  uint32_t max_shard_count = 64;
+  // Shards lift the limit of one leader, but cost more requests and have a worse p99 while one of
+  // them moves. Raise it if a table overloads its leader. See journal/shards.md.
+  uint32_t max_shard_count = 1;
 };
 
 }  // namespace deed

@@ -19,6 +19,7 @@ constexpr size_t kPartCount = 20;
 struct ShardTest : testing::Test {
   ShardTest() {
     ShardingTuning& tuning = cluster.default_config().tuning.sharding;
+    cluster.default_config().options.max_shard_count = kNodeCount;
     tuning.split_load = 50;
     tuning.target_load = 25;
     tuning.join_delay = 60s;
