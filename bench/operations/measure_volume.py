@@ -10,7 +10,7 @@ import signal
 import statistics
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from measure_operations import run_cluster, take_peak_mib
 
@@ -46,7 +46,7 @@ def publish_part(client: Client, namespace: str, name: str) -> None:
 def measure_publishes(client: Client, prefix: str) -> JsonObject:
     """Publishes to a small table at random times, for WINDOW_S."""
     with ThreadPoolExecutor(8 * PUBLISHES_PER_SECOND) as pool:
-        futures = []
+        futures: list[Future[int]] = []
         end_time = time.monotonic() + WINDOW_S
         while time.monotonic() < end_time:
             name = f"{prefix}_{len(futures)}"

@@ -144,8 +144,8 @@ uint64_t PartTable::FindDropPosition(const SerializedPart& part) const {
 }
 
 const PartTable::Map& PartTable::GetEmptyMap() {
-  static const Map* const empty_map = new Map();
-  return *empty_map;
+  static const Map* const kEmptyMap = new Map();
+  return *kEmptyMap;
 }
 
 PartTable::Map& PartTable::GetUnsharedMap(std::shared_ptr<Map>& map) {

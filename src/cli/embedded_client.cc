@@ -117,12 +117,13 @@ Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& option
 Result<std::unique_ptr<Client>> CreateEmbeddedReadClient(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kTransient));
   node.upgrades_pool = false;
-node.peer_listen = "127.0.0.1:0";  // It leads nothing, so no node dials it.
+  node.peer_listen = "127.0.0.1:0";  // It leads nothing, so no node dials it.
   Result<std::unique_ptr<Client>> client = OpenClient(node);
   if (client.ok() || IsTransient(client.code())) {
     return client;
   }
-  // The bucket policy may hide the peer secret, or the format may be older. Any other cause fails this open too.
+  // The bucket policy may hide the peer secret, or the format may be older. Any other cause fails
+  // this open too.
   node.mode = NodeMode::kReadOnly;
   return OpenClient(node);
 }

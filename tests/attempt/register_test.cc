@@ -17,8 +17,9 @@ class RegisterTest : public StoreFixture {
       return true;
     };
     const TimePoint deadline = GetDeadline(10min);
-DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> base, co_await FindRegister<pb::Head>(client.pool, "key", deadline));
-co_return co_await UpdateRegister<pb::Head>(client.pool, "key", increment, deadline, base);
+    DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> base,
+                             co_await FindRegister<pb::Head>(client.pool, "key", deadline));
+    co_return co_await UpdateRegister<pb::Head>(client.pool, "key", increment, deadline, base);
   }
 
   void WriteRevisions(int count) {
@@ -112,27 +113,31 @@ TEST_F(RegisterTest, ReadRetriesADamagedReplyAndReportsADamagedObject) {
 }
 
 TEST_F(RegisterTest, MissingRegisterIsCorruptAndIsNotCreated) {
-const auto edit = [](pb::Head&) { return true; };
-EXPECT_EQ(first_.runtime.Run(UpdateRegister<pb::Head>(first_.pool, "key", edit, GetDeadline())).code(), StatusCode::kCorrupt);
-EXPECT_FALSE(server_.objects().Contains("key"));
+  const auto edit = [](pb::Head&) { return true; };
+  EXPECT_EQ(
+      first_.runtime.Run(UpdateRegister<pb::Head>(first_.pool, "key", edit, GetDeadline())).code(),
+      StatusCode::kCorrupt);
+  EXPECT_FALSE(server_.objects().Contains("key"));
 }
 
 TEST_F(RegisterTest, RevisionThatGoesBackwardsStopsAllRequests) {
-WriteRevisions(1);
-const Cord first_revision = server_.objects().Get("key")->body;
-WriteRevisions(1);
-const Attempt attempt = PrepareAttempt();
-ASSERT_TRUE(server_.objects().Overwrite("key", first_revision).ok());
-EXPECT_EQ(first_.runtime.Run(FindRevision(first_.pool, "key", GetDeadline())).code(), StatusCode::kCorrupt);
-const uint64_t put_count = GetRequestCount(StoreMethod::kPut);
-EXPECT_TRUE(std::holds_alternative<Unresolved>(Resolve(attempt)));
-EXPECT_EQ(GetRequestCount(StoreMethod::kPut), put_count);
+  WriteRevisions(1);
+  const Cord first_revision = server_.objects().Get("key")->body;
+  WriteRevisions(1);
+  const Attempt attempt = PrepareAttempt();
+  ASSERT_TRUE(server_.objects().Overwrite("key", first_revision).ok());
+  EXPECT_EQ(first_.runtime.Run(FindRevision(first_.pool, "key", GetDeadline())).code(),
+            StatusCode::kCorrupt);
+  const uint64_t put_count = GetRequestCount(StoreMethod::kPut);
+  EXPECT_TRUE(std::holds_alternative<Unresolved>(Resolve(attempt)));
+  EXPECT_EQ(GetRequestCount(StoreMethod::kPut), put_count);
 }
 
 TEST_F(RegisterTest, OwnIdWithAnotherBodyIsAConflict) {
-const AttemptId id = first_.pool.CreateAttemptId();
-ApplyAttempt(Attempt::Create("key", {ObjectKind::kSegment, "first"}, id));
-EXPECT_TRUE(std::holds_alternative<Conflict>(Resolve(Attempt::Create("key", {ObjectKind::kSegment, "other"}, id))));
+  const AttemptId id = first_.pool.CreateAttemptId();
+  ApplyAttempt(Attempt::Create("key", {ObjectKind::kSegment, "first"}, id));
+  EXPECT_TRUE(std::holds_alternative<Conflict>(
+      Resolve(Attempt::Create("key", {ObjectKind::kSegment, "other"}, id))));
 }
 
 TEST_F(RegisterTest, OutageIsNotReportedAsAbsence) {
