@@ -101,9 +101,7 @@ class HttpClient:
         if call.kind == "list_namespaces":
             response = self.send_request("GET", "/v1/namespaces", limit="10000")
         elif action == "list":
-            response = self.send_request(
-                "GET", harness.format_path(namespace, "parts"), prefix=name
-            )
+            return self.list_parts(namespace, name)
         elif action in ("wait", "abort"):
             path = harness.format_path(get_home_namespace(call), "operations", call.operation_id)
             response = self.send_request("GET" if action == "wait" else "DELETE", path)
@@ -113,6 +111,17 @@ class HttpClient:
 
     def get_status(self) -> Json:
         return dict(self.send_request("GET", "/v1/status").json)
+
+    def list_parts(self, namespace: str, prefix: str) -> Answer:
+        """Joins pages of one part each, which must show one instant."""
+        path, query = harness.format_path(namespace, "parts"), {"prefix": prefix, "limit": "1"}
+        parts: list[Json] = []
+        while (page := self.send_request("GET", path, b"", None, **query).json).get("truncated"):
+            parts += page["parts"]
+            query["page_token"] = page["next_page_token"]
+        if parts and page.get("error") == "expired":  # A crash between two phases expires a token.
+            return Answer("unresolved", "expired")
+        return parse_result(page | {"parts": parts + page.get("parts", [])}, "list")
 
     def read_part(self, call: Call) -> Answer:
         path = harness.format_path(call.key[0], "parts", call.key[1])
