@@ -58,8 +58,8 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
   config.tuning.placement = parameters_.placement;
   config.tuning.leader.log.zonal_flush_wait = parameters_.zonal_flush_wait_ms * 1ms;
-  // A scenario shows the steady state, which a real fleet reaches after three minutes.
-  config.tuning.placement.initial_capacity = config.tuning.placement.capacity;
+  // A scenario shows the steady state, which a real fleet reaches after a minute.
+  config.tuning.placement.min_uncongested_duration = 2s;
   config.runtime.cpu_costs = kMeasuredCpuCosts;
   config.peer_bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib;
   return config;

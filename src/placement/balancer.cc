@@ -125,6 +125,10 @@ Task<> Balancer::Rebalance() {
   }
   MovePlanner planner = CreatePlanner();
   std::vector<PlannedMove> moves = planner.PlanImprovement(ListActiveShards());
+  // Fewer logs only save cost, and concentrate their bytes on a few machines.
+  if (!dependencies_.health.HasSpareBandwidth()) {
+    std::erase_if(moves, [](const PlannedMove& move) { return move.request.is_consolidation(); });
+  }
   is_consolidating_ = !moves.empty() && !planner.is_own_log_needed();
   const absl::Cleanup on_end = [this] { is_consolidating_ = false; };
   const TimePoint start_time = runtime_.GetTime();
@@ -237,7 +241,8 @@ Task<pb::Reply> Balancer::ServeMove(const pb::Request& request, TimePoint deadli
   const ShardId shard(request.namespace_name());
   TrafficMeter& traffic = dependencies_.traffic;
   if (dependencies_.policy.is_draining() || !(move.load() >= 0 && move.load() < 1e9) ||
-      (move.is_consolidation() && is_consolidating_) ||
+      (move.is_consolidation() &&
+       (is_consolidating_ || !dependencies_.health.HasSpareBandwidth())) ||
       (move.has_max_load() && (dependencies_.health.is_congested() ||
                                traffic.GetTotalLoad() + move.load() > move.max_load()))) {
     co_return MakeReply(pb::Reply::NOT_LEADER);

@@ -40,11 +40,11 @@ Task<> HealthMonitor::Run() {
     const bool was_congested = is_congested();
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
     congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count);
-    // Fewer logs concentrate their bytes on a few machines, so they need a network without queues.
-    const bool has_spare_bandwidth =
-        dependencies_.pool.controller->repeat_budget().GetBytes(now) >= RepeatBudget::kMaxBytes / 4;
-    capacity_ = std::min({tuning_.capacity, capacity_ * kCapacityGrowthPerSample,
-                          has_spare_bandwidth ? tuning_.capacity : tuning_.safe_capacity});
+    capacity_ = std::min(tuning_.capacity, capacity_ * kCapacityGrowthPerSample);
+    if (dependencies_.pool.controller->repeat_budget().GetBytes(now) <
+        RepeatBudget::kMaxBytes / 4) {
+      last_queue_time_ = now;
+    }
     if (is_congested() && !was_congested) {
       capacity_ = std::min(capacity_,
                            std::max(tuning_.busy_load, dependencies_.traffic.GetTotalLoad() / 2));
@@ -61,6 +61,10 @@ Task<> HealthMonitor::Run() {
       check_delay_ = check_delay_ * 9 / 10;
     }
   }
+}
+
+bool HealthMonitor::HasSpareBandwidth() const {
+  return runtime_.GetTime() - last_queue_time_ >= tuning_.min_uncongested_duration;
 }
 
 bool HealthMonitor::IsStoreTroubled() const {

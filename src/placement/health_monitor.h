@@ -39,6 +39,8 @@ class HealthMonitor {
   // Returns true if the store is slow or limits this node, whoever else is affected.
   bool IsStoreTroubled() const;
 
+  // Returns true if calls to peers have hardly been delayed in the network for some time.
+  bool HasSpareBandwidth() const;
   bool is_congested() const { return congestion_.is_congested(); }
   bool is_store_path_slow() const { return is_store_path_slow_; }
   // The load that this node should lead. Congestion lowers it for some minutes.
@@ -56,7 +58,8 @@ class HealthMonitor {
   Runtime& runtime_ = dependencies_.pool.runtime;
   const PlacementTuning& tuning_ = dependencies_.policy.tuning();
   CongestionDetector congestion_{tuning_.max_thread_lag};
-  double capacity_ = std::min(tuning_.capacity, tuning_.initial_capacity);
+  double capacity_ = tuning_.capacity;
+  TimePoint last_queue_time_ = runtime_.GetTime();  // In the network.
   bool is_store_path_slow_ = false;
   Duration degraded_duration_{};
   TimePoint recovery_time_;  // Of the current or last degradation.

@@ -25,9 +25,9 @@ struct PlacementTuning {
   Duration min_tenure = 2s;
   // The load up to which a leader adopts shards.
   double capacity = 1100;
-  // The same while the network has queues, and at the start. See journal/standard-fleet.md.
-  double safe_capacity = 380;
-  double initial_capacity = safe_capacity;
+  // Logs are merged only after the network has had no queue for this long, also since the start.
+  // See journal/standard-fleet.md.
+  Duration min_uncongested_duration = 60s;
   // Above this load a log writes at its flush interval, so further records cost no requests.
   double busy_load = 80;
 
