@@ -128,6 +128,7 @@ NodeTuning DrawTuning(RandomSource& random) {
   VaryDuration(random, tuning.placement.release_timeout, 500ms, 10s);
   VaryDuration(random, tuning.leader.release_delay, 1ms, 2s);
   VaryDuration(random, tuning.placement.planning_interval, 100ms, 1s);
+  tuning.placement.min_uncongested_duration = random.DrawDuration(1ms, 2s);
   VaryDuration(random, tuning.placement.min_tenure, 100ms, 2s);
   VaryDuration(random, tuning.placement.slow_store_delay, 100ms, 1s);
   VaryDuration(random, tuning.placement.degraded_duration, 500ms, 5s);

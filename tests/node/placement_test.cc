@@ -149,7 +149,9 @@ class PlacementTest : public testing::Test {
 TEST_F(PlacementTest, BusyLogsMergeAndReadersLearnTheRoutesByGossip) {
   const BackgroundLoad load(first_, "a");
   const BackgroundLoad other_load(second_, "b");
-  cluster_.scheduler().RunFor(15s);
+  cluster_.scheduler().RunFor(PlacementTuning().min_uncongested_duration - 5s);
+  EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 1);
+  cluster_.scheduler().RunFor(20s);
   EXPECT_EQ(ListLed(first_).size() * ListLed(second_).size(), 0);
   EXPECT_EQ(cluster_.GetCounters()["log.seals_created"], 0);
   EXPECT_LT(std::max(load.max_latency(), other_load.max_latency()), 1s);
