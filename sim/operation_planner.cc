@@ -172,7 +172,11 @@ PlannedMutation OperationPlanner::PlanDerive(const std::string& namespace_name) 
   if (derive.remove_paths.empty() || random_.DrawBool(0.5)) {
     derive.files = DrawFiles();
   }
-  if (const FileMap* source_files = FindKnownFiles(description)) {
+  const FileMap* source_files = FindKnownFiles(description);
+  description.may_drop_missing_path =
+      !derive.remove_paths.empty() &&
+      (source_files == nullptr || !source_files->contains(derive.remove_paths.front()));
+  if (source_files != nullptr) {
     FileMap result = derive.files.value_or(FileMap());
     std::ranges::copy_if(*source_files, std::inserter(result, result.end()), [&](const auto& file) {
       return std::ranges::count(derive.remove_paths, file.first) == 0;

@@ -38,6 +38,8 @@ struct Mutation {
   // The content that a kPut or a derived kClone binds, if the client knows it.
   std::optional<ContentDigest> content;
   bool ignores_missing = false;  // A kRemove whose name may be absent.
+  // A derived kClone that drops a path, unless the client knows that the source has it.
+  bool may_drop_missing_path = false;
 
   friend bool operator==(const Mutation&, const Mutation&) = default;
 };

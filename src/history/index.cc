@@ -44,7 +44,8 @@ void AddMutation(HistoryIndex& index, OperationIndex operation, const Mutation& 
       .type = type,
       .is_overwrite = mutation.is_overwrite,
       .is_derived = mutation.is_derived,
-      .ignores_missing = mutation.ignores_missing};
+      .ignores_missing = mutation.ignores_missing,
+      .may_drop_missing_path = mutation.may_drop_missing_path};
   if (type == kDrop && !mutation.name.empty()) {
     row.to_name = InternPath(index, mutation.namespace_name, mutation.name);
   } else if (type == kRename || type == kClone || type == kSnapshot) {

@@ -67,6 +67,7 @@ struct MutationRow {
   bool is_overwrite = false;
   bool is_derived = false;
   bool ignores_missing = false;
+  bool may_drop_missing_path = false;
 };
 
 // The value that a mutation gives to a name if it commits, as far as the history reveals it.

@@ -38,6 +38,7 @@ void VisitFields(Mutation& mutation, auto& fields) {
   fields.Allow("derived", mutation.is_derived);
   fields.Allow("content", mutation.content);
   fields.Allow("ignore_missing", mutation.ignores_missing);
+  fields.Allow("may_drop_missing_path", mutation.may_drop_missing_path);
 }
 
 void VisitFields(OperationTry& call, auto& fields) {

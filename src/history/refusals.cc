@@ -26,10 +26,10 @@ bool HasStatelessCause(const MutationRow& mutation, std::string_view reason) {
   if (reason == "upload_lost") {
     return mutation.type == MutationType::kPut || mutation.is_derived;
   }
-  if (reason == "not_found" && mutation.type == MutationType::kSnapshot) {
-    return true;  // The source may be unwritten.
+  if (reason == "not_found") {  // The source of a snapshot may be unwritten.
+    return mutation.type == MutationType::kSnapshot || mutation.may_drop_missing_path;
   }
-  if (reason == "invalid_manifest" || reason == "not_found") {  // A path to drop may be missing.
+  if (reason == "invalid_manifest") {
     return mutation.is_derived;
   }
   if (reason == "version_mismatch") {  // GetSteps omits this condition.

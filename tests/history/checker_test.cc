@@ -129,6 +129,16 @@ TEST(CheckerTest, RefusedTransactionNeedsOneFailingMutation) {
             Names{"unjustified_refusal"});
 }
 
+TEST(CheckerTest, DerivedCloneIsNotFoundOnlyIfItsSourceOrAPathMayBeMissing) {
+  Mutation clone = CreateMutation(kClone, "a", "b");
+  clone.is_derived = true;
+  const auto create_refusal = [&] { return CreateRefused(2, {2, 3}, {clone}, "not_found"); };
+  EXPECT_EQ(FindViolations({create_refusal()}), Names{});
+  EXPECT_EQ(FindViolationsAfterPut({create_refusal()}), Names{"unjustified_refusal"});
+  clone.may_drop_missing_path = true;
+  EXPECT_EQ(FindViolationsAfterPut({create_refusal()}), Names{});
+}
+
 TEST(CheckerTest, VersionConditionsAreChecked) {
   const auto create_events = [](std::string version, bool is_committed) -> std::vector<Event> {
     const Mutation remove = AddIfVersion(kRemoveA, std::move(version));
