@@ -94,7 +94,7 @@ std::string FindZonalGarbage(Context& context, const std::set<std::string>& old_
       const std::optional<LogId> log = FindZonalLog(key);
       if (log && (IsGarbage(key, context, old_keys, {}) ||
                   (context.store_oracle.logs().at(*log).is_sealed &&
-                   index != context.zonal_oracle.lost_index() &&
+                   context.zonal_oracle.IsMember(index, stored_key) &&
                    objects.Get(stored_key)->size > kTrailerBytes))) {
         return fmt::format("{} in zonal bucket {}", key, index);
       }

@@ -10,7 +10,12 @@ void CheckUnsafeStoreIsRefused(Context& context, const std::list<Host>& hosts) {
   constexpr Duration kTimeout = 20min;
   Cluster& cluster = context.cluster;
   context.reporter.Trace("the store ignores conditions");
+  // No rule holds on such a store, and an oracle that saw only some buckets would have a false
+  // model.
   cluster.server().SetObserver(nullptr);
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    cluster.zonal_buckets().server(index).SetObserver(nullptr);
+  }
   cluster.server().SetDefects({.ignores_conditions = true});
 
   NodeConfig config = context.settings.nodes.front();

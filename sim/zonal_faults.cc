@@ -39,10 +39,7 @@ Task<> ZonalFaultDriver::SwitchLogs() {
   for (bool is_enabled = true; random_.DrawBool(0.4); is_enabled = !is_enabled) {
     co_await Sleep(pool.runtime, random_.DrawDuration(duration / 10, duration / 2));
     context_.reporter.Trace("zonal logs are turned {}", is_enabled ? "off" : "on");
-    // A second set must not start with a lost bucket, which would be its second loss in the oracle.
-    if (is_enabled || !has_loss_) {
-      std::ignore = co_await (is_enabled ? DisableZonalLogs(pool, kNoDeadline) : enable());
-    }
+    std::ignore = co_await (is_enabled ? DisableZonalLogs(pool, kNoDeadline) : enable());
   }
 }
 

@@ -6,6 +6,17 @@
 #include "sim/cluster/zonal_buckets.h"
 
 namespace deed::sim {
+namespace {
+
+std::string GetSetDirectory(const std::string& stored_key) {
+  return stored_key.substr(0, stored_key.find('/'));
+}
+
+}  // namespace
+
+bool ZonalOracle::IsMember(size_t bucket_index, const std::string& stored_key) const {
+  return joined_directories_.at(bucket_index).contains(GetSetDirectory(stored_key));
+}
 
 void ZonalOracle::ObserveStandard(const AppliedChange& change) {
   if (!IsZonalSlotKey(change.key)) {
@@ -23,6 +34,9 @@ void ZonalOracle::ObserveZonal(size_t bucket_index, const AppliedChange& change)
   const Trailer trailer = *DecodeTrailer(change.body);
   reporter_.Trace("{} zonal bucket {} {} {} ({} bytes)", change.client, bucket_index,
                   change.is_delete ? "deleted" : "wrote", key, change.body.size());
+  if (key == kZonalIdentityKey) {
+    joined_directories_.at(bucket_index).insert(GetSetDirectory(change.key));
+  }
   if (!IsZonalSlotKey(key)) {
     reporter_.Check(!change.is_delete, "S52: the permanent zonal object {} was deleted", key);
     return;
@@ -32,7 +46,7 @@ void ZonalOracle::ObserveZonal(size_t bucket_index, const AppliedChange& change)
   if (change.is_delete) {
     slot.is_collected = true;
     store_oracle_.Observe(slot_change);
-  } else if (bucket_index != lost_index_ && !slot.first_copies.at(bucket_index)) {
+  } else if (IsMember(bucket_index, change.key) && !slot.first_copies.at(bucket_index)) {
     slot.first_copies.at(bucket_index) = trailer.attempt_id;
     if (trailer.kind != ObjectKind::kSeal &&
         std::ranges::count(slot.first_copies, std::optional(trailer.attempt_id)) == 2) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "sim/store_oracle.h"
@@ -20,9 +21,11 @@ class ZonalOracle {
   void ObserveStandard(const AppliedChange& change);
   void ObserveZonal(size_t bucket_index, const AppliedChange& change);
 
-  // The bucket has returned empty, so its copies no longer count.
-  void RecordLoss(size_t bucket_index) { lost_index_ = bucket_index; }
-  std::optional<size_t> lost_index() const { return lost_index_; }
+  // The bucket has returned empty, so its copies count only for the sets that it joins later.
+  void RecordLoss(size_t bucket_index) { joined_directories_.at(bucket_index).clear(); }
+  // Returns true if the bucket has the identity of the set whose directory holds `stored_key`
+  // (S51).
+  bool IsMember(size_t bucket_index, const std::string& stored_key) const;
 
  private:
   struct Slot {
@@ -36,7 +39,7 @@ class ZonalOracle {
   Reporter& reporter_;
   StoreOracle& store_oracle_;
   std::map<std::string, Slot> slots_;
-  std::optional<size_t> lost_index_;
+  std::array<std::set<std::string>, 3> joined_directories_;
 };
 
 }  // namespace deed::sim
