@@ -31,6 +31,7 @@ HeadMonitor::HeadMonitor(PoolAccess& pool, LogWriter& writer, const LogOptions& 
       head_(std::move(head)),
       on_release_request_(std::move(on_release_request)),
       last_read_time_(pool.runtime.GetTime()),
+      segment_checks_(pool.runtime, [this] { return CheckRecentSegments(); }),
       rounds_(pool.runtime),
       poller_(pool.runtime) {
   poller_.Spawn(RunPoller());
@@ -55,7 +56,7 @@ Task<Status> HeadMonitor::ProveOpen(TimePoint deadline) {
 Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t position,
                                          Epoch min_epoch) {
   DEED_CHECK(position <= std::min(writer_.effective_position(), writer_.slots().proven_position()));
-  co_await CheckRecentSegments();
+  DEED_CO_RETURN_IF_ERROR(co_await segment_checks_.Run(kNoDeadline));
   // The head will state that no record from `position` on has an older pin (S16).
   if (min_epoch > proposed_.min_epoch()) {
     DEED_CO_RETURN_IF_ERROR(co_await ProveOpen(kNoDeadline));
@@ -195,14 +196,14 @@ Task<> HeadMonitor::RunSegmentChecks() {
     co_await Sleep(pool_.runtime,
                    last_sample_time_ + options_.idle_head_poll_interval - pool_.runtime.GetTime());
     if (pool_.runtime.GetTime() >= last_sample_time_ + options_.idle_head_poll_interval) {
-      co_await CheckRecentSegments();
+      std::ignore = co_await segment_checks_.Run(kNoDeadline);
     }
   }
 }
 
 // A restore from a copy that is newer than the last checkpoint leaves the head as it is, and the
 // writer may add segments after the ones that it removed (S27).
-Task<> HeadMonitor::CheckRecentSegments() {
+Task<Status> HeadMonitor::CheckRecentSegments() {
   const uint64_t end_position = writer_.slots().proven_position();
   const uint64_t count =
       end_position - std::min(end_position, std::max(last_sampled_sequence_, proposed_.floor()));
@@ -216,6 +217,7 @@ Task<> HeadMonitor::CheckRecentSegments() {
         ObjectId::ForSegment(writer_.log(), end_position - 1 - index * count / sample_count)));
   }
   co_await checks.Join();
+  co_return pool_.guard->status();
 }
 
 Task<> HeadMonitor::CheckExists(ObjectId object) {

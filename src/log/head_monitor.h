@@ -6,6 +6,7 @@
 
 #include "attempt/register.h"
 #include "log/log_writer.h"
+#include "runtime/coalescer.h"
 
 namespace deed {
 
@@ -45,7 +46,7 @@ class HeadMonitor {
   Task<Result<GetReply>> ReadTrailer(const ObjectId& object, std::optional<Permit> permit = {});
   Task<> CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed);
   Task<> RunSegmentChecks();
-  Task<> CheckRecentSegments();
+  Task<Status> CheckRecentSegments();
   Task<> CheckExists(ObjectId object);
   bool IsOwnAndOpen(const pb::Head& head) const;
   void EndLog();
@@ -66,6 +67,9 @@ class HeadMonitor {
   pb::Head proposed_;
   std::optional<TimePoint> stall_start_time_;
 
+  // The floor rises only after the running check, which could no longer tell a lost segment from a
+  // collected one.
+  Coalescer segment_checks_;
   TaskScope rounds_;
   TaskScope poller_;
 };

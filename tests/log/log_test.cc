@@ -362,6 +362,21 @@ TEST_F(LogTest, LostSegmentIsReportedAndNotSealedOver) {
   EXPECT_FALSE(server_.objects().Contains(GetSlotKey(1)));
 }
 
+TEST_F(LogTest, CheckpointDoesNotHideALostSegmentFromARunningCheck) {
+  OpenLog({.idle_head_poll_interval = 5s});
+  const TimePoint check_time = first_.runtime.GetTime() + 5s;
+  CommitSegments(2);
+  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(0)).ok());
+  server_.SetFaults({{.key_prefix = GetSlotKey(0), .read_error = 1}});
+  scheduler_.RunFor(check_time + 100ms - first_.runtime.GetTime());
+  TaskScope scope(first_.runtime);
+  const Future<Status> naming = SpawnFuture(scope, monitor_->NameCheckpoint(0, 2, 0));
+  scheduler_.RunFor(1s);
+  server_.SetFaults({});
+  EXPECT_EQ(first_.runtime.Run(naming.Take()).code(), StatusCode::kCorrupt);
+  EXPECT_EQ(monitor_->value().floor(), 0);
+}
+
 TEST_F(LogTest, LostCheckpointIsReported) {
   OpenLog();
   CommitSegments(1);
