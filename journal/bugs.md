@@ -22,6 +22,9 @@ each bug that matters also has a scenario test.
 | A leader expired replaced versions by comparing another node's wall clock with its own, and by its own `gc-retention`. | `expired` within the retention period, while the bytes were still stored. | `tests/audit` on 13 machines whose clocks differed by a minute: one of 123,253 calls. | See finding 12 of [independent-check.md](independent-check.md). `OperationTest.ReplacedVersionIsReadable*` |
 | The latency estimate included the writes that had waited for a store outage. | After an outage of 14 s, flushes and hedges came seconds late, and a healthy leader was sealed as stalled. This probably also explains an earlier seal that we had put down to a starved machine. | `test_store_faults_stop_and_seal_no_node`, whose commits fell to zero 4 s after the outage. | A sample is at most the hedge delay plus the deciding request's latency. `OutageDoesNotCountAsLatencyButASlowStoreDoes`. |
 | Six identical damaged replies proved a damaged object, whatever their size. | A resolve failed with `corrupt`, when the network flipped the same bit of a tiny checkpoint section six times. | Seed 21773221. | Replies below 32 bytes need twelve. `TinyReplyMustRepeatMoreOften`. |
+| A leader watched a release only until the next term was bound. If that term's log ended before it mentioned the shard, no log and no collector knew that the shard had no leader. | An unused shard kept its released term for good, so `deed gc erase` never finished. | Seeds 176 and 102695. | The leader watches until the binding drops its term, and takes the shard back once the successor's head is fenced. `LeaderTakesBackAShardWhoseSuccessorHasFailedAfterBindingIt` |
+| A checkpoint raised the floor while a check of the recent segments was running, which then took a lost segment for a collected one. | A node missed a restore of its pool, and named a checkpoint that referred to the lost segment. | Seeds 2651 and 104107. | The floor waits for that check. `CheckpointDoesNotHideALostSegmentFromARunningCheck` |
+| In the simulator: the last phase detached the oracle from the standard bucket but not from the zonal ones, and a lost bucket did not count for a set that was created after the loss. | False reports of S8, S10 and promise 3, in one seed of 600. | Seeds 905, 2605, 3833 and 100515. | The phase detaches all buckets. A copy counts if its bucket has the set's identity. |
 
 ## Mismatches with the S3 API
 

@@ -1,14 +1,19 @@
 #include "placement/leader_directory.h"
 
+#include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "attempt/register.h"
 #include "catalog/queries.h"
+#include "format/keys.h"
 
 namespace deed {
 namespace {
 
 constexpr Duration kBackgroundTimeout = 10s;
 constexpr int kReclaimTimeoutFactor = 2;
+constexpr int kMaxReclaimDelayFactor = 16;
 
 }  // namespace
 
@@ -70,22 +75,52 @@ Task<> LeaderDirectory::AwaitReplacement(ShardId shard, TimePoint deadline) {
   }
 }
 
-// The successor may fail. Until a call needs the shard, nobody would then expire or repack its
-// data.
-Task<> LeaderDirectory::ReclaimIfUnbound(ShardId shard, uint64_t term) {
-  co_await Sleep(runtime_, kReclaimTimeoutFactor * dependencies_.policy.tuning().move_timeout);
-  const Result<BindingRevision> binding = co_await dependencies_.bindings.Read(shard, kNoDeadline);
-  if (!binding.ok() && IsTransient(binding.code())) {
-    reclaims_.Spawn(ReclaimIfUnbound(std::move(shard), term));
-  } else if (binding.ok() && GetCurrentTerm(binding->value).term() == term &&
-             !dependencies_.policy.is_leaving()) {
-    runtime_.Count<"node.releases_reclaimed">();
-    if (IsTransient(
-            (co_await Establish(shard, Goal::kAnyLeader, runtime_.GetTime() + kBackgroundTimeout))
-                .code())) {
-      reclaims_.Spawn(ReclaimIfUnbound(std::move(shard), term));
+// The successor may fail before its log mentions the shard, and then the collector does not know
+// it. Until a call needs the shard, nobody would expire, repack or erase its data.
+Task<> LeaderDirectory::WatchRelease(ShardId shard, uint64_t term) {
+  const Duration min_delay = kReclaimTimeoutFactor * dependencies_.policy.tuning().move_timeout;
+  for (Duration delay = min_delay;;
+       delay = std::min(2 * delay, kMaxReclaimDelayFactor * min_delay)) {
+    co_await Sleep(runtime_, delay);
+    const TimePoint deadline = runtime_.GetTime() + kBackgroundTimeout;
+    const Result<BindingRevision> binding = co_await dependencies_.bindings.Read(shard, deadline);
+    if (dependencies_.policy.is_leaving() ||
+        (binding.ok() && GetOldestTermNumber(binding->value) > term)) {
+      co_return;
+    }
+    const Status status = binding.ok()
+                              ? co_await ReclaimIfAbandoned(shard, term, binding->value, deadline)
+                              : binding.status();
+    if (!status.ok() && !IsTransient(status.code())) {
+      co_return;
     }
   }
+}
+
+Task<Status> LeaderDirectory::ReclaimIfAbandoned(ShardId shard, uint64_t released_term,
+                                                 pb::Binding binding, TimePoint deadline) {
+  const pb::Binding::Term& current = GetCurrentTerm(binding);
+  const SessionPointer session = dependencies_.own_log.GetSession();
+  if (current.term() > released_term && session != nullptr &&
+      (session->Find(shard) != nullptr || session->HasReleased(shard, current.term()))) {
+    co_return Status();
+  }
+  if (current.term() > released_term && binding.peer_address() != own_address_) {
+    DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> head,
+                             co_await ReadRegister<pb::Head>(
+                                 dependencies_.pool, GetHeadKey({current.log_id()}), deadline));
+    // A writer that is only cut off from this node keeps the shard; the collector seals a dead one.
+    // The probe makes it adopt a binding that was applied late.
+    if (head.value.state() == pb::Head::OPEN) {
+      PeerRequest probe;
+      probe.message.set_namespace_name(shard.namespace_name());
+      probe.message.set_route_term(current.term());
+      std::ignore = co_await dependencies_.peers.Call(binding.peer_address(), probe, deadline);
+      co_return Status();
+    }
+  }
+  runtime_.Count<"node.releases_reclaimed">();
+  co_return co_await Establish(shard, Goal::kAnyLeader, deadline);
 }
 
 Task<Status> LeaderDirectory::AwaitSuccessor(ShardId shard, std::string leader_address) {
@@ -212,7 +247,7 @@ Task<Status> LeaderDirectory::RunSearch(ShardId shard, std::shared_ptr<Takeover>
   } else if (const ShardLeaderPointer leader = dependencies_.own_log.Find(shard)) {
     routes_.Set(shard, {own_address_, leader->term()});
     dependencies_.own_log.GetSession()->SetReleaseObserver(
-        [this](const ShardId& id, uint64_t term) { reclaims_.Spawn(ReclaimIfUnbound(id, term)); });
+        [this](const ShardId& id, uint64_t term) { reclaims_.Spawn(WatchRelease(id, term)); });
   }
   takeovers_.erase(shard);
   co_return leadership.status();

@@ -58,7 +58,10 @@ class LeaderDirectory {
   const RouteTable::Entry* FindEntry(const ShardId& shard);
   Future<Status> StartSearch(const ShardId& shard, TimePoint deadline);
   Task<Status> RunSearch(ShardId shard, std::shared_ptr<Takeover> takeover);
-  Task<> ReclaimIfUnbound(ShardId shard, uint64_t term);
+  // Runs until the binding no longer lists `term`, which this node has released.
+  Task<> WatchRelease(ShardId shard, uint64_t term);
+  Task<Status> ReclaimIfAbandoned(ShardId shard, uint64_t released_term, pb::Binding binding,
+                                  TimePoint deadline);
   Task<Status> AwaitSuccessor(ShardId shard, std::string leader_address);
   Task<> WaitForSearch(ShardId shard, TimePoint deadline);
   Task<Status> AdoptIfBoundHere(ShardId shard, uint64_t route_term, TimePoint deadline);

@@ -170,6 +170,19 @@ TEST_F(PlacementTest, LeaderTakesBackAShardWhoseSuccessorHasFailed) {
   EXPECT_EQ(ListLed(first_).size() + ListLed(second_).size() + ListLed(third_).size(), 1);
 }
 
+TEST_F(PlacementTest, LeaderTakesBackAShardWhoseSuccessorHasFailedAfterBindingIt) {
+  ASSERT_THAT(Publish(first_, "table", "part"), IsCommitted());
+  second_.tasks().Spawn(SetFuture(second_.core().components().directory.Establish(
+                                      ShardId("table"), Takeover::Goal::kLocalLeader, kNoDeadline),
+                                  Future<Status>()));
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return !ListLed(second_).empty(); }, 10s));
+  cluster_.CrashNode(second_);
+  cluster_.scheduler().RunFor(5s);
+  sim::SimNode& restarted = cluster_.StartNode("second");
+  cluster_.scheduler().RunFor(10s);
+  EXPECT_EQ(ListLed(first_).size() + ListLed(restarted).size() + ListLed(third_).size(), 1);
+}
+
 TEST_F(PlacementTest, NodeWithASlowStorePathIsDegradedUntilThePathRecovers) {
   const BackgroundLoad load(first_, "table");
   cluster_.scheduler().RunFor(5s);
