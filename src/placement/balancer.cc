@@ -53,7 +53,7 @@ Task<> Balancer::Run() {
   }
 }
 
-void Balancer::PublishRecord() {
+void Balancer::PublishRecord(bool is_exact) {
   pb::MemberRecord record;
   record.set_is_draining(dependencies_.policy.is_draining());
   record.set_is_congested(dependencies_.health.is_congested());
@@ -80,7 +80,10 @@ void Balancer::PublishRecord() {
     record.add_shard_hashes(hash);
     record.add_shard_terms(term);
   }
-  if ((has_new_route && is_complete) || record.is_draining() != previous.is_draining() ||
+  const bool has_other_load =
+      record.load() != previous.load() || record.shard_count() != previous.shard_count();
+  if ((has_new_route && is_complete) || (is_exact && has_other_load) ||
+      record.is_draining() != previous.is_draining() ||
       record.is_congested() != previous.is_congested() ||
       IsChangeSignificant(previous.load(), record.load()) ||
       IsChangeSignificant(previous.capacity(), record.capacity()) ||

@@ -34,6 +34,10 @@ class Balancer {
 
   Task<> Run();
 
+  // Gossips this server's record if it has changed significantly. With `is_exact`, any change of
+  // its load or its number of shards is significant.
+  void PublishRecord(bool is_exact = false);
+
   // Spreads `shards`, each of which is about to get `load`, over the other nodes.
   Task<> PlaceShards(std::vector<ShardId> shards, double load, TimePoint deadline);
 
@@ -48,7 +52,6 @@ class Balancer {
   Task<pb::Reply> ServeMove(const pb::Request& request, TimePoint deadline);
 
  private:
-  void PublishRecord();
   MovePlanner CreatePlanner() const;
   LedShard DescribeShard(const ShardLeader& shard) const;
   std::vector<LedShard> ListActiveShards() const;

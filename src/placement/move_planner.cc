@@ -176,7 +176,8 @@ MovePlanner::Node* MovePlanner::FindBusyLog(const std::string& zone, double load
   return best;
 }
 
-// Prefers the writers' zone. There, it prefers a busy log, then a sole writer, then the least load.
+// Prefers the writers' zone. There, it prefers a busy log, then a sole writer, then a node that the
+// plan already uses, then the least load and the fewest shards.
 MovePlanner::Node* MovePlanner::FindNodeWithRoom(const LedShard& shard) {
   const std::string zone = SelectZone(shard);
   if (Node* node = FindBusyLog(zone, shard.load)) {
@@ -191,7 +192,7 @@ MovePlanner::Node* MovePlanner::FindNodeWithRoom(const LedShard& shard) {
     return std::tuple(node.record->is_congested(), !has_room,
                       has_room && node.record->zone() != zone,
                       !(is_chosen && node.GetRoom() >= shard.load), node.load,
-                      HashText(node.record->address(), seed_));
+                      node.record->shard_count(), HashText(node.record->address(), seed_));
   };
   return nodes_.empty() ? nullptr : &*std::ranges::min_element(nodes_, {}, get_cost);
 }

@@ -20,6 +20,9 @@ Task<std::optional<pb::Reply>> PlacementService::Serve(const pb::Request& reques
     co_return MakeReply(pb::Reply::NOT_LEADER);
   }
   if (request.has_gossip()) {
+    if (request.gossip().sender().is_draining() && request.gossip().sender().shard_count() > 0) {
+      balancer.PublishRecord(/*is_exact=*/true);  // The sender chooses its receivers by it.
+    }
     co_return gossip.Serve(request.gossip());
   }
   if (request.has_probe_store()) {

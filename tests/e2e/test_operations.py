@@ -23,7 +23,7 @@ def restart_gracefully(cluster, node):
     cluster.restart_node(node)
 
 
-def test_sigterm_hands_namespaces_to_peers_and_prefers_the_least_loaded(start_cluster):
+def test_sigterm_hands_namespaces_to_the_least_loaded_peer(start_cluster):
     cluster = start_cluster(3, "--in-memory", "--no-gc")
     leaving, busy, idle = cluster.nodes
     files = create_files()
@@ -31,9 +31,7 @@ def test_sigterm_hands_namespaces_to_peers_and_prefers_the_least_loaded(start_cl
         (leaving if index < 8 else busy).publish(f"t{index}", "part", files).expect(200)
     leaving.kill(signal.SIGTERM)
     # No request has reached the peers, so only the handover can have moved the namespaces.
-    busy_count, idle_count = (len(node.get_status()["led_namespaces"]) for node in [busy, idle])
-    assert busy_count + idle_count == 12
-    assert 4 <= busy_count <= idle_count
+    assert [len(node.get_status()["led_namespaces"]) for node in [busy, idle]] == [4, 8]
     assert all(idle.read_part(f"t{index}", "part") == files for index in range(12))
     assert all(len(cluster.read_log(node).splitlines()) == 1 for node in cluster.nodes)
 
