@@ -156,19 +156,21 @@ class ChurnTest : public CollectorFixture {
     return result;
   }
 
-  uint32_t repeat_distance_ = 0;
+  uint32_t repeat_distance_ = LogOptions().repeat_distance;
 };
 
+// A segment is stored up to three times until it is collected or repacked.
 TEST_F(ChurnTest, StaysWithinTheBudgetsForBytesAndRequests) {
   const ChurnResult result = RunChurn({.interval = 4s, .retention = 0s}, {}, 3min);
-  EXPECT_LT(result.stored_ratio, 1.3);
+  EXPECT_LT(result.stored_ratio, 2);
   EXPECT_LT(result.requests_per_part, 0.1);
 }
 
-// A segment is stored up to three times until it is collected or repacked.
-TEST_F(ChurnTest, RepeatedSegmentsAtMostDoubleTheStoredBytes) {
-  repeat_distance_ = LogOptions().repeat_distance;
-  EXPECT_LT(RunChurn({.interval = 4s, .retention = 0s}, {}, 3min).stored_ratio, 2);
+TEST_F(ChurnTest, StaysWithinTheBudgetsWithoutRepeatedSegments) {
+  repeat_distance_ = 0;
+  const ChurnResult result = RunChurn({.interval = 4s, .retention = 0s}, {}, 3min);
+  EXPECT_LT(result.stored_ratio, 1.3);
+  EXPECT_LT(result.requests_per_part, 0.1);
 }
 
 TEST_F(ChurnTest, ErasureCopiesEachSurvivingByteOnce) {

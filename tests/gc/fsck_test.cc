@@ -152,9 +152,20 @@ TEST_F(FsckTest, IsSilentUnderLoadWithMovingNamespacesAndFaults) {
       }
     }
   };
+  const auto take_namespaces = [](sim::SimNode& node) -> Task<> {
+    static constexpr std::array kNamespaces = {"table", "shared", "b", "c", "d"};
+    Runtime& runtime = node.runtime();
+    while (true) {
+      co_await Sleep(runtime, runtime.AddJitter(3s));
+      std::ignore = co_await node.core().components().directory.Establish(
+          ShardId(kNamespaces[runtime.GenerateBelow(kNamespaces.size())]),
+          Takeover::Goal::kLocalLeader, runtime.GetTime() + 10s);
+    }
+  };
   for (const char* name : {"b", "c", "d"}) {
     sim::SimNode& node = cluster_.StartNode(name);
     node.tasks().Spawn(run_load(node, name));
+    node.tasks().Spawn(take_namespaces(node));
   }
   cluster_.server().SetFaults({{.drop_reply = 0.005,
                                 .late_apply = 0.005,
