@@ -5,10 +5,12 @@ import dataclasses
 import functools
 import http.client
 import io
+import itertools
 import json
 import os
 import re
 import signal
+import socket
 import ssl
 import subprocess
 import tarfile
@@ -127,6 +129,7 @@ class Node:
         self.description = description
         self.server_id = description["server_id"]
         self.url = description["url"]
+        self._port_reservations = contextlib.ExitStack()
 
     def request(self, method, path, body=None, headers=None, **query):
         return send_request(self.url, method, path, body, headers, **query)
@@ -170,6 +173,18 @@ class Node:
     def kill(self, signal_number=signal.SIGKILL):
         self.send_signal(signal_number)
         wait_until(lambda: not is_running(self.description["pid"]))
+        self._reserve_ports()
+
+    def _reserve_ports(self):
+        """Keeps the kernel from assigning the node's ports to another test before its restart.
+
+        A socket that is bound but does not listen refuses connections, and lets the node bind.
+        """
+        for option, address in itertools.pairwise(self.description.get("command", [])):
+            if option.endswith("-listen"):
+                reservation = self._port_reservations.enter_context(socket.socket())
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                reservation.bind(("127.0.0.1", int(address.rpartition(":")[2])))
 
 
 @contextlib.contextmanager
