@@ -45,8 +45,10 @@ struct ActorContext {
   RunCache cache{pool, tuning.index.cache_bytes};
   pb::CollectorObject root_name = {};
   IndexRootPointer root = nullptr;
-  // The slots of the seals of logs that are known to be retired.
+  // The slots of the seals of logs that are known to be retired. A repair may add seals, and then
+  // rebuilds the index, so they hold for one `rebuild_count` of the state.
   RetiredLogs retired_logs = {};
+  uint64_t retired_logs_rebuild_count = 0;
   std::map<std::string, TimePoint> probe_listing_times = {};
   // When the actor first saw the unfinished marker of each round named.
   std::map<Epoch, TimePoint> marker_times = {};

@@ -1,5 +1,6 @@
 #include "gc/retired_logs.h"
 
+#include <utility>
 #include <vector>
 
 #include "format/keys.h"
@@ -25,6 +26,10 @@ Task<Status> ReadRetirement(ActorContext& actor, LogId log, TimePoint deadline) 
 
 Task<Result<RetiredLogs>> FindRetiredLogs(ActorContext& actor, const std::set<LogId>& logs,
                                           TimePoint deadline) {
+  const uint64_t rebuild_count = actor.state.value().rebuild_count();
+  if (std::exchange(actor.retired_logs_rebuild_count, rebuild_count) != rebuild_count) {
+    actor.retired_logs.clear();
+  }
   std::vector<LogId> unknown_logs;
   for (const LogId log : logs) {
     if (!actor.retired_logs.contains(log)) {
