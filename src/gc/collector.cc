@@ -41,6 +41,9 @@ class Collector::Actor {
 
   Task<Result<CollectorRunReport>> RunOnce(CollectorRunOptions options, TimePoint deadline) {
     CollectorRunReport report;
+    if (options.max_round_count == 0) {  // No round reads the markers of other actors.
+      DEED_CO_RETURN_IF_ERROR(co_await state_.Read(deadline));
+    }
     for (int index = 0; index < options.max_round_count; ++index) {
       DEED_CO_ASSIGN_OR_RETURN(const RoundOutcome outcome, co_await RunRound(context_, deadline));
       report.authored_round_count += outcome.is_author ? 1 : 0;

@@ -300,6 +300,15 @@ TEST_F(RetentionTest, TransientActorCanWaitForIt) {
   EXPECT_GE(cluster_.scheduler().GetTime(), removal_time + 100s);
 }
 
+TEST_F(RetentionTest, RunWithoutARoundDeletesWhatAnotherActorCondemned) {
+  StartWithRemovedPart();
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  RunRounds(command, 4);
+  ASSERT_THAT(ListBlobs(), SizeIs(1));
+  ASSERT_TRUE(TryRound(command, {.max_round_count = 0, .retention_override = 0s}).ok());
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+}
+
 TEST_F(ReclamationTest, TransientActorDoesNotLengthenTheRetention) {
   sim::SimNode& node = cluster_.StartNode("node");
   Publish(node, "part", MakeBlobFiles("a"));
