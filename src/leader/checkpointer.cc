@@ -133,7 +133,8 @@ CheckpointInput Checkpointer::CaptureInput(ScanMap scans) {
                         .segments = session_.writer().TakeSegments(),
                         .dropped_terms = std::exchange(unlisted_terms_, {})};
   const bool has_scans = !scans.empty();
-  const auto capture = [&](const ShardLeader& shard) {
+  const auto capture = [&](ShardLeader& shard) {
+    shard.RecordSnapshot();
     const TermKey key(shard.namespace_name(), shard.term());
     if (auto scan = scans.extract(key)) {
       input.snapshots[key] = shard.state().TakeSnapshotWithoutParts();

@@ -58,6 +58,10 @@ class ShardLeader {
     }
   }
 
+  // Records that a checkpoint of this log holds a snapshot of the term.
+  void RecordSnapshot() { has_snapshot_ = true; }
+  bool has_snapshot() const { return has_snapshot_; }
+
   // For an operation or a read, but not for maintenance.
   void RecordUse(TimePoint now) { last_use_time_ = now; }
   void RecordPeerRequest(TimePoint now) { last_peer_request_time_ = now; }
@@ -114,6 +118,7 @@ class ShardLeader {
   uint64_t proven_index_ = state().last_index();
   std::optional<TimePoint> last_use_time_;
   uint64_t change_count_ = 0;
+  bool has_snapshot_ = false;
   bool is_release_requested_ = false;
   std::string successor_address_;
   TimePoint last_peer_request_time_ = TimePoint::min();

@@ -91,7 +91,7 @@ Task<Status> LogTail::CreateSeal() {
   }
   while (!view_->is_sealed) {
     // Whoever wins a slot, the next refresh reads it and checks it against the floor (S8).
-    const std::vector<uint64_t> slots = unsealed_slots_;
+    const std::vector<uint64_t> slots = view_->empty_slots;
     const uint64_t end_position = view_->end_position;
     DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
         pool_.runtime, slots.size(), kMaxRepeatDistance + 1,
@@ -322,7 +322,7 @@ void LogTail::PublishView() {
     view->is_sealed = end_.empty_slots.empty() && head_.state() != pb::Head::OPEN;
     view->extra_seals = end_.extra_seals;
     view->copied_slots = copied_slots_;
-    unsealed_slots_ = end_.empty_slots;
+    view->empty_slots = end_.empty_slots;
   }
   view_ = std::move(view);
 }

@@ -29,6 +29,7 @@ struct LogView {
   // The slot at `end_position` holds a seal, and no slot that could repeat it is empty (S7).
   bool is_sealed = false;
   std::vector<uint64_t> extra_seals;  // The seals in those later slots.
+  std::vector<uint64_t> empty_slots;  // Those that a sealer has yet to fill.
   std::set<uint64_t> copied_slots;    // Their segments were read from copies.
 };
 
@@ -93,7 +94,6 @@ class LogTail {
   bool has_head_ = false;
   std::set<uint64_t> copied_slots_;
   End end_;
-  std::vector<uint64_t> unsealed_slots_;  // The empty slots at the end of `view_`.
   // The greatest position that any segment reports as durable.
   uint64_t reported_position_ = 0;
   std::shared_ptr<const LogView> view_;

@@ -110,10 +110,14 @@ Task<Status> RepairBindingMarker(RepairContext& context, ShardId shard) {
 Task<Status> RepairUnloadedEntry(RepairContext& context, ShardId shard) {
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
                            co_await ReadBinding(context.pool, shard, context.GetDeadline()));
+  const uint64_t term = GetCurrentTerm(binding.value).term() - 1;
   const auto add = [&](UnloadedEntryMap& entries) {
     UnloadedEntry& entry = entries[shard.namespace_name()];
+    if (entry.term() >= term) {
+      return false;
+    }
     entry.set_namespace_name(shard.namespace_name());
-    entry.set_term(std::max(entry.term(), GetCurrentTerm(binding.value).term() - 1));
+    entry.set_term(term);
     entry.set_wake_time_ms(1);
     return true;
   };

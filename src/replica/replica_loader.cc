@@ -163,12 +163,12 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
     DEED_CO_RETURN_IF_ERROR(co_await LoadTerm(replica, view->first, *view->second, deadline));
     if (std::next(view) != views.end() && !replica.is_released() && !view->second->is_sealed) {
       const auto index = static_cast<int>(view->first - GetOldestTermNumber(binding_.value));
+      const LogView& log = *view->second;
+      const uint64_t slot = log.empty_slots.empty() ? log.end_position : log.empty_slots.front();
       co_return MakeError(
           StatusCode::kCorrupt,
           "{}: the release or the seal that ended term {} is missing from the store",
-          ObjectId::ForSegment({binding_.value.terms(index).log_id()}, view->second->end_position)
-              .ToKey(),
-          view->first);
+          ObjectId::ForSegment({binding_.value.terms(index).log_id()}, slot).ToKey(), view->first);
     }
   }
   co_return Status();

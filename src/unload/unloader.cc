@@ -102,6 +102,8 @@ class LogUnloader {
                               std::chrono::milliseconds(now_ms - std::min(now_ms, newest_ms)));
   }
 
+  // The marker takes a state only after a snapshot of its term, and a term that began partial gets
+  // none after its release.
   bool IsIdle(const ShardLeader& shard) const {
     const Duration idle_duration = GetIdleDuration(shard);
     if (idle_duration < idle_timeout_ ||
@@ -116,7 +118,7 @@ class LogUnloader {
     });
     return state_bytes <= tuning_.max_state_bytes &&
            idle_duration >= idle_timeout_ * (1 + state_bytes / tuning_.timeout_step_bytes) &&
-           !has_removed_names && !shard.is_partial() && !state.part_table().has_drops();
+           !has_removed_names && shard.has_snapshot() && !state.part_table().has_drops();
   }
 
   // A release that is deferred would follow further changes.
