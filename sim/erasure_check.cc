@@ -9,6 +9,7 @@ namespace deed::sim {
 namespace {
 
 constexpr Duration kErasureTimeout = 10min;
+constexpr Duration kProgressInterval = 1min;
 
 // Returns the referenced segments, and the packs and blobs that have bytes outside every span.
 std::set<ObjectId> FindSharedObjects(Context& context) {
@@ -55,11 +56,35 @@ void AddCheckpoints(Context& context, std::set<ObjectId>& objects) {
   }
 }
 
+// Returns a count that stops growing once the collector has no backlog.
+uint64_t CountBacklogSteps(Context& context) {
+  const auto counters = context.cluster.GetCounters();
+  return counters.at("gc.partial_rounds") + counters.at("gc.deleted_objects") +
+         counters.at("gc.deleted_unrecorded_keys");
+}
+
+// A seed may limit a round or a garbage list to two entries, so that a backlog takes longer than
+// kErasureTimeout. Only a backlog that advances in every kProgressInterval extends the timeout.
+Task<Result<CollectorRunReport>> EraseWhileAdvancing(Context& context, SimNode& node) {
+  TaskScope scope(node.runtime());
+  const auto report = SpawnFuture(
+      scope, node.core().EraseGarbage(std::nullopt, context.GetTime() + kMaxErasureDuration));
+  co_await report.Wait(context.GetTime() + kErasureTimeout - kProgressInterval);
+  while (true) {
+    const uint64_t step_count = CountBacklogSteps(context);
+    if (co_await report.Wait(context.GetTime() + kProgressInterval)) {
+      co_return report.Get();
+    }
+    if (CountBacklogSteps(context) == step_count) {
+      co_return MakeError(StatusCode::kUnavailable, "timeout, and the collector has no backlog");
+    }
+  }
+}
+
 Task<> CheckErasureRequest(Context& context, SimNode& node) {
   std::set<ObjectId> objects = FindSharedObjects(context);
   AddCheckpoints(context, objects);
-  const Result<CollectorRunReport> report =
-      co_await node.core().EraseGarbage(std::nullopt, context.GetTime() + kErasureTimeout);
+  const Result<CollectorRunReport> report = co_await EraseWhileAdvancing(context, node);
   if (!context.reporter.Check(report.ok(), "liveness: the erasure fails: {}",
                               report.status().message())) {
     co_return;

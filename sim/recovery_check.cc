@@ -39,7 +39,9 @@ class RecoveryCheck {
                             &RecoveryCheck::ReadOnEveryNode, &RecoveryCheck::ResumePausedCollector,
                             &RecoveryCheck::EraseGarbage, &RecoveryCheck::DropNamespaces}) {
       (this->*step)();
-      if (!RunUntil([&] { return task_count_ == 0; }, 10 * kCallTimeout, "a call never ends")) {
+      const Duration timeout =
+          step == &RecoveryCheck::EraseGarbage ? kMaxErasureDuration : 10 * kCallTimeout;
+      if (!RunUntil([&] { return task_count_ == 0; }, timeout, "a call never ends")) {
         return;
       }
     }

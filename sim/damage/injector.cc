@@ -21,6 +21,9 @@ StoredKind ClassifyRegister(const std::string& key) {
   if (key.ends_with(".ns")) {
     return ParseBindingKey(key) ? kBinding : kBindingMarker;
   }
+  if (key.starts_with(kUnloadedDirectoryPrefix)) {
+    return kUnloadedDirectory;
+  }
   return key.starts_with("members/") ? kMemberShard : kHead;
 }
 
@@ -53,6 +56,12 @@ Message DecodeRegister(const Cord& body) {
 std::string Damage::Describe() const {
   constexpr std::array kNames = {"deletion", "bit flip", "truncation", "rollback"};
   return fmt::format("{} of {}", kNames.at(std::to_underlying(kind)), key);
+}
+
+bool Damage::MayLoseRecords() const {
+  return object_kind == kBindingMarker
+             ? !DecodeRegister<pb::BindingMarker>(original_body).snapshot().empty()
+             : object_kind == kSegment || object_kind == kSeal || object_kind == kCheckpoint;
 }
 
 void DamageInjector::Observe(const AppliedChange& change) {

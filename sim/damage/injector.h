@@ -17,6 +17,7 @@ enum class StoredKind {
   kRegistration,
   kBinding,
   kBindingMarker,
+  kUnloadedDirectory,
   kHead,
   kSegment,
   kSeal,
@@ -31,6 +32,8 @@ enum class DamageKind { kDeletion, kBitFlip, kTruncation, kRollback };
 
 struct Damage {
   std::string Describe() const;
+  // Returns true if the object had records or a state that no other object need have.
+  bool MayLoseRecords() const;
 
   std::string key;
   StoredKind object_kind{};

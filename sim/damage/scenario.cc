@@ -217,13 +217,13 @@ class DamageScenario {
 
   void CheckLosses(const std::vector<RepairLoss>& losses,
                    const std::set<PartName>& unreadable_parts) {
-    const std::set log_kinds = {kSegment, kSeal, kCheckpoint};
+    const bool is_in_memory = is_held_by_leader_ && !workload_.HasServerStoppedFor(damage_.key);
     std::set<std::string> incomplete_namespaces;
     for (const RepairLoss& loss : losses) {
       const PartName name(loss.namespace_name, loss.part_name);
       if (loss.part_name.empty()) {
         incomplete_namespaces.insert(loss.namespace_name);
-        Check(log_kinds.contains(damage_.object_kind) && !is_held_by_leader_,
+        Check(damage_.MayLoseRecords() && !is_in_memory,
               fmt::format("S31: namespace {} lost {}", loss.namespace_name, loss.message));
       } else if (!incomplete_namespaces.contains(loss.namespace_name)) {
         Check(loss.object_key == damage_.key, "promise 4: the damage spread to " + loss.object_key);

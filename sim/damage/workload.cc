@@ -33,6 +33,9 @@ DamageWorkload::DamageWorkload(Cluster& cluster, RandomSource& random, Reporter&
   config.tuning.leader.log.checkpoint_segment_count = random.DrawOneOf({4, 96});
   config.tuning.leader.log.section_bytes = random.DrawOneOf({256, 65'536});
   config.tuning.leader.log.section_cost_bytes = random.DrawOneOf({0, 65'536});
+  if (random.DrawBool(0.25)) {
+    config.tuning.unload = {.idle_timeout = 2s, .min_led_time = 2s};
+  }
 }
 
 bool DamageWorkload::StartNodes() {
@@ -70,6 +73,7 @@ void DamageWorkload::StopNode(size_t index, bool is_graceful) {
   if (is_graceful) {
     node->Run(node->core().HandOverNamespaces(node->runtime().GetTime() + kCallTimeout));
     node->Run(node->core().Close(node->runtime().GetTime() + kCallTimeout));
+    stop_reasons_.push_back(node->core().GetStatus().stop_reason);
   }
   cluster_.CrashNode(*node);
 }
@@ -242,6 +246,16 @@ bool DamageWorkload::PublishToAllNamespaces() {
 bool DamageWorkload::IsLogOpen(LogId log) const {
   return std::ranges::any_of(nodes_, [&](SimNode* node) {
     return node != nullptr && node->core().GetStatus().log_id == log.ToString();
+  });
+}
+
+bool DamageWorkload::HasServerStoppedFor(const std::string& key) const {
+  std::vector<std::string> reasons = stop_reasons_;
+  for (SimNode* node : nodes_) {
+    reasons.push_back(node == nullptr ? "" : node->core().GetStatus().stop_reason);
+  }
+  return std::ranges::any_of(reasons, [&](const std::string& reason) {
+    return reason.contains(key + " was written, but is missing");
   });
 }
 

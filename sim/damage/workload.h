@@ -41,6 +41,8 @@ class DamageWorkload {
   void CheckListingsAndOutcomes();
 
   bool IsLogOpen(LogId log) const;
+  // Returns true if a server has stopped because it missed `key`, as it must after a restore (S27).
+  bool HasServerStoppedFor(const std::string& key) const;
   bool HasPart(const PartName& name) const { return parts_.contains(name); }
 
   // Stops checking `name`, or the whole namespace if the name in it is empty.
@@ -69,6 +71,7 @@ class DamageWorkload {
   std::map<PartName, FileMap> parts_;
   std::set<PartName> removed_names_;
   std::map<PartName, OperationId> committed_publishes_;
+  std::vector<std::string> stop_reasons_;  // Of the servers that have exited.
   uint64_t name_count_ = 0;
 };
 
