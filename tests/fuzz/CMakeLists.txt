@@ -1,4 +1,4 @@
-# Every preset builds the targets and runs their seeds as a test. The fuzz preset adds libFuzzer.
+# Every preset builds the targets and runs their seeds as a test. The asan preset adds libFuzzer.
 deed_add_layer(fuzz_targets deed_emulator deed_history deed_server deed_sim_cluster)
 add_subdirectory(seed_test)
 

@@ -1,4 +1,4 @@
-"""Runs the libFuzzer targets of build/fuzz/bin/deed-fuzz, each from its generated seeds."""
+"""Runs the libFuzzer targets of build/asan/bin/deed-fuzz, each from its generated seeds."""
 
 import argparse
 import os
@@ -9,7 +9,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build/fuzz"
+BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build/asan"
 PROGRAM = BUILD_DIRECTORY / "bin/deed-fuzz"
 CORPUS_DIRECTORY = BUILD_DIRECTORY / "corpus"
 LIMITS = ("-max_len=4096", "-malloc_limit_mb=64", "-timeout=60")

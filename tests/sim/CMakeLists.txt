@@ -1,6 +1,6 @@
 deed_add_test(sim deed_sim deed_sim_load)
 
-# Each batch takes about 15 s on one core.
+add_dependencies(test_programs deed-sim)
 if(DEED_SANITIZERS)
   set(batch_size 30)
 else()
@@ -10,10 +10,13 @@ foreach(batch RANGE 7)
   math(EXPR first_seed "${batch} * ${batch_size} + 1")
   math(EXPR last_seed "${first_seed} + ${batch_size} - 1")
   add_test(NAME sim.seed_batch_${batch} COMMAND deed-sim --seeds ${first_seed}..${last_seed})
+  # These are the longest tests, so ctest starts them first.
+  set_tests_properties(sim.seed_batch_${batch} PROPERTIES COST 100)
 endforeach()
 
 # The load scenarios take a few seconds each. Under the sanitizers, load_test.cc covers their code.
 if(NOT DEED_SANITIZERS)
+  add_dependencies(test_programs deed-load-sim)
   set(scenario_file ${PROJECT_SOURCE_DIR}/sim/load/scenarios.toml)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scenario_file})
   file(STRINGS ${scenario_file} section_headers REGEX "^\\[.+\\]$")
