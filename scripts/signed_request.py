@@ -16,6 +16,7 @@ def sign_request(
     body: bytes,
     extra_headers: dict[str, str] | None = None,
     signing_time_s: float | None = None,
+    service: str = "s3",
 ) -> dict[str, str]:
     """Returns all headers of an S3 request. The query of `target` must be in canonical form."""
     path, _, query = target.partition("?")
@@ -31,7 +32,7 @@ def sign_request(
     header_lines = "".join(f"{name}:{headers[name]}\n" for name in sorted(headers))
     canonical_request = "\n".join([method, path, query, header_lines, header_names, body_hash])
     request_hash = hashlib.sha256(canonical_request.encode()).hexdigest()
-    scope = f"{timestamp[:8]}/{env['AWS_REGION']}/s3/aws4_request"
+    scope = f"{timestamp[:8]}/{env['AWS_REGION']}/{service}/aws4_request"
 
     signature = f"AWS4{env['AWS_SECRET_ACCESS_KEY']}".encode()
     for message in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{request_hash}"]:

@@ -7,16 +7,20 @@ from pathlib import Path
 import pytest
 from harness import create_files, format_path, run_deed, run_node
 from sample_pool import (
-    NAMESPACES,
+    CLUSTER_ARGUMENTS,
     NODE_ARGUMENTS,
+    ZONAL_BUCKETS,
     copy_objects,
     describe_parts,
     get_sample_environment,
+    list_namespaces,
+    open_zonal_bucket,
 )
 
 ARCHIVES = sorted((Path(__file__).parents[1] / "format").glob("pool-v*.tar.gz"))
-# Every kind of docs/format.md except the probe's.
-DURABLE_KINDS = {1, 2, 3, 4, 5, 6, 7, 8, 10, 11}
+# Every kind of docs/format.md except those of the probe and of a pending zonal cleanup.
+FIRST_KINDS = {1, 2, 3, 4, 5, 6, 7, 8, 10, 11}
+DURABLE_KINDS = {"pool-v1": FIRST_KINDS, "pool-v2": FIRST_KINDS, "pool-v3": FIRST_KINDS | {14, 50}}
 
 
 def read_kinds(directory):
@@ -34,9 +38,11 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
     with tarfile.open(archive_path) as archive:
         archive.extractall(tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
-    assert read_kinds(tmp_path / "objects") == DURABLE_KINDS
-    cluster = start_cluster(1, "--in-memory")
+    assert read_kinds(tmp_path / "objects") == DURABLE_KINDS[archive_path.name.partition(".")[0]]
+    cluster = start_cluster(1, *CLUSTER_ARGUMENTS)
     copy_objects(cluster, tmp_path / "objects", "s3://deed/sample")
+    for bucket in ZONAL_BUCKETS:
+        open_zonal_bucket(cluster, bucket).upload_objects(tmp_path / bucket)
     environment = get_sample_environment(cluster)
 
     arguments = ("--listen", "127.0.0.1:0", "--no-gc", "--gc-interval", "0.1", *NODE_ARGUMENTS)
@@ -45,12 +51,12 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
         assert parts.keys() == expected["parts"].keys()
         for key, part in expected["parts"].items():
             assert select_fields(parts[key], part) == part
-        receipt = expected["receipt"]
-        path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
-        assert select_fields(node.request("GET", path).expect(200).json, receipt) == receipt
+        for receipt in (expected[key] for key in expected if key.endswith("receipt")):
+            path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
+            assert select_fields(node.request("GET", path).expect(200).json, receipt) == receipt
         run_deed("fsck", "--verify-data", env=environment)
 
-        for namespace in NAMESPACES:
+        for namespace in list_namespaces(node):
             node.request("DELETE", format_path(namespace)).expect(200)
         files = create_files()
         node.publish("db.events", "new", files).expect(200)
@@ -59,4 +65,6 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
         assert node.read_part("db.events", "new") == files
 
     copy_objects(cluster, "s3://deed/sample", tmp_path / "collected")
-    assert {path.name for path in (tmp_path / "collected").iterdir()}.isdisjoint({"blobs", "packs"})
+    assert not (tmp_path / "collected/blobs").exists()
+    pack_count = len(list(tmp_path.glob("collected/packs/*/*")))
+    assert pack_count == expected.get("receipt_pack_count", 0)

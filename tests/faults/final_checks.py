@@ -117,6 +117,14 @@ def is_control_slot(cluster: LocalCluster, key: str, is_log_open: bool) -> bool:
     return bool(metadata_size + TRAILER.size == len(stored) if is_log_open else kind == SEAL_KIND)
 
 
+def are_receipt_packs(cluster: LocalCluster, keys: list[str]) -> bool:
+    """Archived receipts outlive their parts. Without parts, fsck reaches only their packs."""
+    if not all(key.startswith("packs/") for key in keys):
+        return False
+    report = cluster.run_on_pool("fsck")
+    return bool(report["part_count"] == 0 and report["object_count"] == len(keys))
+
+
 def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
     """Returns some of the keys that are not control objects of an empty pool, if there are any."""
     open_log_ids = {cluster.get_status(node)["log_id"] for node in cluster.nodes}
@@ -142,7 +150,7 @@ def find_excess_keys(cluster: LocalCluster, keys: list[str]) -> list[str]:
                 collector_keys.append(key)
             case _:
                 data_keys.append(key)
-    if data_keys:
+    if data_keys and not are_receipt_packs(cluster, data_keys):
         return data_keys
     if len(collector_keys) > MAX_COLLECTOR_OBJECT_COUNT:
         return collector_keys

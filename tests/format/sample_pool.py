@@ -1,18 +1,25 @@
 """Writes and describes the sample pool of a format version.
 
 Run it once for each new format version, and never replace the archive of a released one:
-PYTHONPATH=tests/e2e:scripts python3 tests/format/sample_pool.py tests/format/pool-vN.tar.gz
+PYTHONPATH=tests/e2e:scripts /usr/bin/python3 tests/format/sample_pool.py \\
+    tests/format/pool-vN.tar.gz
 """
 
 import contextlib
 import hashlib
+import itertools
 import json
+import os
 import subprocess
 import sys
 import tarfile
 import tempfile
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from directory_bucket import DirectoryBucket
 from harness import (
     DEED,
     Cluster,
@@ -20,12 +27,15 @@ from harness import (
     create_environment,
     format_path,
     run_deed,
+    run_node,
     wait_until,
 )
+from signed_request import list_objects
 
 # One server id and one advertised address, so that a later node takes over without dialing.
 NODE_ARGUMENTS = ("--server-id", "sample", "--peer-advertise", "127.0.0.1:1")
-NAMESPACES = ("db.events", "db/größe", "backup")
+CLUSTER_ARGUMENTS = ("--in-memory", "--zonal-logs")
+ZONAL_BUCKETS = [f"deed--az{number}--x-s3" for number in (1, 2, 3)]
 
 
 def get_sample_environment(cluster):
@@ -35,6 +45,22 @@ def get_sample_environment(cluster):
 def copy_objects(cluster, source, destination):
     command = ["aws", "--endpoint-url", cluster.endpoint, "s3", "sync", source, destination]
     subprocess.run(command, env=create_environment(cluster.env), check=True, capture_output=True)
+
+
+def open_zonal_bucket(cluster, bucket):
+    return DirectoryBucket(cluster.env, bucket, "deedstore/deed/sample/")
+
+
+def list_namespaces(node):
+    return node.request("GET", "/v1/namespaces").expect(200).json["namespaces"]
+
+
+def list_packs(environment):
+    return {key for key in list_objects(environment) if key.startswith("packs/")}
+
+
+def get_counter(node, name):
+    return node.get_status()["counters"][name]
 
 
 def describe_parts(node):
@@ -47,7 +73,7 @@ def describe_parts(node):
                 for path, content in node.read_part(namespace, name).items()
             }
         }
-        for namespace in NAMESPACES
+        for namespace in list_namespaces(node)
         for name in node.list_names(namespace)
     }
 
@@ -80,7 +106,66 @@ def write_pack(node):
         *(put | {"name": name, "upload_id": upload_id} for name, upload_id in uploads.items())
     ).expect(200)
     node.commit({"type": "remove", "namespace": "db.events", "name": "removed"}).expect(200)
-    wait_until(lambda: node.get_status()["counters"]["repack.relocated_parts"] > 0)
+    wait_until(lambda: get_counter(node, "repack.relocated_parts") > 0)
+
+
+def write_unloaded_namespace(node):
+    node.publish("idle", "unloaded", {"a": b"unloaded"}).expect(200)
+    wait_until(lambda: not node.get_status()["led_namespaces"])
+    assert get_counter(node, "node.shards_unloaded") > 0
+
+
+def create_derived_id():
+    """Returns a UUID of version 8 that states nothing about other tries."""
+    timestamp = (time.time_ns() // 10**6).to_bytes(6, "big")
+    return str(uuid.UUID(bytes=timestamp + b"\x80\x00\x80" + os.urandom(7)))
+
+
+def write_split_namespace(environment, log_directory):
+    """Splits a namespace by load. Returns a receipt that its leader archives when it exits."""
+    arguments = ("--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--no-gc")
+    arguments += ("--max-shards", 2, "--server-id")
+    removal = {"type": "remove", "namespace": "split", "name": "absent"}
+    with (
+        run_node(log_directory / "other.log", *arguments, "other", env=environment),
+        run_node(log_directory / "leader.log", *arguments, "leader", env=environment) as node,
+        ThreadPoolExecutor(8) as executor,
+    ):
+        headers = {"Idempotency-Key": create_derived_id()}
+        receipt = node.publish("split", "derived_id", {"a": b"derived"}, headers).expect(200).json
+        for index in range(8):
+            node.publish("split", f"part_{index}", {"a": bytes([index])}).expect(200)
+        # A refused publish adds load for each 64 KiB, and stores only its receipt.
+        files = {"data.bin": bytes(60_000)} | {
+            f"{index}": bytes([index]) * 60_000 for index in range(16)
+        }
+
+        def is_split_after_load():
+            list(
+                executor.map(
+                    lambda _: node.publish("split", "part_0", files).expect(412), range(100)
+                )
+            )
+            return get_counter(node, "shard.splits") > 0
+
+        wait_until(is_split_after_load)
+        list(executor.map(lambda _: node.commit(removal).expect(412), range(6000)))
+    return receipt
+
+
+def write_repeated_segments(node):
+    """Writes until the segments overlap, so that some carry copies of their predecessors."""
+    names = (f"repeated_{index}" for index in itertools.count())
+
+    def publish(name):
+        node.publish("db.events", name, {"a": name.encode()}).expect(200)
+
+    def has_repeats_after_load():
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(publish, itertools.islice(names, 16)))
+        return get_counter(node, "log.repeated_bytes") > 0
+
+    wait_until(has_repeats_after_load)
 
 
 def write_wide_parts(node):
@@ -102,43 +187,68 @@ def write_parts(node):
     node.commit({"type": "remove", "namespace": "db.events", "name": "garbage"}).expect(200)
     derive = {"type": "clone", "namespace": "db.events", "name": "chunked", "to_name": "derived"}
     node.commit(derive | {"upload_id": node.stage("db.events", {"new": b"new"})}).expect(200)
+    sources = [{"name": f"piece_{index}"} for index in range(2)]
+    for source in sources:
+        upload_id = node.stage("db.events", {"data.bin": source["name"].encode()})
+        put = {"type": "put", "namespace": "db.events", "upload_id": upload_id}
+        node.commit(put | source | {"attributes": {"origin": source["name"]}}).expect(200)
+    concatenate = {"type": "concatenate", "namespace": "db.events", "to_name": "concatenated"}
+    node.commit(concatenate | {"sources": sources}).expect(200)
     snapshot_path = format_path("db.events", "snapshots")
     node.request("POST", snapshot_path, {"to_namespace": "backup"}).expect(200)
 
 
-def write_sample(environment):
+def write_sample(environment, log_directory):
     """Returns the description of the pool that it wrote."""
     with run_until_crash(environment, "--gc-retention=0") as node:
         write_pack(node)
+        write_unloaded_namespace(node)
+    earlier_packs = list_packs(environment)
+    archived_receipt = write_split_namespace(environment, log_directory)
+    receipt_pack_count = len(list_packs(environment) - earlier_packs)
+    assert receipt_pack_count > 0
+    with run_until_crash(environment, "--gc-retention=0"):  # Deletes the segments of that load.
+        run_deed("gc", "run", "--retention", "0", "--server-id", "gc", env=environment)
     with run_until_crash(environment) as node:
         write_parts(node)
         write_wide_parts(node)
-    with run_until_crash(environment) as node:
-        receipt = node.publish("db/größe", "first", {"a": b"first"}).expect(200).json
+        write_repeated_segments(node)
         for _ in range(1100):  # Enough receipts for a compressed run.
             node.commit({"type": "remove", "namespace": "db/größe", "name": "x"}).expect(412)
+    run_deed("zonal", "enable", *ZONAL_BUCKETS, env=environment)
+    with run_until_crash(environment) as node:
+        receipt = node.publish("db/größe", "first", {"a": b"first"}).expect(200).json
         describe_parts(node)
-        wait_until(lambda: set(node.get_status()["led_namespaces"]) == set(NAMESPACES))
+        led_namespaces = {"db.events", "db/größe", "backup", "split", "split#1", "split#2"}
+        wait_until(lambda: set(node.get_status()["led_namespaces"]) == led_namespaces)
         run_deed("gc", "run", "--timeout", "5", "--server-id", "gc", env=environment)
         rename = {"type": "rename", "namespace": "db.events", "name": "inline", "to_name": "tail"}
         node.commit(rename | {"to_namespace": "db/größe"}).expect(200)
-        return {"parts": describe_parts(node), "receipt": receipt}
+        assert get_counter(node, "zonal.quorum_segments") > 0
+        return {
+            "parts": describe_parts(node),
+            "receipt": receipt,
+            "archived_receipt": archived_receipt,
+            "receipt_pack_count": receipt_pack_count,
+        }
 
 
-def main():
+def write_archive(archive_path):
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = Path(temporary_name)
-        cluster = Cluster(directory / "cluster", 1, "--in-memory")
+        cluster = Cluster(directory / "cluster", 1, *CLUSTER_ARGUMENTS)
         try:
-            description = write_sample(get_sample_environment(cluster))
+            description = write_sample(get_sample_environment(cluster), directory)
             copy_objects(cluster, "s3://deed/sample", directory / "objects")
+            for bucket in ZONAL_BUCKETS:
+                open_zonal_bucket(cluster, bucket).download_objects(directory / bucket)
         finally:
             cluster.stop()
         (directory / "expected.json").write_text(json.dumps(description, indent=1))
-        with tarfile.open(sys.argv[1], "w:gz") as archive:
-            for name in ("expected.json", "objects"):
+        with tarfile.open(archive_path, "w:gz") as archive:
+            for name in ("expected.json", "objects", *ZONAL_BUCKETS):
                 archive.add(directory / name, name)
 
 
 if __name__ == "__main__":
-    main()
+    write_archive(sys.argv[1])
