@@ -23,6 +23,12 @@ constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
 
+Status GetUnreachableError(const std::string& address) {
+  return MakeError(StatusCode::kUnavailable, "the node at {} is unreachable", address);
+}
+
+}  // namespace
+
 Cord EncodePeerRequest(const PeerRequest& request) {
   std::string head;
   AppendBigEndian(request.message.ByteSizeLong(), kSizeBytes, head);
@@ -31,12 +37,6 @@ Cord EncodePeerRequest(const PeerRequest& request) {
   bytes.Append(request.payload);
   return bytes;
 }
-
-Status GetUnreachableError(const std::string& address) {
-  return MakeError(StatusCode::kUnavailable, "the node at {} is unreachable", address);
-}
-
-}  // namespace
 
 Result<PeerRequest> DecodePeerRequest(const Cord& bytes) {
   const size_t size = ParseBigEndian(std::string(bytes.Subcord(0, kSizeBytes)));

@@ -22,6 +22,7 @@ struct PeerRequest {
   Cord payload = {};
 };
 
+Cord EncodePeerRequest(const PeerRequest& request);
 Result<PeerRequest> DecodePeerRequest(const Cord& bytes);
 
 // Calls other nodes. A call may wait for the store for a long time, so pings and not timeouts tell

@@ -33,6 +33,7 @@ pb::Process PeerVerifier::DescribeCallee() const {
   pb::Process process;
   process.set_id(identity_.process_id);
   process.set_member_shard(identity_.member_shard);
+  process.set_protocol_version(kPeerProtocolVersion);
   return process;
 }
 
@@ -48,6 +49,12 @@ Task<Status> PeerVerifier::VerifyCallee(pb::Process callee, TimePoint deadline) 
 Task<Status> PeerVerifier::VerifyProcess(pb::Process process, TimePoint deadline) {
   if (IsVerified(process)) {
     co_return Status();
+  }
+  if (process.min_protocol_version() > kPeerProtocolVersion) {
+    co_return MakeError(StatusCode::kUnavailable,
+                        "process {:016x} needs peer protocol version {} or later, and this process "
+                        "has version {}; upgrade this process",
+                        process.id(), process.min_protocol_version(), kPeerProtocolVersion);
   }
   if (process_ids_.size() >= kMaxProcessCount) {
     process_ids_.clear();

@@ -11,6 +11,10 @@
 
 namespace deed {
 
+// A release that changes the meaning of a peer message increments this. It keeps the previous
+// version for peers that state it, so that the nodes can be upgraded one at a time.
+inline constexpr uint32_t kPeerProtocolVersion = 1;
+
 // Finds the evidence that another process uses this pool and not a copy of it (S25).
 //
 // A copy has the same pool id and secret, and lists the processes that ran when it was taken. But a
@@ -26,10 +30,14 @@ class PeerVerifier {
   // Checks `callee`, and stores what it needs to check this process.
   Task<Status> VerifyCallee(pb::Process callee, TimePoint deadline);
 
-  bool IsVerified(const pb::Process& process) const { return process_ids_.contains(process.id()); }
+  bool IsVerified(const pb::Process& process) const {
+    return process.min_protocol_version() <= kPeerProtocolVersion &&
+           process_ids_.contains(process.id());
+  }
   void AddVerified(uint64_t process_id) { process_ids_.insert(process_id); }
 
-  // Fails with kUnavailable if the pool holds no evidence of `process`.
+  // Fails with kUnavailable if the pool holds no evidence of `process`, or if `process` does not
+  // implement kPeerProtocolVersion.
   Task<Status> VerifyProcess(pb::Process process, TimePoint deadline);
 
  private:
