@@ -77,7 +77,8 @@ def test_node_adopts_rotated_credentials(start_cluster, service, tmp_path, sourc
         cluster.set_faults(client="first", error_before_apply=1, read_error=1)
         node.publish("t", "revoked", {"f": b"1"}, timeout_ms=100).expect(504)
         issue_credentials(service, tmp_path, "second")
-        node.publish("t", "after", {"f": b"2"}).expect(200)
+        # The other node may lead "t" by now, but this one uploads the blob of a large part.
+        node.publish("t", "after", {"f": bytes(1 << 20)}).expect(200)
         assert node.get_status()["counters"]["store.credential_changes"] == 1
 
 
