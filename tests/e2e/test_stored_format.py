@@ -47,7 +47,7 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
 
     arguments = ("--listen", "127.0.0.1:0", "--no-gc", "--gc-interval", "0.1", *NODE_ARGUMENTS)
     with run_node(tmp_path / "node.log", *arguments, env=environment) as node:
-        parts = describe_parts(node)
+        parts = describe_parts(node, list_namespaces(node))
         assert parts.keys() == expected["parts"].keys()
         for key, part in expected["parts"].items():
             assert select_fields(parts[key], part) == part

@@ -63,7 +63,7 @@ def get_counter(node, name):
     return node.get_status()["counters"][name]
 
 
-def describe_parts(node):
+def describe_parts(node, namespaces):
     """Returns each part's resolved fields and the SHA-256 of each of its files."""
     return {
         f"{namespace} {name}": node.resolve(namespace, name).expect(200).json
@@ -73,7 +73,7 @@ def describe_parts(node):
                 for path, content in node.read_part(namespace, name).items()
             }
         }
-        for namespace in list_namespaces(node)
+        for namespace in namespaces
         for name in node.list_names(namespace)
     }
 
@@ -110,9 +110,12 @@ def write_pack(node):
 
 
 def write_unloaded_namespace(node):
+    """Returns the description of its part. A later read would load the namespace again."""
     node.publish("idle", "unloaded", {"a": b"unloaded"}).expect(200)
+    description = describe_parts(node, ["idle"])
     wait_until(lambda: not node.get_status()["led_namespaces"])
     assert get_counter(node, "node.shards_unloaded") > 0
+    return description
 
 
 def create_derived_id():
@@ -202,7 +205,7 @@ def write_sample(environment, log_directory):
     """Returns the description of the pool that it wrote."""
     with run_until_crash(environment, "--gc-retention=0") as node:
         write_pack(node)
-        write_unloaded_namespace(node)
+        unloaded_parts = write_unloaded_namespace(node)
     earlier_packs = list_packs(environment)
     archived_receipt = write_split_namespace(environment, log_directory)
     receipt_pack_count = len(list_packs(environment) - earlier_packs)
@@ -218,15 +221,16 @@ def write_sample(environment, log_directory):
     run_deed("zonal", "enable", *ZONAL_BUCKETS, env=environment)
     with run_until_crash(environment) as node:
         receipt = node.publish("db/größe", "first", {"a": b"first"}).expect(200).json
-        describe_parts(node)
-        led_namespaces = {"db.events", "db/größe", "backup", "split", "split#1", "split#2"}
+        namespaces = ["backup", "db.events", "db/größe", "split"]
+        describe_parts(node, namespaces)
+        led_namespaces = {*namespaces, "split#1", "split#2"}
         wait_until(lambda: set(node.get_status()["led_namespaces"]) == led_namespaces)
         run_deed("gc", "run", "--timeout", "5", "--server-id", "gc", env=environment)
         rename = {"type": "rename", "namespace": "db.events", "name": "inline", "to_name": "tail"}
         node.commit(rename | {"to_namespace": "db/größe"}).expect(200)
         assert get_counter(node, "zonal.quorum_segments") > 0
         return {
-            "parts": describe_parts(node),
+            "parts": describe_parts(node, namespaces) | unloaded_parts,
             "receipt": receipt,
             "archived_receipt": archived_receipt,
             "receipt_pack_count": receipt_pack_count,
