@@ -170,7 +170,13 @@ class RecoveryCheck {
   Task<> Read(SimNode& node, PartRequest request) {
     CheckedReader reader(context_, node);
     const Result<Part> part = co_await reader.Resolve(request);
-    const Status status = part.ok() ? co_await reader.ReadPart(*part, kCallTimeout) : part.status();
+    const TimePoint deadline = context_.GetTime() + kCallTimeout;
+    Status status = part.ok() ? co_await reader.ReadPart(*part, kCallTimeout) : part.status();
+    // A rate limit outlasts the throttling that caused it, and sheds reads with back-pressure.
+    while (part.ok() && status.code() == StatusCode::kOverloaded && context_.GetTime() < deadline) {
+      co_await SleepUntil(context_.GetTime() + 200ms);
+      status = co_await reader.ReadPart(*part, kCallTimeout);
+    }
     reporter_.Check(status.ok(), "promise 1: {} cannot read {}/{} after the faults: {}",
                     node.address(), request.namespace_name, request.name, status.message());
   }

@@ -199,9 +199,11 @@ std::vector<NodeConfig> DrawNodes(RandomSource& random, Duration duration) {
   std::vector<NodeConfig> nodes(node_count, DrawCommonConfig(random, duration));
   const bool has_uniform_tuning = random.DrawBool(0.7);
   const double slow_step_share = random.DrawOneOf({0.0, 0.5, 1.0});
+  const size_t zone_count = random.DrawOneOf({1, 1, 2, 3});
   for (size_t index = 0; index < node_count; ++index) {
     NodeConfig& node = nodes[index];
     node.options.server_id = fmt::format("n{}", index);
+    node.options.zone = zone_count == 1 ? "" : fmt::format("zone-{}", index % zone_count);
     if (index > 0 && random.DrawBool(0.3)) {
       node.options.mode = random.DrawOneOf({NodeMode::kTransient, NodeMode::kReadOnly});
     }

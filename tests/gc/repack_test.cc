@@ -1,6 +1,7 @@
 // The repacker moves the surviving files of sparse objects, and changes nothing else.
 #include "data/part_locations.h"
 #include "fsck/fsck.h"
+#include "runtime/combinators.h"
 #include "tests/gc/collector_fixture.h"
 
 namespace deed {
@@ -344,6 +345,31 @@ TEST_F(RepackTest, HoldsAPackWhoseUploadSpansManyRounds) {
   RunFor(60s);
   EXPECT_GT(GetCounter("node.hold_renewals"), 0);
   EXPECT_EQ(ListDataKeys(), packs);
+  ExpectFiles(node, "survivor", MakeFiles("survivor"));
+}
+
+TEST_F(RepackTest, RenewsAHoldAgainIfItsPinBecomesStaleDuringTheRenewal) {
+  options().collector.is_enabled = false;  // Only the command runs rounds.
+  options().collector.erasure_period = 10s;
+  sim::SimNode& node = cluster_.StartNode("a");
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  PublishSparseSegment(node, {"survivor"});
+  RunUntilPackIsWritten(node, 15s);
+  const TimePoint reply_time = GetDeadline(15s);
+  RunRounds(command, 1);
+  RunFor(reply_time - GetDeadline(100ms));
+
+  // The renewal waits for a read of the head, while the next round raises `min_epoch`.
+  cluster_.server().SetFaults({{.key_prefix = "logs/", .client = "a", .read_error = 1}});
+  RunFor(200ms);
+  const auto round = SpawnFuture(command.tasks(), command.core().RunCollector({}, GetDeadline()));
+  RunFor(3s);
+  cluster_.server().SetFaults({});
+  RunFor(30s);
+  ASSERT_TRUE(round.IsReady());
+  EXPECT_EQ(GetCounter("repack.stale_pins"), 1);
+  RunRounds(command, 4);
+  EXPECT_THAT(ListDataKeys(), ElementsAre(StartsWith("packs/")));
   ExpectFiles(node, "survivor", MakeFiles("survivor"));
 }
 

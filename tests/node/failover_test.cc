@@ -1,4 +1,5 @@
 // Times are virtual, on the s3 latency model, so these bounds do not depend on the machine.
+#include "format/keys.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -197,6 +198,31 @@ TEST_P(FailoverTest, PeerTakesOverFromALeaderThatCannotReachTheStore) {
   cluster.scheduler().RunFor(15s);
   EXPECT_LT(peer.core().GetStatus().pending_operation_count, 100);
   EXPECT_EQ(load.failed_count(), 0);
+}
+
+TEST(TakeoverTest, AdoptsItsOwnTermAfterAnUnresolvedWriteOfTheBinding) {
+  sim::Cluster cluster;
+  sim::SimNode& first = cluster.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "old"), IsCommitted());
+  cluster.CrashNode(first);
+  sim::SimNode& second = cluster.StartNode("second");
+  // From the write on, no reply about the binding arrives within the timeout of the write.
+  std::optional<TimePoint> reply_time;
+  second.store().SetInterceptor([&](const sim::StoreEvent& event) {
+    const TimePoint now = cluster.scheduler().GetTime();
+    if (event.key != GetBindingKey("table") || !event.is_reply) {
+      return Duration::zero();
+    }
+    if (event.method == StoreMethod::kPut && !reply_time) {
+      reply_time = now + 35s;
+    }
+    return std::max(Duration::zero(), reply_time.value_or(now) - now);
+  });
+  ASSERT_THAT(Commit(second, {.mutations = {CreatePut(second, "table", "new")}, .timeout = 2min}),
+              IsCommitted());
+  second.store().SetInterceptor([](const sim::StoreEvent&) { return Duration::zero(); });
+  EXPECT_EQ(cluster.GetCounters().at("node.late_bindings_adopted"), 1);
+  EXPECT_THAT(ListNames(second, "table"), ::testing::ElementsAre("new", "old"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, ::testing::Range(1, 21));
