@@ -205,9 +205,11 @@ Task<Result<Takeover::State>> Takeover::AwaitMove(Route successor, TimePoint dea
   co_return State::kReadingBinding;
 }
 
+// A repair binds terms without an address, and those have no ranked successors.
 Takeover::State Takeover::ReplaceLeader() {
-  if (goal_ == Goal::kAnyLeader && delegated_address_ != binding_.value.peer_address()) {
-    suspect_address_ = binding_.value.peer_address();
+  const std::string& address = binding_.value.peer_address();
+  if (goal_ == Goal::kAnyLeader && !address.empty() && delegated_address_ != address) {
+    suspect_address_ = address;
     return State::kDelegating;
   }
   return State::kRecoveringLog;

@@ -1,5 +1,6 @@
 // Times are virtual, on the s3 latency model, so these bounds do not depend on the machine.
 #include "format/keys.h"
+#include "node/node_components.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -223,6 +224,27 @@ TEST(TakeoverTest, AdoptsItsOwnTermAfterAnUnresolvedWriteOfTheBinding) {
   second.store().SetInterceptor([](const sim::StoreEvent&) { return Duration::zero(); });
   EXPECT_EQ(cluster.GetCounters().at("node.late_bindings_adopted"), 1);
   EXPECT_THAT(ListNames(second, "table"), ::testing::ElementsAre("new", "old"));
+}
+
+TEST(TakeoverTest, ReplacesALeaderWithoutAnAddressAfterSuspectingAnother) {
+  sim::Cluster cluster;
+  sim::SimNode& first = cluster.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "old"), IsCommitted());
+  cluster.CrashNode(first);
+  sim::SimNode& second = cluster.StartNode("second");
+  const auto clear_address = [](pb::Binding& binding) {
+    binding.clear_peer_address();  // As a repair leaves it.
+    return true;
+  };
+  const TimePoint deadline = cluster.scheduler().GetTime() + 10s;
+  const std::string key = GetBindingKey("table");
+  ASSERT_TRUE(
+      second.Run(UpdateRegister<pb::Binding>(second.pool(), key, clear_address, deadline)).ok());
+  EXPECT_TRUE(second
+                  .Run(second.core().components().directory.Establish(
+                      ShardId("table"), Takeover::Goal::kAnyLeader, deadline, "first"))
+                  .ok());
+  EXPECT_THAT(ListNames(second, "table"), ::testing::ElementsAre("old"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, ::testing::Range(1, 21));
