@@ -97,3 +97,27 @@ Found by reading each caveat of the manual against the code.
 | The limit on copied manifests omitted attributes and snapshots. | A request of 1 KB could exhaust the leader's memory. | `PlannerLimitTest` |
 | A lookup decompressed a whole run of receipts. | A crafted run took 2 GiB. | `ReceiptAboveTheSizeLimitIsCorruptWithoutBeingDecoded` |
 | A lookup searched every run that overlapped the id. | With a backlog, each operation cost up to 145 us more, so the backlog never drained. | `deed-receipt-bench`; `ReceiptTableTest` checks the filter |
+
+## Seeds of 0.3
+
+The tests of the product's bugs fail without their fixes.
+
+| Bug | Found by | Test |
+|---|---|---|
+| A running collector kept the seals of a retired log in memory, and condemned those that a repair added. | 11 of 6,000 damage seeds | `RunningCollectorKeepsTheSealsThatARepairAddsToARetiredLog` |
+| fsck named the end of a log, when a later seal was lost. | A damage seed | `FsckNamesALostSealAfterTheEndOfTheLog` |
+| A term that began partial was released for unloading before its snapshot, so it was never unloaded and blocked erasure. | About 1 seed in 3,000 | `TermThatBeganPartialIsUnloadedOnlyAfterItsSnapshot` |
+| The last step of an erasure missed the marker of a round that another actor had committed, and reported a timeout at once. | Seed 205895 | `RunWithoutARoundDeletesWhatAnotherActorCondemned` |
+| The repair of a corrupt object under `unloaded/` rewrote it until its timeout. | Unloading in damage seeds | `RepairReplacesACorruptDirectoryOfUnloadedNamespaces` |
+| A takeover that had suspected one leader looped without suspending on a binding without an address, as a repair leaves it. | Seed 400352 | `ReplacesALeaderWithoutAnAddressAfterSuspectingAnother` |
+
+In these cases the simulator's expectation was wrong:
+
+| Report | Cause | Change |
+|---|---|---|
+| S32: receipts move to a missing pack | In the last phase of a seed, the oracle saw the zonal buckets but not the standard one. | It sees none. |
+| The erasure fails after 10 minutes | With rounds or garbage lists of a few entries, the backlog took longer. Seed 205367 deleted 9,454 keys. | The timeout extends while the backlog advances in every minute, up to 2 hours. |
+| A read after the faults fails with `overloaded` | Ten seconds after the throttling, the node's limit was still one read a second. | The read is repeated for 90 s, as the commit is. |
+| A damaged marker loses changes | It held the only snapshot of an unloaded namespace. | Only such a marker may lose them. |
+| A deleted checkpoint of a running leader loses changes | The leader missed it after naming it, and stopped, as S27 requires. | Only a leader that has not stopped for that key must rewrite it. |
+| A damaged head loses slots | The log was retired, and a binding listed an empty term of it. Only the head proved that. | The repair may list the slots, but every part must remain. Inferring the retirement from a missing registration was rejected: logs of format 2 have none, and a wrong guess would drop their references. |

@@ -64,6 +64,11 @@ bool Damage::MayLoseRecords() const {
              : object_kind == kSegment || object_kind == kSeal || object_kind == kCheckpoint;
 }
 
+bool Damage::IsRetiredHead() const {
+  return key.ends_with("/head") &&
+         DecodeRegister<pb::Head>(original_body).state() == pb::Head::RETIRED;
+}
+
 void DamageInjector::Observe(const AppliedChange& change) {
   const Result<Trailer> trailer = DecodeTrailer(change.body);
   if (!change.is_delete && trailer.ok() && trailer->kind == ObjectKind::kRegister) {

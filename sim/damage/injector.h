@@ -34,6 +34,7 @@ struct Damage {
   std::string Describe() const;
   // Returns true if the object had records or a state that no other object need have.
   bool MayLoseRecords() const;
+  bool IsRetiredHead() const;
 
   std::string key;
   StoredKind object_kind{};

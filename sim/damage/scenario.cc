@@ -215,10 +215,14 @@ class DamageScenario {
     }
   }
 
-  void CheckLosses(const std::vector<RepairLoss>& losses,
-                   const std::set<PartName>& unreadable_parts) {
+  void CheckLosses(std::vector<RepairLoss> losses, const std::set<PartName>& unreadable_parts) {
     const bool is_in_memory = is_held_by_leader_ && !workload_.HasServerStoppedFor(damage_.key);
     std::set<std::string> incomplete_namespaces;
+    // Only a retired head proves that a term in its collected log was empty. Without it, a repair
+    // lists the collected slots, but every part must remain.
+    if (damage_.IsRetiredHead()) {
+      std::erase_if(losses, [](const RepairLoss& loss) { return loss.part_name.empty(); });
+    }
     for (const RepairLoss& loss : losses) {
       const PartName name(loss.namespace_name, loss.part_name);
       if (loss.part_name.empty()) {
