@@ -66,13 +66,12 @@ Task<Result<HttpResponse>> NodePool::Send(NodeIndex node, HttpRequestHead head, 
   co_return response;
 }
 
-NodeIndex NodePool::SelectNode(NodeIndex preferred) const {
-  NodeIndex node = preferred;
-  for (size_t count = 0; count < nodes_.size() && nodes_[std::to_underlying(node)].is_down;
-       ++count) {
-    node = GetNextNode(node);
+NodeIndex NodePool::SelectNode(NodeIndex preferred) {
+  size_t index = std::to_underlying(preferred);
+  for (size_t count = 0; count < nodes_.size() && nodes_[index].is_down; ++count) {
+    index = (std::to_underlying(preferred) + ++failover_offset_) % nodes_.size();
   }
-  return node;
+  return nodes_[index].is_down ? preferred : NodeIndex{index};
 }
 
 Task<> NodePool::ProbeUntilHealthy(Node& node) {

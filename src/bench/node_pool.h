@@ -34,8 +34,9 @@ class NodePool {
   Task<Result<HttpResponse>> Send(NodeIndex node, HttpRequestHead head, Cord body,
                                   Duration timeout);
 
-  // Returns the first node from `preferred` on that is not down, or `preferred` if all are.
-  NodeIndex SelectNode(NodeIndex preferred) const;
+  // Returns `preferred`, unless it is down and another node is not. The calls of a node that is
+  // down go to all others in turn, as from a load balancer.
+  NodeIndex SelectNode(NodeIndex preferred);
 
   // Returns true if a request to `node` would have to wait for a connection.
   bool IsSaturated(NodeIndex node) const {
@@ -59,6 +60,7 @@ class NodePool {
   std::string token_;
   size_t max_connection_count_ = 0;  // Per node.
   std::vector<Node> nodes_;
+  size_t failover_offset_ = 0;
   TaskScope probes_;
 };
 
