@@ -48,10 +48,14 @@ which is 18 a second per node. On 6 nodes, after the first 15 s of 60:
 | With them; each slot check waits for a permit | 9,655 to 16,799 | 1,113 to 2,180 |
 | A round waits once and borrows the rest, at weight 28; seeds 1 and 2 | 973, 1,705 | 1,448, 1,267 |
 | Read proofs 0.5 s apart, and one sampled segment; includes admission by credits | 592 to 2,344 | 983 to 1,417 |
+| A round of head reads costs a quarter | No gain | |
+| Every read of a log costs 1/8, and may overdraw the balance; seeds 1 to 3 | 335 to 373 | 691 to 860 |
 
-The 500 ms are missed. A segment a node every 86 ms needs 64% of the read limit for its head reads alone. The likely cause of
-the tail is a node whose read limit is below its share; that was not confirmed. One head read for several segments, valid
-for a fixed time, would remove the dependency.
+Weights order the requests of one node only. All nodes converge to the same limit, so a leader's head reads got no more of the
+bucket than the data reads of a node without a log. A lower cost is the only precedence that needs no coordination.
+
+In the first 20 s the nodes send 1.11 times the write limit and 1.26 times the read limit, which misses the target of 1.1. A limiter
+starts only after about five throttled requests, so that a brownout does not start it. Afterwards they send 1.03 and 1.08 times the limits.
 
 ## Deletes
 

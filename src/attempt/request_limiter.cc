@@ -51,8 +51,9 @@ Task<Result<Permit>> RequestLimiter::AcquireForRetry(Priority priority, TimePoin
 Permit RequestLimiter::Borrow(Priority priority) {
   const size_t index = std::to_underlying(priority);
   UpdateBalance();
-  queues_[index].virtual_time += IsLimited() ? 1 / kPriorityWeights[index] : 0;
-  return GrantPermit(1);
+  const double cost = priority == Priority::kLog ? log_cost_factor_ : 1;
+  queues_[index].virtual_time += IsLimited() ? cost / kPriorityWeights[index] : 0;
+  return GrantPermit(cost);
 }
 
 std::optional<Permit> RequestLimiter::TryAcquireSpare(double cost) {
@@ -93,6 +94,10 @@ Status RequestLimiter::MakeOverloadError() const {
 
 Task<Result<Permit>> RequestLimiter::WaitForPermit(Priority priority, TimePoint deadline,
                                                    double cost, TimePoint first_try_time) {
+  const bool is_log = priority == Priority::kLog;
+  cost *= is_log ? log_cost_factor_ : 1;
+  // A cheap request does not wait while an expensive one is being repaid.
+  const double min_balance = is_log ? log_cost_factor_ - 1 : 0;
   const std::optional<double> limit = GetLimit();
   if (!limit) {
     co_return Permit(cost);
@@ -101,7 +106,7 @@ Task<Result<Permit>> RequestLimiter::WaitForPermit(Priority priority, TimePoint 
   const bool is_retry = first_try_time != kFirstTry;
   const size_t index = std::to_underlying(priority);
   const auto& waiters = queues_[index].requests;
-  if (is_retry && priority == Priority::kLog && balance_ >= -1 &&
+  if (is_retry && is_log && balance_ >= -1 &&
       (waiters.empty() || waiters.front().first_try_time > first_try_time)) {
     co_return GrantPermit(cost);
   }
@@ -115,8 +120,9 @@ Task<Result<Permit>> RequestLimiter::WaitForPermit(Priority priority, TimePoint 
   Request request(*this, queues_[index], cost, first_try_time);
   while (true) {
     const TimePoint now = runtime_.GetTime();
-    const TimePoint permit_time =
-        FindNextRequest() == &request ? std::min(UpdateBalance(), now + kMaxWaitStep) : kNoDeadline;
+    const TimePoint permit_time = FindNextRequest() == &request
+                                      ? std::min(UpdateBalance(min_balance), now + kMaxWaitStep)
+                                      : kNoDeadline;
     if (permit_time <= now) {
       break;
     }
@@ -132,14 +138,15 @@ Task<Result<Permit>> RequestLimiter::WaitForPermit(Priority priority, TimePoint 
   co_return GrantPermit(cost);
 }
 
-TimePoint RequestLimiter::UpdateBalance() {
+TimePoint RequestLimiter::UpdateBalance(double min_balance) {
   const TimePoint now = runtime_.GetTime();
   const double elapsed_s = (now - std::exchange(balance_time_, now)) / (1.0 * 1s);
   const std::optional<double> limit = controller_.GetLimit(now);
   balance_ =
       limit ? std::min(balance_ + (elapsed_s * *limit), std::max(1.0, kBurstSeconds * *limit)) : 0;
-  return !limit || balance_ >= 0 ? TimePoint::min()
-                                 : now + std::chrono::ceil<Duration>(-balance_ / *limit * 1s) + 1us;
+  return !limit || balance_ >= min_balance
+             ? TimePoint::min()
+             : now + std::chrono::ceil<Duration>((min_balance - balance_) / *limit * 1s) + 1us;
 }
 
 Permit RequestLimiter::GrantPermit(double cost) {

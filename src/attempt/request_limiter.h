@@ -19,10 +19,15 @@ struct ShedRequest {};
 // fair order of their priorities. It must outlive its waiters.
 class RequestLimiter {
  public:
-  // `kind` is a plural noun for messages. See RateController for `idle_timeout` and `floor`.
+  // `kind` is a plural noun for messages. See RateController for `idle_timeout` and `floor`. All
+  // nodes converge to the same limit, so a kLog request takes precedence over those of other nodes
+  // only if `log_cost_factor` makes it cheaper.
   RequestLimiter(Runtime& runtime, std::string_view kind, Duration idle_timeout,
-                 double floor = RateController::kMinLimit)
-      : runtime_(runtime), kind_(kind), controller_(idle_timeout, floor) {}
+                 double floor = RateController::kMinLimit, double log_cost_factor = 1)
+      : runtime_(runtime),
+        kind_(kind),
+        log_cost_factor_(log_cost_factor),
+        controller_(idle_timeout, floor) {}
 
   // Does not suspend while the rate is unlimited. Fails with kOverloaded at `deadline`. A kData
   // request waits for only half of its time, and fails at once if the queue is longer than that.
@@ -79,8 +84,8 @@ class RequestLimiter {
 
   Task<Result<Permit>> WaitForPermit(Priority priority, TimePoint deadline, double cost,
                                      TimePoint first_try_time);
-  // Returns the earliest time at which the balance is not negative.
-  TimePoint UpdateBalance();
+  // Returns the earliest time at which the balance is at least `min_balance`.
+  TimePoint UpdateBalance(double min_balance = 0);
   Permit GrantPermit(double cost);
   Duration EstimateDelay(Priority priority, double limit) const;
   Request* FindNextRequest();
@@ -88,6 +93,7 @@ class RequestLimiter {
 
   Runtime& runtime_;
   const std::string_view kind_;
+  const double log_cost_factor_;
   RateController controller_;
   double balance_ = 0;  // A token bucket that the last permit may overdraw.
   TimePoint balance_time_;

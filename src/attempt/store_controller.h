@@ -82,7 +82,7 @@ class StoreController {
  private:
   Runtime& runtime_;
   // A node needs a few reads a second to open a log or to find a leader.
-  RequestLimiter reads_{runtime_, "reads", 5s, 4};
+  RequestLimiter reads_{runtime_, "reads", 5s, /*floor=*/4, /*log_cost_factor=*/0.125};
   RequestLimiter writes_{runtime_, "writes", 5s};
   // The limit outlasts the pause between two collector rounds.
   RequestLimiter deletes_{runtime_, "deletes", 10min};
