@@ -21,6 +21,10 @@ relative to an equal share, after two minutes.
 
 The first law probed for spare capacity after a run of successes that was only 1.5 times the mean, so lucky nodes ran away.
 
+A node learns only from its own replies, so it recovers slowly from a very low limit. After 5 s at two requests a second per
+node, 32 controllers were still at a third of their demand 40 s later. Keeping part of the run of successes across a throttled reply
+gained at most a tenth, in seven variants. Sharing the evidence between nodes was not built.
+
 ## Steps
 
 `deed-load-sim`, publish p99 in ms, seed 1. Each row adds to the one above, so a gain is that of its step alone, in that

@@ -42,6 +42,7 @@ LogOptions DrawLogOptions(RandomSource& random) {
   VarySize(random, log.max_segment_metadata_bytes, 1, 4096);
   log.flush_wait_factor = random.DrawLogUniform(0.1, 16);
   log.max_flush_interval_fraction = random.DrawLogUniform(0.05, 2);
+  log.max_unrepeated_flush_interval_fraction = 2 * log.max_flush_interval_fraction;
   log.repeat_distance = random.DrawInteger(0, kMaxRepeatDistance);
   log.min_overlap_count = random.DrawOneOf({0, 0, 1, 4});
   VarySize(random, log.max_repeated_bytes, 64, 8192);

@@ -57,6 +57,7 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.
   config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
   config.tuning.placement = parameters_.placement;
+  config.tuning.leader.log.repeat_distance = parameters_.repeat_distance;
   config.tuning.leader.log.zonal_flush_wait = parameters_.zonal_flush_wait_ms * 1ms;
   // A scenario shows the steady state, which a real fleet reaches after a minute.
   config.tuning.placement.min_uncongested_duration = 2s;

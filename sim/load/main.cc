@@ -88,6 +88,8 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--log-capacity", parameters.placement.capacity,
                  "The load up to which a leader adopts tables");
+  app.add_option("--repeat-distance", parameters.repeat_distance, "0 repeats no segments")
+      ->check(CLI::Range(0U, kMaxRepeatDistance));
   app.add_option("--busy-load", parameters.placement.busy_load,
                  "The load from which a log attracts tables; 1e9 keeps them at their writers");
   app.add_option_function<uint64_t>(

@@ -49,6 +49,7 @@ struct Parameters {
   double link_mib_per_second = 400;
   int zone_latency_us = 500;
   PlacementTuning placement;
+  uint32_t repeat_distance = LogOptions().repeat_distance;
   StoreModelOptions store{.latency = kS3Latency};
   bool has_zonal_logs = false;
   int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);

@@ -24,7 +24,9 @@ class RepeatBudget {
     }
     min_transit_ = std::min(min_transit_, transit);
     const Duration base_transit = std::min(min_transit_, previous_min_transit_);
-    if (transit > base_transit + kMaxQueueDelay && now >= decrease_time_ + kMaxQueueDelay) {
+    if (transit <= base_transit + kMaxQueueDelay) {
+      bytes_ += kBytesPerTimelyCall;
+    } else if (now >= decrease_time_ + kMaxQueueDelay) {
       bytes_ = static_cast<double>(GetBytes(now)) * kDecreaseFactor;
       decrease_time_ = now;
     }
@@ -39,9 +41,11 @@ class RepeatBudget {
   // Above the difference between the round trips within a zone and between zones.
   static constexpr Duration kMaxQueueDelay = 5ms;
   static constexpr Duration kMinTransitLifetime = 60s;
-  // With one delayed call a second, the budget settles at about 1 MiB.
+  // A busy thread also delays a few calls. If one call a second and 3% of all calls are delayed,
+  // the budget settles at about 1 MiB.
   static constexpr double kDecreaseFactor = 0.8;
   static constexpr double kBytesPerSecond = 256 << 10;
+  static constexpr double kBytesPerTimelyCall = 6 << 10;
 
   double bytes_ = kMaxBytes;  // At `decrease_time_`.
   TimePoint decrease_time_;

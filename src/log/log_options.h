@@ -41,6 +41,9 @@ struct LogOptions {
   double flush_wait_factor = 3;
   double min_flush_interval_fraction = 0.15;
   double max_flush_interval_fraction = 0.43;
+  // The upper limit of a busy log that cannot repeat its segments. Its records wait for the slowest
+  // of several writes, so more writes would only add cost.
+  double max_unrepeated_flush_interval_fraction = 0.9;
   // A busy log repeats each unproven segment in this many later ones, with at most
   // `max_repeated_bytes` of copies in each. See journal/repeated-segments.md.
   uint32_t repeat_distance = 2;

@@ -309,8 +309,8 @@ uint32_t LogWriter::ChooseRepeatDistance() {
     overlap_count_ = std::max(overlap_count_ - 1, 0);
   }
   const bool is_busy = overlap_count_ >= options_.min_overlap_count && !IsOpenBatchEmpty();
-  // The next segment will be about as large as this one.
-  return is_busy && GetRepeatBudget() > open_batch_.total_bytes / 2 ? options_.repeat_distance : 0;
+  mean_batch_bytes_ = (7 * mean_batch_bytes_ + open_batch_.total_bytes) / 8;
+  return is_busy && GetRepeatBudget() > mean_batch_bytes_ ? options_.repeat_distance : 0;
 }
 
 size_t LogWriter::GetRepeatBudget() const {
@@ -379,8 +379,11 @@ TimePoint LogWriter::GetNextSendTime() const {
   const Duration stall = last_send_time_ - GetClosedBatch(slots_.durable_position()).send_time;
   const Duration latency = std::max(pool_.control_writes.latency.median(), stall / 4);
   const double record_count = std::max(static_cast<double>(open_batch_.record_count), 1.0);
+  const bool is_unrepeated =
+      overlap_count_ >= options_.min_overlap_count && slots_.GetRepeatDistance(sent_position_) == 0;
   const double fraction = std::min(
-      options_.max_flush_interval_fraction,
+      is_unrepeated ? options_.max_unrepeated_flush_interval_fraction
+                    : options_.max_flush_interval_fraction,
       std::max(options_.min_flush_interval_fraction, options_.flush_wait_factor / record_count));
   return last_send_time_ + std::chrono::duration_cast<Duration>(latency * fraction);
 }

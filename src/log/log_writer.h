@@ -169,6 +169,7 @@ class LogWriter {
   std::deque<ClosedBatch> closed_batches_;  // From the proven position on.
   std::map<uint64_t, std::string> unanswered_ids_;
   uint64_t repeatable_position_ = 0;  // After the last sent segment that may be repeated.
+  size_t mean_batch_bytes_ = 0;
   int overlap_count_ = 0;
   uint64_t sent_position_ = 0;
   size_t unproven_bytes_ = 0;

@@ -18,8 +18,8 @@ TEST(RepeatBudgetTest, FallsWithTheShareOfDelayedCallsAndRecovers) {
   RepeatBudget budget;
   TimePoint now;
   EXPECT_EQ(RunCalls(budget, now, 2, 3ms), RepeatBudget::kMaxBytes);
-  EXPECT_GT(RunCalls(budget, now, 100, 20ms), size_t{900} << 10);
-  EXPECT_LT(RunCalls(budget, now, 10, 20ms), size_t{128} << 10);
+  EXPECT_GT(RunCalls(budget, now, 30, 20ms), size_t{900} << 10);
+  EXPECT_LT(RunCalls(budget, now, 3, 20ms), size_t{128} << 10);
   EXPECT_EQ(budget.GetBytes(now + 20s), RepeatBudget::kMaxBytes);
 }
 
