@@ -34,7 +34,8 @@ Two tries at `copy_without_pin` failed: that workload with the usual faults (6,0
 overlapping nodes (4,000 seeds). Traces of the second showed a few dozen commits per seed and almost no slow copy: the faults had
 stopped the very progress that the race needs. A focus must slow one step and leave everything else fast.
 
-No mutant is declared redundant. The nearest are those of the first two rows, whose wrong verdicts broke no promise in
+Only `concurrent_corrections` is declared redundant: a simulated pool has no excess reference, so its corrections are zero.
+`FsckTest.TwoRebuildsCorrectAnOvercountOnce` and the model catch it. The nearest others are those of the first two rows, whose wrong verdicts broke no promise in
 the seeds that ran; `AttemptOracle` holds `src/attempt` to S1-S3 regardless of what its callers tolerate today.
 
 ## Result

@@ -6,6 +6,7 @@
 #include "fsck/fsck.h"
 #include "gc/collector.h"
 #include "gc/control.h"
+#include "runtime/combinators.h"
 
 namespace deed::sim {
 namespace {
@@ -28,6 +29,7 @@ Task<> RunCompetingCollector(Context& context, SimNode& node) {
 
 Task<> RunFsck(Context& context, SimNode& node, bool must_succeed) {
   RandomSource& random = context.random;
+  const uint32_t shard_count = node.config().options.pool_settings.member_shard_count;
   FsckOptions options{.verify_data = random.DrawBool(0.3), .rebuild_index = random.DrawBool(0.4)};
   if (random.DrawBool(0.3)) {
     // The timeout applies to each step, so only a bound on the passes bounds the whole run.
@@ -36,10 +38,21 @@ Task<> RunFsck(Context& context, SimNode& node, bool must_succeed) {
         context.cluster.server().objects().ListKeys().size() / kMaxFsckPassCount);
   }
   context.may_collector_be_paused = true;
+  if (options.rebuild_index && random.DrawBool(0.5)) {  // The rebuild then replaces the index.
+    std::ignore = co_await SuspendCollector(node.pool(), 2s, context.GetTime() + 5s);
+  }
+  if (random.DrawBool(0.5)) {
+    options.checkpoint_interval = std::chrono::milliseconds(random.DrawInteger(20, 500));
+    options.resume = true;
+    for (uint64_t count = random.DrawInteger(0, 3); count > 0; --count) {
+      std::ignore = co_await RunWithDeadline(node.runtime(),
+                                             CheckPool(node.pool(), shard_count, options, 10s),
+                                             context.GetTime() + random.DrawDuration(200ms, 5s));
+    }
+  }
   context.reporter.Trace("{} fsck starts, rebuild={}", node.address(), options.rebuild_index);
-  const Result<FsckReport> report =
-      co_await CheckPool(node.pool(), node.config().options.pool_settings.member_shard_count,
-                         options, must_succeed ? 90s : random.DrawDuration(500ms, 10s));
+  const Result<FsckReport> report = co_await CheckPool(
+      node.pool(), shard_count, options, must_succeed ? 90s : random.DrawDuration(500ms, 10s));
   context.reporter.Trace("{} fsck ends: {}", node.address(), GetCodeName(report.code()));
   if (!report.ok()) {
     context.reporter.Check(!must_succeed && IsTransient(report.code()), "S22: fsck failed: {}",

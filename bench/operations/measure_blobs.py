@@ -1,16 +1,17 @@
 #!/usr/bin/python3
-"""Measures fsck, a rebuild and a drop in a pool of real blobs. Prints a JSON object per step."""
+"""Measures fsck, a drop or the sweep in a pool of real blobs. Prints a JSON object per step."""
 
 import argparse
 import json
 import os
+import statistics
 import subprocess
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 from measure_operations import run_cluster, take_peak_mib
-from measure_volume import create_client, require_commit
+from measure_volume import create_client, measure_publishes, require_commit
 
 # isort: split
 from deedstore import Client, Drop
@@ -21,7 +22,8 @@ NODE_COUNT = 6
 WRITER_COUNT = 12
 BLOBS_PER_PART = 1000
 TABLE_COUNT = 120
-CLUSTER_OPTIONS = ("--pack-threshold=0", "--gc-interval=10", "--gc-retention=10")
+CLUSTER_OPTIONS = ("--pack-threshold=0", "--gc-retention=10")
+ORPHAN_COUNT = 16
 POLL_INTERVAL_S = 2
 
 
@@ -75,25 +77,76 @@ def measure_fsck(cluster: LocalCluster, *options: str) -> JsonObject:
     }
 
 
-def measure_drop(cluster: LocalCluster, blob_count: int) -> JsonObject:
-    """Drops every table, and waits until the collector has deleted the blobs."""
-    before = [(take_peak_mib(node), take_peak_mib(node), get_cpu_s(node)) for node in cluster.nodes]
-    start_time = time.monotonic()
-    client = create_client(cluster.nodes[0])
-    for index in range(min(TABLE_COUNT, blob_count // BLOBS_PER_PART)):
-        require_commit(client.commit([Drop(f"table_{index}")]))
-    while cluster.get_store_statistics()["prefixes"]["pool/blobs/"]["object_count"] > 0:
+def measure_replacement(cluster: LocalCluster) -> JsonObject:
+    cluster.run_on_pool("gc", "pause")
+    result = measure_fsck(cluster, "--rebuild-index")
+    cluster.run_on_pool("gc", "resume")
+    return result
+
+
+def find_actor(cluster: LocalCluster) -> NodeProcess:
+    """Returns the node that commits the next round."""
+
+    def get_round_count(node: NodeProcess) -> int:
+        return int(cluster.get_status(node)["counters"].get("gc.rounds", 0))
+
+    round_counts = [get_round_count(node) for node in cluster.nodes]
+    while True:
         time.sleep(POLL_INTERVAL_S)
-    deleted_counts = [
-        cluster.get_status(node)["counters"].get("gc.deleted_objects", 0) for node in cluster.nodes
-    ]
-    actor_index = deleted_counts.index(max(deleted_counts))
-    _, resident_mib, cpu_s = before[actor_index]
+        for node, round_count in zip(cluster.nodes, round_counts, strict=True):
+            if get_round_count(node) > round_count:
+                return node
+
+
+def count_blobs(cluster: LocalCluster) -> int:
+    return int(cluster.get_store_statistics()["prefixes"]["pool/blobs/"]["object_count"])
+
+
+def measure_drop(cluster: LocalCluster, blob_count: int) -> JsonObject:
+    """Drops every table, and publishes through the actor's node until the blobs are deleted."""
+    actor = find_actor(cluster)
+    client = create_client(actor)
+    before = [measure_publishes(client, f"before_{index}")["p99"] for index in range(3)]
+    take_peak_mib(actor)
+    resident_mib, cpu_s, start_time = take_peak_mib(actor), get_cpu_s(actor), time.monotonic()
+    with ThreadPoolExecutor(NODE_COUNT) as pool:
+        drops = [[Drop(f"table_{index}")] for index in range(blob_count // BLOBS_PER_PART)]
+        for outcome in pool.map(client.commit, drops[:TABLE_COUNT]):
+            require_commit(outcome)
+    during: list[float] = []
+    while count_blobs(cluster) > 0:
+        during.append(measure_publishes(client, f"during_{len(during)}")["p99"])
     return {
         "time_s": round(time.monotonic() - start_time),
-        "actor_cpu_s": round(get_cpu_s(cluster.nodes[actor_index]) - cpu_s, 1),
+        "actor_cpu_s": round(get_cpu_s(actor) - cpu_s, 1),
         "actor_resident_mib_before": resident_mib,
-        "actor_peak_mib": take_peak_mib(cluster.nodes[actor_index]),
+        "actor_peak_mib": take_peak_mib(actor),
+        "publish_p99_ms_before": before,
+        "publish_p99_ms_during": during,
+    }
+
+
+def measure_orphans(cluster: LocalCluster) -> JsonObject:
+    """Stores orphans evenly over the key space, and publishes until all are deleted."""
+    expected_count = count_blobs(cluster)
+    for index in range(ORPHAN_COUNT):
+        key = f"pool/blobs/{index:x}{os.urandom(32).hex()[1:]}/{0:012x}"
+        cluster.fetch_bytes(f"{cluster.description['endpoint']}/deed/{key}", "PUT", b"orphan")
+    client = create_client(cluster.nodes[0])
+    start_time, segment_count = time.monotonic(), get_counter(cluster, "log.segments")
+    list_count = cluster.get_store_statistics()["requests"]["LIST"]
+    times_s: list[float] = []
+    while len(times_s) < ORPHAN_COUNT:
+        measure_publishes(client, f"part_{time.monotonic_ns()}")
+        deleted_count = ORPHAN_COUNT - (count_blobs(cluster) - expected_count)
+        times_s += [time.monotonic() - start_time] * (deleted_count - len(times_s))
+    return {
+        "median_s": round(statistics.median(times_s)),
+        "max_s": round(times_s[-1]),
+        "segments_per_s": round(
+            (get_counter(cluster, "log.segments") - segment_count) / times_s[-1]
+        ),
+        "list_count": cluster.get_store_statistics()["requests"]["LIST"] - list_count,
     }
 
 
@@ -104,12 +157,18 @@ def print_step(name: str, result: JsonObject) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("blob_count", type=int, help=f"a multiple of {BLOBS_PER_PART}")
-    blob_count = parser.parse_args().blob_count
-    with run_cluster(NODE_COUNT, *CLUSTER_OPTIONS) as cluster:
-        print_step("fill", fill_pool(cluster, blob_count))
+    parser.add_argument("--orphans", action="store_true", help="with the default --gc-interval")
+    arguments = parser.parse_args()
+    interval_options = [] if arguments.orphans else ["--gc-interval=10"]
+    with run_cluster(NODE_COUNT, *CLUSTER_OPTIONS, *interval_options) as cluster:
+        print_step("fill", fill_pool(cluster, arguments.blob_count))
+        if arguments.orphans:
+            print_step("orphans", measure_orphans(cluster))
+            return
         print_step("check", measure_fsck(cluster))
-        print_step("rebuild and check", measure_fsck(cluster, "--rebuild-index"))
-        print_step("drop", measure_drop(cluster, blob_count))
+        print_step("rebuild", measure_fsck(cluster, "--rebuild-index"))
+        print_step("replacement and check", measure_replacement(cluster))
+        print_step("drop", measure_drop(cluster, arguments.blob_count))
 
 
 if __name__ == "__main__":

@@ -61,8 +61,10 @@ inline constexpr size_t kMaxListedProblemCount = 1000;
 struct FsckOptions {
   // Also reads every file of every part, and checks its blocks, its SHA-256 and the manifest id.
   bool verify_data = false;
-  // First replaces the index with traced counts, which restarts a stopped collector. Fails with
-  // kCorrupt, and changes nothing, if a namespace, a log or a control object is damaged.
+  // Makes the index equal to the traced counts: by a correction while the collector continues, or
+  // by a replacement if the index is damaged or the collector is paused or stopped. That restarts a
+  // stopped collector. Fails with kCorrupt, and keeps the index, if a namespace, a log or a control
+  // object is damaged.
   bool rebuild_index = false;
   // The references and listed keys that are sorted in memory, at up to 100 bytes each. The others
   // go to temporary objects in the pool, or stay in memory if the credentials are read-only.
@@ -70,6 +72,10 @@ struct FsckOptions {
   // Runs on an internal thread, and must not block.
   std::function<void(const FsckProgress&)> on_progress = {};
   size_t max_listed_problem_count = kMaxListedProblemCount;
+  // Continues from the checkpoint of the newest run with the same `rebuild_index`, if one was
+  // interrupted in the last 30 minutes. The verification of data always starts over.
+  bool resume = false;
+  std::chrono::milliseconds checkpoint_interval = std::chrono::minutes(1);
 };
 
 struct FsckReport {
@@ -85,6 +91,7 @@ struct FsckReport {
   bool is_collector_stopped = false;  // Nothing is deleted until the index is rebuilt.
   uint64_t problem_count = 0;
   std::vector<FsckProblem> problems;  // The first `max_listed_problem_count`.
+  bool is_resumed = false;            // The run continued from a checkpoint.
 };
 
 struct RepairOptions {

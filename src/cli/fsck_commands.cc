@@ -19,6 +19,7 @@ Json EncodeReport(const FsckReport& report) {
           {"verified_bytes", report.verified_bytes},
           {"compared_round", report.compared_round ? Json(*report.compared_round) : Json()},
           {"index_rebuilt", report.is_index_rebuilt},
+          {"resumed", report.is_resumed},
           {"collector_stopped", report.is_collector_stopped},
           {"problem_count", report.problem_count},
           {"problems", EncodeProblems(report.problems)}};
@@ -36,6 +37,9 @@ std::string FormatReport(const FsckReport& report, const FsckOptions& options) {
       (report.is_index_rebuilt ? "rebuilt, then " : "") +
       (report.compared_round ? fmt::format("compared at round {}", *report.compared_round)
                              : "not compared");
+  if (report.is_resumed) {
+    summary["resumed"] = "from a checkpoint";
+  }
   summary["problems"] =
       report.problem_count > report.problems.size()
           ? fmt::format("{} ({} listed)", report.problem_count, report.problems.size())
@@ -88,7 +92,9 @@ void AddFsckCommands(Program& program) {
   fsck.add_flag("--verify-data", fsck_options->verify_data,
                 "Also read every file, and check its checksums, its SHA-256 and the manifest id");
   fsck.add_flag("--rebuild-index", fsck_options->rebuild_index,
-                "First replace the collector's index, which restarts a stopped collector");
+                "Correct or replace the collector's index, which restarts a stopped collector");
+  fsck.add_flag("--resume", fsck_options->resume,
+                "Continue a run that was interrupted in the last 30 minutes, if there is one");
   fsck.add_option("--max-objects-per-pass", fsck_options->max_objects_per_pass,
                   "Bounds memory; further references and keys are sorted in temporary objects")
       ->transform(RequireInteger(1, uint64_t{1} << 40))

@@ -40,6 +40,7 @@ enum class ObjectKind : uint16_t {
   kRegistration = 14,
   kZonalSet = 50,
   kZonalCleanup = 51,
+  kFsckCheckpoint = 70,
 };
 
 struct Trailer {

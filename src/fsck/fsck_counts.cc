@@ -5,12 +5,24 @@
 
 #include "attempt/deleter.h"
 #include "gc/run_writer.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kConcurrentSortCount = 4;
-constexpr size_t kMaxInvalidIdCount = 1000;
+constexpr int kMaxInvalidIdCount = 1000;
+
+std::vector<IndexEntry> ParseListedObjects(const std::vector<ListedObject>& page) {
+  std::vector<IndexEntry> entries;
+  entries.reserve(page.size());
+  for (const ListedObject& listed : page) {
+    if (const std::optional<ObjectId> object = ObjectId::ParseKey(listed.key)) {
+      entries.push_back({object->encoded(), {.object_size = static_cast<int64_t>(listed.size)}});
+    }
+  }
+  return entries;
+}
 
 }  // namespace
 
@@ -20,12 +32,23 @@ IndexValue GetTracedValue(const MergedEntry& entry) {
   return {value.count, value.referenced_bytes};
 }
 
-TracedCounts::TracedCounts(FsckContext& context, std::optional<Epoch> spill_round)
-    : context_(&context), spill_round_(spill_round), spills_(std::in_place, context.pool.runtime) {
+TracedCounts::TracedCounts(FsckContext& context, pb::FsckCheckpoint progress, bool may_spill)
+    : context_(&context),
+      may_spill_(may_spill),
+      progress_(std::move(progress)),
+      spills_(std::in_place, context.pool.runtime) {
   while (sorters_.size() <= kListedGroup) {
     sorters_.emplace_back(context.pool.runtime, IndexTuning().max_run_entry_count,
                           kConcurrentSortCount);
   }
+}
+
+Task<TracedCounts::Step> TracedCounts::BeginStep() {
+  co_return Step(*this, co_await steps_.Acquire(1));
+}
+
+Task<std::optional<Semaphore::Permit>> TracedCounts::PauseSteps() {
+  return steps_.Acquire(kMaxStepCount);
 }
 
 void TracedCounts::AddReachablePart(const pb::Part& part) {
@@ -67,12 +90,21 @@ void TracedCounts::Add(const std::string& object_id, const IndexValue& change) {
   AddEntry(kAdjustmentGroup, object_id, change);
 }
 
-void TracedCounts::AddListedObject(const ListedObject& listed) {
-  if (const std::optional<ObjectId> object = ObjectId::ParseKey(listed.key)) {
-    AddEntry(kListedGroup, object->encoded(), {.object_size = static_cast<int64_t>(listed.size)});
-    ++listed_object_count_;
-    listed_blob_count_ += object->kind() == ObjectId::Kind::kBlob ? 1 : 0;
+Task<Status> TracedCounts::AddListedObjects(std::vector<ListedObject> page) {
+  auto parse = [page = std::move(page)] { return ParseListedObjects(page); };
+  std::vector<IndexEntry> entries = co_await RunOnWorker(context_->pool.runtime, std::move(parse));
+  Step step = co_await BeginStep();
+  progress_.set_listed_object_count(progress_.listed_object_count() + entries.size());
+  for (IndexEntry& entry : entries) {
+    if (HasKind(entry.object_id, ObjectId::Kind::kBlob)) {
+      progress_.set_listed_blob_count(progress_.listed_blob_count() + 1);
+    }
+    sorters_[kListedGroup].Add(std::move(entry));
   }
+  context_->ReportProgress("listing objects", progress_.listed_object_count(), 0);
+  DEED_CO_RETURN_IF_ERROR(co_await Flush());
+  step.Complete();
+  co_return Status();
 }
 
 void TracedCounts::AddEntry(TraceGroup group, const std::string& object_id,
@@ -82,17 +114,21 @@ void TracedCounts::AddEntry(TraceGroup group, const std::string& object_id,
   }
   if (ObjectId::IsValid(object_id)) {
     sorters_[group].Add({object_id, value});
-  } else if (group == kReachableGroup && invalid_ids_.size() < kMaxInvalidIdCount) {
-    invalid_ids_.push_back(object_id);
+  } else if (group == kReachableGroup && progress_.invalid_ids_size() < kMaxInvalidIdCount) {
+    progress_.add_invalid_ids(object_id);
   }
 }
 
-bool TracedCounts::IsFull() const {
+size_t TracedCounts::CountUnspilledEntries() const {
   size_t entry_count = 0;
   for (const EntrySorter& sorter : sorters_) {
     entry_count += sorter.entry_count();
   }
-  return spill_round_ && entry_count >= context_->options.max_objects_per_pass;
+  return entry_count;
+}
+
+bool TracedCounts::IsFull() const {
+  return may_spill_ && CountUnspilledEntries() >= context_->options.max_objects_per_pass;
 }
 
 Task<Status> TracedCounts::Flush() {
@@ -107,6 +143,20 @@ Task<Status> TracedCounts::Flush() {
     co_await Sleep(context_->pool.runtime, Duration::zero());
   }
   co_return spill_error_;
+}
+
+Task<Status> TracedCounts::SpillAll() {
+  co_await spills_->Join();
+  if (CountUnspilledEntries() > 0 && spill_error_.ok()) {
+    spills_->Spawn(Spill());
+    co_await spills_->Join();
+  }
+  co_return spill_error_;
+}
+
+Task<Status> TracedCounts::PrepareResumableMerge() {
+  const auto permit = co_await PauseSteps();
+  co_return co_await SpillAll();
 }
 
 Task<> TracedCounts::Spill() {
@@ -125,7 +175,7 @@ Task<Status> TracedCounts::SpillGroup(size_t group, std::vector<Chunk> chunks) {
   for (Chunk& chunk : chunks) {
     merger.AddChunk(0, std::move(chunk));
   }
-  RunWriter writer(context_->pool, spill_round_.value_or(0), {});
+  RunWriter writer(context_->pool, progress_.state().committed_round() + 1, {});
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(std::vector<MergedEntry> batch,
                              co_await merger.ReadBatch(context_->GetDeadline()));
@@ -140,38 +190,58 @@ Task<Status> TracedCounts::SpillGroup(size_t group, std::vector<Chunk> chunks) {
     DEED_CO_RETURN_IF_ERROR(co_await writer.Add(std::move(entries), context_->GetDeadline()));
   }
   DEED_CO_ASSIGN_OR_RETURN(pb::Tier tier, co_await writer.Finish(context_->GetDeadline()));
-  spilled_tiers_.emplace_back(group, std::move(tier));
+  if (!tier.runs().empty()) {
+    pb::FsckCheckpoint::Spill& spill = *progress_.add_spills();
+    spill.set_group(group);
+    *spill.mutable_tier() = std::move(tier);
+  }
+  co_return Status();
+}
+
+Task<Status> TracedCounts::AddMergeInputs(TierMerger& merger) {
+  const auto permit = co_await PauseSteps();
+  co_await spills_->Join();
+  DEED_CO_RETURN_IF_ERROR(spill_error_);
+  for (const pb::FsckCheckpoint::Spill& spill : progress_.spills()) {
+    merger.AddTier(spill.group(), spill.tier());
+  }
+  if (!progress_.merged_key().empty()) {
+    merger.SkipBelow(progress_.merged_key() + '\0');
+  }
+  for (size_t group = 0; group < sorters_.size(); ++group) {
+    for (Chunk& chunk : co_await sorters_[group].TakeChunks()) {
+      is_resumable_ = false;
+      merger.AddChunk(group, std::move(chunk));
+    }
+  }
   co_return Status();
 }
 
 Task<Status> TracedCounts::Merge(TierMerger& merger, std::string_view phase,
                                  std::function<Task<Status>(std::vector<MergedEntry>)> visit) {
-  co_await spills_->Join();
-  DEED_CO_RETURN_IF_ERROR(spill_error_);
-  for (const auto& [group, tier] : spilled_tiers_) {
-    merger.AddTier(group, tier);
-  }
-  for (size_t group = 0; group < sorters_.size(); ++group) {
-    for (Chunk& chunk : co_await sorters_[group].TakeChunks()) {
-      merger.AddChunk(group, std::move(chunk));
-    }
-  }
-  for (uint64_t visited_count = 0;;) {
-    context_->ReportProgress(phase, visited_count, std::max(visited_count, listed_object_count_));
-    DEED_CO_ASSIGN_OR_RETURN(std::vector<MergedEntry> batch,
-                             co_await merger.ReadBatch(context_->GetDeadline()));
+  DEED_CO_RETURN_IF_ERROR(co_await AddMergeInputs(merger));
+  TaskScope reads(context_->pool.runtime);
+  auto next_batch = SpawnFuture(reads, merger.ReadBatch(context_->GetDeadline()));
+  while (true) {
+    context_->ReportProgress(phase, progress_.merged_count(),
+                             std::max(progress_.merged_count(), progress_.listed_object_count()));
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<MergedEntry> batch, co_await next_batch.Take());
+    Step step = co_await BeginStep();
     if (batch.empty()) {
-      co_return Status();
+      co_return Status();  // The incomplete step ends the checkpoints.
     }
-    visited_count += batch.size();
+    next_batch = SpawnFuture(reads, merger.ReadBatch(context_->GetDeadline()));
+    progress_.set_merged_key(batch.back().object_id);
+    progress_.set_merged_count(progress_.merged_count() + batch.size());
     DEED_CO_RETURN_IF_ERROR(co_await visit(std::move(batch)));
+    step.Complete();
   }
 }
 
 Task<> TracedCounts::DeleteTemporaryRuns() {
   std::vector<std::string> keys;
-  for (const auto& [group, tier] : std::exchange(spilled_tiers_, {})) {
-    for (const pb::Run& run : tier.runs()) {
+  for (const pb::FsckCheckpoint::Spill& spill : progress_.spills()) {
+    for (const pb::Run& run : spill.tier().runs()) {
       keys.push_back(GetCollectorKey(run.object()));
     }
   }

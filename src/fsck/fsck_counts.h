@@ -3,8 +3,11 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "data/semaphore.h"
+#include "format/fsck.pb.h"
 #include "format/records.pb.h"
 #include "fsck/fsck_context.h"
 #include "gc/tier_merger.h"
@@ -19,6 +22,7 @@ enum TraceGroup : size_t {
   kIndexGroup,
   kMarkerGroup,
   kCandidateGroup,
+  kCorrectionGroup,  // The corrections that no round has folded yet.
 };
 
 // With 900 million objects, a merge has about 400 tiers.
@@ -36,12 +40,39 @@ inline bool IsReachable(const MergedEntry& entry) {
 // exceeds `max_objects_per_pass` goes to temporary runs in the store.
 class TracedCounts {
  public:
+  // Brackets the entries and the change of `progress()` that a checkpoint has either both or
+  // neither of (S70). No checkpoint follows a step that is destroyed before Complete.
+  class Step {
+   public:
+    Step(TracedCounts& counts, std::optional<Semaphore::Permit> permit)
+        : counts_(&counts), permit_(std::move(permit)) {}
+    Step(Step&& other) noexcept
+        : counts_(std::exchange(other.counts_, nullptr)), permit_(std::move(other.permit_)) {}
+    Step& operator=(Step&&) = delete;
+    ~Step() {
+      if (counts_ != nullptr) {
+        counts_->is_resumable_ = false;
+      }
+    }
+
+    void Complete() { ++std::exchange(counts_, nullptr)->completed_step_count_; }
+
+   private:
+    TracedCounts* counts_;
+    std::optional<Semaphore::Permit> permit_;
+  };
+
   // Discards everything.
   TracedCounts() = default;
 
-  // The temporary runs belong to `spill_round`, which a pin must keep. Without one, all stays in
-  // memory.
-  TracedCounts(FsckContext& context, std::optional<Epoch> spill_round);
+  // Continues from `progress`. With `may_spill`, a pin must keep the index of its state. Otherwise
+  // all stays in memory.
+  TracedCounts(FsckContext& context, pb::FsckCheckpoint progress, bool may_spill);
+
+  Task<Step> BeginStep();
+
+  // Waits for the running steps. No step begins while the result exists.
+  Task<std::optional<Semaphore::Permit>> PauseSteps();
 
   // Adds the references of a part that a namespace has now.
   void AddReachablePart(const pb::Part& part);
@@ -49,37 +80,51 @@ class TracedCounts {
 
   void UndoChange(const pb::Change& change);
   void Add(const std::string& object_id, const IndexValue& change);
-  void AddListedObject(const ListedObject& listed);
+
+  // Adds the objects of `page` as one step. Adding an object twice changes nothing.
+  Task<Status> AddListedObjects(std::vector<ListedObject> page);
 
   // Bounds the memory. Call it after every few thousand objects; calls may be concurrent.
   Task<Status> Flush();
 
-  // Moves everything that was added into `merger`, and calls `visit` for each of its batches.
+  // Makes `progress()` name every entry. Steps must be paused.
+  Task<Status> SpillAll();
+
+  // Lets checkpoints continue during Merge, which ends them if an entry is only in memory.
+  Task<Status> PrepareResumableMerge();
+
+  // Moves everything that was added into `merger`, and calls `visit` for each of its batches after
+  // `merged_key`, as one step.
   Task<Status> Merge(TierMerger& merger, std::string_view phase,
                      std::function<Task<Status>(std::vector<MergedEntry>)> visit);
 
   // The sweep finds what this fails to delete.
   Task<> DeleteTemporaryRuns();
 
-  // The referenced ids that are not valid, and so were not added.
-  const std::vector<std::string>& invalid_ids() const { return invalid_ids_; }
-  uint64_t listed_object_count() const { return listed_object_count_; }
-  uint64_t listed_blob_count() const { return listed_blob_count_; }
+  // Each phase records its completed steps here.
+  pb::FsckCheckpoint& progress() { return progress_; }
+  const pb::FsckCheckpoint& progress() const { return progress_; }
+  uint64_t completed_step_count() const { return completed_step_count_; }
+  bool is_resumable() const { return is_resumable_; }
 
  private:
   void AddEntry(TraceGroup group, const std::string& object_id, const IndexValue& value);
   void AddSpan(const pb::Span& span, int64_t count);
+  size_t CountUnspilledEntries() const;
   bool IsFull() const;
+  Task<Status> AddMergeInputs(TierMerger& merger);
   Task<> Spill();
   Task<Status> SpillGroup(size_t group, std::vector<Chunk> chunks);
 
+  static constexpr uint64_t kMaxStepCount = uint64_t{1} << 20;
+
   FsckContext* const context_ = nullptr;
-  const std::optional<Epoch> spill_round_;
+  const bool may_spill_ = false;
+  pb::FsckCheckpoint progress_;
+  Semaphore steps_{kMaxStepCount};
+  bool is_resumable_ = true;
+  uint64_t completed_step_count_ = 0;
   std::deque<EntrySorter> sorters_;  // By group.
-  std::vector<std::pair<size_t, pb::Tier>> spilled_tiers_;
-  std::vector<std::string> invalid_ids_;
-  uint64_t listed_object_count_ = 0;
-  uint64_t listed_blob_count_ = 0;
   Status spill_error_;
   std::optional<TaskScope> spills_;
 };

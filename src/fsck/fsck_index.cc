@@ -1,10 +1,9 @@
 #include "fsck/fsck_index.h"
 
-#include <ranges>
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
-#include "gc/index_rebuild.h"
 #include "gc/run_format.h"
 #include "runtime/combinators.h"
 
@@ -30,14 +29,17 @@ Task<Status> ReadUnknownSizes(FsckContext& context, std::vector<IndexEntry>& ent
                                    read_size);
 }
 
+bool IsUpload(std::string_view object_id) {
+  return HasKind(object_id, ObjectId::Kind::kBlob) || HasKind(object_id, ObjectId::Kind::kPack);
+}
+
 // Returns nullopt for an object that is neither referenced at `cut`, nor stored and possibly
 // garbage.
 std::optional<IndexValue> GetRebuiltValue(const MergedEntry& entry, const Cut& cut) {
   const std::optional<IndexValue>& listed = entry.sums[kListedGroup];
   const int64_t stored_size =
       std::max<int64_t>(0, listed.value_or(IndexValue()).object_size - int64_t{kTrailerBytes});
-  const bool is_upload = HasKind(entry.object_id, ObjectId::Kind::kBlob) ||
-                         HasKind(entry.object_id, ObjectId::Kind::kPack);
+  const bool is_upload = IsUpload(entry.object_id);
   IndexValue value = GetTracedValue(entry);
   if (value.HasReferences()) {
     value.object_size = std::max(is_upload ? stored_size : 0,
@@ -60,6 +62,33 @@ std::optional<IndexValue> GetRebuiltValue(const MergedEntry& entry, const Cut& c
              : std::nullopt;
 }
 
+IndexValue GetIndexedValue(const MergedEntry& entry) {
+  IndexValue value = entry.sums[kIndexGroup].value_or(IndexValue());
+  return value += entry.sums[kCorrectionGroup].value_or(IndexValue());
+}
+
+}  // namespace
+
+IndexValue GetDifference(const MergedEntry& entry) {
+  const IndexValue indexed = GetIndexedValue(entry);
+  const IndexValue traced = GetTracedValue(entry);
+  return {traced.count - indexed.count, traced.referenced_bytes - indexed.referenced_bytes};
+}
+
+std::optional<IndexValue> GetCorrection(const MergedEntry& entry, Epoch round, const Cut& cut) {
+  if (const IndexValue difference = GetDifference(entry); difference.HasReferences()) {
+    return difference;
+  }
+  if (!entry.sums[kListedGroup] ||
+      std::ranges::count(entry.sums, std::optional<IndexValue>()) + 1 != std::ssize(entry.sums)) {
+    return std::nullopt;
+  }
+  // The logs after the cut record the later uploads, and the sweep finds the others.
+  const bool is_later_upload =
+      IsUpload(entry.object_id) && DecodeValidId(entry.object_id).GetGeneration() >= round;
+  return is_later_upload ? std::nullopt : GetRebuiltValue(entry, cut);
+}
+
 Task<Status> AddToRebuild(FsckContext& context, std::vector<MergedEntry> batch, const Cut& cut,
                           IndexRebuild& rebuild) {
   std::vector<IndexEntry> entries;
@@ -72,10 +101,12 @@ Task<Status> AddToRebuild(FsckContext& context, std::vector<MergedEntry> batch, 
   co_return co_await rebuild.Add(std::move(entries), context.GetDeadline());
 }
 
-}  // namespace
-
-void AddIndexInputs(const CommittedIndex& index, TierMerger& merger) {
+void AddIndexInputs(const CommittedIndex& index, std::vector<pb::Tier> corrections,
+                    TierMerger& merger) {
   constexpr bool kIsOptional = true;
+  for (pb::Tier& correction : corrections) {
+    merger.AddTier(kCorrectionGroup, std::move(correction), kIsOptional);
+  }
   merger.AddTier(kIndexGroup, index.root->base(), kIsOptional);
   for (const pb::Tier& tier : index.root->tiers()) {
     merger.AddTier(kIndexGroup, tier, kIsOptional);
@@ -91,11 +122,11 @@ void AddIndexInputs(const CommittedIndex& index, TierMerger& merger) {
   }
 }
 
-bool CompareWithIndex(const MergedEntry& entry, ObjectProblems& problems) {
-  const IndexValue indexed = entry.sums[kIndexGroup].value_or(IndexValue());
+bool CompareWithIndex(const MergedEntry& entry, bool reports_overcount, ObjectProblems& problems) {
+  const IndexValue indexed = GetIndexedValue(entry);
   const IndexValue traced = GetTracedValue(entry);
   const bool is_undercount = indexed.count < traced.count;
-  if (indexed.count != traced.count || indexed.referenced_bytes != traced.referenced_bytes) {
+  if (is_undercount || (reports_overcount && GetDifference(entry).HasReferences())) {
     problems.Add(
         entry.object_id, is_undercount ? FsckProblemKind::kUndercount : FsckProblemKind::kOvercount,
         fmt::format("the index counts {} references to {} bytes, and the trace {} to {} bytes",
@@ -110,25 +141,6 @@ bool CompareWithIndex(const MergedEntry& entry, ObjectProblems& problems) {
                  "the collector has listed the object for deletion");
   }
   return is_undercount || is_condemned;
-}
-
-Task<Status> RebuildIndex(FsckContext& context, const pb::CollectorState& state, const Cut& cut,
-                          TracedCounts& counts) {
-  DEED_CO_ASSIGN_OR_RETURN(const TraceSummary summary,
-                           co_await TraceReferences(context, cut, counts));
-  if (!summary.IsComplete() || summary.has_unregistered_log || context.survey.PreventsRebuild()) {
-    co_return MakeError(StatusCode::kCorrupt,
-                        "cannot rebuild the index of a damaged pool; run `deed repair`: {}",
-                        context.report.problems.front().message);
-  }
-  IndexRebuild rebuild(context.pool, state, counts.listed_blob_count());
-  TierMerger merger(context.runs, kMergeBufferBytes);
-  const auto add = [&](std::vector<MergedEntry> batch) {
-    return AddToRebuild(context, std::move(batch), cut, rebuild);
-  };
-  DEED_CO_RETURN_IF_ERROR(co_await counts.Merge(merger, "indexing objects", add));
-  const auto entries = std::views::values(cut);
-  co_return co_await rebuild.Install({entries.begin(), entries.end()}, context.GetDeadline());
 }
 
 }  // namespace deed

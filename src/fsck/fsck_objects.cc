@@ -1,7 +1,6 @@
 #include "fsck/fsck_objects.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "attempt/reader.h"
@@ -51,16 +50,23 @@ std::string GetObjectKey(const std::string& object_id) {
 }
 
 void ObjectProblems::Add(const std::string& object_id, FsckProblemKind kind, std::string message) {
-  FsckProblem problem{kind, std::move(message), GetObjectKey(object_id)};
-  if (problems_.size() <
+  if (static_cast<size_t>(found_.size()) <
       context_.options.max_listed_problem_count + (IsDataProblem(kind) ? kMaxSuspectCount : 0)) {
-    problems_.emplace(object_id, Entry{std::move(problem)});
+    pb::FsckCheckpoint::ObjectProblem& problem = *found_.Add();
+    problem.set_object_id(object_id);
+    problem.set_kind(std::to_underlying(kind));
+    problem.set_message(std::move(message));
   } else {
     ++context_.report.problem_count;
   }
 }
 
 Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& namespace_names) {
+  for (const pb::FsckCheckpoint::ObjectProblem& problem : found_) {
+    problems_.emplace(problem.object_id(),
+                      Entry{{static_cast<FsckProblemKind>(problem.kind()), problem.message(),
+                             GetObjectKey(problem.object_id())}});
+  }
   const auto search = [&](size_t index) -> Task<Status> {
     ReplicaLoader loader(context_.pool, context_.tails, ShardId(namespace_names[index]));
     DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
@@ -73,7 +79,7 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(co_await context_.RunPhase("finding affected parts in namespaces",
-                                                     empty() ? 0 : namespace_names.size(),
+                                                     found_.empty() ? 0 : namespace_names.size(),
                                                      kConcurrentNamespaceCount, search));
   for (auto& [object_id, entry] : std::exchange(problems_, {})) {
     if (!entry.has_part && !IsDataProblem(entry.problem.kind)) {
@@ -136,18 +142,20 @@ Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& 
 }
 
 Task<Status> ListObjects(FsckContext& context, TracedCounts& counts) {
-  static constexpr std::array kPrefixes = {"logs/", "packs/", "blobs/"};
-  const auto add_page = [&](const std::vector<ListedObject>& page) {
-    for (const ListedObject& listed : page) {
-      counts.AddListedObject(listed);
+  pb::FsckCheckpoint& progress = counts.progress();
+  if (progress.listings().empty()) {
+    for (const char* prefix : {"logs/", "packs/", "blobs/"}) {
+      progress.add_listings()->set_prefix(prefix);
     }
-    context.ReportProgress("listing objects", counts.listed_object_count(), 0);
-    return counts.Flush();
+  }
+  const auto add_page = [&](std::vector<ListedObject> page) {
+    return counts.AddListedObjects(std::move(page));
   };
   const auto list = [&](size_t index) {
-    return ListInParallel(context, kPrefixes.at(index), add_page);
+    return ListInParallel(context, *progress.mutable_listings(static_cast<int>(index)), add_page);
   };
-  co_return co_await RunInParallel(context.pool.runtime, kPrefixes.size(), kPrefixes.size(), list);
+  const size_t count = progress.listings_size();
+  co_return co_await RunInParallel(context.pool.runtime, count, count, list);
 }
 
 Task<Status> CheckObjectsExist(FsckContext& context, const std::vector<MergedEntry>& entries,
@@ -157,7 +165,6 @@ Task<Status> CheckObjectsExist(FsckContext& context, const std::vector<MergedEnt
   };
   std::vector<const MergedEntry*> unlisted;
   for (const MergedEntry& entry : entries) {
-    context.report.object_count += IsReachable(entry) ? 1 : 0;
     if (IsReachable(entry) &&
         get_size(entry, kListedGroup) < get_size(entry, kReachableGroup) + kTrailerBytes &&
         !IsNewerUpload(DecodeValidId(entry.object_id), max_generation)) {

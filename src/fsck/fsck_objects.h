@@ -16,7 +16,10 @@ std::string GetObjectKey(const std::string& object_id);
 // Problems whose parts are not known yet, by encoded object id.
 class ObjectProblems {
  public:
-  explicit ObjectProblems(FsckContext& context) : context_(context) {}
+  using StoredProblems = google::protobuf::RepeatedPtrField<pb::FsckCheckpoint::ObjectProblem>;
+
+  // Keeps the problems in `found`, which may hold those of a checkpoint.
+  ObjectProblems(FsckContext& context, StoredProblems& found) : context_(context), found_(found) {}
 
   void Add(const std::string& object_id, FsckProblemKind kind, std::string message);
 
@@ -24,8 +27,6 @@ class ObjectProblems {
   // has a span in its object, or once without any. An unreadable object without any is garbage by
   // now (S18), and no problem.
   Task<Status> ReportWithParts(const std::vector<std::string>& namespace_names);
-
-  bool empty() const { return problems_.empty(); }
 
  private:
   struct Entry {
@@ -37,6 +38,7 @@ class ObjectProblems {
   void ReportReceiptRun(const std::string& namespace_name, const pb::ReceiptRun& run);
 
   FsckContext& context_;
+  StoredProblems& found_;
   std::multimap<std::string, Entry> problems_;
 };
 

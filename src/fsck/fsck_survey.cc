@@ -84,11 +84,13 @@ class Surveyor {
         log.seal_position = std::max(log.seal_position.value_or(0), id->GetNumber());
       }
     };
-    const auto add_page = [&](const std::vector<ListedObject>& page) -> Task<Status> {
+    const auto add_page = [&](std::vector<ListedObject> page) -> Task<Status> {
       std::ranges::for_each(page, add_object);
       co_return Status();
     };
-    DEED_CO_RETURN_IF_ERROR(co_await ListInParallel(context_, "logs/", add_page));
+    pb::ListingRange range;
+    range.set_prefix("logs/");
+    DEED_CO_RETURN_IF_ERROR(co_await ListInParallel(context_, range, add_page));
     DEED_CO_ASSIGN_OR_RETURN(const std::vector<LogId> logs,
                              co_await ListRegistrations(pool_, context_.timeout));
     for (const LogId log : logs) {

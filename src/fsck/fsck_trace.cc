@@ -31,11 +31,22 @@ class Tracer {
   }
 
   Task<Result<TraceSummary>> Run() {
-    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("finding namespaces in logs", &Tracer::FindTerms));
-    DEED_CO_RETURN_IF_ERROR(co_await ListNamespaces());
-    DEED_CO_RETURN_IF_ERROR(co_await FindUnloadedNamespaces());
-    DEED_CO_RETURN_IF_ERROR(co_await TraceNamespaces());
-    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("tracing logs", &Tracer::TraceLog));
+    if (progress_.phase() == pb::FsckCheckpoint::NAMESPACES) {
+      DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("finding namespaces in logs", &Tracer::FindTerms));
+      DEED_CO_RETURN_IF_ERROR(co_await ListNamespaces());
+      DEED_CO_RETURN_IF_ERROR(co_await FindUnloadedNamespaces());
+    }
+    for (const pb::FsckCheckpoint::Namespace& traced : progress_.namespaces()) {
+      RecordNamespace(traced);
+    }
+    if (progress_.phase() == pb::FsckCheckpoint::NAMESPACES) {
+      DEED_CO_RETURN_IF_ERROR(co_await TraceNamespaces());
+      progress_.set_phase(pb::FsckCheckpoint::LOGS);
+    }
+    if (progress_.phase() == pb::FsckCheckpoint::LOGS) {
+      DEED_CO_RETURN_IF_ERROR(co_await VisitLogs("tracing logs", &Tracer::TraceLogOnce));
+      progress_.set_phase(pb::FsckCheckpoint::MERGE);
+    }
     co_return std::move(summary_);
   }
 
@@ -44,6 +55,7 @@ class Tracer {
     uint64_t logged_term = 0;    // The newest term that a log showed before the trace.
     LogId log;                   // Of that term.
     uint64_t unloaded_term = 0;  // Of its entry in the directory.
+    bool is_traced = false;
     // The traced state includes all earlier terms, and `traced_term` below `traced_position`.
     uint64_t traced_term = 0;
     uint64_t traced_position = 0;
@@ -170,14 +182,19 @@ class Tracer {
     // The loaders of one log share its tail while they overlap.
     std::vector<std::pair<LogId, std::string>> names;
     for (const auto& [name, entry] : namespaces_) {
-      names.emplace_back(entry.log, name);
+      if (!entry.is_traced) {
+        names.emplace_back(entry.log, name);
+      }
     }
     std::ranges::sort(names);
     const auto trace = [&](size_t index) -> Task<Status> {
       const std::string& name = names[index].second;
       ReplicaLoader loader(pool_, context_.tails, ShardId(name));
+      TracedCounts::Step step = co_await counts_.BeginStep();
       const Status status = co_await TraceNamespace(name, loader, namespaces_.at(name));
-      if (!status.ok()) {
+      if (status.ok()) {
+        step.Complete();
+      } else {
         summary_.unreadable_namespaces.insert(name);
         summary_.has_lost_binding |= status.message().contains(GetBindingKey(name));
         for (const pb::Binding::Term& term : loader.binding().value.terms()) {
@@ -200,17 +217,20 @@ class Tracer {
       co_return Status();
     }
     const LogView& view = loader.GetCurrentView();
-    traced.traced_position = view.checkpoint->position() + view.segments.size();
+    pb::FsckCheckpoint::Namespace result;
+    result.set_name(name);
+    result.set_term(traced.traced_term);
+    result.set_position(view.checkpoint->position() + view.segments.size());
     for (const pb::Binding::Term& term : loader.binding().value.terms()) {
       if (term.log_id() != 0) {
-        logs_.insert({term.log_id()});
+        result.add_log_ids(term.log_id());
       }
     }
     for (const auto& [part_name, part] : loader.state().parts()) {
       counts_.AddReachablePart(part->Decode());
       if (!IsInternalName(part->name())) {
-        summary_.logical_bytes += part->GetFields().content.size;
-        ++summary_.part_count;
+        result.set_logical_bytes(result.logical_bytes() + part->GetFields().content.size);
+        result.set_part_count(result.part_count() + 1);
       }
       DEED_CO_RETURN_IF_ERROR(co_await counts_.Flush());
     }
@@ -220,7 +240,7 @@ class Tracer {
     for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
       counts_.AddReachableSpan(run->span());
     }
-    summary_.namespace_names.push_back(name);
+    RecordNamespace(*progress_.add_namespaces() = std::move(result));
     if (IsUnloaded(loader.binding().value) && traced.unloaded_term + 1 < traced.traced_term) {
       DEED_CO_RETURN_IF_ERROR(co_await CheckUnloadedEntry(ShardId(name), loader));
     }
@@ -228,6 +248,19 @@ class Tracer {
                                  {.kind = FsckProblemKind::kDamagedControlObject,
                                   .object_key = GetBindingMarkerKey(name),
                                   .namespace_name = name});
+  }
+
+  void RecordNamespace(const pb::FsckCheckpoint::Namespace& result) {
+    Namespace& traced = namespaces_[result.name()];
+    traced.is_traced = true;
+    traced.traced_term = result.term();
+    traced.traced_position = result.position();
+    for (const uint64_t log_id : result.log_ids()) {
+      logs_.insert({log_id});
+    }
+    summary_.namespace_names.push_back(result.name());
+    summary_.part_count += result.part_count();
+    summary_.logical_bytes += result.logical_bytes();
   }
 
   // The namespace may have been unloaded since the directory was read. Only a later term removes
@@ -268,6 +301,17 @@ class Tracer {
         ? Status()
         : MakeError(StatusCode::kCorrupt,
                     "{} is missing or outdated: its binding starts at term {}", key, min_term);
+  }
+
+  Task<Status> TraceLogOnce(LogId log, const pb::LogCut& cut, const LogView& view) {
+    if (std::ranges::count(progress_.traced_log_ids(), log.value) > 0) {
+      co_return Status();
+    }
+    TracedCounts::Step step = co_await counts_.BeginStep();
+    DEED_CO_RETURN_IF_ERROR(co_await TraceLog(log, cut, view));
+    progress_.add_traced_log_ids(log.value);
+    step.Complete();
+    co_return Status();
   }
 
   Task<Status> TraceLog(LogId log, const pb::LogCut& cut, const LogView& view) {
@@ -350,6 +394,7 @@ class Tracer {
   PoolAccess& pool_;
   const Cut& cut_;
   TracedCounts& counts_;
+  pb::FsckCheckpoint& progress_ = counts_.progress();
   std::set<LogId> logs_;
   std::set<LogId> registered_logs_;
   std::map<std::string, Namespace> namespaces_;

@@ -159,8 +159,8 @@ class IndexMerge {
         state_(std::make_shared<MergeState>(std::move(rules), tuning_,
                                             GetSliceEntryCount(*parent_, change_count, tuning_))) {}
 
-  Task<Result<MergeResult>> Run(std::vector<Chunk> chunks) {
-    AddInputs(std::move(chunks));
+  Task<Result<MergeResult>> Run(std::vector<Chunk> chunks, std::vector<pb::Tier> corrections) {
+    AddInputs(std::move(chunks), std::move(corrections));
     while (true) {
       DEED_CO_ASSIGN_OR_RETURN(state_->batch, co_await merger_.ReadBatch(deadline_));
       if (state_->batch.empty()) {
@@ -187,7 +187,10 @@ class IndexMerge {
     return {actor_.pool, parent_->round() + 1, &actor_.cache, is_preview_};
   }
 
-  void AddInputs(std::vector<Chunk> chunks) {
+  void AddInputs(std::vector<Chunk> chunks, std::vector<pb::Tier> corrections) {
+    for (pb::Tier& correction : corrections) {
+      merger_.AddTier(kChanges, std::move(correction));
+    }
     for (Chunk& chunk : chunks) {
       merger_.AddChunk(kChanges, std::move(chunk));
     }
@@ -324,12 +327,13 @@ Task<Status> AddLegacyCandidates(ActorContext& actor, const pb::IndexRoot& paren
 }  // namespace
 
 Task<Result<MergeResult>> MergeIndex(ActorContext& actor, RoundRules rules, EntrySorter& changes,
-                                     bool is_preview, TimePoint deadline) {
+                                     std::vector<pb::Tier> corrections, bool is_preview,
+                                     TimePoint deadline) {
   if (!rules.parent->has_base()) {
     DEED_CO_RETURN_IF_ERROR(co_await AddLegacyCandidates(actor, *rules.parent, changes, deadline));
   }
   IndexMerge merge(actor, std::move(rules), changes.entry_count(), is_preview, deadline);
-  co_return co_await merge.Run(co_await changes.TakeChunks());
+  co_return co_await merge.Run(co_await changes.TakeChunks(), std::move(corrections));
 }
 
 }  // namespace deed

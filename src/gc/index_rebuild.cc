@@ -20,7 +20,7 @@ IndexRebuild::IndexRebuild(PoolAccess& pool, pb::CollectorState base, uint64_t e
 Task<Status> IndexRebuild::Add(std::vector<IndexEntry> entries, TimePoint deadline) {
   std::vector<IndexEntry> garbage;
   for (const auto& [object_id, value] : entries) {
-    AddToTotals(value, 1, totals_);
+    AddToTotals(value, 1, *root_.mutable_totals());
     if (!value.HasReferences()) {
       garbage.push_back({object_id, ToGarbageValue(value)});
     }
@@ -30,21 +30,26 @@ Task<Status> IndexRebuild::Add(std::vector<IndexEntry> entries, TimePoint deadli
   co_return co_await writer_.Add(std::move(entries), deadline);
 }
 
+Task<Result<pb::IndexRoot>> IndexRebuild::Flush(TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Tier base, co_await writer_.Finish(deadline));
+  DEED_CO_ASSIGN_OR_RETURN(const GarbageLists lists, co_await candidates_.FinishLists(deadline));
+  pb::IndexRoot root = root_;
+  root.mutable_base()->MergeFrom(base);
+  root.mutable_candidates()->MergeFrom(lists);
+  co_return root;
+}
+
 Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadline) {
-  pb::IndexRoot root;
+  DEED_CO_ASSIGN_OR_RETURN(pb::IndexRoot root, co_await Flush(deadline));
   root.set_round(base_.committed_round());
   *root.mutable_parent() = base_.index();
-  *root.mutable_totals() = totals_;
   std::ranges::sort(cut, {}, &pb::LogCut::log_id);
   DEED_CHECK(std::ranges::adjacent_find(cut, {}, &pb::LogCut::log_id) == cut.end());
   root.mutable_cut()->Add(cut.begin(), cut.end());
   root.set_is_rebuilt(true);
-  DEED_CO_ASSIGN_OR_RETURN(*root.mutable_base(), co_await writer_.Finish(deadline));
-  DEED_CO_ASSIGN_OR_RETURN(*root.mutable_candidates(), co_await candidates_.FinishLists(deadline));
-  std::string metadata = root.SerializeAsString();
-  const pb::CollectorObject name = CreateObjectName(pool_, base_.committed_round() + 1, metadata);
-  DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
-      pool_, name, {ObjectKind::kIndexRoot, std::move(metadata)}, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::CollectorObject name,
+      co_await WriteIndexRoot(pool_, base_.committed_round() + 1, root, deadline));
 
   const auto install = [&](pb::CollectorState& state) {
     if (!IsSameObject(state.index(), base_.index())) {
@@ -53,6 +58,7 @@ Task<Status> IndexRebuild::Install(std::vector<pb::LogCut> cut, TimePoint deadli
     *state.mutable_index() = name;
     state.clear_previous_index();
     state.clear_pins();  // A problem that their holders find is not one of the new index.
+    state.clear_corrections();
     state.set_rebuild_count(state.rebuild_count() + 1);
     state.clear_stop_reason();
     state.clear_round_blocker();

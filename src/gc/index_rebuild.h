@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "gc/index_root.h"
@@ -18,6 +19,12 @@ class IndexRebuild {
   // Adds objects in rising order of object id. Those without references become candidates.
   Task<Status> Add(std::vector<IndexEntry> entries, TimePoint deadline);
 
+  // Stores what was added, and returns its base, candidates and totals. More may be added.
+  Task<Result<pb::IndexRoot>> Flush(TimePoint deadline);
+
+  // Starts after `flushed`, a result of Flush under the same `base`. It precedes the first Add.
+  void Continue(pb::IndexRoot flushed) { root_ = std::move(flushed); }
+
   // Installs the index as that of the committed round, voids all markers and ends a stop. The next
   // round condemns nothing. Fails with kUnavailable if another index was committed after `base`.
   //
@@ -31,7 +38,7 @@ class IndexRebuild {
   const pb::CollectorState base_;
   RunWriter writer_;
   RunWriter candidates_;
-  pb::IndexRoot::Totals totals_;
+  pb::IndexRoot root_;  // Has all totals, and the runs that precede those of the writers.
 };
 
 }  // namespace deed

@@ -14,6 +14,8 @@ constexpr std::string_view kKeyPrefix = "gc/";
 constexpr size_t kRoundDigits = 12;
 constexpr size_t kExpectedRootBytes = size_t{256} << 10;
 
+}  // namespace
+
 bool IsWellFormed(const pb::Tier& tier) {
   std::string_view last_key;
   return std::ranges::all_of(tier.runs(), [&](const pb::Run& run) {
@@ -22,8 +24,6 @@ bool IsWellFormed(const pb::Tier& tier) {
            std::exchange(last_key, run.upper_bound()) < run.lower_bound();
   });
 }
-
-}  // namespace
 
 pb::CollectorObject CreateObjectName(PoolAccess& pool, Epoch round, std::string_view content) {
   const AttemptId id = pool.CreateAttemptId(absl::MakeCordFromExternal(ToAbslView(content), [] {}));
@@ -102,6 +102,15 @@ Task<Result<IndexRootPointer>> ReadIndexRoot(PoolAccess& pool, pb::CollectorObje
                         GetCollectorKey(object));
   }
   co_return IndexRootPointer(std::move(root));
+}
+
+Task<Result<pb::CollectorObject>> WriteIndexRoot(PoolAccess& pool, Epoch round,
+                                                 const pb::IndexRoot& root, TimePoint deadline) {
+  std::string metadata = root.SerializeAsString();
+  const pb::CollectorObject name = CreateObjectName(pool, round, metadata);
+  DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
+      pool, name, {ObjectKind::kIndexRoot, std::move(metadata)}, deadline));
+  co_return name;
 }
 
 Task<Result<CommittedIndex>> ReadCommittedIndex(PoolAccess& pool, TimePoint deadline) {

@@ -68,6 +68,11 @@ Task<Result<CommittedIndex>> ReadCommittedIndex(PoolAccess& pool, TimePoint dead
 // if the collector's objects are damaged, since reads and writes do not need them.
 Task<Result<pb::LogCut>> FindCommittedCut(PoolAccess& pool, LogId log, TimePoint deadline);
 
+// Stores `root` as an object of `round`, and returns its name.
+Task<Result<pb::CollectorObject>> WriteIndexRoot(PoolAccess& pool, Epoch round,
+                                                 const pb::IndexRoot& root, TimePoint deadline);
+
+bool IsWellFormed(const pb::Tier& tier);
 uint64_t CountEntries(const pb::Tier& tier);
 
 // `lists` must be in key order.

@@ -7,6 +7,7 @@
 #include "attempt/deleter.h"
 #include "base/logging.h"
 #include "gc/erasure_summary.h"
+#include "gc/index_correction.h"
 #include "gc/index_merge.h"
 #include "gc/index_pin.h"
 #include "gc/log_fold.h"
@@ -100,7 +101,10 @@ class Round {
     RoundRules rules{.parent = parent_, .is_complete = fold.is_complete};
     DEED_CO_ASSIGN_OR_RETURN(rules.pinned,
                              co_await ReadPinnedRoot(actor_.pool, announced_, deadline_));
-    co_return co_await MergeIndex(actor_, std::move(rules), changes_, false, deadline_);
+    DEED_CO_ASSIGN_OR_RETURN(corrections_,
+                             co_await ReadCorrections(actor_.pool, announced_, deadline_));
+    co_return co_await MergeIndex(actor_, std::move(rules), changes_, corrections_, false,
+                                  deadline_);
   }
 
   // The sweep finds the objects of an unreadable list again. Later rounds delete the list too.
@@ -158,6 +162,10 @@ class Round {
     }
     std::vector<pb::CollectorObject> objects = GetNamedObjects(*parent_);
     objects.push_back(announced_.index());
+    std::ranges::copy(announced_.corrections(), std::back_inserter(objects));
+    for (const pb::Tier& correction : corrections_) {
+      std::ranges::transform(correction.runs(), std::back_inserter(objects), &pb::Run::object);
+    }
     std::ranges::copy_if(
         parent_->superseded_objects(), std::back_inserter(objects),
         [&](const pb::CollectorObject& object) { return IsPinned(object, announced_); });
@@ -171,10 +179,8 @@ class Round {
   Task<Status> Commit(const std::vector<LogStatus>& logs) {
     root_->set_is_behind(outcome_.is_behind || !announced_.pins().empty());
     *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs);
-    std::string metadata = root_->SerializeAsString();
-    const pb::CollectorObject name = CreateObjectName(actor_.pool, round_, metadata);
-    DEED_CO_RETURN_IF_ERROR(co_await WriteCollectorObject(
-        actor_.pool, name, {ObjectKind::kIndexRoot, std::move(metadata)}, deadline_));
+    DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorObject name,
+                             co_await WriteIndexRoot(actor_.pool, round_, *root_, deadline_));
     const std::optional<uint64_t> retention_ms = GetPromisedRetentionMs(logs);
     const auto commit = [&](pb::CollectorState& state) {
       if (!IsSameObject(state.index(), announced_.index()) ||
@@ -184,6 +190,7 @@ class Round {
       state.set_committed_round(round_);
       *state.mutable_previous_index() = state.index();
       *state.mutable_index() = name;
+      RemoveFoldedCorrections(announced_, state);
       state.set_commit_clock_ms(state.clock_ms());
       if (retention_ms) {
         state.set_retention_ms(*retention_ms);
@@ -247,6 +254,7 @@ class Round {
   const std::shared_ptr<pb::IndexRoot> root_ = std::make_shared<pb::IndexRoot>();
   std::vector<std::string> unused_registration_keys_;
   EntrySorter changes_ = CreateChangeSorter(actor_);
+  std::vector<pb::Tier> corrections_;
   bool has_marker_ = false;
   RoundOutcome outcome_;
   TaskScope tasks_;
@@ -307,7 +315,7 @@ Task<Result<GarbageTotals>> PreviewRound(ActorContext& actor, TimePoint deadline
   EntrySorter changes = CreateChangeSorter(actor);
   DEED_CO_RETURN_IF_ERROR((co_await PreviewLogs(actor, logs, changes, deadline)).status());
   DEED_CO_ASSIGN_OR_RETURN(MergeResult result,
-                           co_await MergeIndex(actor, {parent}, changes, true, deadline));
+                           co_await MergeIndex(actor, {parent}, changes, {}, true, deadline));
   *result.root.mutable_markers() = parent->markers();
   co_return SumGarbage(result.root, state.deleted_round());
 }

@@ -47,7 +47,7 @@ class RunWriter {
   // Object ids must be valid and must rise, within a call and across calls.
   Task<Status> Add(std::vector<IndexEntry> entries, TimePoint deadline);
 
-  // Returns the runs once all are proven.
+  // Each returns the runs once all are proven. A later Add starts a new run.
   Task<Result<GarbageLists>> FinishLists(TimePoint deadline);
   Task<Result<pb::Tier>> Finish(TimePoint deadline);
 

@@ -103,6 +103,21 @@ void TierMerger::AddChunk(size_t group, Chunk chunk) {
   heap_->waiting.push_back(&input);
 }
 
+void TierMerger::SkipBelow(const std::string& key) {
+  for (Source& source : sources_) {
+    auto& runs = *source.tier.mutable_runs();
+    runs.erase(runs.begin(),
+               std::partition_point(runs.begin(), runs.end(),
+                                    [&](const pb::Run& run) { return run.upper_bound() < key; }));
+    if (!runs.empty() && runs[0].lower_bound() < key) {
+      runs[0].set_lower_bound(key);
+    }
+  }
+  std::erase_if(heap_->waiting, [](const Input* input) {
+    return input->source != nullptr && input->source->tier.runs().empty();
+  });
+}
+
 void TierMerger::CloseGroup(size_t group) {
   const auto is_closed = [group](const Input* input) { return input->group == group; };
   std::erase_if(heap_->waiting, is_closed);

@@ -13,7 +13,7 @@
 
 namespace deed {
 
-inline constexpr size_t kMaxGroupCount = 6;
+inline constexpr size_t kMaxGroupCount = 7;
 
 struct MergedEntry {
   std::string object_id;
@@ -30,6 +30,9 @@ class TierMerger {
   // All inputs are added before the first read. The damaged runs of an optional tier are skipped.
   void AddTier(size_t group, pb::Tier tier, bool is_optional = false);
   void AddChunk(size_t group, Chunk chunk);
+
+  // Omits the entries below `key` of the tiers that were added. It precedes the first read.
+  void SkipBelow(const std::string& key);
 
   // Stops reading the inputs of `group`.
   void CloseGroup(size_t group);

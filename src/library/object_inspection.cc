@@ -6,6 +6,7 @@
 #include "base/names.h"
 #include "format/collector.pb.h"
 #include "format/control.pb.h"
+#include "format/fsck.pb.h"
 #include "format/keys.h"
 #include "format/zonal.pb.h"
 #include "format/zonal_keys.h"
@@ -45,6 +46,8 @@ std::string_view GetKindName(ObjectKind kind) {
       return "index_root";
     case ObjectKind::kRun:
       return "run";
+    case ObjectKind::kFsckCheckpoint:
+      return "fsck_checkpoint";
     case ObjectKind::kRegistration:
       return "registration";
     case ObjectKind::kZonalSet:
@@ -104,6 +107,8 @@ Result<Json> DecodeMetadataAsJson(const std::string& key, const ObjectMetadata& 
       return DecodeAsJson<pb::Checkpoint>(object.metadata);
     case ObjectKind::kIndexRoot:
       return DecodeAsJson<pb::IndexRoot>(object.metadata);
+    case ObjectKind::kFsckCheckpoint:
+      return DecodeAsJson<pb::FsckCheckpoint>(object.metadata);
     case ObjectKind::kRun:
       return DecodeAsJson<pb::RunMetadata>(object.metadata);
     default:

@@ -75,6 +75,53 @@ class FsckTest : public CollectorFixture {
         operator_.runtime.Run(rebuild.Install({cut.begin(), cut.end()}, GetDeadline())).ok());
   }
 
+  // Cancels a run as soon as it has stored a checkpoint. Returns the report of
+  // one that ends earlier.
+  std::optional<FsckReport> InterruptCheck(FsckOptions options) {
+    options.checkpoint_interval = 1ms;
+    const uint64_t last_count = operator_.GetCounter("fsck.checkpoints") + 1;
+    TaskScope scope(operator_.runtime);
+    const auto report = SpawnFuture(scope, CheckPool(operator_.pool, 2, options, 30s));
+    EXPECT_TRUE(cluster_.scheduler().RunUntil(
+        [&] { return report.IsReady() || operator_.GetCounter("fsck.checkpoints") >= last_count; },
+        5min));
+    if (!report.IsReady()) {
+      return std::nullopt;
+    }
+    EXPECT_TRUE(report.Get().ok()) << report.Get().status().message();
+    return report.Get().ok() ? *report.Get() : FsckReport();
+  }
+
+  // Interrupts the run at every checkpoint, and calls `between` before it resumes.
+  FsckReport CheckWithInterruptions(FsckOptions options, const std::function<void()>& between) {
+    options.resume = true;
+    for (int run_count = 0; run_count < 200; ++run_count) {
+      if (const std::optional<FsckReport> report = InterruptCheck(options)) {
+        EXPECT_TRUE(report->is_resumed);
+        return *report;
+      }
+      between();
+    }
+    ADD_FAILURE() << "200 resumed runs did not complete the check";
+    return {};
+  }
+
+  // Adds more namespaces than are traced at once, and more unreferenced blobs than a batch has.
+  void EnlargePool() {
+    for (int index = 0; index < 40; ++index) {
+      Commit(*node_, Clone{"table", "mixed", "copy", fmt::format("table{}", index)});
+    }
+    for (int index = 0; index < 17'000; ++index) {
+      const ObjectId blob = ObjectId::ForBlob(ComputeSha256(std::to_string(index)), 1);
+      ASSERT_TRUE(objects().Overwrite(blob.ToKey(), Cord()).ok());
+    }
+  }
+
+  // The next rebuild replaces the index.
+  void SuspendRounds() {
+    ASSERT_TRUE(operator_.runtime.Run(SuspendCollector(operator_.pool, 1min, GetDeadline())).ok());
+  }
+
   // Expects that a rebuild ends the stop, keeps every part, and lets the pool drain.
   void ExpectRebuildRepairs(FsckOptions options = {}) {
     options.rebuild_index = true;
@@ -133,6 +180,7 @@ TEST_F(FsckTest, FindsNamespacesThatListOmits) {
     Commit(*node_, Clone{"table", "blob", "copy", fmt::format("table{}", index)});
     RunRounds(*node_, index == 10 ? 1 : 0);
   }
+  SuspendRounds();
   const FsckReport report = Check({.rebuild_index = true});
   EXPECT_THAT(DescribeProblems(report), IsEmpty());
   EXPECT_EQ(report.namespace_count, 21);
@@ -174,7 +222,10 @@ TEST_F(FsckTest, IsSilentUnderLoadWithMovingNamespacesAndFaults) {
                                 .incomplete_list = 0.5}});
   for (int index = 0; index < 20; ++index) {
     RunFor(5s);
-    const FsckReport report = Check({.verify_data = true, .rebuild_index = index % 5 == 4});
+    if (index % 5 == 4) {
+      SuspendRounds();
+    }
+    const FsckReport report = Check({.verify_data = true, .rebuild_index = index % 5 >= 3});
     EXPECT_THAT(DescribeProblems(report), IsEmpty());
     EXPECT_TRUE(report.compared_round);
   }
@@ -232,10 +283,155 @@ TEST_F(FsckTest, ARebuildKeepsTheGarbageInTheBacklog) {
   const uint64_t backlog_count = ReadStatus().backlog_object_count;
   ASSERT_GE(backlog_count, 5);
   EXPECT_TRUE(Check({.rebuild_index = true}).is_index_rebuilt);
+  EXPECT_EQ(ReadStatus().backlog_object_count, backlog_count);
+  SuspendRounds();
+  EXPECT_TRUE(Check({.rebuild_index = true}).is_index_rebuilt);
   EXPECT_GE(ReadStatus().backlog_object_count, backlog_count);
   cluster_.server().SetFaults({{.incomplete_list = 1}});
   RunRounds(*node_, 2);
   EXPECT_THAT(ListDataKeys(), IsEmpty());
+}
+
+TEST_F(FsckTest, ResumesACheckWhilePartsChangeAndRoundsCommit) {
+  EnlargePool();
+  ChangeCount("inline", 1);
+  const std::string lost_key = GetKey("blob");
+  ASSERT_TRUE(objects().Delete(lost_key).ok());
+  int change_count = 0;
+  const FsckReport report = CheckWithInterruptions({}, [&] {
+    const std::string name = std::to_string(change_count++);
+    Commit(*node_, Clone{"table", "mixed", name, fmt::format("table{}", change_count % 40)});
+    RunRounds(*node_, change_count % 4 == 0 ? 1 : 0);
+  });
+  EXPECT_THAT(DescribeProblems(report),
+              UnorderedElementsAre(Describe(kOvercount, GetKey("inline"), "inline"),
+                                   Describe(kMissingObject, lost_key, "blob"),
+                                   Describe(kMissingObject, lost_key, "clone")));
+  EXPECT_GT(change_count, 4);
+  EXPECT_EQ(report.compared_round, 3);
+  EXPECT_EQ(report.namespace_count, 41);
+  EXPECT_EQ(report.object_count, 5);
+  EXPECT_EQ(operator_.GetCounter("fsck.repeated_tries"), 0);
+  EXPECT_THAT(ReadIndex().state.pins(), IsEmpty());
+}
+
+TEST_F(FsckTest, ResumesARebuildWithAllItsGarbage) {
+  const size_t blob_count = objects().ListKeys("blobs/").size();
+  EnlargePool();
+  ChangeCount("blob", -1);
+  SuspendRounds();
+  const uint64_t rebuild_count = ReadIndex().state.rebuild_count();
+  bool is_merging = false;
+  bool has_resumed_merge = false;
+  const auto observe = [&](const FsckProgress& progress) {
+    has_resumed_merge |=
+        progress.phase == "indexing objects" && progress.completed_count > 0 && !is_merging;
+    is_merging = progress.phase == "indexing objects";
+  };
+  int change_count = 0;
+  const FsckReport report = CheckWithInterruptions(
+      {.rebuild_index = true, .on_progress = observe},
+      [&] { Commit(*node_, Clone{"table", "blob", std::to_string(change_count++)}); });
+  EXPECT_THAT(DescribeProblems(report), IsEmpty());
+  EXPECT_TRUE(report.is_index_rebuilt && report.compared_round && has_resumed_merge);
+  EXPECT_EQ(ReadIndex().state.rebuild_count(), rebuild_count + 1);
+  cluster_.server().SetFaults({{.incomplete_list = 1}});
+  RunRounds(*node_, 2);
+  EXPECT_EQ(objects().ListKeys("blobs/").size(), blob_count);
+  ExpectFiles(*node_, "clone", MakeBlobFiles("blob"));
+}
+
+TEST_F(FsckTest, ResumesACorrectionWhileRoundsDeleteGarbage) {
+  const size_t blob_count = objects().ListKeys("blobs/").size();
+  Publish(*node_, "removed", MakeBlobFiles("removed"));
+  Publish(*node_, "leaked", MakeBlobFiles("leaked"));
+  RunRounds(*node_, 2);
+  const std::string removed_key = GetKey("removed");
+  const std::string leaked_key = GetKey("leaked");
+  ChangeCount("leaked", 1);
+  const uint64_t rebuild_count = ReadIndex().state.rebuild_count();
+  EnlargePool();
+  Commit(*node_, Remove{"table", "removed"});
+  Commit(*node_, Remove{"table", "leaked"});
+  const FsckReport report = CheckWithInterruptions(
+      {.rebuild_index = true}, [&] { RunRounds(*node_, objects().Contains(removed_key) ? 1 : 0); });
+  EXPECT_THAT(DescribeProblems(report), IsEmpty());
+  EXPECT_TRUE(report.is_index_rebuilt);
+  EXPECT_FALSE(objects().Contains(removed_key));
+  EXPECT_TRUE(objects().Contains(leaked_key));
+  EXPECT_EQ(ReadIndex().state.rebuild_count(), rebuild_count);
+  EXPECT_THAT(DescribeProblems(Check()), IsEmpty());
+  cluster_.server().SetFaults({{.incomplete_list = 1}});
+  RunRounds(*node_, 2);
+  EXPECT_EQ(objects().ListKeys("blobs/").size(), blob_count);
+  cluster_.server().SetFaults({});
+  EXPECT_THAT(DescribeProblems(Check({.verify_data = true})), IsEmpty());
+}
+
+TEST_F(FsckTest, TwoRebuildsCorrectAnOvercountOnce) {
+  for (const int round_count : {0, 2}) {
+    ChangeCount("blob", 1);
+    std::string phase;
+    sim::StoreClient other(cluster_.scheduler(), cluster_.server(), "other");
+    TaskScope scope(other.runtime);
+    const FsckOptions options{.rebuild_index = true,
+                              .on_progress = [&](const FsckProgress& step) { phase = step.phase; }};
+    const auto report = SpawnFuture(scope, CheckPool(other.pool, 2, options, 5min));
+    ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return phase == "tracing logs"; }, 1min));
+    other.runtime.Pause();
+    EXPECT_TRUE(Check({.rebuild_index = true}).is_index_rebuilt);
+    RunRounds(*node_, round_count);
+    other.runtime.Resume();
+    ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return report.IsReady(); }, 1min));
+    ASSERT_TRUE(report.Get().ok()) << report.Get().status().message();
+    EXPECT_EQ(other.GetCounter("fsck.repeated_tries"), 1);
+    RunRounds(*node_, 1);
+    EXPECT_THAT(ReadIndex().state.corrections(), IsEmpty());
+    EXPECT_THAT(DescribeProblems(Check()), IsEmpty());
+  }
+}
+
+TEST_F(FsckTest, ARebuildThatFindsAnUndercountReplacesTheIndex) {
+  ChangeCount("blob", -1);
+  const uint64_t rebuild_count = ReadIndex().state.rebuild_count();
+  ExpectRebuildRepairs();
+  EXPECT_EQ(ReadIndex().state.rebuild_count(), rebuild_count + 1);
+}
+
+TEST_F(FsckTest, AReplacementDiscardsACorruptCorrection) {
+  ChangeCount("blob", 1);
+  EXPECT_TRUE(Check({.rebuild_index = true}).is_index_rebuilt);
+  const std::string key = GetCollectorKey(ReadIndex().state.corrections(0));
+  ASSERT_TRUE(objects().Corrupt(key, 3).ok());
+  EXPECT_THAT(TryRound(*node_).status().message(), HasSubstr(key));
+  ExpectRebuildRepairs();
+}
+
+TEST_F(FsckTest, StartsOverWithoutAUsableCheckpoint) {
+  ASSERT_FALSE(InterruptCheck({}));
+  EXPECT_FALSE(Check().is_resumed);
+  ASSERT_TRUE(objects().Corrupt(GetCollectorKey(ReadIndex().state.pins(0).checkpoint()), 3).ok());
+  EXPECT_FALSE(Check({.resume = true}).is_resumed);
+  EXPECT_THAT(ReadIndex().state.pins(), IsEmpty());
+
+  SuspendRounds();
+  ASSERT_FALSE(InterruptCheck({.rebuild_index = true}));
+  EXPECT_FALSE(Check({.resume = true}).is_resumed);
+  ASSERT_TRUE(operator_.runtime.Run(SuspendCollector(operator_.pool, 0s, GetDeadline())).ok());
+  RunRounds(*node_, 1);
+  const FsckReport report = Check({.rebuild_index = true, .resume = true});
+  EXPECT_THAT(DescribeProblems(report), IsEmpty());
+  EXPECT_TRUE(report.is_index_rebuilt && !report.is_resumed);
+}
+
+TEST_F(FsckTest, ThePinOfACheckpointExpiresAfterThirtyMinutes) {
+  options().collector.is_enabled = true;
+  cluster_.StartNode("actor");
+  ASSERT_FALSE(InterruptCheck({}));
+  RunFor(29min);
+  EXPECT_EQ(ReadIndex().state.pins_size(), 1);
+  RunFor(2min);
+  EXPECT_THAT(ReadIndex().state.pins(), IsEmpty());
 }
 
 TEST_F(FsckTest, ListsALargePoolInParallelAndEachKeyOnce) {
@@ -247,11 +443,18 @@ TEST_F(FsckTest, ListsALargePoolInParallelAndEachKeyOnce) {
   const FsckOptions options;
   FsckContext context{operator_.pool, 2, options, 30s};
   std::vector<std::string> keys;
-  const auto add_page = [&](const std::vector<ListedObject>& page) -> Task<Status> {
+  const auto add_page = [&](std::vector<ListedObject> page) -> Task<Status> {
     std::ranges::transform(page, std::back_inserter(keys), &ListedObject::key);
     co_return Status();
   };
-  ASSERT_TRUE(operator_.runtime.Run(ListInParallel(context, "blobs/", add_page)).ok());
+  pb::ListingRange range;
+  range.set_prefix("blobs/");
+  int interruption_count = 0;
+  while (!operator_.runtime.Run(RunWithDeadline(
+      operator_.runtime, ListInParallel(context, range, add_page), GetDeadline(400ms)))) {
+    ++interruption_count;
+  }
+  EXPECT_GT(interruption_count, 0);
   EXPECT_FALSE(std::ranges::is_sorted(keys));
   std::ranges::sort(keys);
   std::ranges::sort(expected_keys);

@@ -65,8 +65,8 @@ class IndexTest : public testing::TestWithParam<int> {
       model_[object_id] += delta;
       changed_ids_.insert(object_id);
     }
-    Result<MergeResult> result = client_.runtime.Run(
-        MergeIndex(actor_, {std::make_shared<pb::IndexRoot>(root_)}, changes, false, kNoDeadline));
+    Result<MergeResult> result = client_.runtime.Run(MergeIndex(
+        actor_, {std::make_shared<pb::IndexRoot>(root_)}, changes, {}, false, kNoDeadline));
     ASSERT_TRUE(result.ok()) << result.status().message();
     result->root.set_round(root_.round() + 1);
     *result->root.mutable_cut() = root_.cut();
