@@ -55,6 +55,7 @@ void CatalogOracle::CheckUnloadedNamespace(const std::string& name, bool is_in_d
 void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& slot) {
   std::vector<pb::Change> visible_changes = intents_.ObserveChange(change);
   ApplyToShard(change, slot);
+  feed_.ApplyShardChange(change);
   // S45: an abort leaves a refusal in each child, also if another one has executed the operation.
   if (change.receipt().refusal() == pb::Receipt::ABORTED &&
       GetShardNumber(change.namespace_name()) != 0) {
@@ -86,6 +87,7 @@ void CatalogOracle::ApplyToNamespace(const pb::Change& change, const pb::Slot& s
     AddReceipt(change, slot, model);
   }
   transactions_.ApplyChange(change);
+  feed_.ApplyChange(change, reporter_.TakeTimestamp());
   if (change.removed_size() + change.added_size() > 0) {
     AddState(0, model);
   }

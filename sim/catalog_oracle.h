@@ -14,6 +14,7 @@
 #include "format/ids.h"
 #include "format/records.pb.h"
 #include "history/event.h"
+#include "sim/feed_oracle.h"
 #include "sim/intent_oracle.h"
 #include "sim/reporter.h"
 #include "sim/transaction_oracle.h"
@@ -39,6 +40,7 @@ class CatalogOracle {
   // Returns the root and the children that have a record.
   std::vector<std::string> ListShards(const std::string& namespace_name) const;
   IntentOracle& intents() { return intents_; }
+  const FeedOracle& feed() const { return feed_; }
 
   // Returns the operation's receipt, or null if none has taken effect.
   const pb::Receipt* FindReceipt(const std::string& home_namespace, const OperationId& id);
@@ -66,6 +68,7 @@ class CatalogOracle {
   ModelMap namespaces_;
   ModelMap shards_;
   IntentOracle intents_{reporter_, shards_};
+  FeedOracle feed_;
   // By encoded ObjectId.
   std::map<std::string, int64_t> reference_counts_;
   std::map<std::string, int64_t> last_removals_ns_;

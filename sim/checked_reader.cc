@@ -18,10 +18,6 @@ constexpr Duration kMaxSupportedClockError = 15min;
 // Two wall clocks and the monotonic one are each read in whole milliseconds.
 constexpr Duration kClockRounding = 3ms;
 
-history::ObservedPart ConvertPart(const PartInfo& info) {
-  return {info.name, info.version, info.owner, GetCanonicalId(info.operation_id), info.manifest_id};
-}
-
 bool IsPageOfState(const PartPage& page, const ListOptions& options, const VersionMap& versions) {
   VersionMap expected;  // A common prefix has an empty version.
   for (const auto& [name, version] : versions) {
@@ -48,14 +44,18 @@ bool IsPageOfState(const PartPage& page, const ListOptions& options, const Versi
          std::ranges::equal(listed, expected | std::views::take(options.limit));
 }
 
+}  // namespace
+
+history::ObservedPart ConvertPart(const PartInfo& info) {
+  return {info.name, info.version, info.owner, GetCanonicalId(info.operation_id), info.manifest_id};
+}
+
 pb::RevisionToken DecodeRevision(const std::string& text) {
   constexpr size_t kChecksumBytes = 8;
   std::string bytes;
   DEED_CHECK(absl::WebSafeBase64Unescape(text, &bytes));
   return ParseOrAbort<pb::RevisionToken>(bytes.substr(0, bytes.size() - kChecksumBytes));
 }
-
-}  // namespace
 
 Task<Result<Part>> CheckedReader::Resolve(PartRequest request) {
   history::Resolve event{.interval = {.start_ns = context_.reporter.TakeTimestamp()},
@@ -150,6 +150,7 @@ Task<Result<PartPage>> CheckedReader::ListParts(std::string namespace_name, List
   }
   event.interval.end_ns = context_.reporter.TakeTimestamp();
   event.is_truncated = page->is_truncated;
+  event.revision = page->revision;
   std::ranges::transform(page->parts, std::back_inserter(event.parts), ConvertPart);
   if (options.delimiter.empty()) {  // The history has no common prefixes.
     context_.Record(node_, event);

@@ -8,6 +8,9 @@
 
 namespace deed::sim {
 
+history::ObservedPart ConvertPart(const PartInfo& info);
+pb::RevisionToken DecodeRevision(const std::string& text);
+
 // The read calls of one node. Each is recorded in the history, and its result is checked against
 // the oracle.
 class CheckedReader {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/checked_subscriber.h"
 #include "sim/operator_actions.h"
 
 namespace deed::sim {
@@ -173,6 +174,22 @@ Task<> Client::RunPagedListings(TimePoint end_time) {
     } else {
       std::ignore =
           co_await reader_.ListParts(planner_.DrawNamespace(), {.limit = 1}, DrawTimeout());
+    }
+  }
+}
+
+Task<> Client::RunSubscriber(TimePoint end_time) {
+  CheckedSubscriber subscriber(context_, node_);
+  while (true) {
+    co_await SleepUntil(std::min(
+        context_.GetTime() + random_.DrawDuration(5ms, context_.settings.duration / 8), end_time));
+    if (context_.GetTime() >= end_time) {
+      co_return;
+    }
+    if (context_.subscribers.empty() || random_.DrawBool(0.1)) {
+      co_await subscriber.Subscribe(planner_.DrawNamespace(), DrawTimeout());
+    } else {
+      co_await subscriber.ContinueSubscriber(random_.DrawBool(0.2) ? 0ms : DrawTimeout() / 4);
     }
   }
 }

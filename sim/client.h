@@ -20,6 +20,8 @@ class Client {
   Task<> Run(TimePoint end_time);
   // Instead pages through namespaces, so slowly that changes and faults fall between the pages.
   Task<> RunPagedListings(TimePoint end_time);
+  // Instead follows the change feeds.
+  Task<> RunSubscriber(TimePoint end_time);
 
  private:
   Task<> RunAction(Action action);

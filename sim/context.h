@@ -50,6 +50,15 @@ struct OpenListing {
   std::optional<VersionMap> cut;  // Set while the revision is a cut that matches all pages.
 };
 
+// A reader of the change feed, whose next changes any node may request.
+struct FeedSubscriber {
+  std::string namespace_name;
+  std::string revision;
+  VersionMap versions;                                   // Its listing plus its changes.
+  int64_t start_ns = 0;                                  // The end of its listing.
+  std::map<std::string, OperationId> last_writers = {};  // By name, from its changes.
+};
+
 // The state that the parts of one simulation share.
 struct Context {
   Context(uint64_t seed, bool is_tracing)
@@ -84,6 +93,7 @@ struct Context {
   std::deque<PlannedOperation> operations;
   std::vector<Part> resolved_parts;
   std::vector<OpenListing> open_listings;
+  std::vector<FeedSubscriber> subscribers;
   // Names that every node should resolve now, because a commit has changed them.
   std::vector<PartRequest> changed_names;
   Condition changed_name_added;

@@ -133,22 +133,25 @@ Task<> Host::RunProcess() {
 Task<> Host::RunClients() {
   TaskScope clients(node_->runtime());
   for (uint64_t count = context_.settings.workload.clients_per_node; count > 0; --count) {
-    clients.Spawn(RunClient());
+    clients.Spawn(RunClient(&Client::Run));
+  }
+  if (context_.random.DrawBool(context_.settings.workload.subscriber_probability)) {
+    clients.Spawn(RunClient(&Client::RunSubscriber));
   }
   for (uint64_t count = context_.settings.workload.attempt_writers_per_node; count > 0; --count) {
     clients.Spawn(context_.attempt_oracle.RunWriter(
         node_->pool(), context_.settings.workload.mean_attempt_interval, end_time_));
   }
   if (context_.random.DrawBool(0.5)) {
-    clients.Spawn(RunClient(/*is_lister=*/true));
+    clients.Spawn(RunClient(&Client::RunPagedListings));
   }
   co_await clients.Join();
   is_idle_ = true;
 }
 
-Task<> Host::RunClient(bool is_lister) {
+Task<> Host::RunClient(Task<> (Client::*run)(TimePoint)) {
   Client client(context_, *node_, node_index_);
-  co_await (is_lister ? client.RunPagedListings(end_time_) : client.Run(end_time_));
+  co_await (client.*run)(end_time_);
 }
 
 // A paused process sends these reads when it resumes, before it can learn what happened.

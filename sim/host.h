@@ -11,6 +11,8 @@
 
 namespace deed::sim {
 
+class Client;
+
 // A delay of the store requests of one machine.
 struct StoreDelay {
   std::string key_fragment;
@@ -57,7 +59,7 @@ class Host {
   void StartProcess();
   Task<> RunProcess();
   Task<> RunClients();
-  Task<> RunClient(bool is_lister = false);
+  Task<> RunClient(Task<> (Client::*run)(TimePoint));
   Task<> ResolveChangedNames();
   Task<> ResolveName(PartRequest request);
   Task<> ResumeLater(uint64_t process_number, TimePoint time);

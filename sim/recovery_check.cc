@@ -5,6 +5,7 @@
 
 #include "gc/control.h"
 #include "sim/checked_reader.h"
+#include "sim/checked_subscriber.h"
 #include "sim/checked_writer.h"
 #include "sim/erasure_check.h"
 #include "sim/operation_planner.h"
@@ -158,6 +159,15 @@ class RecoveryCheck {
         Spawn(node, Read(node, {namespace_name, name, std::nullopt, kCallTimeout}));
       }
     }
+    for (FeedSubscriber& subscriber : std::exchange(context_.subscribers, {})) {
+      SimNode& node = *context_.random.DrawElement(hosts_).node();
+      Spawn(node, FollowToEnd(node, std::move(subscriber)));
+    }
+  }
+
+  Task<> FollowToEnd(SimNode& node, FeedSubscriber subscriber) {
+    CheckedSubscriber reader(context_, node);
+    co_await reader.FollowToEnd(std::move(subscriber), kCallTimeout);
   }
 
   Task<> List(SimNode& node, std::string namespace_name) {

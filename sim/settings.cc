@@ -108,11 +108,29 @@ ShardingTuning DrawShardingTuning(RandomSource& random) {
   return tuning;
 }
 
+FeedTuning DrawFeedTuning(RandomSource& random) {
+  FeedTuning tuning;
+  tuning.fanout = random.DrawOneOf({1, 1, 2, 8});
+  VaryDuration(random, tuning.heartbeat_interval, 200ms, 2s);
+  VaryDuration(random, tuning.idle_timeout, 100ms, 5s);
+  VaryDuration(random, tuning.buffer_duration, 10ms, 5s);
+  VarySize(random, tuning.max_buffer_bytes, 1, 8192);
+  VarySize(random, tuning.max_tap_part_count, 1, 64);
+  VarySize(random, tuning.batch_bytes, 1, 2048);
+  VarySize(random, tuning.batch_segment_count, 1, 8);
+  VarySize(random, tuning.page_part_count, 1, 4);
+  if (random.DrawBool(0.05)) {
+    tuning.max_event_bytes = random.DrawSize(128, 1024);
+  }
+  return tuning;
+}
+
 NodeTuning DrawTuning(RandomSource& random) {
   NodeTuning tuning{
       .leader = {.log = DrawLogOptions(random), .receipts = DrawReceiptTuning(random)}};
   tuning.collector = DrawCollectorTuning(random);
   tuning.sharding = DrawShardingTuning(random);
+  tuning.feed = DrawFeedTuning(random);
   VaryDuration(random, tuning.peer.ping_delay, 20ms, 500ms);
   VaryDuration(random, tuning.peer.ping_timeout, 20ms, 500ms);
   VaryDuration(random, tuning.placement.seal_grace, 1ms, 1s);
@@ -273,6 +291,7 @@ WorkloadSettings DrawWorkload(RandomSource& random, Settings& settings) {
   workload.read_after_commit_probability = DrawProbability(random, 0.3, 0.3, 1);
   workload.option_probability = DrawProbability(random, 0.5, 0.1, 0.7);
   workload.derived_id_probability = DrawProbability(random, 0.4, 0.3, 1);
+  workload.subscriber_probability = random.DrawOneOf({0.0, 0.0, 0.5, 1.0});
   workload.attempt_writers_per_node = random.DrawBool(0.1) ? random.DrawInteger(1, 3) : 0;
   workload.mean_attempt_interval = settings.duration / random.DrawSize(30, 500);
   return workload;

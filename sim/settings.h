@@ -90,6 +90,7 @@ struct WorkloadSettings {
   double derived_id_probability = 0;  // That each try of an operation has its own timestamp.
   // That every node resolves the names of an operation as soon as it is acknowledged.
   double read_after_commit_probability = 0;
+  double subscriber_probability = 0;      // That a process follows the change feeds.
   uint64_t attempt_writers_per_node = 0;  // See AttemptOracle.
   Duration mean_attempt_interval{};
 };

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "deed/changes.h"
 #include "deed/collector_status.h"
 #include "deed/member_status.h"
 #include "deed/operation_id.h"
@@ -131,6 +132,11 @@ class Node {
                               std::chrono::milliseconds timeout, Callback<PartPage> callback) = 0;
   Result<PartPage> ListParts(std::string namespace_name, ListOptions options = {},
                              std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Returns the next transactions after a revision, and waits for the first. After kExpired, list
+  // the parts again, and continue from the revision of that listing.
+  virtual void ReadChangesAsync(ChangeRequest request, Callback<ChangePage> callback) = 0;
+  Result<ChangePage> ReadChanges(ChangeRequest request);
 
   // Lists every namespace that was ever written, including those that are now empty.
   virtual void ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,

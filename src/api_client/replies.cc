@@ -128,6 +128,13 @@ Result<Json> DecodeListPartsReply(const HttpResponse& response, const ListOption
   return DecodeResult(response, [&](const Json& body) { return IsPage(body, "parts", options); });
 }
 
+Result<Json> DecodeChangesReply(const HttpResponse& response, const ChangeRequest& request) {
+  return DecodeResult(response, [&](const Json& body) {
+    return FindHeader(response.headers, "Deed-After").value_or("") == request.after &&
+           HasField(body, "changes", Json::value_t::array) && !GetString(body, "revision").empty();
+  });
+}
+
 Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListOptions& options) {
   return DecodeResult(response,
                       [&](const Json& body) { return IsPage(body, "namespaces", options); });

@@ -28,6 +28,7 @@ Result<std::string> DecodeUploadReply(const HttpResponse& response);
 
 Result<Json> DecodeResolveReply(const HttpResponse& response, const PartRequest& part);
 Result<Json> DecodeListPartsReply(const HttpResponse& response, const ListOptions& options);
+Result<Json> DecodeChangesReply(const HttpResponse& response, const ChangeRequest& request);
 Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListOptions& options);
 Result<Json> DecodeStatusReply(const HttpResponse& response);
 Result<Json> DecodeFleetReply(const HttpResponse& response);

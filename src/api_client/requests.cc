@@ -116,6 +116,14 @@ HttpRequestHead CreateListPartsRequest(std::string_view namespace_name,
   return CreateListRequest(FormatPath(namespace_name, "parts"), options);
 }
 
+HttpRequestHead CreateChangesRequest(const ChangeRequest& request) {
+  HttpRequestHead head{"GET", FormatPath(request.namespace_name, "changes"), {}};
+  if (!request.after.empty()) {
+    AddParameter("after", request.after, head);
+  }
+  return head;
+}
+
 HttpRequestHead CreateListNamespacesRequest(const ListOptions& options) {
   return CreateListRequest("/v1/namespaces", options);
 }

@@ -24,6 +24,7 @@ HttpRequestHead CreateResolveRequest(const PartRequest& part);
 HttpRequestHead CreateFileRequest(const PartRequest& part, const FileRange& range);
 HttpRequestHead CreateArchiveRequest(const PartRequest& part, std::string_view start_after = "");
 HttpRequestHead CreateListPartsRequest(std::string_view namespace_name, const ListOptions& options);
+HttpRequestHead CreateChangesRequest(const ChangeRequest& request);
 HttpRequestHead CreateListNamespacesRequest(const ListOptions& options);
 
 inline HttpRequestHead CreateStatusRequest() { return {"GET", "/v1/status", {}}; }

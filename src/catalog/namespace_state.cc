@@ -78,6 +78,7 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
                      "corrupt checkpoint: its lineage exceeds version index {}", last_index_);
   }
   lineage_.Merge(piece.lineage());
+  change_index_.Merge(piece.change_index());
   return {};
 }
 
@@ -107,6 +108,7 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .receipts = receipts_.TakeSnapshot(),
           .replaced_versions = replaced_versions_,
           .lineage = lineage_.message(),
+          .change_index = change_index_.message(),
           .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt};
 }
 
@@ -120,7 +122,7 @@ NamespaceSnapshot NamespaceState::TakeSummary() const {
 
 size_t NamespaceState::EstimateEncodedBytes() const {
   return parts_.serialized_bytes() + receipts_.EstimateEncodedBytes() +
-         replaced_versions_.EstimateEncodedBytes();
+         replaced_versions_.EstimateEncodedBytes() + change_index_.EstimateEncodedBytes();
 }
 
 Status NamespaceState::BindPart(PartPointer part) {
@@ -174,6 +176,9 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
   }
   if (header.last_index() > last_index_ && !header.is_purge()) {
     lineage_.Advance(header.last_index(), slot.log_id());
+  }
+  if (IsVisibleChange(header)) {
+    change_index_.AddChange(header.last_index(), header.time_ms(), slot.log_id(), slot.sequence());
   }
   if (!removals.version_indexes.empty() && !header.is_relocation()) {
     removals.position = header.last_index();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "catalog/change_index.h"
 #include "catalog/lineage.h"
 #include "catalog/operation_index.h"
 #include "catalog/part_table.h"
@@ -31,6 +32,7 @@ struct NamespaceSnapshot {
   ReceiptSnapshot receipts;
   RemovalIndex replaced_versions;
   pb::Lineage lineage;
+  pb::ChangeIndex change_index;
   std::optional<pb::DropList> drop_list;
 };
 
@@ -85,6 +87,7 @@ class NamespaceState {
   // Forgets the removals before `min_time_ms`, and the positions that precede them. This is not
   // logged, since it only ends retention.
   void DropRemovalsBefore(uint64_t min_time_ms) {
+    change_index_.DropBefore(min_time_ms);
     lineage_.Trim(std::min(replaced_versions_.DropBefore(min_time_ms), last_index_));
   }
 
@@ -94,6 +97,7 @@ class NamespaceState {
   const PartTable& part_table() const { return parts_; }
   const RemovalIndex& replaced_versions() const { return replaced_versions_; }
   const Lineage& lineage() const { return lineage_; }
+  const ChangeIndex& change_index() const { return change_index_; }
   const OperationIndex& operation_index() const { return operation_index_; }
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
@@ -113,6 +117,7 @@ class NamespaceState {
   ReceiptTable receipts_;
   RemovalIndex replaced_versions_;
   Lineage lineage_;
+  ChangeIndex change_index_;
   pb::Horizon horizon_;
   uint64_t last_index_ = 0;
 };

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/change_index.h"
 #include "catalog/draft.h"
 #include "catalog/manifest.h"
 #include "catalog/refusal.h"
@@ -64,6 +65,11 @@ class Planner {
       changes_.push_back(drafts_.at(input_.home).CreateChange(input_.time_ms));
     }
     *changes_.back().header.mutable_receipt() = std::move(receipt_);
+    for (Change& change : changes_) {
+      if (IsVisibleChange(change.header) && !change.header.has_receipt()) {
+        change.header.set_operation_id(operation_.operation_id());
+      }
+    }
     return SpendOnRemovedParts() ? std::optional(std::move(changes_)) : std::nullopt;
   }
 

@@ -68,6 +68,12 @@ PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Reso
 
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
                       uint64_t min_removal_time_ms) {
+  if (request.has_history()) {
+    pb::Reply reply = MakeReply(pb::Reply::OK);
+    *reply.mutable_history() =
+        state.change_index().AnswerHistory(request.history(), state.lineage(), state.last_index());
+    return reply;
+  }
   return request.has_resolve()
              ? AnswerResolve(state, request, min_removal_time_ms)
              : AnswerList(state, request.list(), {.min_removal_time_ms = min_removal_time_ms});

@@ -126,8 +126,8 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
     ListIntents(reply);
     return reply;
   }
-  if (IsPlain() || request.list().has_position() || request.resolve().is_from_history() ||
-      IsInternalName(request.resolve().name())) {
+  if (IsPlain() || request.has_history() || request.list().has_position() ||
+      request.resolve().is_from_history() || IsInternalName(request.resolve().name())) {
     return std::nullopt;
   }
   const Lock* lock = nullptr;  // S42

@@ -51,6 +51,9 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     if (snapshot_.lineage.ByteSizeLong() > 0) {
       *header.mutable_lineage() = snapshot_.lineage;
     }
+    if (snapshot_.change_index.ByteSizeLong() > 0) {
+      *header.mutable_change_index() = snapshot_.change_index;
+    }
     if (snapshot_.drop_list) {
       *header.mutable_drop_list() = *snapshot_.drop_list;
     }

@@ -39,6 +39,14 @@ std::string TokenCodec::EncodePageToken(const pb::Request::List& list,
   return Encode(token);
 }
 
+Result<pb::RevisionToken> TokenCodec::DecodeRevision(std::string_view option_name,
+                                                     std::string_view text) const {
+  pb::RevisionToken revision;
+  DEED_RETURN_IF_ERROR(Decode(option_name, text, revision));
+  DEED_RETURN_IF_ERROR(ValidateRevision(revision));
+  return revision;
+}
+
 Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options,
                                                     pb::RevisionToken& revision) const {
   pb::Request::List list;
@@ -47,8 +55,7 @@ Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options,
   list.set_limit(options.limit);
   list.set_delimiter(options.delimiter);
   if (!options.revision.empty()) {
-    DEED_RETURN_IF_ERROR(Decode("revision", options.revision, revision));
-    DEED_RETURN_IF_ERROR(ValidateRevision(revision));
+    DEED_ASSIGN_OR_RETURN(revision, DecodeRevision("revision", options.revision));
   }
   if (options.page_token.empty()) {
     return list;

@@ -20,6 +20,9 @@ class TokenCodec {
       : pool_id_(pool_id), namespace_name_(namespace_name) {}
 
   std::string EncodeRevision(const pb::RevisionToken& revision) const { return Encode(revision); }
+  // Fails with kInvalidArgument, naming the option, for a token that this codec did not encode.
+  Result<pb::RevisionToken> DecodeRevision(std::string_view option_name,
+                                           std::string_view text) const;
   // `list` is the request for the page. It must start after a listed entry.
   std::string EncodePageToken(const pb::Request::List& list,
                               const pb::RevisionToken& revision) const;

@@ -9,6 +9,7 @@ void AddNodeCommand(Program& program);
 void AddClusterCommands(Program& program);
 void AddMutationCommands(Program& program);
 void AddReadCommands(Program& program);
+void AddWatchCommand(Program& program);
 void AddStatusCommands(Program& program);
 void AddCollectorCommands(Program& program);
 void AddZonalCommands(Program& program);

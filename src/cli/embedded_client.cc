@@ -55,6 +55,10 @@ class EmbeddedClient final : public Client {
     return Encode(node_->ListParts(namespace_name, options, timeout_));
   }
 
+  Result<Json> ReadChanges(const ChangeRequest& request) override {
+    return Encode(node_->ReadChanges(request));
+  }
+
   Result<Json> ListNamespaces(const ListOptions& options) override {
     return Encode(node_->ListNamespaces(options, timeout_));
   }

@@ -10,6 +10,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddClusterCommands(program);
   deed::AddMutationCommands(program);
   deed::AddReadCommands(program);
+  deed::AddWatchCommand(program);
   deed::AddStatusCommands(program);
   deed::AddCollectorCommands(program);
   deed::AddZonalCommands(program);

@@ -102,6 +102,10 @@ class RemoteClient final : public Client {
                          options);
   }
 
+  Result<Json> ReadChanges(const ChangeRequest& request) override {
+    return CallAndDecode(CreateChangesRequest(request), DecodeChangesReply, request);
+  }
+
   Result<Json> ListNamespaces(const ListOptions& options) override {
     return CallAndDecode(CreateListNamespacesRequest(options), DecodeListNamespacesReply, options);
   }

@@ -16,7 +16,7 @@ struct ViolationInfo {
 };
 
 // Indexed by ViolationKind.
-constexpr std::array<ViolationInfo, 14> kViolationInfos = {{
+constexpr std::array<ViolationInfo, 15> kViolationInfos = {{
     {"lost_part", 1},
     {"unknown_author", 1},
     {"wrong_owner", 2},
@@ -31,6 +31,7 @@ constexpr std::array<ViolationInfo, 14> kViolationInfos = {{
     {"unreadable_data", 4},
     {"stale_read", 5},
     {"malformed_listing", 5},
+    {"wrong_changes", 5},
 }};
 
 }  // namespace
@@ -72,6 +73,9 @@ CheckReport Checker::Finish() {
   AddSourceConstraints(*index);
   CheckRefusalReasons(*index);
   CheckAtomicity(*index, CheckLinearizability(*index));
+  for (const std::string& message : index->revisions.FindMismatches()) {
+    index->Report(ViolationKind::kWrongChanges, [&] { return message; });
+  }
   return std::move(index->report);
 }
 

@@ -26,6 +26,7 @@ enum class ViolationKind : uint8_t {
   kUnreadableData,      // The data of a version that was current throughout the read is gone.
   kStaleRead,           // A version was returned when it cannot have been current.
   kMalformedListing,    // A page is out of order or outside its range.
+  kWrongChanges,        // A listing plus the change feed differs from the table at a revision.
 };
 
 // Returns the snake_case name of `kind`, such as "stale_read".

@@ -91,8 +91,35 @@ struct Listing {
   std::string start_after;
   std::vector<ObservedPart> parts;
   bool is_truncated = false;
+  std::string revision = {};
 
   friend bool operator==(const Listing&, const Listing&) = default;
+};
+
+struct RemovedPart {
+  std::string name;
+  std::string version;
+
+  friend bool operator==(const RemovedPart&, const RemovedPart&) = default;
+};
+
+struct ChangeEntry {
+  OperationId operation_id;
+  std::vector<ObservedPart> added = {};
+  std::vector<RemovedPart> removed = {};
+
+  friend bool operator==(const ChangeEntry&, const ChangeEntry&) = default;
+};
+
+// One page of the change feed. Omit failed calls.
+struct Changes {
+  Interval interval;
+  std::string namespace_name;
+  std::string after;
+  std::string revision = {};
+  std::vector<ChangeEntry> entries = {};
+
+  friend bool operator==(const Changes&, const Changes&) = default;
 };
 
 // A read of all files of a version that another event returned. Omit transient failures.
@@ -106,6 +133,6 @@ struct Read {
   friend bool operator==(const Read&, const Read&) = default;
 };
 
-using Event = std::variant<OperationTry, Resolve, Listing, Read>;
+using Event = std::variant<OperationTry, Resolve, Listing, Read, Changes>;
 
 }  // namespace deed::history

@@ -180,6 +180,18 @@ void HistoryIndex::Add(const Listing& listing) {
   if (listing.is_truncated) {
     pages.back().last_name = listing.parts.back().name;
   }
+  revisions.AddListing(listing);
+}
+
+// An added part was current at some time between the start of the history and the reply.
+void HistoryIndex::Add(const Changes& changes) {
+  const Interval interval{-kEndOfTime, changes.interval.end_ns};
+  for (const ChangeEntry& entry : changes.entries) {
+    for (const ObservedPart& part : entry.added) {
+      Add(Resolve{interval, changes.namespace_name, part.name, part});
+    }
+  }
+  revisions.AddChanges(changes);
 }
 
 void HistoryIndex::Add(const Read& read) {

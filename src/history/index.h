@@ -13,6 +13,7 @@
 
 #include "history/checker.h"
 #include "history/event.h"
+#include "history/revisions.h"
 #include "history/table.h"
 
 namespace deed::history {
@@ -128,6 +129,7 @@ struct HistoryIndex {
   void Add(const Resolve& resolve);
   void Add(const Listing& listing);
   void Add(const Read& read);
+  void Add(const Changes& changes);
 
   NameId InternName(NamespaceId namespace_id, std::string_view name);
   NamespaceId GetNamespace(NameId name) const;
@@ -173,6 +175,7 @@ struct HistoryIndex {
   std::vector<ReadRow> reads;
   std::vector<Page> pages;
   std::vector<Constraint> constraints;
+  RevisionGraph revisions;
 
   // Filled by the checks.
   Groups<NameId, MutationId> writers;  // The mutations that would change each name, in id order.

@@ -14,7 +14,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array<std::string_view, 4> kEventNames = {"try", "resolve", "listing", "read"};
+constexpr std::array<std::string_view, 5> kEventNames = {"try", "resolve", "listing", "read",
+                                                         "changes"};
 
 std::span<const std::string_view> GetNames(MutationType /*value*/) { return kMutationTypeNames; }
 std::span<const std::string_view> GetNames(TryKind /*value*/) { return kTryKindNames; }
@@ -74,6 +75,26 @@ void VisitFields(Listing& listing, auto& fields) {
   fields.Allow("start_after", listing.start_after);
   fields.Require("parts", listing.parts);
   fields.Allow("truncated", listing.is_truncated);
+  fields.Allow("revision", listing.revision);
+}
+
+void VisitFields(RemovedPart& part, auto& fields) {
+  fields.Require("name", part.name);
+  fields.Require("version", part.version);
+}
+
+void VisitFields(ChangeEntry& entry, auto& fields) {
+  fields.Require("operation_id", entry.operation_id);
+  fields.Require("added", entry.added);
+  fields.Require("removed", entry.removed);
+}
+
+void VisitFields(Changes& changes, auto& fields) {
+  VisitFields(changes.interval, fields);
+  fields.Require("namespace", changes.namespace_name);
+  fields.Require("after", changes.after);
+  fields.Require("revision", changes.revision);
+  fields.Require("changes", changes.entries);
 }
 
 void VisitFields(Read& read, auto& fields) {
@@ -91,7 +112,8 @@ concept Vector = std::same_as<T, std::vector<typename T::value_type>>;
 template <typename T>
 concept NamedEnum = requires(T value) { GetNames(value); };
 template <typename T>
-concept Record = std::same_as<T, Mutation> || std::same_as<T, ObservedPart>;
+concept Record = std::same_as<T, Mutation> || std::same_as<T, ObservedPart> ||
+                 std::same_as<T, RemovedPart> || std::same_as<T, ChangeEntry>;
 
 struct FieldWriter {
   template <typename T>
@@ -219,7 +241,8 @@ Result<Event> ParseJsonLine(std::string_view line) {
   if (!position.ok()) {
     return AddContext(position.status(), "event");
   }
-  Event event = std::array<Event, 4>{OperationTry(), Resolve(), Listing(), Read()}[*position];
+  Event event =
+      std::array<Event, 5>{OperationTry(), Resolve(), Listing(), Read(), Changes()}[*position];
   DEED_RETURN_IF_ERROR(std::visit(
       [&](auto& alternative) {
         DEED_RETURN_IF_ERROR(FieldReader::Decode(json, alternative));

@@ -163,7 +163,7 @@ void LogSession::CompleteSlot(const pb::Slot& slot) {
 Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& request,
                                   TimePoint deadline, PartPointer* shared_part) {
   shard->RecordUse(runtime_.GetTime());
-  if (shard->is_partial()) {
+  if (shard->is_partial() && !request.has_history()) {
     const auto names =
         request.has_resolve() ? std::optional(std::vector{request.resolve().name()}) : std::nullopt;
     const Status status = co_await part_loader_.LoadNames(shard, names, deadline);

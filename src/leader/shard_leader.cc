@@ -35,6 +35,16 @@ void ShardLeader::Apply(const Change& change, const pb::Slot& slot, uint64_t eff
   if (control_.Apply(change)) {
     gate_.NotifyChange();
   }
+  if (const std::shared_ptr<ChangeTap> tap = tap_.lock()) {
+    tap->AddChange(change, slot);
+  }
+}
+
+std::shared_ptr<ChangeTap> ShardLeader::OpenTap(size_t max_part_count) {
+  auto tap = std::make_shared<ChangeTap>(state().lineage().GetPosition(state().last_index()),
+                                         max_part_count);
+  tap_ = tap;
+  return tap;
 }
 
 ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) const {

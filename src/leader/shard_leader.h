@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "format/peer.pb.h"
+#include "leader/change_tap.h"
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
 #include "leader/unproven_edits.h"
@@ -47,6 +48,9 @@ class ShardLeader {
     return replica_.AddStoredPart(name, std::move(part));
   }
   void Complete(ShardReplica base) { replica_.Complete(std::move(base)); }
+
+  // Replaces any earlier tap. The leader fills it for as long as the caller holds it.
+  std::shared_ptr<ChangeTap> OpenTap(size_t max_part_count);
 
   // Forgets the replaced versions whose retention period has ended.
   void ExpireRemovals();
@@ -113,6 +117,7 @@ class ShardLeader {
   std::set<uint64_t> active_try_ids_;
   double load_ = 0;
   UnprovenEdits unproven_edits_;
+  std::weak_ptr<ChangeTap> tap_;
   RecentRemovals recent_removals_{state().last_index()};
   // The positions up to this version index are known to be in effect.
   uint64_t proven_index_ = state().last_index();

@@ -26,6 +26,10 @@ Result<PartPage> Node::ListParts(std::string namespace_name, ListOptions options
                                 std::move(options), timeout);
 }
 
+Result<ChangePage> Node::ReadChanges(ChangeRequest request) {
+  return CallBlocking<ChangePage>(this, &Node::ReadChangesAsync, std::move(request));
+}
+
 Result<NamespacePage> Node::ListNamespaces(ListOptions options, std::chrono::milliseconds timeout) {
   return CallBlocking<NamespacePage>(this, &Node::ListNamespacesAsync, std::move(options), timeout);
 }

@@ -168,6 +168,12 @@ void EmbeddedNode::ListPartsAsync(std::string namespace_name, ListOptions option
                     });
 }
 
+void EmbeddedNode::ReadChangesAsync(ChangeRequest request, Callback<ChangePage> callback) {
+  calls_->StartCall(std::move(callback), [this, request = std::move(request)]() mutable {
+    return service().ReadChanges(std::move(request));
+  });
+}
+
 void EmbeddedNode::ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,
                                        Callback<NamespacePage> callback) {
   calls_->StartCall(std::move(callback),

@@ -1,1 +1,1 @@
-deed_add_layer(node deed_routing deed_unload)
+deed_add_layer(node deed_feed deed_unload)

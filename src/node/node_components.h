@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "feed/change_reader.h"
 #include "gc/collector.h"
 #include "leader/log_references.h"
 #include "leader/receipt_maintainer.h"
@@ -81,6 +82,11 @@ struct NodeComponents {
                            verifier, own_log,  epochs,      placement_service, executor};
   Submitter submitter{pool,      settings, identity,   own_log,   epochs, holds,     peers,
                       directory, executor, references, admission, router, shard_maps};
+
+  HistoryReader history{pool, tuning.feed, tuning.routing, reader, lister};
+  StreamTable streams{
+      {runtime, identity, tuning.feed, placement, own_log, peers, directory, history}};
+  ChangeReader change_reader{runtime, settings.pool_id(), tuning.feed, lister, history, streams};
 
   NodeCollectorHost collector_host{identity, placement, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.

@@ -51,6 +51,8 @@ NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings
                    NodeOptions options, NodeTuning tuning)
     : components_(
           new NodeComponents{pool, transport, std::move(settings), std::move(options), tuning}) {
+  components_->peer_service.SetFollowHandler(
+      std::bind_front(&StreamTable::ServeFollow, &components_->streams));
   if (transport != nullptr) {
     transport->SetHandler(
         [this](Cord request) { return components_->peer_service.ServePeer(std::move(request)); });
@@ -137,6 +139,7 @@ Task<> NodeCore::Close(TimePoint deadline) {
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();
   co_await components_->own_log.Close(deadline);
+  components_->streams.Stop();
   is_closed_.Set(true);
 }
 
@@ -200,6 +203,12 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
   co_return co_await RunUntilClosed(
       components_->lister.ListPage(std::move(namespace_name), std::move(options), deadline));
+}
+
+Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
+  co_return co_await RunUntilClosed(components_->change_reader.ReadChanges(
+      std::move(request.namespace_name), std::move(request.after), GetDeadline(request.timeout)));
 }
 
 Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {

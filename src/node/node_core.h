@@ -51,6 +51,7 @@ class NodeCore {
   Task<Result<Part>> Resolve(PartRequest request);
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    TimePoint deadline);
+  Task<Result<ChangePage>> ReadChanges(ChangeRequest request);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
 
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);

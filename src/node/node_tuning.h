@@ -1,5 +1,6 @@
 #pragma once
 
+#include "feed/feed_tuning.h"
 #include "gc/collector_tuning.h"
 #include "leader/leader_tuning.h"
 #include "peer/admission_tuning.h"
@@ -26,6 +27,7 @@ struct NodeTuning {
   UnloadTuning unload;
   StoreMonitorTuning store_monitor;
   AdmissionTuning admission;
+  FeedTuning feed;
 };
 
 }  // namespace deed

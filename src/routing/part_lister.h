@@ -22,6 +22,11 @@ class PartLister {
   Task<Result<PartPage>> ListPage(std::string namespace_name, ListOptions options,
                                   TimePoint deadline);
 
+  // Reads one shard, and sets the position of `list`. Without a position, it returns WRONG_SHARD or
+  // IN_DOUBT unless that shard has the whole page.
+  Task<Result<pb::Reply>> ReadPage(const std::string& namespace_name, pb::Request::List& list,
+                                   const pb::RevisionToken& revision, TimePoint deadline);
+
  private:
   // The namespace, the version index of the listed position, the log and the sequence number.
   using CacheKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t>;
@@ -35,10 +40,6 @@ class PartLister {
   Task<Result<pb::Reply>> ReadAllShards(const std::string& namespace_name,
                                         const pb::Request::List& list, pb::RevisionToken& revision,
                                         TimePoint deadline);
-  // Reads one shard, and sets the position of `list`. Without a position, it returns WRONG_SHARD or
-  // IN_DOUBT unless that shard has the whole page.
-  Task<Result<pb::Reply>> ReadPage(const std::string& namespace_name, pb::Request::List& list,
-                                   const pb::RevisionToken& revision, TimePoint deadline);
   Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Reply::Listing& listing,
                                RemovedEntries& entries, TimePoint deadline);
   Task<Status> AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline);

@@ -111,10 +111,14 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
     co_return MakeErrorReply(status);
   }
   const ShardId id(name);
-  if (!request->message.has_execute() || own_log_.Find(id) == nullptr) {
+  if (!request->message.follow().is_to_relay() &&
+      (!request->message.has_execute() || own_log_.Find(id) == nullptr)) {
     if (auto reply = co_await placement_service_.Serve(request->message, deadline)) {
       co_return *std::move(reply);
     }
+  }
+  if (request->message.has_follow()) {
+    co_return co_await follow_handler_(request->message, deadline);
   }
   if (const ShardLeaderPointer shard = own_log_.Find(id)) {
     shard->RecordPeerRequest(runtime_.GetTime());

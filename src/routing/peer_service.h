@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "placement/placement_service.h"
 #include "routing/executor.h"
 #include "routing/pending_operations.h"
@@ -16,6 +18,10 @@ class PeerService {
 
   // The handler of the PeerTransport.
   Task<Cord> ServePeer(Cord bytes);
+
+  // `handler` answers the requests with `follow`, which belong to a higher layer.
+  using FollowHandler = std::function<Task<pb::Reply>(const pb::Request&, TimePoint deadline)>;
+  void SetFollowHandler(FollowHandler handler) { follow_handler_ = std::move(handler); }
 
  private:
   // Stores the part of a resolve's reply in `resolved_part`. Sets `claim` if the reply needs a
@@ -39,6 +45,7 @@ class PeerService {
   EpochTracker& epochs_;
   PlacementService& placement_service_;
   Executor& executor_;
+  FollowHandler follow_handler_;
 };
 
 }  // namespace deed

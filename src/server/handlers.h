@@ -20,6 +20,7 @@ Task<Status> HandleReadFile(ApiRequest& request);
 Task<Status> HandleReadArchive(ApiRequest& request);
 
 Task<Status> HandleListParts(ApiRequest& request);
+Task<Status> HandleReadChanges(ApiRequest& request);
 Task<Status> HandleListNamespaces(ApiRequest& request);
 Task<Status> HandleStatus(ApiRequest& request);
 Task<Status> HandleFleet(ApiRequest& request);

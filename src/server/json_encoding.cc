@@ -98,6 +98,23 @@ Json EncodeResult(const PartPage& page) {
   return json;
 }
 
+Json EncodeResult(const ChangePage& page) {
+  Json json = {{"revision", page.revision}, {"changes", Json::array()}};
+  for (const ChangeEntry& change : page.changes) {
+    Json entry = {{"operation_id", change.operation_id.ToString()},
+                  {"added", Json::array()},
+                  {"removed", Json::array()}};
+    for (const PartInfo& info : change.added) {
+      entry["added"].push_back(EncodePartInfo(info));
+    }
+    for (const RemovedPart& part : change.removed) {
+      entry["removed"].push_back({{"name", part.name}, {"version", part.version}});
+    }
+    json["changes"].push_back(std::move(entry));
+  }
+  return json;
+}
+
 Json EncodeResult(const NamespacePage& page) {
   return {{"namespaces", page.namespace_names}, {"truncated", page.is_truncated}};
 }

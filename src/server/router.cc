@@ -64,6 +64,7 @@ std::vector<Route> CreateRoutes() {
        InNamespace({"parts"}),
        HandleListParts,
        {.parameters = {"prefix", "start_after", "limit", "delimiter", "page_token", "revision"}}},
+      {"GET", InNamespace({"changes"}), HandleReadChanges, {.parameters = {"after"}}},
       {"GET",
        {"v1", "namespaces"},
        HandleListNamespaces,

@@ -91,6 +91,10 @@ SharedPart NodeService::FindCachedPart(const PartCache::Key& key,
   return parts_.Find(key, runtime().GetTime(), MemoryReservation(std::move(account)));
 }
 
+Task<Result<ChangePage>> NodeService::ReadChanges(ChangeRequest request) {
+  return core_.ReadChanges(std::move(request));
+}
+
 Task<Result<PartPage>> NodeService::ListParts(std::string namespace_name, ListOptions options,
                                               MemoryReservation& memory, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await ReservePage(options, memory, deadline));

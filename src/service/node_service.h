@@ -66,6 +66,8 @@ class NodeService {
   // Returns a recent result of ResolveShared, or null.
   SharedPart FindCachedPart(const PartCache::Key& key, std::shared_ptr<MemoryAccount> account);
 
+  Task<Result<ChangePage>> ReadChanges(ChangeRequest request);
+
   // These first resize `memory` to the largest possible page.
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    MemoryReservation& memory, TimePoint deadline);

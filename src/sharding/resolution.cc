@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "catalog/internal_parts.h"
+#include "catalog/shard_map.h"
 #include "catalog/work_budget.h"
 #include "format/shard_name.h"
 
@@ -105,7 +106,8 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   }
   std::ranges::sort(removed, {}, &SerializedPart::name);
   removed.erase(std::ranges::unique(removed).begin(), removed.end());
-  if (removed.empty() && staged.empty() && intent.version_count() == 0 && !intent.has_map()) {
+  if (removed.empty() && staged.empty() && intent.version_count() == 0 && !intent.has_map() &&
+      intent.share_count() == 0) {
     return;
   }
   const uint32_t shard_number = GetShardNumber(input.header.namespace_name());
@@ -120,6 +122,13 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
       AdvanceIndex(shard_number, std::max({input.last_index, reserved_index, intent.min_index()})));
   header.set_is_move(intent.has_map());
   header.set_try_id(intent.try_id());
+  header.set_operation_id(intent.operation_id());
+  header.set_share_count(intent.share_count());
+  if (intent.has_map()) {
+    pb::MoveTarget& target = *header.mutable_move_target();
+    target.set_shard_count(GetShardCount(intent.map(), GetCurrentGeneration(intent.map())));
+    target.set_min_index(intent.min_index());
+  }
   ChangeSequence sequence(changes, header, input.max_parts_per_change);
   for (PartPointer& part : removed) {
     sequence.Remove(std::move(part));

@@ -80,6 +80,23 @@ void AddDroppedPrefixes(const pb::Operation& operation, ShareMap& shares) {
   }
 }
 
+// S62: the feed of a namespace finds the shares of one transaction by their number.
+void CountShares(const pb::Operation& operation, ShareMap& shares) {
+  std::map<std::string, uint32_t> share_counts;
+  for (const auto& [shard, share] : shares) {
+    ++share_counts[GetNamespace(shard)];
+  }
+  for (auto& [shard, share] : shares) {
+    pb::Intent& intent = share.intent;
+    intent.set_operation_id(operation.operation_id());
+    // Both conditions hold in all shares of a namespace, or in none.
+    const bool is_changed = intent.version_count() > 0 || !intent.removed().prefixes().empty();
+    if (const uint32_t count = share_counts.at(GetNamespace(shard)); is_changed && count > 1) {
+      intent.set_share_count(count);
+    }
+  }
+}
+
 }  // namespace
 
 Lock GetNamespaceLock(const pb::Operation& operation, const std::string& namespace_name) {
@@ -157,6 +174,7 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
   pb::Receipt& receipt = *changes.back().header.mutable_receipt();
   if (receipt.refusal() == pb::Receipt::NONE) {
     AddDroppedPrefixes(operation, shares);
+    CountShares(operation, shares);
   }
   return std::move(receipt);
 }

@@ -60,6 +60,31 @@ TEST(CheckerTest, FindsPartThatIsLostAfterEarlierListings) {
             Names{"lost_part"});
 }
 
+TEST(CheckerTest, ListingPlusChangesEqualsLaterListing) {
+  Listing first = CreateListing({2, 3}, {CreatePart("a", 1)});
+  first.revision = "first";
+  Listing last = CreateListing({6, 7}, {CreatePart("b", 2)});
+  last.revision = "last";
+  const Event rename = CreateCommitted(2, {4, 5}, {kRenameAToB});
+  const auto find_violations = [&](std::vector<ChangeEntry> entries) {
+    return FindViolationsAfterPut(
+        {first, rename, last, Changes{{8, 9}, "t", "first", "last", std::move(entries)}});
+  };
+  const std::vector<RemovedPart> removed = {{"a", first.parts[0].version}};
+  const ChangeEntry entry{CreateId(2), last.parts, removed};
+  EXPECT_EQ(find_violations({entry}), Names{});
+  EXPECT_EQ(find_violations({}), Names{"wrong_changes"});
+  EXPECT_EQ(find_violations({entry, entry}), Names{"wrong_changes"});
+  EXPECT_EQ(find_violations({{CreateId(2), {}, removed}, {CreateId(2), last.parts, {}}}),
+            Names{"wrong_changes"});
+}
+
+TEST(CheckerTest, FindsChangeThatPrecedesItsOperation) {
+  const Changes changes{{0, 1}, "t", "first", "last", {{CreateId(1), {CreatePart("a", 1)}}}};
+  EXPECT_EQ(FindViolations({changes, CreateCommitted(1, {2, 3}, {CreatePut("a")})}),
+            Names{"unknown_author"});
+}
+
 TEST(CheckerTest, PageCoversOnlyItsRange) {
   const Event put = CreateCommitted(2, {0, 1}, {CreatePut("b")});
   Listing page = CreateListing({2, 3}, {CreatePart("a", 1)});

@@ -1,6 +1,7 @@
 """A client of the HTTP API of deedstore nodes. docs/python.md is its manual."""
 
 from ._archive import Files
+from .changes import Change, ChangePage, RemovedPart
 from .client import Client
 from .errors import (
     DeedError,
@@ -36,6 +37,8 @@ from .parts import CommonPrefix, Part, PartInfo
 
 __all__ = [
     "BoundName",
+    "Change",
+    "ChangePage",
     "Client",
     "Clone",
     "Committed",
@@ -56,6 +59,7 @@ __all__ = [
     "Put",
     "Refused",
     "Remove",
+    "RemovedPart",
     "Rename",
     "Require",
     "Snapshot",

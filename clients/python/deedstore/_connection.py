@@ -150,7 +150,7 @@ class NodeConnections:
         """Returns False if the node closed the connection first; its response may say why."""
         query = {name: value for name, value in request.query.items() if value is not None}
         if request.path.startswith("/v1/"):
-            query["timeout_ms"] = round(timeout_s * 1000)
+            query.setdefault("timeout_ms", round(timeout_s * 1000))
         target = f"{request.path}?{urllib.parse.urlencode(query)}" if query else request.path
         connection.putrequest(request.method, target)
         headers = {**self._headers, **request.headers, "Content-Length": str(len(request.body))}

@@ -5,6 +5,7 @@ import functools
 import io
 import os
 import ssl
+import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any, BinaryIO, Self
@@ -18,6 +19,7 @@ from ._part_file import PartFile
 from ._queries import ListQuery, resolve_part
 from ._replies import T, read_metrics
 from ._transaction import Transaction, release_upload, stage_archive
+from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
 from .mutations import Mutation, Upload
 from .outcomes import Outcome, create_operation_id
@@ -189,6 +191,33 @@ class Client:
             if not is_truncated:
                 return
             query.start_after = entries[-1].name
+
+    def read_changes(self, namespace: str, after: str, *, wait_s: float = 0) -> ChangePage:
+        """Returns the next transactions after a revision, and waits up to `wait_s` for the first.
+
+        After `expired`, list the parts again, and continue from the revision of that listing.
+        """
+        if not wait_s >= 0:
+            raise ValueError(f"wait_s is {wait_s}; it must not be negative")
+        deadline = time.monotonic() + wait_s
+
+        def run_try(current: Try) -> ChangePage:
+            return request_changes(current, namespace, after, max(0, deadline - time.monotonic()))
+
+        while not (page := self._failover.call(run_try)).changes and time.monotonic() < deadline:
+            after = page.revision
+        return page
+
+    def watch(self, namespace: str, after: str | None = None) -> Iterator[ChangePage]:
+        """Yields pages of changes without end, by default from the instant of this call."""
+
+        def iterate_pages(revision: str) -> Iterator[ChangePage]:
+            while True:
+                page = self.read_changes(namespace, revision, wait_s=float("inf"))
+                yield page
+                revision = page.revision
+
+        return iterate_pages(self.get_revision(namespace) if after is None else after)
 
     def read_file(self, part: PartInfo, path: str) -> bytes:
         return self._read_range(part, path)

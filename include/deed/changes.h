@@ -1,0 +1,41 @@
+// The change feed of a namespace.
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "deed/operation_id.h"
+#include "deed/options.h"
+#include "deed/part.h"
+
+namespace deed {
+
+struct ChangeRequest {
+  std::string namespace_name;
+  // The revision of a PartPage or a ChangePage, from any node. Default: the current revision.
+  std::string after = {};
+  // Bounds the wait for the first change. Reads of the store may take 2 s longer.
+  std::chrono::milliseconds timeout = kDefaultTimeout;
+};
+
+struct RemovedPart {
+  std::string name;
+  std::string version;
+};
+
+// The effect of one transaction on one namespace. A replaced name is in both lists, so apply
+// `removed` first. Each list is sorted by name.
+struct ChangeEntry {
+  OperationId operation_id;
+  std::vector<PartInfo> added = {};
+  std::vector<RemovedPart> removed = {};
+};
+
+struct ChangePage {
+  // The parts of this revision are those of `after` with `changes` applied in order.
+  std::string revision;
+  std::vector<ChangeEntry> changes;  // Empty only after the timeout.
+};
+
+}  // namespace deed

@@ -1,0 +1,1 @@
+deed_add_layer(feed deed_routing)

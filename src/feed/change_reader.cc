@@ -1,0 +1,229 @@
+#include "feed/change_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/token_codec.h"
+#include "feed/event_merger.h"
+#include "format/shard_name.h"
+#include "runtime/combinators.h"
+#include "runtime/offload.h"
+
+namespace deed {
+namespace {
+
+// Even a timeout of zero allows reads of the store for this long.
+constexpr Duration kReadMargin = 2s;
+constexpr size_t kMaxShardsInFlight = 16;
+constexpr size_t kMinOffloadedBytes = size_t{256} << 10;
+// Bounds the events that wait for the other shares of their transactions.
+constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
+
+size_t CountBytes(const std::vector<EventList>& lists) {
+  size_t size_bytes = 0;
+  for (const EventList& events : lists) {
+    for (const EventPointer& event : events) {
+      size_bytes += GetEventBytes(*event);
+    }
+  }
+  return size_bytes;
+}
+
+bool StartsWithMove(const EventList& events) {
+  return !events.empty() && events.front()->has_move_target();
+}
+
+}  // namespace
+
+// The state of one call. `revision_`, `streams_` and `queues_` have one entry for each shard.
+class ChangeReader::Call {
+ public:
+  Call(ChangeReader& reader, const std::string& namespace_name, TimePoint deadline)
+      : reader_(reader), namespace_name_(namespace_name), deadline_(deadline) {}
+
+  // Returns the first changes after `revision`, and advances it.
+  Task<Result<std::vector<ChangeEntry>>> Run(pb::RevisionToken& revision) {
+    DEED_CO_RETURN_IF_ERROR(Subscribe(revision));
+    while (true) {
+      const bool is_overdue = runtime_.GetTime() >= deadline_;
+      DEED_CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await LoadEvents(is_overdue));
+      DEED_CO_ASSIGN_OR_RETURN(std::vector<ChangeEntry> entries, co_await TakeEntries());
+      if (!entries.empty() ||
+          (is_overdue && !has_loaded && !std::ranges::all_of(queues_, StartsWithMove))) {
+        revision = revision_;
+        co_return entries;
+      }
+      if (std::ranges::all_of(queues_, StartsWithMove)) {
+        DEED_CO_RETURN_IF_ERROR(co_await EnterGeneration(queues_.front().front()->move_target()));
+      } else if (CountBytes(queues_) > kMaxQueuedBytes) {
+        co_return MakeFeedExpiredError(streams_.front()->id(), "is too far behind in some shards");
+      } else if (!has_loaded) {
+        co_await WaitForStreams();
+      }
+    }
+  }
+
+ private:
+  Status Subscribe(const pb::RevisionToken& revision) {
+    // Such tries expire their positions, unless these shards have resolved them since.
+    *revision_.mutable_shards() = revision.shards();
+    streams_.clear();
+    queues_.assign(revision.shards_size(), {});
+    is_checked_.assign(revision.shards_size(), false);
+    for (const pb::RevisionToken::Shard& shard : revision.shards()) {
+      DEED_ASSIGN_OR_RETURN(Subscription stream,
+                            reader_.streams_.Subscribe(GetShardId(shard.id()), shard.position()));
+      streams_.push_back(std::move(stream));
+    }
+    return {};
+  }
+
+  ShardId GetShardId(uint64_t number) const {
+    return ShardId(GetShardName(namespace_name_, number));
+  }
+
+  const pb::ShardPosition& GetLoadedPosition(size_t index) const {
+    return queues_[index].empty() ? revision_.shards(static_cast<int>(index)).position()
+                                  : queues_[index].back()->position();
+  }
+
+  // The events after a move belong to a later generation.
+  bool NeedsEvents(size_t index) const {
+    return std::ranges::none_of(queues_[index], &pb::FeedEvent::has_move_target);
+  }
+
+  bool HasNews(size_t index) const {
+    const EventBuffer& buffer = streams_[index]->buffer();
+    const pb::ShardPosition& position = GetLoadedPosition(index);
+    return NeedsEvents(index) && position.index() <= buffer.end().index() &&
+           !IsSamePosition(position, buffer.end());
+  }
+
+  // Returns true if any shard had further events.
+  Task<Result<bool>> LoadEvents(bool is_overdue) {
+    bool has_loaded = false;
+    std::vector<size_t> history_indexes;
+    for (size_t index = 0; index < queues_.size(); ++index) {
+      const EventBuffer& buffer = streams_[index]->buffer();
+      const pb::ShardPosition& position = GetLoadedPosition(index);
+      if (is_overdue && is_checked_[index]) {
+        continue;
+      }
+      if (HasNews(index) && buffer.GetCoverage(position) == pb::FollowReply::COVERED) {
+        const EventList events = buffer.GetEventsAfter(position, reader_.tuning_.batch_bytes);
+        queues_[index].insert(queues_[index].end(), events.begin(), events.end());
+        has_loaded = true;
+      } else if (HasNews(index) || (is_overdue && NeedsEvents(index) && !IsStreamCurrent(index))) {
+        history_indexes.push_back(index);
+      }
+    }
+    if (has_loaded && history_indexes.empty()) {
+      co_return true;
+    }
+    const auto load = [&](size_t index) { return LoadHistory(history_indexes[index], is_overdue); };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(runtime_, history_indexes.size(), kMaxShardsInFlight, load));
+    co_return has_loaded || !history_indexes.empty();
+  }
+
+  // S63: a heartbeat ends a long wait. Otherwise only the shard itself shows that it has no change.
+  bool IsStreamCurrent(size_t index) const {
+    const Subscription& stream = streams_[index];
+    return stream->heartbeat_time() > start_time_ + reader_.tuning_.heartbeat_interval / 2 &&
+           deadline_ > start_time_ + reader_.tuning_.heartbeat_interval &&
+           IsSamePosition(GetLoadedPosition(index), stream->buffer().end());
+  }
+
+  Task<Status> LoadHistory(size_t index, bool is_overdue) {
+    const ShardId& shard = streams_[index]->id();
+    const pb::ShardPosition after = GetLoadedPosition(index);
+    const TimePoint deadline = deadline_ + kReadMargin;
+    DEED_CO_ASSIGN_OR_RETURN(const pb::HistoryReply history,
+                             co_await reader_.history_.FindSegments(shard, after, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(const EventList events,
+                             co_await reader_.history_.ReadEvents(shard, after, history, deadline));
+    queues_[index].insert(queues_[index].end(), events.begin(), events.end());
+    is_checked_[index] = is_overdue && history.end_index() == history.position().index();
+    co_return Status();
+  }
+
+  Task<Result<std::vector<ChangeEntry>>> TakeEntries() {
+    std::vector<EventList> prefixes = TakeWholeTransactions(queues_);
+    for (size_t index = 0; index < prefixes.size(); ++index) {
+      if (std::ranges::any_of(prefixes[index], &pb::FeedEvent::is_omitted)) {
+        runtime_.Count<"feed.omitted_events">();
+        co_return MakeFeedExpiredError(streams_[index]->id(),
+                                       "precedes a transaction that is too large for the feed");
+      }
+      if (!prefixes[index].empty()) {
+        *revision_.mutable_shards(static_cast<int>(index))->mutable_position() =
+            prefixes[index].back()->position();
+      }
+    }
+    const bool is_large = CountBytes(prefixes) >= kMinOffloadedBytes;
+    auto merge = [prefixes = std::move(prefixes)] { return MergeEvents(prefixes); };
+    co_return co_await RunOnWorkerIf(is_large, runtime_, std::move(merge));
+  }
+
+  // S62: all old shards are at the move, and each new shard continues after it.
+  Task<Status> EnterGeneration(pb::MoveTarget target) {
+    runtime_.Count<"feed.generations_entered">();
+    pb::RevisionToken revision;
+    for (uint32_t index = 0; index < target.shard_count(); ++index) {
+      revision.add_shards()->set_id(target.shard_count() == 1 ? 0 : index + 1);
+    }
+    const auto find = [&](size_t index) -> Task<Status> {
+      pb::RevisionToken::Shard& shard = *revision.mutable_shards(static_cast<int>(index));
+      DEED_CO_ASSIGN_OR_RETURN(
+          *shard.mutable_position(),
+          co_await reader_.history_.WaitForPosition(GetShardId(shard.id()),
+                                                    AdvanceIndex(shard.id(), target.min_index()),
+                                                    deadline_ + kReadMargin));
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(runtime_, revision.shards_size(), kMaxShardsInFlight, find));
+    co_return Subscribe(revision);
+  }
+
+  Task<> WaitForStreams() {
+    const Future<bool> has_news;
+    TaskScope waits(runtime_);
+    for (size_t index = 0; index < streams_.size(); ++index) {
+      waits.Spawn(
+          SetFuture(streams_[index]->changed().WaitUntil([this, index] { return HasNews(index); }),
+                    has_news));
+    }
+    co_await has_news.Wait(deadline_);
+  }
+
+  ChangeReader& reader_;
+  Runtime& runtime_ = reader_.runtime_;
+  const std::string& namespace_name_;
+  const TimePoint start_time_ = runtime_.GetTime();
+  const TimePoint deadline_;
+  pb::RevisionToken revision_;  // Before the queued events.
+  std::vector<Subscription> streams_;
+  std::vector<EventList> queues_;
+  std::vector<bool> is_checked_;  // The queue has reached a position from after the deadline.
+};
+
+Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, std::string after,
+                                                   TimePoint deadline) {
+  if (after.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        const PartPage page,
+        co_await lister_.ListPage(namespace_name, {.limit = 1}, deadline + kReadMargin));
+    after = page.revision;
+  }
+  const TokenCodec codec(pool_id_, namespace_name);
+  DEED_CO_ASSIGN_OR_RETURN(pb::RevisionToken revision, codec.DecodeRevision("after", after));
+  Call call(*this, namespace_name, deadline);
+  ChangePage page;
+  DEED_CO_ASSIGN_OR_RETURN(page.changes, co_await call.Run(revision));
+  runtime_.Count<"feed.changes_delivered">(page.changes.size());
+  page.revision = codec.EncodeRevision(revision);
+  co_return page;
+}
+
+}  // namespace deed

@@ -1,0 +1,61 @@
+#include "feed/event_builder.h"
+
+#include <string>
+#include <utility>
+
+#include "format/wire.h"
+
+namespace deed {
+
+void AppendRemovedPart(const SerializedPart& part, pb::FeedEvent& event) {
+  std::string& bytes = *event.mutable_parts();
+  const size_t start = BeginField(pb::FeedParts::kRemovedFieldNumber, bytes);
+  AppendBytes(pb::Part::kNameFieldNumber, part.name(), bytes);
+  AppendField(pb::Part::kVersionFieldNumber, part.version(), bytes);
+  EndField(start, bytes);
+}
+
+void LimitEventSize(size_t max_bytes, pb::FeedEvent& event) {
+  if (event.is_omitted() || event.parts().size() > max_bytes) {
+    event.set_is_omitted(true);
+    std::string().swap(*event.mutable_parts());
+  }
+}
+
+void EventBuilder::AddChange(const Change& change, uint64_t log_id) {
+  const pb::Change& header = change.header;
+  pb::FeedEvent event;
+  event.mutable_position()->set_index(header.last_index());
+  event.mutable_position()->set_log_id(log_id);
+  event.set_operation_id(header.operation_id());
+  event.set_try_id(header.try_id());
+  event.set_share_count(header.share_count());
+  if (!header.drop_list().drops().empty()) {
+    event.set_dropped_prefix(header.drop_list().drops().rbegin()->prefix());
+  }
+  if (header.has_move_target()) {
+    *event.mutable_move_target() = header.move_target();
+  } else {
+    for (const PartPointer& part : change.added) {
+      AppendBytes(pb::FeedParts::kAddedFieldNumber, SummarizePart(*part)->bytes(),
+                  *event.mutable_parts());
+    }
+    for (const PartPointer& part : change.removed) {
+      AppendRemovedPart(*part, event);
+    }
+  }
+  AddEvent(std::move(event));
+}
+
+// Concatenated protobuf messages parse as their union.
+void EventBuilder::AddEvent(pb::FeedEvent event) {
+  if (events_.empty() || events_.back().position().index() != event.position().index()) {
+    events_.push_back(std::move(event));
+  } else {
+    *events_.back().mutable_parts() += event.parts();
+    events_.back().set_is_omitted(events_.back().is_omitted() || event.is_omitted());
+  }
+  LimitEventSize(max_event_bytes_, events_.back());
+}
+
+}  // namespace deed

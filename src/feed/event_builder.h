@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "format/change.h"
+#include "format/feed.pb.h"
+
+namespace deed {
+
+// Joins the visible changes of a shard into one event for each transaction. It performs no I/O.
+class EventBuilder {
+ public:
+  explicit EventBuilder(size_t max_event_bytes) : max_event_bytes_(max_event_bytes) {}
+
+  // `change.header` is from SelectFeedFields. Changes come in the order of their log.
+  void AddChange(const Change& change, uint64_t log_id);
+  // Adds an event that another builder has made of the following changes.
+  void AddEvent(pb::FeedEvent event);
+
+  std::vector<pb::FeedEvent> TakeEvents() { return std::move(events_); }
+
+ private:
+  const size_t max_event_bytes_;
+  std::vector<pb::FeedEvent> events_;
+};
+
+// Adds the name and the version of `part` to the removed parts of `event`.
+void AppendRemovedPart(const SerializedPart& part, pb::FeedEvent& event);
+
+// Omits the parts of `event` if they exceed `max_bytes`, or if it has omitted others.
+void LimitEventSize(size_t max_bytes, pb::FeedEvent& event);
+
+}  // namespace deed

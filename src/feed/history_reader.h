@@ -1,0 +1,56 @@
+#pragma once
+
+#include <vector>
+
+#include "feed/event_buffer.h"
+#include "feed/feed_tuning.h"
+#include "routing/part_lister.h"
+
+namespace deed {
+
+// Reads the events of a shard from its segments (S60). It needs no subscription, and works in every
+// mode and without a leader.
+class HistoryReader {
+ public:
+  HistoryReader(PoolAccess& pool, const FeedTuning& tuning, const RoutingTuning& routing,
+                NamespaceReader& reader, PartLister& lister)
+      : pool_(pool), tuning_(tuning), reader_(reader), lister_(lister), budget_(routing) {}
+
+  // Returns the next segments after `after`, and the shard's position during the call (S15).
+  Task<Result<pb::HistoryReply>> FindSegments(ShardId shard, pb::ShardPosition after,
+                                              TimePoint deadline);
+
+  // Returns the events that `history`, the result of FindSegments, covers. Fails with kExpired if
+  // they are not retained.
+  Task<Result<EventList>> ReadEvents(ShardId shard, pb::ShardPosition after,
+                                     const pb::HistoryReply& history, TimePoint deadline);
+
+  // Waits until the shard has reached `index`, and returns that position.
+  Task<Result<pb::ShardPosition>> WaitForPosition(ShardId shard, uint64_t index,
+                                                  TimePoint deadline);
+
+  // Lists the parts of the deferred drops in `events`, which follow `after` and are in effect.
+  Task<Result<EventList>> CompleteEvents(ShardId shard, pb::ShardPosition after,
+                                         std::vector<pb::FeedEvent> events, TimePoint deadline);
+
+ private:
+  Task<Result<pb::HistoryReply>> QueryHistory(const ShardId& shard, pb::HistoryRequest history,
+                                              TimePoint deadline);
+  Task<Result<std::vector<pb::FeedEvent>>> ReadSegmentEvents(const ShardId& shard,
+                                                             const pb::Slot& slot,
+                                                             TimePoint deadline);
+  Task<Status> ListDroppedParts(const ShardId& shard, const pb::ShardPosition& before,
+                                pb::FeedEvent& event, TimePoint deadline);
+
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
+  const FeedTuning tuning_;
+  NamespaceReader& reader_;
+  PartLister& lister_;
+  ResolveBudget budget_;  // For the metadata of segments.
+};
+
+// Returns kExpired for a revision of `shard` that has the property `reason`.
+Status MakeFeedExpiredError(const ShardId& shard, std::string_view reason);
+
+}  // namespace deed

@@ -1,0 +1,89 @@
+"""A listing plus the change feed equals the table, through each interface."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from deedstore import Client, Committed, Put, Remove
+from harness import TIMEOUT_S, format_path, wait_until
+
+
+def create_client(*nodes):
+    return Client([node.url for node in nodes], token="", timeout_s=TIMEOUT_S)
+
+
+def get_revision(node, namespace):
+    return node.request("GET", format_path(namespace, "parts")).expect(200).json["revision"]
+
+
+def read_changes(node, namespace, **query):
+    return node.request("GET", format_path(namespace, "changes"), **query)
+
+
+def test_http_returns_one_entry_for_each_transaction(cluster, namespace):
+    writer, reader = cluster.nodes[:2]
+    version = writer.publish(namespace, "a", {"f": b"1"}).get_version()
+    revision = get_revision(writer, namespace)
+    empty = read_changes(reader, namespace, after=revision, timeout_ms=0).expect(200).json
+    assert empty == {"revision": revision, "changes": []}
+    with ThreadPoolExecutor() as executor:
+        waiting = executor.submit(read_changes, reader, namespace, after=revision, timeout_ms=90000)
+        rename = {"type": "rename", "namespace": namespace, "name": "a", "to_name": "b"}
+        operation_id = writer.commit(rename).expect(200).json["operation_id"]
+        page = waiting.result().expect(200).json
+    listing = writer.request("GET", format_path(namespace, "parts")).json
+    removed = [{"name": "a", "version": version}]
+    assert page == {
+        "revision": listing["revision"],
+        "changes": [{"operation_id": operation_id, "added": listing["parts"], "removed": removed}],
+    }
+
+
+def test_http_rejects_invalid_revisions(cluster, namespace):
+    node = cluster.nodes[0]
+    for after in ("", "damaged", get_revision(node, namespace + ".other")):
+        assert "after" in read_changes(node, namespace, after=after).expect(400).json["message"]
+
+
+def test_cli_prints_changes(cluster, namespace):
+    node = cluster.nodes[0]
+    revision = get_revision(node, namespace)
+    outcome = node.publish(namespace, "a", {"f": b""})
+    arguments = ("watch", namespace, "--after", revision, "--once")
+    current_revision = get_revision(node, namespace)
+    assert cluster.run_deed(*arguments).stdout.decode().splitlines() == [
+        f"added\ta\t{outcome.get_version()}\t{outcome.json['operation_id']}",
+        f"revision\t{current_revision}",
+    ]
+    change = json.loads(cluster.run_deed(*arguments, "--json", "--node", node.url).stdout)
+    assert [part["name"] for part in change["added"]] == ["a"]
+    assert change["revision"] == current_revision
+
+
+def test_python_follows_across_the_kill_of_the_leader(start_cluster, namespace):
+    cluster = start_cluster(3)
+    client = create_client(*cluster.nodes)
+    pages = client.watch(namespace)
+    committed_ids, received_ids, table = [], [], {}
+    for index in range(6):
+        if index == 3:
+            wait_until(lambda: namespace in cluster.nodes[0].get_status()["led_namespaces"])
+            cluster.nodes[0].kill()
+        sources = [Remove(namespace, f"p{index - 1}")] if index % 2 else []
+        outcome = client.commit([*sources, Put(namespace, f"p{index}", {"f": b"x"})])
+        assert isinstance(outcome, Committed)
+        committed_ids.append(outcome.operation_id)
+        for change in next(pages).changes if index % 2 == 0 else ():
+            received_ids.append(change.operation_id)
+            apply_change(change, table)
+    while len(received_ids) < len(committed_ids):
+        for change in next(pages).changes:
+            received_ids.append(change.operation_id)
+            apply_change(change, table)
+    assert received_ids == committed_ids
+    assert table == {part.name: part for part in client.list_parts(namespace)}
+
+
+def apply_change(change, table):
+    for part in change.removed:
+        assert table.pop(part.name).version == part.version
+    table.update({part.name: part for part in change.added})

@@ -1,0 +1,126 @@
+// The change feed (S60-S63), on virtual time. The simulator checks it under faults.
+#include <fmt/core.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using VersionMap = std::map<std::string, std::string>;
+
+struct FeedTest : testing::Test {
+  void StartNodes(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
+    }
+    EXPECT_THAT(Publish(*nodes[0], "t", "first"), IsCommitted());
+  }
+
+  static Result<PartPage> ListPage(sim::SimNode& node) {
+    return node.Run(node.core().ListParts("t", {.limit = 10'000}, node.runtime().GetTime() + 30s));
+  }
+
+  static VersionMap GetVersions(const PartPage& page) {
+    VersionMap versions;
+    for (const PartInfo& part : page.parts) {
+      versions[part.name] = part.version;
+    }
+    return versions;
+  }
+
+  static Task<> FollowChanges(sim::SimNode& node, std::string revision, VersionMap& versions) {
+    while (true) {
+      const Result<ChangePage> page = co_await node.core().ReadChanges({"t", revision});
+      EXPECT_TRUE(page.ok()) << page.status().message();
+      if (!page.ok()) {
+        co_return;
+      }
+      for (const ChangeEntry& change : page->changes) {
+        for (const RemovedPart& part : change.removed) {
+          EXPECT_EQ(versions.erase(part.name), 1);
+        }
+        for (const PartInfo& part : change.added) {
+          EXPECT_TRUE(versions.emplace(part.name, part.version).second);
+        }
+      }
+      revision = page->revision;
+    }
+  }
+
+  void FollowOnAllNodes() {
+    const PartPage page = *ListPage(*nodes[0]);
+    for (sim::SimNode* node : nodes) {
+      node->tasks().Spawn(FollowChanges(*node, page.revision, tables[node] = GetVersions(page)));
+    }
+  }
+
+  void RunLoad(Duration duration) {
+    const BackgroundLoad load(*nodes[0], "t");
+    cluster.scheduler().RunFor(duration);
+  }
+
+  void ExpectCurrentTables() {
+    cluster.scheduler().RunFor(10s);
+    EXPECT_THAT(tables,
+                testing::Each(testing::Pair(testing::_, GetVersions(*ListPage(*nodes[0])))));
+  }
+
+  uint64_t GetCounter(const std::string& name) { return cluster.GetCounters().at(name); }
+
+  std::map<sim::SimNode*, VersionMap> tables;
+  sim::Cluster cluster;
+  std::vector<sim::SimNode*> nodes;
+};
+
+TEST_F(FeedTest, RelaysServeMostNodesWithoutReadingTheStore) {
+  cluster.default_config().tuning.feed.fanout = 2;
+  StartNodes(8);
+  FollowOnAllNodes();
+  RunLoad(1s);
+  const uint64_t history_request_count = GetCounter("feed.history_requests");
+  RunLoad(2s);
+  ExpectCurrentTables();
+  EXPECT_EQ(GetCounter("feed.history_requests"), history_request_count);
+  EXPECT_GT(GetCounter("feed.relayed_events"), GetCounter("feed.events_sent") / 2);
+}
+
+TEST_F(FeedTest, ContinuesAcrossSplitAndJoin) {
+  ShardingTuning& tuning = cluster.default_config().tuning.sharding;
+  cluster.default_config().options.max_shard_count = 3;
+  tuning.split_load = 50;
+  tuning.target_load = 25;
+  tuning.join_delay = 5s;
+  StartNodes(3);
+  FollowOnAllNodes();
+  RunLoad(5s);
+  EXPECT_THAT(Commit(*nodes[1], {{Drop{"t"}}}), IsCommitted());
+  RunLoad(1s);
+  cluster.scheduler().RunFor(30s);
+  EXPECT_THAT(Publish(*nodes[1], "t", "last"), IsCommitted());
+  ExpectCurrentTables();
+  EXPECT_GT(GetCounter("shard.splits"), 0);
+  EXPECT_GT(GetCounter("shard.joins"), 0);
+}
+
+TEST_F(FeedTest, RevisionExpiresOnlyIfItsNextChangeIsOlderThanTheRetentionPeriod) {
+  cluster.default_config().options.collector.retention = 5s;
+  StartNodes(2);
+  const std::string old_revision = ListPage(*nodes[1])->revision;
+  EXPECT_THAT(Publish(*nodes[0], "t", "second"), IsCommitted());
+  const std::string last_revision = ListPage(*nodes[1])->revision;
+  cluster.scheduler().RunFor(60s);
+  EXPECT_THAT(Publish(*nodes[0], "t", "third"), IsCommitted());
+  sim::SimNode& node = *nodes[1];
+  EXPECT_EQ(node.Run(node.core().ReadChanges({"t", old_revision})).code(), StatusCode::kExpired);
+  const Result<ChangePage> page = node.Run(node.core().ReadChanges({"t", last_revision}));
+  ASSERT_TRUE(page.ok()) << page.status().message();
+  ASSERT_EQ(page->changes.size(), 1);
+  EXPECT_EQ(page->changes[0].added.at(0).name, "third");
+}
+
+}  // namespace
+}  // namespace deed
