@@ -193,6 +193,8 @@ TEST_F(LogTest, BusyWriterIsSealedAndLosesNoAcknowledgedSegment) {
   EXPECT_GT(writer_->effective_position(), 0);
   EXPECT_EQ(view.segments.size(), view.end_position);
   EXPECT_LE(writer_->effective_position(), view.end_position);
+  // An ended writer ignores later replies, so the log may have more segments.
+  EXPECT_LE(writer_->slots().durable_position(), view.end_position);
 }
 
 TEST_F(LogTest, PausedWriterCannotCommitAfterItsLogWasSealedAndTrimmed) {
