@@ -24,6 +24,12 @@ function(deed_add_test name)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   add_dependencies(test_programs ${name}_test)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+  set(options TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
     PROPERTIES TIMEOUT 600 ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
+  # These tests exhaust the file descriptors. The suppression file gives the reason.
+  set(descriptor_tests *.*Descriptor*)
+  set(suppression_file ${PROJECT_SOURCE_DIR}/scripts/ubsan-descriptor-suppressions.txt)
+  gtest_discover_tests(${name}_test TEST_FILTER -${descriptor_tests} ${options})
+  gtest_discover_tests(${name}_test TEST_FILTER ${descriptor_tests} ${options}
+    ENVIRONMENT_MODIFICATION UBSAN_OPTIONS=set:suppressions=${suppression_file})
 endfunction()
