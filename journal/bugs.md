@@ -110,6 +110,7 @@ The tests of the product's bugs fail without their fixes.
 | The last step of an erasure missed the marker of a round that another actor had committed, and reported a timeout at once. | Seed 205895 | `RunWithoutARoundDeletesWhatAnotherActorCondemned` |
 | The repair of a corrupt object under `unloaded/` rewrote it until its timeout. | Unloading in damage seeds | `RepairReplacesACorruptDirectoryOfUnloadedNamespaces` |
 | A takeover that had suspected one leader looped without suspending on a binding without an address, as a repair leaves it. | Seed 400352 | `ReplacesALeaderWithoutAnAddressAfterSuspectingAnother` |
+| With the last segment corrupt, a repair took a sealed log for unsealed, and listed a loss although an unnamed checkpoint had every record. | Seed 531472 | `RepairLosesNothingIfAnUnnamedCheckpointCoversTheCorruptLastSegment` |
 
 In these cases the simulator's expectation was wrong:
 

@@ -82,21 +82,25 @@ Task<Status> PartialLog::FindEnd() {
   co_return Status();
 }
 
-// Returns the maximum if neither the previous segment nor the head's checkpoint tells.
+// Returns the maximum if neither the previous segment nor a checkpoint at `slot` tells.
 Task<Result<uint32_t>> PartialLog::FindRepeatDistance(uint64_t slot) {
   if (slot == 0 || surveyed_.IsRetired()) {
     co_return 0;
   }
   DEED_CO_RETURN_IF_ERROR(co_await ReadRange(slot - 1, slot));
-  uint32_t distance = kMaxRepeatDistance;
   if (segments_.contains(slot - 1)) {
-    distance = segments_[slot - 1]->next_repeat_distance();
-  } else if (slot == head().floor()) {
-    DEED_CO_ASSIGN_OR_RETURN(const CheckpointPointer checkpoint,
-                             co_await FindCheckpoint(head().checkpoint_number()));
-    distance = checkpoint != nullptr ? checkpoint->link().repeat_distance() : distance;
+    co_return std::min(segments_[slot - 1]->next_repeat_distance(), kMaxRepeatDistance);
   }
-  co_return std::min(distance, kMaxRepeatDistance);
+  for (const uint64_t number : std::views::reverse(checkpoint_numbers())) {
+    if (number < head().checkpoint_number()) {
+      break;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const CheckpointPointer checkpoint, co_await FindCheckpoint(number));
+    if (checkpoint != nullptr && checkpoint->position() == slot) {
+      co_return std::min(checkpoint->link().repeat_distance(), kMaxRepeatDistance);
+    }
+  }
+  co_return kMaxRepeatDistance;
 }
 
 Task<Status> PartialLog::FindTerms() {

@@ -72,6 +72,33 @@ TEST_F(MaintenanceTest, FsckNamesALostSealAfterTheEndOfTheLog) {
   EXPECT_THAT(FindProblems(), ::testing::Contains(HasSubstr(key)));
 }
 
+TEST_F(MaintenanceTest, RepairLosesNothingIfAnUnnamedCheckpointCoversTheCorruptLastSegment) {
+  GetConfig().options.collector.is_enabled = false;
+  sim::SimNode& first = cluster_.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "part"), IsCommitted());
+  ASSERT_THAT(Commit(first, {{Remove{"table", "part"}}}), IsCommitted());
+  const LogId log = GetLog(first);
+  const std::string segment_key = GetObjects().ListKeys("logs/" + log.ToString() + "/0").back();
+  cluster_.server().SetFaults(
+      {{.key_prefix = GetHeadKey(log), .client = "first", .error_before_apply = 1}});
+  const auto has_checkpoint = [&] {
+    return GetObjects().Contains(ObjectId::ForCheckpoint(log, 1).ToKey());
+  };
+  ASSERT_TRUE(cluster_.scheduler().RunUntil(has_checkpoint, 10s));
+  cluster_.CrashNode(first);
+  GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
+  sim::SimNode& second = cluster_.StartNode("second");
+  ASSERT_THAT(Publish(second, "table", "later"), IsCommitted());
+  cluster_.CrashNode(second);
+
+  ASSERT_TRUE(GetObjects().Overwrite(segment_key, Cord("corrupt")).ok());
+  sim::StoreClient client(cluster_.scheduler(), cluster_.server(), "repair");
+  const Result<RepairReport> report = client.runtime.Run(RepairStoredObjects(client.pool, {}, 30s));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->losses, IsEmpty());
+  EXPECT_THAT(ListNames(cluster_.StartNode("third"), "table"), ::testing::ElementsAre("later"));
+}
+
 TEST_F(MaintenanceTest, RepairReplacesACorruptDirectoryOfUnloadedNamespaces) {
   GetConfig().options.collector.is_enabled = false;
   GetConfig().tuning.unload = {.idle_timeout = 1s, .min_led_time = 1s};
