@@ -70,12 +70,12 @@ Counting the load of a leader with a standing queue five times raised the 81% to
 burst of 4,000 parts/s also had such a queue, and then cost $1.22 instead of $0.88, with a merge p99 of 680 instead of 517 ms.
 That change is not kept. Callers that report how many operations wait for a credit would show the demand directly.
 
-## Splitting is off by default
+## Splitting was off by default at first
 
 On 300 real nodes with the reference workload, and with leaders at their writers, shards had a publish p99 of 220 to 257 ms
 in calm seconds. But it was 1.4 to 2.5 s whenever a degraded node moved a shard, and 763 ms overall. One leader had 266 and
-690 ms in two runs. With shards on merged logs, the fleet collapsed. So `max-shards` is 1, and only the commit across
-namespaces is always in use.
+690 ms in two runs. With shards on merged logs, the fleet collapsed. The single leader's machine then collapsed too, so splitting
+is now on, with smaller shards.
 
 ## Mutants
 

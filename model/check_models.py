@@ -33,6 +33,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "shard_commit.pml": [[]],
     "shard_cut.pml": [[]],
     "shard_map.pml": [[]],
+    "published_cut.pml": [[]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],

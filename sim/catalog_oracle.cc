@@ -5,11 +5,23 @@
 #include <ranges>
 
 #include "catalog/internal_parts.h"
+#include "catalog/shard_map.h"
 #include "catalog/version.h"
 #include "format/shard_name.h"
 #include "log/segment.h"
 
 namespace deed::sim {
+namespace {
+
+bool HasSeveralHomes(const NamespaceModel& shard, std::string_view operation_id) {
+  pb::ShardMap map;
+  if (const auto part = shard.parts.find(std::string(kMapPartName)); part != shard.parts.end()) {
+    ParseControlPart(*SerializePart(part->second), map);
+  }
+  return GetShardNumbers(map, GetGenerationOfId(map, operation_id)).size() > 1;
+}
+
+}  // namespace
 
 // A deferred drop removes its parts at once, but their purge releases their references (S37).
 void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) {
@@ -56,9 +68,9 @@ void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& 
   std::vector<pb::Change> visible_changes = intents_.ObserveChange(change);
   ApplyToShard(change, slot);
   feed_.ApplyShardChange(change);
-  // S45: an abort leaves a refusal in each child, also if another one has executed the operation.
+  // S45: an abort leaves a refusal in each home, also if another one has executed the operation.
   if (change.receipt().refusal() == pb::Receipt::ABORTED &&
-      GetShardNumber(change.namespace_name()) != 0) {
+      HasSeveralHomes(shards_[change.namespace_name()], change.receipt().operation_id())) {
     visible_changes.back().clear_receipt();
   }
   for (const pb::Change& visible : visible_changes) {

@@ -94,17 +94,16 @@ ReceiptTuning DrawReceiptTuning(RandomSource& random) {
   return tuning;
 }
 
-// A client sends a few operations per second, so these loads cause many splits and joins.
 ShardingTuning DrawShardingTuning(RandomSource& random) {
   ShardingTuning tuning;
   VaryDuration(random, tuning.inquiry_delay, 20ms, 2s);
   VaryDuration(random, tuning.drain_lease, 1ms, 1s);
   VaryDuration(random, tuning.pause_lease, 1ms, 100ms);
+  tuning.publication_interval = random.DrawDuration(300ms, 5s);
   tuning.load_interval = random.DrawDuration(200ms, 1s);
-  tuning.split_load = random.DrawLogUniform(0.3, 5);
-  tuning.target_load = tuning.split_load / 2;
-  tuning.join_delay = random.DrawDuration(200ms, 10s);
+  tuning.target_fraction = random.DrawLogUniform(0.15, 0.5);
   tuning.max_shards_per_server = 4;
+  VarySize(random, tuning.max_step_bytes, 200, 8000);
   return tuning;
 }
 
@@ -202,6 +201,9 @@ NodeConfig DrawCommonConfig(RandomSource& random, Duration duration) {
     collector.erasure_period = random.DrawMilliseconds(duration / 10, duration);
   }
   config.options.max_shard_count = random.DrawOneOf({1, 1, 1, 2, 3, 5});
+  // A client sends a few operations per second, so these loads cause many splits and joins.
+  config.options.split_load = random.DrawOneOf({1, 1, 1, 2, 4});
+  config.options.join_delay = random.DrawInteger(200, 10'000) * 1ms;
   config.options.open_timeout = random.DrawMilliseconds(5s, 30s);
   VarySize(random, config.encoder.max_inline_bytes, 1, 1024);
   VarySize(random, config.encoder.pack_bytes, 64, 4096);

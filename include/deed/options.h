@@ -85,9 +85,12 @@ struct NodeOptions {
   // in kReadOnly mode needs no upgrade.
   bool upgrades_pool = true;
   // The most shards into which this server splits a busy namespace that it leads, from 1 to 256.
-  // Shards lift the limit of one leader, but cost more requests and have a worse p99 while one of
-  // them moves. Raise it if a table overloads its leader. See journal/shards.md.
-  uint32_t max_shard_count = 1;
+  // With 1, it splits none.
+  uint32_t max_shard_count = 256;
+  // The operations per second above which it splits a namespace. Each shard gets a fifth of them.
+  uint32_t split_load = 1500;
+  // It joins the shards of a namespace that has needed at most half of them for this time.
+  std::chrono::milliseconds join_delay = std::chrono::minutes(5);
 };
 
 }  // namespace deed

@@ -23,8 +23,9 @@ DamageWorkload::DamageWorkload(Cluster& cluster, RandomSource& random, Reporter&
   config.options.pool_settings.member_shard_count = random.DrawInteger(1, 2);
   config.encoder.max_inline_bytes = 512;
   config.options.max_shard_count = random.DrawOneOf({1, 1, 3});
-  config.tuning.sharding = {
-      .split_load = 0.5, .target_load = 0.25, .join_delay = 20s, .max_shards_per_server = 3};
+  config.options.split_load = 1;
+  config.options.join_delay = 20s;
+  config.tuning.sharding = {.load_interval = 900ms, .max_shards_per_server = 3};
   config.tuning.collector.max_idle_interval_factor = 1;
   config.tuning.collector.unreachable_seal_delay = 1s;
   config.tuning.leader.receipts.archive_interval = random.DrawOneOf({2s, 900s});

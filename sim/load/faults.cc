@@ -120,6 +120,15 @@ class FaultInjection {
 
   Task<> KillMachine() { return KillNodes(ProbeTables(SelectVictims()), end_time_); }
 
+  // The shared table gets a burst, and the victim dies while the first split has it locked.
+  Task<> KillMachineDuringSplit() {
+    generator_.SetSharedRateFactor(parameters_.fault_factor);
+    while (GetTime() < end_time_ && fleet_.GetTotals().at("shard.planned_steps") == 0) {
+      co_await Sleep(fleet_.runtime(), 20ms);
+    }
+    co_await KillNodes(SelectVictims(), end_time_);
+  }
+
   Task<> PauseMachine() { return PauseNodes(ProbeTables(SelectVictims()), end_time_); }
 
   Task<> StopMachine() { return RestartGracefully(SelectVictims()); }
@@ -233,9 +242,9 @@ class FaultInjection {
   }
 
   // Returns node 0, which created the extra tables, if `table` has no leader.
-  // For a table that has been split, returns the leader of its first child.
+  // For a table that has been split, returns the leader of its first child, or with "#0" its root.
   size_t FindLeader(const std::string& table) const {
-    for (const std::string& shard : {table + "#1", table}) {
+    for (const std::string& shard : {table + "#1", table.substr(0, table.find("#0"))}) {
       for (size_t index = 0; index < fleet_.size(); ++index) {
         if (std::ranges::count(fleet_.ListLedTables(index), shard) > 0) {
           return index;
@@ -254,6 +263,13 @@ class FaultInjection {
   NodeList SelectVictims() {
     NodeList victims = fleet_.ListMachineNodes(fleet_.GetMachine(FindVictim()));
     measurements_.affected_nodes.insert(victims.begin(), victims.end());
+    const std::map<uint32_t, size_t> leaders = fleet_.FindSharedShardLeaders();
+    measurements_.shared_map.add_generations()->set_shard_count(leaders.size());
+    for (const auto& [number, leader] : leaders) {
+      if (measurements_.affected_nodes.contains(leader)) {
+        measurements_.affected_shards.insert(number);
+      }
+    }
     return victims;
   }
 
@@ -267,6 +283,9 @@ class FaultInjection {
     };
     for (const size_t leader : leaders) {
       for (const std::string& table : fleet_.ListLedTables(leader)) {
+        if (table.contains('#')) {  // No caller can name a shard.
+          continue;
+        }
         generator_.ProbeCommit(table, draw_caller());
         generator_.ProbeResolve(table, draw_caller());
       }
@@ -375,6 +394,7 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"burst", &FaultInjection::MultiplyLoad},
     {"shared_burst", &FaultInjection::MultiplySharedLoad},
     {"kill", &FaultInjection::KillMachine},
+    {"kill_during_split", &FaultInjection::KillMachineDuringSplit},
     {"pause", &FaultInjection::PauseMachine},
     {"stop", &FaultInjection::StopMachine},
     {"kill_zone", &FaultInjection::KillZone},

@@ -46,18 +46,33 @@ std::vector<std::string> Fleet::ListLedTables(size_t index) const {
   return node == nullptr ? std::vector<std::string>() : node->core().GetStatus().led_namespaces;
 }
 
+std::map<uint32_t, size_t> Fleet::FindSharedShardLeaders() const {
+  const std::string prefix = fmt::format("{}#", kSharedTableName);
+  std::map<uint32_t, size_t> leaders;
+  for (size_t index = 0; index < size(); ++index) {
+    for (const std::string& name : ListLedTables(index)) {
+      if (name.starts_with(prefix)) {
+        leaders[std::stoul(name.substr(prefix.size()))] = index;
+      }
+    }
+  }
+  return leaders;
+}
+
 NodeConfig Fleet::CreateConfig(size_t index) {
   NodeConfig config;
   config.options.server_id = fmt::format("node{}", index);
   config.options.zone = fmt::format("zone{}", GetZone(index));
   config.options.collector = parameters_.collector;
   config.options.max_shard_count = parameters_.max_shard_count;
+  config.options.split_load = parameters_.split_load;
   config.options.pool_settings = parameters_.pool_settings;
   config.address = fmt::format("node{}:{}", index, ++servers_[index].start_count);
   config.max_small_reply_bytes = uint64_t{256} << 10;                    // ExtentReader's default.
   config.store_connections = {.control_count = 128, .bulk_count = 384};  // Those of the S3 client.
   config.tuning.placement = parameters_.placement;
   config.tuning.leader.log.repeat_distance = parameters_.repeat_distance;
+  config.tuning.sharding = parameters_.sharding;
   config.tuning.leader.log.zonal_flush_wait = parameters_.zonal_flush_wait_ms * 1ms;
   // A scenario shows the steady state, which a real fleet reaches after a minute.
   config.tuning.placement.min_uncongested_duration = 2s;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,6 +18,8 @@
 namespace deed::sim::load {
 
 using Timeout = std::chrono::milliseconds;
+
+inline constexpr const char* kSharedTableName = "shared";
 
 // What a server knows about a call before it reads the body.
 struct CallHead {
@@ -49,7 +52,10 @@ class Fleet {
   bool IsDegraded(size_t index) const {
     return FindNode(index) != nullptr && FindNode(index)->core().IsDegraded();
   }
+  // Includes the children of split tables, as TABLE#NUMBER.
   std::vector<std::string> ListLedTables(size_t index) const;
+  // Returns the node that leads each child of the shared table, by shard number.
+  std::map<uint32_t, size_t> FindSharedShardLeaders() const;
 
   // Starts a process on a new port, and again until one succeeds.
   Task<> StartNode(size_t index);

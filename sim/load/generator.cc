@@ -6,6 +6,7 @@
 #include <random>
 #include <utility>
 
+#include "catalog/shard_map.h"
 #include "runtime/combinators.h"
 
 namespace deed::sim::load {
@@ -32,21 +33,25 @@ Generator::Generator(const Parameters& parameters, Fleet& fleet, Client& client,
       measurements_(measurements),
       payloads_(workload_.files_per_part, fleet.cluster().scheduler().CreateRandom()) {}
 
-Task<> Generator::CreateExtraTables() {
+Task<> Generator::FillTable(std::string table, size_t part_count, size_t max_call_count) {
+  Operation operation;
+  for (size_t index = 1; index <= part_count; ++index) {
+    // Shared payloads would make the table's snapshot compress far better than a real one.
+    operation.mutations.emplace_back(
+        Put{table, fmt::format("part_{}", index), payloads_.CreatePayload(kSmallPartBytes).upload});
+    if (index == part_count || index % kPartsPerFillTransaction == 0) {
+      co_await calls_.Join(max_call_count);
+      calls_.Spawn(DiscardResult(client_.Commit(std::exchange(operation, {}))));
+    }
+  }
+}
+
+Task<> Generator::FillTables() {
   const size_t part_count = parameters_.parts_per_extra_table;
   const size_t max_call_count = part_count < kPartsPerFillTransaction ? 200 : 10;
+  co_await FillTable(kSharedTableName, parameters_.initial_shared_part_count, 10);
   for (size_t table_index = 0; table_index < parameters_.extra_table_count; ++table_index) {
-    Operation operation;
-    for (size_t index = 1; index <= part_count; ++index) {
-      // Shared payloads would make the table's snapshot compress far better than a real one.
-      operation.mutations.emplace_back(Put{kExtraTablePrefix + std::to_string(table_index),
-                                           fmt::format("part_{}", index),
-                                           payloads_.CreatePayload(kSmallPartBytes).upload});
-      if (index == part_count || index % kPartsPerFillTransaction == 0) {
-        co_await calls_.Join(max_call_count);
-        calls_.Spawn(DiscardResult(client_.Commit(std::exchange(operation, {}))));
-      }
-    }
+    co_await FillTable(kExtraTablePrefix + std::to_string(table_index), part_count, max_call_count);
   }
   co_await calls_.Join();
   for (size_t table_index = 0; table_index < parameters_.dropped_table_count; ++table_index) {
@@ -82,6 +87,8 @@ void Generator::ProbeResolve(const std::string& table, size_t caller) {
 }
 
 Task<> Generator::RunArrivals() {
+  const TimePoint start_time = runtime_.GetTime();
+  const Duration ramp_duration = parameters_.ramp_s * 1s;
   while (true) {
     const double gap_s =
         std::exponential_distribution(parameters_.GetRate() * rate_factor_)(arrival_random_);
@@ -89,6 +96,11 @@ Task<> Generator::RunArrivals() {
         std::min(end_time_, runtime_.GetTime() + duration_cast<Duration>(1s * gap_s)));
     if (runtime_.GetTime() >= end_time_) {
       co_return;
+    }
+    if (const Duration elapsed = runtime_.GetTime() - start_time;
+        elapsed < ramp_duration &&
+        !arrival_random_.DrawBool(std::pow(1.0 * elapsed / ramp_duration, 2))) {
+      continue;
     }
     const bench::Target target = topology_.GetTarget(arrival_random_.DrawFraction());
     if (shared_rate_factor_ > 1 && target.table != bench::kSharedTable &&
@@ -146,7 +158,9 @@ Task<> Generator::PublishNewPart(bench::Target target) {
     co_return;
   }
   SampleReadBack(part);
-  if (workload_.merge_source_count > 0 && runtime_.GetTime() < end_time_) {
+  if (parameters_.rename_fraction > 0 && random_.DrawBool(parameters_.rename_fraction)) {
+    calls_.Spawn(MovePart(std::move(part)));
+  } else if (workload_.merge_source_count > 0 && runtime_.GetTime() < end_time_) {
     std::vector<GeneratedPart>& queue = merge_queues_[std::to_underlying(target.table)];
     queue.push_back(std::move(part));
     if (queue.size() == workload_.merge_source_count) {
@@ -162,6 +176,11 @@ Task<std::string> Generator::PublishPart(GeneratedPart part, bool is_race) {
   Outcome outcome = co_await client_.Commit(std::move(operation));
   RecordSample(CallKind::kPublish, part.target, start_time,
                outcome.kind != OutcomeKind::kUnresolved);
+  const pb::ShardMap& map = measurements_.shared_map;
+  measurements_.samples.back().is_affected_shard =
+      part.target.table == bench::kSharedTable &&
+      measurements_.affected_shards.contains(
+          GetShardOfName(map, GetCurrentGeneration(map), part.id.name));
   if (outcome.kind != OutcomeKind::kCommitted) {
     co_return "";
   }
@@ -193,7 +212,10 @@ Task<> Generator::MergeParts(std::vector<GeneratedPart> sources) {
     operation.mutations.emplace_back(
         Remove{source.id.namespace_name, source.id.name, source.id.version});
   }
+  const TimePoint transaction_start_time = runtime_.GetTime();
   const Outcome outcome = co_await client_.Commit(std::move(operation));
+  RecordSample(CallKind::kMergeTransaction, output.target, transaction_start_time,
+               outcome.kind == OutcomeKind::kCommitted);
   RecordSample(CallKind::kMerge, output.target, start_time,
                outcome.kind == OutcomeKind::kCommitted);
   if (outcome.kind == OutcomeKind::kCommitted) {
@@ -205,6 +227,16 @@ Task<> Generator::MergeParts(std::vector<GeneratedPart> sources) {
       expirations_.Spawn(ExpirePart(std::move(output)));
     }
   }
+}
+
+Task<> Generator::MovePart(GeneratedPart part) {
+  const TimePoint start_time = runtime_.GetTime();
+  const Rename rename{part.id.namespace_name, part.id.name, "moved_" + part.id.name,
+                      topology_.GetNamespace(topology_.DrawPrivateTarget(random_).table),
+                      part.id.version};
+  const Outcome outcome = co_await client_.Commit(
+      {.caller = std::to_underlying(part.target.node), .mutations = {rename}});
+  RecordSample(CallKind::kRename, part.target, start_time, outcome.kind == OutcomeKind::kCommitted);
 }
 
 Task<> Generator::ExpirePart(GeneratedPart part) {

@@ -10,7 +10,6 @@
 
 namespace deed::sim::load {
 
-inline constexpr const char* kSharedTableName = "shared";
 inline constexpr const char* kExtraTablePrefix = "extra";
 
 // The publishes, races, merges, reads and expiry of the workload in docs/benchmark.md.
@@ -18,8 +17,8 @@ class Generator {
  public:
   Generator(const Parameters& parameters, Fleet& fleet, Client& client, Measurements& measurements);
 
-  // Has node 0 create, fill and drop the tables that the workload does not use.
-  Task<> CreateExtraTables();
+  // Has node 0 create, fill and drop the tables that have parts before the load.
+  Task<> FillTables();
 
   // Starts calls until `end_time`, and then waits for them.
   Task<> RunLoad(TimePoint end_time);
@@ -39,6 +38,7 @@ class Generator {
     const Payload* payload = nullptr;
   };
 
+  Task<> FillTable(std::string table, size_t part_count, size_t max_call_count);
   Task<> RunArrivals();
   Task<> RunClosedLoop();
   GeneratedPart CreatePart(bench::Target target, std::string_view name_prefix, double size);
@@ -47,6 +47,7 @@ class Generator {
   // Returns the version, which is empty unless the part was committed.
   Task<std::string> PublishPart(GeneratedPart part, bool is_race);
   Task<> MergeParts(std::vector<GeneratedPart> sources);
+  Task<> MovePart(GeneratedPart part);
   Task<> ExpirePart(GeneratedPart part);
   void SampleReadBack(const GeneratedPart& part);
   Task<> ReadBack(GeneratedPart part);

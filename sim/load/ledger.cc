@@ -41,7 +41,9 @@ void Ledger::RecordOutcome(const std::vector<Mutation>& mutations, const Outcome
       if (const auto* put = std::get_if<Put>(&mutation)) {
         tables_[put->namespace_name][put->name].is_uncertain = true;
       } else if (const auto* rename = std::get_if<Rename>(&mutation)) {
-        tables_[rename->namespace_name][rename->to_name].is_uncertain = true;
+        tables_[rename->to_namespace.empty() ? rename->namespace_name : rename->to_namespace]
+               [rename->to_name]
+                   .is_uncertain = true;
       }
     }
     return;

@@ -25,6 +25,7 @@ struct Arguments {
   bool is_brief = false;
   bool prints_metrics = false;
   bool checks_marks = false;
+  TimelineOptions timeline;
   Parameters parameters;
 };
 
@@ -35,6 +36,9 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--seed", parameters.seed, "Seed of the whole run");
   app.add_option("--warmup", parameters.warmup_s, "Seconds of load before the fault")
       ->check(CLI::Range(kWindowS, kMaxSeconds));
+  app.add_option("--ramp", parameters.ramp_s,
+                 "Seconds in which the rate rises quadratically, from the start of the warm-up")
+      ->check(CLI::Range(0, kMaxSeconds));
   app.add_option("--duration", parameters.duration_s, "Measured seconds")
       ->check(CLI::Range(kWindowS, kMaxSeconds));
   app.add_option("--settle-timeout", parameters.settle_timeout_s,
@@ -54,6 +58,9 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--tables-per-node", workload.tables_per_node)->check(CLI::Range(1, 100'000));
   app.add_option("--shared-fraction", workload.shared_table_fraction)->check(fraction);
   app.add_option("--race-fraction", workload.race_fraction)->check(fraction);
+  app.add_option("--rename-fraction", parameters.rename_fraction,
+                 "Of the new parts: those that move to a random table instead of being merged")
+      ->check(fraction);
   app.add_option("--read-fraction", workload.read_back_fraction)->check(fraction);
   app.add_option("--files-per-part", workload.files_per_part)->check(CLI::Range(1, 1000));
   app.add_option("--part-median-bytes", workload.part_median_bytes)->check(CLI::Range(1, 1 << 21));
@@ -67,10 +74,12 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
                  "Tables extra0, extra1, ... that node 0 creates before the load");
   app.add_option("--extra-table-parts", parameters.parts_per_extra_table, "Parts in each of them");
   app.add_option("--dropped-tables", parameters.dropped_table_count, "How many of them it drops");
+  app.add_option("--shared-table-parts", parameters.initial_shared_part_count,
+                 "Parts that the shared table has before the load");
 }
 
 void AddFleetOptions(CLI::App& app, Parameters& parameters) {
-  const auto add_seconds = [&](const char* name, std::chrono::milliseconds& duration, int min_s) {
+  const auto add_seconds = [&](const char* name, auto& duration, int min_s) {
     app.add_option_function<int>(
            name, [&duration](int seconds) { duration = seconds * 1s; }, "Seconds")
         ->check(CLI::Range(min_s, kMaxSeconds));
@@ -80,6 +89,11 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
   app.add_option("--nodes", parameters.node_count)->check(CLI::Range(3, 1000));
   app.add_option("--max-shards", parameters.max_shard_count, "Of one table")
       ->check(CLI::Range(1, 256));
+  app.add_option("--split-load", parameters.split_load)->check(CLI::Range(1, 1'000'000));
+  app.add_option("--shard-fraction", parameters.sharding.target_fraction,
+                 "The load of each new shard, as a fraction of --split-load")
+      ->check(CLI::Range(0.001, 0.5));
+  add_seconds("--cut-interval", parameters.sharding.publication_interval, 1);
   app.add_option("--cpu-slowdown", parameters.cpu_slowdown, "Factor of every node's CPU times")
       ->check(CLI::Range(0.01, 100.0));
   app.add_option("--link-mib", parameters.link_mib_per_second, "MiB/s of a node, in each direction")
@@ -139,6 +153,11 @@ Arguments ParseArguments(const std::string& leading_options, std::vector<std::st
   app.add_option("--scenario-file", arguments.scenario_file);
   app.add_flag("--brief", arguments.is_brief, "Print only safety and the targets");
   app.add_flag("--metrics", arguments.prints_metrics, "Also print every metric and counter");
+  app.add_option("--row-duration", arguments.timeline.row_duration_s,
+                 "Seconds in a row of the report")
+      ->check(CLI::Range(1, kMaxSeconds));
+  app.add_option("--row-counters", arguments.timeline.counter_prefix,
+                 "Each row also has the rates of the counters with this prefix");
   app.add_flag("--check", arguments.checks_marks,
                "Exit with 1 if a target marked as met is missed");
   AddLoadOptions(app, arguments.parameters);
@@ -204,7 +223,7 @@ bool RunScenario(const Scenario& scenario, const std::vector<std::string>& words
     }
   }
   if (!arguments.is_brief) {
-    PrintReport(result);
+    PrintReport(result, arguments.timeline);
   }
   return PrintVerdicts(scenario, result, arguments.checks_marks);
 }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "format/shards.pb.h"
 #include "runtime/runtime.h"
 
 namespace deed::sim::load {
@@ -18,7 +19,8 @@ inline constexpr int kWindowS = 5;
 
 using Metrics = std::map<std::string, double>;
 
-enum class CallKind : uint8_t { kPublish, kMerge, kResolve, kRead };
+// A kMerge includes the publish of its output under `tmp_`, and its kMergeTransaction does not.
+enum class CallKind : uint8_t { kPublish, kMerge, kResolve, kRead, kMergeTransaction, kRename };
 
 struct Sample {
   double start_s = 0;
@@ -26,6 +28,7 @@ struct Sample {
   uint32_t caller = 0;
   CallKind kind{};
   bool is_shared_table = false;
+  bool is_affected_shard = false;
 };
 
 // The first success in a table, of the calls that started at or after `start_s`.
@@ -46,6 +49,9 @@ struct Measurements {
   std::vector<double> commit_times_s;   // Of new parts; ascending.
   std::vector<double> merge_times_s;    // One for each source of a merge; ascending.
   std::set<size_t> affected_nodes;
+  // The shards of the shared table, and those that the affected nodes led, at the fault.
+  pb::ShardMap shared_map;
+  std::set<uint32_t> affected_shards;
   ProbeMap commit_probes;
   ProbeMap resolve_probes;
   // Cumulative counts at each second of the load.

@@ -100,6 +100,9 @@ class MetricBuilder {
       window_p99_ms =
           std::fmax(window_p99_ms, GetPublishP99({1.0 * start_s, 1.0 * start_s + kWindowS}));
     }
+    metrics_["other_shard_p99_ratio"] =
+        GetPublishP99({0, kWindowS}, Callers::kHealthyInOtherShards) /
+        GetPublishP99({baseline_.start_s, -1});
     metrics_["settled_publish_p99_ms"] = GetPublishP99(settled_);
     metrics_["final_affected_p99_ms"] = GetPublishP99(final_, Callers::kAffected);
   }
@@ -169,6 +172,9 @@ class MetricBuilder {
     }
     metrics_["seals"] = GetIncrease("log.seals_created");
     metrics_["leader_moves"] = GetIncrease("node.terms_bound");
+    metrics_["reshard_steps"] = GetIncrease("shard.splits") + GetIncrease("shard.joins") +
+                                GetIncrease("shard.further_steps");
+    metrics_["failed_reshards"] = GetIncrease("shard.failed_reshards");
     metrics_["write_limit_ratio"] =
         GetRate("writes", fault_) / parameters_.ScaleLimit(parameters_.bucket_writes_per_second);
     metrics_["read_limit_ratio"] =
@@ -237,6 +243,7 @@ Percentiles GetPercentiles(const Measurements& measurements, CallKind kind, Call
     if (sample.kind == kind &&
         (sample.is_shared_table || callers != Callers::kHealthyInSharedTable) &&
         (!sample.is_shared_table || callers != Callers::kHealthyInOtherTables) &&
+        (!sample.is_affected_shard || callers != Callers::kHealthyInOtherShards) &&
         measurements.affected_nodes.contains(sample.caller) == (callers == Callers::kAffected)) {
       latencies_ms.push_back(sample.latency_s * 1000);
     }

@@ -10,15 +10,21 @@
 namespace deed::sim::load {
 
 // Indexed by CallKind.
-inline constexpr auto kCallKindNames =
-    std::to_array<std::string_view>({"publish", "merge", "resolve", "read"});
+inline constexpr auto kCallKindNames = std::to_array<std::string_view>(
+    {"publish", "merge", "resolve", "read", "merge_transaction", "rename"});
 
 struct Period {
   double start_s = 0;
   double end_s = 0;
 };
 
-enum class Callers { kHealthy, kAffected, kHealthyInSharedTable, kHealthyInOtherTables };
+enum class Callers {
+  kHealthy,
+  kAffected,
+  kHealthyInSharedTable,
+  kHealthyInOtherTables,
+  kHealthyInOtherShards
+};
 
 // Each is NaN if there is no sample.
 struct Percentiles {

@@ -10,6 +10,7 @@
 #include "emulator/model/store_model.h"
 #include "log/log_options.h"
 #include "placement/placement_tuning.h"
+#include "sharding/sharding_tuning.h"
 
 namespace deed::sim::load {
 
@@ -32,24 +33,29 @@ struct Parameters {
   uint64_t seed = 1;
   size_t node_count = 9;
   int warmup_s = 10;
+  int ramp_s = 0;
   int duration_s = 20;
   int settle_timeout_s = 30;
 
   bench::Workload workload;
   double parts_per_second = 0;
   double capacity_fraction = 0;
+  double rename_fraction = 0;
   size_t caller_count = 0;
   int request_timeout_s = 5;
   size_t extra_table_count = 0;
   size_t parts_per_extra_table = 1;
   size_t dropped_table_count = 0;
+  size_t initial_shared_part_count = 0;
   uint32_t max_shard_count = NodeOptions().max_shard_count;
+  uint32_t split_load = NodeOptions().split_load;
 
   double cpu_slowdown = 1;
   double link_mib_per_second = 400;
   int zone_latency_us = 500;
   PlacementTuning placement;
   uint32_t repeat_distance = LogOptions().repeat_distance;
+  ShardingTuning sharding;
   StoreModelOptions store{.latency = kS3Latency};
   bool has_zonal_logs = false;
   int zonal_flush_wait_ms = static_cast<int>(LogOptions().zonal_flush_wait / 1ms);

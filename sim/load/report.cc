@@ -21,6 +21,7 @@ constexpr const char* kSummaryFormat =
     "recovery: p99 after {recovery_s} s; first commit of {first_commit_tables} tables after "
     "{first_commit_p50_s} s, at worst {first_commit_max_s} s\n"
     "leaders: {seals} seals, {leader_moves} moves, {active_logs} active logs\n"
+    "shards: {shared_shards} in the shared table; {reshard_steps} steps, {failed_reshards} failed\n"
     "cost: ${dollars} per million parts, ${dollars_with_transfer} with transfer between zones\n"
     "per part: {uploaded_kb_per_part} KB uploaded, {cross_zone_kb_per_part} KB between zones, "
     "{cpu_us_per_part} us of CPU\n"
@@ -52,6 +53,17 @@ void PrintPeriod(const Measurements& measurements, int start_s, int end_s) {
   }
 }
 
+void PrintCounterRates(const Measurements& measurements, std::string_view prefix, Period period) {
+  std::vector<std::string> rates;
+  for (const auto& [name, total] : measurements.totals.at(0)) {
+    if (const double rate = GetTotalRate(measurements, name, period);
+        name.starts_with(prefix) && rate > 0) {
+      rates.push_back(fmt::format("{} {}", name.substr(prefix.size()), FormatValue(rate)));
+    }
+  }
+  fmt::print("{:10}{}\n", "", fmt::join(rates, ", "));
+}
+
 void PrintStoreRequests(const RunResult& result) {
   const Metrics& metrics = result.metrics;
   for (const std::string_view method : kStoreMethodNames) {
@@ -80,12 +92,16 @@ std::string FormatValue(double value) {
   return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
 }
 
-void PrintReport(const RunResult& result) {
+void PrintReport(const RunResult& result, const TimelineOptions& timeline) {
   const int duration_s = result.parameters.duration_s;
   fmt::print("{:>9} {:>8} {:>8} {:>8} {:>18} {:>18} {:>18}\n", "seconds", "parts/s", "commit/s",
              "store/s", "publish ms", "merge ms", "resolve ms");
-  for (int start_s = -kWindowS; start_s < duration_s; start_s += kWindowS) {
-    PrintPeriod(result.measurements, start_s, std::min(start_s + kWindowS, duration_s));
+  for (int start_s = -kWindowS; start_s < duration_s; start_s += timeline.row_duration_s) {
+    const int end_s = std::min(start_s + timeline.row_duration_s, duration_s);
+    PrintPeriod(result.measurements, start_s, end_s);
+    if (!timeline.counter_prefix.empty()) {
+      PrintCounterRates(result.measurements, timeline.counter_prefix, {1.0 * start_s, 1.0 * end_s});
+    }
   }
   PrintPeriod(result.measurements, 0, duration_s);
   fmt::dynamic_format_arg_store<fmt::format_context> arguments;

@@ -26,7 +26,7 @@ class Simulation {
       scope.Spawn(fleet_.StartNode(index));
     }
     co_await scope.Join();
-    co_await generator_.CreateExtraTables();
+    co_await generator_.FillTables();
 
     measurements_.origin = fleet_.runtime().GetTime() + parameters_.warmup_s * 1s;
     const TimePoint end_time = measurements_.origin + parameters_.duration_s * 1s;
@@ -68,6 +68,7 @@ class Simulation {
     values["binding_reads_per_s"] = meter.peaks().binding_read_count;
     values["active_logs"] = static_cast<double>(
         meter.CountLogsWrittenSince(fleet_.runtime().GetTime() - kWindowS * 1s));
+    values["shared_shards"] = std::max<double>(1, fleet_.FindSharedShardLeaders().size());
     values["max_pending_mib"] = static_cast<double>(fleet_.max_pending_bytes()) / kBytesPerMib;
   }
 

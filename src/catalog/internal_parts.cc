@@ -22,13 +22,15 @@ bool TryParse(const SerializedPart& part, google::protobuf::MessageLite& message
 
 bool IsValidMap(const pb::ShardMap& map) {
   return std::ranges::all_of(map.generations(), [](const pb::ShardMap::Generation& generation) {
-    return generation.shard_count() >= 1 && generation.shard_count() <= kMaxShardCount;
+    return generation.shard_count() >= 1 &&
+           std::max(generation.shard_count(), generation.previous_shard_count()) <= kMaxShardCount;
   });
 }
 
 bool IsValidIntent(const pb::Intent& intent) {
   return IsValidMap(intent.map()) && intent.version_count() <= kMaxVersionCount &&
-         intent.min_index() <= kMaxIndex && intent.first_version().index() > 0 &&
+         std::max(intent.min_index(), intent.min_root_index()) <= kMaxIndex &&
+         intent.first_version().index() > 0 &&
          std::ranges::none_of(intent.removed().names(), IsInternalName) &&
          std::ranges::none_of(intent.removed().prefixes(), IsInternalName);
 }
@@ -56,6 +58,9 @@ Status ValidateControlPart(const SerializedPart& part) {
   if (name == kMapPartName) {
     pb::ShardMap map;
     is_valid = TryParse(part, map) && IsValidMap(map);
+  } else if (name == kCutPartName) {
+    pb::PublishedCut cut;
+    is_valid = TryParse(part, cut);
   } else if (name.starts_with(kDecisionPrefix)) {
     pb::Decision decision;
     is_valid =

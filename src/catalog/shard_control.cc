@@ -63,7 +63,7 @@ void ShardControl::AddControlPart(const SerializedPart& part) {
     ParseControlPart(part, map_);
   } else if (part.name().starts_with(kDecisionPrefix)) {
     decided_try_ids_.insert(ParseTryId(part.name()));
-  } else {
+  } else if (part.name().starts_with(kIntentPrefix)) {
     Lock lock{.state = LockTable::State::kPrepared};
     ParseControlPart(part, lock.intent);
     if (const Lock* granted = locks_.Find(lock.intent.try_id())) {
@@ -91,8 +91,14 @@ bool ShardControl::IsInGeneration(uint32_t generation) const {
   return std::ranges::count(GetShardNumbers(map_, generation), number_) > 0;
 }
 
+bool ShardControl::IsFirstShard() const {
+  return number_ == GetShardNumbers(map_, GetCurrentGeneration(map_)).front();
+}
+
 bool ShardControl::OwnsScope(const pb::Scope& scope) const {
-  return (scope.prefixes().empty() || (number_ == 0 && OwnsName(""))) &&
+  const bool is_only_shard =
+      number_ == 0 && GetShardNumbers(map_, GetCurrentGeneration(map_)).size() == 1;
+  return (scope.prefixes().empty() || is_only_shard) &&
          std::ranges::all_of(scope.names(), [this](const auto& name) { return OwnsName(name); });
 }
 
@@ -124,6 +130,10 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
         request.generation() == generation ? MakeReply(pb::Reply::OK) : MakeWrongShardReply();
     *reply.mutable_shard()->mutable_position() = state.lineage().GetPosition(state.last_index());
     ListIntents(reply);
+    if (const PartPointer part = state.FindPart(kCutPartName);
+        part != nullptr && request.cut().reads_published_cut()) {
+      ParseControlPart(*part, *reply.mutable_shard()->mutable_published_cut());
+    }
     return reply;
   }
   if (IsPlain() || request.has_history() || request.list().has_position() ||

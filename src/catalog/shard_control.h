@@ -26,6 +26,9 @@ class ShardControl {
     return number_ == 0 && map_.generations().empty() && locks_.locks().empty();
   }
 
+  // The leader of the first shard of the current generation acts for the namespace.
+  bool IsFirstShard() const;
+  bool IsInGeneration(uint32_t generation) const;
   bool OwnsScope(const pb::Scope& scope) const;
   // S45. `request` is an operation, an abort or the lookup of an outcome.
   bool IsHomeOf(const pb::Request& request) const;
@@ -49,7 +52,6 @@ class ShardControl {
  private:
   void AddControlPart(const SerializedPart& part);
   bool OwnsName(std::string_view name) const;
-  bool IsInGeneration(uint32_t generation) const;
   void ListIntents(pb::Reply& reply) const;
 
   const std::string namespace_name_;

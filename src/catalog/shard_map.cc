@@ -1,5 +1,7 @@
 #include "catalog/shard_map.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "catalog/mutated_namespaces.h"
 #include "deed/operation_id.h"
@@ -21,22 +23,33 @@ std::string_view FindFirstName(const pb::Operation& operation, std::string_view 
   return {};
 }
 
+const pb::ShardMap::Generation& GetGeneration(const pb::ShardMap& map, uint32_t generation) {
+  return generation == 0 ? pb::ShardMap::Generation::default_instance()
+                         : map.generations(static_cast<int>(generation) - 1);
+}
+
 }  // namespace
 
 uint32_t GetShardCount(const pb::ShardMap& map, uint32_t generation) {
-  return generation == 0 ? 1 : map.generations(static_cast<int>(generation) - 1).shard_count();
+  return std::max(GetGeneration(map, generation).shard_count(), 1U);
 }
 
 std::ranges::iota_view<uint32_t, uint32_t> GetShardNumbers(const pb::ShardMap& map,
                                                            uint32_t generation) {
   const uint32_t count = GetShardCount(map, generation);
-  return count == 1 ? std::views::iota(0U, 1U) : std::views::iota(1U, count + 1);
+  const uint32_t previous_count = GetGeneration(map, generation).previous_shard_count();
+  const uint32_t max_count = std::max(count, previous_count);
+  return std::views::iota(count == 1 || previous_count == 1 ? 0U : 1U,
+                          max_count == 1 ? 1U : max_count + 1);
 }
 
 uint32_t GetShardOfName(const pb::ShardMap& map, uint32_t generation, std::string_view name) {
   // A CRC is linear. The multiplication spreads names that differ in few bits.
   constexpr uint32_t kMultiplier = 0x9e3779b1;
-  const uint32_t count = GetShardCount(map, generation);
+  const pb::ShardMap::Generation& entry = GetGeneration(map, generation);
+  const uint32_t count = entry.previous_shard_count() > 0 && name > entry.last_moved_name()
+                             ? entry.previous_shard_count()
+                             : GetShardCount(map, generation);
   if (count == 1) {
     return 0;
   }

@@ -1,6 +1,7 @@
 // Which shard holds a name, and which holds the receipt of an operation (S44, S45).
 //
-// A generation with one shard uses the root. One with n > 1 shards uses the children 1 to n.
+// A generation with one shard uses the root. One with n > 1 shards uses the children 1 to n. A
+// mixed generation, between two steps of a change, uses the shards of both counts.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +14,13 @@ namespace deed {
 
 inline uint32_t GetCurrentGeneration(const pb::ShardMap& map) { return map.generations_size(); }
 
+// For a mixed generation, returns the count that the change leads to.
 uint32_t GetShardCount(const pb::ShardMap& map, uint32_t generation);
+
+// Returns true if the current generation is mixed.
+inline bool IsChangeIncomplete(const pb::ShardMap& map) {
+  return !map.generations().empty() && map.generations().rbegin()->previous_shard_count() > 0;
+}
 
 // Returns the numbers of the shards of `generation`.
 std::ranges::iota_view<uint32_t, uint32_t> GetShardNumbers(const pb::ShardMap& map,

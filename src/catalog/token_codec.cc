@@ -14,14 +14,14 @@ namespace {
 
 constexpr size_t kChecksumBytes = 8;
 
-// The shards of a generation are the root, or the children from 1 on.
+// The shards of a generation are the root, the children from 1 on, or both.
 Status ValidateRevision(const pb::RevisionToken& revision) {
   const uint64_t count = revision.shards_size();
-  uint64_t expected_id = count == 1 ? 0 : 1;
+  uint64_t expected_id = count == 1 || (count > 1 && revision.shards(0).id() == 0) ? 0 : 1;
   const auto is_expected = [&](const pb::RevisionToken::Shard& shard) {
     return shard.id() == expected_id++;
   };
-  return count >= 1 && count <= kMaxShardCount &&
+  return count >= 1 && expected_id + count <= kMaxShardCount + 1 &&
                  std::ranges::all_of(revision.shards(), is_expected)
              ? Status()
              : MakeError(StatusCode::kInvalidArgument, "the revision has invalid shards");

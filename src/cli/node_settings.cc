@@ -36,6 +36,13 @@ void NodeSettings::AddOptions(CLI::App& command) {
                       "Most shards into which the node splits a busy namespace")
           ->transform(RequireInteger(1, kMaxShardCount))
           ->capture_default_str(),
+      command
+          .add_option("--split-load", split_load,
+                      "Operations per second above which the node splits a namespace")
+          ->transform(RequireInteger(1, std::numeric_limits<uint32_t>::max()))
+          ->capture_default_str(),
+      AddSecondsOption(command, "--join-delay", join_delay,
+                       "Time for which a split namespace must be quiet before it is joined"),
       AddSecondsOption(command, "--shutdown-delay", shutdown_delay,
                        "Time after SIGTERM in which only /healthz answers 503"),
       command

@@ -22,6 +22,8 @@ struct NodeSettings {
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   size_t http_thread_count = EventLoop::kDefaultTransferThreadCount;
   uint32_t max_shard_count = NodeOptions().max_shard_count;
+  uint32_t split_load = NodeOptions().split_load;
+  std::chrono::milliseconds join_delay = NodeOptions().join_delay;
   std::chrono::milliseconds shutdown_delay{0};
   std::vector<const CLI::Option*> options;
 };

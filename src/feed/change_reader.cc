@@ -170,15 +170,15 @@ class ChangeReader::Call {
     runtime_.Count<"feed.generations_entered">();
     pb::RevisionToken revision;
     for (uint32_t index = 0; index < target.shard_count(); ++index) {
-      revision.add_shards()->set_id(target.shard_count() == 1 ? 0 : index + 1);
+      revision.add_shards()->set_id(target.first_shard_number() + index);
     }
     const auto find = [&](size_t index) -> Task<Status> {
       pb::RevisionToken::Shard& shard = *revision.mutable_shards(static_cast<int>(index));
-      DEED_CO_ASSIGN_OR_RETURN(
-          *shard.mutable_position(),
-          co_await reader_.history_.WaitForPosition(GetShardId(shard.id()),
-                                                    AdvanceIndex(shard.id(), target.min_index()),
-                                                    deadline_ + kReadMargin));
+      const uint64_t min_index = shard.id() == 0 ? target.min_root_index() : target.min_index();
+      DEED_CO_ASSIGN_OR_RETURN(*shard.mutable_position(),
+                               co_await reader_.history_.WaitForPosition(
+                                   GetShardId(shard.id()), AdvanceIndex(shard.id(), min_index),
+                                   deadline_ + kReadMargin));
       co_return Status();
     };
     DEED_CO_RETURN_IF_ERROR(

@@ -183,7 +183,7 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   const pb::Request::Resolve& resolve = request.resolve();
   auto [reply, part, position, needs_proof] = shard->AnswerUnproven(request);
-  shard->AddLoad(request.has_resolve() ? kResolveLoad : 0);
+  shard->load().RecordWork(request.has_resolve() ? kResolveLoad : 0);
   // S43: a reader of the store sees the records of different logs in the order of their effect.
   if (request.cut().round() == pb::CutRequest::COLLECT) {
     const Status status = co_await writer_.WaitUntilEffective(position, deadline);

@@ -9,6 +9,7 @@
 
 #include "format/peer.pb.h"
 #include "leader/change_tap.h"
+#include "leader/load_meter.h"
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
 #include "leader/unproven_edits.h"
@@ -75,10 +76,7 @@ class ShardLeader {
     return unproven_edits_.GetLastPosition(name);
   }
 
-  // The work that a split would divide, in operations. See ShardPolicy.
-  void AddLoad(double load) { load_ += load; }
-  double TakeLoad() { return std::exchange(load_, 0); }
-
+  LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
   WriteGate& gate() { return gate_; }
@@ -115,7 +113,7 @@ class ShardLeader {
   ShardControl control_{namespace_name(), state()};
   WriteGate gate_{control_};
   std::set<uint64_t> active_try_ids_;
-  double load_ = 0;
+  LoadMeter load_;
   UnprovenEdits unproven_edits_;
   std::weak_ptr<ChangeTap> tap_;
   RecentRemovals recent_removals_{state().last_index()};

@@ -14,6 +14,9 @@ constexpr Duration kLockWindow = 30ms;
 
 Task<> WriteGate::ServeCut(Runtime& runtime, const pb::CutRequest& cut, TimePoint deadline) {
   const Duration lease = std::chrono::milliseconds(std::min(cut.lease_ms(), kMaxLeaseMs));
+  if (cut.is_for_publication()) {
+    last_publication_time_ = runtime.GetTime();
+  }
   if (cut.round() == pb::CutRequest::DRAIN) {
     co_await DrainLocks(runtime, lease, deadline);
     co_return;

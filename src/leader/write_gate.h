@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "catalog/shard_control.h"
 #include "runtime/condition.h"
@@ -27,6 +28,9 @@ class WriteGate {
   Task<> WaitForChange(TimePoint now, TimePoint deadline);
   void NotifyChange() { changed_.NotifyAll(); }
 
+  // The time of the latest search for a cut that some leader publishes (S46).
+  std::optional<TimePoint>& last_publication_time() { return last_publication_time_; }
+
  private:
   Task<> DrainLocks(Runtime& runtime, Duration lease, TimePoint deadline);
 
@@ -35,6 +39,7 @@ class WriteGate {
   TimePoint pause_end_time_ = TimePoint::min();    // The greatest of them.
   TimePoint drain_end_time_ = TimePoint::min();
   bool has_refused_lock_ = false;  // During the latest drain.
+  std::optional<TimePoint> last_publication_time_;
   Condition changed_;
 };
 

@@ -10,6 +10,7 @@
 #include "node/collector_host.h"
 #include "node/node_tuning.h"
 #include "placement/fleet.h"
+#include "routing/cut_publisher.h"
 #include "routing/executor.h"
 #include "routing/part_decoder.h"
 #include "routing/part_lister.h"
@@ -44,7 +45,9 @@ struct NodeComponents {
   LogTailCache tails{pool};
   PeerVerifier verifier{pool, identity, settings.member_shard_count()};
   PeerClient peers{pool, identity, tuning.peer, verifier, transport};
-  AdmissionController admission{pool, tuning.admission, options.buffer_limit_bytes};
+  ShardMapCache shard_maps = {};
+  AdmissionController admission{pool, tuning.admission, options.buffer_limit_bytes,
+                                std::bind_front(&ShardMapCache::HasSeveralShards, &shard_maps)};
 
   RetentionClock retention{runtime, options.collector.retention};
   EpochTracker epochs{pool, options.mode, options.collector.interval, retention};
@@ -61,11 +64,10 @@ struct NodeComponents {
   LeaderDirectory& directory = placement_service.directory;
   Fleet fleet{pool, settings, identity, peers};
 
-  ShardMapCache shard_maps = {};
   ShardCaller shard_caller{runtime, retention, own_log, directory};
   IntentResolver intent_resolver{runtime, tuning.sharding, own_log, shard_caller};
   const CommitTry::Dependencies commit{runtime, epochs, shard_maps, shard_caller, intent_resolver};
-  Resharder resharder{commit,  tuning.sharding,           options.max_shard_count,
+  Resharder resharder{commit,  tuning.sharding,           options,
                       own_log, placement_service.members, placement_service.balancer};
 
   PendingOperations pending_operations = {};
@@ -74,6 +76,7 @@ struct NodeComponents {
   NamespaceReader reader{pool,  identity,  tuning.routing, own_log,
                          tails, directory, outcomes,       router};
   ShardedReader sharded_reader{runtime, tuning.sharding, shard_maps, reader};
+  CutPublisher cut_publisher{runtime, tuning.sharding, own_log, shard_maps, sharded_reader};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader, sharded_reader};
   OperationPreparer preparer{commit, reader, sharded_reader};
@@ -91,8 +94,8 @@ struct NodeComponents {
   NodeCollectorHost collector_host{identity, placement, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.
   TaskScope repacker{runtime};
-  TaskScope unloader{runtime};  // Also runs the waker.
-  TaskScope resharding{runtime};
+  TaskScope unloader{runtime};    // Also runs the waker.
+  TaskScope resharding{runtime};  // Also runs the CutPublisher.
   TaskScope store_monitor{runtime};
 };
 

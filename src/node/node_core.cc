@@ -91,6 +91,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     DEED_CO_RETURN_IF_ERROR((co_await components_->own_log.WaitForSession(deadline)).status());
     components_->placement_service.Start();
     components_->resharding.Spawn(components_->resharder.Run());
+    components_->resharding.Spawn(components_->cut_publisher.Run());
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();

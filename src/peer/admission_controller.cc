@@ -45,10 +45,12 @@ std::optional<FlowKey> ClassifyRequest(const pb::Request& request) {
 }
 
 AdmissionController::AdmissionController(PoolAccess& pool, const AdmissionTuning& tuning,
-                                         uint64_t buffer_limit_bytes)
+                                         uint64_t buffer_limit_bytes,
+                                         std::function<bool(std::string_view)> is_split)
     : pool_(pool),
       tuning_(tuning),
       max_namespace_payload_bytes_(buffer_limit_bytes / 4),
+      is_split_(std::move(is_split)),
       scheduler_(runtime_, tuning_, *pool.cpu_load,
                  std::bind_front(&AdmissionController::IsClientFlowBlocked, this)) {}
 
@@ -58,11 +60,15 @@ Task<Status> AdmissionController::AdmitClientRequest(FlowKey key, TimePoint dead
   if (!lane.TryStart(key)) {
     // Even a request with a timeout of zero outlasts a burst.
     deadline = std::max(deadline, runtime_.GetTime() + tuning_.interval);
-    if (!co_await lane.WaitForTurn(std::move(key), /*size_bytes=*/0, deadline)) {
+    const double operation_count = key.kind == RequestKind::kRead ? 0 : 1;
+    demand_.RecordArrival(key.namespace_name, operation_count, runtime_.GetTime());
+    if (!co_await lane.WaitForTurn(key, /*size_bytes=*/0, deadline)) {
       co_return Status(
           StatusCode::kOverloaded,
           "timeout before the request started: the node or the namespace has a backlog");
     }
+    // The submission counts it again.
+    demand_.RecordArrival(key.namespace_name, -operation_count, runtime_.GetTime());
   }
   if (GetReason() != pb::Grant::NONE && has_caller_left()) {
     co_return Status(StatusCode::kOverloaded, "the client closed its connection during a backlog");
@@ -178,10 +184,12 @@ FairQueue::Backlog AdmissionController::GetLeaderBacklog(FlowKey key, TimePoint 
   return longest;
 }
 
-// A request without a credit would only hold memory that other namespaces need.
+// A request without a credit would only hold memory that other namespaces need. The window of a
+// split namespace is that of its root, whose backlog does not delay new requests.
 bool AdmissionController::IsClientFlowBlocked(const FlowKey& key) const {
-  if (const auto window = windows_.find(GetWindowKey(key));
-      window != windows_.end() && window->second->waiter_count() > 0) {
+  if (const auto window = windows_.find(GetWindowKey(key)); window != windows_.end() &&
+                                                            window->second->waiter_count() > 0 &&
+                                                            !is_split_(key.namespace_name)) {
     return true;
   }
   const auto entry = payload_bytes_.find(key.namespace_name);

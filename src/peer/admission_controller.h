@@ -8,11 +8,13 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "attempt/pool_access.h"
 #include "deed/node.h"
 #include "peer/credit_policy.h"
 #include "peer/credit_window.h"
+#include "peer/demand_meter.h"
 #include "peer/request_scheduler.h"
 
 namespace deed {
@@ -25,8 +27,9 @@ std::optional<FlowKey> ClassifyRequest(const pb::Request& request);
 class AdmissionController {
  public:
   // The operations of one namespace may hold a quarter of `buffer_limit_bytes` before its clients
-  // wait.
-  AdmissionController(PoolAccess& pool, const AdmissionTuning& tuning, uint64_t buffer_limit_bytes);
+  // wait. `is_split` returns true for a namespace that is known to have several shards.
+  AdmissionController(PoolAccess& pool, const AdmissionTuning& tuning, uint64_t buffer_limit_bytes,
+                      std::function<bool(std::string_view)> is_split);
 
   // --- The node of the caller.
 
@@ -42,6 +45,13 @@ class AdmissionController {
     return absl::Cleanup(
         [=, this, &namespace_name] { ReleasePayload(namespace_name, size_bytes + 1); });
   }
+
+  // Call it after `is_split` may have become true for the namespace.
+  void ResumeClients(const std::string& namespace_name) {
+    scheduler_.clients().ResumeFlows(namespace_name);
+  }
+
+  DemandMeter& demand() { return demand_; }
 
   // All operations of a namespace share one window, and its reads another.
   std::shared_ptr<CreditWindow> GetWindow(const FlowKey& key);
@@ -76,11 +86,14 @@ class AdmissionController {
   Runtime& runtime_ = pool_.runtime;
   const AdmissionTuning tuning_;
   const uint64_t max_namespace_payload_bytes_;
+  const std::function<bool(std::string_view)> is_split_;
   InlineLimit inline_limit_{tuning_, runtime_.GetTime()};
 
   std::map<FlowKey, std::shared_ptr<CreditWindow>> windows_;
   size_t next_sweep_size_ = 0;                     // Of `windows_`.
   std::map<std::string, uint64_t> payload_bytes_;  // By namespace. No value is zero.
+
+  DemandMeter demand_;
 
   pb::Grant::Reason reason_ = pb::Grant::NONE;
   TimePoint reason_end_time_ = TimePoint::min();

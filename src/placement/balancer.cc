@@ -206,17 +206,6 @@ Task<size_t> Balancer::RunMoves(std::vector<PlannedMove> moves, TimePoint deadli
   co_return moved_count;
 }
 
-Task<> Balancer::PlaceShards(std::vector<ShardId> shards, double load, TimePoint deadline) {
-  MovePlanner planner = CreatePlanner();
-  std::vector<PlannedMove> moves;
-  for (ShardId& shard : shards) {
-    if (std::optional<std::string> address = planner.ChooseNode({.id = shard, .load = load})) {
-      moves.emplace_back(std::move(shard), *std::move(address)).request.set_load(load);
-    }
-  }
-  co_await RunMoves(std::move(moves), deadline);
-}
-
 Task<bool> Balancer::MoveShard(PlannedMove move, TimePoint deadline) {
   const SessionPointer session = dependencies_.own_log.GetSession();
   PeerRequest request;

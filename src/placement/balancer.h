@@ -38,8 +38,8 @@ class Balancer {
   // its load or its number of shards is significant.
   void PublishRecord(bool is_exact = false);
 
-  // Spreads `shards`, each of which is about to get `load`, over the other nodes.
-  Task<> PlaceShards(std::vector<ShardId> shards, double load, TimePoint deadline);
+  // Returns the number of shards that have moved.
+  Task<size_t> RunMoves(std::vector<PlannedMove> moves, TimePoint deadline);
 
   // Has the node at `address` load the shard and then take it over. Returns true if that node
   // leads.
@@ -56,8 +56,6 @@ class Balancer {
   LedShard DescribeShard(const ShardLeader& shard) const;
   std::vector<LedShard> ListActiveShards() const;
   Task<> Rebalance();
-  // Returns the number of shards that have moved.
-  Task<size_t> RunMoves(std::vector<PlannedMove> moves, TimePoint deadline);
 
   const Dependencies dependencies_;
   Runtime& runtime_ = dependencies_.runtime;

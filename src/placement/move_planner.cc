@@ -127,15 +127,6 @@ std::vector<PlannedMove> MovePlanner::PlanEvacuation(std::vector<LedShard> shard
   return std::move(moves_);
 }
 
-std::optional<std::string> MovePlanner::ChooseNode(const LedShard& shard) {
-  Node* target = FindNodeWithRoom(shard);
-  if (target == nullptr) {
-    return std::nullopt;
-  }
-  target->load += shard.load;
-  return target->record->address();
-}
-
 std::map<std::string, double> MovePlanner::CountByZone(const LedShard& shard) const {
   std::map<std::string, double> counts;
   for (const auto& [process_id, count] : shard.operation_counts) {

@@ -36,9 +36,6 @@ class MovePlanner {
   // Returns a move for each shard, unless no other node can lead.
   std::vector<PlannedMove> PlanEvacuation(std::vector<LedShard> shards);
 
-  // Returns the node that should lead `shard` instead of this one, and counts its load there.
-  std::optional<std::string> ChooseNode(const LedShard& shard);
-
   // Returns true if the node's zone needs its log. The others should lead nothing that is active.
   bool is_own_log_needed() const { return is_own_log_needed_; }
 

@@ -44,11 +44,21 @@ bool CanAppendDuringPlanning(Preparation& preparation, TimePoint now) {
            PlanIfSmall(preparation.operation, preparation.input).has_value()));
 }
 
+// After a split, the old home still answers the ids of its backlog. Without the map, their callers
+// would queue their new operations behind it.
+void AddNewerMap(const pb::ShardMap& map, const pb::Request& request, pb::Reply& reply) {
+  if (GetCurrentGeneration(map) > request.generation()) {
+    *reply.mutable_shard()->mutable_map() = map;
+  }
+}
+
 pb::Reply MakeStalePinReply(Epoch min_epoch) {
   pb::Reply reply = MakeReply(pb::Reply::STALE_PIN);
   reply.set_min_epoch(min_epoch);
   return reply;
 }
+
+}  // namespace
 
 // The receipts of derived ids stay in the root, so a split would not relieve it of those.
 double GetDivisibleLoad(const PeerRequest& request, const OperationId& id) {
@@ -56,8 +66,6 @@ double GetDivisibleLoad(const PeerRequest& request, const OperationId& id) {
              ? 0
              : std::max(1.0, static_cast<double>(request.payload.size()) / kBytesPerLoadUnit);
 }
-
-}  // namespace
 
 std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request) {
   return ClassifyRequest(request.message).transform([&](FlowKey flow) {
@@ -168,7 +176,7 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
       co_return MakeReply(pb::Reply::NOT_LEADER);
     }
     if (home->control().IsResharding()) {  // S45
-      status = co_await preparer_.WaitForUnlock(home, deadline);
+      status = co_await WaitForReshard(home, request, deadline);
       continue;
     }
     if (!home->control().IsPlain() && !home->control().IsHomeOf(request.message)) {
@@ -185,6 +193,7 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
     if (reply) {
       if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
         proof = RequiredProof::ForOutcome(preparation.session, *home, *reply, deadline);
+        AddNewerMap(home->control().map(), request.message, *reply);
       }
       co_return *std::move(reply);
     }
@@ -197,6 +206,18 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
                                    ? 0
                                    : preparation.transaction->commit_try().required_epoch();
   co_return required_epoch > 0 ? MakeStalePinReply(required_epoch) : MakeErrorReply(status);
+}
+
+// The waiting requests queue again. If all of them started at once, the steps of their tries would
+// delay each other until their callers time out.
+Task<Status> Executor::WaitForReshard(ShardLeaderPointer home, const PeerRequest& request,
+                                      TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await preparer_.WaitForUnlock(home, deadline));
+  const std::optional<FlowKey> flow = ClassifyRequest(request.message);
+  if (!flow || home->control().IsResharding()) {
+    co_return Status();
+  }
+  co_return co_await admission_.WaitAsLeader(*flow, request.payload.size(), deadline);
 }
 
 pb::Reply Executor::RepeatOutcome(const Execution& execution, pb::Reply reply) {
@@ -232,7 +253,8 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     }
     receipt = AppendOperation(preparation, request);
   }
-  home.AddLoad(GetDivisibleLoad(request, execution.search.id()));
+  home.load().RecordWork(GetDivisibleLoad(request, execution.search.id()));
+  home.load().RecordReport(request.message.caller().id(), request.message.offered_load());
   if (!receipt) {
     execution.is_appended = true;
     return std::nullopt;

@@ -18,6 +18,9 @@ struct CreditClaim {
 // Returns nullopt for a request that needs no credit.
 std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request);
 
+// Returns the number of operations that `request` counts as. See ShardPolicy.
+double GetDivisibleLoad(const PeerRequest& request, const OperationId& id);
+
 // The leader's side of requests, from this node's callers and from peers alike.
 class Executor {
  public:
@@ -50,6 +53,8 @@ class Executor {
   double GetLogFraction() const;
   Task<pb::Reply> Execute(SessionPointer session, const PeerRequest& request, TimePoint deadline,
                           RequiredProof& proof);
+  Task<Status> WaitForReshard(ShardLeaderPointer home, const PeerRequest& request,
+                              TimePoint deadline);
   pb::Reply RepeatOutcome(const Execution& execution, pb::Reply reply);
   // For an operation without a receipt. Returns nullopt if it needs something, or is appended
   // later.

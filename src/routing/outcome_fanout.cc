@@ -40,9 +40,11 @@ Rank GetRank(const Result<pb::Reply>& reply) {
 
 // The replies so far.
 struct Tally {
-  Task<> Add(Task<Result<pb::Reply>> query) {
+  // The first shard wins a tie, so that an aborted operation always has the same evidence.
+  Task<> Add(Task<Result<pb::Reply>> query, bool is_first_shard) {
     Result<pb::Reply> reply = co_await query;
-    if (!best || GetRank(reply) > GetRank(*best)) {
+    if (!best || GetRank(reply) > GetRank(*best) ||
+        (is_first_shard && GetRank(reply) == GetRank(*best))) {
       best = std::move(reply);
     }
     if (--pending_count == 0 || GetRank(*best) >= Rank::kWrongShard) {
@@ -50,7 +52,7 @@ struct Tally {
     }
   }
 
-  uint32_t pending_count = 0;
+  size_t pending_count = 0;
   std::optional<Result<pb::Reply>> best = {};
   Future<Result<pb::Reply>> result = {};
 };
@@ -64,10 +66,12 @@ Task<Result<pb::Reply>> AskPossibleHomes(Runtime& runtime, const ShardMapCache& 
   do {
     const pb::ShardMap& map = maps.Get(namespace_name);
     const uint32_t generation = GetGenerationOfId(map, operation_id);
-    Tally tally{GetShardCount(map, generation)};
+    const auto numbers = GetShardNumbers(map, generation);
+    Tally tally{numbers.size()};
     TaskScope queries(runtime);
-    for (const uint32_t number : GetShardNumbers(map, generation)) {
-      queries.Spawn(tally.Add(query(GetShardName(namespace_name, number), generation)));
+    for (const uint32_t number : numbers) {
+      queries.Spawn(tally.Add(query(GetShardName(namespace_name, number), generation),
+                              number == numbers.front()));
     }
     Result<pb::Reply> reply = co_await tally.result.Take();
     if (GetRank(reply) != Rank::kWrongShard) {

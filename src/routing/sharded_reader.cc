@@ -24,8 +24,7 @@ pb::Request CreateResolve(std::string shard_name, std::string_view name) {
 
 Status MakeTimeoutError(std::string_view namespace_name) {
   return MakeError(StatusCode::kUnavailable,
-                   "timeout while the shards of namespace {} keep changing; a node that cannot "
-                   "reach their leaders needs them to be idle",
+                   "timeout while the shards of namespace {} keep changing",
                    QuoteText(namespace_name));
 }
 
@@ -168,8 +167,7 @@ Task<Result<bool>> ShardedReader::HasDecision(const pb::Intent& intent, TimePoin
 }
 
 bool ShardedReader::MayHaveOneShard(const std::string& namespace_name) const {
-  const pb::ShardMap& map = maps_.Get(namespace_name);
-  return GetShardCount(map, GetCurrentGeneration(map)) == 1;
+  return !maps_.HasSeveralShards(namespace_name);
 }
 
 Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_name,
@@ -189,6 +187,30 @@ Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_nam
   co_return MakeTimeoutError(search.namespace_name);
 }
 
+Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCutForPublication(
+    std::string namespace_name, TimePoint deadline) {
+  CutSearch search{std::move(namespace_name), runtime_.GetTime()};
+  search.is_for_publication = true;
+  co_return co_await TryCut(search, deadline);
+}
+
+// S46. `replies` are those of VERIFY, the only round with a proof.
+std::optional<pb::RevisionToken> ShardedReader::FindPublishedCut(
+    const std::vector<pb::Request>& requests, const Replies& replies, CutSearch& search) {
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!IsOk(replies[index])) {
+      continue;
+    }
+    const pb::PublishedCut& cut = replies[index].shard().published_cut();
+    const auto first =
+        search.first_published_ids.try_emplace(requests[index].namespace_name(), cut.id());
+    if (cut.id() != first.first->second && cut.has_revision()) {
+      return cut.revision();
+    }
+  }
+  return std::nullopt;
+}
+
 Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& search,
                                                                      TimePoint deadline) {
   const pb::ShardMap& map = maps_.Get(search.namespace_name);
@@ -204,6 +226,7 @@ Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& 
     request.set_generation(GetCurrentGeneration(map));
     *request.mutable_committed_try_ids() = cut.unresolved_try_ids();
     request.mutable_cut()->set_cut_id(cut_id);
+    request.mutable_cut()->set_is_for_publication(search.is_for_publication);
   }
   const auto run_round = [&](pb::CutRequest::Round round, Duration lease) {
     return RunCutRound(requests, round, search.lease_factor * lease, deadline);
@@ -214,9 +237,12 @@ Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& 
                            co_await run_round(pb::CutRequest::COLLECT, tuning_.pause_lease));
   DEED_CO_ASSIGN_OR_RETURN(const bool are_undecided,
                            co_await AreUndecided(collected, search, deadline));
+  for (pb::Request& request : requests) {
+    request.mutable_cut()->set_reads_published_cut(search.lease_factor > 1);
+  }
   DEED_CO_ASSIGN_OR_RETURN(const Replies verified, co_await run_round(pb::CutRequest::VERIFY, {}));
   if (!are_undecided || !std::ranges::equal(collected, verified, IsUnchanged)) {
-    co_return std::optional<pb::RevisionToken>();
+    co_return search.lease_factor > 1 ? FindPublishedCut(requests, verified, search) : std::nullopt;
   }
   for (int index = 0; index < cut.shards_size(); ++index) {
     *cut.mutable_shards(index)->mutable_position() = collected[index].shard().position();

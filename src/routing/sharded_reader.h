@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -31,6 +32,10 @@ class ShardedReader {
   // Returns the positions that all shards had at one instant during the call.
   Task<Result<pb::RevisionToken>> FindCut(std::string namespace_name, TimePoint deadline);
 
+  // One try of FindCut, with the shortest leases. Returns nullopt if the shards have changed.
+  Task<Result<std::optional<pb::RevisionToken>>> TryCutForPublication(std::string namespace_name,
+                                                                      TimePoint deadline);
+
   // Returns false if the namespace had several shards when this node last heard of it.
   bool MayHaveOneShard(const std::string& namespace_name) const;
 
@@ -42,6 +47,8 @@ class ShardedReader {
     TimePoint start_time;
     int lease_factor = 1;
     std::set<uint64_t> unresolved_try_ids = {};  // Committed, and apparently without a leader.
+    bool is_for_publication = false;
+    std::map<std::string, uint64_t> first_published_ids = {};  // By shard name. 0 for none.
   };
 
   // NamespaceReader::Query, which does not return IN_DOUBT. A WRONG_SHARD reply updates the map.
@@ -53,6 +60,10 @@ class ShardedReader {
                                                 TimePoint deadline);
   // Returns nullopt if the shards have changed meanwhile.
   Task<Result<std::optional<pb::RevisionToken>>> TryCut(CutSearch& search, TimePoint deadline);
+  // Returns a cut that a leader has announced since `search` first read its shard.
+  static std::optional<pb::RevisionToken> FindPublishedCut(const std::vector<pb::Request>& requests,
+                                                           const Replies& replies,
+                                                           CutSearch& search);
   // Returns true if none of the intents has a decision.
   Task<Result<bool>> AreUndecided(const Replies& replies, CutSearch& search, TimePoint deadline);
   Task<Result<Replies>> RunCutRound(std::vector<pb::Request>& requests, pb::CutRequest::Round round,

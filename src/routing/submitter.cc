@@ -16,6 +16,10 @@ namespace {
 
 bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
 
+bool HasSeveralHomes(const pb::ShardMap& map, const pb::Operation& operation) {
+  return GetShardNumbers(map, GetGenerationOfId(map, operation.operation_id())).size() > 1;
+}
+
 void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& payload) {
   *mutation.mutable_content() = staged.content;
   for (pb::Span& span : *mutation.mutable_content()->mutable_spans()) {
@@ -70,9 +74,18 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
         kMaxOperationBytes);
   }
   const auto tracked_payload = admission_.TrackPayload(home, submission.request.payload.size());
+  submission.request.message.set_offered_load(static_cast<float>(admission_.demand().RecordArrival(
+      home, GetDivisibleLoad(submission.request, id), runtime_.GetTime())));
   while (true) {
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
-    const Result<pb::Reply> reply = co_await SendToHome(submission, deadline);
+    const bool is_abort = operation.mutations().empty();
+    Result<pb::Reply> reply = co_await (is_abort ? AbortInAllHomes(home, operation, deadline)
+                                                 : SendUntilAnswered(submission, deadline));
+    // S45: the home's refusal is one of several, and a wait or an abort reports that of the first.
+    if (!is_abort && reply.ok() && reply->receipt().refusal() == pb::Receipt::ABORTED &&
+        HasSeveralHomes(maps_.Get(home), operation)) {
+      reply = co_await AbortInAllHomes(home, operation, deadline);
+    }
     if (!reply.ok()) {
       const Status error = AddStoreError(reply.status(), submission.leader_store_error);
       co_return MakeUnresolvedOutcome(id, home, pool_.controller->AddRepeatedError(error));
@@ -211,19 +224,22 @@ Task<Status> Submitter::PinReferences(Submission& submission, TimePoint deadline
 }
 
 // Returns an OK or BELOW_HORIZON reply.
-Task<Result<pb::Reply>> Submitter::SendToHome(Submission& submission, TimePoint deadline) {
-  const pb::Operation& operation = submission.request.message.execute();
-  if (!operation.mutations().empty()) {
-    return SendUntilAnswered(submission, deadline);
-  }
-  const auto abort = [this, &submission, deadline](std::string shard_name, uint32_t generation) {
-    Submission copy{.home = ShardId(shard_name), .request = submission.request};
-    copy.request.message.set_namespace_name(std::move(shard_name));
-    copy.request.message.set_generation(generation);
-    return SendAbort(std::move(copy), deadline);
+Task<Result<pb::Reply>> Submitter::AbortInAllHomes(const std::string& home,
+                                                   const pb::Operation& operation,
+                                                   TimePoint deadline) {
+  const auto abort = [this, &operation, deadline](std::string shard_name, uint32_t generation) {
+    Submission submission{.home = ShardId(shard_name)};
+    pb::Request& message = submission.request.message;
+    message.set_namespace_name(std::move(shard_name));
+    message.set_generation(generation);
+    message.mutable_execute()->set_operation_id(operation.operation_id());
+    message.mutable_execute()->set_owner(operation.owner());
+    if (operation.has_min_try_time_ms()) {
+      message.mutable_execute()->set_min_try_time_ms(operation.min_try_time_ms());
+    }
+    return SendAbort(std::move(submission), deadline);
   };
-  return AskPossibleHomes(runtime_, maps_, submission.home.namespace_name(),
-                          operation.operation_id(), abort, deadline);
+  return AskPossibleHomes(runtime_, maps_, home, operation.operation_id(), abort, deadline);
 }
 
 Task<Result<pb::Reply>> Submitter::SendAbort(Submission submission, TimePoint deadline) {
@@ -240,12 +256,16 @@ Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, Tim
     const bool is_abort = message.execute().mutations().empty();
     if (const pb::ShardMap& map = maps_.Get(home); !is_abort && !map.generations().empty()) {
       message.set_namespace_name(GetShardName(home, GetHomeShard(map, home, message.execute())));
+      message.set_generation(GetCurrentGeneration(map));
       submission.home = ShardId(message.namespace_name());
     }
     Result<pb::Reply> reply = co_await SendOnce(submission, deadline);
+    if (reply.ok() && reply->has_shard()) {
+      maps_.Update(home, reply->shard().map());
+      admission_.ResumeClients(home);
+    }
     if (reply.ok() && reply->code() == pb::Reply::WRONG_SHARD) {
       runtime_.Count<"shard.redirections">();
-      maps_.Update(home, reply->shard().map());
       if (is_abort) {
         co_return reply;
       }

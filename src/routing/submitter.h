@@ -54,7 +54,8 @@ class Submitter {
   Task<Status> ShrinkRequest(Submission& submission, TimePoint deadline);
   static void DiscardContent(Submission& submission);
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
-  Task<Result<pb::Reply>> SendToHome(Submission& submission, TimePoint deadline);
+  Task<Result<pb::Reply>> AbortInAllHomes(const std::string& home, const pb::Operation& operation,
+                                          TimePoint deadline);
   Task<Result<pb::Reply>> SendAbort(Submission submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);

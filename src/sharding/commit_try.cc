@@ -109,8 +109,9 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, Share& share, bool
       co_return MakeError(StatusCode::kUnavailable, "the shards of namespace {} have changed",
                           QuoteText(GetNamespaceOfShard(shard.namespace_name())));
     }
+    uint64_t read_bytes = 0;
     for (const pb::Part& part : reply.parts()) {
-      share.read_parts.push_back(SerializePart(part));
+      read_bytes += share.read_parts.emplace_back(SerializePart(part))->bytes().size();
     }
     share.locked = std::move(*reply.mutable_shard());
     if (!reply.is_truncated()) {
@@ -118,6 +119,9 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, Share& share, bool
     }
     step.set_lock_token(share.locked.lock_token());
     step.mutable_lock()->set_start_after(reply.parts().rbegin()->name());
+    if (const uint64_t max_bytes = step.lock().max_read_bytes(); max_bytes > 0) {
+      step.mutable_lock()->set_max_read_bytes(max_bytes - std::min(max_bytes, read_bytes));
+    }
     co_await Sleep(runtime_, Duration::zero());  // A local leader answers without suspending.
   }
 }

@@ -138,7 +138,12 @@ class Participant {
   void ReadLockedParts(pb::Reply& reply) const {
     const pb::ShardRequest::Lock& lock = step_.lock();
     size_t size_bytes = 0;
+    const auto is_full = [&] { return reply.is_truncated() || reply.shard().has_unread_parts(); };
     const auto add = [&](const PartPointer& part) {
+      if (lock.has_max_read_bytes() && size_bytes >= lock.max_read_bytes()) {
+        reply.mutable_shard()->set_has_unread_parts(true);
+        return;
+      }
       if (size_bytes >= kMaxReplyPartBytes ||
           reply.parts_size() >= session_.tuning().max_parts_per_change) {
         reply.set_is_truncated(true);
@@ -155,14 +160,14 @@ class Participant {
       const auto& parts = shard_->state().parts();
       for (auto entry = lock.start_after().empty() ? parts.lower_bound(GetFirstVisibleName(""))
                                                    : parts.upper_bound(lock.start_after());
-           entry != parts.end() && !reply.is_truncated(); ++entry) {
+           entry != parts.end() && !is_full(); ++entry) {
         add(entry->second);
       }
       return;
     }
     const auto& names = lock.scope().names();
     for (auto name = std::ranges::upper_bound(names, lock.start_after());
-         name != names.end() && !reply.is_truncated(); ++name) {
+         name != names.end() && !is_full(); ++name) {
       if (const PartPointer part = shard_->state().FindPart(*name)) {
         add(part);
       }

@@ -1,6 +1,7 @@
 #include "sharding/reshard.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "format/shard_name.h"
@@ -13,70 +14,135 @@ namespace {
 // is far ahead would make a split slower than no split.
 constexpr uint64_t kMaxIdLeadMs = 10'000;
 
-// Each shard of both generations takes part, and so does the root.
-ShareMap CreateShares(std::string_view namespace_name, const pb::ShardMap& new_map) {
-  const uint32_t old_generation = GetCurrentGeneration(new_map) - 1;
-  Share share{.generation = old_generation};
+// The root issues consecutive version indexes. While it shares a generation with children, the
+// shards that receive the names issue theirs this far above those that give them up.
+constexpr uint64_t kIndexGap = uint64_t{1} << 40;
+
+// Returns `map` with a mixed generation that has moved no further name.
+pb::ShardMap StartGeneration(pb::ShardMap map, uint32_t shard_count) {
+  pb::ShardMap::Generation next;
+  if (IsChangeIncomplete(map)) {
+    next = *map.generations().rbegin();
+    DEED_CHECK(next.shard_count() == shard_count);
+  } else {
+    next.set_shard_count(shard_count);
+    next.set_previous_shard_count(GetShardCount(map, GetCurrentGeneration(map)));
+  }
+  *map.add_generations() = std::move(next);
+  return map;
+}
+
+// The shards of both counts take part, and so does the root.
+ShareMap CreateShares(std::string_view namespace_name, const pb::ShardMap& new_map,
+                      uint64_t max_step_bytes) {
+  const pb::ShardMap::Generation& next = *new_map.generations().rbegin();
+  Share share{.generation = GetCurrentGeneration(new_map) - 1};
   share.lock.mutable_scope()->add_prefixes("");
   share.lock.set_mode(pb::ShardRequest::RESHARD);
   share.lock.set_reads_all_parts(true);
   share.lock.set_reads_all_contents(true);
+  share.lock.set_start_after(next.last_moved_name());
+  share.lock.set_max_read_bytes(max_step_bytes / next.previous_shard_count() + 1);
   ShareMap shares = {{ShardId(std::string(namespace_name)), share}};
-  for (const uint32_t generation : {old_generation, old_generation + 1}) {
-    for (const uint32_t number : GetShardNumbers(new_map, generation)) {
-      shares.emplace(ShardId(GetShardName(namespace_name, number)), share);
-    }
+  for (const uint32_t number : GetShardNumbers(new_map, GetCurrentGeneration(new_map))) {
+    shares.emplace(ShardId(GetShardName(namespace_name, number)), share);
   }
   return shares;
 }
 
-Status PlanMoves(std::string_view namespace_name, pb::ShardMap map, uint64_t now_ms,
-                 ShareMap& shares) {
-  const uint32_t generation = GetCurrentGeneration(map);
-  uint64_t max_index = 0;
+// Extends `generation` to the names that all shards have read.
+void SetLastMovedName(const ShareMap& shares, pb::ShardMap::Generation& generation) {
+  std::optional<std::string_view> last_name;
+  for (const auto& [shard, share] : shares) {
+    if (share.locked.has_unread_parts()) {
+      const std::string_view name = share.read_parts.back()->name();
+      last_name = std::min(name, last_name.value_or(name));
+    }
+  }
+  generation.set_last_moved_name(std::string(last_name.value_or("")));
+  if (!last_name) {
+    generation.clear_previous_shard_count();
+  }
+}
+
+// S45: no id that has or had a receipt changes its home.
+Status SetMinIdTime(const ShareMap& shares, uint64_t now_ms, pb::ShardMap& map) {
   uint64_t max_id_time_ms = 0;
-  std::map<uint32_t, Share*> shares_by_number;
-  for (auto& [shard, share] : shares) {
-    max_index = std::max(max_index, share.locked.position().index());
+  for (const auto& [shard, share] : shares) {
     max_id_time_ms = std::max(max_id_time_ms, share.locked.max_id_time_ms());
-    shares_by_number[GetShardNumber(shard.namespace_name())] = &share;
   }
-  if (max_index == 0) {  // It would count as written (S12).
-    return MakeError(StatusCode::kUnavailable, "namespace {} was never written", namespace_name);
-  }
-  if (GetShardCount(map, generation) > 1 && max_id_time_ms > now_ms + kMaxIdLeadMs) {
+  const int count = map.generations_size();
+  if (GetShardCount(map, count) > 1 && max_id_time_ms > now_ms + kMaxIdLeadMs) {
     return MakeError(StatusCode::kUnavailable, "an operation id is {} ms ahead of the clock",
                      max_id_time_ms - now_ms);
   }
-  // S45: no id that has or had a receipt changes its home.
-  map.mutable_generations()->rbegin()->set_min_id_time_ms(std::max(
-      max_id_time_ms + 1,
-      generation == 1 ? 0 : map.generations(static_cast<int>(generation) - 2).min_id_time_ms()));
+  map.mutable_generations(count - 1)->set_min_id_time_ms(
+      std::max(max_id_time_ms + 1, count == 1 ? 0 : map.generations(count - 2).min_id_time_ms()));
+  return {};
+}
+
+// S44: a shard issues indexes above those of the parts that it receives, and none that another
+// shard may issue.
+Status SetMinIndexes(const pb::ShardMap& map, bool is_first_step, ShareMap& shares) {
+  uint64_t root_index = 0;
+  uint64_t child_index = 0;
+  for (const auto& [shard, share] : shares) {
+    uint64_t& index = GetShardNumber(shard.namespace_name()) == 0 ? root_index : child_index;
+    index = std::max(index, share.locked.position().index());
+  }
+  const uint64_t max_index = std::max(root_index, child_index);
+  if (max_index == 0) {  // It would count as written (S12).
+    return MakeError(StatusCode::kUnavailable, "the namespace was never written");
+  }
+  const uint32_t generation = GetCurrentGeneration(map);
+  if (IsChangeIncomplete(map) && GetShardNumbers(map, generation).front() == 0) {
+    uint64_t& receiver_index = GetShardCount(map, generation) == 1 ? root_index : child_index;
+    receiver_index = max_index + (is_first_step ? kIndexGap : 0);
+  } else {
+    root_index = child_index = max_index;
+  }
   for (auto& [shard, share] : shares) {
-    *share.intent.mutable_map() = map;
-    share.intent.set_min_index(max_index);
-    share.intent.mutable_removed()->add_prefixes("");
-    for (PartPointer& part : std::exchange(share.read_parts, {})) {
-      const uint32_t number = GetShardOfName(map, generation, part->name());
-      shares_by_number.at(number)->staged_parts.push_back(std::move(part));
-    }
+    share.intent.set_min_index(child_index);
+    share.intent.set_min_root_index(root_index);
   }
   return {};
 }
 
+void PlanMoves(const pb::ShardMap& map, ShareMap& shares) {
+  std::map<uint32_t, Share*> shares_by_number;
+  for (auto& [shard, share] : shares) {
+    shares_by_number[GetShardNumber(shard.namespace_name())] = &share;
+  }
+  for (auto& [shard, share] : shares) {
+    *share.intent.mutable_map() = map;
+    for (PartPointer& part : std::exchange(share.read_parts, {})) {
+      Share* owner =
+          shares_by_number.at(GetShardOfName(map, GetCurrentGeneration(map), part->name()));
+      if (owner != &share) {
+        share.intent.mutable_removed()->add_names(std::string(part->name()));
+        owner->staged_parts.push_back(std::move(part));
+      }
+    }
+  }
+}
+
 }  // namespace
 
-Task<Status> ReshardNamespace(const CommitTry::Dependencies& dependencies, SessionPointer session,
-                              ShardLeaderPointer home, uint32_t shard_count, TimePoint deadline) {
+Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, SessionPointer session,
+                            ShardLeaderPointer home, uint32_t shard_count, uint64_t max_step_bytes,
+                            TimePoint deadline) {
   DEED_CHECK(shard_count >= 1 && shard_count <= kMaxShardCount);
-  const std::string_view namespace_name = GetNamespaceOfShard(home->namespace_name());
-  pb::ShardMap map = home->control().map();
-  map.add_generations()->set_shard_count(shard_count);
+  const bool is_first_step = !IsChangeIncomplete(home->control().map());
+  pb::ShardMap map = StartGeneration(home->control().map(), shard_count);
   CommitTry commit_try(dependencies, session, home);
-  commit_try.shares() = CreateShares(namespace_name, map);
+  ShareMap& shares = commit_try.shares();
+  shares = CreateShares(GetNamespaceOfShard(home->namespace_name()), map, max_step_bytes);
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.LockShares(deadline));
-  DEED_CO_RETURN_IF_ERROR(PlanMoves(namespace_name, std::move(map),
-                                    dependencies.runtime.GetWallTimeMs(), commit_try.shares()));
+  SetLastMovedName(shares, *map.mutable_generations()->rbegin());
+  DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));
+  DEED_CO_RETURN_IF_ERROR(SetMinIndexes(map, is_first_step, shares));
+  PlanMoves(map, shares);
+  dependencies.runtime.Count<"shard.planned_steps">();
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.PrepareShares(std::nullopt, {}, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(*session, home, deadline));
   const uint64_t position = session->Append({.changes = {commit_try.Decide()}});

@@ -4,10 +4,12 @@
 
 namespace deed {
 
-// Divides the namespace of `home` into `shard_count` shards, by one transaction that moves all its
-// parts and replaces the maps (S44, S45). `home` is a shard of the current generation. After an
-// error, the transaction may still commit.
-Task<Status> ReshardNamespace(const CommitTry::Dependencies& dependencies, SessionPointer session,
-                              ShardLeaderPointer home, uint32_t shard_count, TimePoint deadline);
+// Runs the next step of dividing the namespace of `home` into `shard_count` shards: one transaction
+// that moves the next parts in name order, about `max_step_bytes` of them, and replaces the maps
+// (S44, S45). `home` is a shard of the current generation. If that generation is mixed,
+// `shard_count` must be its count. After an error, the transaction may still commit.
+Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, SessionPointer session,
+                            ShardLeaderPointer home, uint32_t shard_count, uint64_t max_step_bytes,
+                            TimePoint deadline);
 
 }  // namespace deed

@@ -3,21 +3,26 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/shard_name.h"
+#include "runtime/combinators.h"
 #include "sharding/reshard.h"
+#include "sharding/shard_placement.h"
 
 namespace deed {
 namespace {
 
-constexpr Duration kPlacementTimeout = 2s;
-// It bounds the time for which a failed change stops the writes to its namespace.
-constexpr Duration kReshardTimeout = 10s;
-// After a failure, the namespace is left alone for this many times the duration of the try.
-constexpr int kFailureDelayFactor = 10;
+constexpr Duration kPlacementTimeout = 1s;
+// It bounds the time for which a failed step stops the writes to its namespace.
+constexpr Duration kStepTimeout = 10s;
+// The delay after a failed step, in multiples of its duration, doubles up to this value.
+constexpr int kMaxDelayFactor = 16;
+// Each step adds a generation to the map, and a table may become quiet every night.
+constexpr uint64_t kMaxJoinStepCount = 8;
 
 }  // namespace
 
@@ -25,67 +30,102 @@ Task<> Resharder::Run() {
   TaskScope changes(runtime_);
   for (TimePoint time = runtime_.GetTime();;) {
     co_await Sleep(runtime_, tuning_.load_interval);
-    const std::chrono::duration<double> interval = runtime_.GetTime() - time;
+    const Duration interval = runtime_.GetTime() - time;
     time = runtime_.GetTime();
     std::erase_if(policies_, [&](const auto& entry) { return !own_log_.Find(entry.first); });
-    if (const SessionPointer session = own_log_.GetSession()) {
-      for (const auto& [id, shard] : session->shards()) {
-        ReviewShard(shard, shard->TakeLoad() / interval.count(), changes);
+    std::erase_if(delay_factors_, [&](const auto& entry) { return !own_log_.Find(entry.first); });
+    const SessionPointer session = own_log_.GetSession();
+    if (session == nullptr) {
+      continue;
+    }
+    for (const auto& [id, shard] : session->shards()) {
+      if (const auto count = ChooseShardCount(*shard, shard->load().TakeSample(interval))) {
+        changing_shards_.insert(id);
+        changes.Spawn(ChangeShardCount(session, shard, *count));
       }
     }
   }
 }
 
-void Resharder::ReviewShard(const ShardLeaderPointer& shard, double load, TaskScope& changes) {
-  const pb::ShardMap& map = shard->control().map();
+std::optional<uint32_t> Resharder::ChooseShardCount(const ShardLeader& shard, ShardLoad load) {
+  const pb::ShardMap& map = shard.control().map();
   const uint32_t count = GetShardCount(map, GetCurrentGeneration(map));
-  if (shard->control().number() != GetShardNumbers(map, GetCurrentGeneration(map)).front() ||
-      (count == 1 && load <= tuning_.split_load) || changing_shards_.contains(shard->id())) {
-    policies_.erase(shard->id());
-    return;
+  if (!shard.control().IsFirstShard() || shard.control().IsResharding() || shard.is_partial() ||
+      changing_shards_.contains(shard.id())) {
+    policies_.erase(shard.id());
+    return std::nullopt;
+  }
+  if (IsChangeIncomplete(map) ||
+      (count == 1 && std::max(load.served, load.offered) <= options_.split_load)) {
+    policies_.erase(shard.id());
+    return IsChangeIncomplete(map) ? std::optional(count) : std::nullopt;
   }
   const TimePoint now = runtime_.GetTime();
-  ShardPolicy& policy = policies_.try_emplace(shard->id(), tuning_, count, now).first->second;
+  ShardPolicy& policy =
+      policies_.try_emplace(shard.id(), options_, tuning_, count, now).first->second;
   if (policy.shard_count() != count) {
-    policies_.erase(shard->id());
-    return;
+    policies_.erase(shard.id());
+    return std::nullopt;
   }
-  const auto max_count = static_cast<uint32_t>(std::min<size_t>(
-      max_shard_count_, (members_.ListLivePeers().size() + 1) * tuning_.max_shards_per_server));
+  const auto max_count = static_cast<uint32_t>(
+      std::min<size_t>(options_.max_shard_count,
+                       (members_.ListLivePeers().size() + 1) * tuning_.max_shards_per_server));
   const std::optional<uint32_t> new_count = policy.AddSample(load, max_count, now);
-  if (new_count && !shard->is_partial() &&
-      shard->state().parts().size() * count <= tuning_.max_moved_part_count) {
-    changing_shards_.insert(shard->id());
-    changes.Spawn(ChangeShardCount(own_log_.GetSession(), shard, count, *new_count));
+  const bool is_large = shard.state().part_table().serialized_bytes() * count >
+                        kMaxJoinStepCount * tuning_.max_step_bytes;
+  return new_count < count && is_large ? std::nullopt : new_count;
+}
+
+// The writes go on meanwhile.
+Task<> Resharder::PlaceNewShards(const ShardLeader& shard, uint32_t new_count) {
+  const pb::ShardMap& map = shard.control().map();
+  const uint32_t old_count = GetShardCount(map, GetCurrentGeneration(map));
+  std::vector<ShardId> new_shards;
+  for (uint32_t number = old_count == 1 ? 1 : old_count + 1;
+       number <= new_count && new_count > old_count; ++number) {
+    new_shards.emplace_back(GetShardName(GetNamespaceOfShard(shard.namespace_name()), number));
   }
+  co_await balancer_.RunMoves(
+      PlanShardPlacement(members_, new_shards, tuning_.target_fraction * options_.split_load),
+      runtime_.GetTime() + kPlacementTimeout);
+  // This node leads the others. The step would bind them too, but while it stops the writes.
+  const TimePoint deadline = runtime_.GetTime() + kPlacementTimeout;
+  std::ignore =
+      co_await RunInParallel(runtime_, new_shards.size(), kMaxShardCount, [&](size_t index) {
+        return dependencies_.caller.EstablishLeader(new_shards[index], deadline);
+      });
 }
 
 Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer shard,
-                                   uint32_t old_count, uint32_t new_count) {
+                                   uint32_t new_count) {
   const absl::Cleanup on_end = [&] { changing_shards_.erase(shard->id()); };
-  const std::string_view name = GetNamespaceOfShard(shard->namespace_name());
-  // The writes go on while the new shards get their leaders.
-  std::vector<ShardId> new_shards;
-  for (uint32_t number = old_count == 1 ? 1 : old_count + 1; number <= new_count; ++number) {
-    new_shards.emplace_back(GetShardName(name, number));
+  const std::string name = QuoteText(GetNamespaceOfShard(shard->namespace_name()));
+  const pb::ShardMap old_map = shard->control().map();
+  const uint32_t old_count = GetShardCount(old_map, GetCurrentGeneration(old_map));
+  co_await PlaceNewShards(*shard, new_count);
+  if (GetCurrentGeneration(shard->control().map()) != GetCurrentGeneration(old_map)) {
+    co_return;  // The step of an earlier leader has been resolved.
   }
-  co_await balancer_.PlaceShards(std::move(new_shards), tuning_.target_load,
-                                 runtime_.GetTime() + kPlacementTimeout);
   const TimePoint start_time = runtime_.GetTime();
-  const Status status = co_await ReshardNamespace(dependencies_, session, shard, new_count,
-                                                  start_time + kReshardTimeout);
+  const Status status = co_await RunReshardStep(dependencies_, session, shard, new_count,
+                                                tuning_.max_step_bytes, start_time + kStepTimeout);
   const Duration duration = runtime_.GetTime() - start_time;
   if (status.ok()) {
     runtime_.Count<"shard.splits">(new_count > old_count ? 1 : 0);
     runtime_.Count<"shard.joins">(new_count < old_count ? 1 : 0);
-    GetLogger().info("namespace {} has {} shards instead of {}, after {} ms", QuoteText(name),
-                     new_count, old_count, duration / 1ms);
+    runtime_.Count<"shard.further_steps">(new_count == old_count ? 1 : 0);
+    GetLogger().info("moved parts of namespace {} into {} shards in {} ms", name, new_count,
+                     duration / 1ms);
+    delay_factors_.erase(shard->id());
+    co_await Sleep(runtime_, duration);  // The writes get at least half of the time.
     co_return;
   }
   runtime_.Count<"shard.failed_reshards">();
-  GetLogger().info("cannot divide namespace {} into {} shards: {}", QuoteText(name), new_count,
+  GetLogger().info("cannot divide namespace {} into {} shards: {}", name, new_count,
                    status.message());
-  co_await Sleep(runtime_, kFailureDelayFactor * std::max(duration, tuning_.load_interval));
+  int& factor = delay_factors_[shard->id()];
+  factor = std::clamp(2 * factor, 1, kMaxDelayFactor);
+  co_await Sleep(runtime_, factor * std::max(duration, tuning_.load_interval));
 }
 
 }  // namespace deed

@@ -13,11 +13,11 @@ namespace deed {
 class Resharder {
  public:
   Resharder(const CommitTry::Dependencies& dependencies, const ShardingTuning& tuning,
-            uint32_t max_shard_count, OwnLog& own_log, const MemberTable& members,
+            const NodeOptions& options, OwnLog& own_log, const MemberTable& members,
             Balancer& balancer)
       : dependencies_(dependencies),
         tuning_(tuning),
-        max_shard_count_(max_shard_count),
+        options_(options),
         own_log_(own_log),
         members_(members),
         balancer_(balancer) {}
@@ -25,19 +25,21 @@ class Resharder {
   Task<> Run();
 
  private:
-  void ReviewShard(const ShardLeaderPointer& shard, double load, TaskScope& changes);
-  Task<> ChangeShardCount(SessionPointer session, ShardLeaderPointer shard, uint32_t old_count,
-                          uint32_t new_count);
+  // Returns the count toward which the namespace of `shard` should take a step now, if any.
+  std::optional<uint32_t> ChooseShardCount(const ShardLeader& shard, ShardLoad load);
+  Task<> PlaceNewShards(const ShardLeader& shard, uint32_t new_count);
+  Task<> ChangeShardCount(SessionPointer session, ShardLeaderPointer shard, uint32_t new_count);
 
   const CommitTry::Dependencies& dependencies_;
   Runtime& runtime_ = dependencies_.runtime;
   const ShardingTuning tuning_;
-  const uint32_t max_shard_count_;
+  const NodeOptions& options_;
   OwnLog& own_log_;
   const MemberTable& members_;
   Balancer& balancer_;
   std::map<ShardId, ShardPolicy> policies_;  // Of the busy and the split namespaces.
   std::set<ShardId> changing_shards_;
+  std::map<ShardId, int> delay_factors_;  // Of the shards whose last step failed.
 };
 
 }  // namespace deed

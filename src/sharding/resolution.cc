@@ -117,16 +117,20 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   };
   const uint64_t reserved_index =
       intent.version_count() == 0 ? 0 : get_index(intent.version_count());
+  const uint64_t min_index = shard_number == 0 ? intent.min_root_index() : intent.min_index();
   pb::Change header = input.header;
   header.set_last_index(
-      AdvanceIndex(shard_number, std::max({input.last_index, reserved_index, intent.min_index()})));
+      AdvanceIndex(shard_number, std::max({input.last_index, reserved_index, min_index})));
   header.set_is_move(intent.has_map());
   header.set_try_id(intent.try_id());
   header.set_operation_id(intent.operation_id());
   header.set_share_count(intent.share_count());
   if (intent.has_map()) {
     pb::MoveTarget& target = *header.mutable_move_target();
-    target.set_shard_count(GetShardCount(intent.map(), GetCurrentGeneration(intent.map())));
+    const auto numbers = GetShardNumbers(intent.map(), GetCurrentGeneration(intent.map()));
+    target.set_first_shard_number(numbers.front());
+    target.set_shard_count(numbers.size());
+    target.set_min_root_index(intent.min_root_index());
     target.set_min_index(intent.min_index());
   }
   ChangeSequence sequence(changes, header, input.max_parts_per_change);

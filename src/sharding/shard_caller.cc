@@ -32,9 +32,15 @@ Task<Result<pb::Reply>> ShardCaller::CallOnce(const ShardId& id, PeerRequest& re
     if (const std::optional<Route> route = directory_.FindRoute(id)) {
       co_return co_await directory_.CallLeader(*route, request, deadline);
     }
-    DEED_CO_RETURN_IF_ERROR(
-        co_await directory_.Establish(id, LeaderDirectory::Goal::kAnyLeader, deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await EstablishLeader(id, deadline));
   }
+}
+
+Task<Status> ShardCaller::EstablishLeader(ShardId id, TimePoint deadline) {
+  if (own_log_.Find(id) != nullptr || directory_.FindRoute(id)) {
+    co_return Status();
+  }
+  co_return co_await directory_.Establish(id, LeaderDirectory::Goal::kAnyLeader, deadline);
 }
 
 PeerRequest CreateShardRequest(const ShardId& shard, uint64_t try_id) {

@@ -15,6 +15,9 @@ class ShardCaller {
   // reply becomes the error.
   Task<Result<pb::Reply>> Call(PeerRequest& request, TimePoint deadline);
 
+  // Returns once this node leads the shard, or has a route to its leader.
+  Task<Status> EstablishLeader(ShardId id, TimePoint deadline);
+
  private:
   Task<Result<pb::Reply>> CallOnce(const ShardId& id, PeerRequest& request, TimePoint deadline);
 

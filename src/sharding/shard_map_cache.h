@@ -19,6 +19,11 @@ class ShardMapCache {
     return entry == maps_.end() ? pb::ShardMap::default_instance() : entry->second;
   }
 
+  bool HasSeveralShards(std::string_view namespace_name) const {
+    const pb::ShardMap& map = Get(namespace_name);
+    return GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1;
+  }
+
   void Update(std::string_view namespace_name, const pb::ShardMap& map) {
     if (GetCurrentGeneration(map) > GetCurrentGeneration(Get(namespace_name))) {
       if (maps_.size() >= kMaxMapCount) {

@@ -9,32 +9,44 @@
 namespace deed {
 namespace {
 
-// Of the target load. A join at least halves the shard count, and causes no split.
-constexpr double kMaxQuietFraction = 0.4;
+// A change moves most parts, so a smaller factor is not worth it.
+constexpr double kMinGrowthFactor = 1.25;
+// Of the target load. The count after a join does not cause a split, nor the reverse.
+constexpr double kMaxLoadFactor = 2;
+// A split starts once the excess over the threshold amounts to the threshold for this long. So a
+// large overload has little time to build a backlog, and a small one must last.
+constexpr std::chrono::duration<double> kMaxExcessDuration = 500ms;
 
 }  // namespace
 
-std::optional<uint32_t> ShardPolicy::AddSample(double load, uint32_t max_shard_count,
+std::optional<uint32_t> ShardPolicy::AddSample(ShardLoad sample, uint32_t max_shard_count,
                                                TimePoint now) {
+  const double served_load = sample.served * shard_count_;
+  const double load = std::max(served_load, sample.offered);
   // A burst within one interval ends before a split could help.
   const double sustained_load = std::min(load, std::exchange(previous_load_, load));
-  if (sustained_load > kMaxQuietFraction * tuning_.target_load) {
+  const double threshold = std::max(split_load_, kMaxLoadFactor * target_load_ * shard_count_);
+  const Duration interval = now - std::exchange(sample_time_, now);
+  excess_ = sustained_load > threshold
+                ? excess_ + (sustained_load / threshold - 1) * (interval / kMaxExcessDuration)
+                : 0;
+  if (kMaxLoadFactor * GetNeededCount(sustained_load) > shard_count_) {
     quiet_start_time_ = now;
     max_quiet_load_ = 0;
     const uint32_t count = std::min(GetNeededCount(load), max_shard_count);
-    return sustained_load > tuning_.split_load && count > shard_count_ ? std::optional(count)
-                                                                       : std::nullopt;
+    return excess_ >= 1 && count >= kMinGrowthFactor * shard_count_ ? std::optional(count)
+                                                                    : std::nullopt;
   }
   max_quiet_load_ = std::max(max_quiet_load_, sustained_load);
-  const uint32_t count = GetNeededCount(max_quiet_load_);
-  return now - quiet_start_time_ >= tuning_.join_delay && count < shard_count_
-             ? std::optional(count)
-             : std::nullopt;
+  return now - quiet_start_time_ >= join_delay_ ? std::optional(GetNeededCount(max_quiet_load_))
+                                                : std::nullopt;
 }
 
 uint32_t ShardPolicy::GetNeededCount(double load) const {
-  return static_cast<uint32_t>(
-      std::clamp<double>(std::ceil(load * shard_count_ / tuning_.target_load), 1, kMaxShardCount));
+  return kMaxLoadFactor * load <= split_load_
+             ? 1
+             : static_cast<uint32_t>(
+                   std::min<double>(std::ceil(load / target_load_), kMaxShardCount));
 }
 
 }  // namespace deed

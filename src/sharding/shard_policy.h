@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "deed/options.h"
+#include "leader/load_meter.h"
 #include "sharding/sharding_tuning.h"
 
 namespace deed {
@@ -11,20 +13,31 @@ namespace deed {
 // since names are hashed. It performs no I/O and proves nothing. See journal/shards.md.
 class ShardPolicy {
  public:
-  ShardPolicy(const ShardingTuning& tuning, uint32_t shard_count, TimePoint now)
-      : tuning_(tuning), shard_count_(shard_count), quiet_start_time_(now) {}
+  ShardPolicy(const NodeOptions& options, const ShardingTuning& tuning, uint32_t shard_count,
+              TimePoint now)
+      : split_load_(options.split_load),
+        target_load_(tuning.target_fraction * split_load_),
+        join_delay_(options.join_delay),
+        shard_count_(shard_count),
+        sample_time_(now),
+        quiet_start_time_(now) {}
 
   // Records the shard's load in the latest interval. Returns a better shard count, if there is one.
-  std::optional<uint32_t> AddSample(double load, uint32_t max_shard_count, TimePoint now);
+  std::optional<uint32_t> AddSample(ShardLoad sample, uint32_t max_shard_count, TimePoint now);
 
   uint32_t shard_count() const { return shard_count_; }
 
  private:
+  // `load` is that of the whole namespace, as are the members.
   uint32_t GetNeededCount(double load) const;
 
-  const ShardingTuning& tuning_;
+  const double split_load_;
+  const double target_load_;
+  const Duration join_delay_;
   const uint32_t shard_count_;
   double previous_load_ = 0;
+  TimePoint sample_time_;
+  double excess_ = 0;  // Of the current overload. A split starts at 1.
   TimePoint quiet_start_time_;
   double max_quiet_load_ = 0;
 };

@@ -14,15 +14,18 @@ struct ShardingTuning {
   // The leases of a listing's first try. Each further try doubles them.
   Duration drain_lease = 500ms;
   Duration pause_lease = 400ms;
+  // Between two published cuts of a busy namespace. Each delays its writes by about one store
+  // write, and a read-only node may wait this long for a listing.
+  Duration publication_interval = 15s;
 
-  // See ShardPolicy. A load is in operations per second.
-  Duration load_interval = 1s;
-  double split_load = 1500;
-  double target_load = 750;
-  Duration join_delay = 5min;
+  // See ShardPolicy.
+  Duration load_interval = 250ms;
+  // The load of each new shard, as a fraction of NodeOptions::split_load. Placement merges the logs
+  // of small shards where the network allows it, but cannot relieve a host of a large one.
+  double target_fraction = 0.2;
   uint32_t max_shards_per_server = 1;
-  // A split or a join stops the writes to a namespace while it moves all parts.
-  uint64_t max_moved_part_count = 200'000;
+  // A step of a split or a join stops the writes to a namespace while it moves these manifests.
+  uint64_t max_step_bytes = uint64_t{16} << 20;
 };
 
 }  // namespace deed

@@ -32,6 +32,7 @@ REQUIRED_COUNTS = (
     *(f"fault.{kind}" for kind in (*NODE_FAULTS, *CLIENT_FAULTS, "brownout")),
     *(f"store.{name}" for name in WRITE_FAULTS),
     *("deleted.pool/blobs/", "deleted.pool/logs/"),
+    *("shard.splits", "shard.joins", "shard.commits", "busy_table.commits", "busy_table.listings"),
 )
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import audit_workload as workload
 import harness
+from audit_busy_table import BusyTable
 from audit_clients import HttpClient, LibraryClient
 from audit_deployment import SETTLE_TIMEOUT_S, Deployment
 from audit_faults import Supervisor, run_store_faults
@@ -20,6 +21,9 @@ from audit_recorder import Recorder
 
 THREAD_COUNTS = {"http": 8, "s3": 5, "library": 6, "cli": 1}
 PROBE_TIMEOUT_S = 0.7
+SPLIT_LOAD = 40  # Between the loads of a busy table in its two phases.
+# By the client that loads them. The recorded clients use the first too, and may keep it split.
+BUSY_NAMESPACES = {"embedded-0": "audit-shared-0", "embedded-1": "audit-busy"}
 
 
 def set_on_sigterm(stop: threading.Event) -> None:
@@ -50,6 +54,7 @@ def run_server(deployment: Deployment, index: int) -> None:
     """Supervises a `deed node` until SIGTERM, and then kills it."""
     server_id, address = f"server-{index}", deployment.servers[index]
     settings = deployment.get_node_settings(server_id, address._replace(port=address.port + 2))
+    settings |= {"split-load": SPLIT_LOAD, "join-delay": 1}
     listen_address = deployment.get_listen_address(address)
     settings["listen"], settings["s3-listen"] = map(listen_address.format_endpoint, (0, 1))
     url = deployment.list_servers()[index].api_url
@@ -66,10 +71,12 @@ def run_load(recorder: Recorder, library: LibraryClient) -> None:
     probes: list[HttpClient | LibraryClient]
     probes = [HttpClient(server, token, PROBE_TIMEOUT_S) for server in recorder.servers]
     probes += [LibraryClient(library.server_id, library.socket_path, PROBE_TIMEOUT_S)] * 2
-    with ThreadPoolExecutor(len(interfaces) + len(probes) + 1) as executor:
+    with ThreadPoolExecutor(len(interfaces) + len(probes) + 2) as executor:
         futures = [executor.submit(recorder.run_multipart_client, next(generators))]
         futures += [executor.submit(recorder.run_client, i, next(generators)) for i in interfaces]
         futures += [executor.submit(recorder.run_probe, p, next(generators)) for p in probes]
+        if namespace := BUSY_NAMESPACES.get(library.server_id):
+            futures.append(executor.submit(BusyTable(recorder.deployment, namespace).run))
     for future in futures:
         future.result()
 

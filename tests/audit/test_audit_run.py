@@ -10,3 +10,4 @@ def test_clients_under_faults_observe_no_violation(tmp_path):
     assert report.violations == []
     for interface in ("http", "library", "s3"):
         assert report.counts[f"{interface}.put.committed"]
+    assert report.counts["shard.splits"] and report.counts["busy_table.listings"]

@@ -72,6 +72,7 @@ def run_cluster(scenario: Scenario, options: argparse.Namespace) -> Iterator[Loc
     # A node that is restarted without a route to the store exits after its timeout.
     arguments.append(f"--timeout={TIMEOUT_S}")
     arguments += ["--zonal-logs"] if scenario.has_zonal_logs else []
+    arguments += scenario.node_arguments
     try:
         if isinstance(cluster, NetworkCluster):
             cluster.start_in_namespaces(options.nodes, arguments)

@@ -72,6 +72,7 @@ class Scenario:
     actor_count: int = 0
     needs_network_namespaces: bool = False
     has_zonal_logs: bool = False
+    node_arguments: Sequence[str] = ()
 
 
 ACTOR_COUNT = 3
@@ -197,6 +198,19 @@ def create_process_scenario(node_count: int, duration_s: float, seed: int) -> Sc
     return Scenario(steps, expected_faults=[], has_healthy_nodes=False, actor_count=1)
 
 
+def create_shard_scenario(node_count: int, duration_s: float, seed: int) -> Scenario:
+    """Splits each table that has a few operations per second, and joins it in its next lull."""
+    steps = create_store_steps(duration_s, [(0.0, BROWNOUT | {"seed": seed})])
+    steps += create_process_steps(node_count, duration_s, seed)
+    return Scenario(
+        sorted(steps, key=lambda step: step.time_s),
+        expected_faults=["throttle"],
+        has_healthy_nodes=False,
+        actor_count=1,
+        node_arguments=("--split-load=6", "--join-delay=1"),
+    )
+
+
 def create_failover_scenario(node_count: int, duration_s: float, _seed: int) -> Scenario:
     actions = (Action.MEASURE_RESTART, Action.MEASURE_KILLED_LEADER, Action.MEASURE_PAUSED_LEADER)
     steps = [
@@ -289,6 +303,7 @@ SCENARIOS: dict[str, Callable[[int, float, int], Scenario]] = {
     "failover": create_failover_scenario,
     "partitions": create_partition_scenario,
     "processes": create_process_scenario,
+    "shards": create_shard_scenario,
     "store": create_store_scenario,
     "zonal": create_zonal_scenario,
 }

@@ -28,6 +28,12 @@ def test_store_faults_stop_and_seal_no_node(tmp_path):
     assert commit_counts.count(0) >= 5, "the outage did not reach the clients"
 
 
+def test_tables_keep_the_promises_while_they_are_split_and_joined(tmp_path):
+    result = run_scenario("shards", tmp_path, "--nodes=6", "--duration=20")
+    for name in ("splits", "joins", "commits"):
+        assert result["counters"][f"shard.{name}"] > 0, name
+
+
 def test_zonal_logs_keep_the_promises_at_slots_with_one_reachable_copy(tmp_path):
     result = run_scenario("zonal", tmp_path, "--nodes=6", "--duration=30")
     for name in ("quorum_segments", "disputed_reads", "standard_segments", "deferred_cleanups"):

@@ -189,7 +189,8 @@ class ClientAdmissionTest : public ::testing::Test {
 
   sim::Cluster cluster;
   sim::SimNode& node = cluster.StartNode("node");
-  AdmissionController admission{node.pool(), kTuning, /*buffer_limit_bytes=*/4000};
+  AdmissionController admission{node.pool(), kTuning, /*buffer_limit_bytes=*/4000,
+                                [](std::string_view name) { return name == "split"; }};
 };
 
 TEST_F(ClientAdmissionTest, NamespaceWithoutCreditsHoldsBackOnlyItsOwnClients) {
@@ -211,6 +212,14 @@ TEST_F(ClientAdmissionTest, NamespaceWithoutCreditsHoldsBackOnlyItsOwnClients) {
   cluster.scheduler().RunFor(1ms);
   EXPECT_TRUE(result.IsReady() && result.Get().ok());
   EXPECT_EQ(admission.GetStatus().reason, "");
+}
+
+TEST_F(ClientAdmissionTest, BacklogOfTheRootDoesNotDelayTheClientsOfASplitNamespace) {
+  const std::shared_ptr<CreditWindow> window = admission.GetWindow({"split"});
+  admission.ObeyGrant(CreateGrant(1, pb::Grant::CPU), *window);
+  const CreditWindow::Credit running(window, RequestKind::kPublish);
+  const CreditWindow::Credit waiting(window, RequestKind::kPublish);
+  EXPECT_EQ(AdmitPublish("split"), StatusCode::kOk);
 }
 
 TEST_F(ClientAdmissionTest, OneNamespaceHoldsOnlyAShareOfTheMemory) {

@@ -89,11 +89,9 @@ TEST_F(FeedTest, RelaysServeMostNodesWithoutReadingTheStore) {
 }
 
 TEST_F(FeedTest, ContinuesAcrossSplitAndJoin) {
-  ShardingTuning& tuning = cluster.default_config().tuning.sharding;
   cluster.default_config().options.max_shard_count = 3;
-  tuning.split_load = 50;
-  tuning.target_load = 25;
-  tuning.join_delay = 5s;
+  cluster.default_config().options.split_load = 50;
+  cluster.default_config().options.join_delay = 5s;
   StartNodes(3);
   FollowOnAllNodes();
   RunLoad(5s);

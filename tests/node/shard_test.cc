@@ -1,11 +1,14 @@
-// What callers see of a namespace that is split and joined (S40-S45), on virtual time.
+// What callers see of a namespace that is split and joined (S40-S46), on virtual time.
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "catalog/version.h"
 #include "cluster_fixture.h"
+#include "sharding/shard_policy.h"
 
 namespace deed {
 namespace {
@@ -17,12 +20,12 @@ constexpr size_t kNodeCount = 4;
 constexpr size_t kPartCount = 20;
 
 struct ShardTest : testing::Test {
-  ShardTest() {
+  explicit ShardTest(uint64_t max_step_bytes = ShardingTuning().max_step_bytes) {
     ShardingTuning& tuning = cluster.default_config().tuning.sharding;
+    tuning.max_step_bytes = max_step_bytes;
     cluster.default_config().options.max_shard_count = kNodeCount;
-    tuning.split_load = 50;
-    tuning.target_load = 25;
-    tuning.join_delay = 60s;
+    cluster.default_config().options.split_load = 50;
+    cluster.default_config().options.join_delay = 60s;
     for (size_t index = 0; index < kNodeCount; ++index) {
       nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
     }
@@ -184,6 +187,41 @@ TEST_F(ShardTest, AnAbortRefusesTheOperationWhateverItsName) {
   }
 }
 
+TEST_F(ShardTest, AllTriesOfAnAbortedOperationHaveTheSameEvidence) {
+  SplitUnderLoad();
+  for (const std::string& name : names) {
+    const OperationRequest request{"t", nodes[2]->core().CreateOperationId()};
+    const Outcome abort = ExpectOutcome(nodes[2]->Run(nodes[2]->core().AbortOperation(request)));
+    ASSERT_TRUE(abort.evidence);
+    for (const Outcome& repeated :
+         {ExpectOutcome(nodes[0]->Run(nodes[0]->core().WaitForOperation(request))),
+          ExpectOutcome(nodes[1]->Run(nodes[1]->core().AbortOperation(request))),
+          Commit(*nodes[3], {{CreatePut(*nodes[3], "t", "new " + name)}, request.operation_id})}) {
+      EXPECT_THAT(repeated, IsRefused(Reason::kAborted));
+      EXPECT_EQ(repeated.evidence.value_or(Evidence()).segment_key, abort.evidence->segment_key);
+    }
+  }
+}
+
+TEST_F(ShardTest, AReadOnlyNodeListsANamespaceThatKeepsChanging) {
+  SplitUnderLoad();
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  const BackgroundLoad load(*nodes[1], "t");
+  cluster.scheduler().RunFor(20s);
+  for (const std::string name : {"p_first", "p_second"}) {
+    ASSERT_THAT(Publish(*nodes[2], "t", name), IsCommitted());
+    names.push_back(name);
+    EXPECT_EQ(ReadPages(reader, ListPage(reader, {.prefix = "p", .limit = 3})), names);
+  }
+  EXPECT_EQ(load.failed_count(), 0);
+}
+
+TEST_F(ShardTest, AnIdleNamespacePublishesNoCuts) {
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(50s);
+  EXPECT_EQ(GetCounter("shard.published_cuts") + GetCounter("shard.failed_publications"), 0);
+}
+
 TEST_F(ShardTest, ASnapshotAndADropCoverAllShards) {
   SplitUnderLoad();
   cluster.scheduler().RunFor(1s);
@@ -224,6 +262,94 @@ TEST_F(ShardTest, AListingPrefixDoesNotShowInternalParts) {
   SplitUnderLoad();
   EXPECT_THAT(ReadPages(*nodes[0], ListPage(*nodes[0], {.prefix = std::string(1, '\0')})),
               ElementsAre());
+}
+
+// A step moves a few hundred parts.
+struct SteppedShardTest : ShardTest {
+  SteppedShardTest() : ShardTest(/*max_step_bytes=*/40'000) {}
+
+  // Returns each part's name and version.
+  std::set<std::string> ListVersions(const std::string& prefix) {
+    const Result<PartPage> page = ListPage(*nodes[2], {.prefix = prefix, .limit = 10'000});
+    std::set<std::string> versions;
+    std::set<std::optional<uint64_t>> indexes;
+    for (const PartInfo& part : page->parts) {
+      versions.insert(part.name + " " + part.version);
+      EXPECT_TRUE(indexes.insert(ParseVersionIndex(part.version)).second) << part.version;
+    }
+    return versions;
+  }
+
+  void AddParts(size_t part_count) {
+    Transaction transaction;
+    for (size_t index = 0; index < part_count; ++index) {
+      transaction.mutations.emplace_back(CreatePut(*nodes[0], "t", fmt::format("a{}", index)));
+    }
+    EXPECT_THAT(Commit(*nodes[0], std::move(transaction)), IsCommitted());
+  }
+};
+
+TEST_F(SteppedShardTest, ALargeNamespaceIsSplitInShortStepsAndStaysSplit) {
+  AddParts(2000);
+  const std::set<std::string> versions = ListVersions("a");
+  {
+    const BackgroundLoad load(*nodes[1], "t");
+    for (int second = 0; second < 30; ++second) {
+      cluster.scheduler().RunFor(1s);
+      ASSERT_EQ(ListVersions("a"), versions);
+    }
+    EXPECT_LT(load.max_latency(), 1s);
+    EXPECT_EQ(load.failed_count(), 0);
+  }
+  EXPECT_GT(GetCounter("shard.further_steps"), 5);
+  cluster.scheduler().RunFor(150s);
+  EXPECT_EQ(GetCounter("shard.joins"), 0);
+  EXPECT_THAT(ListVersions(""), IsSupersetOf(versions));
+}
+
+TEST_F(SteppedShardTest, AJoinInStepsKeepsAllVersions) {
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(2s);
+  const std::set<std::string> versions = ListVersions("");
+  const uint64_t step_count = GetCounter("shard.further_steps");
+  WaitForJoin();
+  EXPECT_GT(GetCounter("shard.further_steps"), step_count);
+  EXPECT_EQ(ListVersions(""), versions);
+}
+
+TEST(ShardPlacementTest, NewShardsGoToTheOtherHosts) {
+  sim::Cluster cluster;
+  cluster.default_config().options.max_shard_count = 3;
+  cluster.default_config().options.split_load = 50;
+  std::vector<sim::SimNode*> nodes;
+  for (size_t index = 0; index < 16; ++index) {
+    nodes.push_back(&cluster.StartNode(fmt::format("host{}:{}", index / 4, index)));
+  }
+  cluster.scheduler().RunFor(10s);
+  const BackgroundLoad load(*nodes[0], "t");
+  cluster.scheduler().RunUntil([&] { return cluster.GetCounters().at("shard.splits") > 0; });
+  std::vector<size_t> shard_counts(4);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    shard_counts[index / 4] += nodes[index]->core().GetStatus().led_namespaces.size();
+  }
+  EXPECT_THAT(shard_counts, ElementsAre(1, 1, 1, 1));  // The root stays on the first.
+}
+
+TEST(ShardPolicyTest, ASplitIsSizedByTheOfferedLoad) {
+  ShardPolicy policy(NodeOptions(), ShardingTuning(), /*shard_count=*/1, {});
+  const ShardLoad load{.served = 6000, .offered = 30'000};
+  EXPECT_EQ(policy.AddSample(load, 256, TimePoint(250ms)), std::nullopt);
+  EXPECT_EQ(policy.AddSample(load, 256, TimePoint(500ms)), 100);
+  EXPECT_EQ(policy.AddSample(load, 30, TimePoint(750ms)), 30);
+}
+
+TEST(ShardPolicyTest, ASmallOverloadMustLastForSeconds) {
+  ShardPolicy policy(NodeOptions(), ShardingTuning(), /*shard_count=*/1, {});
+  const ShardLoad load{.served = 1650};
+  for (TimePoint time; time < TimePoint(4s); time += 250ms) {
+    EXPECT_EQ(policy.AddSample(load, 256, time), std::nullopt);
+  }
+  EXPECT_EQ(policy.AddSample(load, 256, TimePoint(6s)), 6);
 }
 
 }  // namespace
