@@ -45,3 +45,19 @@ which gave 372 ms while the moves last. The 300-node row above predates that lim
 The worst window has a p99 of 412 ms, against 300. A move stops its table for the release (a PUT), the read of the last segments
 (two or three GETs) and the binding (a PUT), about 250 ms, and the commit follows. On six nodes one move affects a third of all
 calls. If the reply to the release carried the last records, the two PUTs would remain: 135 ms. That needs a new safety rule, and was not built.
+
+With 90 nodes, of which a machine has 10, the worst window has 293 ms.
+
+## Missed: store requests during a partition
+
+In `partition`, 1% of the publishes race from another node, so every table has writers on both sides. Its leader changes
+sides every few seconds, and each receiver reads the tail of the other side's log. The store gets five to seven times its usual
+requests, against a target of 1.5, and nine in ten are those reads. A move needs two PUTs and a read of the release, so the floor is above 1.
+
+| Change | Result |
+|---|---|
+| Keep a log's tail for 3 s after its last use | No gain |
+| Read ahead by the expected number of new segments | No gain |
+| Grow the read-ahead of later walks by one slot at a time | 5.6 to 4.0 times, but every move took longer. Reverted, since p99 comes first. |
+
+With six nodes the slowest call takes 3.1 to 4.4 s, and with 30 nodes 9.8 s, against a target of 3 s.

@@ -68,3 +68,37 @@ Main's healthy runs cost $1.22 to $1.27 of requests and $0.39 to $0.40 of transf
 
 At this size a second has only 4,000 publishes, and one slow second resets `usual_p99_after_end_s`: the brownout got 22 s
 from a single second at 478 ms. The recovery times in the manual are the first second that met the limit, from the timeline.
+
+## Repeats and fewer logs on the fleet
+
+Both won in the simulator and on one machine, and both collapsed the fleet. Each row is one run of 15 to 30 s at the full
+rate, without a violation. *Transit* is the time that a call to a peer spends outside both nodes.
+
+| Nodes | Repeats | Leaders | Publish p50 / p99 | $ per million | Transit p50 / p99 |
+|---|---|---|---|---|---|
+| 30 | Always | Fewer logs | Collapsed | | |
+| 30 | None | Fewer logs, two runs | 114 / 305 and 112 / 305 | 0.67 and 0.73 | 4 / 19 and 3 / 17 |
+| 30 | None | At their writers | 98 / 213 | 1.87 | 4 / 23 |
+| 300 | Always | Fewer logs | Collapsed | | |
+| 300 | None | Fewer logs | 182 / 17,177 | 0.90 | 15 / 528 |
+| 300 | None | Logs of a third of that capacity | 112 / 290 once; collapsed twice | 1.09 | 8 / 54 |
+| 300 | None | At their writers | 101 / 266 | 1.98 | 7 / 37 |
+
+### The roofline of this network
+
+A machine's tunnel saturates at 150 to 200 MB/s. The workload itself needs about 120 MB/s per machine: 60 KB of uploads per
+part, the forwarded operations and the reads. Two repeats add 130 MB/s. A log of 700 parts/s receives and uploads 40 MB/s each, and placement does not know
+which nodes share a machine, so some machines get several. The targets of 85 / 150 ms and $0.70 need one or the other, and
+so cannot be met on this network. A server with 10 Gbit/s has six times the room.
+
+So both mechanisms now depend on one signal, the share of calls to peers that the network delays by 5 ms.
+Repeats shrink at once. Logs merge only after a minute without such delays, since a merge is slow to undo.
+
+| Signal | Result |
+|---|---|
+| Large writes take twice as long as small ones | Alone, it came too late: the fleet had collapsed. It remains for a node without peers. |
+| More than one delayed call a second | A busy thread delays that many. One of three simulated brownouts lost its repeats (p99 407 ms). |
+| Also more than 3% of the calls (kept) | That seed has 333 ms, and the other two 274 and 258. |
+
+A busy log that cannot repeat sends at most every 0.9 median latencies instead of 0.43. In the simulator, with leaders at their
+writers, that changed 87 / 186 ms at $1.99 to 88 / 184 ms at $1.49. Applied to every log without repeats, it delayed a failover by about 100 ms.
