@@ -26,7 +26,9 @@ Rejected without being built:
 | A request with a wall-clock time | One wrong clock would enter `gc/state`. |
 
 A request is confirmed by two consecutive cuts. One cut can read the head of a shard's new leader before the move, and that
-of its old leader after it. The rule deletes nothing by itself: it only adds relocations, which S23 covers.
+of its old leader after it. A split or a rename also moves a part to a log that may have reported the request, and the simulator
+found an erasure that succeeded although such a part kept its segment. Withdrawing the report until the object is repacked is
+not enough, since a part could change logs in every round. So the receiver withholds it from the next cut. The rule deletes nothing by itself: it only adds relocations, which S23 covers.
 
 ## Measurements
 

@@ -41,6 +41,10 @@ bool Checkpointer::IsCheckpointDue() const {
 }
 
 Task<bool> Checkpointer::DetectDamage(TimePoint deadline) {
+  // The next checkpoint builds on the latest one, so that is the one to verify.
+  if (latest_.number() != session_.head().value().checkpoint_number()) {
+    std::ignore = co_await Checkpoint(deadline);
+  }
   const uint64_t number = session_.head().value().checkpoint_number();
   const Status status =
       number == 0 ? Status() : co_await VerifyCheckpoint(pool_, session_.log(), number, deadline);
@@ -81,7 +85,7 @@ Task<Status> Checkpointer::RunCheckpoint() {
     input.unindexed_names = std::move(unindexed_names_);
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
-  pb::ErasureReport report = session_.erasure().EndCheckpoint(latest_);
+  pb::ErasureReport report = session_.erasure().EndCheckpoint(latest_, epoch);
   if (!unpruned_terms_.empty()) {
     report.clear_request_number();  // S36: a marker may still hold parts that are removed.
   }

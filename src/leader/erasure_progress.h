@@ -28,6 +28,14 @@ class ErasureProgress {
   // For the adoption of a shard, whose objects the repacker has not seen.
   void ResetRepackedRequest() { repacked_request_number_ = 0; }
 
+  // For an object that a record brings from another log, while this log has `min_epoch`. The other
+  // may report the request at once, and a cut may already have this log's report. So the next cut
+  // gets none, however soon the object is repacked.
+  void RecordImportedObject(uint64_t min_epoch) {
+    repacked_request_number_ = 0;
+    min_report_epoch_ = min_epoch + 2;
+  }
+
   // Decides whether the checkpoint that starts now rewrites all snapshots.
   void BeginCheckpoint(TimePoint now) {
     if (now >= rewrite_time_ || repacked_request_number_ > rewritten_request_number_) {
@@ -37,13 +45,14 @@ class ErasureProgress {
     }
   }
 
-  // Returns the report for a head that names `checkpoint`.
-  pb::ErasureReport EndCheckpoint(const pb::Checkpoint& checkpoint) {
+  // Returns the report for a head that names `checkpoint` and `min_epoch`.
+  pb::ErasureReport EndCheckpoint(const pb::Checkpoint& checkpoint, uint64_t min_epoch) {
     is_rewriting_ = false;
     pb::ErasureReport report;
     report.set_unerased_bytes(unerased_bytes_);
     // A released term stays until its successor's head has named a checkpoint with its parts.
-    if (std::ranges::none_of(checkpoint.terms(), &pb::Checkpoint::TermState::is_released)) {
+    if (min_epoch >= min_report_epoch_ &&
+        std::ranges::none_of(checkpoint.terms(), &pb::Checkpoint::TermState::is_released)) {
       report.set_request_number(std::min(repacked_request_number_, rewritten_request_number_));
     }
     return report;
@@ -57,6 +66,7 @@ class ErasureProgress {
   uint64_t repacked_request_number_ = 0;
   uint64_t rewritten_request_number_ = 0;
   uint64_t unerased_bytes_ = 0;
+  uint64_t min_report_epoch_ = 0;
   bool is_rewriting_ = false;
 };
 

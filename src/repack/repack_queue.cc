@@ -30,7 +30,7 @@ RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, Duration erasu
       erasure_period_(erasure_period),
       tuning_(tuning) {}
 
-void RepackQueue::MarkChanged(const SpanChange& change) {
+bool RepackQueue::MarkChanged(const SpanChange& change) {
   const std::string object_id(change.span.object_id);
   const auto [position, is_new] = entries_.try_emplace(object_id);
   Entry& entry = position->second;
@@ -45,6 +45,7 @@ void RepackQueue::MarkChanged(const SpanChange& change) {
   RemoveCandidate(object_id, entry);
   // TakeDueReviews postpones an earlier review, which keeps that work off the commit path.
   SetReviewTime(object_id, entry, std::min(entry.review_time, entry.change_time + settle_delay_));
+  return is_new && entry.is_requested;
 }
 
 bool RepackQueue::HasDueReviews(TimePoint due_time) const {

@@ -39,7 +39,8 @@ class RepackQueue {
   RepackQueue(Runtime& runtime, Duration settle_delay, Duration erasure_period,
               const RepackTuning& tuning);
 
-  void MarkChanged(const SpanChange& change);
+  // Returns true if the change adds an object that predates the active erasure request.
+  bool MarkChanged(const SpanChange& change);
 
   // Both Take methods schedule another review of the objects that they return, with exponential
   // backoff, so a caller that fails need not report it.

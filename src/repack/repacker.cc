@@ -44,7 +44,7 @@ class LogRepacker {
         store_(runtime_, pool.store),
         pool_(pool.CreateBackgroundAccess(store_)),
         queue_(runtime_, settle_delay_, options.erasure_period, tuning_),
-        table_(runtime_, session, std::bind_front(&RepackQueue::MarkChanged, &queue_)),
+        table_(runtime_, session, std::bind_front(&LogRepacker::RecordChange, this)),
         index_cache_(pool_, kIndexCacheBytes),
         relocator_(pool_, tuning, session, epochs, holds, references) {
     session_.erasure().Start(runtime_.GetTime(), options.erasure_period);
@@ -72,6 +72,12 @@ class LogRepacker {
   }
 
  private:
+  void RecordChange(const SpanChange& change) {
+    if (queue_.MarkChanged(change) && change.cause == SpanChange::Cause::kRecord) {
+      session_.erasure().RecordImportedObject(session_.min_epoch());
+    }
+  }
+
   Task<Status> RunPass() {
     std::optional<CommittedIndex> index;
     const TimePoint start_time = runtime_.GetTime();

@@ -202,6 +202,29 @@ TEST_F(RepackTest, ARequestErasesASegmentThatSeveralLeadersShare) {
   ExpectFiles(first, "survivor", MakeFiles("survivor"), "backup");
 }
 
+TEST_F(RepackTest, ARequestFollowsAPartIntoALogThatHasReportedIt) {
+  options().collector.retention = 60min;
+  sim::SimNode& first = cluster_.StartNode("a");
+  options().collector.is_enabled = false;
+  sim::SimNode& second = cluster_.StartNode("b");
+  PublishSparseSegment(first, {"survivor"}, 1);
+  Commit(second, Put{"other", "part", *second.Run(second.StageFiles(MakeFiles("part")))});
+  RunFor(20s);
+
+  const auto report = SpawnFuture(first.tasks(), first.core().EraseGarbage(0s, GetDeadline(5min)));
+  RunUntilPackIsWritten(first, 20s);
+  RunFor(15s);
+  second.store().SetInterceptor([this, end_time = GetDeadline(60s)](const sim::StoreEvent& event) {
+    return event.key.starts_with("packs/") ? std::max(Duration::zero(), end_time - GetDeadline({}))
+                                           : Duration::zero();
+  });
+  Commit(second, Rename{"table", "survivor", "survivor", "other"});
+  ASSERT_TRUE(first.Run(report.Wait(GetDeadline(5min))));
+  ASSERT_TRUE(report.Get().ok()) << report.Get().status().message();
+  EXPECT_THAT(FindKeysContaining("survivor-garbage-1aaa"), IsEmpty());
+  ExpectFiles(first, "survivor", MakeFiles("survivor"), "other");
+}
+
 TEST_F(RepackTest, ARequestNamesTheServerThatCannotErase) {
   sim::SimNode& node = cluster_.StartNode("holder");
   PublishSparseSegment(node, {"damaged"});
