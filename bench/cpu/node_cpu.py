@@ -25,7 +25,6 @@ from processes import JsonObject, NodeProcess, Process
 
 PERF_TRY_COUNT = 3
 RAMP_S = 4
-WARMUP_S = RAMP_S + 2
 REPORTED_COUNTER_PREFIXES = ("net.", "store.", "log.segments", "attempt.hedged", "node.payloads")
 
 
@@ -34,7 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--nodes", type=int, default=6)
     add("--rate", type=float, default=800, help="parts per second of all nodes")
-    add("--duration", type=int, default=6, help="measured seconds")
+    add("--duration", type=int, default=6, help="seconds of timing, and then of tracing")
+    add("--warmup", type=int, default=RAMP_S + 2, help="seconds; the logs are merged after 60")
     add("--workload", default="{}", help="JSON changes to the reference workload")
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="has deed and deed-emulator")
     add("--node-bin-directory", type=Path, help="has another version of deed for the nodes")
@@ -81,7 +81,7 @@ def build_generator_command(
 ) -> list[str]:
     (directory / "workload.json").write_text(options.workload)
     command = [str(options.bin_directory / "deed"), "bench", "--json", f"--rate={options.rate}"]
-    command += [f"--duration={WARMUP_S + options.duration + 1}", "--verify-parts=100"]
+    command += [f"--duration={options.warmup + 2 * options.duration + 1}", "--verify-parts=100"]
     command += [f"--workload={directory}/workload.json", f"--publishes={directory}/publishes.csv"]
     command += ["--settle-timeout=5", "--verify-timeout=5"]
     for second in range(RAMP_S):
@@ -111,7 +111,7 @@ def run_perf(arguments: list[str]) -> str:
 
 
 def count_events(options: argparse.Namespace, nodes: list[NodeProcess]) -> dict[str, int]:
-    """Blocks for the measured period."""
+    """Blocks for `options.duration`. Tracing uses the nodes' CPU time, so it has its own period."""
     target = ["-p", ",".join(str(node.description["pid"]) for node in nodes)]
     target += ["--", "sleep", str(options.duration)]
     if options.profile:
@@ -119,14 +119,14 @@ def count_events(options: argparse.Namespace, nodes: list[NodeProcess]) -> dict[
         return {}
     events = ["-e", "raw_syscalls:sys_enter", "-e", "sched:sched_switch"]
     output = run_perf(["stat", "-x,", *events, "--filter", "prev_state == 1", *target])
-    counts = [int(line.partition(",")[0]) for line in output.splitlines()]
+    counts = [int(line.partition(",")[0]) for line in output.splitlines() if "," in line]
     return dict(zip(("system_calls", "wakeups"), counts, strict=True))
 
 
-def compute_latencies(path: Path) -> JsonObject:
+def compute_latencies(path: Path, warmup_s: int) -> JsonObject:
     rows = [line.split(",") for line in path.read_text().splitlines()]
     start, latency = rows[0].index("start_ms"), rows[0].index("latency_ms")
-    latencies = sorted(int(row[latency]) for row in rows[1:] if int(row[start]) >= WARMUP_S * 1000)
+    latencies = sorted(int(row[latency]) for row in rows[1:] if int(row[start]) >= warmup_s * 1000)
     return {f"publish_p{p}_ms": latencies[len(latencies) * p // 100] for p in (50, 99)}
 
 
@@ -139,11 +139,12 @@ def measure_nodes(options: argparse.Namespace, directory: Path) -> JsonObject:
             stdout=subprocess.PIPE,
         )
         stack.callback(generator.kill)
-        time.sleep(WARMUP_S)
+        time.sleep(options.warmup)
         before, start_time = [sample_node(access, node) for node in nodes], time.monotonic()
-        events = count_events(options, nodes)
+        time.sleep(options.duration)
         after, duration_s = [sample_node(access, node) for node in nodes], time.monotonic()
         duration_s -= start_time
+        events = count_events(options, nodes)
         report = json.loads(generator.communicate()[0])
     total = sum((end - start for start, end in zip(before, after, strict=True)), Counter[str]())
     part_count = options.rate * duration_s
@@ -154,7 +155,7 @@ def measure_nodes(options: argparse.Namespace, directory: Path) -> JsonObject:
         "busiest_thread_utilization": max(thread_times_ns) / 1e9 / duration_s,
     }
     figures |= {f"{k}_per_part": n / options.rate / options.duration for k, n in events.items()}
-    figures |= compute_latencies(directory / "publishes.csv")
+    figures |= compute_latencies(directory / "publishes.csv", options.warmup)
     figures |= {name: report[name] for name in ("violation_count", "unresolved_count")}
     for name in sorted(total):
         if name.startswith(REPORTED_COUNTER_PREFIXES):
