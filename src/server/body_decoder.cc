@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "deed/limits.h"
+#include "server/tar/plain_tar.h"
 
 namespace deed {
 namespace {
@@ -14,11 +15,9 @@ constexpr size_t kEventCostBytes = 512;
 }  // namespace
 
 BodyDecoder::BodyDecoder(AsyncPartWriter writer, std::optional<std::string_view> file_path)
-    : writer_(std::move(writer)) {
+    : writer_(std::move(writer)), is_tar_(!file_path) {
   if (file_path) {
     std::ignore = writer_.BeginFile(*file_path);  // The writer repeats an error.
-  } else {
-    tar_reader_ = TarReader::Create([this] { return TakeInput(); });
   }
 }
 
@@ -27,7 +26,7 @@ void BodyDecoder::AddInput(Cord piece, bool is_last) {
   is_input_complete_ = is_last;
 }
 
-size_t BodyDecoder::GetLookAheadBytes() const { return tar_reader_ ? kMaxTarHeaderBytes : 1; }
+size_t BodyDecoder::GetLookAheadBytes() const { return is_tar_ ? kMaxTarHeaderBytes : 1; }
 
 Result<BodyDecoder::State> BodyDecoder::Decode(size_t max_bytes) {
   for (size_t decoded_bytes = 0;; decoded_bytes += kEventCostBytes) {
@@ -76,8 +75,20 @@ Result<std::string_view> BodyDecoder::TakeInput() {
   return chunk;
 }
 
+std::unique_ptr<TarReader> BodyDecoder::CreateTarReader() {
+  if (const auto archive = later_input_.TryFlat(); archive && is_input_complete_) {
+    if (std::unique_ptr<TarReader> reader = TryCreatePlainTarReader(ToStdView(*archive))) {
+      return reader;
+    }
+  }
+  return TarReader::Create([this] { return TakeInput(); });
+}
+
 Result<FileEvent> BodyDecoder::ReadEvent() {
-  if (tar_reader_) {
+  if (is_tar_) {
+    if (tar_reader_ == nullptr) {
+      tar_reader_ = CreateTarReader();
+    }
     return tar_reader_->ReadEvent();
   }
   DEED_ASSIGN_OR_RETURN(const std::string_view bytes, TakeInput());

@@ -41,17 +41,19 @@ class BodyDecoder {
 
  private:
   Result<std::string_view> TakeInput();
+  std::unique_ptr<TarReader> CreateTarReader();
   Result<FileEvent> ReadEvent();
   Status AddToPartSize(uint64_t size);
 
   AsyncPartWriter writer_;
+  bool is_tar_;
   // The previous result of TakeInput is the first `taken_bytes_` of `open_input_`, which AddInput
   // therefore must not change.
   Cord open_input_;
   size_t taken_bytes_ = 0;
   Cord later_input_;
   bool is_input_complete_ = false;
-  std::unique_ptr<TarReader> tar_reader_;  // Null for a single file.
+  std::unique_ptr<TarReader> tar_reader_;  // Null before the first event of an archive.
   std::string_view unwritten_bytes_;
   StagedPart part_;
 };

@@ -10,6 +10,7 @@
 #include "net/stream.h"
 #include "runtime/event_loop.h"
 #include "s3_server/aws_chunked_decoder.h"
+#include "server/tar/plain_tar.h"
 #include "server/tar/tar_reader.h"
 #include "server/tar/tar_writer.h"
 #include "tests/fuzz/fuzz_target.h"
@@ -132,8 +133,10 @@ Status FuzzTar(std::string_view input) {
   RepairTarChecksums(archive);
   std::string_view remaining = archive;
   CheckingSink sink;
-  DEED_RETURN_IF_ERROR(
-      ReadTar([&]() -> Result<std::string_view> { return TakePiece(remaining, 1500); }, sink));
+  const Status status =
+      ReadTar([&]() -> Result<std::string_view> { return TakePiece(remaining, 1500); }, sink);
+  DEED_CHECK(status.ok() || TryCreatePlainTarReader(archive) == nullptr);
+  DEED_RETURN_IF_ERROR(status);
   DEED_CHECK(sink.remaining_bytes() == 0);
   return {};
 }

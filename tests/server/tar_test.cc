@@ -1,13 +1,16 @@
 #include <archive.h>
 #include <archive_entry.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <clocale>
 #include <map>
+#include <numeric>
 #include <string>
 
 #include "server/batch_forwarding.h"
+#include "server/tar/plain_tar.h"
 #include "server/tar/tar_reader.h"
 #include "server/tar/tar_writer.h"
 
@@ -85,6 +88,71 @@ std::string WriteForeignTar(const char* format, const std::string& path, const s
   archive_entry_free(entry);
   archive_write_free(writer);
   return output.substr(0, size);
+}
+
+// Returns nullopt if the fast path leaves `archive` to libarchive.
+std::optional<Files> ExtractPlain(std::string_view archive) {
+  const std::unique_ptr<TarReader> reader = TryCreatePlainTarReader(archive);
+  if (reader == nullptr) {
+    return std::nullopt;
+  }
+  MemorySink sink;
+  EXPECT_TRUE(ReadTar(*reader, sink).ok());
+  return sink.files;
+}
+
+void RepairFirstChecksum(std::string& archive) {
+  archive.replace(148, 8, 8, ' ');
+  const std::string_view header = std::string_view(archive).substr(0, kTarBlockBytes);
+  const unsigned sum = std::accumulate(header.begin(), header.end(), 0U,
+                                       [](unsigned total, uint8_t byte) { return total + byte; });
+  archive.replace(148, 7, fmt::format("{:06o}{}", sum, '\0'));
+}
+
+void ExpectAgreementWithLibarchive(std::string_view archive) {
+  if (const std::optional<Files> files = ExtractPlain(archive)) {
+    const Result<Files> expected = Extract(archive);
+    ASSERT_TRUE(expected.ok()) << expected.status().message();
+    EXPECT_EQ(*files, *expected);
+  }
+}
+
+TEST(PlainTarTest, ReadsRegularFilesWithOneHeader) {
+  const Files files = {
+      {"a", ""}, {"données/列", "x"}, {std::string(100, 'p'), std::string(513, 'c')}};
+  EXPECT_EQ(ExtractPlain(WriteTar(files)), files);
+  EXPECT_EQ(ExtractPlain(WriteForeignTar("ustar", "a/b", "xyz")), (Files{{"a/b", "xyz"}}));
+  EXPECT_EQ(ExtractPlain(WriteTar({})), *Extract(WriteTar({})));
+}
+
+TEST(PlainTarTest, LeavesOtherArchivesToLibarchive) {
+  const std::string long_path = std::string(90, 'd') + "/" + std::string(90, 'f');
+  for (const std::string& archive :
+       {WriteTar({{long_path, "x"}}), WriteTar({{"./a", "x"}}), WriteTar({{"../a", "x"}}),
+        WriteForeignTar("ustar", long_path, "x"), WriteForeignTar("pax", "a", "x"),
+        WriteTar({{"a", "x"}}) + WriteTar({{"b", "y"}})}) {
+    EXPECT_EQ(ExtractPlain(archive), std::nullopt);
+  }
+  const std::string archive = WriteTar({{"a", "x"}, {"b", "y"}});
+  for (size_t size = 0; size < archive.size(); ++size) {
+    EXPECT_EQ(ExtractPlain(archive.substr(0, size)), std::nullopt) << size;
+  }
+}
+
+TEST(PlainTarTest, AgreesWithLibarchiveAfterAnyHeaderByteChanges) {
+  for (const std::string& original :
+       {WriteTar({{"ab", "xyz"}, {"c", "w"}}), WriteForeignTar("ustar", "ab", "xyz")}) {
+    for (size_t offset = 0; offset < kTarBlockBytes; ++offset) {
+      for (const char byte : std::string("0145789 /.-\\LSx\n\x80\xff") + '\0') {
+        SCOPED_TRACE(fmt::format("offset {}, byte {:#x}", offset, static_cast<uint8_t>(byte)));
+        std::string archive = original;
+        archive[offset] = byte;
+        ExpectAgreementWithLibarchive(archive);
+        RepairFirstChecksum(archive);
+        ExpectAgreementWithLibarchive(archive);
+      }
+    }
+  }
 }
 
 TEST(TarTest, RoundTripsAnyPathLengthWithThePredictedSize) {

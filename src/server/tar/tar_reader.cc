@@ -230,6 +230,10 @@ std::unique_ptr<TarReader> TarReader::Create(ByteSource source) {
 
 Status ReadTar(const ByteSource& source, FileSink& sink) {
   LibarchiveTarReader reader(std::cref(source));
+  return ReadTar(reader, sink);
+}
+
+Status ReadTar(TarReader& reader, FileSink& sink) {
   while (true) {
     DEED_ASSIGN_OR_RETURN(const FileEvent event, reader.ReadEvent());
     if (event.kind == FileEvent::Kind::kEnd) {

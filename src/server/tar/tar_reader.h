@@ -42,5 +42,6 @@ class TarReader {
 
 // Passes all files of an archive to `sink`. Fails like TarReader, or with the error of `sink`.
 Status ReadTar(const ByteSource& source, FileSink& sink);
+Status ReadTar(TarReader& reader, FileSink& sink);
 
 }  // namespace deed

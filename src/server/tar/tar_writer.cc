@@ -15,10 +15,6 @@ namespace {
 // A longer path is stored in an extra entry before the file's header.
 constexpr size_t kMaxHeaderPathBytes = 100;
 
-uint64_t RoundUpToBlock(uint64_t size) {
-  return (size + kTarBlockBytes - 1) / kTarBlockBytes * kTarBlockBytes;
-}
-
 }  // namespace
 
 TarWriter::TarWriter() : archive_(archive_write_new()) {
@@ -86,9 +82,9 @@ uint64_t GetTarSize(std::span<const FileInfo> files) {
   uint64_t size = 2 * kTarBlockBytes;
   for (const FileInfo& file : files) {
     if (file.path.size() > kMaxHeaderPathBytes) {
-      size += kTarBlockBytes + RoundUpToBlock(file.path.size() + 1);
+      size += kTarBlockBytes + RoundUpToTarBlock(file.path.size() + 1);
     }
-    size += kTarBlockBytes + RoundUpToBlock(file.size);
+    size += kTarBlockBytes + RoundUpToTarBlock(file.size);
   }
   return size;
 }

@@ -15,6 +15,10 @@ namespace deed {
 
 inline constexpr uint64_t kTarBlockBytes = 512;
 
+constexpr uint64_t RoundUpToTarBlock(uint64_t size) {
+  return (size + kTarBlockBytes - 1) / kTarBlockBytes * kTarBlockBytes;
+}
+
 // Encodes files as a GNU tar archive, the dialect that stores any path as its raw bytes. Equal
 // files give equal archives.
 class TarWriter final : public FileSink {
