@@ -82,7 +82,8 @@ def build_generator_command(
     (directory / "workload.json").write_text(options.workload)
     command = [str(options.bin_directory / "deed"), "bench", "--json", f"--rate={options.rate}"]
     command += [f"--duration={options.warmup + 2 * options.duration + 1}", "--verify-parts=100"]
-    command += [f"--workload={directory}/workload.json", f"--publishes={directory}/publishes.csv"]
+    command += [f"--workload={directory}/workload.json", f"--publishes={directory}/publish.csv"]
+    command += [f"--resolves={directory}/resolve.csv"]
     command += ["--settle-timeout=5", "--verify-timeout=5"]
     for second in range(RAMP_S):
         command += ["--rate-change", str(second), "1", str((second + 1) / (RAMP_S + 1))]
@@ -127,7 +128,8 @@ def compute_latencies(path: Path, warmup_s: int) -> JsonObject:
     rows = [line.split(",") for line in path.read_text().splitlines()]
     start, latency = rows[0].index("start_ms"), rows[0].index("latency_ms")
     latencies = sorted(int(row[latency]) for row in rows[1:] if int(row[start]) >= warmup_s * 1000)
-    return {f"publish_p{p}_ms": latencies[len(latencies) * p // 100] for p in (50, 99)}
+    percentiles = (50, 99) if latencies else ()
+    return {f"{path.stem}_p{p}_ms": latencies[len(latencies) * p // 100] for p in percentiles}
 
 
 def measure_nodes(options: argparse.Namespace, directory: Path) -> JsonObject:
@@ -155,7 +157,8 @@ def measure_nodes(options: argparse.Namespace, directory: Path) -> JsonObject:
         "busiest_thread_utilization": max(thread_times_ns) / 1e9 / duration_s,
     }
     figures |= {f"{k}_per_part": n / options.rate / options.duration for k, n in events.items()}
-    figures |= compute_latencies(directory / "publishes.csv", options.warmup)
+    for name in ("publish.csv", "resolve.csv"):
+        figures |= compute_latencies(directory / name, options.warmup)
     figures |= {name: report[name] for name in ("violation_count", "unresolved_count")}
     for name in sorted(total):
         if name.startswith(REPORTED_COUNTER_PREFIXES):
