@@ -31,7 +31,8 @@ class ScriptedServer {
 
   void SetResponse(int status, std::string_view body = "", HttpHeaders headers = {}) {
     const std::scoped_lock lock(mutex_);
-    response_ = {status, std::move(headers), Cord(ToAbslView(body))};
+    response_ = {.status = status, .headers = std::move(headers)};
+    response_body_ = body;
   }
 
   void SetError(int status, std::string_view code, HttpHeaders headers = {}) {
@@ -49,7 +50,7 @@ class ScriptedServer {
   HttpResponse RecordRequest(RecordedRequest request) {
     const std::scoped_lock lock(mutex_);
     requests_.push_back(std::move(request));
-    return response_;
+    return {response_.status, response_.headers, Cord(response_body_)};
   }
 
   Task<> Handle(HttpExchange& exchange) {
@@ -65,6 +66,7 @@ class ScriptedServer {
 
   std::mutex mutex_;
   HttpResponse response_{.headers = {{"ETag", "\"tag\""}}};
+  std::string response_body_;  // TSan misses the reference counts of a Cord that threads share.
   std::vector<RecordedRequest> requests_;
   std::unique_ptr<HttpServer> server_ =
       GetValue(HttpServer::Start({}, [this](HttpExchange& exchange) { return Handle(exchange); }));
