@@ -34,6 +34,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "shard_cut.pml": [[]],
     "shard_map.pml": [[]],
     "published_cut.pml": [[]],
+    "views.pml": [[]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],

@@ -34,6 +34,7 @@ void CatalogOracle::ApplyChange(const pb::Change& change, const pb::Slot& slot) 
                       part.name());
       AddReferences(part, -1);
     }
+    views_.CheckShard(change.namespace_name(), model);
     return;
   }
   if (!change.has_drop_list() || change.last_index() == 0) {
@@ -68,6 +69,7 @@ void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& 
   std::vector<pb::Change> visible_changes = intents_.ObserveChange(change);
   ApplyToShard(change, slot);
   feed_.ApplyShardChange(change);
+  views_.CheckShard(change.namespace_name(), shards_[change.namespace_name()]);
   // S45: an abort leaves a refusal in each home, also if another one has executed the operation.
   if (change.receipt().refusal() == pb::Receipt::ABORTED &&
       HasSeveralHomes(shards_[change.namespace_name()], change.receipt().operation_id())) {
@@ -90,6 +92,7 @@ void CatalogOracle::ApplyToNamespace(const pb::Change& change, const pb::Slot& s
   for (const pb::Part& part : change.added()) {
     reporter_.Check(model.parts.emplace(part.name(), part).second,
                     "promise 2: a shard binds {}/{}, which is bound", name, part.name());
+    model.manifest_ids[FormatVersion(part.version())] = part.content().manifest_id();
     reporter_.Check(model.version_indexes.insert(part.version().index()).second,
                     "promise 2: {} reuses the index of version {}", name,
                     FormatVersion(part.version()));

@@ -18,6 +18,7 @@
 #include "sim/intent_oracle.h"
 #include "sim/reporter.h"
 #include "sim/transaction_oracle.h"
+#include "sim/view_oracle.h"
 
 namespace deed::sim {
 
@@ -69,6 +70,7 @@ class CatalogOracle {
   ModelMap shards_;
   IntentOracle intents_{reporter_, shards_};
   FeedOracle feed_;
+  ViewOracle views_{reporter_};
   // By encoded ObjectId.
   std::map<std::string, int64_t> reference_counts_;
   std::map<std::string, int64_t> last_removals_ns_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/checked_subscriber.h"
+#include "sim/checked_views.h"
 #include "sim/operator_actions.h"
 
 namespace deed::sim {
@@ -191,6 +192,18 @@ Task<> Client::RunSubscriber(TimePoint end_time) {
     } else {
       co_await subscriber.ContinueSubscriber(random_.DrawBool(0.2) ? 0ms : DrawTimeout() / 4);
     }
+  }
+}
+
+Task<> Client::RunViewCalls(TimePoint end_time) {
+  CheckedViews views(context_, node_);
+  while (true) {
+    co_await SleepUntil(std::min(
+        context_.GetTime() + random_.DrawDuration(20ms, context_.settings.duration / 4), end_time));
+    if (context_.GetTime() >= end_time) {
+      co_return;
+    }
+    co_await views.RunRandomCall(planner_.DrawNamespace(), DrawTimeout());
   }
 }
 

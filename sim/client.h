@@ -22,6 +22,8 @@ class Client {
   Task<> RunPagedListings(TimePoint end_time);
   // Instead follows the change feeds.
   Task<> RunSubscriber(TimePoint end_time);
+  // Instead opens and uses views, and restores earlier states.
+  Task<> RunViewCalls(TimePoint end_time);
 
  private:
   Task<> RunAction(Action action);

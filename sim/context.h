@@ -59,6 +59,14 @@ struct FeedSubscriber {
   std::map<std::string, OperationId> last_writers = {};  // By name, from its changes.
 };
 
+// A view that any node may use.
+struct ViewModel {
+  View view;
+  VersionMap versions;
+  TimePoint end_time;  // It must not end earlier.
+  bool is_released = false;
+};
+
 // The state that the parts of one simulation share.
 struct Context {
   Context(uint64_t seed, bool is_tracing)
@@ -68,6 +76,15 @@ struct Context {
         reporter(cluster.scheduler(), is_tracing) {}
 
   TimePoint GetTime() { return cluster.scheduler().GetTime(); }
+
+  // Returns the namespaces of the workload, and the targets of the restores.
+  std::vector<std::string> ListNamespaces() const {
+    std::vector<std::string> names = settings.workload.namespace_names;
+    for (size_t index = 0; index < restore_count; ++index) {
+      names.push_back(fmt::format("{}{}", kRestoredNamespacePrefix, index));
+    }
+    return names;
+  }
 
   // Adds `event` to the history and to the trace.
   void Record(const SimNode& node, const history::Event& event) {
@@ -94,6 +111,8 @@ struct Context {
   std::vector<Part> resolved_parts;
   std::vector<OpenListing> open_listings;
   std::vector<FeedSubscriber> subscribers;
+  std::deque<ViewModel> views;
+  size_t restore_count = 0;
   // Names that every node should resolve now, because a commit has changed them.
   std::vector<PartRequest> changed_names;
   Condition changed_name_added;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "catalog/internal_parts.h"
 #include "runtime/combinators.h"
 
 namespace deed::sim {
@@ -14,7 +15,7 @@ constexpr Duration kProgressInterval = 1min;
 // Returns the referenced segments, and the packs and blobs that have bytes outside every span.
 std::set<ObjectId> FindSharedObjects(Context& context) {
   std::map<std::string, std::map<uint64_t, pb::Span>> spans;  // By object id and offset.
-  for (const std::string& namespace_name : context.settings.workload.namespace_names) {
+  for (const std::string& namespace_name : context.ListNamespaces()) {
     for (const std::string& shard_name : context.catalog.ListShards(namespace_name)) {
       for (const auto& [name, part] : context.catalog.GetShard(shard_name).parts) {
         for (const pb::Span& span : part.content().spans()) {
@@ -36,6 +37,21 @@ std::set<ObjectId> FindSharedObjects(Context& context) {
     }
   }
   return objects;
+}
+
+// Returns the retained parts of all shards, each as the names of its shard and of itself.
+std::set<std::pair<std::string, std::string>> ListRetainedParts(Context& context) {
+  std::set<std::pair<std::string, std::string>> names;
+  for (const std::string& namespace_name : context.ListNamespaces()) {
+    for (const std::string& shard_name : context.catalog.ListShards(namespace_name)) {
+      for (const auto& [name, part] : context.catalog.GetShard(shard_name).parts) {
+        if (IsRetainedName(name)) {
+          names.emplace(shard_name, name);
+        }
+      }
+    }
+  }
+  return names;
 }
 
 // A pack looks shared between two records of one relocation, although it has no removed bytes.
@@ -84,10 +100,15 @@ Task<Result<CollectorRunReport>> EraseWhileAdvancing(Context& context, SimNode& 
 Task<> CheckErasureRequest(Context& context, SimNode& node) {
   std::set<ObjectId> objects = FindSharedObjects(context);
   AddCheckpoints(context, objects);
+  const auto retained_parts = ListRetainedParts(context);
   const Result<CollectorRunReport> report = co_await EraseWhileAdvancing(context, node);
   if (!context.reporter.Check(report.ok(), "liveness: the erasure fails: {}",
                               report.status().message())) {
     co_return;
+  }
+  for (const auto& names : ListRetainedParts(context)) {
+    context.reporter.Check(!retained_parts.contains(names),
+                           "S68: a retained part remains after an erasure request");
   }
   for (const ObjectId& object : objects) {
     context.reporter.Check(!context.store_oracle.IsIntact(object) || IsFilledPack(context, object),

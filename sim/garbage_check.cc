@@ -1,6 +1,7 @@
 #include "sim/garbage_check.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <string>
 #include <utility>
@@ -51,6 +52,23 @@ std::set<std::string> GetIndexKeys(Context& context) {
   return keys;
 }
 
+// The targets of restores are never dropped, since a delayed transaction could still fill them.
+bool IsInRestoredPart(const ObjectId& object, Context& context) {
+  for (const std::string& name :
+       context.ListNamespaces() |
+           std::views::drop(context.settings.workload.namespace_names.size())) {
+    for (const std::string& shard_name : context.catalog.ListShards(name)) {
+      for (const pb::Part& part : std::views::values(context.catalog.GetShard(shard_name).parts)) {
+        if (std::ranges::count(part.content().spans(), object.encoded(), &pb::Span::object_id) >
+            0) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
 // Open logs and the collector keep writing, so only their objects in `old_keys` count.
 bool IsGarbage(const std::string& key, Context& context, const std::set<std::string>& old_keys,
                const std::set<std::string>& index_keys) {
@@ -61,6 +79,9 @@ bool IsGarbage(const std::string& key, Context& context, const std::set<std::str
   }
   if (id->kind() == ObjectId::Kind::kPack || id->kind() == ObjectId::Kind::kBlob) {
     return !context.catalog.IsReferenced(*id);  // Receipt runs outlive a drop.
+  }
+  if (IsInRestoredPart(*id, context)) {
+    return false;
   }
   const LogModel& log = context.store_oracle.logs().at(id->GetLog());
   const bool is_segment = id->kind() == ObjectId::Kind::kSegment;
@@ -119,6 +140,11 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
   for (const std::string& name : context.settings.workload.namespace_names) {
     if (!context.catalog.GetNamespace(name).dropped_parts.empty()) {
       return "the dropped parts of " + name;
+    }
+    for (const std::string& shard_name : context.catalog.ListShards(name)) {
+      if (HasViewParts(context.catalog.GetShard(shard_name))) {
+        return "the views or the retained parts of " + name;
+      }
     }
   }
   const std::set<std::string> index_keys = GetIndexKeys(context);

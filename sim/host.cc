@@ -145,6 +145,9 @@ Task<> Host::RunClients() {
   if (context_.random.DrawBool(0.5)) {
     clients.Spawn(RunClient(&Client::RunPagedListings));
   }
+  if (context_.settings.workload.has_views) {
+    clients.Spawn(RunClient(&Client::RunViewCalls));
+  }
   co_await clients.Join();
   is_idle_ = true;
 }

@@ -29,6 +29,8 @@ class IntentOracle {
   std::optional<VersionMap> FindCut(const std::string& namespace_name,
                                     const pb::RevisionToken& revision, history::Interval interval);
 
+  bool HasTries() const { return !committed_tries_.empty(); }
+
  private:
   struct Share {
     // The versions that its resolution has yet to remove and add, each with its name.

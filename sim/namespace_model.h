@@ -38,7 +38,8 @@ struct NamespaceModel {
   // of those that moved it to another shard.
   std::map<std::string, uint64_t> removal_times_ms;
   std::multimap<std::string, uint64_t> move_times_ms;
-  std::set<OperationId> reported_aborts;  // By canonical id.
+  std::map<std::string, std::string> manifest_ids;  // By version.
+  std::set<OperationId> reported_aborts;            // By canonical id.
 };
 
 using ModelMap = std::map<std::string, NamespaceModel>;

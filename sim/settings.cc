@@ -193,6 +193,7 @@ NodeConfig DrawCommonConfig(RandomSource& random, Duration duration) {
   // A race with a deletion or a repack needs several rounds within one fault.
   const bool is_collector_fast = random.DrawBool(0.3);
   CollectorOptions& collector = config.options.collector;
+  collector.undo_period = {};
   collector.interval = is_collector_fast ? random.DrawMilliseconds(duration / 80, duration / 30)
                                          : random.DrawMilliseconds(duration / 30, duration / 3);
   collector.retention =
@@ -337,6 +338,16 @@ void AddZonalLogs(RandomSource& random, Settings& settings) {
   }
 }
 
+// The other seeds keep nothing beyond the retention period, so that deletions race with references.
+void AddViews(RandomSource& random, Settings& settings) {
+  settings.workload.has_views = true;
+  settings.workload.action_weights[std::to_underlying(Action::kDrop)] += 1;
+  const auto undo_period = random.DrawMilliseconds(settings.duration / 8, 4 * settings.duration);
+  for (NodeConfig& node : settings.nodes) {
+    node.options.collector.undo_period = undo_period;
+  }
+}
+
 }  // namespace
 
 Settings DrawSettings(RandomSource& random) {
@@ -375,6 +386,9 @@ Settings DrawSettings(RandomSource& random) {
   }
   if (random.DrawBool(0.2)) {
     AddZonalLogs(random, settings);
+  }
+  if (random.DrawBool(0.3)) {
+    AddViews(random, settings);
   }
   return settings;
 }

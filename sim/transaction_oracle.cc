@@ -201,7 +201,9 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
     }
   }
   if (change.has_receipt()) {
-    CheckRecord(change.receipt());
+    if (!name.starts_with(kRestoredNamespacePrefix)) {
+      CheckRecord(change.receipt());
+    }
     const OperationId id = GetCanonicalId({CopyBytes<16>(change.receipt().operation_id())});
     for (VersionKey& key : std::exchange(removed_versions_, {})) {
       earliest_removals_ns_.emplace(std::move(key), creation_times_ns_[id]);
@@ -252,6 +254,27 @@ void TransactionOracle::CheckRecord(const pb::Receipt& receipt) {
         IsExpectedState(previous, get_parts(model.namespaces), get_parts(edited_namespaces_)),
         "promise 2: operation {} leaves other parts in {} than its mutations specify",
         id.ToString(), name);
+  }
+  RecordDrop(id, operation->second);
+}
+
+// Omits a drop after other mutations, which may leave it nothing to remove.
+void TransactionOracle::RecordDrop(const OperationId& id, const std::vector<Mutation>& mutations) {
+  const auto mutation = std::ranges::find_if_not(
+      mutations, [](const Mutation& each) { return std::holds_alternative<Require>(each); });
+  const Drop* drop = mutation == mutations.end() ? nullptr : std::get_if<Drop>(&*mutation);
+  if (drop == nullptr) {
+    return;
+  }
+  CommittedDrop committed{id, drop->namespace_name, drop->prefix,
+                          creation_times_ns_[GetCanonicalId(id)]};
+  for (const auto& [name, part] : namespaces_[drop->namespace_name]) {
+    if (name.starts_with(drop->prefix)) {
+      committed.versions.emplace(name, part.version);
+    }
+  }
+  if (!committed.versions.empty()) {
+    drops_.push_back(std::move(committed));
   }
 }
 

@@ -12,6 +12,7 @@
 
 #include "deed/transaction.h"
 #include "format/records.pb.h"
+#include "sim/namespace_model.h"
 #include "sim/reporter.h"
 
 namespace deed::sim {
@@ -19,6 +20,9 @@ namespace deed::sim {
 // An operation whose id the client does not know requires a unique, absent name with this prefix.
 // So the message of its refusal identifies it.
 inline constexpr std::string_view kNameOfOperationWithoutId = "without-id-";
+
+// Only restores write to the namespaces with this prefix. CheckedViews checks their results.
+inline constexpr std::string_view kRestoredNamespacePrefix = "restored-";
 
 // Returns one id for all ids that are derived from one key, and any other id unchanged (S13).
 OperationId GetCanonicalId(const OperationId& id);
@@ -34,6 +38,14 @@ class TransactionOracle {
   using PartMap = std::map<std::string, ModelPart>;
   using NamespaceMap = std::map<std::string, PartMap>;
 
+  struct CommittedDrop {
+    OperationId operation_id;
+    std::string namespace_name;
+    std::string prefix;
+    int64_t creation_ns = 0;   // Of the operation.
+    VersionMap versions = {};  // With the prefix, before the operation. Not empty.
+  };
+
   explicit TransactionOracle(Reporter& reporter) : reporter_(reporter) {}
 
   void AddOperation(const OperationId& id, std::vector<Mutation> mutations);
@@ -48,10 +60,13 @@ class TransactionOracle {
   std::optional<int64_t> FindEarliestRemovalNs(const std::string& namespace_name,
                                                const std::string& version) const;
 
+  const std::vector<CommittedDrop>& drops() const { return drops_; }
+
  private:
   using VersionKey = std::pair<std::string, std::string>;  // A namespace and a version.
 
   void CheckRecord(const pb::Receipt& receipt);
+  void RecordDrop(const OperationId& id, const std::vector<Mutation>& mutations);
 
   Reporter& reporter_;
   std::map<OperationId, std::vector<Mutation>> operations_;
@@ -64,6 +79,7 @@ class TransactionOracle {
   std::vector<VersionKey> removed_versions_;  // By that record.
   std::map<VersionKey, Attributes> committed_attributes_;
   std::map<VersionKey, int64_t> earliest_removals_ns_;
+  std::vector<CommittedDrop> drops_;
 };
 
 }  // namespace deed::sim

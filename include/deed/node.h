@@ -20,6 +20,7 @@
 #include "deed/part_writer.h"
 #include "deed/status.h"
 #include "deed/transaction.h"
+#include "deed/view.h"
 
 namespace deed {
 
@@ -143,6 +144,30 @@ class Node {
                                    Callback<NamespacePage> callback) = 0;
   Result<NamespacePage> ListNamespaces(ListOptions options = {},
                                        std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Keeps the current revision of a namespace listable, and its versions readable, until the view
+  // is released, expires or is erased. Linearizable. It takes one write for a namespace of any
+  // size.
+  virtual void OpenViewAsync(OpenViewRequest request, Callback<View> callback) = 0;
+  Result<View> OpenView(OpenViewRequest request);
+
+  // Restarts the lease. Fails with kExpired if the view has ended.
+  virtual void RenewViewAsync(ViewRequest request, Callback<View> callback) = 0;
+  Result<View> RenewView(ViewRequest request);
+
+  // Returns false if the view had ended already.
+  virtual void ReleaseViewAsync(ViewRequest request, Callback<bool> callback) = 0;
+  Result<bool> ReleaseView(ViewRequest request);
+
+  virtual void ListViewsAsync(std::string namespace_name, std::chrono::milliseconds timeout,
+                              Callback<ViewList> callback) = 0;
+  Result<ViewList> ListViews(std::string namespace_name,
+                             std::chrono::milliseconds timeout = kDefaultTimeout);
+
+  // Fails with kExpired if the state is no longer retained, and with kNotFound for an unknown
+  // operation.
+  virtual void RestoreAsync(RestoreRequest request, Callback<RestoreReport> callback) = 0;
+  Result<RestoreReport> Restore(RestoreRequest request);
 
   // Returns the verified bytes of each range. Adjacent ranges share store requests. Fails with
   // kNotFound for a path that the part lacks, and with kExpired after the retention period.

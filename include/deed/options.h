@@ -47,6 +47,9 @@ struct CollectorOptions {
   // they share with them. A live small part is copied at most once per period for this. A value
   // below `interval` is raised to it.
   std::chrono::milliseconds erasure_period = std::chrono::hours(24);
+  // Time for which the parts of a drop that this node executes as a leader stay stored, so that
+  // Node::Restore can bring them back; at most 3,650 days. Zero makes every drop permanent.
+  std::chrono::milliseconds undo_period = std::chrono::hours(24);
 };
 
 enum class NodeMode {

@@ -19,7 +19,7 @@ enum class StatusCode {
   kNotFound,            // Absence is proven.
   kExpired,             // The version was replaced and its retention period ended. Resolve again.
   kOperationIdReused,   // The operation id has a receipt for other mutations or content.
-  kPreconditionFailed,  // The store answered 412. This is no proof of a conflict.
+  kPreconditionFailed,  // The target of a restore has other parts, or the store answered 412.
   kOverloaded,          // A bounded queue is full, or the store throttles. Retry after a delay.
   kUnavailable,         // A timeout, a reset or a server error. Retry.
   kPermissionDenied,    // Fix the credentials or the permissions.

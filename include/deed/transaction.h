@@ -67,6 +67,10 @@ struct Clone {
   std::vector<std::string> remove_paths = {};
   bool overwrite = false;
   std::optional<Attributes> attributes = {};  // Default: those of the source.
+  // Selects this version of the source. It is missing unless it is current, or a view or a drop
+  // retains it. It must be committed before this transaction.
+  std::optional<std::string> version = {};
+  bool ignore_missing = false;  // A missing source causes no refusal, and binds no name.
 };
 
 // Replaces the sources with one part, and copies no bytes. Files with equal paths are joined in the
@@ -85,10 +89,12 @@ struct Concatenate {
   bool overwrite = false;
 };
 
-// Removes every part of a namespace whose name starts with `prefix`.
+// Removes every part of a namespace whose name starts with `prefix`. Unless `is_permanent` is set,
+// the parts stay stored for CollectorOptions::undo_period, and Node::Restore can bring them back.
 struct Drop {
   std::string namespace_name;
   std::string prefix = {};
+  bool is_permanent = false;
 };
 
 // Clones every part of a namespace, as of one instant, into the empty `to_namespace`. It is

@@ -57,7 +57,8 @@ Task<> Generator::FillTables() {
   for (size_t table_index = 0; table_index < parameters_.dropped_table_count; ++table_index) {
     co_await calls_.Join(max_call_count);
     calls_.Spawn(DiscardResult(
-        client_.Commit({.mutations = {Drop{kExtraTablePrefix + std::to_string(table_index)}}})));
+        client_.Commit({.mutations = {Drop{kExtraTablePrefix + std::to_string(table_index), "",
+                                           /*is_permanent=*/true}}})));
   }
   co_await calls_.Join();
 }

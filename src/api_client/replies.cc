@@ -1,5 +1,6 @@
 #include "api_client/replies.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -148,6 +149,34 @@ Result<Json> DecodeFleetReply(const HttpResponse& response) {
   return DecodeResult(response, [](const Json& body) {
     return HasField(body, "members", Json::value_t::array) &&
            HasField(body, "collector", Json::value_t::object);
+  });
+}
+
+Result<Json> DecodeViewReply(const HttpResponse& response, const ViewRequest& view) {
+  return DecodeResult(response, [&](const Json& body) {
+    const std::string id = GetString(body, "view_id");
+    return GetString(body, "namespace") == view.namespace_name &&
+           (view.view_id.empty() ? !id.empty() : id == view.view_id);
+  });
+}
+
+Result<Json> DecodeListViewsReply(const HttpResponse& response) {
+  return DecodeResult(response, [](const Json& body) {
+    return HasField(body, "views", Json::value_t::array) &&
+           HasField(body, "drops", Json::value_t::array);
+  });
+}
+
+Result<Json> DecodeRestoreReply(const HttpResponse& response, const RestoreRequest& request) {
+  return DecodeResult(response, [&](const Json& body) {
+    const auto has_count = [&](const char* key) {
+      return HasField(body, key, Json::value_t::number_unsigned);
+    };
+    return std::ranges::all_of(kRestoreCountKeys, has_count) &&
+           HasField(body, "truncated", Json::value_t::boolean) &&
+           (body["truncated"] == false ||
+            GetString(body, "next_start_after") > request.start_after) &&
+           (request.revision.empty() || GetString(body, "revision") == request.revision);
   });
 }
 

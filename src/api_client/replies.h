@@ -3,6 +3,7 @@
 // own error is returned with its code.
 #pragma once
 
+#include <array>
 #include <string>
 #include <string_view>
 
@@ -32,6 +33,14 @@ Result<Json> DecodeChangesReply(const HttpResponse& response, const ChangeReques
 Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListOptions& options);
 Result<Json> DecodeStatusReply(const HttpResponse& response);
 Result<Json> DecodeFleetReply(const HttpResponse& response);
+
+// For an opening, a renewal or a release. The `view_id` of an opening is empty.
+Result<Json> DecodeViewReply(const HttpResponse& response, const ViewRequest& view);
+Result<Json> DecodeListViewsReply(const HttpResponse& response);
+
+inline constexpr std::array kRestoreCountKeys = {"part_count", "size", "skipped_part_count",
+                                                 "copied_part_count", "copied_bytes"};
+Result<Json> DecodeRestoreReply(const HttpResponse& response, const RestoreRequest& request);
 
 // Returns the version of a file or an archive. It needs the body only of an error.
 Result<std::string> DecodeContentVersion(const HttpResponse& response, const PartRequest& part);

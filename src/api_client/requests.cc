@@ -128,6 +128,28 @@ HttpRequestHead CreateListNamespacesRequest(const ListOptions& options) {
   return CreateListRequest("/v1/namespaces", options);
 }
 
+HttpRequestHead CreateOpenViewRequest(const OpenViewRequest& view) {
+  HttpRequestHead head{"POST", FormatPath(view.namespace_name, "views"), {}};
+  AddParameter("lease_ms", fmt::to_string(view.lease.count()), head);
+  return head;
+}
+
+HttpRequestHead CreateRenewViewRequest(const ViewRequest& view) {
+  return {"POST", FormatPath(view.namespace_name, "views", view.view_id), {}};
+}
+
+HttpRequestHead CreateReleaseViewRequest(const ViewRequest& view) {
+  return {"DELETE", FormatPath(view.namespace_name, "views", view.view_id), {}};
+}
+
+HttpRequestHead CreateListViewsRequest(std::string_view namespace_name) {
+  return {"GET", FormatPath(namespace_name, "views"), {}};
+}
+
+HttpRequestHead CreateRestoreRequest(std::string_view namespace_name) {
+  return {"POST", FormatPath(namespace_name, "restores"), {}};
+}
+
 void AddTimeout(std::chrono::milliseconds timeout, HttpRequestHead& head) {
   AddParameter("timeout_ms", fmt::to_string(timeout.count()), head);
 }

@@ -27,6 +27,13 @@ HttpRequestHead CreateListPartsRequest(std::string_view namespace_name, const Li
 HttpRequestHead CreateChangesRequest(const ChangeRequest& request);
 HttpRequestHead CreateListNamespacesRequest(const ListOptions& options);
 
+HttpRequestHead CreateOpenViewRequest(const OpenViewRequest& view);
+HttpRequestHead CreateRenewViewRequest(const ViewRequest& view);
+HttpRequestHead CreateReleaseViewRequest(const ViewRequest& view);
+HttpRequestHead CreateListViewsRequest(std::string_view namespace_name);
+// The body is from EncodeRestoreBody.
+HttpRequestHead CreateRestoreRequest(std::string_view namespace_name);
+
 inline HttpRequestHead CreateStatusRequest() { return {"GET", "/v1/status", {}}; }
 inline HttpRequestHead CreateFleetRequest() { return {"GET", "/v1/fleet", {}}; }
 inline HttpRequestHead CreateHealthRequest() { return {"GET", "/healthz", {}}; }

@@ -59,6 +59,14 @@ void Draft::DeferDrop(std::string prefix) {
   dropped_prefix_ = std::move(prefix);
 }
 
+void Draft::AddUndo(const std::string& operation_id, const std::string& prefix) {
+  if (undo_ == nullptr) {
+    undo_ = std::make_shared<pb::Undo>();
+  }
+  undo_->set_operation_id(operation_id);
+  undo_->add_prefixes(prefix);
+}
+
 Change Draft::CreateChange(uint64_t time_ms) const {
   Change change;
   change.header.set_namespace_name(GetShardName(name_, view_.shard_number));
@@ -76,6 +84,7 @@ void Draft::MoveChangesTo(std::vector<Change>& changes, uint64_t time_ms, int ma
   last_index_ = std::max(last_index_, view_.last_index + 1);
   AppendPurges(changes, time_ms, max_part_count);
   changes.emplace_back(CreateChange(time_ms)).header.set_last_index(last_index_);
+  changes.back().undo = std::move(undo_);
   if (dropped_prefix_) {
     DEED_CHECK(entries_.empty());
     pb::DropList& list = *changes.back().header.mutable_drop_list() = view_.parts.drop_list();

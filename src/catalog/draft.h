@@ -47,6 +47,8 @@ class Draft {
   void Remove(std::string_view name);
   // Unbinds all names with `prefix` without listing them (S37). It must be the only mutation.
   void DeferDrop(std::string prefix);
+  // Lets the parts with `prefix`, which the operation drops, stay restorable (S67).
+  void AddUndo(const std::string& operation_id, const std::string& prefix);
   const PartTable& table() const { return view_.parts; }
 
   // Returns a change of this term that has no effect yet.
@@ -72,6 +74,7 @@ class Draft {
   uint64_t last_index_;
   bool is_changed_ = false;
   std::optional<std::string> dropped_prefix_;
+  std::shared_ptr<pb::Undo> undo_;
   std::map<std::string, Entry, std::less<>> entries_;
 };
 

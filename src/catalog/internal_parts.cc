@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/view_parts.h"
 #include "format/shard_name.h"
 #include "format/shards.pb.h"
 
@@ -14,6 +15,7 @@ namespace {
 // Sums of such indexes and counts do not overflow.
 constexpr uint64_t kMaxIndex = uint64_t{1} << 62;
 constexpr uint64_t kMaxVersionCount = uint64_t{1} << 40;
+constexpr uint64_t kMaxLeaseMs = uint64_t{1} << 40;
 
 bool TryParse(const SerializedPart& part, google::protobuf::MessageLite& message) {
   const pb::Part decoded = part.Decode();
@@ -61,6 +63,10 @@ Status ValidateControlPart(const SerializedPart& part) {
   } else if (name == kCutPartName) {
     pb::PublishedCut cut;
     is_valid = TryParse(part, cut);
+  } else if (name.starts_with(kViewPrefix)) {
+    pb::View view;
+    is_valid = TryParse(part, view) && name == GetViewPartName(view) &&
+               view.lease_ms() <= kMaxLeaseMs && view.time_ms() <= kMaxIndex;
   } else if (name.starts_with(kDecisionPrefix)) {
     pb::Decision decision;
     is_valid =

@@ -1,7 +1,7 @@
-// Parts that hold a shard's map, intents, staged parts, decisions and published cut. Their names
-// start with NUL, so no caller can name them. Logs, checkpoints, the collector and the repacker
-// treat them like any other part. Only changes with `is_relocation` add or remove them, so they
-// have no history.
+// Parts that hold a shard's map, intents, staged parts, decisions, published cut, views and
+// retained parts. Their names start with NUL, so no caller can name them. Logs, checkpoints, the
+// collector and the repacker treat them like any other part. Only changes with `is_relocation` add
+// or remove them, so they have no history.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -20,8 +20,11 @@ inline constexpr std::string_view kCutPartName{"\0c", 2};
 inline constexpr std::string_view kIntentPrefix{"\0i", 2};
 inline constexpr std::string_view kDecisionPrefix{"\0d", 2};
 inline constexpr std::string_view kStagedPrefix{"\0s", 2};
+inline constexpr std::string_view kViewPrefix{"\0p", 2};
+inline constexpr std::string_view kRetainedPrefix{"\0t", 2};  // Sorts after the others.
 
 inline bool IsInternalName(std::string_view name) { return name.starts_with('\0'); }
+inline bool IsRetainedName(std::string_view name) { return name.starts_with(kRetainedPrefix); }
 
 // Returns the least name with `prefix` that a caller's part can have.
 inline std::string_view GetFirstVisibleName(std::string_view prefix) {
@@ -30,7 +33,7 @@ inline std::string_view GetFirstVisibleName(std::string_view prefix) {
 
 // Returns true for an internal part that holds a message instead of files.
 inline bool IsControlName(std::string_view name) {
-  return IsInternalName(name) && !name.starts_with(kStagedPrefix);
+  return IsInternalName(name) && !name.starts_with(kStagedPrefix) && !IsRetainedName(name);
 }
 
 // A staged part has this name with kStagedPrefix, followed by its final name.

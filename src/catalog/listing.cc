@@ -6,7 +6,9 @@
 
 #include "base/errors.h"
 #include "catalog/internal_parts.h"
+#include "catalog/position_cursor.h"
 #include "catalog/queries.h"
+#include "catalog/view_parts.h"
 
 namespace deed {
 namespace {
@@ -44,20 +46,17 @@ size_t CountEntries(const pb::Reply& page) {
 // Adds the parts of `table` that were bound at `max_index` to `reply`. Returns a bound on the names
 // that it covers.
 std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t max_index,
-                           pb::Reply& reply) {
+                           bool has_view, pb::Reply& reply) {
   const std::string& start = std::max(list.start_after(), list.scan_after());
-  const bool has_later_drop =
-      table.has_drops() && table.drop_list().drops().rbegin()->position() > max_index;
-  PartTable::Cursor cursor(table, /*includes_dropped=*/has_later_drop);
+  PositionCursor cursor(table, max_index, /*includes_retained=*/has_view);
   const std::string_view first_name =
       std::max<std::string_view>(list.prefix(), GetFirstVisibleName(""));
   start < first_name ? cursor.SeekTo(first_name) : cursor.SeekAfter(start);
   uint64_t skipped_count = 0;
-  for (const PartPointer* entry = cursor.Next();
-       entry != nullptr && (*entry)->name().starts_with(list.prefix()); entry = cursor.Next()) {
-    const PartFields part = (*entry)->GetFields();
-    const uint64_t drop_position = has_later_drop ? table.FindDropPosition(**entry) : 0;
-    if (part.GetBoundIndex() > max_index || (drop_position != 0 && drop_position <= max_index)) {
+  for (auto entry = cursor.Next(); entry && entry->part.name.starts_with(list.prefix());
+       entry = cursor.Next()) {
+    const PartFields& part = entry->part;
+    if (!entry->is_at_position) {
       if (++skipped_count >= list.max_skipped_count()) {
         reply.mutable_listing()->set_scan_end(std::string(part.name));
         return std::string(part.name);
@@ -98,6 +97,13 @@ pb::Reply MakeExpiredReply(std::string_view reason) {
 
 pb::Reply AnswerList(const NamespaceState& state, const List& list, const HistoryBounds& bounds) {
   const uint64_t index = list.has_position() ? list.position().index() : state.last_index();
+  if (list.has_position() && HasViewAt(state.part_table(), list.position(), list.prefix())) {
+    pb::Reply reply = MakeReply(pb::Reply::OK);  // S65: it needs no history.
+    *reply.mutable_listing()->mutable_position() = list.position();
+    reply.mutable_listing()->set_is_from_view(true);
+    ScanBoundParts(state.part_table(), list, index, /*has_view=*/true, reply);
+    return reply;
+  }
   if (index < state.lineage().min_index()) {
     return MakeExpiredReply("is no longer retained");
   }
@@ -108,7 +114,8 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
       (list.has_position() && list.position().log_id() != listing.position().log_id())) {
     return MakeExpiredReply("is from a copy of the pool, or from before a restore");
   }
-  const std::string end_name = ScanBoundParts(state.part_table(), list, index, reply);
+  const std::string end_name =
+      ScanBoundParts(state.part_table(), list, index, /*has_view=*/false, reply);
   DEED_CHECK(CountEntries(reply) <= list.limit());
 
   bool is_expired = false;

@@ -79,6 +79,7 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   }
   lineage_.Merge(piece.lineage());
   change_index_.Merge(piece.change_index());
+  timeline_.Merge(piece.timeline());
   return {};
 }
 
@@ -109,13 +110,14 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .replaced_versions = replaced_versions_,
           .lineage = lineage_.message(),
           .change_index = change_index_.message(),
+          .timeline = timeline_.message(),
           .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt};
 }
 
 NamespaceSnapshot NamespaceState::TakeSummary() const {
   NamespaceSnapshot summary = TakeSnapshotWithoutParts();
   const auto internal_parts = std::views::values(
-      std::ranges::subrange(parts().begin(), parts().lower_bound(GetFirstVisibleName(""))));
+      std::ranges::subrange(parts().begin(), parts().lower_bound(kRetainedPrefix)));
   summary.parts.assign(internal_parts.begin(), internal_parts.end());
   return summary;
 }
@@ -176,6 +178,7 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
   }
   if (header.last_index() > last_index_ && !header.is_purge()) {
     lineage_.Advance(header.last_index(), slot.log_id());
+    timeline_.Advance(header.last_index(), header.time_ms(), header.is_move());
   }
   if (IsVisibleChange(header)) {
     change_index_.AddChange(header.last_index(), header.time_ms(), slot.log_id(), slot.sequence());

@@ -16,6 +16,7 @@
 #include "catalog/part_table.h"
 #include "catalog/receipt_table.h"
 #include "catalog/removal_index.h"
+#include "catalog/timeline.h"
 #include "deed/status.h"
 #include "format/change.h"
 #include "format/records.pb.h"
@@ -33,6 +34,7 @@ struct NamespaceSnapshot {
   RemovalIndex replaced_versions;
   pb::Lineage lineage;
   pb::ChangeIndex change_index;
+  pb::Timeline timeline;
   std::optional<pb::DropList> drop_list;
 };
 
@@ -65,7 +67,7 @@ class NamespaceState {
 
   NamespaceSnapshot TakeSnapshot() const;
   NamespaceSnapshot TakeSnapshotWithoutParts() const;
-  // Of the parts, it has only the internal ones, which a leader needs from the start (S38).
+  // Of the parts, it has only the internal ones that a leader needs from the start (S38).
   NamespaceSnapshot TakeSummary() const;
 
   void CompressReceipts() { receipts_.CompressRecent(); }
@@ -89,6 +91,7 @@ class NamespaceState {
   void DropRemovalsBefore(uint64_t min_time_ms) {
     change_index_.DropBefore(min_time_ms);
     lineage_.Trim(std::min(replaced_versions_.DropBefore(min_time_ms), last_index_));
+    timeline_.DropBefore(min_time_ms);
   }
 
   // The reference is valid until the next change.
@@ -98,6 +101,7 @@ class NamespaceState {
   const RemovalIndex& replaced_versions() const { return replaced_versions_; }
   const Lineage& lineage() const { return lineage_; }
   const ChangeIndex& change_index() const { return change_index_; }
+  const Timeline& timeline() const { return timeline_; }
   const OperationIndex& operation_index() const { return operation_index_; }
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
@@ -118,6 +122,7 @@ class NamespaceState {
   RemovalIndex replaced_versions_;
   Lineage lineage_;
   ChangeIndex change_index_;
+  Timeline timeline_;
   pb::Horizon horizon_;
   uint64_t last_index_ = 0;
 };

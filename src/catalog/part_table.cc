@@ -96,10 +96,15 @@ void PartTable::SetDropList(const pb::DropList& list, uint64_t max_index) {
 
 // Unless it must compare versions, it reads no part, each of which would miss the CPU's cache.
 void PartTable::DropParts(const pb::DropList::Drop& drop, bool are_all_older) {
-  if (are_all_older && dropped_map().empty() && !map().empty() &&
-      !IsInternalName(map().begin()->first) && HasPrefix(*map().begin(), drop.prefix()) &&
-      HasPrefix(*map().rbegin(), drop.prefix())) {
-    dropped_map_ = std::exchange(map_, std::make_shared<Map>());
+  const std::string_view first_name = GetFirstVisibleName("");
+  if (const auto visible = map().lower_bound(first_name);
+      are_all_older && dropped_map().empty() && visible != map().end() &&
+      HasPrefix(*visible, drop.prefix()) && HasPrefix(*map().rbegin(), drop.prefix())) {
+    dropped_map_ = std::exchange(map_, std::make_shared<Map>(map().begin(), visible));
+    if (!map().empty()) {
+      Map& dropped = GetUnsharedMap(dropped_map_);
+      dropped.erase(dropped.begin(), dropped.lower_bound(first_name));
+    }
     return;
   }
   Map& bound = GetUnsharedMap(map_);

@@ -44,7 +44,7 @@ class PartTable {
   // Removes a bound or a dropped part. Returns null for an absent name.
   PartPointer Extract(std::string_view name);
   // Drops the bound parts that the new entries of `list` cover. No part has a version index above
-  // `max_index`. Takes constant time for a prefix that covers all parts.
+  // `max_index`. For a prefix that covers all parts, it visits only the internal ones.
   void SetDropList(const pb::DropList& list, uint64_t max_index);
 
   // Each returns null if there is no such part.

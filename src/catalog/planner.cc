@@ -55,6 +55,9 @@ class Planner {
       receipt_.set_refusal(refusal->reason);
       receipt_.set_message(std::move(refusal->message));
     } else {
+      if (input_.prior_index) {
+        receipt_.set_prior_index(*input_.prior_index);
+      }
       // The home is the least mutated namespace, so in reverse order its changes come last.
       for (auto& [name, draft] : std::views::reverse(drafts_)) {
         draft.MoveChangesTo(changes_, input_.time_ms, input_.max_parts_per_change);
@@ -240,6 +243,9 @@ class Planner {
 
   MaybeRefusal ApplyDrop(const pb::Mutation& mutation) {
     Draft& draft = drafts_.at(mutation.source_namespace());
+    if (!mutation.is_permanent() && !draft.GetParts(mutation.source_name(), 0).empty()) {
+      draft.AddUndo(operation_.operation_id(), mutation.source_name());
+    }
     if (ShouldDeferDrop(mutation, draft)) {
       draft.DeferDrop(mutation.source_name());
       return std::nullopt;

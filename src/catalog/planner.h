@@ -26,6 +26,7 @@ struct PlannerInput {
   std::set<std::string> unwritten_sources;
   uint64_t time_ms = 0;
   int max_parts_per_change = 0;
+  std::optional<uint64_t> prior_index = {};  // For the receipt.
 };
 
 // Returns the changes of the record that executes `operation`. The last one holds the receipt, and

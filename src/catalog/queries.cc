@@ -8,6 +8,8 @@
 #include "base/names.h"
 #include "catalog/listing.h"
 #include "catalog/version.h"
+#include "catalog/view_parts.h"
+#include "catalog/view_query.h"
 
 namespace deed {
 namespace {
@@ -16,7 +18,7 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
                         uint64_t min_removal_time_ms) {
   const pb::Request::Resolve& resolve = request.resolve();
   pb::Reply reply = MakeReply(pb::Reply::OK);
-  if (const PartPointer part = FindCurrentPart(state, resolve)) {
+  if (const PartPointer part = FindReferencedPart(state, resolve)) {
     *reply.add_parts() = part->Decode();
     return reply;
   }
@@ -24,7 +26,8 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
   if (!index || *index > state.last_index()) {
     return reply;
   }
-  if (std::optional<pb::Slot> slot = state.FindRemoval(*index, min_removal_time_ms)) {
+  if (std::optional<pb::Slot> slot = state.FindRemoval(*index, min_removal_time_ms);
+      slot && !resolve.needs_reference()) {
     *reply.mutable_removal_slot() = std::move(*slot);
     return reply;
   }
@@ -66,6 +69,13 @@ PartPointer FindCurrentPart(const NamespaceState& state, const pb::Request::Reso
   return part;
 }
 
+PartPointer FindReferencedPart(const NamespaceState& state, const pb::Request::Resolve& resolve) {
+  PartPointer part = FindCurrentPart(state, resolve);
+  return part != nullptr || !resolve.has_version()
+             ? part
+             : FindRetainedPart(state.part_table(), resolve.name(), resolve.version());
+}
+
 pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
                       uint64_t min_removal_time_ms) {
   if (request.has_history()) {
@@ -73,6 +83,9 @@ pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
     *reply.mutable_history() =
         state.change_index().AnswerHistory(request.history(), state.lineage(), state.last_index());
     return reply;
+  }
+  if (request.has_view_query()) {
+    return AnswerViewQuery(state, request.view_query());
   }
   return request.has_resolve()
              ? AnswerResolve(state, request, min_removal_time_ms)

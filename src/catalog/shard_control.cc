@@ -83,6 +83,10 @@ void ShardControl::AddControlPart(const SerializedPart& part) {
   }
 }
 
+bool ShardControl::IsSoleShard() const {
+  return number_ == 0 && GetShardNumbers(map_, GetCurrentGeneration(map_)).size() == 1;
+}
+
 bool ShardControl::OwnsName(std::string_view name) const {
   return GetShardOfName(map_, GetCurrentGeneration(map_), name) == number_;
 }
@@ -136,8 +140,9 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
     }
     return reply;
   }
-  if (IsPlain() || request.has_history() || request.list().has_position() ||
-      request.resolve().is_from_history() || IsInternalName(request.resolve().name())) {
+  if (IsPlain() || request.has_history() || request.has_view_query() ||
+      request.list().has_position() || request.resolve().is_from_history() ||
+      IsInternalName(request.resolve().name())) {
     return std::nullopt;
   }
   const Lock* lock = nullptr;  // S42

@@ -29,6 +29,8 @@ class ShardControl {
   // The leader of the first shard of the current generation acts for the namespace.
   bool IsFirstShard() const;
   bool IsInGeneration(uint32_t generation) const;
+  // Returns true if the shard has all parts of its namespace.
+  bool IsSoleShard() const;
   bool OwnsScope(const pb::Scope& scope) const;
   // S45. `request` is an operation, an abort or the lookup of an outcome.
   bool IsHomeOf(const pb::Request& request) const;

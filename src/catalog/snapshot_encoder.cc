@@ -54,6 +54,9 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     if (snapshot_.change_index.ByteSizeLong() > 0) {
       *header.mutable_change_index() = snapshot_.change_index;
     }
+    if (snapshot_.timeline.ByteSizeLong() > 0) {
+      *header.mutable_timeline() = snapshot_.timeline;
+    }
     if (snapshot_.drop_list) {
       *header.mutable_drop_list() = *snapshot_.drop_list;
     }

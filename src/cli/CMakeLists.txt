@@ -1,5 +1,5 @@
 deed_add_layer(cli deed_api_client deed_bench deed_gateway deed_server deed_store CLI11::CLI11
-  PkgConfig::toml)
+  absl::time PkgConfig::toml)
 target_compile_definitions(deed_cli PRIVATE DEED_VERSION="${PROJECT_VERSION}")
 
 add_executable(deed main.cc)

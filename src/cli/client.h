@@ -33,6 +33,12 @@ class Client {
   virtual Result<Json> GetStatus() = 0;
   virtual Result<Json> GetFleet() = 0;
 
+  virtual Result<Json> OpenView(const OpenViewRequest& request) = 0;
+  virtual Result<Json> RenewView(const ViewRequest& request) = 0;
+  virtual Result<Json> ReleaseView(const ViewRequest& request) = 0;
+  virtual Result<Json> ListViews(const std::string& namespace_name) = 0;
+  virtual Result<Json> Restore(const RestoreRequest& request) = 0;
+
   virtual Status ReadFile(const PartRequest& request, const FileRange& range,
                           const ByteSink& sink) = 0;
   // Passes every file of one version to `sink`, and returns that version.

@@ -10,6 +10,7 @@ void AddClusterCommands(Program& program);
 void AddMutationCommands(Program& program);
 void AddReadCommands(Program& program);
 void AddWatchCommand(Program& program);
+void AddViewCommands(Program& program);
 void AddStatusCommands(Program& program);
 void AddCollectorCommands(Program& program);
 void AddZonalCommands(Program& program);

@@ -7,6 +7,7 @@
 #include "server/json_encoding.h"
 #include "server/part_writer_sink.h"
 #include "server/transaction_json.h"
+#include "server/view_json.h"
 
 namespace deed {
 namespace {
@@ -75,6 +76,27 @@ class EmbeddedClient final : public Client {
       }
     }
     return fleet;
+  }
+
+  Result<Json> OpenView(const OpenViewRequest& request) override {
+    return Encode(node_->OpenView(request));
+  }
+
+  Result<Json> RenewView(const ViewRequest& request) override {
+    return Encode(node_->RenewView(request));
+  }
+
+  Result<Json> ReleaseView(const ViewRequest& request) override {
+    DEED_ASSIGN_OR_RETURN(const bool was_open, node_->ReleaseView(request));
+    return EncodeRelease(request, was_open);
+  }
+
+  Result<Json> ListViews(const std::string& namespace_name) override {
+    return Encode(node_->ListViews(namespace_name, timeout_));
+  }
+
+  Result<Json> Restore(const RestoreRequest& request) override {
+    return Encode(node_->Restore(request));
   }
 
   Status ReadFile(const PartRequest& request, const FileRange& range,

@@ -11,6 +11,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddMutationCommands(program);
   deed::AddReadCommands(program);
   deed::AddWatchCommand(program);
+  deed::AddViewCommands(program);
   deed::AddStatusCommands(program);
   deed::AddCollectorCommands(program);
   deed::AddZonalCommands(program);

@@ -11,6 +11,7 @@
 #include "cli/evidence_check.h"
 #include "cli/file_io.h"
 #include "cli/signal_report.h"
+#include "cli/undo_report.h"
 #include "server/transaction_json.h"
 
 namespace deed {
@@ -65,7 +66,12 @@ Result<ExitCode> RunTransaction(const CommonOptions& options, Json transaction,
   const OperationRequest operation{GetHomeNamespace(mutations),
                                    operation_id.value_or(client->CreateOperationId())};
   ReportUnresolvedOnSignal(operation);
-  DEED_ASSIGN_OR_RETURN(const Json outcome, client->Commit(transaction, operation));
+  DEED_ASSIGN_OR_RETURN(Json outcome, client->Commit(transaction, operation));
+  if (const auto* drop = std::get_if<Drop>(&mutations.front());
+      drop != nullptr && mutations.size() == 1 && GetString(outcome, "outcome") == "committed") {
+    SetSignalReport(DescribeOutcome(outcome));
+    AddUndoReport(options, *client, *drop, outcome);
+  }
   return PrintOutcome(options, outcome);
 }
 
@@ -208,7 +214,9 @@ void AddMutationCommands(Program& program) {
       ->allow_extra_args(false);
 
   MutationCommand(program, "rm", "remove", "Remove a part").AddPartName();
-  const MutationCommand drop(program, "drop", "drop", "Remove every part of a namespace");
+  MutationCommand drop(program, "drop", "drop", "Remove every part of a namespace");
+  drop.AddField("--prefix", "prefix", "Only names with this prefix");
+  drop.AddFlag("--permanent", "permanent", "Do not keep the parts for `deed restore`");
   MutationCommand(program, "snapshot", "snapshot", "Clone every part of a namespace atomically")
       .AddField("TO_NAMESPACE", "to_namespace", "An empty namespace");
   AddTransactionCommand(program);

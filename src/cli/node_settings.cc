@@ -16,6 +16,8 @@ void NodeSettings::AddOptions(CLI::App& command) {
                        "Time for which a replaced version stays readable"),
       AddSecondsOption(command, "--gc-erasure-period", collector.erasure_period,
                        "Longest time for which live parts keep removed bytes stored"),
+      AddSecondsOption(command, "--gc-undo-period", collector.undo_period,
+                       "Time for which a drop can be undone"),
       command.add_flag_callback(
           "--no-gc", [this] { collector.is_enabled = false; }, "Do not run the collector"),
       AddBytesOption(command, "--pack-threshold", pool.pack_threshold_bytes,

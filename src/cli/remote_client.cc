@@ -6,6 +6,7 @@
 #include "api_client/download.h"
 #include "api_client/replies.h"
 #include "api_client/requests.h"
+#include "api_client/restore.h"
 #include "base/errors.h"
 #include "base/names.h"
 #include "cli/client.h"
@@ -114,6 +115,25 @@ class RemoteClient final : public Client {
     return CallAndDecode(CreateStatusRequest(), DecodeStatusReply);
   }
   Result<Json> GetFleet() override { return CallAndDecode(CreateFleetRequest(), DecodeFleetReply); }
+
+  Result<Json> OpenView(const OpenViewRequest& request) override {
+    return CallAndDecode(CreateOpenViewRequest(request), DecodeViewReply,
+                         ViewRequest{request.namespace_name, ""});
+  }
+
+  Result<Json> RenewView(const ViewRequest& request) override {
+    return CallAndDecode(CreateRenewViewRequest(request), DecodeViewReply, request);
+  }
+
+  Result<Json> ReleaseView(const ViewRequest& request) override {
+    return CallAndDecode(CreateReleaseViewRequest(request), DecodeViewReply, request);
+  }
+
+  Result<Json> ListViews(const std::string& namespace_name) override {
+    return CallAndDecode(CreateListViewsRequest(namespace_name), DecodeListViewsReply);
+  }
+
+  Result<Json> Restore(const RestoreRequest& request) override { return RunRestore(api_, request); }
 
   Status ReadFile(const PartRequest& request, const FileRange& range,
                   const ByteSink& sink) override {

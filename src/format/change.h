@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "format/records.pb.h"
 #include "format/serialized_part.h"
+#include "format/shards.pb.h"
 
 namespace deed {
 
@@ -13,6 +15,9 @@ struct Change {
   pb::Change header;  // Without `removed` and `added`.
   std::vector<PartPointer> removed = {};
   std::vector<PartPointer> added = {};
+  // Set in the first change that a transaction with a restorable drop makes at its new position.
+  // It is not stored: the leader logs a view before this change (S67).
+  std::shared_ptr<const pb::Undo> undo = nullptr;
 };
 
 // Appends `change` as an embedded pb::Change.

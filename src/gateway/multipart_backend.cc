@@ -188,7 +188,7 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
   AppendMatchCondition(request, condition, mutations);
   const size_t concatenate_index = mutations.size();
   mutations.emplace_back(std::move(concatenate));
-  mutations.emplace_back(Drop{names.namespace_name, names.part_prefix});
+  mutations.emplace_back(Drop{names.namespace_name, names.part_prefix, /*is_permanent=*/true});
   const WriteMarker marker(client, request.bucket, DescribeCompletion(request, names, references));
   DEED_CO_RETURN_IF_ERROR(marker.AppendTo(mutations));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit(std::move(mutations)));

@@ -96,7 +96,7 @@ std::vector<Mutation> UploadNames::BuildPartWrite(const S3PartReference& part,
                                                   const Upload& no_files) const {
   const std::string prefix = GetNumberPrefix(*this, part.number);
   std::vector<Mutation> mutations = {Require{namespace_name, record_name},
-                                     Drop{namespace_name, prefix}};
+                                     Drop{namespace_name, prefix, /*is_permanent=*/true}};
   const auto append_put = [&](std::string name, const Upload& upload) {
     mutations.emplace_back(Put{.namespace_name = namespace_name,
                                .name = std::move(name),
@@ -112,7 +112,8 @@ std::vector<Mutation> UploadNames::BuildPartWrite(const S3PartReference& part,
 }
 
 std::vector<Mutation> UploadNames::BuildAbort() const {
-  return {Remove{namespace_name, record_name}, Drop{namespace_name, part_prefix}};
+  return {Remove{namespace_name, record_name},
+          Drop{namespace_name, part_prefix, /*is_permanent=*/true}};
 }
 
 std::vector<Mutation> UploadNames::BuildExpiry(std::optional<std::string> activity_version,

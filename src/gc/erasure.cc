@@ -21,9 +21,10 @@ class Erasure {
   Erasure(PoolAccess& pool, Collector& actor, TimePoint deadline)
       : pool_(pool), actor_(actor), deadline_(deadline) {}
 
-  Task<Result<CollectorRunReport>> Run(std::optional<Duration> retention_override) {
+  Task<Result<CollectorRunReport>> Run(ShardWaker wake_shards,
+                                       std::optional<Duration> retention_override) {
     DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
-    const Status status = co_await WaitForLeaders();
+    const Status status = co_await WaitForAllShards(std::move(wake_shards));
     co_await WithdrawRequest();
     DEED_CO_RETURN_IF_ERROR(status);
     DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
@@ -56,6 +57,18 @@ class Erasure {
       return state.erasure_request_number() == request_number_;
     };
     std::ignore = co_await state_.Update(withdraw, pool_.runtime.GetTime() + kWithdrawalTimeout);
+  }
+
+  // S68. Leaders that have executed a request unload nothing while it is active, so the list of
+  // unloaded shards is complete only then. A second request covers those that are woken.
+  Task<Status> WaitForAllShards(ShardWaker wake_shards) {
+    DEED_CO_RETURN_IF_ERROR(co_await WaitForLeaders());
+    DEED_CO_ASSIGN_OR_RETURN(const size_t woken_count, co_await wake_shards());
+    if (woken_count == 0) {
+      co_return Status();
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
+    co_return co_await WaitForLeaders();
   }
 
   Task<Status> WaitForLeaders() {
@@ -147,10 +160,11 @@ class Erasure {
 }  // namespace
 
 Task<Result<CollectorRunReport>> EraseGarbage(PoolAccess& pool, Collector& actor,
+                                              ShardWaker wake_shards,
                                               std::optional<Duration> retention_override,
                                               TimePoint deadline) {
   Erasure erasure(pool, actor, deadline);
-  co_return co_await erasure.Run(retention_override);
+  co_return co_await erasure.Run(std::move(wake_shards), retention_override);
 }
 
 }  // namespace deed

@@ -7,6 +7,8 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "catalog/queries.h"
+#include "catalog/shard_map.h"
+#include "catalog/view_parts.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -47,6 +49,7 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
   adopted_terms_.push_back(shard);
   new_receipt_bytes_ += shard->state().receipts().unarchived_bytes();
   DEED_CHECK(shards_.emplace(shard->id(), shard).second);
+  shard->views().table().Load(shard->state().part_table(), now, pool_.clocks.GetMinTimeMs());
   StartMaintenance(*shard);
   if (shard->is_partial()) {
     part_loader_.StartLoad(shard);
@@ -59,6 +62,9 @@ void LogSession::StartMaintenance(const ShardLeader& shard) {
   RequestCheckpoint();
   if (shard.state().part_table().has_drops()) {
     purged_shards_.insert(shard.id());
+  }
+  if (!shard.views().table().empty() || HasRetainedParts(shard.state().part_table())) {
+    viewed_shards_.insert(shard.id());
   }
 }
 
@@ -86,7 +92,55 @@ uint64_t LogSession::AppendRecord(Record& record, LogWriter::ChangeVisitor visit
     return CanAppend(ShardId(change.header.namespace_name()));
   }));
   runtime_.Count<"node.appends_during_planning">(is_busy() ? 1 : 0);
-  return writer_.Append(record, visit);
+  writer_.BeginRecord(std::move(record.payload));
+  for (Change& change : record.changes) {
+    AppendChange(change, visit);
+  }
+  return writer_.EndRecord();
+}
+
+void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
+  if (!change.removed.empty() || change.undo != nullptr) {
+    AppendRetention(change);
+  }
+  writer_.AppendChange(change, visit);
+}
+
+// Appends the view of a drop (S67), and the copies of the parts that views contain (S65).
+void LogSession::AppendRetention(const Change& change) {
+  const ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
+  const auto append = [&](std::vector<PartPointer> parts) {
+    Change addition = shard.CreateChange();
+    addition.header.set_is_relocation(true);
+    addition.added = std::move(parts);
+    writer_.AppendChange(addition, std::bind_front(&LogSession::ApplyChange, this));
+  };
+  if (change.undo != nullptr && tuning_.undo_period > Duration::zero()) {
+    pb::View view = CreateView(shard);
+    view.set_id(change.undo->operation_id());
+    view.set_lease_ms(tuning_.undo_period / 1ms);
+    pb::View::Drop& drop = *view.mutable_drop();
+    *drop.mutable_prefixes() = change.undo->prefixes();
+    drop.set_position(change.header.last_index());
+    drop.set_prior_time_ms(shard.state().timeline().GetLastTimeMs());
+    drop.set_time_ms(change.header.time_ms());
+    append({CreateViewPart(view)});
+  }
+  if (std::vector<PartPointer> retained = shard.views().PlanRetention(change); !retained.empty()) {
+    runtime_.Count<"view.retained_parts">(retained.size());
+    append(std::move(retained));
+  }
+}
+
+pb::View LogSession::CreateView(const ShardLeader& shard) const {
+  const pb::ShardMap& map = shard.control().map();
+  const auto numbers = GetShardNumbers(map, GetCurrentGeneration(map));
+  pb::View view;
+  *view.mutable_position() = shard.state().lineage().GetPosition(shard.state().last_index());
+  view.set_time_ms(pool_.clocks.GetMaxTimeMs());
+  view.set_first_shard(numbers.front());
+  view.set_last_shard(numbers.back());
+  return view;
 }
 
 bool LogSession::CanAppend(const ShardId& id) const {
@@ -117,7 +171,7 @@ Task<> LogSession::RunLargeAppend(std::move_only_function<Record()> plan) {
     writer_.CloseOpenBatch();  // Its records would otherwise take effect only with this one (S5).
     writer_.BeginRecord(std::move(record.payload));
     for (Change& change : record.changes) {
-      writer_.AppendChange(change, std::bind_front(&LogSession::ApplyChange, this));
+      AppendChange(change, std::bind_front(&LogSession::ApplyChange, this));
       change = {};  // Frees its removed parts within this step.
       co_await Sleep(runtime_, Duration::zero());
     }
@@ -147,6 +201,12 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
     purged_shards_.insert(shard.id());
   }
   shard.Apply(change, slot, writer_.effective_position());
+  if (change.header.is_relocation()) {
+    shard.views().table().Apply(change, runtime_.GetTime());
+    if (!shard.views().table().empty()) {
+      viewed_shards_.insert(shard.id());
+    }
+  }
   if (change_observer_) {
     change_observer_(shard, change);
   }
@@ -166,7 +226,11 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   if (shard->is_partial() && !request.has_history()) {
     const auto names =
         request.has_resolve() ? std::optional(std::vector{request.resolve().name()}) : std::nullopt;
-    const Status status = co_await part_loader_.LoadNames(shard, names, deadline);
+    Status status = co_await part_loader_.LoadNames(shard, names, deadline);
+    if (status.ok() && request.resolve().has_version() && !shard->views().table().empty() &&
+        FindCurrentPart(shard->state(), request.resolve()) == nullptr) {  // It may be retained.
+      status = co_await part_loader_.LoadNames(shard, std::nullopt, deadline);
+    }
     if (!status.ok() || Find(shard->id()) != shard) {
       co_return MakeErrorReply(
           status.ok() ? MakeError(StatusCode::kUnavailable, "the leader has changed") : status);

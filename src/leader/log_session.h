@@ -48,6 +48,9 @@ class LogSession {
   bool is_busy() const { return large_append_phase_ != LargeAppendPhase::kNone; }
   Task<Status> WaitUntilIdle(TimePoint deadline);
 
+  // Returns a view of the current position of `shard`, without an id and a lease.
+  pb::View CreateView(const ShardLeader& shard) const;
+
   // `observer` is called after each change is applied to its shard. It may be null.
   using ChangeObserver = std::function<void(const ShardLeader&, const Change&)>;
   void SetChangeObserver(ChangeObserver observer) { change_observer_ = std::move(observer); }
@@ -109,6 +112,8 @@ class LogSession {
   const std::map<ShardId, ShardLeaderPointer>& shards() const { return shards_; }
   // Includes the shards that have a pending drop (S37). The caller erases the others.
   std::set<ShardId>& purged_shards() { return purged_shards_; }
+  // Includes the shards that have views or retained parts (S65). The caller erases the others.
+  std::set<ShardId>& viewed_shards() { return viewed_shards_; }
   PartLoader& part_loader() { return part_loader_; }
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
@@ -121,6 +126,8 @@ class LogSession {
 
   Task<> RunLargeAppend(std::move_only_function<Record()> plan);
   uint64_t AppendRecord(Record& record, LogWriter::ChangeVisitor visit);
+  void AppendChange(Change& change, LogWriter::ChangeVisitor visit);
+  void AppendRetention(const Change& change);
   void ApplyChange(const Change& change, const pb::Slot& slot);
   void CompleteSlot(const pb::Slot& slot);
   void StartMaintenance(const ShardLeader& shard);
@@ -152,6 +159,7 @@ class LogSession {
   std::vector<ShardLeaderPointer> adopted_terms_;
   TimePoint first_adoption_time_ = kNoDeadline;
   std::set<ShardId> purged_shards_;
+  std::set<ShardId> viewed_shards_;
   uint64_t forgotten_release_position_ = 0;  // The greatest.
   std::map<ShardId, pb::Route> successors_;  // Of the newest released term of each shard.
   // The terms whose release request in the head is being checked.

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/names.h"
 #include "leader/drop_purger.h"
+#include "leader/view_maintainer.h"
 #include "log/fork_resolution.h"
 #include "log/log_evidence.h"
 #include "log/members.h"
@@ -95,6 +96,8 @@ Task<> OwnLog::FinishLog(SessionPointer session, TimePoint deadline) {
   if (identity_.mode != NodeMode::kServer) {  // The pool may have no server that continues them.
     co_await FinishPurges(runtime_, *session, retention_,
                           runtime_.GetTime() + (deadline - runtime_.GetTime()) / 2);
+    co_await FinishViewMaintenance(runtime_, *session, epochs_,
+                                   runtime_.GetTime() + (deadline - runtime_.GetTime()) / 4);
   }
   // S31: after the exit, the checkpoint is the only copy. Half of the time is left for its rewrite.
   co_await checkpointer->DetectDamage(runtime_.GetTime() + (deadline - runtime_.GetTime()) / 2);
@@ -122,6 +125,7 @@ Task<> OwnLog::Run() {
       TaskScope maintenance(runtime_);
       maintenance.Spawn(Maintain());
       maintenance.Spawn(PurgeDroppedParts(runtime_, *session_, retention_));
+      maintenance.Spawn(MaintainViews(runtime_, *session_, epochs_));
       maintenance.Spawn(ReplaceOutdatedLog());
       co_await session_->writer().WaitUntilEnded();
     }

@@ -65,6 +65,10 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) cons
     answer.part = FindCurrentPart(state(), resolve);
     answer.position = unproven_edits_.GetLastPosition(resolve.name());
   }
+  if (answer.part == nullptr && resolve.has_version()) {
+    answer.part = FindReferencedPart(state(), resolve);
+    answer.position = answer.part == nullptr ? answer.position : appended_position();
+  }
   answer.reply =
       answer.part != nullptr
           ? MakeReply(pb::Reply::OK)
@@ -79,7 +83,7 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) cons
 pb::Reply ShardLeader::AnswerListing(const pb::Request::List& list) const {
   pb::Reply reply =
       AnswerList(state(), list, {GetMinHistoryTimeMs(), recent_removals_.max_uncached_position()});
-  if (reply.has_listing()) {
+  if (reply.has_listing() && !reply.listing().is_from_view()) {
     RemovedEntries entries(list);
     recent_removals_.CollectPartsAt(reply.listing().position().index(), entries);
     entries.CopyTo(*reply.mutable_listing());

@@ -12,6 +12,7 @@
 #include "leader/load_meter.h"
 #include "leader/recent_removals.h"
 #include "leader/retention_clock.h"
+#include "leader/shard_views.h"
 #include "leader/unproven_edits.h"
 #include "leader/write_gate.h"
 #include "replica/shard_replica.h"
@@ -76,10 +77,17 @@ class ShardLeader {
     return unproven_edits_.GetLastPosition(name);
   }
 
+  // Returns the shard's version index if that is a position of the whole namespace.
+  std::optional<uint64_t> FindNamespaceIndex() const {
+    return control_.IsSoleShard() ? std::optional(state().last_index()) : std::nullopt;
+  }
+
   LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
   WriteGate& gate() { return gate_; }
+  ShardViews& views() { return views_; }
+  const ShardViews& views() const { return views_; }
   // The tries that this leader runs and may still decide (S41).
   std::set<uint64_t>& active_try_ids() { return active_try_ids_; }
 
@@ -112,6 +120,7 @@ class ShardLeader {
   const TimePoint adoption_time_;
   ShardControl control_{namespace_name(), state()};
   WriteGate gate_{control_};
+  ShardViews views_{state()};
   std::set<uint64_t> active_try_ids_;
   LoadMeter load_;
   UnprovenEdits unproven_edits_;

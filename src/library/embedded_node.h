@@ -54,6 +54,12 @@ class EmbeddedNode final : public Node {
   void ReadChangesAsync(ChangeRequest request, Callback<ChangePage> callback) override;
   void ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,
                            Callback<NamespacePage> callback) override;
+  void OpenViewAsync(OpenViewRequest request, Callback<View> callback) override;
+  void RenewViewAsync(ViewRequest request, Callback<View> callback) override;
+  void ReleaseViewAsync(ViewRequest request, Callback<bool> callback) override;
+  void ListViewsAsync(std::string namespace_name, std::chrono::milliseconds timeout,
+                      Callback<ViewList> callback) override;
+  void RestoreAsync(RestoreRequest request, Callback<RestoreReport> callback) override;
   void ReadAsync(const Part& part, std::vector<FileRange> ranges, std::chrono::milliseconds timeout,
                  Callback<std::vector<std::string>> callback) override;
   Status ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,

@@ -54,6 +54,8 @@ Status CheckOptions(const NodeOptions& options) {
   DEED_RETURN_IF_ERROR(CheckDuration("collector.interval", options.collector.interval, kMaxPeriod));
   DEED_RETURN_IF_ERROR(
       CheckDuration("collector.erasure_period", options.collector.erasure_period, kMaxPeriod));
+  DEED_RETURN_IF_ERROR(
+      CheckDuration("collector.undo_period", options.collector.undo_period, kMaxPeriod));
   return CheckDuration("collector.retention", options.collector.retention, kMaxPeriod);
 }
 

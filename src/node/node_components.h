@@ -15,7 +15,9 @@
 #include "routing/part_decoder.h"
 #include "routing/part_lister.h"
 #include "routing/peer_service.h"
+#include "routing/revision_finder.h"
 #include "routing/submitter.h"
+#include "routing/view_client.h"
 #include "sharding/resharder.h"
 
 namespace deed {
@@ -79,6 +81,8 @@ struct NodeComponents {
   CutPublisher cut_publisher{runtime, tuning.sharding, own_log, shard_maps, sharded_reader};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader, sharded_reader};
+  ViewClient views{runtime, settings.pool_id(), shard_maps, shard_caller, sharded_reader};
+  RevisionFinder revisions{runtime, settings.pool_id(), reader, sharded_reader, lister};
   OperationPreparer preparer{commit, reader, sharded_reader};
   Executor executor{runtime, own_log, retention, placement, preparer, outcomes, admission};
   PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,

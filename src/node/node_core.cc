@@ -13,6 +13,7 @@
 #include "placement/fleet.h"
 #include "pool/namespace_listing.h"
 #include "pool/pool_upgrade.h"
+#include "pool/unloaded_directory.h"
 #include "repack/repacker.h"
 #include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
@@ -24,6 +25,21 @@ namespace deed {
 namespace {
 
 constexpr uint64_t kMaxPendingOperationCount = 65'536;
+constexpr size_t kMaxWakesInFlight = 32;
+
+NodeTuning ApplyOptions(const NodeOptions& options, NodeTuning tuning) {
+  tuning.leader.undo_period = options.collector.undo_period;
+  return tuning;
+}
+
+Task<Result<size_t>> WakeRetainingShards(NodeComponents& node, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<ShardId> shards,
+                           co_await ListRetainingShards(node.pool, deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
+      node.runtime, shards.size(), kMaxWakesInFlight,
+      [&](size_t index) { return node.views.WakeShard(shards[index], deadline); }));
+  co_return shards.size();
+}
 
 Status ValidateNamespace(const std::string& name) {
   return ValidateName("namespace", name, kMaxNamespaceBytes);
@@ -48,9 +64,9 @@ Task<bool> IsOldProcess(PeerClient& peers, TimePoint deadline, std::string addre
 }  // namespace
 
 NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings,
-                   NodeOptions options, NodeTuning tuning)
-    : components_(
-          new NodeComponents{pool, transport, std::move(settings), std::move(options), tuning}) {
+                   const NodeOptions& options, NodeTuning tuning)
+    : components_(new NodeComponents{pool, transport, std::move(settings), options,
+                                     ApplyOptions(options, tuning)}) {
   components_->peer_service.SetFollowHandler(
       std::bind_front(&StreamTable::ServeFollow, &components_->streams));
   if (transport != nullptr) {
@@ -222,6 +238,36 @@ Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePo
       ListBoundNamespaces(components_->pool, std::move(options), deadline));
 }
 
+Task<Result<View>> NodeCore::OpenView(OpenViewRequest request) {
+  DEED_CO_RETURN_IF_ERROR(CheckWritable(request.namespace_name));
+  co_return co_await RunUntilClosed(
+      components_->views.OpenView(request, GetDeadline(request.timeout)));
+}
+
+Task<Result<View>> NodeCore::RenewView(ViewRequest request) {
+  DEED_CO_RETURN_IF_ERROR(CheckWritable(request.namespace_name));
+  co_return co_await RunUntilClosed(
+      components_->views.RenewView(request, GetDeadline(request.timeout)));
+}
+
+Task<Result<bool>> NodeCore::ReleaseView(ViewRequest request) {
+  DEED_CO_RETURN_IF_ERROR(CheckWritable(request.namespace_name));
+  co_return co_await RunUntilClosed(
+      components_->views.ReleaseView(request, GetDeadline(request.timeout)));
+}
+
+Task<Result<ViewList>> NodeCore::ListViews(std::string namespace_name, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
+  co_return co_await RunUntilClosed(
+      components_->revisions.ListViews(std::move(namespace_name), deadline));
+}
+
+Task<Result<RestoreReport>> NodeCore::FindRestorePoint(RestoreRequest request) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
+  co_return co_await RunUntilClosed(
+      components_->revisions.FindRestorePoint(request, GetDeadline(request.timeout)));
+}
+
 Task<Result<CollectorRunReport>> NodeCore::RunCollector(CollectorRunOptions options,
                                                         TimePoint deadline) {
   if (components_->options.mode == NodeMode::kReadOnly && !options.is_dry_run) {
@@ -237,8 +283,9 @@ Task<Result<CollectorRunReport>> NodeCore::EraseGarbage(std::optional<Duration> 
     co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
   }
   const std::unique_ptr<Collector> actor = components_->CreateCollector();
+  const auto wake_shards = [&] { return WakeRetainingShards(*components_, deadline); };
   co_return co_await RunUntilClosed(
-      deed::EraseGarbage(components_->pool, *actor, retention_override, deadline));
+      deed::EraseGarbage(components_->pool, *actor, wake_shards, retention_override, deadline));
 }
 
 NodeStatus NodeCore::GetStatus() const {
@@ -336,6 +383,12 @@ Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) 
       co_return DecodeOutcome(request.operation_id, request.home_namespace, reply);
     }
   }
+}
+
+Status NodeCore::CheckWritable(const std::string& namespace_name) const {
+  return components_->options.mode == NodeMode::kReadOnly
+             ? MakeError(StatusCode::kPermissionDenied, "the node is read-only")
+             : ValidateNamespace(namespace_name);
 }
 
 TimePoint NodeCore::GetDeadline(std::chrono::milliseconds timeout) const {

@@ -25,8 +25,8 @@ struct NodeComponents;
 class NodeCore {
  public:
   // `transport` is null in kReadOnly mode. `pool` and `transport` must outlive the node.
-  NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings, NodeOptions options,
-           NodeTuning tuning = {});
+  NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings,
+           const NodeOptions& options, NodeTuning tuning = {});
   ~NodeCore();
 
   // In kServer mode, opens the node's log and seals those of earlier processes with its server id.
@@ -53,6 +53,13 @@ class NodeCore {
                                    TimePoint deadline);
   Task<Result<ChangePage>> ReadChanges(ChangeRequest request);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
+
+  Task<Result<View>> OpenView(OpenViewRequest request);
+  Task<Result<View>> RenewView(ViewRequest request);
+  Task<Result<bool>> ReleaseView(ViewRequest request);
+  Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);
+  // See RevisionFinder.
+  Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request);
 
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
 
@@ -81,6 +88,8 @@ class NodeCore {
   Task<Result<Outcome>> Submit(EncodedTransaction transaction, std::optional<OperationId> given_id,
                                TimePoint deadline);
   Task<Result<Outcome>> PollForOutcome(const OperationRequest& request);
+  // Fails unless the namespace is valid and the node may write.
+  Status CheckWritable(const std::string& namespace_name) const;
   TimePoint GetDeadline(std::chrono::milliseconds timeout) const;
 
   std::unique_ptr<NodeComponents> components_;

@@ -37,7 +37,7 @@ std::optional<FlowKey> ClassifyRequest(const pb::Request& request) {
                    is_publish ? RequestKind::kPublish : RequestKind::kTransaction};
   }
   if (request.has_resolve() || request.has_list() || request.has_history() ||
-      request.has_find_operation_id() ||
+      request.has_view_query() || request.has_find_operation_id() ||
       (request.has_cut() && request.cut().round() == pb::CutRequest::DRAIN)) {
     return FlowKey{request.namespace_name(), RequestKind::kRead};
   }

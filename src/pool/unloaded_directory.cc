@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "attempt/replacement.h"
+#include "catalog/view_parts.h"
 #include "format/keys.h"
+#include "runtime/combinators.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -42,7 +44,30 @@ std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t 
     entry.set_wake_time_ms(std::max(std::min(*newest_ms, now_ms) + receipt_retention_ms, now_ms) +
                            receipt_retention_ms / kWakeMarginDivisor);
   }
+  VisitViews(state.part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
+    const uint64_t time_ms = view.time_ms() + view.lease_ms();
+    entry.set_wake_time_ms(entry.wake_time_ms() == 0 ? time_ms
+                                                     : std::min(entry.wake_time_ms(), time_ms));
+  });
+  entry.set_has_retained_parts(HasRetainedParts(state.part_table()));
   return entry;
+}
+
+Task<Result<std::vector<ShardId>>> ListRetainingShards(PoolAccess& pool, TimePoint deadline) {
+  std::vector<ShardId> shards;
+  const auto read = [&](size_t index) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(const UnloadedEntryMap entries,
+                             co_await ReadUnloadedDirectory(pool, index, deadline));
+    for (const auto& [name, entry] : entries) {
+      if (entry.has_retained_parts()) {
+        shards.emplace_back(name);
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, kUnloadedDirectoryCount, kUnloadedDirectoryCount, read));
+  co_return shards;
 }
 
 Task<Result<UnloadedEntryMap>> ReadUnloadedDirectory(PoolAccess& pool, uint32_t directory_index,

@@ -50,11 +50,18 @@ Task<> LocationTable::SynchronizeNamespaces() {
   }
 }
 
-bool LocationTable::IsSynchronized() const {
-  return std::ranges::all_of(std::views::values(session_.shards()),
-                             [this](const ShardLeaderPointer& shard) {
-                               return Contains(*shard) && !shard->state().part_table().has_drops();
-                             });
+bool LocationTable::IsSynchronized(uint64_t erasure_request_number) const {
+  return std::ranges::all_of(
+      std::views::values(session_.shards()), [&](const ShardLeaderPointer& shard) {
+        return Contains(*shard) && !shard->state().part_table().has_drops() &&
+               shard->views().IsErased(erasure_request_number);
+      });
+}
+
+bool LocationTable::AreRetainedPartsErased(uint64_t erasure_request_number) const {
+  return std::ranges::all_of(std::views::values(namespaces_), [&](const ShardLeaderPointer& shard) {
+    return shard->views().IsErased(erasure_request_number);
+  });
 }
 
 bool LocationTable::Contains(const ShardLeader& shard) const {
@@ -79,8 +86,9 @@ void LocationTable::ApplyChange(const ShardLeader& shard, const Change& change) 
     return;
   }
   for (const PartPointer& part : change.removed) {
-    RemovePart(shard, part,
-               change.header.is_purge() ? SpanChange::Cause::kPurge : SpanChange::Cause::kRecord);
+    const bool is_purge =
+        change.header.is_purge() || (change.added.empty() && IsRetainedName(part->name()));
+    RemovePart(shard, part, is_purge ? SpanChange::Cause::kPurge : SpanChange::Cause::kRecord);
   }
   for (const PartPointer& part : change.added) {
     AddPart(shard, part, SpanChange::Cause::kRecord);

@@ -42,8 +42,12 @@ class LocationTable {
   // Adds the namespaces that were adopted since the previous call, and removes the released ones.
   // Other changes take effect at once. Calls must not overlap.
   Task<> SynchronizeNamespaces();
-  // Returns true if the table has all parts, and none of them awaits its purge.
-  bool IsSynchronized() const;
+  // Returns true if the table has all parts, and none of them awaits its purge or was retained
+  // before that request.
+  bool IsSynchronized(uint64_t erasure_request_number) const;
+
+  // The latter condition alone, for the namespaces that the table has.
+  bool AreRetainedPartsErased(uint64_t erasure_request_number) const;
 
   // Appends the bound parts that have a span in the object to `references`.
   void FindReferences(std::string_view object_id, std::vector<PartReference>& references) const;

@@ -65,7 +65,8 @@ class LogRepacker {
       if (!(co_await RunPass()).ok()) {
         runtime_.Count<"repack.failed_passes">();
       }
-      const bool is_repacked = table_.IsSynchronized() && !queue_.HasRequestedErasures();
+      const bool is_repacked =
+          table_.IsSynchronized(request_number_) && !queue_.HasRequestedErasures();
       session_.erasure().RecordRepackPass(is_repacked ? request_number_ : 0,
                                           queue_.unerased_bytes());
     }
@@ -91,6 +92,10 @@ class LogRepacker {
         break;
       }
       co_await table_.SynchronizeNamespaces();
+      // S68: a copy of a retained part would stay in a pack that the request does not cover.
+      if (!table_.AreRetainedPartsErased(request_number_)) {
+        break;
+      }
       if (queue_.HasDueErasures(start_time)) {
         DEED_CO_RETURN_IF_ERROR(co_await EraseObjects(start_time));
       } else {

@@ -142,7 +142,8 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
   if (message.has_shard()) {
     co_return co_await ServeShardRequest(runtime_, retention_, session, shard, request, deadline);
   }
-  if (message.has_resolve() || message.has_list() || message.has_cut() || message.has_history()) {
+  if (message.has_resolve() || message.has_list() || message.has_cut() || message.has_history() ||
+      message.has_view_query()) {
     co_return co_await session->Query(shard, message, deadline, resolved_part);
   }
   Status status;
@@ -251,6 +252,7 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     if (execution.need != Preparation::Need::kNothing) {
       return std::nullopt;
     }
+    preparation.input.prior_index = home.FindNamespaceIndex();
     receipt = AppendOperation(preparation, request);
   }
   home.load().RecordWork(GetDivisibleLoad(request, execution.search.id()));

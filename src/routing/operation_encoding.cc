@@ -47,6 +47,10 @@ struct MutationEncoder {
     mutation.mutable_remove_paths()->Assign(clone.remove_paths.begin(), clone.remove_paths.end());
     mutation.set_has_upload(clone.upload.has_value());
     mutation.set_overwrite(clone.overwrite);
+    mutation.set_ignore_missing(clone.ignore_missing);
+    if (clone.version) {
+      mutation.set_source_version(*clone.version);
+    }
     mutation.set_replaces_attributes(clone.attributes.has_value());
     AddAttributes(clone.attributes.value_or(Attributes()), mutation);
     encoded.uploads.back() = clone.upload.value_or(nullptr);
@@ -70,6 +74,7 @@ struct MutationEncoder {
     pb::Mutation& mutation = Add(pb::Mutation::DROP, {});
     mutation.set_source_namespace(drop.namespace_name);
     mutation.set_source_name(drop.prefix);
+    mutation.set_is_permanent(drop.is_permanent);
   }
 
   void operator()(const Snapshot& snapshot) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 #include <utility>
 
 #include "base/names.h"
@@ -12,11 +13,13 @@
 namespace deed {
 namespace {
 
-// Returns true if the mutation copies from a namespace that is neither locked nor read yet.
+// Returns true if the mutation copies a source that is not read yet, and that the planner cannot
+// find among the bound parts of the locked namespaces.
 bool HasUnreadSource(const Preparation& preparation, int mutation_index) {
   const pb::Mutation& mutation = preparation.operation.mutations(mutation_index);
   return IsCopy(mutation) && !preparation.input.copied_parts.contains(mutation_index) &&
-         !preparation.locked_names.contains(mutation.source_namespace());
+         (mutation.has_source_version() ||
+          !preparation.locked_names.contains(mutation.source_namespace()));
 }
 
 // S38: a partial shard plans only with the names that it knows.
@@ -67,7 +70,8 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
     }
     const std::string& name = operation.mutations(index).source_namespace();
     if (const ShardLeaderPointer shard = session->Find(ShardId(name));
-        shard != nullptr && shard->control().IsPlain()) {
+        shard != nullptr && shard->control().IsPlain() &&
+        !operation.mutations(index).has_source_version()) {
       need = AddView(name, shard);
     } else {
       need = Need::kCopiedParts;
@@ -147,13 +151,13 @@ Task<Status> OperationPreparer::ReadCopiedParts(Preparation& preparation, TimePo
   const pb::Operation& operation = preparation.operation;
   std::vector<int> indexes;
   // Mutations with one source share one read, so that its manifests are in memory only once.
-  std::map<std::pair<std::string_view, std::string_view>, int> first_indexes;
+  std::map<std::tuple<std::string_view, std::string_view, std::string_view>, int> first_indexes;
   std::vector<std::pair<int, int>> repeated_indexes;
   for (int index = 0; index < operation.mutations_size(); ++index) {
     if (const pb::Mutation& mutation = operation.mutations(index);
         HasUnreadSource(preparation, index)) {
-      const auto [first, is_new] =
-          first_indexes.try_emplace({mutation.source_namespace(), mutation.source_name()}, index);
+      const auto [first, is_new] = first_indexes.try_emplace(
+          {mutation.source_namespace(), mutation.source_name(), mutation.source_version()}, index);
       if (is_new) {
         indexes.push_back(index);
       } else {
@@ -179,9 +183,12 @@ Task<Status> OperationPreparer::ReadSource(Preparation& preparation, int mutatio
   preparation.Pin(commit_.epochs.epoch());  // S17d: the read follows the pin.
   const pb::Mutation& mutation = preparation.operation.mutations(mutation_index);
   if (mutation.type() == pb::Mutation::CLONE) {
-    DEED_CO_ASSIGN_OR_RETURN(PartPointer part,
-                             co_await shards_.Resolve(mutation.source_namespace(),
-                                                      mutation.source_name(), {}, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(
+        PartPointer part,
+        co_await shards_.ResolveReferenced(
+            mutation.source_namespace(), mutation.source_name(),
+            mutation.has_source_version() ? std::optional(mutation.source_version()) : std::nullopt,
+            deadline));
     std::vector<PartPointer>& parts = preparation.input.copied_parts[mutation_index];
     if (part != nullptr) {
       parts.push_back(std::move(part));

@@ -81,6 +81,9 @@ Status ValidateMutation(const pb::Mutation& mutation) {
       return MakeError(StatusCode::kInvalidArgument, "if_version and overwrite exclude each other");
     }
   }
+  if (mutation.has_source_version()) {
+    DEED_RETURN_IF_ERROR(ValidateName("version", mutation.source_version(), kMaxVersionBytes));
+  }
   for (const std::string& path : mutation.remove_paths()) {
     DEED_RETURN_IF_ERROR(ValidateFilePath(path));
   }

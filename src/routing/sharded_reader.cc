@@ -15,10 +15,14 @@ namespace {
 
 constexpr int kMaxLeaseFactor = 128;
 
-pb::Request CreateResolve(std::string shard_name, std::string_view name) {
+pb::Request CreateResolve(std::string shard_name, std::string_view name,
+                          std::optional<std::string> version = {}) {
   pb::Request request;
   request.set_namespace_name(std::move(shard_name));
   request.mutable_resolve()->set_name(std::string(name));
+  if (version) {
+    request.mutable_resolve()->set_version(*std::move(version));
+  }
   return request;
 }
 
@@ -46,10 +50,24 @@ bool IsUnchanged(const pb::Reply& collected, const pb::Reply& verified) {
 Task<Result<PartPointer>> ShardedReader::Resolve(std::string namespace_name, std::string name,
                                                  std::optional<std::string> version,
                                                  TimePoint deadline) {
-  pb::Request request = CreateResolve({}, name);
-  if (version) {
-    request.mutable_resolve()->set_version(*std::move(version));
-  }
+  return ResolveInOwner(std::move(namespace_name), CreateResolve({}, name, std::move(version)),
+                        deadline);
+}
+
+Task<Result<PartPointer>> ShardedReader::ResolveReferenced(std::string namespace_name,
+                                                           std::string name,
+                                                           std::optional<std::string> version,
+                                                           TimePoint deadline) {
+  pb::Request request = CreateResolve({}, name, std::move(version));
+  request.mutable_resolve()->set_needs_reference(true);
+  Result<PartPointer> part =
+      co_await ResolveInOwner(std::move(namespace_name), std::move(request), deadline);
+  co_return part.code() == StatusCode::kExpired ? PartPointer() : std::move(part);
+}
+
+Task<Result<PartPointer>> ShardedReader::ResolveInOwner(std::string namespace_name,
+                                                        pb::Request request, TimePoint deadline) {
+  const std::string name = request.resolve().name();
   Backoff backoff(runtime_, 1ms, 200ms);
   do {
     const pb::ShardMap& map = maps_.Get(namespace_name);
@@ -171,9 +189,9 @@ bool ShardedReader::MayHaveOneShard(const std::string& namespace_name) const {
 }
 
 Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_name,
-                                                       TimePoint deadline) {
+                                                       TimePoint deadline, CutCollector collect) {
   Backoff backoff(runtime_, 1ms, 200ms);
-  CutSearch search{std::move(namespace_name), runtime_.GetTime()};
+  CutSearch search{std::move(namespace_name), runtime_.GetTime(), std::move(collect)};
   do {
     DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::RevisionToken> cut,
                              co_await TryCut(search, deadline));
@@ -229,6 +247,12 @@ Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& 
     request.mutable_cut()->set_is_for_publication(search.is_for_publication);
   }
   const auto run_round = [&](pb::CutRequest::Round round, Duration lease) {
+    if (round == pb::CutRequest::COLLECT && search.collect) {
+      pb::CutRequest& request = *requests[0].mutable_cut();
+      request.set_round(round);
+      request.set_lease_ms(search.lease_factor * lease / 1ms);
+      return search.collect(requests[0].generation(), request);
+    }
     return RunCutRound(requests, round, search.lease_factor * lease, deadline);
   };
   DEED_CO_RETURN_IF_ERROR(
@@ -242,7 +266,10 @@ Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& 
   }
   DEED_CO_ASSIGN_OR_RETURN(const Replies verified, co_await run_round(pb::CutRequest::VERIFY, {}));
   if (!are_undecided || !std::ranges::equal(collected, verified, IsUnchanged)) {
-    co_return search.lease_factor > 1 ? FindPublishedCut(requests, verified, search) : std::nullopt;
+    // S65: a published cut has no view.
+    co_return search.lease_factor > 1 && !search.collect
+        ? FindPublishedCut(requests, verified, search)
+        : std::nullopt;
   }
   for (int index = 0; index < cut.shards_size(); ++index) {
     *cut.mutable_shards(index)->mutable_position() = collected[index].shard().position();
@@ -259,7 +286,8 @@ Task<Result<bool>> ShardedReader::AreUndecided(const Replies& replies, CutSearch
     }
   }
   // A revision with an unresolved try expires early, so the leaders get time to resolve it.
-  const bool is_overdue = runtime_.GetTime() - search.start_time >= 4 * tuning_.inquiry_delay;
+  const bool is_overdue =
+      !search.collect && runtime_.GetTime() - search.start_time >= 4 * tuning_.inquiry_delay;
   bool are_undecided = true;
   auto next = intents.begin();
   const auto check = [&](size_t /*index*/) -> Task<Status> {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -25,12 +26,22 @@ class ShardedReader {
   Task<Result<PartPointer>> Resolve(std::string namespace_name, std::string name,
                                     std::optional<std::string> version, TimePoint deadline);
 
+  // The same for a caller that will reference the part (S17d). Returns null for a version that
+  // has no reference.
+  Task<Result<PartPointer>> ResolveReferenced(std::string namespace_name, std::string name,
+                                              std::optional<std::string> version,
+                                              TimePoint deadline);
+
   // Returns OK with a receipt, BELOW_HORIZON or NO_RECEIPT.
   Task<Result<pb::Reply>> FindOutcome(std::string namespace_name, std::string operation_id,
                                       TimePoint deadline);
 
-  // Returns the positions that all shards had at one instant during the call.
-  Task<Result<pb::RevisionToken>> FindCut(std::string namespace_name, TimePoint deadline);
+  // Returns the positions that all shards had at one instant during the call. `collect` replaces
+  // the COLLECT round: it returns the replies of the leaders of a generation's shards.
+  using CutCollector = std::function<Task<Result<std::vector<pb::Reply>>>(uint32_t generation,
+                                                                          const pb::CutRequest&)>;
+  Task<Result<pb::RevisionToken>> FindCut(std::string namespace_name, TimePoint deadline,
+                                          CutCollector collect = nullptr);
 
   // One try of FindCut, with the shortest leases. Returns nullopt if the shards have changed.
   Task<Result<std::optional<pb::RevisionToken>>> TryCutForPublication(std::string namespace_name,
@@ -38,6 +49,9 @@ class ShardedReader {
 
   // Returns false if the namespace had several shards when this node last heard of it.
   bool MayHaveOneShard(const std::string& namespace_name) const;
+  bool MayHaveBeenSplit(const std::string& namespace_name) const {
+    return !maps_.Get(namespace_name).generations().empty();
+  }
 
  private:
   using Replies = std::vector<pb::Reply>;
@@ -45,6 +59,7 @@ class ShardedReader {
   struct CutSearch {
     std::string namespace_name;
     TimePoint start_time;
+    CutCollector collect = nullptr;
     int lease_factor = 1;
     std::set<uint64_t> unresolved_try_ids = {};  // Committed, and apparently without a leader.
     bool is_for_publication = false;
@@ -53,6 +68,8 @@ class ShardedReader {
 
   // NamespaceReader::Query, which does not return IN_DOUBT. A WRONG_SHARD reply updates the map.
   Task<Result<pb::Reply>> QueryShard(pb::Request request, TimePoint deadline);
+  Task<Result<PartPointer>> ResolveInOwner(std::string namespace_name, pb::Request request,
+                                           TimePoint deadline);
   Task<Result<bool>> HasDecision(const pb::Intent& intent, TimePoint deadline);
   Task<Result<PartPointer>> ReadResolvedPart(const pb::Request& request, Result<pb::Reply> reply,
                                              TimePoint deadline);

@@ -19,6 +19,7 @@
 #include "server/metrics.h"
 #include "server/request_tracker.h"
 #include "server/upload_registry.h"
+#include "server/view_json.h"
 #include "service/node_service.h"
 
 namespace deed {

@@ -19,6 +19,12 @@ Task<Status> HandleResolve(ApiRequest& request);
 Task<Status> HandleReadFile(ApiRequest& request);
 Task<Status> HandleReadArchive(ApiRequest& request);
 
+Task<Status> HandleOpenView(ApiRequest& request);
+Task<Status> HandleRenewView(ApiRequest& request);
+Task<Status> HandleReleaseView(ApiRequest& request);
+Task<Status> HandleListViews(ApiRequest& request);
+Task<Status> HandleRestore(ApiRequest& request);
+
 Task<Status> HandleListParts(ApiRequest& request);
 Task<Status> HandleReadChanges(ApiRequest& request);
 Task<Status> HandleListNamespaces(ApiRequest& request);

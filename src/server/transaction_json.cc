@@ -182,7 +182,8 @@ Result<Mutation> DecodeMutation(const Json& json, const UploadFinder& find_uploa
   } else if (type == "clone") {
     mutation = ReadClone(fields, find_upload);
   } else if (type == "drop") {
-    mutation = Drop{fields.ReadRequired("namespace"), fields.ReadOptional("prefix").value_or("")};
+    mutation = Drop{fields.ReadRequired("namespace"), fields.ReadOptional("prefix").value_or(""),
+                    fields.ReadFlag("permanent")};
   } else if (type == "snapshot") {
     mutation = Snapshot{fields.ReadRequired("namespace"), fields.ReadRequired("to_namespace")};
   } else {
@@ -228,6 +229,26 @@ Result<Snapshot> DecodeSnapshot(const std::string& namespace_name, const Json& b
   Snapshot snapshot{namespace_name, fields.ReadRequired("to_namespace")};
   DEED_RETURN_IF_ERROR(fields.Finish());
   return snapshot;
+}
+
+Result<RestoreRequest> DecodeRestore(const std::string& namespace_name, const Json& body) {
+  FieldReader fields(body);
+  RestoreRequest request{.namespace_name = namespace_name,
+                         .to_namespace = fields.ReadOptional("to_namespace").value_or(""),
+                         .revision = fields.ReadOptional("revision").value_or(""),
+                         .prefix = fields.ReadOptional("prefix").value_or(""),
+                         .start_after = fields.ReadOptional("start_after").value_or(""),
+                         .keeps_existing = fields.ReadFlag("keep_existing"),
+                         .is_dry_run = fields.ReadFlag("dry_run")};
+  if (const Json* time_ms = fields.Find("time_ms", Json::value_t::number_unsigned)) {
+    request.time_ms = time_ms->get<uint64_t>();
+  }
+  const std::optional<std::string> before = fields.ReadOptional("before");
+  DEED_RETURN_IF_ERROR(fields.Finish());
+  if (before) {
+    DEED_ASSIGN_OR_RETURN(request.before, OperationId::Parse(*before));
+  }
+  return request;
 }
 
 }  // namespace deed

@@ -1,4 +1,4 @@
-// Strict decoding of the JSON bodies of mutations.
+// Strict decoding of the JSON bodies of mutations and restores.
 #pragma once
 
 #include <functional>
@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "deed/transaction.h"
+#include "deed/view.h"
 #include "server/json.h"
 
 namespace deed {
@@ -19,5 +20,7 @@ Result<std::vector<Mutation>> DecodeMutations(const Json& transaction,
 
 // Decodes {"to_namespace": ...}.
 Result<Snapshot> DecodeSnapshot(const std::string& namespace_name, const Json& body);
+
+Result<RestoreRequest> DecodeRestore(const std::string& namespace_name, const Json& body);
 
 }  // namespace deed

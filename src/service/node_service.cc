@@ -108,6 +108,46 @@ Task<Result<NamespacePage>> NodeService::ListNamespaces(ListOptions options,
   co_return co_await core_.ListNamespaces(std::move(options), deadline);
 }
 
+Task<Result<View>> NodeService::OpenView(OpenViewRequest request) {
+  return core_.OpenView(std::move(request));
+}
+
+Task<Result<View>> NodeService::RenewView(ViewRequest request) {
+  return core_.RenewView(std::move(request));
+}
+
+Task<Result<bool>> NodeService::ReleaseView(ViewRequest request) {
+  return core_.ReleaseView(std::move(request));
+}
+
+Task<Result<ViewList>> NodeService::ListViews(std::string namespace_name, TimePoint deadline) {
+  return core_.ListViews(std::move(namespace_name), deadline);
+}
+
+Task<Result<RestoreProgress>> NodeService::Restore(RestoreRequest request, TimePoint stop_time) {
+  const auto stage_part = [this, timeout = request.timeout](const Part& part) {
+    return StageCopy(part, timeout);
+  };
+  return RestoreParts(runtime(), core_, stage_part, std::move(request), stop_time);
+}
+
+Task<Result<Upload>> NodeService::StageCopy(const Part& part, std::chrono::milliseconds timeout) {
+  AsyncPartWriter writer = CreatePartWriter(account_);
+  const std::unique_ptr<ReadStream> stream =
+      OpenReadStream(PartVersion::Of(part), ReadPlan(part.files), account_, timeout);
+  while (!stream->IsDone()) {
+    DEED_CO_ASSIGN_OR_RETURN(const ReadResult result, co_await stream->ReadNext());
+    for (size_t index = 0; index < result.contents.size(); ++index) {
+      if (const FileRange& range = result.batch.ranges[index]; range.offset == 0) {
+        DEED_CO_RETURN_IF_ERROR(writer.BeginFile(range.path));
+      }
+      DEED_CO_RETURN_IF_ERROR(
+          co_await writer.Append(result.contents[index], ClampTimeout(timeout)));
+    }
+  }
+  co_return writer.Finish();
+}
+
 Task<Result<std::vector<std::string>>> NodeService::Read(PartVersion part,
                                                          std::vector<FileRange> ranges,
                                                          TimePoint deadline) {

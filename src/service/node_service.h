@@ -15,10 +15,9 @@
 #include "service/async_part_writer.h"
 #include "service/part_cache.h"
 #include "service/read_stream.h"
+#include "service/restore.h"
 
 namespace deed {
-
-class NodeCore;
 
 struct ServiceOptions {
   NodeMode mode = NodeMode::kServer;
@@ -74,6 +73,13 @@ class NodeService {
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, MemoryReservation& memory,
                                              TimePoint deadline);
 
+  Task<Result<View>> OpenView(OpenViewRequest request);
+  Task<Result<View>> RenewView(ViewRequest request);
+  Task<Result<bool>> ReleaseView(ViewRequest request);
+  Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);
+  // See RestoreParts.
+  Task<Result<RestoreProgress>> Restore(RestoreRequest request, TimePoint stop_time);
+
   // The result is the caller's memory.
   Task<Result<std::vector<std::string>>> Read(PartVersion part, std::vector<FileRange> ranges,
                                               TimePoint deadline);
@@ -88,6 +94,8 @@ class NodeService {
   Task<Result<CollectorStatus>> GetCollectorStatus(TimePoint deadline);
 
  private:
+  // Reads the files of `part`, and stages them again.
+  Task<Result<Upload>> StageCopy(const Part& part, std::chrono::milliseconds timeout);
   Task<Status> ReservePage(const ListOptions& options, MemoryReservation& memory,
                            TimePoint deadline) const;
   // The caller has reserved the memory.

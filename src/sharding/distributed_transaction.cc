@@ -66,6 +66,10 @@ Task<> DistributedTransaction::PlanOperation(const pb::Operation& operation, Pla
 
 Record DistributedTransaction::Decide() {
   Change change = try_.Decide();
+  if (const std::optional<uint64_t> index = try_.home()->FindNamespaceIndex();
+      index && receipt_.refusal() == pb::Receipt::NONE) {
+    receipt_.set_prior_index(*index);
+  }
   *change.header.mutable_receipt() = std::move(receipt_);
   return {.changes = {std::move(change)}};
 }

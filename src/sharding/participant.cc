@@ -8,6 +8,7 @@
 #include "catalog/queries.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
+#include "leader/view_service.h"
 #include "sharding/resolution.h"
 
 namespace deed {
@@ -36,12 +37,15 @@ class Participant {
         deadline_(deadline) {}
 
   Task<Result<pb::Reply>> Serve() {
+    if (step_.view().has_cut()) {
+      co_await shard_->gate().ServeCut(runtime_, step_.view().cut(), deadline_);
+    }
     // A rejection would repeat in each try whose own earlier requests have filled the log.
     if (LogWriter& writer = session_.writer(); step_.has_prepare() && writer.IsOverloaded()) {
       DEED_CO_RETURN_IF_ERROR(
           co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline_));
     }
-    if (shard_->is_partial()) {
+    if (shard_->is_partial() && !step_.has_view()) {
       DEED_CO_RETURN_IF_ERROR(co_await LoadLockedNames());
     }
     DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session_, shard_, deadline_));
@@ -52,6 +56,8 @@ class Participant {
         co_return co_await ServePrepare();
       case pb::ShardRequest::kResolveAsCommitted:
         co_return co_await ServeResolve();
+      case pb::ShardRequest::kView:
+        co_return co_await ServeViewRequest(session_, shard_, request_.message, deadline_);
       default:
         co_return co_await ServeDecisionQuery();
     }

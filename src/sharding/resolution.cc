@@ -134,6 +134,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
     target.set_min_index(intent.min_index());
   }
   ChangeSequence sequence(changes, header, input.max_parts_per_change);
+  changes.back().undo = intent.has_undo() ? std::make_shared<pb::Undo>(intent.undo()) : nullptr;
   for (PartPointer& part : removed) {
     sequence.Remove(std::move(part));
   }

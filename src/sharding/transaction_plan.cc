@@ -75,6 +75,10 @@ void AddDroppedPrefixes(const pb::Operation& operation, ShareMap& shares) {
       if (mutation.type() == pb::Mutation::DROP &&
           GetNamespace(shard) == mutation.source_namespace()) {
         share.intent.mutable_removed()->add_prefixes(mutation.source_name());
+        if (!mutation.is_permanent()) {
+          share.intent.mutable_undo()->set_operation_id(operation.operation_id());
+          share.intent.mutable_undo()->add_prefixes(mutation.source_name());
+        }
       }
     }
   }

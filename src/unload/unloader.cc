@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "catalog/view_parts.h"
 #include "format/collector.pb.h"
 #include "format/keys.h"
 #include "pool/binding.h"
@@ -18,6 +19,7 @@
 #include "runtime/backoff.h"
 #include "runtime/offload.h"
 #include "unload/shard_isolator.h"
+#include "unload/waker.h"
 
 namespace deed {
 namespace {
@@ -118,7 +120,19 @@ class LogUnloader {
     });
     return state_bytes <= tuning_.max_state_bytes &&
            idle_duration >= idle_timeout_ * (1 + state_bytes / tuning_.timeout_step_bytes) &&
-           !has_removed_names && shard.has_snapshot() && !state.part_table().has_drops();
+           !has_removed_names && shard.has_snapshot() && !state.part_table().has_drops() &&
+           !NeedsLeaderForViews(shard);
+  }
+
+  // Only the view of a drop that expires after a whole pass of the waker can wait for it.
+  bool NeedsLeaderForViews(const ShardLeader& shard) const {
+    const ShardViews& views = shard.views();
+    if (views.table().empty()) {
+      return HasRetainedParts(shard.state().part_table());
+    }
+    return views.table().lease_count() > 0 || views.is_sweeping() ||
+           views.table().min_expiry_time() <
+               runtime_.GetTime() + GetWakerPassDuration(node_.settings.receipt_retention_ms());
   }
 
   // A release that is deferred would follow further changes.

@@ -46,10 +46,14 @@ Task<Status> WakeDueShards(PoolAccess& pool, CollectorHost& host, uint32_t direc
 
 }  // namespace
 
+Duration GetWakerPassDuration(uint64_t receipt_retention_ms) {
+  return std::max<Duration>(kUnloadedDirectoryCount * kMinStepInterval,
+                            receipt_retention_ms / kPassesPerRetention * 1ms);
+}
+
 Task<> RunWaker(PoolAccess& pool, CollectorHost& host, uint64_t receipt_retention_ms) {
   PoolAccess background = pool.CreateBackgroundAccess(pool.store);
-  const Duration interval = std::max<Duration>(
-      kMinStepInterval, receipt_retention_ms / kPassesPerRetention / kUnloadedDirectoryCount * 1ms);
+  const Duration interval = GetWakerPassDuration(receipt_retention_ms) / kUnloadedDirectoryCount;
   for (uint64_t step = pool.runtime.GenerateBelow(kUnloadedDirectoryCount);; ++step) {
     co_await Sleep(pool.runtime, interval);
     std::ignore = co_await WakeDueShards(background, host, step % kUnloadedDirectoryCount,

@@ -5,7 +5,10 @@
 
 namespace deed {
 
-// Gives a leader to the unloaded shards whose receipts have expired, so that it drops them (S33).
+// Returns the time in which the waker visits each unloaded shard once.
+Duration GetWakerPassDuration(uint64_t receipt_retention_ms);
+
+// Gives a leader to the unloaded shards whose receipts or views have expired (S33, S66).
 // Any number of servers may run it. It runs until it is cancelled.
 Task<> RunWaker(PoolAccess& pool, CollectorHost& host, uint64_t receipt_retention_ms);
 

@@ -51,7 +51,7 @@ def remove_part(node, name):
 
 
 def drop_table(cluster):
-    cluster.run_deed("drop", "table", "--node", cluster.nodes[0].url)
+    cluster.run_deed("drop", "table", "--permanent", "--node", cluster.nodes[0].url)
 
 
 def wait_for_rounds(cluster, round_count):
@@ -76,7 +76,7 @@ def test_pool_drains_to_its_control_objects_after_a_drop_and_a_crash(collected_c
     assert sum(blob_hash.endswith(b"PACK") for blob_hash in blob_hashes) >= 4
     assert len(blob_hashes) >= 8
     crashed.kill()
-    cluster.run_deed("drop", "table", "--node", survivor.url)
+    cluster.run_deed("drop", "table", "--permanent", "--node", survivor.url)
 
     def is_drained():
         other_keys = [key for key in pool.list_keys() if not CONTROL_KEY.fullmatch(key)]

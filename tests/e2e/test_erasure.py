@@ -69,7 +69,7 @@ def test_command_erases_a_dropped_table(start_cluster, has_servers):
 
 def test_dropped_table_leaves_the_store_after_the_erasure_period(start_cluster):
     options = ("--gc-interval", "0.5", "--gc-retention", "0", "--gc-erasure-period", "8")
-    cluster = start_cluster(2, "--latency", "s3", *options)
+    cluster = start_cluster(2, "--latency", "s3", "--gc-undo-period", "2", *options)
     live_parts = publish_and_drop(cluster)
     assert find_secret_keys(cluster)
     wait_until(lambda: not find_secret_keys(cluster), timeout_s=60)

@@ -57,7 +57,7 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
         run_deed("fsck", "--verify-data", env=environment)
 
         for namespace in list_namespaces(node):
-            node.request("DELETE", format_path(namespace)).expect(200)
+            node.commit({"type": "drop", "namespace": namespace, "permanent": True}).expect(200)
         files = create_files()
         node.publish("db.events", "new", files).expect(200)
         run_deed("gc", "run", "--retention", "0", env=environment)

@@ -69,6 +69,7 @@ def run_cluster(scenario: Scenario, options: argparse.Namespace) -> Iterator[Loc
     cluster_type = NetworkCluster if scenario.needs_network_namespaces else LocalCluster
     cluster = cluster_type(options.bin_dir.resolve() / "deed", options.dir.resolve())
     arguments = [f"--gc-interval={options.gc_interval}", f"--gc-retention={options.gc_retention}"]
+    arguments.append(f"--gc-undo-period={options.gc_retention}")
     # A node that is restarted without a route to the store exits after its timeout.
     arguments.append(f"--timeout={TIMEOUT_S}")
     arguments += ["--zonal-logs"] if scenario.has_zonal_logs else []

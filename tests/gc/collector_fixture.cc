@@ -41,7 +41,7 @@ Result<std::vector<IndexEntry>> ScanIndex(sim::StoreClient& client, const pb::In
 
 CollectorFixture::CollectorFixture(uint64_t seed)
     : cluster_({.latency = kS3Latency, .seed = seed}) {
-  options().collector = {.is_enabled = false, .interval = 1s, .retention = 0s};
+  options().collector = {.is_enabled = false, .interval = 1s, .retention = 0s, .undo_period = 0s};
   options().pool_settings.pack_threshold_bytes = 1024;
   options().pool_settings.chunk_bytes = kChunkBytes;
   // Records that advance the receipt horizon would add segments to a drained pool.

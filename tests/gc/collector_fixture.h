@@ -20,8 +20,8 @@ inline constexpr IndexTuning kSmallIndexTuning{
 // Returns the sum of the entries of each object in the base and the tiers of `root`.
 Result<std::vector<IndexEntry>> ScanIndex(sim::StoreClient& client, const pb::IndexRoot& root);
 
-// A cluster with one-second rounds and no retention. Nodes run no background actor unless a test
-// enables it.
+// A cluster with one-second rounds and no retention or undo. Nodes run no background actor unless a
+// test enables it.
 class CollectorFixture : public testing::Test {
  protected:
   explicit CollectorFixture(uint64_t seed = 1);

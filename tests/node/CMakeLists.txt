@@ -1,1 +1,1 @@
-deed_add_test(node deed_repair deed_sim_cluster)
+deed_add_test(node deed_repair deed_sim_cluster deed_service)

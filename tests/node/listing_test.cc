@@ -151,7 +151,7 @@ TEST_F(ListingTest, PageOfAReplacedTableReadsOnlyTheSegmentsOfItsNames) {
   const Entries expected = ListEntries({}, leader);
   const Entries expected_with_prefixes = ListEntries({.delimiter = "0"}, leader);
   ASSERT_THAT(Commit(leader, {{Snapshot{"table", "backup"}}}), IsCommitted());
-  ASSERT_THAT(Commit(leader, {{Drop{"table"}}}), IsCommitted());
+  ASSERT_THAT(Commit(leader, {{Drop{"table", "", /*is_permanent=*/true}}}), IsCommitted());
   cluster_.scheduler().RunFor(2s);  // The purge ends.
   EXPECT_EQ(ListPage(leader, {.start_after = GetName(410), .limit = 50, .revision = revision})
                 ->parts.size(),

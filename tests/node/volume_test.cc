@@ -16,7 +16,9 @@ using ::testing::SizeIs;
 
 class VolumeTest : public ::testing::Test {
  protected:
-  VolumeTest() { cluster_.default_config().options.collector.retention = 1s; }
+  VolumeTest() {
+    cluster_.default_config().options.collector = {.retention = 1s, .undo_period = 0s};
+  }
 
   NodeTuning& GetTuning() { return cluster_.default_config().tuning; }
   ObjectTable& GetObjects() { return cluster_.server().objects(); }

@@ -34,6 +34,7 @@ from .outcomes import (
     create_operation_id,
 )
 from .parts import CommonPrefix, Part, PartInfo
+from .views import RestorableDrop, RestoreReport, View, ViewList
 
 __all__ = [
     "BoundName",
@@ -62,10 +63,14 @@ __all__ = [
     "RemovedPart",
     "Rename",
     "Require",
+    "RestorableDrop",
+    "RestoreReport",
     "Snapshot",
     "Source",
     "UnavailableError",
     "Unresolved",
     "Upload",
+    "View",
+    "ViewList",
     "create_operation_id",
 ]

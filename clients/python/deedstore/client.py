@@ -19,6 +19,7 @@ from ._part_file import PartFile
 from ._queries import ListQuery, resolve_part
 from ._replies import T, read_metrics
 from ._transaction import Transaction, release_upload, stage_archive
+from ._view_calls import ViewCalls
 from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
 from .mutations import Mutation, Upload
@@ -28,7 +29,7 @@ from .parts import CommonPrefix, Part, PartInfo
 _MAX_TRY_TIMEOUT_S = 3600
 
 
-class Client:
+class Client(ViewCalls):
     """A thread-safe client of the nodes of one pool.
 
     It uses the first of `urls`, and moves on to the next when a try fails. Each URL names one node.

@@ -115,6 +115,8 @@ class Drop:
     namespace: str
     _: KW_ONLY
     prefix: str | None = None
+    permanent: bool | None = None
+    """If true, the parts are not kept for `Client.restore`."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,219 @@
+#include "sim/checked_views.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "catalog/version.h"
+#include "service/restore.h"
+#include "sim/checked_reader.h"
+
+namespace deed::sim {
+namespace {
+
+constexpr size_t kMaxRestoreCount = 6;  // In one simulation.
+
+Task<Result<Upload>> StageCopy(SimNode& node, Part part, Duration timeout) {
+  DEED_CO_ASSIGN_OR_RETURN(FileMap files, co_await node.ReadFiles(std::move(part), timeout));
+  co_return co_await node.StageFiles(std::move(files));
+}
+
+}  // namespace
+
+Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::milliseconds timeout) {
+  std::vector<ViewModel*> open_views;
+  for (ViewModel& model : context_.views) {
+    if (context_.GetTime() < model.end_time || random_.DrawBool(0.1)) {
+      open_views.push_back(&model);
+    }
+  }
+  const bool may_write = node_.config().options.mode != NodeMode::kReadOnly;
+  const bool may_restore = may_write && context_.restore_count < kMaxRestoreCount;
+  if (may_restore && random_.DrawBool(0.2)) {
+    co_await UndoDrop(timeout);
+  } else if (may_write && (open_views.empty() || random_.DrawBool(0.15))) {
+    co_await OpenView(std::move(namespace_name), timeout);
+  } else if (!open_views.empty()) {
+    ViewModel& model = *random_.DrawElement(open_views);
+    if (may_write && random_.DrawBool(0.4)) {
+      co_await (random_.DrawBool(0.8) ? RenewView(model, timeout) : ReleaseView(model, timeout));
+    } else {
+      co_await (may_restore && random_.DrawBool(0.1) ? RestoreView(model, timeout)
+                                                     : ReadView(model, timeout));
+    }
+  }
+}
+
+Task<> CheckedViews::OpenView(std::string namespace_name, std::chrono::milliseconds timeout) {
+  const auto lease =
+      random_.DrawMilliseconds(context_.settings.duration / 20, context_.settings.duration);
+  const TimePoint start_time = context_.GetTime();
+  const int64_t start_ns = context_.reporter.TakeTimestamp();
+  const Result<View> view = co_await node_.core().OpenView({namespace_name, lease, timeout});
+  if (!view.ok()) {
+    CheckFailure("opening", view.status(), kNoDeadline);
+    co_return;
+  }
+  context_.reporter.Trace("{} opened view {} of {} for {} ms", node_.address(), view->id,
+                          namespace_name, lease.count());
+  std::optional<VersionMap> versions =
+      context_.catalog.intents().FindCut(namespace_name, DecodeRevision(view->revision),
+                                         {start_ns, context_.reporter.TakeTimestamp()});
+  if (context_.reporter.Check(versions.has_value(),
+                              "promise 5: view {} shows no instant of the call that opened it",
+                              view->id)) {
+    context_.views.push_back({*view, *std::move(versions), start_time + lease});
+  }
+}
+
+Task<> CheckedViews::RenewView(ViewModel& model, std::chrono::milliseconds timeout) {
+  const TimePoint start_time = context_.GetTime();
+  const Result<View> view =
+      co_await node_.core().RenewView({model.view.namespace_name, model.view.id, timeout});
+  if (!view.ok()) {
+    CheckFailure("renewal", view.status(), model.end_time);
+    co_return;
+  }
+  context_.reporter.Trace("{} renewed view {}", node_.address(), view->id);
+  node_.runtime().Count<"sim.renewed_views">();
+  context_.reporter.Check(view->revision == model.view.revision,
+                          "S66: a renewal has changed the revision of view {}", view->id);
+  if (!model.is_released) {
+    model.end_time = std::max(model.end_time, start_time + view->lease);
+  }
+}
+
+Task<> CheckedViews::ReleaseView(ViewModel& model, std::chrono::milliseconds timeout) {
+  context_.reporter.Trace("{} releases view {}", node_.address(), model.view.id);
+  model.is_released = true;
+  model.end_time = context_.GetTime();
+  const ViewRequest request{model.view.namespace_name, model.view.id, timeout};
+  if (const Result<bool> was_open = co_await node_.core().ReleaseView(request); !was_open.ok()) {
+    CheckFailure("release", was_open.status(), kNoDeadline);
+    co_return;
+  }
+  context_.reporter.Check(!(co_await node_.core().RenewView(request)).ok(),
+                          "S66: view {} was renewed after its release", request.view_id);
+}
+
+Task<> CheckedViews::ReadView(const ViewModel& model, std::chrono::milliseconds timeout) {
+  const std::string& namespace_name = model.view.namespace_name;
+  const Result<VersionMap> listed = co_await ListRevision(model.view, timeout);
+  if (!listed.ok()) {
+    CheckFailure("listing", listed.status(), model.end_time);
+    co_return;
+  }
+  if (!context_.reporter.Check(*listed == model.versions,
+                               "S65: {} listed other parts than view {} contains", node_.address(),
+                               model.view.id) ||
+      listed->empty()) {
+    co_return;
+  }
+  const auto& [name, version] = random_.DrawElement(model.versions);
+  const Result<FileMap> files = co_await node_.Fetch({namespace_name, name, version, timeout});
+  if (!files.ok()) {
+    CheckFailure("read", files.status(), model.end_time);
+    co_return;
+  }
+  const NamespaceModel& source = context_.catalog.GetNamespace(namespace_name);
+  node_.runtime().Count<"sim.removed_parts_read_in_views">(source.removal_times_ms.count(version));
+  const auto known = context_.files_by_manifest_id.find(EncodeHex(source.manifest_ids.at(version)));
+  context_.reporter.Check(known == context_.files_by_manifest_id.end() || known->second == *files,
+                          "promise 1: version {} of {}/{} has other files in a view", version,
+                          namespace_name, name);
+}
+
+Task<Result<VersionMap>> CheckedViews::ListRevision(const View& view,
+                                                    std::chrono::milliseconds timeout) {
+  VersionMap versions;
+  for (ListOptions options{.limit = random_.DrawSize(1, 20), .revision = view.revision};;) {
+    DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
+                             co_await node_.core().ListParts(view.namespace_name, options,
+                                                             context_.GetTime() + timeout));
+    for (const PartInfo& part : page.parts) {
+      context_.reporter.Check(versions.emplace(part.name, part.version).second,
+                              "S65: view {} lists {} twice", view.id, part.name);
+    }
+    if (!page.is_truncated) {
+      co_return versions;
+    }
+    options.page_token = page.next_page_token;
+  }
+}
+
+Task<> CheckedViews::RestoreView(const ViewModel& model, std::chrono::milliseconds timeout) {
+  return Restore({.namespace_name = model.view.namespace_name,
+                  .to_namespace = {},
+                  .revision = model.view.revision,
+                  .timeout = timeout},
+                 model.versions, model.end_time);
+}
+
+Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
+  const std::vector<TransactionOracle::CommittedDrop>& drops =
+      context_.catalog.transactions().drops();
+  if (drops.empty()) {
+    co_return;
+  }
+  const TransactionOracle::CommittedDrop drop =
+      random_.DrawBool(0.7) ? drops.back() : random_.DrawElement(drops);
+  const Duration age(context_.reporter.TakeTimestamp() - drop.creation_ns);
+  const TimePoint end_time =
+      context_.GetTime() - age + context_.settings.GetCommonOptions().collector.undo_period;
+  // Without the view of the drop, the state may lack a transaction that awaited its resolution.
+  if (context_.GetTime() + timeout < end_time || !context_.catalog.intents().HasTries()) {
+    co_await Restore({.namespace_name = drop.namespace_name,
+                      .to_namespace = {},
+                      .before = drop.operation_id,
+                      .prefix = drop.prefix,
+                      .timeout = timeout},
+                     drop.versions, end_time);
+  }
+}
+
+Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
+                             const TimePoint& end_time) {
+  request.to_namespace = fmt::format("{}{}", kRestoredNamespacePrefix, context_.restore_count++);
+  context_.reporter.Trace("{} restores {} to {}", node_.address(), request.namespace_name,
+                          request.to_namespace);
+  const Result<RestoreProgress> progress = co_await RestoreParts(
+      node_.runtime(), node_.core(),
+      [&](const Part& part) { return StageCopy(node_, part, request.timeout); }, request,
+      kNoDeadline);
+  if (!progress.ok()) {
+    // After the undo period, only the home of the operation knows its id.
+    if (progress.code() != StatusCode::kNotFound || context_.GetTime() < end_time) {
+      CheckFailure("restore", progress.status(), end_time);
+    }
+    co_return;
+  }
+  node_.runtime().Count<"sim.undone_drops">(request.before ? 1 : 0);
+  context_.reporter.Check(progress->report.copied_part_count == 0 || context_.GetTime() >= end_time,
+                          "S67: the restore to {} has copied retained parts", request.to_namespace);
+  const NamespaceModel& source = context_.catalog.GetNamespace(request.namespace_name);
+  const auto is_copy = [&](const auto& original, const auto& restored) {
+    return original.first == restored.first &&
+           source.manifest_ids.at(original.second) == restored.second.content().manifest_id();
+  };
+  context_.reporter.Check(
+      std::ranges::equal(expected, context_.catalog.GetNamespace(request.to_namespace).parts,
+                         is_copy),
+      "S67: {} has other parts than the restored state", request.to_namespace);
+}
+
+void CheckedViews::CheckFailure(std::string_view call_name, const Status& error,
+                                TimePoint end_time) {
+  context_.reporter.Trace("{} view {} failed: {}", node_.address(), call_name, error.message());
+  if (error.code() == StatusCode::kExpired) {
+    node_.runtime().Count<"sim.expired_views">();
+    context_.reporter.Check(context_.GetTime() >= end_time,
+                            "promise 4: a {} on {} finds a view expired before its end: {}",
+                            call_name, node_.address(), error.message());
+  } else {
+    context_.reporter.Check(IsTransient(error.code()), "S65: a {} on {} failed with {}: {}",
+                            call_name, node_.address(), GetCodeName(error.code()), error.message());
+  }
+}
+
+}  // namespace deed::sim

@@ -1,0 +1,29 @@
+// The specification of views in one shard (S65). It shares no code with src/leader.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "sim/namespace_model.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+
+class ViewOracle {
+ public:
+  explicit ViewOracle(Reporter& reporter) : reporter_(reporter) {}
+
+  // Promise 4: checks that `shard` references each version that one of its views contains. Call it
+  // after each change.
+  void CheckShard(const std::string& shard_name, const NamespaceModel& shard);
+
+ private:
+  Reporter& reporter_;
+  // The contents of each view, by the names of its shard and of its internal part.
+  std::map<std::string, std::map<std::string, VersionMap>> contents_;
+};
+
+// Returns true if `shard` has a view or a retained part.
+bool HasViewParts(const NamespaceModel& shard);
+
+}  // namespace deed::sim

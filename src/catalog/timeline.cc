@@ -1,0 +1,70 @@
+#include "catalog/timeline.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kResolutionMs = 1000;
+// About a day and a half of changes in every second.
+constexpr int kMaxEntryCount = 1 << 17;
+
+// Returns the number of entries at or before `time_ms`.
+int CountUntil(const pb::Timeline& timeline, uint64_t time_ms) {
+  return static_cast<int>(std::ranges::upper_bound(timeline.times_ms(), time_ms) -
+                          timeline.times_ms().begin());
+}
+
+}  // namespace
+
+void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
+  if (is_move) {
+    message_.set_move_index(std::max(message_.move_index(), index));
+  }
+  const int last = message_.indexes_size() - 1;
+  if (last >= 0 && message_.indexes(last) >= index) {
+    return;
+  }
+  time_ms = std::max(time_ms, GetLastTimeMs());
+  if (last >= 0 && time_ms / kResolutionMs == GetLastTimeMs() / kResolutionMs) {
+    message_.set_indexes(last, index);
+    message_.set_times_ms(last, time_ms);
+    return;
+  }
+  message_.add_indexes(index);
+  message_.add_times_ms(time_ms);
+  if (message_.indexes_size() > kMaxEntryCount) {
+    DropFirst(kMaxEntryCount / 4);
+  }
+}
+
+void Timeline::Merge(const pb::Timeline& later) {
+  for (int entry = 0; entry < std::min(later.indexes_size(), later.times_ms_size()); ++entry) {
+    Advance(later.indexes(entry), later.times_ms(entry), /*is_move=*/false);
+  }
+  message_.set_move_index(std::max(message_.move_index(), later.move_index()));
+}
+
+void Timeline::DropBefore(uint64_t min_time_ms) {
+  DropFirst(std::max(CountUntil(message_, min_time_ms) - 1, 0));
+}
+
+void Timeline::DropFirst(int count) {
+  for (auto* values : {message_.mutable_indexes(), message_.mutable_times_ms()}) {
+    values->erase(values->begin(), values->begin() + count);
+  }
+}
+
+std::optional<uint64_t> Timeline::FindIndex(uint64_t time_ms) const {
+  const int count = CountUntil(message_, time_ms);
+  return count == 0 || message_.indexes(count - 1) < message_.move_index()
+             ? std::nullopt
+             : std::optional(message_.indexes(count - 1));
+}
+
+uint64_t Timeline::GetLastTimeMs() const {
+  return message_.times_ms().empty() ? 0 : *message_.times_ms().rbegin();
+}
+
+}  // namespace deed

@@ -1,0 +1,104 @@
+#include "catalog/view_parts.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "catalog/internal_parts.h"
+#include "catalog/version.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kPositionDigitCount = 16;
+
+std::string GetViewNamePrefix(uint64_t index) {
+  return fmt::format("{}{:016x}", kViewPrefix, index);
+}
+
+// Returns the first part with `prefix` for which `is_match` holds, or null.
+PartPointer FindWithPrefix(const PartTable& table, std::string_view prefix,
+                           absl::FunctionRef<bool(const PartPointer&)> is_match) {
+  for (auto entry = table.map().lower_bound(prefix);
+       entry != table.map().end() && entry->second->name().starts_with(prefix); ++entry) {
+    if (is_match(entry->second)) {
+      return entry->second;
+    }
+  }
+  return nullptr;
+}
+
+pb::View ParseView(const PartPointer& part) {
+  pb::View view;
+  ParseControlPart(*part, view);
+  return view;
+}
+
+}  // namespace
+
+std::string GetViewPartName(const pb::View& view) {
+  return GetViewNamePrefix(view.position().index()) + EncodeHex(view.id());
+}
+
+PartPointer CreateViewPart(const pb::View& view) {
+  return CreateControlPart(GetViewPartName(view), view);
+}
+
+void VisitViews(const PartTable& table,
+                absl::FunctionRef<void(const PartPointer&, const pb::View&)> visit) {
+  FindWithPrefix(table, kViewPrefix, [&](const PartPointer& part) {
+    visit(part, ParseView(part));
+    return false;
+  });
+}
+
+bool CoversPrefix(const pb::View& view, std::string_view prefix) {
+  return !view.has_drop() ||
+         std::ranges::any_of(view.drop().prefixes(), [&](const std::string& dropped_prefix) {
+           return prefix.starts_with(dropped_prefix);
+         });
+}
+
+bool HasViewAt(const PartTable& table, const pb::ShardPosition& position, std::string_view prefix) {
+  return FindWithPrefix(table, GetViewNamePrefix(position.index()), [&](const PartPointer& part) {
+           const pb::View view = ParseView(part);
+           return view.position().log_id() == position.log_id() && CoversPrefix(view, prefix);
+         }) != nullptr;
+}
+
+RetainedName RetainedName::Parse(std::string_view internal_name) {
+  internal_name.remove_prefix(kRetainedPrefix.size());
+  const size_t name_size = std::min(internal_name.find('\0'), internal_name.size());
+  const std::string_view digits =
+      internal_name.substr(std::min(name_size + 1, internal_name.size()), kPositionDigitCount);
+  return {internal_name.substr(0, name_size), ParseBigEndian(DecodeHex(digits).value_or(""))};
+}
+
+std::string RetainedName::Format() const {
+  return fmt::format("{}{}{}{:016x}", kRetainedPrefix, name, '\0', removal_position);
+}
+
+PartPointer CreateRetainedPart(const SerializedPart& part, uint64_t removal_position) {
+  PartFields fields = part.GetFields();
+  const std::string name = RetainedName{fields.name, removal_position}.Format();
+  fields.name = name;
+  return SerializePart(fields);
+}
+
+bool HasRetainedParts(const PartTable& table) {
+  return FindWithPrefix(table, kRetainedPrefix, [](const PartPointer&) { return true; }) != nullptr;
+}
+
+PartPointer FindRetainedPart(const PartTable& table, std::string_view name,
+                             std::string_view version) {
+  const PartPointer retained = FindWithPrefix(
+      table, fmt::format("{}{}{}", kRetainedPrefix, name, '\0'),
+      [&](const PartPointer& part) { return FormatVersion(part->version()) == version; });
+  if (retained == nullptr) {
+    return nullptr;
+  }
+  PartFields fields = retained->GetFields();
+  fields.name = name;
+  return SerializePart(fields);
+}
+
+}  // namespace deed

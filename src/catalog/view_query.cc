@@ -1,0 +1,38 @@
+#include "catalog/view_query.h"
+
+#include <optional>
+
+#include "catalog/internal_parts.h"
+#include "catalog/queries.h"
+#include "catalog/view_parts.h"
+
+namespace deed {
+
+pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& query) {
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  pb::ShardReply& fields = *reply.mutable_shard();
+  if (const PartPointer map = state.FindPart(kMapPartName)) {
+    ParseControlPart(*map, *fields.mutable_map());
+  }
+  std::optional<uint64_t> index;
+  if (query.has_index()) {
+    index = query.index();
+  } else if (query.has_time_ms()) {
+    index = state.timeline().FindIndex(query.time_ms());
+  }
+  if (index && *index >= state.lineage().min_index() && *index <= state.last_index()) {
+    *fields.mutable_position() = state.lineage().GetPosition(*index);
+  }
+  VisitViews(state.part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
+    // The position before a drop outlasts the timeline and the lineage.
+    const bool is_at_time = query.has_time_ms() && view.has_drop() &&
+                            view.drop().prior_time_ms() <= query.time_ms() &&
+                            query.time_ms() < view.drop().time_ms();
+    if (query.lists_views() || is_at_time || view.id() == query.view_id()) {
+      *fields.add_views() = view;
+    }
+  });
+  return reply;
+}
+
+}  // namespace deed

@@ -1,0 +1,77 @@
+#include "leader/shard_views.h"
+
+#include <utility>
+
+#include "catalog/internal_parts.h"
+#include "catalog/view_parts.h"
+
+namespace deed {
+namespace {
+
+// A step takes about half a millisecond.
+constexpr size_t kMaxVisitedCount = 1000;
+
+}  // namespace
+
+std::vector<PartPointer> ShardViews::PlanRetention(const Change& change) const {
+  std::vector<PartPointer> retained;
+  if (table_.empty() || change.header.is_relocation()) {
+    return retained;
+  }
+  const uint64_t position = change.header.last_index();  // For a purge, that of its drop.
+  for (const PartPointer& part : change.removed) {
+    if (table_.Contains(*part, part->name(), position)) {
+      retained.push_back(CreateRetainedPart(*part, position));
+    }
+  }
+  return retained;
+}
+
+std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_request_number) {
+  uint64_t min_index = 0;
+  if (erasure_request_number > started_erasure_number_) {
+    started_erasure_number_ = erasure_request_number;
+    sweep_start_.reset();
+    is_sweep_due_ = true;
+    if (HasRetainedParts(state_.part_table()) || state_.part_table().has_drops()) {
+      min_index = state_.last_index();
+    }
+  }
+  return table_.FindEndedViews(now, min_index);
+}
+
+ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_bytes) {
+  is_sweep_due_ = table_.TakeHasEndedView() || is_sweep_due_;
+  if (!sweep_start_ && std::exchange(is_sweep_due_, false)) {
+    sweep_start_ = kRetainedPrefix;
+  }
+  SweepStep step;
+  if (!sweep_start_) {
+    return step;
+  }
+  for (auto entry = state_.parts().lower_bound(*sweep_start_);
+       entry != state_.parts().end() && IsRetainedName(entry->first); ++entry) {
+    const PartPointer& part = entry->second;
+    if (step.visited_count == kMaxVisitedCount || step.removed.size() >= max_part_count ||
+        step.removed_bytes >= max_bytes) {
+      sweep_start_ = part->name();
+      return step;
+    }
+    ++step.visited_count;
+    if (const RetainedName retained = RetainedName::Parse(part->name());
+        !table_.Contains(*part, retained.name, retained.removal_position)) {
+      step.removed.push_back(part);
+      step.removed_bytes += part->bytes().size();
+    }
+  }
+  sweep_start_.reset();
+  finished_erasure_number_ = started_erasure_number_;
+  return step;
+}
+
+bool ShardViews::IsErased(uint64_t erasure_request_number) const {
+  return finished_erasure_number_ >= erasure_request_number ||
+         (!HasRetainedParts(state_.part_table()) && !state_.part_table().has_drops());
+}
+
+}  // namespace deed

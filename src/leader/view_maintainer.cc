@@ -1,0 +1,120 @@
+#include "leader/view_maintainer.h"
+
+#include <algorithm>
+#include <iterator>
+#include <ranges>
+#include <set>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr int kIdleIntervalFactor = 5;  // Of the maintenance interval.
+// Sweeps that remove nothing take a few percent of the thread at most.
+constexpr size_t kVisitedCountPerPause = 1000;
+constexpr Duration kPauseDuration = 10ms;
+
+class ViewMaintainer {
+ public:
+  ViewMaintainer(Runtime& runtime, LogSession& session, const EpochTracker& epochs)
+      : runtime_(runtime), session_(session), epochs_(epochs) {}
+
+  // The shards take turns. Returns once none of them is sweeping.
+  Task<bool> RunUntilIdle() {
+    std::set<ShardId>& ids = session_.viewed_shards();
+    // A shard that takes note of a request now keeps the views that it gets later.
+    if (const uint64_t number = epochs_.erasure_request_number();
+        std::exchange(erasure_request_number_, number) < number) {
+      std::ranges::copy(std::views::keys(session_.shards()), std::inserter(ids, ids.end()));
+    }
+    for (bool is_sweeping = true; std::exchange(is_sweeping, false);) {
+      for (const ShardId& id : std::vector(ids.begin(), ids.end())) {
+        if (session_.is_busy()) {
+          std::ignore = co_await session_.WaitUntilIdle(kNoDeadline);
+        }
+        is_sweeping = RunStep(id) || is_sweeping;
+        if (unproven_bytes_ >= session_.tuning().purge_step_bytes ||
+            visited_count_ >= kVisitedCountPerPause) {
+          co_await Pause();
+        }
+      }
+    }
+    co_return true;
+  }
+
+ private:
+  // Returns true if the shard needs another step.
+  bool RunStep(const ShardId& id) {
+    const ShardLeaderPointer shard = session_.Find(id);
+    if (shard == nullptr || shard->is_partial()) {
+      session_.viewed_shards().erase(id);  // Its adoption or the end of its load enters it again.
+      return false;
+    }
+    ShardViews& views = shard->views();
+    const std::vector<PartPointer> ended =
+        views.PlanExpiry(runtime_.GetTime(), epochs_.erasure_request_number());
+    runtime_.Count<"view.expired">(ended.size());
+    AppendRemoval(*shard, ended);
+    const ShardViews::SweepStep step =
+        views.PlanSweep(session_.tuning().max_parts_per_change, session_.tuning().purge_step_bytes);
+    runtime_.Count<"view.swept_parts">(step.removed.size());
+    AppendRemoval(*shard, step.removed);
+    unproven_bytes_ += step.removed_bytes;
+    visited_count_ += step.visited_count;
+    if (views.table().empty() && !views.is_sweeping()) {
+      session_.viewed_shards().erase(id);
+    }
+    return views.is_sweeping();
+  }
+
+  void AppendRemoval(const ShardLeader& shard, const std::vector<PartPointer>& parts) {
+    Record record;
+    for (const PartPointer& part : parts) {
+      if (record.changes.empty() ||
+          std::ssize(record.changes.back().removed) >= session_.tuning().max_parts_per_change) {
+        record.changes.emplace_back(shard.CreateChange()).header.set_is_relocation(true);
+      }
+      record.changes.back().removed.push_back(part);
+    }
+    if (!record.changes.empty()) {
+      position_ = session_.Append(std::move(record));
+    }
+  }
+
+  // One small record is in flight at a time, since it shares its segment with commits.
+  Task<> Pause() {
+    unproven_bytes_ = visited_count_ = 0;
+    co_await Sleep(runtime_, kPauseDuration);
+    std::ignore = co_await session_.writer().WaitUntilEffective(position_, kNoDeadline);
+  }
+
+  Runtime& runtime_;
+  LogSession& session_;
+  const EpochTracker& epochs_;
+  uint64_t erasure_request_number_ = 0;
+  uint64_t position_ = 0;
+  size_t unproven_bytes_ = 0;
+  size_t visited_count_ = 0;
+};
+
+}  // namespace
+
+Task<> MaintainViews(Runtime& runtime, LogSession& session, const EpochTracker& epochs) {
+  ViewMaintainer maintainer(runtime, session, epochs);
+  while (true) {
+    co_await Sleep(runtime, kIdleIntervalFactor * session.tuning().maintenance_interval);
+    co_await maintainer.RunUntilIdle();
+  }
+}
+
+Task<> FinishViewMaintenance(Runtime& runtime, LogSession& session, const EpochTracker& epochs,
+                             TimePoint deadline) {
+  ViewMaintainer maintainer(runtime, session, epochs);
+  co_await RunWithDeadline(runtime, maintainer.RunUntilIdle(), deadline);
+}
+
+}  // namespace deed

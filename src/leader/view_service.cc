@@ -1,0 +1,86 @@
+#include "leader/view_service.h"
+
+#include <optional>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/queries.h"
+#include "catalog/view_parts.h"
+#include "deed/limits.h"
+#include "format/shard_name.h"
+
+namespace deed {
+namespace {
+
+Result<pb::Reply> PlanOpening(LogSession& session, ShardLeader& shard, const pb::Request& request,
+                              Change& change) {
+  const pb::ViewStep& step = request.shard().view();
+  pb::Request cut;
+  cut.set_generation(request.generation());
+  cut.mutable_cut();
+  pb::Reply reply = shard.control().InterceptRead(cut, shard.state()).value_or(pb::Reply());
+  if (reply.code() == pb::Reply::OK && !step.has_cut() && !reply.shard().intents().empty()) {
+    reply.set_code(pb::Reply::IN_DOUBT);
+  }
+  if (reply.code() != pb::Reply::OK) {
+    return reply;
+  }
+  const ViewTable& table = shard.views().table();
+  if (step.lease_ms() == 0 || step.lease_ms() > kMaxViewLeaseMs) {
+    return MakeError(StatusCode::kInvalidArgument, "lease_ms is {}", step.lease_ms());
+  }
+  if (table.FindLease(step.id()) != nullptr) {  // A duplicate must not move the view.
+    return MakeError(StatusCode::kUnavailable, "the view is open already");
+  }
+  if (const ViewTable::Entry* replaced = table.FindLease(step.replaced_id())) {
+    change.removed.push_back(replaced->part);
+  } else if (table.lease_count() >= kMaxViewsPerNamespace) {
+    return MakeError(StatusCode::kTooLarge, "namespace {} has the maximum of {} open views",
+                     QuoteText(GetNamespaceOfShard(shard.namespace_name())), kMaxViewsPerNamespace);
+  }
+  pb::View& view = *reply.mutable_shard()->add_views() = session.CreateView(shard);
+  view.set_id(step.id());
+  view.set_lease_ms(step.lease_ms());
+  change.added.push_back(CreateViewPart(view));
+  return reply;
+}
+
+pb::Reply PlanRenewalOrRelease(LogSession& session, ShardLeader& shard, const pb::ViewStep& step,
+                               Change& change) {
+  pb::Reply reply = MakeReply(pb::Reply::OK);
+  if (const ViewTable::Entry* entry = shard.views().table().FindLease(step.id())) {
+    pb::View& view = *reply.mutable_shard()->add_views() = entry->view;
+    change.removed.push_back(entry->part);
+    if (step.action() == pb::ViewStep::RENEW) {
+      view.set_time_ms(session.CreateView(shard).time_ms());
+      change.added.push_back(CreateViewPart(view));
+    }
+  }
+  return reply;
+}
+
+}  // namespace
+
+Task<Result<pb::Reply>> ServeViewRequest(LogSession& session, ShardLeaderPointer shard,
+                                         const pb::Request& request, TimePoint deadline) {
+  const pb::ViewStep& step = request.shard().view();
+  Change change = shard->CreateChange();
+  change.header.set_is_relocation(true);
+  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
+                           step.action() == pb::ViewStep::OPEN
+                               ? PlanOpening(session, *shard, request, change)
+                               : Result(PlanRenewalOrRelease(session, *shard, step, change)));
+  if (reply.code() != pb::Reply::OK) {
+    co_return reply;
+  }
+  const bool is_changed = !change.removed.empty() || !change.added.empty();
+  const uint64_t position =
+      is_changed ? session.Append({.changes = {std::move(change)}}) : shard->appended_position();
+  if (!is_changed) {  // S15
+    DEED_CO_RETURN_IF_ERROR(co_await session.head().ProveOpen(deadline));
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await session.writer().WaitUntilEffective(position, deadline));
+  co_return reply;
+}
+
+}  // namespace deed

@@ -1,0 +1,104 @@
+#include "leader/view_table.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "catalog/internal_parts.h"
+#include "catalog/view_parts.h"
+
+namespace deed {
+namespace {
+
+// A holder cannot renew while its namespace has no leader, so a lease outlasts such an outage.
+constexpr uint64_t kMaxOutageMs = 30 * 60'000;
+// The store states its time in whole seconds.
+constexpr uint64_t kClockPrecisionMs = 2000;
+
+}  // namespace
+
+// S66: a takeover restarts a lease, unless both wall clocks show that it has long expired.
+void ViewTable::Load(const PartTable& parts, TimePoint now, uint64_t min_time_ms) {
+  VisitViews(parts, [&](const PartPointer& part, const pb::View& view) {
+    const uint64_t end_time_ms =
+        view.time_ms() + view.lease_ms() + (view.has_drop() ? kClockPrecisionMs : kMaxOutageMs);
+    const uint64_t remaining_ms =
+        std::min(view.lease_ms(), end_time_ms - std::min(end_time_ms, min_time_ms));
+    Add({view, part, now + std::chrono::milliseconds(remaining_ms)});
+  });
+}
+
+void ViewTable::Apply(const Change& change, TimePoint now) {
+  pb::View view;
+  for (const PartPointer& part : change.removed) {
+    if (part->name().starts_with(kViewPrefix)) {
+      ParseControlPart(*part, view);
+      Remove(view);
+      const bool is_renewed = !change.added.empty() && change.added[0]->name() == part->name();
+      has_ended_view_ = has_ended_view_ || !is_renewed;
+    }
+  }
+  for (const PartPointer& part : change.added) {
+    if (part->name().starts_with(kViewPrefix)) {
+      ParseControlPart(*part, view);
+      Add({view, part, now + std::chrono::milliseconds(view.lease_ms())});
+    }
+  }
+}
+
+void ViewTable::Add(Entry entry) {
+  min_expiry_time_ = std::min(min_expiry_time_, entry.expiry_time);
+  if (entry.view.has_drop()) {
+    const uint64_t position = entry.view.drop().position();
+    drops_.insert_or_assign(position, std::move(entry));
+  } else if (const uint64_t index = entry.view.position().index();
+             leases_.try_emplace(std::string(entry.view.id()), std::move(entry)).second) {
+    leased_indexes_.insert(index);
+  }
+}
+
+void ViewTable::Remove(const pb::View& view) {
+  if (view.has_drop()) {
+    drops_.erase(view.drop().position());
+  } else if (const auto node = leases_.extract(view.id())) {
+    leased_indexes_.erase(leased_indexes_.find(node.mapped().view.position().index()));
+  }
+}
+
+bool ViewTable::Contains(const SerializedPart& part, std::string_view name,
+                         uint64_t removal_position) const {
+  if (const auto drop = drops_.find(removal_position);
+      drop != drops_.end() && CoversPrefix(drop->second.view, name)) {
+    return true;
+  }
+  if (leased_indexes_.empty()) {
+    return false;
+  }
+  const auto index = leased_indexes_.lower_bound(part.GetFields().GetBoundIndex());
+  return index != leased_indexes_.end() && *index < removal_position;
+}
+
+const ViewTable::Entry* ViewTable::FindLease(const std::string& id) const {
+  const auto entry = leases_.find(id);
+  return entry == leases_.end() ? nullptr : &entry->second;
+}
+
+std::vector<PartPointer> ViewTable::FindEndedViews(TimePoint now, uint64_t min_index) {
+  std::vector<PartPointer> parts;
+  if (now < min_expiry_time_ && min_index == 0) {
+    return parts;
+  }
+  min_expiry_time_ = kNoDeadline;
+  const auto check = [&](const Entry& entry) {
+    if (entry.expiry_time <= now || entry.view.position().index() < min_index) {
+      parts.push_back(entry.part);
+    } else {
+      min_expiry_time_ = std::min(min_expiry_time_, entry.expiry_time);
+    }
+  };
+  std::ranges::for_each(std::views::values(leases_), check);
+  std::ranges::for_each(std::views::values(drops_), check);
+  return parts;
+}
+
+}  // namespace deed

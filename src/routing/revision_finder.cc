@@ -1,0 +1,171 @@
+#include "routing/revision_finder.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/shard_map.h"
+#include "catalog/token_codec.h"
+#include "catalog/view_parts.h"
+#include "format/shard_name.h"
+#include "routing/view_client.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxShardsInFlight = 16;
+
+uint32_t GetMaxShardNumber(const pb::ShardMap& map) {
+  uint32_t number = 0;
+  for (uint32_t generation = 0; generation <= GetCurrentGeneration(map); ++generation) {
+    number = std::max(number, GetShardNumbers(map, generation).back());
+  }
+  return number;
+}
+
+// Omits the views that some of their shards lack. `replies` has one entry for each shard number.
+std::vector<std::vector<pb::View>> GroupViews(const std::vector<pb::ShardReply>& replies) {
+  std::map<std::string, std::vector<pb::View>> groups;
+  for (uint32_t number = 0; number < replies.size(); ++number) {
+    for (const pb::View& view : replies[number].views()) {
+      if (auto& group = groups[view.id()]; number == view.first_shard() + group.size()) {
+        group.push_back(view);
+      }
+    }
+  }
+  std::vector<std::vector<pb::View>> views;
+  for (std::vector<pb::View>& group : std::views::values(groups)) {
+    if (!group.empty() && group[0].first_shard() + group.size() == group[0].last_shard() + 1) {
+      views.push_back(std::move(group));
+    }
+  }
+  return views;
+}
+
+uint64_t GetExpiryTimeMs(const std::vector<pb::View>& shard_views) {
+  return std::ranges::min(shard_views | std::views::transform([](const pb::View& view) {
+                            return view.time_ms() + view.lease_ms();
+                          }));
+}
+
+Status MakeNotRetainedError(const RestoreRequest& request) {
+  return MakeError(StatusCode::kExpired,
+                   "the state of namespace {} {} is not retained; `deed view ls` shows the drops "
+                   "that can be undone, each for its prefix",
+                   QuoteText(request.namespace_name),
+                   request.before ? "before operation " + request.before->ToString()
+                                  : fmt::format("at time_ms {}", request.time_ms.value_or(0)));
+}
+
+Status MakeSplitError(const std::string& namespace_name) {
+  return MakeError(StatusCode::kExpired,
+                   "namespace {} has or had several shards, so it can be restored only to a "
+                   "revision, or to the state of a prefix before a drop that can still be undone",
+                   QuoteText(namespace_name));
+}
+
+}  // namespace
+
+Task<Result<RevisionFinder::History>> RevisionFinder::QueryShards(const std::string& namespace_name,
+                                                                  pb::ViewQuery query,
+                                                                  TimePoint deadline) {
+  std::vector<pb::ShardReply> replies(1);
+  const auto ask = [&](size_t number) -> Task<Status> {
+    pb::Request request;
+    request.set_namespace_name(GetShardName(namespace_name, number));
+    *request.mutable_view_query() = query;
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await reader_.Query(request, deadline));
+    replies[number] = std::move(*reply.mutable_shard());
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await ask(0));
+  replies.resize(GetMaxShardNumber(replies[0].map()) + 1);
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, replies.size() - 1, kMaxShardsInFlight,
+                                                 [&](size_t index) { return ask(index + 1); }));
+  co_return History{.root = replies[0], .views = GroupViews(replies)};
+}
+
+Task<Result<ViewList>> RevisionFinder::ListViews(std::string namespace_name, TimePoint deadline) {
+  // A listing waits until the shards have applied the drops that are committed (S43).
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await lister_.ListPage(namespace_name, {.limit = 1}, deadline)).status());
+  pb::ViewQuery query;
+  query.set_lists_views(true);
+  DEED_CO_ASSIGN_OR_RETURN(const History history,
+                           co_await QueryShards(namespace_name, query, deadline));
+  ViewList list;
+  for (const std::vector<pb::View>& shard_views : history.views) {
+    if (const pb::View& view = shard_views[0]; view.has_drop()) {
+      list.drops.push_back({{CopyBytes<16>(view.id())},
+                            {view.drop().prefixes().begin(), view.drop().prefixes().end()},
+                            view.drop().time_ms(),
+                            GetExpiryTimeMs(shard_views)});
+    } else {
+      list.views.push_back(DecodeView(pool_id_, namespace_name, shard_views));
+    }
+  }
+  std::ranges::sort(list.views, {}, &View::renewal_time_ms);
+  std::ranges::sort(list.drops, {}, &RestorableDrop::time_ms);
+  co_return list;
+}
+
+Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest request,
+                                                             TimePoint deadline) {
+  const std::string& name = request.namespace_name;
+  DEED_CO_RETURN_IF_ERROR((co_await lister_.ListPage(name, {.limit = 1}, deadline)).status());
+  pb::ViewQuery query;
+  if (request.before) {
+    query.set_view_id(std::string(ViewBytes(request.before->bytes)));
+  } else {
+    query.set_time_ms(request.time_ms.value_or(0));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(History history, co_await QueryShards(name, query, deadline));
+  const TokenCodec codec(pool_id_, name);
+  // Each shard applies a drop at its own time, so the positions agree only on the dropped names.
+  for (const std::vector<pb::View>& shard_views : history.views) {
+    if (shard_views[0].has_drop() && CoversPrefix(shard_views[0], request.prefix)) {
+      co_return RestoreReport{.revision = codec.EncodeRevision(GetViewRevision(shard_views)),
+                              .expiry_time_ms = GetExpiryTimeMs(shard_views)};
+    }
+  }
+  if (request.before) {
+    DEED_CO_ASSIGN_OR_RETURN(const uint64_t index,
+                             co_await FindPriorIndex(name, *request.before, deadline));
+    query.set_index(index);
+    DEED_CO_ASSIGN_OR_RETURN(history, co_await QueryShards(name, query, deadline));
+  } else if (const pb::ShardMap& map = history.root.map();
+             GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1) {
+    co_return MakeSplitError(name);
+  }
+  if (!history.root.has_position()) {
+    co_return MakeNotRetainedError(request);
+  }
+  pb::RevisionToken revision;
+  *revision.add_shards()->mutable_position() = history.root.position();
+  co_return RestoreReport{codec.EncodeRevision(revision)};
+}
+
+Task<Result<uint64_t>> RevisionFinder::FindPriorIndex(const std::string& namespace_name,
+                                                      OperationId id, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const pb::Reply reply,
+      co_await shards_.FindOutcome(namespace_name, std::string(ViewBytes(id.bytes)), deadline));
+  const pb::Receipt& receipt = reply.receipt();
+  if (reply.code() == pb::Reply::NO_RECEIPT ||
+      (reply.code() == pb::Reply::OK && receipt.refusal() != pb::Receipt::NONE)) {
+    co_return MakeError(StatusCode::kNotFound,
+                        "namespace {} is not the home of a committed operation {}",
+                        QuoteText(namespace_name), id.ToString());
+  }
+  if (receipt.has_prior_index()) {
+    co_return receipt.prior_index();
+  }
+  co_return receipt.has_slot() && shards_.MayHaveBeenSplit(namespace_name)
+      ? MakeSplitError(namespace_name)
+      : MakeNotRetainedError({.namespace_name = namespace_name, .to_namespace = {}, .before = id});
+}
+
+}  // namespace deed

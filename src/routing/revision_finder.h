@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "deed/view.h"
+#include "routing/part_lister.h"
+
+namespace deed {
+
+// Finds the views of a namespace, and its revision before an operation or at a time.
+class RevisionFinder {
+ public:
+  RevisionFinder(Runtime& runtime, std::string pool_id, NamespaceReader& reader,
+                 ShardedReader& shards, PartLister& lister)
+      : runtime_(runtime),
+        pool_id_(std::move(pool_id)),
+        reader_(reader),
+        shards_(shards),
+        lister_(lister) {}
+
+  Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);
+
+  // For a request with `before` or `time_ms`. Sets only `revision` and `expiry_time_ms`. A listing
+  // shows whether the revision is retained.
+  Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request, TimePoint deadline);
+
+ private:
+  struct History {
+    pb::ShardReply root;
+    // Each has the view of each of its shards, in their order.
+    std::vector<std::vector<pb::View>> views;
+  };
+
+  Task<Result<History>> QueryShards(const std::string& namespace_name, pb::ViewQuery query,
+                                    TimePoint deadline);
+  // Returns the version index of the namespace before the operation.
+  Task<Result<uint64_t>> FindPriorIndex(const std::string& namespace_name, OperationId id,
+                                        TimePoint deadline);
+
+  Runtime& runtime_;
+  const std::string pool_id_;
+  NamespaceReader& reader_;
+  ShardedReader& shards_;
+  PartLister& lister_;
+};
+
+}  // namespace deed

@@ -1,0 +1,61 @@
+#include <utility>
+
+#include "deed/limits.h"
+#include "server/handlers.h"
+#include "server/request_body.h"
+#include "server/transaction_json.h"
+#include "server/view_json.h"
+
+namespace deed {
+
+Task<Status> HandleOpenView(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const uint64_t lease_ms,
+      request.GetIntegerParameter("lease_ms", kDefaultViewLease.count(), 1, kMaxViewLeaseMs));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const View view,
+      co_await request.context.service.OpenView(
+          {request.namespace_name, std::chrono::milliseconds(lease_ms), request.timeout}));
+  co_return co_await request.RespondWithJson(EncodeResult(view));
+}
+
+Task<Status> HandleRenewView(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(const View view,
+                           co_await request.context.service.RenewView(
+                               {request.namespace_name, request.name, request.timeout}));
+  co_return co_await request.RespondWithJson(EncodeResult(view));
+}
+
+Task<Status> HandleReleaseView(ApiRequest& request) {
+  const ViewRequest view{request.namespace_name, request.name, request.timeout};
+  DEED_CO_ASSIGN_OR_RETURN(const bool was_open, co_await request.context.service.ReleaseView(view));
+  co_return co_await request.RespondWithJson(EncodeRelease(view, was_open));
+}
+
+Task<Status> HandleListViews(ApiRequest& request) {
+  DEED_CO_ASSIGN_OR_RETURN(ViewList list, co_await request.context.service.ListViews(
+                                              request.namespace_name, request.GetDeadline()));
+  const size_t entry_count = list.views.size() + list.drops.size();
+  co_return co_await request.RespondWithEntries(std::make_shared<ViewList>(std::move(list)),
+                                                entry_count);
+}
+
+// A restore of any size proceeds in requests that each end within their timeout.
+Task<Status> HandleRestore(ApiRequest& request) {
+  NodeService& service = request.context.service;
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Json body, co_await ReadJsonRequest(request.exchange, request.memory, request.timeout));
+  DEED_CO_ASSIGN_OR_RETURN(RestoreRequest restore, DecodeRestore(request.namespace_name, body));
+  restore.timeout = request.timeout;
+  DEED_CO_ASSIGN_OR_RETURN(
+      const RestoreProgress progress,
+      co_await service.Restore(std::move(restore), service.GetDeadline(request.timeout / 4)));
+  Json json = EncodeResult(progress.report);
+  json["truncated"] = !progress.next_start_after.empty();
+  if (!progress.next_start_after.empty()) {
+    json["next_start_after"] = progress.next_start_after;
+  }
+  co_return co_await request.RespondWithJson(json);
+}
+
+}  // namespace deed

@@ -1,0 +1,29 @@
+// Restores an earlier state of a namespace with ordinary transactions (S67).
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "deed/part.h"
+#include "deed/part_writer.h"
+#include "deed/view.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace deed {
+
+class NodeCore;
+
+// Reads the files of `part`, which is replaced, and stages them again.
+using PartStager = std::function<Task<Result<Upload>>(const Part& part)>;
+
+struct RestoreProgress {
+  RestoreReport report;
+  std::string next_start_after = {};  // Not empty if the restore stopped at `stop_time`.
+};
+
+// Implements Node::Restore. Starts no further transaction after `stop_time`, except the first.
+Task<Result<RestoreProgress>> RestoreParts(Runtime& runtime, NodeCore& core, PartStager stage_part,
+                                           RestoreRequest request, TimePoint stop_time);
+
+}  // namespace deed
