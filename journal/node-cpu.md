@@ -100,3 +100,96 @@ We expected more from half the system calls, and from the allocator, whose load 
 samples. Neither helped, and no function of ours has more than 1%. We infer that the time is cache misses after each
 sleep: the same code takes half the time per part at 4,000 parts/s, with 0.8 wake-ups and 9 system calls. Delaying
 wake-ups would batch more, but adds latency at every hop, and was not tried.
+
+## Second attempt at 0.4 ms
+
+**The target is missed by a factor of three.** These runs had a quiet machine with 32 AMD EPYC cores and no hardware
+counters. The variants of a comparison ran at the same time, three times. A difference of 2% is at the limit of this method.
+The script used to trace system calls while it measured CPU time, which added about 2%; now it does one after the other.
+
+### Profile
+
+A profile of 16,453 samples with DWARF stacks, on a loaded machine. Each sample counts for its innermost function of ours.
+
+| Share | Where |
+|---|---|
+| 21% | The kernel: `sendmsg` 11 (with the receiver's TCP work on loopback), `epoll_pwait2` 7, `recv` 3 |
+| About 11% | TLS |
+| 4% | SHA-256 and CRC32C |
+| 3% | libarchive's headers |
+| 2% | Signing |
+| 2% | The error replies of slot checks |
+| The rest | Our code, protobuf and the allocator. No function has 2%. |
+
+The allocator had 14% of a similar profile, mostly at its load of the next free block. A part takes 5.8 `recv` calls that
+return data and 0.7 that return none, 5.4 `sendmsg`, 4.5 `epoll_pwait2`, 0.8 `ioctl` and 0.4 `getrandom`.
+
+### Roofline
+
+The cost of a part depends mostly on how many events one wake-up serves, and on how many parts share a segment:
+
+| Case | CPU per part, us | Wake-ups | System calls |
+|---|---|---|---|
+| Six nodes at 133 parts/s | 1,304, 1,323, 1,377 | 4.5 | 20 |
+| The same without merges and reads | 933, 873, 919 | 3.4 | 13 |
+| Two nodes at 400 | 907, 866, 906 | 2.1 | 13 |
+| One node at 800, which forwards nothing | 705, 666, 711 | 1.3 | 10 |
+| Two nodes at 2,000, with a p99 of 261 to 1,143 ms | 538, 495, 521 | 0.3 | 8 |
+
+So the target is below what this code takes with almost no wake-ups. At 133 parts/s a part causes about 1.4 client
+requests, 1.7 store requests and 1.3 peer messages. That is 4.4 events at independent times, each with at least one
+receive and one send, and most with their own poll: 13 system calls. Three wake-ups need fewer events, or delayed ones.
+The kernel, TLS and checksums alone are 36% of 1,200 us, which is more than the target.
+
+### Changes, each alone
+
+| Change | CPU time saved in three runs | Decision |
+|---|---|---|
+| Read plain tar headers without libarchive | 6%, 1%, 2% | **Kept.** It accepts a strict subset, and a test compares it with libarchive after each change of a header byte. |
+| `SHA256_Init` and our own HMAC instead of OpenSSL's providers | 1%, 0%, 3% | Rejected: it would bypass the FIPS provider. |
+| Cold error branches, and no PLT | 1%, 1%, 0% | No gain |
+| Sign with fewer allocations, and cache the timestamp | -3%, 1%, 1% | No gain |
+| An inlined per-thread cache of freed blocks, using sized `delete` | 2%, 1%, 4% | Rejected: one wrong size in any library would corrupt the heap. |
+| Huge pages for the heap | 1%, 0%, -2% | No gain |
+| AES-128, and TLS buffers that are never released | 1%, 1%, 1% | Rejected: about 80 KiB per connection |
+| Link the sampled functions next to each other | -3%, 1%, -3% | No gain |
+| ThinLTO | 1%, 1%, -1% | No gain |
+| ThinLTO with `-fprofile-use` and `-fsplit-machine-functions` | 6%, 8%, 4% | Not adopted: it needs two builds and a training run, and no test would run on the result. |
+| The same with static protobuf, Abseil and libstdc++, and no PIE | 8%, 7%, 6% | Not adopted |
+| Poll a transfer's progress after 250 ms instead of 10 | 1%, 1%, -1%; 1.5 system calls | Only a bound, since hedges need that progress. `TCP_INFO` could supply it on demand. |
+| Each node pinned to one core | 9%, 8%, 4% | Not a default: its workers would share that core. |
+| No repeated segments | 17%, 15%, 14% | Rejected: the publish p99 rises from 140 to 185 ms. |
+
+We expected instruction cache misses to dominate, and so most from the layout of the code. That was wrong.
+
+### Two designs with fewer wake-ups
+
+The first sleeps until a minimum interval has passed since the last wake-up. The second puts the sockets of slot checks
+and head reads into a second epoll set. The loop reads that set whenever it wakes for another reason, and at least once per
+interval. `bench/alternatives/fewer-wakeups.patch` has both. The counts and latencies are medians.
+
+| Design | CPU time saved | Wake-ups | System calls | Publish p50 / p99 | Resolve p50 |
+|---|---|---|---|---|---|
+| Neither | | 4.5 | 20 | 78 / 140 | 57 |
+| Minimum interval of 1 ms | 4%, 0%, 1% | 5.9 | 23 | 78 / 144 | Not measured |
+| Minimum interval of 3 ms | 25%, 22%, 22% | 2.6 | 17 | 88 / 188 | Not measured |
+| Deferred checks, 2 ms | 0%, 2%, -3% | 4.9 | 25 | 77 / 139 | 59 |
+| Deferred checks, 4 ms | 2%, 4%, 0% | 3.9 | 24 | 79 / 143 | 60 |
+| Deferred checks, 8 ms | 4%, 5%, 0% | 3.6 | 23 | 78 / 141 | 60 |
+
+The interval of 3 ms meets the target for wake-ups, but gives back all the latency that repeated segments gained. Deferred
+checks delay each resolve, and with 4 ms they saved 2% on nodes at 400 parts/s. We kept neither. We did not build a loop on
+io_uring: it would save system calls, but halving them saved only 4% before, and it would need epoll as a fallback.
+
+## The embedded node
+
+`bench/library/run.sh express 'publish --parts 60000 --concurrency 400'`, alternated three times on the quiet machine:
+
+| Build | Parts per CPU-second | Parts/s | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 0.2.0 | 9,650, 9,530, 10,040 | 13,900 to 14,200 | 24 | 36 to 44 |
+| `f96b34a` | 5,630, 4,530, 5,970 | 7,000 to 8,700 | 43 to 54 | 67 to 77 |
+| The same without repeated segments | 8,480, 8,680, 9,380 | 12,600 to 13,400 | 25 to 26 | 56 to 57 |
+
+On this fast store and at this rate, repeats lower the throughput and raise the latency. A loaded machine hides that, because
+a node that is short of CPU time repeats nothing. The remaining difference from 0.2.0 was not investigated.
