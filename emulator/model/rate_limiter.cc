@@ -7,6 +7,7 @@
 namespace deed {
 
 bool TokenBucket::TryAcquire(double requests_per_second, TimePoint now) {
+  now = latest_time_ = std::max(latest_time_, now);
   const auto token_interval = std::chrono::duration_cast<Duration>(1s / requests_per_second);
   if (!IsFull(now) && refill_time_ + token_interval > now + 1s) {
     return false;

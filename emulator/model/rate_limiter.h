@@ -14,13 +14,15 @@ namespace deed {
 // A token bucket with a capacity of one second of requests, and of at least one. It starts full.
 class TokenBucket {
  public:
-  // Takes a token. Returns false if there is none.
+  // Takes a token. Returns false if there is none. `now` may precede that of an earlier call, as
+  // the arrival of a slow upload does.
   bool TryAcquire(double requests_per_second, TimePoint now);
 
   bool IsFull(TimePoint now) const { return refill_time_ <= now; }
 
  private:
   TimePoint refill_time_ = TimePoint::min();  // When the bucket is full again.
+  TimePoint latest_time_ = TimePoint::min();
 };
 
 // A TokenBucket per name. Thread-safe.

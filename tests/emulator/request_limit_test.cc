@@ -66,6 +66,12 @@ TEST(RequestLimitTest, KeyLimitThrottlesOnlyTheWritesOfOneKey) {
   EXPECT_TRUE(fixture.Delete({"a"})->empty());
 }
 
+TEST(RequestLimitTest, SlowUploadIsNotThrottledByLaterArrivals) {
+  TokenBucket bucket;
+  EXPECT_TRUE(bucket.TryAcquire(3500, TimePoint() + 10s));
+  EXPECT_TRUE(bucket.TryAcquire(3500, TimePoint() + 5s));
+}
+
 TEST(RequestLimitTest, ParsesSettings) {
   EXPECT_EQ(ParseRequestLimits("s3")->reads_per_second, 5500);
   EXPECT_EQ(ParseRequestLimits(R"({"split_delay_s": 1.5})")->split_delay, 1500ms);
