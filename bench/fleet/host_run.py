@@ -24,7 +24,7 @@ START_DELAY_S = 3
 START_DELAY_PER_HOST_S = 0.04
 # The affected nodes of an event are selected this long before its start.
 SELECTION_LEAD_S = 2
-EXCHANGE_TIMEOUT_S = 10
+EXCHANGE_TIMEOUT_S = 30
 # For a generator's last tries and its check, beyond its settlement and its verification.
 REPORT_TIMEOUT_S = 60
 

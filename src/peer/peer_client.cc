@@ -19,6 +19,8 @@ constexpr int kFailureLifetimeFactor = 10;
 // kSlowPingLifetime.
 constexpr int kMaxPingTimeoutFactor = 24;
 constexpr Duration kSlowPingLifetime = 10s;
+// In a congested network, the slowest peers take several times the mean.
+constexpr int kNetworkDelayFactor = 4;
 constexpr Duration kExitDetectionPeriod = 5s;
 constexpr Duration kVerificationTimeout = 10s;
 constexpr size_t kMaxIdlePeerCount = 4096;
@@ -194,6 +196,9 @@ Task<bool> PeerClient::SendPing(PeerPointer peer) {
   const Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
   const bool is_answered = reply.ok() && reply->code() == pb::Reply::OK;
   const TimePoint now = runtime_.GetTime();
+  if (is_answered) {
+    network_delay_.RecordPing(now, peer->address, now - start_time);
+  }
   if (is_answered && now - start_time > tuning_.ping_timeout / 2) {
     runtime_.Count<"node.slow_pings">();
     peer->slow_round_trip =
@@ -206,7 +211,9 @@ Task<bool> PeerClient::SendPing(PeerPointer peer) {
 Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
   const TimePoint start_time = runtime_.GetTime();
   const Duration timeout = tuning_.ping_timeout;
-  const Duration slack = start_time < peer->slow_until ? 2 * peer->slow_round_trip : Duration();
+  const Duration slack =
+      std::max(start_time < peer->slow_until ? 2 * peer->slow_round_trip : Duration(),
+               kNetworkDelayFactor * network_delay_.Get(start_time));
   const Future<bool> reply = SpawnFuture(pings_, SendPing(peer));
   const TimePoint deadline = start_time + timeout + slack;
   if (!co_await reply.Wait(deadline) && runtime_.GetTime() > deadline + timeout / 8) {

@@ -7,6 +7,7 @@
 
 #include "attempt/pool_access.h"
 #include "format/peer.pb.h"
+#include "peer/network_delay.h"
 #include "peer/peer_tuning.h"
 #include "peer/peer_verifier.h"
 #include "pool/node_identity.h"
@@ -96,6 +97,7 @@ class PeerClient {
   PeerVerifier& verifier_;
   PeerTransport* transport_;
   std::map<std::string, PeerPointer> peers_;
+  NetworkDelay network_delay_;
   TaskScope pings_;
   SingleFlight<uint64_t> verifications_{runtime_};  // By process id.
 };
