@@ -82,6 +82,13 @@ Result<Report> MeasureIdleLatency(const Settings& settings);
 // that of SHA-256 on one core.
 Result<Report> MeasureLargeParts(const Settings& settings);
 
+// Publishes small parts. Another node then lists and resolves them, and reads three files of each
+// twice.
+Result<Report> MeasureQuery(const Settings& settings);
+
+// Reads random ranges of a cached file of `part_bytes` on `concurrency` threads.
+Result<Report> MeasureCachedRanges(const Settings& settings);
+
 // Times the encoding of a part on one core, without I/O, beside the SHA-256 of its files.
 Result<Report> MeasureEncoder(const Settings& settings);
 

@@ -13,7 +13,8 @@ int main(int argc, char** argv) {
       {"publish", bench::MeasurePublishRate}, {"forward", bench::MeasureForwarding},
       {"load", bench::MeasureLoad},           {"takeover", bench::MeasureTakeover},
       {"large", bench::MeasureLargeParts},    {"encode", bench::MeasureEncoder},
-      {"idle", bench::MeasureIdleLatency}};
+      {"idle", bench::MeasureIdleLatency},    {"query", bench::MeasureQuery},
+      {"cached", bench::MeasureCachedRanges}};
   std::string case_name;
   bench::Settings settings;
   CLI::App app("Benchmarks an embedded node on the pool that DEED_POOL names");

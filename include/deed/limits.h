@@ -25,7 +25,8 @@ inline constexpr size_t kMaxNamespacesPerTransaction = 16;
 inline constexpr size_t kMaxListLimit = 10'000;
 inline constexpr size_t kMaxViewsPerNamespace = 10'000;
 inline constexpr uint64_t kMaxViewLeaseMs = 86'400'000;
-// Total size of the ranges of one Node::Read call. Node::ReadStream has no limit.
+// Total size of the ranges of one Node::Read or Node::ReadParts call. Node::ReadStream has no
+// limit.
 inline constexpr size_t kMaxReadBytes = size_t{256} << 20;
 
 // A PartWriter does not block while its part is at most this large.

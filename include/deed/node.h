@@ -85,6 +85,7 @@ struct NodeStatus {
   std::vector<StoreLimit> store_limits = {};
   std::string store_error = {};  // Not empty while a store request keeps failing.
   AdmissionStatus admission = {};
+  uint64_t cached_bytes = 0;  // The part of NodeOptions::cache_limit_bytes that is in use.
 };
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.
@@ -171,11 +172,21 @@ class Node {
 
   // Returns the verified bytes of each range. Adjacent ranges share store requests. Fails with
   // kNotFound for a path that the part lacks, and with kExpired after the retention period.
+  // The blocking method copies wholly cached ranges on the calling thread.
   virtual void ReadAsync(const Part& part, std::vector<FileRange> ranges,
                          std::chrono::milliseconds timeout,
                          Callback<std::vector<std::string>> callback) = 0;
-  Result<std::vector<std::string>> Read(const Part& part, std::vector<FileRange> ranges,
-                                        std::chrono::milliseconds timeout = kDefaultTimeout);
+  virtual Result<std::vector<std::string>> Read(
+      const Part& part, std::vector<FileRange> ranges,
+      std::chrono::milliseconds timeout = kDefaultTimeout) = 0;
+
+  // Like Read for many parts, of any namespaces. Ranges in one stored object share requests, so
+  // small parts take far fewer than one each. An error of any part fails the call.
+  virtual void ReadPartsAsync(const std::vector<PartRanges>& parts,
+                              std::chrono::milliseconds timeout,
+                              Callback<PartContents> callback) = 0;
+  virtual Result<PartContents> ReadParts(const std::vector<PartRanges>& parts,
+                                         std::chrono::milliseconds timeout = kDefaultTimeout) = 0;
 
   // Streams a range of any size to `sink` on the calling thread, with bounded read-ahead.
   // `timeout` bounds each piece.

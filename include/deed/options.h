@@ -94,6 +94,9 @@ struct NodeOptions {
   uint32_t split_load = 1500;
   // It joins the shards of a namespace that has needed at most half of them for this time.
   std::chrono::milliseconds join_delay = std::chrono::minutes(5);
+  // Bound on the cache of verified file blocks, which also uses only the part of
+  // `buffer_limit_bytes` that requests leave free. Zero disables it.
+  uint64_t cache_limit_bytes = uint64_t{256} << 20;
 };
 
 }  // namespace deed

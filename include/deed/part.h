@@ -52,6 +52,15 @@ struct FileRange {
   uint64_t length = std::numeric_limits<uint64_t>::max();
 };
 
+// The ranges of one part in a read of many parts.
+struct PartRanges {
+  const Part* part = nullptr;  // It must be valid until the method that receives it returns.
+  std::vector<FileRange> ranges;
+};
+
+// The bytes of each range of each PartRanges.
+using PartContents = std::vector<std::vector<std::string>>;
+
 struct ListOptions {
   std::string prefix;
   std::string start_after;

@@ -4,6 +4,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "api_client/replies.h"
@@ -194,6 +195,22 @@ Result<std::string> DownloadFiles(ApiConnection& api, const PartRequest& part, F
   VersionReader reader(api, part);
   DEED_RETURN_IF_ERROR(PartDownload(reader, sink).ReadFiles());
   return reader.GetVersion();
+}
+
+Result<Cord> DownloadBatch(ApiConnection& api, const std::string& namespace_name,
+                           const BatchRead& read) {
+  std::string body = FormatJson(EncodeBatchRead(read));
+  DEED_ASSIGN_OR_RETURN(const auto call,
+                        api.Start(CreateBatchReadRequest(namespace_name), body.size()));
+  std::ignore = call->WriteBody(Cord(std::move(body)));  // The response shows any failure.
+  DEED_ASSIGN_OR_RETURN(HttpResponse response, api.ReadResponse(*call));
+  if (response.status != 200) {
+    return DecodeErrorReply(response);
+  }
+  if (!RemoveBatchIndex(read, response.body)) {
+    return MakeReplyMismatchError("its index does not match the requested parts and its length");
+  }
+  return std::move(response.body);
 }
 
 }  // namespace deed

@@ -7,6 +7,7 @@
 
 #include "api_client/api_connection.h"
 #include "deed/node.h"
+#include "server/batch_read_json.h"
 #include "server/tar/file_sink.h"
 
 namespace deed {
@@ -16,5 +17,9 @@ Status DownloadFile(ApiConnection& api, const PartRequest& part, const FileRange
 
 // Passes every file of one version to `sink`, and returns that version.
 Result<std::string> DownloadFiles(ApiConnection& api, const PartRequest& part, FileSink& sink);
+
+// Returns the bytes of all ranges, concatenated. The node verifies them before it responds.
+Result<Cord> DownloadBatch(ApiConnection& api, const std::string& namespace_name,
+                           const BatchRead& read);
 
 }  // namespace deed

@@ -111,6 +111,10 @@ HttpRequestHead CreateArchiveRequest(const PartRequest& part, std::string_view s
   return head;
 }
 
+HttpRequestHead CreateBatchReadRequest(std::string_view namespace_name) {
+  return {"POST", FormatPath(namespace_name, "reads"), {}};
+}
+
 HttpRequestHead CreateListPartsRequest(std::string_view namespace_name,
                                        const ListOptions& options) {
   return CreateListRequest(FormatPath(namespace_name, "parts"), options);

@@ -23,6 +23,8 @@ HttpRequestHead CreateResolveRequest(const PartRequest& part);
 // `range.length` must be positive.
 HttpRequestHead CreateFileRequest(const PartRequest& part, const FileRange& range);
 HttpRequestHead CreateArchiveRequest(const PartRequest& part, std::string_view start_after = "");
+// See server/batch_read_json.h for the body.
+HttpRequestHead CreateBatchReadRequest(std::string_view namespace_name);
 HttpRequestHead CreateListPartsRequest(std::string_view namespace_name, const ListOptions& options);
 HttpRequestHead CreateChangesRequest(const ChangeRequest& request);
 HttpRequestHead CreateListNamespacesRequest(const ListOptions& options);

@@ -69,6 +69,7 @@ Status PoolGuard::Stop(std::string_view evidence) {
 Status PoolGuard::StopWithError(Status error) {
   if (status_.ok()) {
     status_ = std::move(error);
+    is_stopped_ = true;
     GetLogger().error("{}", status_.message());
   }
   return status_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -42,6 +43,7 @@ class PoolGuard {
 
   // An error once the process is stopped.
   const Status& status() const { return status_; }
+  bool is_stopped() const { return is_stopped_; }  // Thread-safe.
   const std::string& pool_id() const { return pool_id_; }
   bool is_upgraded() const { return is_upgraded_; }
 
@@ -50,6 +52,7 @@ class PoolGuard {
   bool is_upgraded_ = true;
   std::map<std::string, Watermark> watermarks_;
   Status status_;
+  std::atomic<bool> is_stopped_ = false;
 };
 
 }  // namespace deed

@@ -3,9 +3,11 @@
 #include <memory>
 #include <string>
 
+#include "base/bytes.h"
 #include "cli/common_options.h"
 #include "cli/local_part.h"
 #include "deed/node.h"
+#include "server/batch_read_json.h"
 #include "server/json.h"
 #include "server/tar/file_sink.h"
 
@@ -43,6 +45,8 @@ class Client {
                           const ByteSink& sink) = 0;
   // Passes every file of one version to `sink`, and returns that version.
   virtual Result<std::string> ReadPart(const PartRequest& request, FileSink& sink) = 0;
+  // Returns the bytes of all ranges, concatenated.
+  virtual Result<Cord> ReadBatch(const std::string& namespace_name, const BatchRead& read) = 0;
 };
 
 Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options);

@@ -11,6 +11,7 @@ void AddMutationCommands(Program& program);
 void AddReadCommands(Program& program);
 void AddWatchCommand(Program& program);
 void AddViewCommands(Program& program);
+void AddScanCommand(Program& program);
 void AddStatusCommands(Program& program);
 void AddCollectorCommands(Program& program);
 void AddZonalCommands(Program& program);

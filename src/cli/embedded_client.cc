@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <future>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "base/errors.h"
@@ -118,6 +120,28 @@ class EmbeddedClient final : public Client {
     };
     DEED_RETURN_IF_ERROR(node_->StreamFiles(part, paths, forward_piece, timeout_));
     return part.info.version;
+  }
+
+  Result<Cord> ReadBatch(const std::string& namespace_name, const BatchRead& read) override {
+    std::vector<std::future<Result<Part>>> resolves;
+    for (const BatchRead::Entry& entry : read.parts) {
+      const auto promise = std::make_shared<std::promise<Result<Part>>>();
+      resolves.push_back(promise->get_future());
+      node_->ResolveAsync({namespace_name, entry.name, entry.version, timeout_},
+                          [promise](Result<Part> part) { promise->set_value(std::move(part)); });
+    }
+    std::vector<Part> parts(read.parts.size());
+    std::vector<PartRanges> ranges;
+    for (size_t index = 0; index < parts.size(); ++index) {
+      DEED_ASSIGN_OR_RETURN(parts[index], resolves[index].get());
+      ranges.push_back({&parts[index], read.GetRanges(index)});
+    }
+    DEED_ASSIGN_OR_RETURN(PartContents contents, node_->ReadParts(ranges, timeout_));
+    Cord bytes;
+    for (std::string& content : std::views::join(contents)) {
+      bytes.Append(std::move(content));
+    }
+    return bytes;
   }
 
  private:

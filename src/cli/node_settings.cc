@@ -33,6 +33,8 @@ void NodeSettings::AddOptions(CLI::App& command) {
           ->capture_default_str(),
       AddBytesOption(command, "--buffer-limit", buffer_limit_bytes,
                      "Bound on the memory of all requests"),
+      AddBytesOption(command, "--cache-limit", cache_limit_bytes,
+                     "Bound on the block cache, within the free part of --buffer-limit"),
       command
           .add_option("--max-shards", max_shard_count,
                       "Most shards into which the node splits a busy namespace")

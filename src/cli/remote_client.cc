@@ -144,6 +144,10 @@ class RemoteClient final : public Client {
     return DownloadFiles(api_, request, sink);
   }
 
+  Result<Cord> ReadBatch(const std::string& namespace_name, const BatchRead& read) override {
+    return DownloadBatch(api_, namespace_name, read);
+  }
+
  private:
   Result<Json> CallAndDecode(HttpRequestHead head, auto decode, const auto&... arguments) {
     DEED_ASSIGN_OR_RETURN(const HttpResponse response, api_.Call(std::move(head)));

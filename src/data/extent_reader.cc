@@ -1,17 +1,20 @@
 #include "data/extent_reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <optional>
-#include <tuple>
 #include <utility>
 
 #include "attempt/reader.h"
 #include "base/errors.h"
+#include "data/cached_blocks.h"
 #include "data/damaged_blobs.h"
 #include "deed/limits.h"
 #include "log/segment_copy.h"
-#include "runtime/combinators.h"
+#include "runtime/offload.h"
 
 namespace deed {
 namespace {
@@ -20,8 +23,6 @@ namespace {
 constexpr uint64_t kMaxBlocksPerRequest = 64;
 // A client waits for the slowest request, and a shorter one is hedged sooner.
 constexpr uint64_t kMaxBlocksPerClientRequest = 16;
-// Reading a gap of this size takes about a tenth of a round trip.
-constexpr uint64_t kMaxGapBytes = uint64_t{256} << 10;
 constexpr size_t kMaxRequestsPerCall = 96;
 
 constexpr uint64_t kMaxSmallCallBytes = uint64_t{1} << 20;
@@ -29,48 +30,37 @@ constexpr uint64_t kSmallOutputLimitBytes = uint64_t{64} << 20;
 constexpr uint64_t kLargeReplyLimitBytes = uint64_t{128} << 20;
 constexpr uint64_t kSmallReplyLimitBytes = uint64_t{32} << 20;
 
-// The part of an ExtentRead that one request serves.
-struct Slice {
-  uint64_t GetBegin() const { return extent_offset + range.GetStoredBegin(); }
-  uint64_t GetEnd() const { return extent_offset + range.GetStoredEnd(); }
-
-  uint64_t extent_offset = 0;  // In the object.
-  BlockRange range;
-  std::span<char> output;
-};
-
-struct ObjectSlice {
-  const ObjectId* object = nullptr;
-  Slice slice;
-};
-
-std::vector<ObjectSlice> SplitReads(const std::vector<ExtentRead>& reads,
-                                    uint64_t max_block_count) {
-  std::vector<ObjectSlice> slices;
-  for (const ExtentRead& read : reads) {
-    DEED_CHECK(read.offset + read.output.size() <= read.extent.size);
-    uint64_t offset = read.offset;
-    for (std::span<char> output = read.output; !output.empty();) {
-      const uint64_t length =
-          std::min<uint64_t>(output.size(), max_block_count * kBlockBytes - offset % kBlockBytes);
-      const BlockRange range{read.extent.hash, read.extent.size, offset, length};
-      slices.push_back(
-          {&read.extent.object, {read.extent.object_offset, range, output.first(length)}});
-      offset += length;
-      output = output.subspan(length);
+// Verifies the replies to one request, and delivers their blocks.
+struct ReplyDecoder {
+  // `reply` starts with the first block of `slices`.
+  Status Decode(const std::vector<ReadSlice>& slices, const Cord& reply) const {
+    for (const ReadSlice& slice : slices) {
+      const Cord blocks = reply.Subcord(slice.GetBegin() - slices.front().GetBegin(),
+                                        slice.GetEnd() - slice.GetBegin());
+      DEED_RETURN_IF_ERROR(DecodeBlocks(slice.range, blocks, slice.output));
+      if (cache != nullptr) {
+        InsertVerifiedBlocks(*cache, slice.range, blocks, request_time);
+      }
     }
+    return {};
   }
-  return slices;
+
+  std::shared_ptr<BlockCache> cache;
+  TimePoint request_time;
+};
+
+// Returns false as soon as `visit(const BlockKey&)` does.
+template <typename Visitor>
+bool VisitBlockKeys(const RangeRequest& request, Visitor visit) {
+  return std::ranges::all_of(request.slices, [&](const ReadSlice& slice) {
+    return VisitBlocks(slice.range, [&](const BlockKey& key, uint64_t /*offset*/,
+                                        uint64_t /*length*/) { return visit(key); });
+  });
 }
 
-// `reply` starts with the first block of `slices`.
-Status DecodeReply(const std::vector<Slice>& slices, const Cord& reply) {
-  for (const Slice& slice : slices) {
-    const Cord blocks = reply.Subcord(slice.GetBegin() - slices.front().GetBegin(),
-                                      slice.GetEnd() - slice.GetBegin());
-    DEED_RETURN_IF_ERROR(DecodeBlocks(slice.range, blocks, slice.output));
-  }
-  return {};
+uint64_t SumOutputBytes(const std::vector<ExtentRead>& reads) {
+  return std::transform_reduce(reads.begin(), reads.end(), uint64_t{0}, std::plus(),
+                               [](const ExtentRead& read) { return read.output.size(); });
 }
 
 Status MakeMemoryTimeout(uint64_t size) {
@@ -92,14 +82,6 @@ Result<std::vector<std::string>> VerifyHashes(const std::vector<LocatedExtent>& 
 }
 
 }  // namespace
-
-// Consecutive bytes of one object.
-struct ExtentReader::RangeRequest {
-  const ObjectId* object = nullptr;
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  std::vector<Slice> slices;
-};
 
 Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
                                    const google::protobuf::RepeatedPtrField<pb::Span>& spans) {
@@ -140,18 +122,41 @@ Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> si
   auto outputs = std::make_shared<std::vector<std::string>>(sizes.size());
   for (size_t index = 0; index < sizes.size(); ++index) {
     // Nothing touches the pages before their reply arrives.
-    (*outputs)[index].resize_and_overwrite(
-        sizes[index], [size = sizes[index]](char* /*bytes*/, size_t /*capacity*/) { return size; });
+    (*outputs)[index] = AllocateUninitialized(sizes[index]);
   }
   co_return ReadBuffers{std::move(outputs), std::move(*permit)};
 }
 
-Task<Status> ExtentReader::ReadRanges(std::vector<ExtentRead> reads, const ReadBuffers& buffers,
-                                      TimePoint deadline) {
-  std::vector<RangeRequest> requests = PlanRequests(reads, kMaxBlocksPerClientRequest);
-  // Only clients' reads come here, so a benchmark can take their cost out of that of writes.
-  runtime().Count<"data.client_read_requests">(requests.size());
-  co_return co_await SendRequests(std::move(requests), buffers, deadline);
+Task<Result<MissingObjects>> ExtentReader::ReadRanges(std::vector<ExtentRead> reads,
+                                                      const ReadBuffers& buffers,
+                                                      TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(pool_.guard->status());
+  const bool is_large = reads.size() > kMaxLoopRangeCount ||
+                        (cache_ != nullptr && SumOutputBytes(reads) > max_small_reply_bytes_);
+  auto plan_requests = [reads = std::move(reads), cache = cache_, now = runtime().GetTime(),
+                        owner = buffers.outputs]() mutable {
+    return PlanRequests(cache == nullptr ? std::move(reads)
+                                         : CopyCachedBlocks(*cache, std::exchange(reads, {}), now),
+                        kMaxBlocksPerClientRequest);
+  };
+  std::vector<RangeRequest> requests =
+      co_await RunOnWorkerIf(is_large, runtime(), std::move(plan_requests));
+  MissingObjects missing_objects;
+  const auto serve_request = [&](size_t index) -> Task<Status> {
+    RangeRequest& request = requests[index];
+    if (missing_objects.contains(request.object)) {
+      co_return Status();
+    }
+    const Status status = co_await CoalesceRequest(request, buffers, deadline);
+    if (status.code() != StatusCode::kMissingObject) {
+      co_return status;
+    }
+    missing_objects.emplace(request.object, status);
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(runtime(), requests.size(), kMaxRequestsPerCall, serve_request));
+  co_return missing_objects;
 }
 
 Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<LocatedExtent> extents,
@@ -165,43 +170,73 @@ Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<Loc
   for (size_t index = 0; index < extents.size(); ++index) {
     reads.push_back({.extent = extents[index], .output = (*buffers.outputs)[index]});
   }
+  const std::vector<RangeRequest> requests = PlanRequests(reads, kMaxBlocksPerRequest);
   DEED_CO_RETURN_IF_ERROR(
-      co_await SendRequests(PlanRequests(reads, kMaxBlocksPerRequest), buffers, deadline));
+      co_await RunInParallel(runtime(), requests.size(), kMaxRequestsPerCall, [&](size_t index) {
+        return SendRequest(requests[index], buffers, /*cache=*/nullptr, deadline);
+      }));
   co_return co_await RunOnWorker(
       runtime(), [extents = std::move(extents), contents = std::move(*buffers.outputs)]() mutable {
         return VerifyHashes(extents, std::move(contents));
       });
 }
 
-std::vector<ExtentReader::RangeRequest> ExtentReader::PlanRequests(
-    const std::vector<ExtentRead>& reads, uint64_t max_block_count) {
-  std::vector<ObjectSlice> slices = SplitReads(reads, max_block_count);
-  std::ranges::sort(slices, [](const ObjectSlice& a, const ObjectSlice& b) {
-    return std::forward_as_tuple(*a.object, a.slice.GetBegin()) <
-           std::forward_as_tuple(*b.object, b.slice.GetBegin());
-  });
-  std::vector<RangeRequest> requests;
-  for (const auto& [object, slice] : slices) {
-    if (requests.empty() || *requests.back().object != *object ||
-        slice.GetBegin() > requests.back().end + kMaxGapBytes ||
-        slice.GetEnd() > requests.back().begin + max_block_count * kStoredBlockBytes) {
-      requests.push_back({.object = object, .begin = slice.GetBegin()});
+// A request waits at most once, so the failure of another costs it one delay and never its result.
+Task<Status> ExtentReader::CoalesceRequest(RangeRequest& request, const ReadBuffers& buffers,
+                                           TimePoint deadline) {
+  const Future<bool> is_ended;
+  std::vector<BlockKey> own_keys;
+  const absl::Cleanup end_request = [&] {
+    for (const BlockKey& key : own_keys) {
+      pending_blocks_.erase(key);
     }
-    requests.back().end = std::max(requests.back().end, slice.GetEnd());
-    requests.back().slices.push_back(slice);
+    is_ended.Set(true);
+  };
+  if (cache_ != nullptr) {
+    CopyCachedSlices(*cache_, request, runtime().GetTime());
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_waited,
+                             co_await WaitForPendingBlocks(request, deadline));
+    if (has_waited) {
+      CopyCachedSlices(*cache_, request, runtime().GetTime());
+    }
+    if (request.slices.empty()) {
+      runtime().Count<"cache.coalesced_requests">();
+      co_return Status();
+    }
+    VisitBlockKeys(request, [&](const BlockKey& key) {
+      if (pending_blocks_.try_emplace(key, is_ended).second) {
+        own_keys.push_back(key);
+      }
+      return true;
+    });
   }
-  return requests;
+  // Only clients' reads come here, so a benchmark can take their cost out of that of writes.
+  runtime().Count<"data.client_read_requests">();
+  co_return co_await SendRequest(request, buffers, cache_, deadline);
 }
 
-Task<Status> ExtentReader::SendRequests(std::vector<RangeRequest> requests,
-                                        const ReadBuffers& buffers, TimePoint deadline) {
-  co_return co_await RunInParallel(
-      runtime(), requests.size(), kMaxRequestsPerCall,
-      [&](size_t index) { return SendRequest(requests[index], buffers, deadline); });
+Task<Result<bool>> ExtentReader::WaitForPendingBlocks(const RangeRequest& request,
+                                                      TimePoint deadline) {
+  std::vector<Future<bool>> endings;
+  const bool is_covered = VisitBlockKeys(request, [&](const BlockKey& key) {
+    const auto pending = pending_blocks_.find(key);
+    if (pending != pending_blocks_.end()) {
+      endings.push_back(pending->second);
+    }
+    return pending != pending_blocks_.end();
+  });
+  for (size_t index = 0; is_covered && index < endings.size(); ++index) {
+    if (!co_await endings[index].Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "timeout while waiting for a concurrent read of {}",
+                          request.object.ToKey());
+    }
+  }
+  co_return is_covered;
 }
 
 Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBuffers& buffers,
-                                       TimePoint deadline) {
+                                       std::shared_ptr<BlockCache> cache, TimePoint deadline) {
   const uint64_t size = request.end - request.begin;
   const bool is_small = size <= max_small_reply_bytes_;
   // The minimum bounds the number of requests.
@@ -210,16 +245,17 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
   if (!permit) {
     co_return MakeMemoryTimeout(size);
   }
-  const GetRequest get{.key = request.object->ToKey(),
+  const GetRequest get{.key = request.object.ToKey(),
                        .range = ByteRange{.offset = request.begin, .length = size},
                        .traffic_class = TrafficClass::kBulk};
-  const bool is_segment = request.object->kind() == ObjectId::Kind::kSegment;
+  const bool is_segment = request.object.kind() == ObjectId::Kind::kSegment;
+  const ReplyDecoder decoder{std::move(cache), runtime().GetTime()};
   if (!is_small) {
     Result<GetReply> reply =
         co_await ReadVerified(pool_, get, [](const GetReply&) { return Status(); }, deadline);
     if (reply.ok()) {
-      auto decode = [slices = request.slices, body = std::move(reply->body),
-                     owner = buffers.outputs] { return DecodeReply(slices, body); };
+      auto decode = [decoder, slices = request.slices, body = std::move(reply->body),
+                     owner = buffers.outputs] { return decoder.Decode(slices, body); };
       if ((co_await RunOnWorker(runtime(), std::move(decode))).ok()) {
         runtime().Count<"data.downloaded_bytes">(size);
         co_return Status();
@@ -235,13 +271,13 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
       return MakeError(StatusCode::kMissingObject,
                        "the segment does not exist; its slot holds a seal");
     }
-    return DecodeReply(request.slices, candidate.body);
+    return decoder.Decode(request.slices, candidate.body);
   };
   Status status = (co_await ReadVerified(pool_, get, decode, deadline)).status();
   if (is_segment && status.code() == StatusCode::kMissingObject) {
-    const Result<Cord> copy = co_await ReadCopy(pool_, *request.object, deadline);
-    status =
-        copy.ok() ? DecodeReply(request.slices, copy->Subcord(request.begin, size)) : copy.status();
+    const Result<Cord> copy = co_await ReadCopy(pool_, request.object, deadline);
+    status = copy.ok() ? decoder.Decode(request.slices, copy->Subcord(request.begin, size))
+                       : copy.status();
   }
   runtime().Count<"data.downloaded_bytes">(status.ok() ? size : 0);
   co_return status.code() == StatusCode::kMissingObject

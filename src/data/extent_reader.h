@@ -1,14 +1,16 @@
 // Verified reads of extents at known locations.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
+#include <map>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "attempt/pool_access.h"
-#include "data/blocks.h"
+#include "data/request_plan.h"
 #include "data/semaphore.h"
 #include "format/records.pb.h"
 
@@ -16,23 +18,15 @@ namespace deed {
 
 class DamagedBlobs;
 
-struct LocatedExtent {
-  ObjectId object;
-  uint64_t object_offset = 0;  // Of the first block.
-  Sha256Digest hash{};
-  uint64_t size = 0;  // Of the content.
-};
-
 // Fails with kCorrupt unless `extent` lies within one of `spans` that names an object.
 Result<LocatedExtent> LocateExtent(const pb::Extent& extent,
                                    const google::protobuf::RepeatedPtrField<pb::Span>& spans);
 
-// Asks for the content of `extent` from `offset`, as much as fills `output`.
-struct ExtentRead {
-  LocatedExtent extent;
-  uint64_t offset = 0;
-  std::span<char> output;
-};
+// The objects that a read has found missing, with their errors.
+using MissingObjects = std::map<ObjectId, Status>;
+
+// A call with more ranges is planned on a worker thread, so that it does not delay commits.
+inline constexpr size_t kMaxLoopRangeCount = 512;
 
 // The outputs of one read call. They count against the reader's memory bound until this is
 // destroyed. A worker thread may still write to them after a read that failed or was cancelled, so
@@ -41,6 +35,12 @@ struct ReadBuffers {
   std::shared_ptr<std::vector<std::string>> outputs;
   Semaphore::Permit permit;
 };
+
+inline std::string AllocateUninitialized(size_t size) {
+  std::string bytes;
+  bytes.resize_and_overwrite(size, [size](char* /*bytes*/, size_t /*capacity*/) { return size; });
+  return bytes;
+}
 
 // Bounds the memory of all the reads that share it. It must outlive its Tasks and ReadBuffers.
 class ExtentReader {
@@ -53,20 +53,24 @@ class ExtentReader {
   // `deadline`.
   Task<Result<ReadBuffers>> AllocateBuffers(std::vector<uint64_t> sizes, TimePoint deadline);
 
-  // Fills the outputs, which lie in `buffers`, with checksummed bytes. Nearby reads of one object
-  // share a request, and a long read takes several in parallel. Fails with kMissingObject if an
-  // object is missing, and with kCorrupt if a block fails repeatedly; the outputs are then
+  // Fills the outputs, which lie in `buffers`, with checksummed bytes, except those in the missing
+  // objects that it returns. Nearby reads of one object share a request, and a long read takes
+  // several in parallel. Fails with kCorrupt if a block fails repeatedly; the outputs are then
   // unspecified.
-  Task<Status> ReadRanges(std::vector<ExtentRead> reads, const ReadBuffers& buffers,
-                          TimePoint deadline);
+  Task<Result<MissingObjects>> ReadRanges(std::vector<ExtentRead> reads, const ReadBuffers& buffers,
+                                          TimePoint deadline);
 
   // Returns the content of each extent, and also verifies its SHA-256. The caller bounds the total
-  // size. ExtentBuilder restores the stored form. Errors are those of ReadRanges.
+  // size. ExtentBuilder restores the stored form. It bypasses the cache. Errors are those of
+  // ReadRanges, and kMissingObject.
   Task<Result<std::vector<std::string>>> ReadExtents(std::vector<LocatedExtent> extents,
                                                      TimePoint deadline);
 
   // `damaged_blobs` receives the errors of ReportDamage, and must outlive the reads.
   void SetDamagedBlobs(DamagedBlobs& damaged_blobs) { damaged_blobs_ = &damaged_blobs; }
+
+  // ReadRanges then uses and fills `cache`. Call it before the first read.
+  void SetCache(std::shared_ptr<BlockCache> cache) { cache_ = std::move(cache); }
 
   // Reports the final status of a read, which tells a lost object from a collected one (S31).
   Status ReportDamage(Status status);
@@ -74,18 +78,22 @@ class ExtentReader {
   Runtime& runtime() const { return pool_.runtime; }
 
  private:
-  struct RangeRequest;
-
-  static std::vector<RangeRequest> PlanRequests(const std::vector<ExtentRead>& reads,
-                                                uint64_t max_block_count);
-  Task<Status> SendRequests(std::vector<RangeRequest> requests, const ReadBuffers& buffers,
-                            TimePoint deadline);
+  // Serves `request` from the cache if the running requests bring all its blocks, or else sends it.
+  Task<Status> CoalesceRequest(RangeRequest& request, const ReadBuffers& buffers,
+                               TimePoint deadline);
+  // Waits for the running requests that have blocks of `request`, unless some block has none.
+  // Returns false in that case.
+  Task<Result<bool>> WaitForPendingBlocks(const RangeRequest& request, TimePoint deadline);
+  // Inserts the verified blocks into `cache`, unless it is null.
   Task<Status> SendRequest(const RangeRequest& request, const ReadBuffers& buffers,
-                           TimePoint deadline);
+                           std::shared_ptr<BlockCache> cache, TimePoint deadline);
 
   PoolAccess& pool_;
   const uint64_t max_small_reply_bytes_;
   DamagedBlobs* damaged_blobs_ = nullptr;
+  std::shared_ptr<BlockCache> cache_;
+  // The blocks of the running requests. Each future is set when its request ends or is cancelled.
+  absl::flat_hash_map<BlockKey, Future<bool>> pending_blocks_;
   // Small calls and requests have their own bounds, so that they never queue behind large ones.
   Semaphore small_output_bytes_;
   Semaphore large_output_bytes_;

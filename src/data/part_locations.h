@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <string>
 
 #include "deed/part.h"
 #include "format/records.pb.h"
@@ -12,6 +13,14 @@ struct PartLocations {
   pb::FileList files;
   google::protobuf::RepeatedPtrField<pb::Span> spans;
 };
+
+// Returns null if there is no file at `path`.
+inline const pb::File* FindFile(const PartLocations& locations, const std::string& path) {
+  const auto& files = locations.files.files();
+  const auto file = std::partition_point(
+      files.begin(), files.end(), [&](const pb::File& other) { return other.path() < path; });
+  return file == files.end() || file->path() != path ? nullptr : &*file;
+}
 
 // For two resolves of one version: returns false if a span was moved between them.
 inline bool HasSpans(const PartLocations& locations,

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <chrono>
+#include <numeric>
 #include <optional>
 #include <span>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "data/cached_blocks.h"
 #include "deed/limits.h"
+#include "runtime/offload.h"
 
 namespace deed {
 namespace {
@@ -29,46 +32,132 @@ Result<const pb::File*> FindFile(const PartVersion& part, const std::string& pat
   if (part.locations == nullptr) {
     return MakeError(StatusCode::kInvalidArgument, "the part has no locations; use Resolve");
   }
-  const auto& files = part.locations->files.files();
-  const auto file = std::partition_point(
-      files.begin(), files.end(), [&](const pb::File& other) { return other.path() < path; });
-  if (file == files.end() || file->path() != path) {
-    return MakeError(StatusCode::kNotFound, "{} has no file {}", DescribePart(part),
-                     QuoteText(path));
+  if (const pb::File* file = FindFile(*part.locations, path)) {
+    return file;
   }
-  return &*file;
+  return MakeError(StatusCode::kNotFound, "{} has no file {}", DescribePart(part), QuoteText(path));
 }
 
 uint64_t GetEndOffset(const pb::Extent& extent) { return extent.file_offset() + extent.size(); }
 
-Status AppendExtentReads(const PartVersion& part, const FileRange& range, std::span<char> output,
-                         std::vector<ExtentRead>& reads) {
-  DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, range.path));
-  for (uint64_t offset = range.offset; !output.empty();) {
+uint64_t GetEndOffset(const pb::File& file) {
+  return file.extents().empty() ? 0 : GetEndOffset(*file.extents().rbegin());
+}
+
+uint64_t GetClampedLength(const FileRange& range, uint64_t file_size) {
+  return std::min(range.length, file_size - std::min(range.offset, file_size));
+}
+
+// Cuts `output`, which is for the bytes of `file` from `offset`, at the ends of its extents. Calls
+// `visit(const pb::Extent&, uint64_t extent_offset, std::span<char>)` until that returns an error.
+template <typename Visitor>
+Status VisitExtents(const pb::File& file, uint64_t offset, std::span<char> output, Visitor visit) {
+  while (!output.empty()) {
     const auto stored = std::partition_point(
-        file->extents().begin(), file->extents().end(),
+        file.extents().begin(), file.extents().end(),
         [&](const pb::Extent& other) { return GetEndOffset(other) <= offset; });
-    if (stored == file->extents().end() || stored->file_offset() > offset) {
+    if (stored == file.extents().end() || stored->file_offset() > offset) {
       return MakeError(StatusCode::kCorrupt, "corrupt manifest: file {} has no extent at offset {}",
-                       QuoteText(range.path), offset);
+                       QuoteText(file.path()), offset);
     }
-    DEED_ASSIGN_OR_RETURN(LocatedExtent extent, LocateExtent(*stored, part.locations->spans));
     const uint64_t length = std::min<uint64_t>(output.size(), GetEndOffset(*stored) - offset);
-    reads.push_back({std::move(extent), offset - stored->file_offset(), output.first(length)});
+    DEED_RETURN_IF_ERROR(visit(*stored, offset - stored->file_offset(), output.first(length)));
     offset += length;
     output = output.subspan(length);
   }
   return {};
 }
 
-Result<std::vector<ExtentRead>> PlanReads(const PartVersion& part,
-                                          const std::vector<FileRange>& ranges,
-                                          std::vector<std::string>& outputs) {
-  std::vector<ExtentRead> reads;
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    DEED_RETURN_IF_ERROR(AppendExtentReads(part, ranges[index], outputs[index], reads));
+// `outputs` starts with those of the ranges of `part`.
+Status AppendExtentReads(const VersionRanges& part, std::span<std::string> outputs,
+                         std::vector<ExtentRead>& reads) {
+  const auto append_read = [&](const pb::Extent& stored, uint64_t offset,
+                               std::span<char> output) -> Status {
+    DEED_ASSIGN_OR_RETURN(LocatedExtent extent, LocateExtent(stored, part.part.locations->spans));
+    reads.push_back({std::move(extent), offset, output});
+    return {};
+  };
+  for (size_t index = 0; index < part.ranges.size(); ++index) {
+    const FileRange& range = part.ranges[index];
+    DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part.part, range.path));
+    DEED_RETURN_IF_ERROR(VisitExtents(*file, range.offset, outputs[index], append_read));
   }
-  return reads;
+  return {};
+}
+
+// Returns the clamped length of each range.
+Result<std::vector<uint64_t>> MeasureRanges(const std::vector<VersionRanges>& parts) {
+  std::vector<uint64_t> sizes;
+  uint64_t total_size = 0;
+  for (const auto& [part, ranges] : parts) {
+    for (const FileRange& range : ranges) {
+      DEED_ASSIGN_OR_RETURN(const uint64_t file_size, FindFileSize(part, range.path));
+      total_size += sizes.emplace_back(GetClampedLength(range, file_size));
+      if (total_size > kMaxReadBytes) {
+        return MakeError(StatusCode::kTooLarge,
+                         "the ranges exceed the limit of {} bytes per read; split the read, or "
+                         "use ReadStream",
+                         kMaxReadBytes);
+      }
+    }
+  }
+  return sizes;
+}
+
+// A part whose outputs are not filled yet.
+struct UnreadPart {
+  size_t part_index = 0;
+  size_t first_output_index = 0;
+  Status absence = {};  // Of one of its objects, in the previous pass.
+};
+
+// One call of ReadPartRanges. It is shared with worker threads, which may outlive that call.
+struct ReadState {
+  Result<std::vector<ExtentRead>> PlanReads() const {
+    std::vector<ExtentRead> reads;
+    for (const UnreadPart& unread : unread_parts) {
+      DEED_RETURN_IF_ERROR(AppendReads(unread, reads));
+    }
+    return reads;
+  }
+
+  // Returns the unread parts that have a range in one of `missing_objects`.
+  Result<std::vector<UnreadPart>> FindAffectedParts(const MissingObjects& missing_objects) const {
+    std::vector<UnreadPart> affected_parts;
+    for (const UnreadPart& unread : unread_parts) {
+      std::vector<ExtentRead> reads;
+      DEED_RETURN_IF_ERROR(AppendReads(unread, reads));
+      for (const ExtentRead& read : reads) {
+        if (const auto missing = missing_objects.find(read.extent.object);
+            missing != missing_objects.end()) {
+          affected_parts.push_back({unread.part_index, unread.first_output_index, missing->second});
+          break;
+        }
+      }
+    }
+    return affected_parts;
+  }
+
+  Status AppendReads(const UnreadPart& unread, std::vector<ExtentRead>& reads) const {
+    return AppendExtentReads(parts[unread.part_index],
+                             std::span(*outputs).subspan(unread.first_output_index), reads);
+  }
+
+  std::vector<VersionRanges> parts;
+  std::vector<UnreadPart> unread_parts = {};
+  std::shared_ptr<std::vector<std::string>> outputs = {};
+  bool is_large = false;
+};
+
+std::shared_ptr<ReadState> CreateReadState(std::vector<VersionRanges> parts) {
+  auto state = std::make_shared<ReadState>(std::move(parts));
+  size_t range_count = 0;
+  for (size_t index = 0; index < state->parts.size(); ++index) {
+    state->unread_parts.push_back({index, range_count});
+    range_count += state->parts[index].ranges.size();
+  }
+  state->is_large = range_count > kMaxLoopRangeCount;
+  return state;
 }
 
 Task<Result<Part>> ResolveAgain(Runtime& runtime, const PartResolver& resolve,
@@ -110,57 +199,106 @@ Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, Par
   co_return resolved.status();
 }
 
+// Each pass after the first reads only the parts that have moved.
+Task<Status> FillOutputs(ExtentReader& reader, const PartResolver& resolve,
+                         const std::shared_ptr<ReadState>& state, const ReadBuffers& buffers,
+                         TimePoint deadline) {
+  Runtime& runtime = reader.runtime();
+  const auto refresh_locations = [&](size_t index) {
+    const UnreadPart& unread = state->unread_parts[index];
+    return RefreshLocations(runtime, resolve, state->parts[unread.part_index].part, unread.absence,
+                            deadline);
+  };
+  while (true) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        std::vector<ExtentRead> reads,
+        co_await RunOnWorkerIf(state->is_large, runtime, [state] { return state->PlanReads(); }));
+    DEED_CO_ASSIGN_OR_RETURN(MissingObjects missing_objects,
+                             co_await reader.ReadRanges(std::move(reads), buffers, deadline));
+    if (missing_objects.empty()) {
+      co_return Status();
+    }
+    auto find_parts = [state, objects = std::move(missing_objects)] {
+      return state->FindAffectedParts(objects);
+    };
+    DEED_CO_ASSIGN_OR_RETURN(state->unread_parts, co_await RunOnWorkerIf(state->is_large, runtime,
+                                                                         std::move(find_parts)));
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime, state->unread_parts.size(),
+                                                   kMaxConcurrentResolveCount, refresh_locations));
+  }
+}
+
 }  // namespace
 
 Result<uint64_t> FindFileSize(const PartVersion& part, const std::string& path) {
   DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, path));
-  return file->extents().empty() ? 0 : GetEndOffset(*file->extents().rbegin());
+  return GetEndOffset(*file);
 }
 
 Result<FileRange> ClampRange(const PartVersion& part, FileRange range) {
   DEED_ASSIGN_OR_RETURN(const uint64_t file_size, FindFileSize(part, range.path));
+  range.length = GetClampedLength(range, file_size);
   range.offset = std::min(range.offset, file_size);
-  range.length = std::min(range.length, file_size - range.offset);
   return range;
 }
 
-Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
-                                            std::vector<FileRange>& ranges) {
-  std::vector<uint64_t> sizes;
-  uint64_t total_size = 0;
-  for (FileRange& range : ranges) {
-    DEED_ASSIGN_OR_RETURN(range, ClampRange(part, std::move(range)));
-    sizes.push_back(range.length);
-    total_size += range.length;
-    if (total_size > kMaxReadBytes) {
-      return MakeError(StatusCode::kTooLarge,
-                       "the ranges exceed the limit of {} bytes per read; use ReadStream",
-                       kMaxReadBytes);
-    }
+Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, PartResolver resolve,
+                                                      std::vector<VersionRanges> parts,
+                                                      TimePoint deadline, MemoryAdmission admit) {
+  std::shared_ptr<ReadState> state = CreateReadState(std::move(parts));
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<uint64_t> sizes,
+                           co_await RunOnWorkerIf(state->is_large, reader.runtime(),
+                                                  [state] { return MeasureRanges(state->parts); }));
+  if (admit) {
+    DEED_CO_RETURN_IF_ERROR(co_await admit(std::reduce(sizes.begin(), sizes.end())));
   }
-  return sizes;
+  DEED_CO_ASSIGN_OR_RETURN(const ReadBuffers buffers,
+                           co_await reader.AllocateBuffers(std::move(sizes), deadline));
+  state->outputs = buffers.outputs;
+  const Status status = co_await FillOutputs(reader, resolve, state, buffers, deadline);
+  if (state->is_large) {
+    DestroyOnWorker(reader.runtime(), std::move(state->parts));
+  }
+  DEED_CO_RETURN_IF_ERROR(reader.ReportDamage(status));
+  co_return std::move(*buffers.outputs);
 }
 
 Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, PartResolver resolve,
                                                       PartVersion part,
                                                       std::vector<FileRange> ranges,
-                                                      TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> sizes, MeasureRanges(part, ranges));
-  while (true) {
-    DEED_CO_ASSIGN_OR_RETURN(const ReadBuffers buffers,
-                             co_await reader.AllocateBuffers(sizes, deadline));
-    DEED_CO_ASSIGN_OR_RETURN(std::vector<ExtentRead> reads,
-                             PlanReads(part, ranges, *buffers.outputs));
-    const Status status = co_await reader.ReadRanges(std::move(reads), buffers, deadline);
-    if (status.ok()) {
-      co_return std::move(*buffers.outputs);
+                                                      TimePoint deadline, MemoryAdmission admit) {
+  std::vector<VersionRanges> parts;
+  parts.push_back({std::move(part), std::move(ranges)});
+  return ReadPartRanges(reader, std::move(resolve), std::move(parts), deadline, std::move(admit));
+}
+
+std::optional<std::vector<std::string>> CopyCachedRanges(BlockCache& cache,
+                                                         const PartLocations& locations,
+                                                         std::span<const FileRange> ranges,
+                                                         uint64_t& remaining_bytes, TimePoint now) {
+  const auto copy_extent = [&](const pb::Extent& extent, uint64_t offset, std::span<char> output) {
+    const BlockRange range{CopyBytes<32>(extent.hash()), extent.size(), offset, output.size()};
+    return CopyCachedRange(cache, range, output, now) ? Status()
+                                                      : Status(StatusCode::kNotFound, "cache miss");
+  };
+  std::vector<std::string> outputs;
+  outputs.reserve(ranges.size());
+  for (const FileRange& range : ranges) {
+    const pb::File* file = FindFile(locations, range.path);
+    if (file == nullptr) {
+      return std::nullopt;
     }
-    if (status.code() != StatusCode::kMissingObject) {
-      co_return reader.ReportDamage(status);
+    const uint64_t length = GetClampedLength(range, GetEndOffset(*file));
+    if (length > remaining_bytes) {
+      return std::nullopt;
     }
-    DEED_CO_RETURN_IF_ERROR(reader.ReportDamage(
-        co_await RefreshLocations(reader.runtime(), resolve, part, status, deadline)));
+    remaining_bytes -= length;
+    outputs.push_back(AllocateUninitialized(length));
+    if (!VisitExtents(*file, range.offset, outputs.back(), copy_extent).ok()) {
+      return std::nullopt;
+    }
   }
+  return outputs;
 }
 
 }  // namespace deed

@@ -3,9 +3,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "attempt/reader.h"
 #include "data/extent_reader.h"
 #include "data/part_locations.h"
 #include "deed/node.h"
@@ -26,6 +29,14 @@ struct PartVersion {
   std::string manifest_id = {};
 };
 
+struct VersionRanges {
+  PartVersion part;
+  std::vector<FileRange> ranges;
+};
+
+// Of one read call. Concurrent resolves share their proofs (S15).
+inline constexpr size_t kMaxConcurrentResolveCount = 1024;
+
 // NodeCore::Resolve.
 using PartResolver = std::function<Task<Result<Part>>(PartRequest)>;
 
@@ -35,16 +46,27 @@ Result<uint64_t> FindFileSize(const PartVersion& part, const std::string& path);
 // Returns `range` shortened to the end of its file. Fails like FindFileSize.
 Result<FileRange> ClampRange(const PartVersion& part, FileRange range);
 
-// Clamps `ranges`, and returns their lengths. Fails with kTooLarge above kMaxReadBytes.
-Result<std::vector<uint64_t>> MeasureRanges(const PartVersion& part,
-                                            std::vector<FileRange>& ranges);
+// Implements Node::ReadParts, and returns the ranges of all parts in one list. If `admit` is set,
+// it receives their total size first. When an object is missing, `resolve` supplies the present
+// locations of each version in it. If those are the same, the error is kExpired for a replaced
+// version and kCorrupt for the current one.
+Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, PartResolver resolve,
+                                                      std::vector<VersionRanges> parts,
+                                                      TimePoint deadline,
+                                                      MemoryAdmission admit = nullptr);
 
-// Implements Node::Read. When an object is missing, `resolve` supplies the version's present
-// locations. If those are the same, the error is kExpired for a replaced version and kCorrupt for
-// the current one.
+// The same for one part.
 Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, PartResolver resolve,
                                                       PartVersion part,
                                                       std::vector<FileRange> ranges,
-                                                      TimePoint deadline);
+                                                      TimePoint deadline,
+                                                      MemoryAdmission admit = nullptr);
+
+// Returns the result of ReadFileRanges if all of it is cached, and subtracts its size from
+// `remaining_bytes`. Returns nullopt for a miss, a larger size or an invalid range. Thread-safe.
+std::optional<std::vector<std::string>> CopyCachedRanges(BlockCache& cache,
+                                                         const PartLocations& locations,
+                                                         std::span<const FileRange> ranges,
+                                                         uint64_t& remaining_bytes, TimePoint now);
 
 }  // namespace deed

@@ -16,7 +16,7 @@ Task<Result<StagedPart>> StageObjectBody(NodeService& service,
                                          std::shared_ptr<MemoryAccount> account, S3BodyStream& body,
                                          std::chrono::milliseconds timeout);
 
-// Streams an interval of the only file of a part. Nothing is read before the first ReadPiece.
+// Streams an interval of the only file of a part. Nothing is read before ReadAhead or ReadPiece.
 class ObjectStream final : public S3BodyStream {
  public:
   ObjectStream(NodeService& service, const std::shared_ptr<MemoryAccount>& account, SharedPart part,
@@ -24,6 +24,8 @@ class ObjectStream final : public S3BodyStream {
 
   // By default, the stream keeps the reservation of a piece until the next ReadPiece.
   void LeaveReservationToConsumer() { keeps_reservation_ = false; }
+
+  void ReadAhead() { stream_->ReadAhead(); }
 
   Task<Result<Cord>> ReadPiece() override;
   std::optional<uint64_t> GetDeclaredSize() const override { return size_; }

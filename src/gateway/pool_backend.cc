@@ -80,23 +80,40 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
   co_return DescribeWrite(request, outcome);
 }
 
+// Readers of columnar files request many ranges of one object. So the data of the version that the
+// key had recently is read beside the resolve, which still decides the version of the response.
 Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
                                               std::optional<ByteRange> range) {
-  DEED_CO_ASSIGN_OR_RETURN(SharedPart part,
+  const auto clamp_range = [&](const Part& part) {
+    return ClampByteRange(range.value_or(ByteRange{0, part.info.size}), part.info.size);
+  };
+  const auto open_stream = [&](const SharedPart& part) {
+    return std::make_unique<ObjectStream>(service_, request.exchange.GetMemoryAccount(), part,
+                                          clamp_range(*part), options_.timeout);
+  };
+  const SharedPart guess = range && request.exchange.GetRequest().method == "GET"
+                               ? service_.GuessCurrentPart(request.bucket, request.key)
+                               : nullptr;
+  std::unique_ptr<ObjectStream> stream;
+  if (guess != nullptr && guess->files.size() == 1) {
+    stream = open_stream(guess);
+    stream->ReadAhead();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part,
                            co_await GetClient(request).Resolve(request.bucket, request.key));
   if (part->files.size() != 1) {
     co_return MakeS3Error(S3ErrorCode::kInvalidRequest,
                           "part {} has {} files, and an object has one; use the native API",
                           QuoteText(request.key), part->files.size());
   }
-  const ByteInterval interval =
-      ClampByteRange(range.value_or(ByteRange{0, part->info.size}), part->info.size);
+  const ByteInterval interval = clamp_range(*part);
   S3Object object{.info = GetCodec(request.bucket).DescribePart(part->info),
                   .offset = interval.begin,
                   .length = interval.end - interval.begin};
   object.info.metadata = DecodeMetadata(part->attributes);
-  object.body = std::make_unique<ObjectStream>(service_, request.exchange.GetMemoryAccount(),
-                                               std::move(part), interval, options_.timeout);
+  const bool is_guessed = stream != nullptr && guess->info.version == part->info.version;
+  service_.runtime().Count<"gateway.speculative_reads">(is_guessed ? 1 : 0);
+  object.body = is_guessed ? std::move(stream) : open_stream(part);
   co_return object;
 }
 

@@ -30,6 +30,7 @@ class Erasure {
     DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
     DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
     DEED_CO_RETURN_IF_ERROR(co_await ApplyPendingCleanups(pool_, deadline_));
+    DEED_CO_RETURN_IF_ERROR(co_await AnnounceEnd());
     co_return report_;
   }
 
@@ -69,6 +70,15 @@ class Erasure {
     }
     DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
     co_return co_await WaitForLeaders();
+  }
+
+  // It follows the deletions, so that no cache can read the erased bytes again.
+  Task<Status> AnnounceEnd() {
+    const auto announce = [](pb::CollectorState& state) {
+      state.set_finished_erasure_count(state.finished_erasure_count() + 1);
+      return true;
+    };
+    co_return (co_await state_.Update(announce, deadline_)).status();
   }
 
   Task<Status> WaitForLeaders() {

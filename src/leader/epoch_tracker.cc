@@ -34,11 +34,17 @@ Task<Status> EpochTracker::Refresh(TimePoint deadline) {
       const Revision<pb::CollectorState> state,
       co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
   erasure_request_number_ = GetActiveErasureRequest(state.value);
+  finished_erasure_count_ = state.value.finished_erasure_count();
   refreshed_.NotifyAll();
   retention_.SetPoolRetention(std::chrono::milliseconds(state.value.retention_ms()));
   Observe(state.value.announced_round());
   damaged_blobs_.Observe(state.value);
   co_return Status();
+}
+
+Task<> EpochTracker::WaitForFinishedErasure() {
+  const uint64_t count = finished_erasure_count_;
+  co_await refreshed_.WaitUntil([&] { return finished_erasure_count_ != count; });
 }
 
 Task<> EpochTracker::Poll() {

@@ -35,6 +35,9 @@ class EpochTracker {
                                 deadline);
   }
 
+  // Returns once a refresh shows that an erasure has finished since the previous refresh.
+  Task<> WaitForFinishedErasure();
+
   // Refreshes periodically, for ever.
   Task<> Poll();
 
@@ -50,6 +53,7 @@ class EpochTracker {
   const Duration poll_interval_;
   RetentionClock& retention_;
   uint64_t erasure_request_number_ = 0;
+  uint64_t finished_erasure_count_ = 0;
   Condition refreshed_;
   Epoch epoch_ = 0;
   Epoch previous_epoch_ = 0;

@@ -34,12 +34,6 @@ Result<NamespacePage> Node::ListNamespaces(ListOptions options, std::chrono::mil
   return CallBlocking<NamespacePage>(this, &Node::ListNamespacesAsync, std::move(options), timeout);
 }
 
-Result<std::vector<std::string>> Node::Read(const Part& part, std::vector<FileRange> ranges,
-                                            std::chrono::milliseconds timeout) {
-  return CallBlocking<std::vector<std::string>>(this, &Node::ReadAsync, part, std::move(ranges),
-                                                timeout);
-}
-
 Result<NodeStatus> Node::GetStatus() {
   return CallBlocking<NodeStatus>(this, &Node::GetStatusAsync);
 }

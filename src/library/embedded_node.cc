@@ -42,6 +42,12 @@ Result<std::string> GetPeerListenAddress(const NodeOptions& options) {
   return FormatHostPort({.host = FindPrivateSourceAddress(store_url.address), .port = 0});
 }
 
+// A short retention period asks for prompt erasure, so it also shortens the life of cached blocks.
+BlockCacheOptions GetCacheOptions(const NodeOptions& options) {
+  return {options.cache_limit_bytes,
+          std::min<Duration>(options.collector.retention, BlockCacheOptions().max_age)};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::Open(const NodeOptions& options) {
@@ -97,10 +103,10 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
   if (options.mode != NodeMode::kReadOnly) {
     node.reader.SetDamagedBlobs(node.core->GetReferenceSource().GetDamagedBlobs());
   }
-  node.service =
-      std::make_unique<NodeService>(node.pool, *node.core, node.reader, calls_->handle(),
-                                    ServiceOptions{options.mode, options.buffer_limit_bytes,
-                                                   EncoderOptions::ForPool(opened.settings)});
+  node.service = std::make_unique<NodeService>(
+      node.pool, *node.core, node.reader, calls_->handle(),
+      ServiceOptions{options.mode, options.buffer_limit_bytes,
+                     EncoderOptions::ForPool(opened.settings), GetCacheOptions(options)});
   node.clients =
       std::make_unique<ClientRegistry>(*loop_, node.service->account()->budget, node.pool.cpu_load);
   co_return co_await node.core->Start(deadline);
@@ -181,16 +187,6 @@ void EmbeddedNode::ListNamespacesAsync(ListOptions options, std::chrono::millise
                      deadline = GetDeadlineAfter(timeout)]() -> Task<Result<NamespacePage>> {
                       MemoryReservation memory(service().account());
                       co_return co_await service().ListNamespaces(options, memory, deadline);
-                    });
-}
-
-void EmbeddedNode::ReadAsync(const Part& part, std::vector<FileRange> ranges,
-                             std::chrono::milliseconds timeout,
-                             Callback<std::vector<std::string>> callback) {
-  calls_->StartCall(std::move(callback),
-                    [this, version = PartVersion::Of(part), ranges = std::move(ranges),
-                     deadline = GetDeadlineAfter(timeout)]() mutable {
-                      return service().Read(std::move(version), std::move(ranges), deadline);
                     });
 }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "base/errors.h"
@@ -62,6 +63,12 @@ class EmbeddedNode final : public Node {
   void RestoreAsync(RestoreRequest request, Callback<RestoreReport> callback) override;
   void ReadAsync(const Part& part, std::vector<FileRange> ranges, std::chrono::milliseconds timeout,
                  Callback<std::vector<std::string>> callback) override;
+  Result<std::vector<std::string>> Read(const Part& part, std::vector<FileRange> ranges,
+                                        std::chrono::milliseconds timeout) override;
+  void ReadPartsAsync(const std::vector<PartRanges>& parts, std::chrono::milliseconds timeout,
+                      Callback<PartContents> callback) override;
+  Result<PartContents> ReadParts(const std::vector<PartRanges>& parts,
+                                 std::chrono::milliseconds timeout) override;
   Status ReadStream(const Part& part, const FileRange& range, const ByteSink& sink,
                     std::chrono::milliseconds timeout) override;
   Status StreamFiles(const Part& part, const std::vector<std::string>& paths,
@@ -92,6 +99,8 @@ class EmbeddedNode final : public Node {
 
   Task<Status> OpenComponents(NodeOptions options, TimePoint deadline);
   Task<> CloseComponents();
+  // Returns nullopt unless the calling thread may read, and the cache has every range.
+  std::optional<PartContents> CopyCachedParts(std::span<const PartRanges> parts);
   // Streams `files` from `first_offset` of the first one.
   Status StreamToSink(const PartVersion& version, std::vector<FileInfo> files,
                       uint64_t first_offset, const FilePieceSink& sink,

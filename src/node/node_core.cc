@@ -317,6 +317,8 @@ NodeStatus NodeCore::GetStatus() const {
 
 bool NodeCore::IsDegraded() const { return !components_->placement.degradation().empty(); }
 
+Task<> NodeCore::WaitForFinishedErasure() { return components_->epochs.WaitForFinishedErasure(); }
+
 ReferenceSource& NodeCore::GetReferenceSource() { return components_->references; }
 
 template <typename T>

@@ -69,7 +69,10 @@ class NodeCore {
   Task<Result<CollectorRunReport>> EraseGarbage(std::optional<Duration> retention_override,
                                                 TimePoint deadline);
 
-  // Leaves `buffered_bytes` zero.
+  // See EpochTracker::WaitForFinishedErasure. Only a node with a log polls for that.
+  Task<> WaitForFinishedErasure();
+
+  // Leaves `buffered_bytes` and `cached_bytes` zero.
   NodeStatus GetStatus() const;
 
   // A cheap form of NodeStatus::degraded_reason.

@@ -24,6 +24,9 @@ constexpr uint64_t kMaxHeadroomUnitBytes = uint64_t{16} << 20;
 // A shorter wait is the usual backpressure on a writer that is faster than the store.
 constexpr Duration kShortageDelay = 200ms;
 
+// This share of the limit is never lent, so that small requests cause no recall.
+constexpr uint64_t kLoanMarginDivisor = 8;
+
 }  // namespace
 
 MemoryBudget::MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> handle)
@@ -39,11 +42,7 @@ MemoryBudget::MemoryBudget(uint64_t limit_bytes, std::shared_ptr<RuntimeHandle> 
 
 uint64_t MemoryBudget::GetReservedBytes() const {
   const std::scoped_lock lock(mutex_);
-  uint64_t total_bytes = 0;
-  for (const ClassState& state : classes_) {
-    total_bytes += state.reserved_bytes;
-  }
-  return total_bytes;
+  return SumReservedBytes();
 }
 
 Task<> MemoryBudget::WaitForShortage() {
@@ -51,6 +50,15 @@ Task<> MemoryBudget::WaitForShortage() {
     co_await shortage_reported_.Wait();
   }
 }
+
+uint64_t MemoryBudget::RecordLoan(uint64_t size) {
+  const std::scoped_lock lock(mutex_);
+  lent_bytes_ = size;
+  const uint64_t withheld_bytes = SumReservedBytes() + limit_bytes_ / kLoanMarginDivisor;
+  return limit_bytes_ - std::min(limit_bytes_, withheld_bytes);
+}
+
+Task<> MemoryBudget::WaitForRecall(TimePoint deadline) { co_await loan_recalled_.Wait(deadline); }
 
 bool MemoryBudget::TryReplace(Share old_share, Share new_share, const Condition* waiter) {
   std::unique_lock lock(mutex_);
@@ -65,7 +73,7 @@ bool MemoryBudget::TryReplace(Share old_share, Share new_share, const Condition*
     return false;
   }
   new_state.reserved_bytes += new_share.size;
-  if (old_share.size > 0) {
+  if (old_share.size > 0 || IsLoanExcessive()) {
     NotifyFirstWaiters(std::move(lock));
   }
   return true;
@@ -110,6 +118,18 @@ Task<bool> MemoryBudget::WaitAndReplace(Share old_share, Share new_share, Runtim
   co_return true;
 }
 
+uint64_t MemoryBudget::SumReservedBytes() const {
+  uint64_t total_bytes = 0;
+  for (const ClassState& state : classes_) {
+    total_bytes += state.reserved_bytes;
+  }
+  return total_bytes;
+}
+
+bool MemoryBudget::IsLoanExcessive() const {
+  return lent_bytes_ > 0 && SumReservedBytes() + lent_bytes_ > limit_bytes_;
+}
+
 bool MemoryBudget::HasSpace(const ClassState& state, uint64_t size) const {
   // An oversized reservation counts only up to the limit of its class, so it blocks no other class.
   uint64_t total_bytes = size;
@@ -121,13 +141,16 @@ bool MemoryBudget::HasSpace(const ClassState& state, uint64_t size) const {
 }
 
 void MemoryBudget::NotifyFirstWaiters(std::unique_lock<std::mutex> lock) {
-  if (waiter_count_ == 0 || std::exchange(is_notification_pending_, true)) {
+  if ((waiter_count_ == 0 && !IsLoanExcessive()) || std::exchange(is_notification_pending_, true)) {
     return;
   }
   lock.unlock();
   handle_->Dispatch([self = shared_from_this()] {
     const std::scoped_lock notification_lock(self->mutex_);
     self->is_notification_pending_ = false;
+    if (self->IsLoanExcessive()) {
+      self->loan_recalled_.NotifyAll();
+    }
     for (ClassState& state : self->classes_) {
       if (!state.waiters.empty()) {
         state.waiters.front().NotifyAll();

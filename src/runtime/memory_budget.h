@@ -44,6 +44,12 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
   // Returns once a request has been refused or has waited too long, since the previous call.
   Task<> WaitForShortage();
 
+  // Records that the node's cache holds `size` bytes, and returns how many it may hold. That loan
+  // of unreserved bytes delays no request.
+  uint64_t RecordLoan(uint64_t size);
+  // Returns when the reservations and the loan exceed the limit, or at `deadline`.
+  Task<> WaitForRecall(TimePoint deadline);
+
  private:
   friend class MemoryReservation;
 
@@ -66,7 +72,9 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
   bool TryReplace(Share old_share, Share new_share, const Condition* waiter);
   void Replace(Share old_share, Share new_share);
   Task<bool> WaitAndReplace(Share old_share, Share new_share, Runtime& runtime, TimePoint deadline);
-  // Requires `mutex_`.
+  // These three require `mutex_`.
+  uint64_t SumReservedBytes() const;
+  bool IsLoanExcessive() const;
   bool HasSpace(const ClassState& state, uint64_t size) const;
   void NotifyFirstWaiters(std::unique_lock<std::mutex> lock);
   void ReportShortage();
@@ -79,6 +87,8 @@ class MemoryBudget : public std::enable_shared_from_this<MemoryBudget> {
   bool is_notification_pending_ = false;
   std::atomic<bool> has_shortage_ = false;
   Condition shortage_reported_;
+  uint64_t lent_bytes_ = 0;
+  Condition loan_recalled_;
 };
 
 // The reservations of one client. Thread-safe.

@@ -77,6 +77,7 @@ struct ApiRequest {
   std::chrono::milliseconds timeout = kDefaultTimeout;
   // Set for a mutation.
   std::optional<OperationId> operation_id;
+  bool has_read_only_token = false;
   // Once it is set, an error can only reset the connection.
   bool is_response_started = false;
 };

@@ -73,10 +73,7 @@ Task<Status> ApiServer::AdmitRequest(ApiRequest& request) {
       co_return co_await request.RespondWithError(access, 403);
     }
   } else if (HasBearerToken(head.headers, read_token_)) {
-    if (head.method != "GET" && head.method != "HEAD") {
-      co_return co_await request.RespondWithError(
-          {StatusCode::kPermissionDenied, "the read-only token permits only GET and HEAD"}, 403);
-    }
+    request.has_read_only_token = true;
   } else if (!is_health_check && !HasBearerToken(head.headers, token_)) {
     co_return co_await request.RespondWithError(
         {StatusCode::kPermissionDenied,

@@ -18,6 +18,7 @@ Task<Status> HandleAbortOperation(ApiRequest& request);
 Task<Status> HandleResolve(ApiRequest& request);
 Task<Status> HandleReadFile(ApiRequest& request);
 Task<Status> HandleReadArchive(ApiRequest& request);
+Task<Status> HandleBatchRead(ApiRequest& request);
 
 Task<Status> HandleOpenView(ApiRequest& request);
 Task<Status> HandleRenewView(ApiRequest& request);

@@ -135,6 +135,7 @@ Json EncodeResult(const NodeStatus& status) {
           {"unresolved_segment_count", status.unresolved_segment_count},
           {"oldest_unresolved_segment_age_ms", status.oldest_unresolved_segment_age_ms},
           {"buffered_bytes", status.buffered_bytes},
+          {"cached_bytes", status.cached_bytes},
           {"degraded", !status.degraded_reason.empty()},
           {"led_namespaces", status.led_namespaces},
           {"counters", status.counters}};

@@ -171,6 +171,7 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
       MakeGauge("deed_collector_state_readable", "1 if this scrape read the collector's state",
                 collector.ok() ? 1 : 0),
       MakeGauge("deed_buffered_bytes", "Memory reserved by all requests", status.buffered_bytes),
+      MakeGauge("deed_cached_bytes", "Memory of the block cache", status.cached_bytes),
       MakeGauge("deed_http_active_requests", "Running requests", gauges.active_request_count),
       MakeGauge("deed_http_staged_uploads", "Uncommitted uploads", gauges.staged_upload_count),
       MakeGauge("deed_http_body_bytes", "Memory reserved for transfers with clients",

@@ -51,12 +51,12 @@ Task<Status> StreamResponse(ApiRequest& request, const Part& part, ReadPlan plan
   co_return Status();
 }
 
-// A client reads many files of one version, so those reads may use the cache.
-Task<Result<SharedPart>> ResolvePart(ApiRequest& request) {
+// A client that reads a version has just resolved it, so a read `may_use_cache`.
+Task<Result<SharedPart>> ResolvePart(ApiRequest& request, bool may_use_cache = true) {
   NodeService& service = request.context.service;
   const std::optional<std::string> version = request.FindParameter("version");
   SharedPart part;
-  if (version && !request.file_path.empty()) {
+  if (version && may_use_cache) {
     part = service.FindCachedPart({request.namespace_name, request.name, *version},
                                   request.memory.account());
   }
@@ -102,7 +102,7 @@ Task<Result<Cord>> JoinBatchContents(ReadResult& batch, bool /*is_last*/) {
 }  // namespace
 
 Task<Status> HandleResolve(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(SharedPart part, co_await ResolvePart(request));
+  DEED_CO_ASSIGN_OR_RETURN(SharedPart part, co_await ResolvePart(request, /*may_use_cache=*/false));
   DEED_CO_RETURN_IF_ERROR(co_await request.memory.Resize(request.GetLoop(), MemoryClass::kMessage,
                                                          EstimateFileListBytes(*part),
                                                          request.GetDeadline()));

@@ -26,6 +26,7 @@ struct Route {
   Task<Status> (*handler)(ApiRequest&);
   RouteInputs inputs = {};
   bool has_operation_id = false;
+  bool is_read = method == "GET";  // The read-only token permits it.
 };
 
 Names InNamespace(const Names& suffix) {
@@ -65,6 +66,11 @@ std::vector<Route> CreateRoutes() {
        InNamespace({"parts", "{name}", "archive"}),
        HandleReadArchive,
        {.parameters = {"version", "start_after"}, .headers = {"If-Match"}}},
+      {.method = "POST",
+       .pattern = InNamespace({"reads"}),
+       .handler = HandleBatchRead,
+       .inputs = {.has_body = true},
+       .is_read = true},
       {"GET",
        InNamespace({"parts"}),
        HandleListParts,
@@ -130,7 +136,7 @@ Task<Status> AdmitRequest(const Route& route, ApiRequest& request) {
   FlowKey flow{request.namespace_name, RequestKind::kTransaction};
   if (route.method == "PUT") {
     flow.kind = RequestKind::kPublish;
-  } else if (route.method == "GET") {
+  } else if (route.is_read) {
     flow.kind = RequestKind::kRead;
     if (request.namespace_name.empty()) {
       co_return Status();
@@ -159,6 +165,10 @@ Task<Status> RouteRequest(ApiRequest& request) {
       continue;
     }
     if (route.method == method) {
+      if (request.has_read_only_token && !route.is_read) {
+        co_return co_await request.RespondWithError(
+            {StatusCode::kPermissionDenied, "the read-only token permits only reads"}, 403);
+      }
       DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
       DEED_CO_RETURN_IF_ERROR(co_await AdmitRequest(route, request));

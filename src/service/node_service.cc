@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
 #include <utility>
 
 #include "base/errors.h"
@@ -29,7 +28,14 @@ NodeService::NodeService(PoolAccess& pool, NodeCore& core, ExtentReader& reader,
       account_(std::make_shared<MemoryAccount>(
           std::make_shared<MemoryBudget>(options.buffer_limit_bytes, handle))),
       uploader_(pool, core.GetReferenceSource()),
-      staging_area_(std::make_shared<StagingArea>(handle, uploader_, options.encoder, account_)) {}
+      staging_area_(std::make_shared<StagingArea>(handle, uploader_, options.encoder, account_)) {
+  if (options.cache.limit_bytes > 0 && options.cache.max_age > Duration::zero()) {
+    blocks_ = std::make_shared<BlockCache>(options.cache, account_->budget);
+    reader_.SetCache(blocks_);
+    cache_tasks_.Spawn(blocks_->RunEviction(runtime()));
+    cache_tasks_.Spawn(ExpireBlocksAfterErasures());
+  }
+}
 
 NodeService::~NodeService() { staging_area_->Detach(); }
 
@@ -95,6 +101,11 @@ Task<Result<ChangePage>> NodeService::ReadChanges(ChangeRequest request) {
   return core_.ReadChanges(std::move(request));
 }
 
+SharedPart NodeService::GuessCurrentPart(const std::string& namespace_name,
+                                         const std::string& name) {
+  return parts_.FindOnlyVersion(namespace_name, name, runtime().GetTime());
+}
+
 Task<Result<PartPage>> NodeService::ListParts(std::string namespace_name, ListOptions options,
                                               MemoryReservation& memory, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await ReservePage(options, memory, deadline));
@@ -151,11 +162,41 @@ Task<Result<Upload>> NodeService::StageCopy(const Part& part, std::chrono::milli
 Task<Result<std::vector<std::string>>> NodeService::Read(PartVersion part,
                                                          std::vector<FileRange> ranges,
                                                          TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> sizes, MeasureRanges(part, ranges));
   MemoryReservation memory(account_);
-  DEED_CO_RETURN_IF_ERROR(co_await memory.Resize(
-      runtime(), MemoryClass::kRead, std::reduce(sizes.begin(), sizes.end()), deadline));
-  co_return co_await ReadReserved(std::move(part), std::move(ranges), deadline);
+  std::vector<VersionRanges> parts;
+  parts.push_back({std::move(part), std::move(ranges)});
+  co_return co_await ReadParts(std::move(parts), memory, deadline);
+}
+
+Task<Result<std::vector<std::string>>> NodeService::ReadParts(std::vector<VersionRanges> parts,
+                                                              MemoryReservation& memory,
+                                                              TimePoint deadline) {
+  return ReadPartRanges(reader_, CreateResolver(), std::move(parts), deadline,
+                        [this, &memory, deadline](size_t size_bytes) {
+                          return memory.Resize(runtime(), MemoryClass::kRead, size_bytes, deadline);
+                        });
+}
+
+std::optional<PartContents> NodeService::CopyCachedParts(std::span<const PartRanges> parts) const {
+  if (blocks_ == nullptr || pool_.guard->is_stopped()) {
+    return std::nullopt;
+  }
+  const TimePoint now = runtime().GetTime();
+  uint64_t remaining_bytes = kMaxReadBytes;
+  PartContents contents;
+  contents.reserve(parts.size());
+  for (const auto& [part, ranges] : parts) {
+    if (part == nullptr || part->locations == nullptr) {
+      return std::nullopt;
+    }
+    auto outputs = CopyCachedRanges(*blocks_, *part->locations, ranges, remaining_bytes, now);
+    if (!outputs) {
+      return std::nullopt;
+    }
+    contents.push_back(*std::move(outputs));
+  }
+  blocks_->AddHitBytes(kMaxReadBytes - remaining_bytes);
+  return contents;
 }
 
 std::unique_ptr<ReadStream> NodeService::OpenReadStream(PartVersion part, ReadPlan plan,
@@ -171,6 +212,8 @@ bool NodeService::IsDegraded() const { return core_.IsDegraded(); }
 NodeStatus NodeService::GetStatus() const {
   NodeStatus status = core_.GetStatus();
   status.buffered_bytes = account_->budget->GetReservedBytes();
+  status.cached_bytes = blocks_ == nullptr ? 0 : blocks_->GetSizeBytes();
+  status.counters["cache.hit_bytes"] = blocks_ == nullptr ? 0 : blocks_->hit_bytes();
   return status;
 }
 
@@ -188,12 +231,22 @@ Task<Status> NodeService::ReservePage(const ListOptions& options, MemoryReservat
                        std::min(options.limit, kMaxListLimit) * kListEntryBytes, deadline);
 }
 
+PartResolver NodeService::CreateResolver() {
+  return [this](PartRequest request) { return core_.Resolve(std::move(request)); };
+}
+
+// S35
+Task<> NodeService::ExpireBlocksAfterErasures() {
+  while (true) {
+    co_await core_.WaitForFinishedErasure();
+    blocks_->ExpireAll(runtime().GetTime());
+  }
+}
+
 Task<Result<std::vector<std::string>>> NodeService::ReadReserved(PartVersion part,
                                                                  std::vector<FileRange> ranges,
                                                                  TimePoint deadline) {
-  return ReadFileRanges(
-      reader_, [this](PartRequest request) { return core_.Resolve(std::move(request)); },
-      std::move(part), std::move(ranges), deadline);
+  return ReadFileRanges(reader_, CreateResolver(), std::move(part), std::move(ranges), deadline);
 }
 
 }  // namespace deed

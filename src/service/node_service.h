@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,6 +25,7 @@ struct ServiceOptions {
   NodeMode mode = NodeMode::kServer;
   uint64_t buffer_limit_bytes = 0;
   EncoderOptions encoder;
+  BlockCacheOptions cache = {};
 };
 
 // Adds the data paths and the memory budget to a NodeCore. The methods without a comment are those
@@ -64,6 +67,8 @@ class NodeService {
                                          std::shared_ptr<MemoryAccount> account);
   // Returns a recent result of ResolveShared, or null.
   SharedPart FindCachedPart(const PartCache::Key& key, std::shared_ptr<MemoryAccount> account);
+  // The same for the version that a name probably has; see PartCache::FindOnlyVersion.
+  SharedPart GuessCurrentPart(const std::string& namespace_name, const std::string& name);
 
   Task<Result<ChangePage>> ReadChanges(ChangeRequest request);
 
@@ -83,6 +88,11 @@ class NodeService {
   // The result is the caller's memory.
   Task<Result<std::vector<std::string>>> Read(PartVersion part, std::vector<FileRange> ranges,
                                               TimePoint deadline);
+  // Returns the ranges of all parts in one list. It first resizes `memory` to their size.
+  Task<Result<std::vector<std::string>>> ReadParts(std::vector<VersionRanges> parts,
+                                                   MemoryReservation& memory, TimePoint deadline);
+  // Returns nullopt unless the call is valid and the cache has every range. Thread-safe.
+  std::optional<PartContents> CopyCachedParts(std::span<const PartRanges> parts) const;
   // `timeout` bounds the wait for the memory of a batch, and then its transfer.
   std::unique_ptr<ReadStream> OpenReadStream(PartVersion part, ReadPlan plan,
                                              std::shared_ptr<MemoryAccount> account,
@@ -98,6 +108,8 @@ class NodeService {
   Task<Result<Upload>> StageCopy(const Part& part, std::chrono::milliseconds timeout);
   Task<Status> ReservePage(const ListOptions& options, MemoryReservation& memory,
                            TimePoint deadline) const;
+  PartResolver CreateResolver();
+  Task<> ExpireBlocksAfterErasures();
   // The caller has reserved the memory.
   Task<Result<std::vector<std::string>>> ReadReserved(PartVersion part,
                                                       std::vector<FileRange> ranges,
@@ -112,6 +124,8 @@ class NodeService {
   const std::shared_ptr<StagingArea> staging_area_;
   PartCache parts_;
   size_t total_window_size_ = 0;
+  std::shared_ptr<BlockCache> blocks_;  // Null if the cache is disabled.
+  TaskScope cache_tasks_{pool_.runtime};
 };
 
 }  // namespace deed

@@ -1,5 +1,6 @@
 #include "service/part_cache.h"
 
+#include <iterator>
 #include <utility>
 
 #include "data/part_locations.h"
@@ -34,6 +35,17 @@ SharedPart PartCache::Find(const Key& key, TimePoint now, MemoryReservation rese
   EvictEntries(now);
   const auto entry = entries_.find(key);
   return entry == entries_.end() ? nullptr : ReservePart(entry->second, std::move(reservation));
+}
+
+// A name with several recent versions changes too often for a guess.
+SharedPart PartCache::FindOnlyVersion(const std::string& namespace_name, const std::string& name,
+                                      TimePoint now) {
+  EvictEntries(now);
+  const auto entry = entries_.lower_bound({namespace_name, name, ""});
+  const auto end = entries_.lower_bound({namespace_name, name + '\0', ""});
+  return entry != end && std::next(entry) == end && entry->second.size_bytes <= kMaxUnreservedBytes
+             ? entry->second.part
+             : nullptr;
 }
 
 PartCache::Admission PartCache::Add(Part part, TimePoint now, MemoryReservation reservation) {

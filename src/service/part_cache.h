@@ -36,6 +36,10 @@ class PartCache {
   // Returns null for a miss, or if `reservation` cannot grow to the size of the part at once.
   SharedPart Find(const Key& key, TimePoint now, MemoryReservation reservation);
 
+  // Returns null unless the name has exactly one cached version, and that needs no reservation.
+  SharedPart FindOnlyVersion(const std::string& namespace_name, const std::string& name,
+                             TimePoint now);
+
   // Caches `part`, and returns it or an equal copy that is already cached. `reservation` is empty,
   // or has bytes that the caller has waited for.
   Admission Add(Part part, TimePoint now, MemoryReservation reservation);

@@ -44,6 +44,9 @@ class ReadStream {
 
   bool IsDone() const { return plan_.IsDone() && reads_.empty(); }
 
+  // Starts the reads that the window and the free memory allow. ReadNext does this too.
+  void ReadAhead();
+
   // Returns an empty batch if IsDone(). After an error, the stream can only be destroyed.
   Task<Result<ReadResult>> ReadNext();
 
@@ -59,7 +62,6 @@ class ReadStream {
 
   // Starts the first batch of `plan_`. `remaining_plan` has the others.
   void StartRead(ReadPlan remaining_plan, ReadResult result);
-  void ReadAhead();
   Task<> DiscardReadAheadWhenIdle();
 
   Runtime& runtime_;

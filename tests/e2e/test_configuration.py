@@ -172,6 +172,9 @@ def test_read_token_permits_only_reads(node_arguments, tmp_path):
         for path in [format_path("t", "parts", "part", "files", "f"), operation, "/metrics"]:
             node.request("GET", path, None, reader).expect(200)
             node.request("GET", path).expect(401)
+        batch = {"parts": [{"name": "part"}], "ranges": [{"path": "f"}]}
+        node.request("POST", format_path("t", "reads"), batch, reader).expect(200)
+        node.request("POST", format_path("t", "reads"), batch).expect(401)
     with run_node(tmp_path / "log", *arguments) as node:
         for headers in [{}, {"Authorization": "Bearer "}, writer]:
             node.request("DELETE", format_path("t"), None, headers).expect(401)

@@ -2,7 +2,7 @@
 
 Usage, after "./run test-engines":
     export PYTHONPATH=tests/e2e:scripts
-    /usr/bin/python3 tests/engines/measure.py latency [MODEL] | clickhouse | appends
+    /usr/bin/python3 tests/engines/measure.py latency [MODEL] | clickhouse | appends | parquet
 """
 
 import collections
@@ -17,6 +17,7 @@ import uuid
 from pathlib import Path
 
 from clickhouse import ClickHouse, format_disk_setting
+from engine_tools import CLIENT_PYTHON, SCRIPT_DIRECTORY, run_program
 from gateway_client import MIB, get_gateway_env
 from harness import Cluster, create_tar, format_path, send_request
 from signed_request import sign_request
@@ -26,6 +27,8 @@ from table_appends import PYTHONS, run_appends
 LATENCY_CASES = ((10 << 10, 400), (2 * MIB, 150), (64 * MIB, 25))
 # Name, rows per insert and number of inserts.
 INSERT_CASES = (("compact", 1000, 40), ("wide", 300_000, 20))
+# Files, row groups per file and rows per group. A row has 8 columns of 8 bytes.
+PARQUET_CASES = ((8, 8, 122_880), (8, 1, 1 << 20))
 DOLLARS_PER_MILLION = {"PUT": 5, "LIST": 5, "GET": 0.4, "HEAD": 0.4}
 
 
@@ -132,10 +135,32 @@ def measure_appends():
             )
 
 
+def measure_parquet(run_count="3"):
+    """Each run through the gateway uses another node, whose cache is empty."""
+    job = (CLIENT_PYTHON, SCRIPT_DIRECTORY / "parquet_scan_job.py")
+    for shape in PARQUET_CASES:
+        with start_cluster(int(run_count), "s3") as cluster:
+            for env in (cluster.env, get_gateway_env(cluster, cluster.nodes[0])):
+                run_program(env, *job, "write", "deed", *shape)
+            for node in cluster.nodes:
+                envs = {"direct": cluster.env, "gateway": get_gateway_env(cluster, node)}
+                for route, env in envs.items():
+                    initial_count = cluster.get_store_statistics()["requests"]["GET"]
+                    output = run_program(env, *job, "scan", "deed", *shape).stdout
+                    get_count = cluster.get_store_statistics()["requests"]["GET"] - initial_count
+                    cold_s, repeated_s = map(float, output.split())
+                    print(
+                        f"{shape} {route:7}: cold {cold_s:.2f} s, repeated {repeated_s:.2f} s, "
+                        f"{get_count} GETs for both",
+                        flush=True,
+                    )
+
+
 if __name__ == "__main__":
     commands = {
         "latency": measure_latency,
         "clickhouse": measure_clickhouse,
         "appends": measure_appends,
+        "parquet": measure_parquet,
     }
     commands[sys.argv[1]](*sys.argv[2:])

@@ -33,7 +33,7 @@ from .outcomes import (
     Unresolved,
     create_operation_id,
 )
-from .parts import CommonPrefix, Part, PartInfo
+from .parts import CommonPrefix, FileRange, Part, PartInfo
 from .views import RestorableDrop, RestoreReport, View, ViewList
 
 __all__ = [
@@ -49,6 +49,7 @@ __all__ = [
     "Drop",
     "Evidence",
     "ExpiredError",
+    "FileRange",
     "Files",
     "InvalidRequestError",
     "Mutation",

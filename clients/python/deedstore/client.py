@@ -6,11 +6,12 @@ import io
 import os
 import ssl
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import IO, Any, BinaryIO, Self
 
 from ._archive import Archive, Files
+from ._batch_read import BatchRead
 from ._connection import NodeConnections, NodeError, Request, format_path
 from ._directory import create_directory_atomically, create_file
 from ._download import FileDownload, OutputOpener, PartDownload, PartVersion
@@ -24,7 +25,7 @@ from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
 from .mutations import Mutation, Upload
 from .outcomes import Outcome, create_operation_id
-from .parts import CommonPrefix, Part, PartInfo
+from .parts import CommonPrefix, FileRange, Part, PartInfo
 
 _MAX_TRY_TIMEOUT_S = 3600
 
@@ -222,6 +223,28 @@ class Client(ViewCalls):
 
     def read_file(self, part: PartInfo, path: str) -> bytes:
         return self._read_range(part, path)
+
+    def read_parts(
+        self, parts: Iterable[PartInfo], ranges: Iterable[str | FileRange]
+    ) -> list[list[bytes]]:
+        """Returns the same `ranges` of each part. A path stands for its whole file.
+
+        Ranges in one stored object share store requests, so this is far faster than a call for
+        each small part.
+        """
+        if isinstance(ranges, str):
+            raise TypeError(f"ranges is the string {ranges!r}; pass a list of paths or FileRanges")
+        shared_ranges = list(ranges)
+        return self.read_ranges((part, shared_ranges) for part in parts)
+
+    def read_ranges(
+        self, reads: Iterable[tuple[PartInfo, Sequence[str | FileRange]]]
+    ) -> list[list[bytes]]:
+        """Like `read_parts`, with other ranges for each part."""
+        contents: list[list[bytes]] = []
+        for batch in BatchRead.split_reads(reads):
+            contents += self._failover.call(batch.run_try)
+        return contents
 
     def open_file(self, part: Part, path: str, *, buffer_bytes: int = 1 << 18) -> BinaryIO:
         """Returns a seekable file of that version. A request reads at least `buffer_bytes`."""

@@ -27,6 +27,15 @@ class Part(PartInfo):
 
 
 @dataclass(frozen=True)
+class FileRange:
+    """Bytes of one file. A range that extends past the end of the file is shortened."""
+
+    path: str
+    offset: int = 0
+    length: int | None = None
+
+
+@dataclass(frozen=True)
 class CommonPrefix:
     """Stands for the names of a listing that are equal up to a delimiter."""
 
