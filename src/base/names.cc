@@ -11,7 +11,6 @@
 #include "deed/limits.h"
 
 namespace deed {
-namespace {
 
 bool IsValidUtf8(std::string_view text) {
   namespace utf = boost::locale::utf;
@@ -24,8 +23,6 @@ bool IsValidUtf8(std::string_view text) {
   }
   return true;
 }
-
-}  // namespace
 
 Status ValidateName(std::string_view field, std::string_view value, size_t max_bytes) {
   if (value.empty()) {

@@ -8,6 +8,8 @@
 
 namespace deed {
 
+bool IsValidUtf8(std::string_view text);
+
 // Requires 1 to `max_bytes` bytes of UTF-8 without NUL. The error message names `field`.
 Status ValidateName(std::string_view field, std::string_view value, size_t max_bytes);
 

@@ -12,6 +12,7 @@ void AddReadCommands(Program& program);
 void AddWatchCommand(Program& program);
 void AddViewCommands(Program& program);
 void AddScanCommand(Program& program);
+void AddImportCommand(Program& program);
 void AddStatusCommands(Program& program);
 void AddCollectorCommands(Program& program);
 void AddZonalCommands(Program& program);

@@ -17,17 +17,6 @@ namespace fs = std::filesystem;
 
 namespace {
 
-Status CreateParentDirectories(const fs::path& path) {
-  std::error_code error;
-  fs::create_directories(path.parent_path(), error);
-  return error ? MakeFileError("create", path.parent_path(), error.value()) : Status();
-}
-
-Status SyncPath(const fs::path& path, int (*sync_descriptor)(int)) {
-  DEED_ASSIGN_OR_RETURN(const FileHandle file, OpenFile(path, "re"));
-  return sync_descriptor(fileno(file.get())) == 0 ? Status() : MakeFileError("sync", path, errno);
-}
-
 // Gives `target` the owner, group and mode of `source` if that exists. A user who may not assign
 // the group keeps their own, which then gets no access.
 Status CopyPermissions(const fs::path& source, const fs::path& target) {
@@ -88,7 +77,7 @@ Status DirectoryWriter::Open(const fs::path& output_directory) {
 Status DirectoryWriter::BeginFile(std::string_view path, uint64_t /*size*/) {
   const std::scoped_lock lock(mutex_);
   DEED_RETURN_IF_ERROR(CheckNotDiscarded());
-  DEED_RETURN_IF_ERROR(CloseFile());
+  DEED_RETURN_IF_ERROR(CloseFile(file_, file_path_));
   // The directory is private and holds no link, so a valid path stays inside it.
   DEED_RETURN_IF_ERROR(ValidateFilePath(path));
   ++file_count_;
@@ -105,7 +94,7 @@ Status DirectoryWriter::Append(std::string_view bytes) {
 
 Status DirectoryWriter::Finish() {
   progress_.Erase();
-  DEED_RETURN_IF_ERROR(CloseFile());
+  DEED_RETURN_IF_ERROR(CloseFile(file_, file_path_));
   DEED_RETURN_IF_ERROR(SyncContent());
   const std::scoped_lock lock(mutex_);
   DEED_RETURN_IF_ERROR(CheckNotDiscarded());
@@ -133,13 +122,6 @@ Status DirectoryWriter::SyncContent() const {
   }
   return error ? MakeFileError("read", content_directory_, error.value())
                : SyncPath(content_directory_, fsync);
-}
-
-Status DirectoryWriter::CloseFile() {
-  if (file_ != nullptr && std::fclose(file_.release()) != 0) {
-    return MakeFileError("write", file_path_, errno);
-  }
-  return {};
 }
 
 }  // namespace deed

@@ -34,7 +34,6 @@ class DirectoryWriter final : public FileSink {
 
  private:
   Status CheckNotDiscarded() const;
-  Status CloseFile();
   Status SyncContent() const;
 
   std::mutex mutex_;  // Held while directory entries change.

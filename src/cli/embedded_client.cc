@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <future>
 #include <map>
 #include <ranges>
@@ -6,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/client.h"
+#include "cli/part_stream.h"
 #include "server/json_encoding.h"
 #include "server/part_writer_sink.h"
 #include "server/transaction_json.h"
@@ -109,16 +109,7 @@ class EmbeddedClient final : public Client {
 
   Result<std::string> ReadPart(const PartRequest& request, FileSink& sink) override {
     DEED_ASSIGN_OR_RETURN(const Part part, node_->Resolve(request));
-    std::vector<std::string> paths(part.files.size());
-    std::ranges::transform(part.files, paths.begin(), &FileInfo::path);
-    auto next_file = part.files.begin();
-    const auto forward_piece = [&](const FileRange& piece, std::string_view bytes) -> Status {
-      if (piece.offset == 0) {
-        DEED_RETURN_IF_ERROR(sink.BeginFile(piece.path, (next_file++)->size));
-      }
-      return sink.Append(bytes);
-    };
-    DEED_RETURN_IF_ERROR(node_->StreamFiles(part, paths, forward_piece, timeout_));
+    DEED_RETURN_IF_ERROR(StreamPart(*node_, part, sink, timeout_));
     return part.info.version;
   }
 

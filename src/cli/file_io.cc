@@ -17,12 +17,35 @@ Status MakeFileError(std::string_view action, const std::filesystem::path& path,
                    std::generic_category().message(error_number));
 }
 
+Status MakeFileTypeError(const std::filesystem::path& path, bool is_link) {
+  return MakeError(StatusCode::kInvalidArgument, "{} is a {}; a part holds only regular files",
+                   QuoteText(path.native()), is_link ? "link" : "device or special file");
+}
+
 Result<FileHandle> OpenFile(const std::filesystem::path& path, const char* mode) {
   FileHandle file(std::fopen(path.c_str(), mode), std::fclose);
   if (file == nullptr) {
     return MakeFileError("open", path, errno);
   }
   return file;
+}
+
+Status CloseFile(FileHandle& file, const std::filesystem::path& path) {
+  if (file != nullptr && std::fclose(file.release()) != 0) {
+    return MakeFileError("write", path, errno);
+  }
+  return {};
+}
+
+Status CreateParentDirectories(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path.parent_path(), error);
+  return error ? MakeFileError("create", path.parent_path(), error.value()) : Status();
+}
+
+Status SyncPath(const std::filesystem::path& path, int (*sync_descriptor)(int)) {
+  DEED_ASSIGN_OR_RETURN(const FileHandle file, OpenFile(path, "re"));
+  return sync_descriptor(fileno(file.get())) == 0 ? Status() : MakeFileError("sync", path, errno);
 }
 
 Status ReadFilePieces(const std::filesystem::path& path, const ByteSink& sink) {

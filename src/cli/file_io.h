@@ -17,8 +17,19 @@ using FileHandle = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 // Returns "cannot ACTION PATH: reason". A missing or conflicting path is kInvalidArgument.
 Status MakeFileError(std::string_view action, const std::filesystem::path& path, int error_number);
 
+// For a path that is neither a regular file nor a directory.
+Status MakeFileTypeError(const std::filesystem::path& path, bool is_link);
+
 // `mode` is that of fopen.
 Result<FileHandle> OpenFile(const std::filesystem::path& path, const char* mode);
+
+// Closes `file` unless it is null, and reports a failed write. `path` only names it in the error.
+Status CloseFile(FileHandle& file, const std::filesystem::path& path);
+
+Status CreateParentDirectories(const std::filesystem::path& path);
+
+// `sync_descriptor` is fsync or syncfs.
+Status SyncPath(const std::filesystem::path& path, int (*sync_descriptor)(int));
 
 // Passes the content of a file to `sink` in pieces.
 Status ReadFilePieces(const std::filesystem::path& path, const ByteSink& sink);

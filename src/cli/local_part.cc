@@ -26,9 +26,7 @@ Result<LocalPart> ListFiles(const fs::path& directory) {
       continue;
     }
     if (type != fs::file_type::regular) {
-      return MakeError(StatusCode::kInvalidArgument, "{} is a {}; a part holds only regular files",
-                       QuoteText(entry.path().native()),
-                       type == fs::file_type::symlink ? "link" : "device or special file");
+      return MakeFileTypeError(entry.path(), type == fs::file_type::symlink);
     }
     if (files.size() == kMaxFilesPerPart) {
       return MakeError(StatusCode::kTooLarge, "{} exceeds the limit of {} files",

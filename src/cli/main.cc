@@ -13,6 +13,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddWatchCommand(program);
   deed::AddViewCommands(program);
   deed::AddScanCommand(program);
+  deed::AddImportCommand(program);
   deed::AddStatusCommands(program);
   deed::AddCollectorCommands(program);
   deed::AddZonalCommands(program);

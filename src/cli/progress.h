@@ -23,6 +23,8 @@ class ProgressLine {
 
   void Erase();
 
+  bool is_terminal() const { return is_terminal_; }
+
  private:
   bool is_terminal_;
   bool is_drawn_ = false;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -53,6 +54,7 @@ struct GetRequest {
   std::optional<ByteRange> range;
   TrafficClass traffic_class = TrafficClass::kControl;
   std::shared_ptr<TransferProgress> progress = nullptr;  // As in PutRequest.
+  bool returns_headers = false;
 };
 
 struct GetReply {
@@ -61,17 +63,20 @@ struct GetReply {
   uint64_t object_size = 0;
   std::optional<uint64_t> store_time_ms = std::nullopt;  // Its wall clock, rounded down.
   bool is_range_ignored = false;  // The store sent the whole object, of which `body` is a part.
+  std::vector<std::pair<std::string, std::string>> headers = {};  // See `returns_headers`.
 };
 
 struct ListRequest {
   std::string prefix;
   std::string start_after;
   std::string continuation_token;  // From the previous page; empty for the first.
+  bool returns_tokens = false;
 };
 
 struct ListedObject {
   std::string key;
   uint64_t size = 0;
+  VersionToken token = {};  // See `returns_tokens`.
 };
 
 // A page may be short or empty although more pages follow.

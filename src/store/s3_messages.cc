@@ -226,7 +226,9 @@ Result<ListReply> ParseListResponse(std::string_view key_prefix, const ListReque
     }
     // Consoles create an empty object named like the prefix, which is not a key of the pool.
     if (*key != key_prefix) {
-      reply.objects.push_back({key->substr(key_prefix.size()), *size});
+      reply.objects.push_back({key->substr(key_prefix.size()),
+                               *size,
+                               {request.returns_tokens ? entry.child_value("ETag") : ""}});
     }
   }
   return reply;

@@ -90,9 +90,11 @@ class S3Store final : public ObjectStore {
     }
     co_return co_await Execute(std::move(get), deadline, [&](HttpResponse response) {
       const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
+      HttpHeaders headers = request.returns_headers ? response.headers : HttpHeaders();
       Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
       if (reply.ok()) {
         reply->store_time_ms = store_time_ms;
+        reply->headers = std::move(headers);
       }
       return reply;
     });

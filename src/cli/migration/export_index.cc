@@ -1,0 +1,146 @@
+#include "cli/migration/export_index.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <exception>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "deed/limits.h"
+#include "server/json.h"
+
+namespace deed {
+namespace {
+
+// Exceeds the line of the largest part.
+constexpr size_t kMaxLineBytes = size_t{1} << 30;
+
+Json EncodeAttributes(const Attributes& attributes) {
+  Json object = Json::object();
+  for (const auto& [key, value] : attributes) {
+    object[key] = IsValidUtf8(value) ? Json(value) : Json{{"hex", EncodeHex(value)}};
+  }
+  return object;
+}
+
+// These throw Json::exception or std::bad_optional_access for a malformed field.
+std::string DecodeHexField(const Json& field) {
+  return DecodeHex(field.get<std::string>()).value();  // NOLINT(bugprone-unchecked-optional-access)
+}
+
+Result<PlainPart> DecodePart(const Json& line) {
+  PlainPart part{.name = line.at("name"),
+                 .location = line.at("location"),
+                 .is_file = line.at("is_file"),
+                 .has_chunks = true,
+                 .version = line.at("version")};
+  DEED_RETURN_IF_ERROR(ValidateFilePath(part.location));
+  for (const auto& [key, value] : line.at("attributes").items()) {
+    part.attributes[key] =
+        value.is_string() ? value.get<std::string>() : DecodeHexField(value.at("hex"));
+  }
+  uint64_t part_size = 0;
+  for (const Json& entry : line.at("files")) {
+    PlainFile& file = part.files.emplace_back(entry.at("path").get<std::string>());
+    DEED_RETURN_IF_ERROR(ValidateFilePath(file.path));
+    for (const Json& chunk : entry.at("chunks")) {
+      const uint64_t size = chunk.at("size");
+      if (size == 0 || size > kMaxPartBytes - part_size) {
+        return MakeError(StatusCode::kCorrupt, "a chunk has the size {}", size);
+      }
+      file.chunks.push_back({size, DecodeHexField(chunk.at("sha256"))});
+      file.size += size;
+      part_size += size;
+    }
+  }
+  return part;
+}
+
+Result<PlainPart> ParsePart(std::string_view line) {
+  try {
+    return DecodePart(Json::parse(line));
+  } catch (const std::exception& error) {
+    return Status(StatusCode::kCorrupt, QuoteText(error.what()));
+  }
+}
+
+}  // namespace
+
+std::string GetIndexKey(const Share& share) {
+  return fmt::format("{}/parts-{}-of-{}.jsonl", kExportMetadataDirectory, share.number,
+                     share.count);
+}
+
+std::optional<Share> ParseIndexKey(std::string_view key) {
+  const std::vector<std::string> words = absl::StrSplit(ToAbslView(key), absl::ByAnyChar("-."));
+  Share share;
+  const bool is_valid = words.size() == 6 && absl::SimpleAtoi(words[2], &share.number) &&
+                        absl::SimpleAtoi(words[4], &share.count) && share.number >= 1 &&
+                        share.number <= share.count && GetIndexKey(share) == key;
+  return is_valid ? std::optional(share) : std::nullopt;
+}
+
+std::string FormatIndexLine(const PlainPart& part) {
+  Json files = Json::array();
+  for (const PlainFile& file : part.files) {
+    Json chunks = Json::array();
+    for (const Chunk& chunk : file.chunks) {
+      chunks.push_back({{"size", chunk.size}, {"sha256", EncodeHex(chunk.sha256)}});
+    }
+    files.push_back({{"path", file.path}, {"chunks", std::move(chunks)}});
+  }
+  return FormatJson({{"name", part.name},
+                     {"version", part.version},
+                     {"location", part.location},
+                     {"is_file", part.is_file},
+                     {"attributes", EncodeAttributes(part.attributes)},
+                     {"files", std::move(files)}});
+}
+
+std::string FormatIndexTrailer(uint64_t part_count) {
+  return FormatJson({{"part_count", part_count}});
+}
+
+Status IndexParser::Append(std::string_view bytes) {
+  while (!bytes.empty()) {
+    const std::string_view prefix = bytes.substr(0, std::min(bytes.find('\n'), bytes.size()) + 1);
+    line_ += prefix;
+    bytes.remove_prefix(prefix.size());
+    if (has_trailer_ || line_.size() > kMaxLineBytes) {
+      return MakeError(StatusCode::kCorrupt, "the index has excess bytes after {} parts",
+                       part_count_);
+    }
+    if (line_.ends_with('\n')) {
+      DEED_RETURN_IF_ERROR(ParseLine());
+      line_.clear();
+    }
+  }
+  return {};
+}
+
+Status IndexParser::Finish() const {
+  return has_trailer_ ? Status()
+                      : MakeError(StatusCode::kCorrupt, "the index is truncated after {} parts",
+                                  part_count_);
+}
+
+Status IndexParser::ParseLine() {
+  has_trailer_ = line_ == FormatIndexTrailer(part_count_);
+  if (has_trailer_) {
+    return {};
+  }
+  Result<PlainPart> part = ParsePart(line_);
+  if (!part.ok()) {
+    return MakeError(StatusCode::kCorrupt, "line {} of the index is malformed: {}", part_count_ + 1,
+                     part.status().message());
+  }
+  ++part_count_;
+  part_line_bytes_ += line_.size();
+  return visit_(*std::move(part));
+}
+
+}  // namespace deed

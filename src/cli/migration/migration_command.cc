@@ -1,0 +1,64 @@
+#include "cli/migration/migration_command.h"
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "base/numbers.h"
+#include "cli/program.h"
+#include "deed/limits.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kMaxConcurrency = 4096;
+constexpr uint64_t kMinBufferLimitBytes = uint64_t{64} << 20;
+
+Result<Share> ParseShare(std::string_view text) {
+  const size_t slash_index = text.find('/');
+  const Result<uint64_t> count = ParseInteger(text.substr(slash_index + 1), 1, kMaxShareCount);
+  if (slash_index != std::string_view::npos && count.ok()) {
+    if (const auto number = ParseInteger(text.substr(0, slash_index), 1, *count); number.ok()) {
+      return Share{*number, *count};
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument, "must be I/N, with 1 <= I <= N <= {}",
+                   kMaxShareCount);
+}
+
+}  // namespace
+
+void AddMigrationOptions(CLI::App& command, MigrationArguments& arguments) {
+  command.add_option("NAMESPACE", arguments.namespace_name, "Namespace")->required();
+  command.add_option("--prefix", arguments.selection.prefix, "Only parts with this prefix");
+  command
+      .add_option_function<std::string>(
+          "--share",
+          [&arguments](const std::string& text) { arguments.selection.share = *ParseShare(text); },
+          "Only the Ith of N equal shares of the parts, for one of N machines")
+      ->check([](const std::string& text) { return ParseShare(text).status().message(); })
+      ->type_name("I/N");
+  command.add_option("--concurrency", arguments.pipeline.concurrency, "Most parts at a time")
+      ->transform(RequireInteger(1, kMaxConcurrency))
+      ->capture_default_str();
+  AddBytesOption(command, "--buffer-limit", arguments.pipeline.buffer_limit_bytes,
+                 "Bound on the bytes of the running parts, and on the node's buffers",
+                 kMinBufferLimitBytes);
+}
+
+Result<NodeOptions> GetMigrationNodeOptions(const CommonOptions& options,
+                                            const MigrationArguments& arguments) {
+  DEED_RETURN_IF_ERROR(ValidateName("namespace", arguments.namespace_name, kMaxNamespaceBytes));
+  DEED_ASSIGN_OR_RETURN(NodeOptions node, GetAdminOptions(options));
+  node.buffer_limit_bytes = arguments.pipeline.buffer_limit_bytes;
+  node.cache_limit_bytes = 0;  // No byte is read twice.
+  return node;
+}
+
+Json EncodeMigrationReport(const MigrationArguments& arguments, const MigrationReport& report) {
+  return {{"namespace", arguments.namespace_name},
+          {"copied_parts", report.copied_part_count},
+          {"copied_bytes", report.copied_bytes},
+          {"skipped_parts", report.skipped_part_count},
+          {"failed_parts", report.failed_part_count}};
+}
+
+}  // namespace deed

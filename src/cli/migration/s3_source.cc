@@ -1,0 +1,171 @@
+#include <absl/strings/ascii.h>
+
+#include <array>
+#include <atomic>
+#include <optional>
+#include <utility>
+
+#include "attempt/reader.h"
+#include "base/errors.h"
+#include "cli/migration/source.h"
+#include "gateway/object_mapping.h"
+#include "library/node_thread.h"
+#include "s3_server/object_headers.h"
+#include "s3_server/s3_call.h"
+#include "store/s3_store.h"
+
+namespace deed {
+namespace {
+
+// One thread receives and decrypts about 1 GB/s.
+constexpr size_t kClientCount = 4;
+// At 90 MiB/s per connection and 25 ms per request, this allows over 2 GB/s for one part.
+constexpr uint64_t kReadAheadBytes = uint64_t{192} << 20;
+constexpr size_t kMd5Bytes = 16;
+
+// An S3 client with its own thread, and the retries, hedges and rate control of a node's reads.
+class SourceClient {
+ public:
+  SourceClient() = default;
+  SourceClient(const SourceClient&) = delete;
+  SourceClient& operator=(const SourceClient&) = delete;
+  ~SourceClient() {
+    if (loop_ != nullptr) {
+      loop_->Invoke([this] { state_.reset(); });
+    }
+  }
+
+  Status Open(const StoreOptions& options) {
+    DEED_ASSIGN_OR_RETURN(loop_, EventLoop::Create());
+    return loop_->Invoke([&]() -> Status {
+      DEED_ASSIGN_OR_RETURN(std::unique_ptr<ObjectStore> store, CreateS3Store(*loop_, options));
+      state_ = std::make_unique<State>(*loop_, std::move(store));
+      return {};
+    });
+  }
+
+  // Runs the Task<T> of `create_task(PoolAccess&)` on the client's thread.
+  template <typename T, typename CreateTask>
+  std::future<T> StartTask(CreateTask create_task) {
+    std::promise<T> promise;
+    std::future<T> future = promise.get_future();
+    loop_->Post(
+        [this, create_task = std::move(create_task), promise = std::move(promise)]() mutable {
+          state_->tasks.Spawn(Fulfill(create_task(state_->access), std::move(promise)));
+        });
+    return future;
+  }
+
+ private:
+  struct State {
+    State(EventLoop& loop, std::unique_ptr<ObjectStore> client)
+        : store(std::move(client)), access{loop, *store}, tasks(loop) {}
+
+    std::unique_ptr<ObjectStore> store;
+    PoolAccess access;
+    TaskScope tasks;
+  };
+
+  template <typename T>
+  static Task<> Fulfill(Task<T> task, std::promise<T> promise) {
+    promise.set_value(co_await task);
+  }
+
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<State> state_;  // It belongs to the loop's thread.
+};
+
+// The ETag of a multipart object has another form. That of an object with a KMS or customer key
+// has the form of an MD5 digest, but is none.
+std::string FindMd5(const std::string& etag, const HttpHeaders& headers) {
+  const bool is_opaque =
+      FindHeader(headers, "x-amz-server-side-encryption").value_or("AES256") != "AES256" ||
+      FindHeader(headers, "x-amz-server-side-encryption-customer-algorithm");
+  return is_opaque || etag.size() != 2 * kMd5Bytes ? "" : DecodeHex(etag).value_or("");
+}
+
+Task<Result<SourcePiece>> ReadPiece(PoolAccess& access, GetRequest request, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      GetReply reply,
+      co_await ReadVerified(access, request, [](const GetReply&) { return Status(); }, deadline));
+  HttpHeaders metadata;
+  for (const auto& [name, value] : reply.headers) {
+    if (std::string lowercase_name = absl::AsciiStrToLower(name);
+        IsMetadataHeader(lowercase_name)) {
+      metadata.emplace_back(std::move(lowercase_name), value);
+    }
+  }
+  const std::string etag = UnquoteEtag(reply.token.value);
+  co_return SourcePiece{std::move(reply.body), reply.object_size, etag,
+                        FindMd5(etag, reply.headers), EncodeMetadata(metadata)};
+}
+
+class S3Source final : public Source {
+ public:
+  explicit S3Source(std::chrono::milliseconds timeout) : timeout_(timeout) {}
+
+  Status Open(const StoreOptions& options) {
+    for (SourceClient& client : clients_) {
+      DEED_RETURN_IF_ERROR(client.Open(options));
+    }
+    return {};
+  }
+
+  Status ListFiles(const std::string& prefix, const Visitor& visit) override {
+    for (auto next_page = StartListing(prefix, ""); next_page.valid();) {
+      DEED_ASSIGN_OR_RETURN(ListReply page, next_page.get());
+      if (!page.continuation_token.empty()) {
+        next_page = StartListing(prefix, page.continuation_token);
+      }
+      for (ListedObject& object : page.objects) {
+        // Consoles and Hadoop represent a directory as such an object.
+        if (object.size > 0 || !object.key.ends_with('/')) {
+          DEED_RETURN_IF_ERROR(
+              visit({std::move(object.key), object.size, UnquoteEtag(object.token.value)}));
+        }
+      }
+    }
+    return {};
+  }
+
+  std::future<Result<SourcePiece>> StartRead(std::string key, uint64_t offset,
+                                             uint64_t length) override {
+    GetRequest request{
+        .key = std::move(key),
+        .range = length > 0 ? std::optional(ByteRange{offset, length}) : std::nullopt,
+        .traffic_class = TrafficClass::kBulk,
+        .returns_headers = true};
+    return GetNextClient().StartTask<Result<SourcePiece>>(
+        [request = std::move(request), deadline = GetDeadlineAfter(timeout_)](PoolAccess& access) {
+          return ReadPiece(access, request, deadline);
+        });
+  }
+
+  uint64_t GetReadAheadBytes() const override { return kReadAheadBytes; }
+
+ private:
+  std::future<Result<ListReply>> StartListing(const std::string& prefix, const std::string& token) {
+    ListRequest request{.prefix = prefix, .continuation_token = token, .returns_tokens = true};
+    return GetNextClient().StartTask<Result<ListReply>>(
+        [request = std::move(request), deadline = GetDeadlineAfter(timeout_)](PoolAccess& access) {
+          return ListPage(access, request, deadline);
+        });
+  }
+
+  SourceClient& GetNextClient() { return clients_[request_count_++ % kClientCount]; }
+
+  const std::chrono::milliseconds timeout_;
+  std::array<SourceClient, kClientCount> clients_;
+  std::atomic<size_t> request_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Source>> OpenS3Source(const StoreOptions& options,
+                                             std::chrono::milliseconds timeout) {
+  auto source = std::make_unique<S3Source>(timeout);
+  DEED_RETURN_IF_ERROR(source->Open(options));
+  return {std::move(source)};
+}
+
+}  // namespace deed

@@ -1,0 +1,158 @@
+"""`deed import` follows docs/migration.md."""
+
+import json
+import os
+
+import pytest
+from gateway_client import MIB, BucketClient
+from harness import create_files, write_directory
+from migration import (
+    SourceStore,
+    create_parts,
+    flatten_parts,
+    kill_when,
+    read_parts,
+    run_json,
+    run_load,
+)
+
+
+@pytest.fixture
+def source(start_cluster):
+    return SourceStore(start_cluster(1, "--in-memory"))
+
+
+def get_counts(report):
+    return report["copied_parts"], report["skipped_parts"], report["failed_parts"]
+
+
+def test_directory_tree_is_imported_once(cluster, namespace, tmp_path):
+    large = {"a/b.bin": os.urandom(9 * MIB + 1), "a-b": b"", "a.txt": b"1"}
+    parts = {"2024/p": create_files(), "2024/p-1": large, "2025/ü %": create_files(1)}
+    tree = write_directory(tmp_path / "tree", flatten_parts(parts) | {"2024/version.txt": b"1"})
+    parts["2024/version.txt"] = {"version.txt": b"1"}
+    arguments = ("import", namespace, tree, "--part-depth", 2)
+    report = run_json(cluster, *arguments)
+    assert get_counts(report) == (4, 0, 0)
+    assert report["copied_bytes"] == sum(map(len, flatten_parts(parts).values()))
+    assert read_parts(cluster.nodes[0], namespace) == parts
+    assert get_counts(run_json(cluster, *arguments)) == (0, 4, 0)
+    os.utime(tree / "2024/p-1/a.txt", (1, 1))
+    assert get_counts(run_json(cluster, *arguments)) == (0, 4, 0)
+    cluster.run_deed("drop", namespace)
+    assert get_counts(run_json(cluster, *arguments, "--prefix", "2024/p")) == (2, 0, 0)
+    assert cluster.nodes[0].list_names(namespace) == ["2024/p", "2024/p-1"]
+
+
+def test_other_content_is_replaced_only_with_overwrite(cluster, namespace, tmp_path):
+    tree = write_directory(tmp_path / "tree", {"p/f": b"new", "q/f": b"same", "r/f": b"1"})
+    node = cluster.nodes[0]
+    node.publish(namespace, "p", {"f": b"old"}).expect(200)
+    node.publish(namespace, "q", {"f": b"same"}).expect(200)
+    result = cluster.run_deed("import", namespace, tree, "--json", exit_code=1)
+    assert get_counts(json.loads(result.stdout)) == (1, 1, 1)
+    assert b'part "p": the namespace has it with other content' in result.stderr
+    assert node.read_part(namespace, "p") == {"f": b"old"}
+    assert get_counts(run_json(cluster, "import", namespace, tree, "--overwrite")) == (1, 2, 0)
+    assert node.read_part(namespace, "p") == {"f": b"new"}
+
+
+def test_verify_finds_a_change_that_the_listing_hides(cluster, namespace, tmp_path):
+    tree = write_directory(tmp_path / "tree", {"p/f": b"old"})
+    run_json(cluster, "import", namespace, tree, "--verify")
+    time_ns = (tree / "p/f").stat().st_mtime_ns
+    (tree / "p/f").write_bytes(b"new")
+    os.utime(tree / "p/f", ns=(time_ns, time_ns))
+    assert get_counts(run_json(cluster, "import", namespace, tree)) == (0, 1, 0)
+    assert get_counts(run_json(cluster, "import", namespace, tree, "--verify")) == (1, 0, 0)
+    assert cluster.nodes[0].read_part(namespace, "p") == {"f": b"new"}
+
+
+def test_a_bad_part_fails_alone(cluster, namespace, tmp_path):
+    tree = write_directory(tmp_path / "tree", {"link/f": b"1", "good/f": b"2", "name/f": b"3"})
+    (tree / "link/g").symlink_to(tree / "good/f")
+    (tree / os.fsdecode(b"name/\xff")).write_bytes(b"")
+    os.mkfifo(tree / "pipe")
+    result = cluster.run_deed("import", namespace, tree, "--json", exit_code=1)
+    assert get_counts(json.loads(result.stdout)) == (1, 0, 3)
+    for text in (b"is a link", b"must be UTF-8", b"special file"):
+        assert text in result.stderr
+    assert cluster.nodes[0].list_names(namespace) == ["good"]
+
+
+def test_bad_arguments_are_rejected(cluster, namespace, tmp_path):
+    for arguments, text in [
+        ((tmp_path / "absent",), "No such file"),
+        ((tmp_path,), "has no file"),
+        (("s3://deed/absent",), "has no file"),
+        (("s3://deed",), "overlaps the pool"),
+        (("s3://deed/pool/logs",), "overlaps the pool"),
+        *(((tmp_path, "--share", share), "must be I/N") for share in ("0/2", "3/2", "2", "")),
+        ((tmp_path, "--concurrency", "0"), "must be"),
+    ]:
+        result = cluster.run_deed("import", namespace, *arguments, exit_code=2)
+        assert text.encode() in result.stderr, result
+
+
+def test_objects_keep_their_metadata(cluster, source):
+    objects = {"a": b"1", "a/b c+d": os.urandom(5 * MIB), "empty": b""}
+    metadata = {"Content-Type": "text/csv", "x-amz-meta-owner": "me"}
+    source.put_objects(objects | {"directory/": b""}, metadata)
+    report = run_json(cluster, "import", "imported", *source.arguments, "--objects", env=source.env)
+    assert get_counts(report) == (3, 0, 0)
+    bucket = BucketClient(cluster, cluster.nodes[1], "imported")
+    assert bucket.list_keys() == list(objects)
+    for key, content in objects.items():
+        response = bucket.request("GET", key).expect(200)
+        assert response.body == content
+        assert {name: response.headers[name] for name in metadata} == metadata
+    result = cluster.run_deed("import", "clash", *source.arguments, env=source.env, exit_code=1)
+    assert b"an object has the name of its directory" in result.stderr
+
+
+def test_damaged_reads_of_the_source_are_never_committed(cluster, namespace, source):
+    parts = create_parts(10, file_count=2)
+    source.put_objects(flatten_parts(parts))
+    arguments = ("import", namespace, *source.arguments)
+    source.cluster.set_faults(corrupt_read=1, methods=["GET"], key_prefix="source/")
+    assert b"MD5" in cluster.run_deed(*arguments, env=source.env, exit_code=1).stderr
+    assert cluster.nodes[0].list_names(namespace) == []
+    source.cluster.set_faults(
+        corrupt_read=1, methods=["GET"], key_prefix="source/", max_fault_count=3
+    )
+    assert get_counts(run_json(cluster, *arguments, env=source.env)) == (10, 0, 0)
+    assert read_parts(cluster.nodes[0], namespace) == parts
+
+
+def test_shares_continue_after_a_kill_under_load(start_cluster, source):
+    cluster = start_cluster(3, "--in-memory", "--latency", "express", "--gc-interval", "1")
+    parts = create_parts(150, file_count=3) | {"large": {"f": os.urandom(20 * MIB)}}
+    source.put_objects(flatten_parts(parts))
+    source.cluster.set_faults(read_error=0.05)
+    arguments = ("import", "table", *source.arguments, "--share")
+    node = cluster.nodes[1]
+    with run_load(node, "table"):
+        cluster.set_faults(error_before_apply=0.02, error_after_apply=0.02)
+
+        def count_imported():
+            return len(set(node.list_names("table")) & set(parts))
+
+        kill_when(
+            lambda: count_imported() >= 5,
+            cluster,
+            *arguments,
+            "1/2",
+            "--concurrency",
+            1,
+            env=source.env,
+        )
+        cluster.nodes[0].kill()
+        first, second = (run_json(cluster, *arguments, f"{n}/2", env=source.env) for n in (1, 2))
+        cluster.set_faults()
+    assert first["skipped_parts"] >= 5 and first["copied_parts"] > 0 and second["copied_parts"] > 0
+    assert sum(get_counts(first)) + sum(get_counts(second)) == len(parts)
+    assert read_parts(node, "table", parts) == parts
+    initial_count = source.count_gets()
+    assert get_counts(run_json(cluster, *arguments, "1/1", env=source.env)) == (0, len(parts), 0)
+    assert source.count_gets() == initial_count
+    cluster.run_deed("fsck", "--verify-data")
