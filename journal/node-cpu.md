@@ -181,6 +181,15 @@ The interval of 3 ms meets the target for wake-ups, but gives back all the laten
 checks delay each resolve, and with 4 ms they saved 2% on nodes at 400 parts/s. We kept neither. We did not build a loop on
 io_uring: it would save system calls, but halving them saved only 4% before, and it would need epoll as a fallback.
 
+### Result
+
+`node_cpu.py --duration 10`, alternated five times with nothing beside it; the median and the range:
+
+| Build | CPU per part, us | Wake-ups | System calls | Publish p50 | Publish p99 |
+|---|---|---|---|---|---|
+| 0.2.0 | 1,277 (1,077 to 1,300) | 6.5 | 33.8 | 92 (91 to 93) | 189 (181 to 192) |
+| `e772151` | 1,280 (1,218 to 1,498) | 4.7 | 19.7 | 77 (77 to 78) | 140 (138 to 144) |
+
 ## The embedded node
 
 `bench/library/run.sh express 'publish --parts 60000 --concurrency 400'`, alternated three times on the quiet machine:
