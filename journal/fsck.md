@@ -44,17 +44,32 @@ suspension, so 900 million blobs extrapolated to 35 to 50 days without any recla
 - **A rebuild keeps garbage,** because the same join shows each listed object without references. The 30,000 blobs of a
   dropped table are deleted 2 rounds after a rebuild, as without one.
 
-The parts were not measured separately. [The manual](../docs/collector.md#performance) has the figures up to a million
-blobs. Ten million were not measured: publishing one million took 4 minutes on the busy machine.
+The parts were not measured separately. [The manual](../docs/collector.md#performance) has the figures. At 10 million blobs, the
+emulator's model thread was saturated during the listing, at about 290,000 keys a second. That phase takes over half of a pass.
+The busiest thread of fsck used 17 s, with no function above 14% of it, so nothing was tuned.
 
-Rejected by reasoning, and not built:
+A linear digest of the counts per key range was rejected by reasoning. It needs no spill, but a rebuild and the existence check
+need the sort anyway.
 
-| Option | Why not |
+## Resuming
+
+A checkpoint pauses the steps, spills what is in memory, and stores the list of runs with the completed listings, namespaces and logs.
+The pin names it, so the pin's lease is all that must survive. A checkpoint holds no problem that the trace has reported. So none
+follows the first such problem, and a resumed run finds it again.
+
+## A rebuild while rounds commit
+
+A rebuild suspended the collector for a pass, and then checked its result in a second one.
+
+| Design | Result |
 |---|---|
-| A linear digest of the counts per key range | It needs no spill, but a rebuild and the existence check need the sort anyway. |
-| A rebuild while rounds commit | Its index would refold old checkpoints, and so have positive entries of deleted blobs, which deduplication trusts. |
+| Suspend and replace | 132 s for 10 million blobs, without a round during the first half. Kept for a damaged index, which must not delete anyway. |
+| Build a new index at the pinned cut, and fold the later checkpoints again | Not built. It has positive entries of deleted blobs, which deduplication trusts. Refolding 2 hours at 40,000 changes a second also condemns nothing for about half an hour. |
+| **Write the difference between the trace and the pinned index** | One pass, and no suspension. Counts add, so the difference holds for each later index. |
 
-Missed: an interrupted run starts again, and a rebuild with its check extrapolates to over 3 hours.
+Appending the difference to the root as a tier was rejected: it would have to be split at the merge cursor, and could add an entry of
+a candidate. As a change of the next round, it passes through the same rules as a removal. Applying it twice would lose data, which
+S71 and `model/index_correction.pml` exclude.
 
 ## What failed
 

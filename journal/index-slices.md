@@ -45,9 +45,18 @@ The block indexes of the base take 37 MB and change with each pass, so a node wo
 reads 4.5 standard deviations around the hash's expected position, and searches these bytes without decoding them. Only a match
 takes the verified path. A miss costs 1.15 GETs and 30 ms. The 0.15 are the tiers' filters and their false positives.
 
-With the two trailer reads that is 3.15 GETs, and the target was 2. Reaching it needs a filter of 1.1 GB on each node, or
-dropping the read of the current generation. Then replicas that publish the same part at the same time would each upload it.
-Neither was built.
+With the two trailer reads that is 3.15 GETs, and the target was 2. A filter would take 1.1 GB on each node. Dropping one trailer
+read gives 2.15. Both variants ran once, with `deed bench --nodes 4 --rate 200 --duration 95` and `large_parts.json`. They drew
+201 to 213 large parts, so the shares are only roughly comparable.
+
+| Generations read | Blob bytes that were not uploaded | Uploaded into an existing key |
+|---|---|---|
+| **Both** | 34% | 47 MB |
+| Only the previous one | 9% | 1,085 MB |
+| Only the current one | 29% | 32 MB |
+
+Neither reaches 2. The last stores a duplicate twice whenever a round starts between the copies. The read costs $0.40 per million
+blobs, and a million copies of 2 MB cost $46 a month, so it stays.
 
 ## What failed
 
@@ -60,8 +69,31 @@ Neither was built.
 
 ## Rounds under churn
 
-In `reclaim_churn`, one of 300 nodes is always down, one paused and one cut off. Rounds take 11 s at an interval of 5 s, and stored
-bytes rise by a factor of 1.7 to 2.1, against a target of 1.5. Deletions pause for 3 intervals, or 5.8 if the actor's node is hit.
+In `reclaim_churn`, one of 300 nodes is always down, one paused and one cut off. The target is that stored bytes rise by a factor of
+at most 1.5 in 90 s. An object waits 2.5 rounds and the retention period, and rounds take 11 s instead of their interval of 5 s.
 
-A round could commit without a lagging log, and condemn the candidates that are older than the least `min_epoch` of its cut.
-That was not built. By estimate it saves 6 s of a delay of 48 s, and no pause, since each condemnation still waits for every log.
+| Design | Rounds | Factor, seeds 1 to 5 |
+|---|---|---|
+| **A round waits for every log** | 6 to 10 | 1.95, 2.21, 2.14, 1.66, 1.71 |
+| The seal's timeout omits the writer's delay, which the wait has covered | 7 to 10 | 2.23, 2.22, 1.75 (three seeds) |
+| A round commits without the logs that lag, and condemns what the round of its least `min_epoch` could | 10 to 13 | 1.89, 2.72, 1.85, 1.75, 2.17 |
+
+The last is `bench/alternatives/lagging-logs.patch`; its model passes with 32 million states. A prototype gave 1.37 on the first seed,
+which looked like a success, and 2.15 and 2.27 on the next two. The factor compares two instants, so it depends on the phase of the
+deletions. More rounds gain nothing, because each condemnation still needs an answer or a seal from every log.
+
+With 30 nodes, a tenth of which are failing, the factor is 2.0 after 150 s, 2.5 after 600 and 900 s, and 2.8 and 3.2 after 1,200 s.
+Without faults it is 1.13 after 1,200 s. It returns to 1.6 within 200 s after 1,000 s of faults; that remainder was not traced.
+
+## Rounds in a throttled bucket
+
+`throttled_collector` gives three nodes 35 writes a second. Deletes take about 30, the actor's node is at the floor of its write limit,
+and a round's sequential writes take 8 to 15 s. Letting the collector's writes overdraw the limiter, at 1/512 of the cost instead of
+1/32, raised the rounds in 120 s from 10-15 to 18-26. But the stored bytes ended at 0.8 to 3.4 times their start, against 1.1 to 2.6,
+and the longest pause in the deletions stayed at 5 to 7 intervals. It was reverted. The number of objects falls in every seed.
+
+## Memory in a large drop
+
+A round stops folding at 4 million changes, which should bound its memory. But in a drop of 5 million real blobs the actor's node grew
+from 168 to 759 MiB, against a target of 512. That was not profiled, and no second design was tried. One suspect is that the limit is
+tested only between checkpoints, so the large checkpoints of a drop overshoot it.

@@ -83,3 +83,22 @@ against 9.7, 12.8 and 4.9.
 The encoder takes 19 us for 10 files of 1 KiB, against 18 to 21 before. SHA-256 has 73% of its samples and the
 allocator 8%, so at most 5 us are left. Without store latency, a part of 1,000 files took 10 ms in the library,
 15 ms through HTTP and 25 ms through Python. No function of the node has more than 6% of the samples.
+
+## Small parts beside large ones on a limited link
+
+The target is a p99 of small parts within 1.2 times that of the reference workload. A segment gets an equal share of its node's
+link with each chunk in flight, so the four chunks of 32 MiB make its transfer five times as long.
+
+`deed bench --nodes 2 --duration 40 --warmup 8`, with `client_bytes_per_second` in `--faults`. Each row ran both workloads at the
+same time, at a load average of 75 to 120. The generator lagged by up to 40 ms at p99 with large parts, which the latencies include.
+
+| Link of a node | Parts/s | Chunk PUTs in flight | Small parts' p99: reference, `large_parts.json` | Large parts' p99 |
+|---|---|---|---|---|
+| 400 MiB/s | 600 | 192 | 157, 207 ms | 0.7 s |
+| 100 MiB/s | 300 | 192 | 150, 235 ms | 1.1 s |
+| 100 MiB/s | 600 | 192 | 190, 404 ms; 180, 882 ms | 1.7 s; 3.6 s |
+| 100 MiB/s | 600 | 2 | 166, 238 ms | 14.7 s |
+| 100 MiB/s | 600 | 1 | 177, 798 ms; only 360 parts/s commit | 86 s |
+
+A fixed limit protects the segments, but starves the large parts, so none was kept. A limit that follows the link's measured
+bandwidth-delay product was not built.

@@ -17,6 +17,7 @@ from measure_volume import create_client, measure_publishes, require_commit
 from deedstore import Client, Drop
 from local_cluster import LocalCluster
 from processes import JsonObject, NodeProcess
+from signed_request import send_signed_request
 
 NODE_COUNT = 6
 WRITER_COUNT = 12
@@ -98,23 +99,28 @@ def find_actor(cluster: LocalCluster) -> NodeProcess:
                 return node
 
 
-def count_blobs(cluster: LocalCluster) -> int:
-    return int(cluster.get_store_statistics()["prefixes"]["pool/blobs/"]["object_count"])
+def count_deleted_blobs(cluster: LocalCluster) -> int:
+    return int(cluster.get_store_statistics()["prefixes"]["pool/blobs/"]["deleted_object_count"])
 
 
 def measure_drop(cluster: LocalCluster, blob_count: int) -> JsonObject:
     """Drops every table, and publishes through the actor's node until the blobs are deleted."""
     actor = find_actor(cluster)
     client = create_client(actor)
+    # The node that drops an unloaded table loads it, which is not memory of the collector.
+    other_client = create_client(next(node for node in cluster.nodes if node is not actor))
     before = [measure_publishes(client, f"before_{index}")["p99"] for index in range(3)]
     take_peak_mib(actor)
     resident_mib, cpu_s, start_time = take_peak_mib(actor), get_cpu_s(actor), time.monotonic()
     with ThreadPoolExecutor(NODE_COUNT) as pool:
-        drops = [[Drop(f"table_{index}")] for index in range(blob_count // BLOBS_PER_PART)]
-        for outcome in pool.map(client.commit, drops[:TABLE_COUNT]):
+        drops = [
+            [Drop(f"table_{index}", permanent=True)]
+            for index in range(blob_count // BLOBS_PER_PART)
+        ]
+        for outcome in pool.map(other_client.commit, drops[:TABLE_COUNT]):
             require_commit(outcome)
     during: list[float] = []
-    while count_blobs(cluster) > 0:
+    while count_deleted_blobs(cluster) < blob_count:
         during.append(measure_publishes(client, f"during_{len(during)}")["p99"])
     return {
         "time_s": round(time.monotonic() - start_time),
@@ -128,18 +134,16 @@ def measure_drop(cluster: LocalCluster, blob_count: int) -> JsonObject:
 
 def measure_orphans(cluster: LocalCluster) -> JsonObject:
     """Stores orphans evenly over the key space, and publishes until all are deleted."""
-    expected_count = count_blobs(cluster)
     for index in range(ORPHAN_COUNT):
         key = f"pool/blobs/{index:x}{os.urandom(32).hex()[1:]}/{0:012x}"
-        cluster.fetch_bytes(f"{cluster.description['endpoint']}/deed/{key}", "PUT", b"orphan")
+        send_signed_request(cluster.description["env"], "PUT", f"/deed/{key}", b"orphan")
     client = create_client(cluster.nodes[0])
     start_time, segment_count = time.monotonic(), get_counter(cluster, "log.segments")
     list_count = cluster.get_store_statistics()["requests"]["LIST"]
     times_s: list[float] = []
     while len(times_s) < ORPHAN_COUNT:
         measure_publishes(client, f"part_{time.monotonic_ns()}")
-        deleted_count = ORPHAN_COUNT - (count_blobs(cluster) - expected_count)
-        times_s += [time.monotonic() - start_time] * (deleted_count - len(times_s))
+        times_s += [time.monotonic() - start_time] * (count_deleted_blobs(cluster) - len(times_s))
     return {
         "median_s": round(statistics.median(times_s)),
         "max_s": round(times_s[-1]),
