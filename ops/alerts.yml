@@ -55,6 +55,42 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot refresh its store credentials"
+      - alert: DeedStoreAccessDenied
+        expr: >-
+          deed_store_access_denied == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store rejects the credentials of {{ $labels.instance }}"
+      - alert: DeedCertificateExpiring
+        expr: >-
+          deed_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a week"
+      - alert: DeedReloadFailed
+        expr: >-
+          increase(deed_api_failed_reloads_total[15m]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} kept its previous tokens, keys and certificate"
+      - alert: DeedRequestsDenied
+        expr: >-
+          rate(deed_api_denied_requests_total[5m])
+          + rate(deed_gateway_denied_requests_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps denying requests"
+      - alert: DeedGatewayErrors
+        expr: >-
+          rate(deed_gateway_server_errors_total[5m]) > 0.01 * rate(deed_gateway_requests_total[5m])
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of the gateway requests of {{ $labels.instance }} fail"
       - alert: DeedLeadersFenced
         expr: >-
           sum by (job) (increase(deed_node_leaders_fenced_total[15m])) > 20

@@ -203,6 +203,10 @@ class Admin {
   virtual Status ForgetZonalBucket(const std::string& bucket_name) = 0;
   virtual Result<ZonalStatus> GetZonalStatus() = 0;
 
+  // Replaces the key with which the nodes authenticate each other. A node adopts the new one at its
+  // next failed handshake, or else within 90 s, and then closes its connections to other nodes.
+  virtual Status RotatePeerSecret() = 0;
+
   // Return a JSON object that describes a stored object, without file bytes or the peer secret.
   // `key` is relative to the pool.
   virtual Result<std::string> InspectObject(const std::string& key) = 0;

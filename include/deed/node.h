@@ -86,6 +86,8 @@ struct NodeStatus {
   std::string store_error = {};  // Not empty while a store request keeps failing.
   AdmissionStatus admission = {};
   uint64_t cached_bytes = 0;  // The part of NodeOptions::cache_limit_bytes that is in use.
+  // True if the store has denied the node's newest read or its newest write.
+  bool is_store_access_denied = false;
 };
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.

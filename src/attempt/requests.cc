@@ -14,6 +14,12 @@ bool IsAnswer(StatusCode code) {
          code == StatusCode::kPreconditionFailed;
 }
 
+void RecordAuthorization(PoolAccess& pool, bool is_write, const Status& reply) {
+  if (IsAnswer(reply.code()) || reply.code() == StatusCode::kPermissionDenied) {
+    pool.controller->RecordAuthorization(is_write, reply);
+  }
+}
+
 }  // namespace
 
 Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
@@ -45,6 +51,7 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
   const TimePoint start_time = pool.runtime.GetTime();
   Result<GetReply> reply = co_await pool.store.Get(std::move(request), deadline);
   RecordReply(pool.controller->reads(), permit.cost(), reply.code());
+  RecordAuthorization(pool, /*is_write=*/false, reply.status());
   if (IsAnswer(reply.code())) {
     pool.controller->RecordReadLatency(pool.runtime.GetTime() - start_time,
                                        reply.ok() ? reply->body.size() : 0);
@@ -64,6 +71,7 @@ Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit 
   limiter.Refund(permit.cost() - cost);
   const TimePoint start_time = pool.runtime.GetTime();
   Result<VersionToken> reply = co_await pool.store.Put(std::move(request), deadline);
+  RecordAuthorization(pool, /*is_write=*/true, reply.status());
   if (is_key_idle) {
     RecordReply(limiter, cost, reply.code());
   }

@@ -1,6 +1,7 @@
 #include "attempt/store_controller.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/logging.h"
@@ -99,6 +100,15 @@ Status StoreController::ExplainReadError(const Status& error) const {
   return AddRepeatedError(error.code() == StatusCode::kUnavailable && reads_.IsLimited()
                               ? AddContext(reads_.MakeOverloadError(), error.message())
                               : error);
+}
+
+void StoreController::RecordAuthorization(bool is_write, const Status& reply) {
+  const bool is_denied = reply.code() == StatusCode::kPermissionDenied;
+  if (is_write) {
+    are_writes_denied_ = is_denied;
+  } else if (std::exchange(are_reads_denied_, is_denied) && !is_denied) {
+    are_writes_denied_ = false;  // The credentials have changed, and an idle node rarely writes.
+  }
 }
 
 std::vector<StoreLimit> StoreController::DescribeLimits() const {

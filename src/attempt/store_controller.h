@@ -77,6 +77,10 @@ class StoreController {
   // The same for a caller's read, whose timeout counts as kOverloaded while reads are limited.
   Status ExplainReadError(const Status& error) const;
 
+  // Notes whether the store accepts the credentials, from a reply that is an answer or a denial.
+  void RecordAuthorization(bool is_write, const Status& reply);
+  bool IsAccessDenied() const { return are_reads_denied_ || are_writes_denied_; }
+
   std::vector<StoreLimit> DescribeLimits() const;
 
  private:
@@ -100,6 +104,9 @@ class StoreController {
   TimePoint large_write_expiry_time_ = TimePoint::min();
 
   std::vector<std::weak_ptr<TransferProgress>> large_transfers_;
+
+  bool are_reads_denied_ = false;
+  bool are_writes_denied_ = false;
 
   std::string repeated_error_;
   TimePoint error_expiry_time_ = TimePoint::min();

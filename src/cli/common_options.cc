@@ -11,6 +11,7 @@
 #include "base/names.h"
 #include "cli/cluster_file.h"
 #include "cli/file_io.h"
+#include "server/access_policy.h"
 #include "store/store_config.h"
 
 namespace deed {
@@ -20,12 +21,7 @@ constexpr size_t kMaxTokenBytes = 4096;
 
 Result<std::string> ParseToken(std::string token, std::string_view source) {
   absl::StripAsciiWhitespace(&token);
-  if (token.empty() || token.size() > kMaxTokenBytes ||
-      !std::ranges::all_of(token, absl::ascii_isgraph)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the token in {} must be 1 to {} printable ASCII characters without spaces",
-                     source, kMaxTokenBytes);
-  }
+  DEED_RETURN_IF_ERROR(ValidateSecret(fmt::format("the token in {}", source), token));
   return token;
 }
 

@@ -76,29 +76,38 @@ void GatewayArguments::AddOptions(CLI::App& command) {
                    "Idle time after which a multipart upload is aborted; 0 for never");
 }
 
-Result<GatewayConfig> GatewayArguments::Resolve(const CommonOptions& options) const {
+Status GatewayArguments::AddKeys(const CommonOptions& options,
+                                 const std::optional<GatewayCredentials>& fallback,
+                                 AccessPolicy& policy) const {
   DEED_ASSIGN_OR_RETURN(const auto given, ReadCredentials(credentials_file));
   DEED_ASSIGN_OR_RETURN(const bool is_loopback, IsLoopbackAddress(listen_address));
-  if (!given && !is_loopback) {
+  if (!given && fallback && !is_loopback) {
     return MakeError(StatusCode::kInvalidArgument,
                      "--s3-listen {} is not loopback, so the gateway needs credentials: use "
-                     "--s3-credentials-file, or {} and {}",
+                     "--access-file, --s3-credentials-file, or {} and {}",
                      QuoteText(listen_address), kGatewayAccessKeyVariable, kGatewaySecretVariable);
   }
-  const GatewayCredentials credentials = given ? *given : GatewayCredentials::Generate();
+  if (const auto& credentials = given ? given : fallback) {
+    DEED_RETURN_IF_ERROR(
+        policy.AddGatewayKey(credentials->secret_access_key,
+                             AccessScope::CreateUnrestricted(credentials->access_key_id)));
+  }
   DEED_ASSIGN_OR_RETURN(const StoreOptions store, GetStoreOptions(options));
   DEED_ASSIGN_OR_RETURN(const StoreConfig store_config, ResolveStoreConfig(store));
-  if (credentials.secret_access_key == GetLongTermSecret(store_config.credentials)) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the gateway's secret access key is also the store's, with which a client "
-                     "could bypass the pool; choose another");
+  const std::string store_secret = GetLongTermSecret(store_config.credentials);
+  for (const auto& [id, key] : policy.gateway_keys()) {
+    if (key.secret == store_secret) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "the gateway's secret access key is also the store's, with which a client "
+                       "could bypass the pool; choose another for {}",
+                       QuoteText(id));
+    }
   }
-  return GatewayConfig{.options = {.http = {.listen_address = listen_address},
-                                   .protocol = {.domain = domain},
-                                   .access_key_id = credentials.access_key_id,
-                                   .secret_access_key = credentials.secret_access_key,
-                                   .upload_expiry = upload_expiry},
-                       .has_generated_credentials = !given};
+  return {};
+}
+
+bool GatewayArguments::LacksKey() const {
+  return credentials_file.empty() && ReadProcessEnvironment(kGatewayAccessKeyVariable).empty();
 }
 
 }  // namespace deed

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <optional>
 #include <string>
 
 #include "cli/common_options.h"
@@ -19,16 +20,15 @@ struct GatewayCredentials {
   std::string secret_access_key;
 };
 
-struct GatewayConfig {
-  GatewayOptions options;
-  bool has_generated_credentials = false;  // Nobody knows them until they are printed.
-};
-
 struct GatewayArguments {
   void AddOptions(CLI::App& command);
 
-  // Requires a `listen_address`.
-  Result<GatewayConfig> Resolve(const CommonOptions& options) const;
+  // Adds the key of the file or the environment to `policy`. Without one, adds `fallback` if it is
+  // set. Requires a `listen_address`.
+  Status AddKeys(const CommonOptions& options, const std::optional<GatewayCredentials>& fallback,
+                 AccessPolicy& policy) const;
+  // Returns true if neither a file nor the environment has a key.
+  bool LacksKey() const;
 
   std::string listen_address;  // Empty for no gateway.
   std::string credentials_file;

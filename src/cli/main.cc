@@ -19,6 +19,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddZonalCommands(program);
   deed::AddFsckCommands(program);
   deed::AddRepairCommand(program);
+  deed::AddSecretCommand(program);
   deed::AddBenchCommands(program);
   return program.Run(argc, argv);
 }

@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/gateway_arguments.h"
+#include "cli/node_credentials.h"
 #include "cli/node_settings.h"
 #include "runtime/termination_signals.h"
 #include "server/api_server.h"
@@ -24,27 +25,19 @@ struct NodeArguments {
   std::string peer_listen;
   std::string peer_advertise;
   std::string zone;
-  TlsFiles tls;
-  std::string read_token_file;
+  CredentialArguments credentials;
   GatewayArguments gateway;
   NodeSettings settings;
 };
 
-Result<ApiServerOptions> GetServerOptions(const CommonOptions& options,
-                                          const NodeArguments& arguments) {
-  ApiServerOptions server{.http = {.listen_address = arguments.listen_address}};
+Result<ApiServerOptions> GetServerOptions(const NodeArguments& arguments,
+                                          const NodeCredentials& credentials) {
+  ApiServerOptions server{.http = {.listen_address = arguments.listen_address},
+                          .access = credentials.access};
   // Leaves half of the node's buffer to publishes, whatever clients have staged.
   server.uploads.max_bytes = arguments.settings.buffer_limit_bytes / 2;
-  DEED_ASSIGN_OR_RETURN(server.token, GetToken(options));
-  if (!arguments.read_token_file.empty()) {
-    DEED_ASSIGN_OR_RETURN(server.read_token, ReadTokenFile(arguments.read_token_file));
-  }
-  if (arguments.tls.certificate_file.empty() != arguments.tls.key_file.empty()) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "--tls-certificate-file and --tls-key-file require each other");
-  }
-  if (!arguments.tls.key_file.empty()) {
-    server.http.tls = arguments.tls;
+  if (credentials.certificate) {
+    server.http.tls = arguments.credentials.tls;
   }
   DEED_RETURN_IF_ERROR(ValidateApiServerOptions(server));
   return server;
@@ -72,16 +65,30 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
   return opening.get();
 }
 
-// Adds the gateway's fields to the line that announces the node.
-Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayConfig& config,
-                                              Json& ready) {
-  DEED_ASSIGN_OR_RETURN(auto gateway, Gateway::Start(GetServerHost(node), config.options));
-  ready["s3_url"] = gateway->GetUrl();
-  if (config.has_generated_credentials) {
-    ready["s3_access_key_id"] = config.options.access_key_id;
-    ready["s3_secret_access_key"] = config.options.secret_access_key;
+Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayArguments& arguments,
+                                              const ApiServerOptions& api, Metrics& metrics) {
+  return Gateway::Start(GetServerHost(node),
+                        {.http = {.listen_address = arguments.listen_address, .tls = api.http.tls},
+                         .protocol = {.domain = arguments.domain},
+                         .access = api.access,
+                         .metrics = &metrics,
+                         .upload_expiry = arguments.upload_expiry});
+}
+
+// Changes nothing unless all files are valid. `gateway` may be null.
+void ApplyCredentials(const Result<NodeCredentials>& credentials, EventLoop& loop,
+                      ApiServer& server, Gateway* gateway) {
+  if (!credentials.ok()) {
+    GetLogger().error("cannot reload, so the previous credentials stay in use: {}",
+                      credentials.status().message());
+    loop.Invoke([&] { loop.Count<"api.failed_reloads">(); });
+    return;
   }
-  return gateway;
+  server.SetCredentials(credentials->access, credentials->certificate);
+  if (gateway != nullptr) {
+    gateway->SetCredentials(credentials->access, credentials->certificate);
+  }
+  loop.Invoke([&] { loop.Count<"api.reloads">(); });
 }
 
 // `gateway` may be null.
@@ -103,16 +110,18 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
                      "node requires --server-id, and takes no --node");
   }
   const TerminationSignals signals;
+  TerminationSignals::BlockReloadSignal();
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
-  DEED_ASSIGN_OR_RETURN(const ApiServerOptions server_options,
-                        GetServerOptions(options, arguments));
-  std::optional<GatewayConfig> gateway_config;
-  if (!arguments.gateway.listen_address.empty()) {
-    DEED_ASSIGN_OR_RETURN(gateway_config, arguments.gateway.Resolve(options));
-    gateway_config->options.http.tls = server_options.http.tls;
-  } else if (!arguments.gateway.credentials_file.empty()) {
-    return MakeError(StatusCode::kInvalidArgument, "--s3-credentials-file requires --s3-listen");
+  const bool has_gateway = !arguments.gateway.listen_address.empty();
+  std::optional<GatewayCredentials> generated_key;
+  if (has_gateway && arguments.gateway.LacksKey() && arguments.credentials.access_file.empty()) {
+    generated_key = GatewayCredentials::Generate();
   }
+  const auto load_credentials = [&] {
+    return arguments.credentials.Load(options, arguments.gateway, generated_key);
+  };
+  DEED_ASSIGN_OR_RETURN(const NodeCredentials credentials, load_credentials());
+  DEED_ASSIGN_OR_RETURN(const auto server_options, GetServerOptions(arguments, credentials));
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
   EventLoop& loop = GetServerHost(*node).loop;
   loop.Invoke([&] { loop.SetTransferThreadCount(arguments.settings.http_thread_count); });
@@ -123,12 +132,20 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
                 {"peer_address", status.peer_address},
                 {"pid", getpid()}};
   std::unique_ptr<Gateway> gateway;
-  if (gateway_config) {
-    DEED_ASSIGN_OR_RETURN(gateway, StartGateway(*node, *gateway_config, ready));
+  if (has_gateway) {
+    DEED_ASSIGN_OR_RETURN(
+        gateway, StartGateway(*node, arguments.gateway, server_options, server->GetMetrics()));
+    ready["s3_url"] = gateway->GetUrl();
+  }
+  if (generated_key) {  // Nobody knows it until it is printed.
+    ready["s3_access_key_id"] = generated_key->access_key_id;
+    ready["s3_secret_access_key"] = generated_key->secret_access_key;
   }
   PrintResult(options, ready, FormatJson(ready));
 
-  signals.Wait();
+  while (signals.WaitForReload()) {
+    ApplyCredentials(load_credentials(), loop, *server, gateway.get());
+  }
   signals.Unblock();
   DrainServers(*server, gateway.get(), arguments.settings.shutdown_delay);
   return ExitCode::kSuccess;  // The node's destructor hands over its namespaces.
@@ -150,12 +167,7 @@ void AddNodeCommand(Program& program) {
   AddTextOption(command, "--peer-advertise", arguments->peer_advertise, "HOST[:PORT]",
                 "Address that other nodes dial");
   AddTextOption(command, "--zone", arguments->zone, "NAME", "Availability zone of this machine");
-  AddTextOption(command, "--tls-certificate-file", arguments->tls.certificate_file, "FILE",
-                "PEM certificate chain; enables HTTPS");
-  command.add_option("--tls-key-file", arguments->tls.key_file, "Its unencrypted PEM key")
-      ->type_name("FILE");
-  AddTextOption(command, "--read-token-file", arguments->read_token_file, "FILE",
-                "API bearer token that permits only reads");
+  arguments->credentials.AddOptions(command);
   arguments->gateway.AddOptions(command);
   arguments->settings.AddOptions(command);
 }

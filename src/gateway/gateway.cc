@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <tuple>
+#include <utility>
 
 #include "base/errors.h"
 #include "gateway/pool_backend.h"
@@ -11,10 +12,7 @@ namespace deed {
 
 Result<std::unique_ptr<Gateway>> Gateway::Start(const ServerHost& host,
                                                 const GatewayOptions& options) {
-  if (options.access_key_id.empty() || options.secret_access_key.empty()) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the gateway needs access_key_id and secret_access_key");
-  }
+  DEED_CHECK(options.access != nullptr);
   std::unique_ptr<Gateway> gateway(new Gateway(host.loop));
   gateway->protocol_options_ = options.protocol;
   const auto start_on_loop = [&] {
@@ -27,6 +25,8 @@ Result<std::unique_ptr<Gateway>> Gateway::Start(const ServerHost& host,
   return gateway;
 }
 
+Gateway::Gateway(EventLoop& loop) : loop_(loop) {}
+
 Gateway::~Gateway() {
   loop_.Invoke([this] {
     http_server_.reset();
@@ -34,10 +34,28 @@ Gateway::~Gateway() {
   });
 }
 
+void Gateway::SetCredentials(PolicyPointer access,
+                             const std::optional<ServerCertificate>& certificate) {
+  loop_.Invoke([&] {
+    backend_->SetAccess(std::move(access));
+    if (certificate) {
+      http_server_->SetCertificate(*certificate);
+    }
+  });
+}
+
 Task<> Gateway::HandleExchange(HttpExchange& exchange) {
   const auto tracked_request = requests_.TrackRequest();
   if (!requests_.IsDraining()) {
-    co_return co_await ServeS3Request(*backend_, protocol_options_, exchange);
+    const TimePoint start_time = loop_.GetTime();
+    co_await ServeS3Request(*backend_, protocol_options_, exchange);
+    if (const std::string& method = exchange.GetRequest().method;
+        method == "GET" || method == "HEAD") {
+      loop_.RecordStage<"gateway.read">(loop_.GetTime() - start_time);
+    } else {
+      loop_.RecordStage<"gateway.write">(loop_.GetTime() - start_time);
+    }
+    co_return;
   }
   // A failure to send means that the client has disconnected.
   std::ignore = co_await exchange.Respond(MakeErrorResponse(

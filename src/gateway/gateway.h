@@ -10,15 +10,20 @@
 #include "library/server_host.h"
 #include "net/http_server.h"
 #include "s3_server/s3_server.h"
+#include "server/access_policy.h"
 #include "server/request_tracker.h"
 
 namespace deed {
 
+class Metrics;
+class PoolBackend;
+
 struct GatewayOptions {
   HttpServerOptions http;
   S3ServerOptions protocol;
-  std::string access_key_id;
-  std::string secret_access_key;
+  PolicyPointer access;
+  // Receives the latencies of PutObject and of resolves. It must outlive the gateway; may be null.
+  Metrics* metrics = nullptr;
   // Bounds each call to the node. It is below the 30 s after which many clients send a retry, so
   // that they learn of an unresolved write from a 503.
   std::chrono::milliseconds timeout = 25s;
@@ -37,18 +42,21 @@ class Gateway {
   // Returns http(s)://HOST:PORT with the bound port.
   std::string GetUrl() const { return http_server_->GetUrl(); }
 
+  // See ApiServer::SetCredentials.
+  void SetCredentials(PolicyPointer access, const std::optional<ServerCertificate>& certificate);
+
   // Answers new requests with 503 from now on, and waits for the running ones to end. Returns false
   // if `timeout` passes first.
   bool Drain(std::chrono::milliseconds timeout) { return requests_.Drain(timeout); }
 
  private:
-  explicit Gateway(EventLoop& loop) : loop_(loop) {}
+  explicit Gateway(EventLoop& loop);
 
   Task<> HandleExchange(HttpExchange& exchange);
 
   EventLoop& loop_;
   S3ServerOptions protocol_options_;
-  std::unique_ptr<S3Backend> backend_;
+  std::unique_ptr<PoolBackend> backend_;
   std::optional<UploadExpirer> upload_expirer_;
   RequestTracker requests_;
   std::unique_ptr<HttpServer> http_server_;

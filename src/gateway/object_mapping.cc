@@ -9,12 +9,11 @@
 #include "deed/limits.h"
 #include "runtime/hash.h"
 #include "s3_server/s3_call.h"
+#include "server/access_policy.h"
 
 namespace deed {
 namespace {
 
-constexpr std::string_view kUploadNamespaceSuffix = "/s3-uploads";
-constexpr std::string_view kMarkerNamespaceSuffix = "/s3-writes";
 static_assert(kMarkerNamespaceSuffix.size() <= kUploadNamespaceSuffix.size());
 constexpr size_t kMaxBucketNameBytes = kMaxNamespaceBytes - kUploadNamespaceSuffix.size();
 constexpr size_t kEtagDigestBytes = 6;

@@ -3,14 +3,49 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/logging.h"
 #include "base/names.h"
 #include "gateway/write_markers.h"
+#include "server/metrics.h"
 
 namespace deed {
 
 std::optional<std::string> PoolBackend::FindSecretKey(std::string_view access_key_id) {
-  return access_key_id == options_.access_key_id ? std::optional(options_.secret_access_key)
-                                                 : std::nullopt;
+  const AccessPolicy::GatewayKey* key = options_.access->FindGatewayKey(access_key_id);
+  return key != nullptr ? std::optional(key->secret) : std::nullopt;
+}
+
+// A reload may have removed the key since the request was authenticated.
+Status PoolBackend::CheckAccess(const S3Request& request, const std::string& bucket,
+                                bool is_write) {
+  const AccessPolicy::GatewayKey* key = options_.access->FindGatewayKey(request.access_key_id);
+  const Status status =
+      key != nullptr ? key->scope->Check(is_write ? Permission::kWrite : Permission::kRead, bucket)
+                     : Status(StatusCode::kPermissionDenied, "the access key was revoked");
+  return status.ok() ? status : MakeS3Error(S3ErrorCode::kAccessDenied, status.message());
+}
+
+void PoolBackend::RecordResult(const HttpRequestHead& head, const Status& status) {
+  Runtime& runtime = service_.runtime();
+  runtime.Count<"gateway.requests">();
+  if (status.ok()) {
+    return;
+  }
+  const S3ErrorDescription error = DescribeS3Error(status);
+  if (error.error == S3ErrorCode::kResetConnection) {
+    runtime.Count<"gateway.interrupted_responses">();
+  } else if (error.http_status == 403) {
+    runtime.Count<"gateway.denied_requests">();
+    // The target is omitted, because the query of a presigned URL is a credential.
+    if (denial_warnings_.ShouldLog(runtime.GetTime())) {
+      GetLogger().warn("denied a {} request to the gateway with {}: {}", head.method, error.code,
+                       error.message);
+    }
+  } else if (error.http_status >= 500 && error.error != S3ErrorCode::kNotImplemented) {
+    runtime.Count<"gateway.server_errors">();
+  } else {
+    runtime.Count<"gateway.client_errors">();
+  }
 }
 
 Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
@@ -32,7 +67,9 @@ Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request
   std::vector<S3BucketInfo> buckets;
   buckets.reserve(names.size());
   for (const std::string& name : names) {
-    buckets.push_back({name});
+    if (CheckAccess(request, name, /*is_write=*/false).ok()) {
+      buckets.push_back({name});
+    }
   }
   co_return buckets;
 }
@@ -75,9 +112,13 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
                              .upload = std::move(part.upload),
                              .overwrite = !condition.requires_absence,
                              .attributes = EncodeMetadata(metadata)});
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await CommitObjectWrite(GetClient(request), std::move(mutations)));
-  co_return DescribeWrite(request, outcome);
+  const Result<Outcome> outcome =
+      co_await CommitObjectWrite(GetClient(request), std::move(mutations));
+  if (options_.metrics != nullptr) {
+    options_.metrics->RecordPublish(service_.runtime().GetTime() - request.arrival_time);
+  }
+  DEED_CO_RETURN_IF_ERROR(outcome.status());
+  co_return DescribeWrite(request, *outcome);
 }
 
 // Readers of columnar files request many ranges of one object. So the data of the version that the
@@ -99,8 +140,12 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
     stream = open_stream(guess);
     stream->ReadAhead();
   }
-  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part,
-                           co_await GetClient(request).Resolve(request.bucket, request.key));
+  const TimePoint start_time = service_.runtime().GetTime();
+  Result<SharedPart> resolved = co_await GetClient(request).Resolve(request.bucket, request.key);
+  if (options_.metrics != nullptr) {
+    options_.metrics->RecordResolve(service_.runtime().GetTime() - start_time);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const SharedPart part, std::move(resolved));
   if (part->files.size() != 1) {
     co_return MakeS3Error(S3ErrorCode::kInvalidRequest,
                           "part {} has {} files, and an object has one; use the native API",

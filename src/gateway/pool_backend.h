@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/log_throttle.h"
 #include "gateway/gateway.h"
 #include "gateway/object_mapping.h"
 #include "gateway/object_streams.h"
@@ -20,8 +21,12 @@ class PoolBackend final : public S3Backend {
   PoolBackend(NodeService& service, GatewayOptions options)
       : service_(service), pool_id_(service.GetStatus().pool_id), options_(std::move(options)) {}
 
+  void SetAccess(PolicyPointer access) { options_.access = std::move(access); }
+
   std::optional<std::string> FindSecretKey(std::string_view access_key_id) override;
   Status CheckBucket(const std::string& bucket) override { return CheckBucketName(bucket); }
+  Status CheckAccess(const S3Request& request, const std::string& bucket, bool is_write) override;
+  void RecordResult(const HttpRequestHead& head, const Status& status) override;
   Task<Status> AdmitRequest(const S3Request& request) override;
 
   Task<Result<std::vector<S3BucketInfo>>> ListBuckets(const S3Request& request) override;
@@ -72,7 +77,8 @@ class PoolBackend final : public S3Backend {
 
   NodeService& service_;
   const std::string pool_id_;
-  const GatewayOptions options_;
+  GatewayOptions options_;
+  LogThrottle denial_warnings_;
   RetryTable retries_;
 };
 

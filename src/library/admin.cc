@@ -10,6 +10,7 @@
 #include "library/object_inspection.h"
 #include "library/option_checks.h"
 #include "node/node_components.h"
+#include "pool/pool_setup.h"
 #include "zonal/zonal_config.h"
 
 namespace deed {
@@ -79,6 +80,13 @@ class PoolAdmin final : public Admin {
     });
   }
   Result<ZonalStatus> GetZonalStatus() override { return Call(ReadZonalStatus); }
+
+  Status RotatePeerSecret() override {
+    DEED_ASSIGN_OR_RETURN(const auto writer, OpenNode(options_, NodeMode::kTransient));
+    return writer->RunBlocking([&](LibraryComponents& node) {
+      return RotateSecret(node.pool, GetDeadlineAfter(options_.open_timeout));
+    });
+  }
 
   Result<std::string> InspectObject(const std::string& key) override {
     // A store that normalizes paths would let ".." leave the pool.

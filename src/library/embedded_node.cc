@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kCloseTimeout = 5s;
+constexpr Duration kSecretReadTimeout = 10s;
 // Rounds, and the polling for their epochs, cost store requests even on an idle node.
 constexpr std::chrono::milliseconds kMinCollectorInterval = 100ms;
 
@@ -46,6 +47,14 @@ Result<std::string> GetPeerListenAddress(const NodeOptions& options) {
 BlockCacheOptions GetCacheOptions(const NodeOptions& options) {
   return {options.cache_limit_bytes,
           std::min<Duration>(options.collector.retention, BlockCacheOptions().max_age)};
+}
+
+// A pool that has replaced this one at its location has its own secret, which must not be adopted.
+Task<Result<std::string>> ReadOwnSecret(PoolAccess& pool) {
+  const TimePoint deadline = pool.runtime.GetTime() + kSecretReadTimeout;
+  DEED_CO_ASSIGN_OR_RETURN(std::string secret, co_await ReadSecret(pool, deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await CheckPoolExists(pool, deadline));
+  co_return secret;
 }
 
 }  // namespace
@@ -94,10 +103,11 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
   DEED_CO_ASSIGN_OR_RETURN(OpenedPool opened, co_await OpenPool(node.pool, options, deadline));
   if (options.mode != NodeMode::kReadOnly) {
     DEED_CO_ASSIGN_OR_RETURN(options.peer_listen, GetPeerListenAddress(options));
-    DEED_CO_ASSIGN_OR_RETURN(
-        node.transport, CreateTlsPeerTransport(*loop_, {.listen_address = options.peer_listen,
-                                                        .advertise_address = options.peer_advertise,
-                                                        .secret = std::move(opened.peer_secret)}));
+    const TlsPeerOptions peer_options{.listen_address = options.peer_listen,
+                                      .advertise_address = options.peer_advertise,
+                                      .secret = std::move(opened.peer_secret),
+                                      .read_secret = [&node] { return ReadOwnSecret(node.pool); }};
+    DEED_CO_ASSIGN_OR_RETURN(node.transport, CreateTlsPeerTransport(*loop_, peer_options));
   }
   node.core = std::make_unique<NodeCore>(node.pool, node.transport.get(), opened.settings, options);
   if (options.mode != NodeMode::kReadOnly) {

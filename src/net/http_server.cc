@@ -24,6 +24,11 @@ class ListeningHttpServer : public HttpServer {
  public:
   const std::string& GetAddress() const override { return address_; }
   std::string GetUrl() const override { return (options_.tls ? "https://" : "http://") + address_; }
+  const std::optional<ServerCertificate>& certificate() const override { return certificate_; }
+  void SetCertificate(ServerCertificate certificate) override {
+    DEED_CHECK(certificate_.has_value());
+    certificate_ = std::move(certificate);
+  }
 
  protected:
   ListeningHttpServer(HttpServerOptions options, Handler handler)
@@ -33,7 +38,7 @@ class ListeningHttpServer : public HttpServer {
 
   Result<Listener> BindListener(EventLoop& loop) {
     if (options_.tls) {
-      DEED_ASSIGN_OR_RETURN(tls_context_, CreateServerContext(*options_.tls));
+      DEED_ASSIGN_OR_RETURN(certificate_, LoadServerCertificate(*options_.tls));
     }
     DEED_ASSIGN_OR_RETURN(Listener listener, Listener::Bind(loop, options_.listen_address));
     address_ = FormatHostPort(listener.GetAddress());
@@ -44,9 +49,10 @@ class ListeningHttpServer : public HttpServer {
     Stream stream(loop, std::move(socket));
     stream.SetIdleTimeout(options_.idle_timeout);
     ClientRegistry::Connection connection(clients, stream);
-    if (tls_context_ != nullptr) {
-      const std::optional<Status> handshake = co_await RunWithDeadline(
-          loop, RunServerHandshake(stream, tls_context_), loop.GetTime() + kHandshakeTimeout);
+    if (certificate_) {
+      const std::optional<Status> handshake =
+          co_await RunWithDeadline(loop, RunServerHandshake(stream, certificate_->context),
+                                   loop.GetTime() + kHandshakeTimeout);
       if (!handshake || !handshake->ok()) {
         co_return;
       }
@@ -57,7 +63,7 @@ class ListeningHttpServer : public HttpServer {
  private:
   HttpServerOptions options_;
   Handler handler_;
-  TlsContext tls_context_;  // Null for plain HTTP.
+  std::optional<ServerCertificate> certificate_;
   std::string address_;
 };
 
@@ -192,8 +198,6 @@ Result<std::unique_ptr<HttpServer>> HttpServer::StartOnLoop(EventLoop& loop,
   DEED_RETURN_IF_ERROR(server->Listen());
   return std::unique_ptr<HttpServer>(std::move(server));
 }
-
-Status ValidateTlsFiles(const TlsFiles& files) { return CreateServerContext(files).status(); }
 
 Result<bool> IsLoopbackAddress(const std::string& listen_address) {
   DEED_ASSIGN_OR_RETURN(const HostPort address, ParseHostPort(listen_address));

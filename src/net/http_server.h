@@ -12,6 +12,8 @@
 #include "runtime/event_loop.h"
 #include "runtime/task.h"
 
+struct ssl_ctx_st;
+
 namespace deed {
 
 class ClientRegistry;
@@ -53,14 +55,19 @@ class HttpExchange {
   virtual Task<> WaitForDisconnect(TimePoint deadline) = 0;
 };
 
-// Paths of PEM files, which are read once, when the server starts.
+// Paths of PEM files.
 struct TlsFiles {
   std::string certificate_file;  // The server's certificate, then any intermediates.
   std::string key_file;
 };
 
+struct ServerCertificate {
+  std::shared_ptr<ssl_ctx_st> context;
+  uint64_t expiry_time_ms = 0;  // Of the server's own certificate.
+};
+
 // Fails unless both files load and the key belongs to the certificate.
-Status ValidateTlsFiles(const TlsFiles& files);
+Result<ServerCertificate> LoadServerCertificate(const TlsFiles& files);
 
 struct HttpServerOptions {
   std::string listen_address = "127.0.0.1:0";  // HOST:PORT; port 0 selects a free port.
@@ -96,6 +103,11 @@ class HttpServer {
 
   // Returns http(s)://HOST:PORT.
   virtual std::string GetUrl() const = 0;
+
+  // Unset for plain HTTP.
+  virtual const std::optional<ServerCertificate>& certificate() const = 0;
+  // Applies to new connections of an HTTPS server from StartOnLoop. Call it on that loop.
+  virtual void SetCertificate(ServerCertificate certificate) = 0;
 };
 
 // Returns true if the host of HOST:PORT resolves to loopback addresses only.

@@ -4,7 +4,10 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <ctime>
 #include <system_error>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -41,7 +44,7 @@ Result<TlsContext> CreateVerifyingContext(const std::string& ca_file) {
   return context;
 }
 
-Result<TlsContext> CreateServerContext(const TlsFiles& files) {
+Result<ServerCertificate> LoadServerCertificate(const TlsFiles& files) {
   TlsContext context = CreateTlsContext();
   ERR_clear_error();
   // OpenSSL's default would prompt on the terminal for the password of an encrypted key.
@@ -53,7 +56,12 @@ Result<TlsContext> CreateServerContext(const TlsFiles& files) {
       SSL_CTX_check_private_key(context.get()) != 1) {
     return MakeLoadError("the certificate's unencrypted PEM key", files.key_file);
   }
-  return context;
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get())), &expiry) != 1) {
+    return MakeLoadError("the certificate's expiry time", files.certificate_file);
+  }
+  return ServerCertificate{std::move(context),
+                           static_cast<uint64_t>(std::max<time_t>(timegm(&expiry), 0)) * 1000};
 }
 
 Task<Status> RunClientHandshake(Stream& stream, TlsContext context, std::string host,

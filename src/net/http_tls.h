@@ -14,8 +14,6 @@ namespace deed {
 // An empty `ca_file` selects the system's trust anchors.
 Result<TlsContext> CreateVerifyingContext(const std::string& ca_file);
 
-Result<TlsContext> CreateServerContext(const TlsFiles& files);
-
 using TlsSession = std::shared_ptr<SSL_SESSION>;
 
 // Verifies that the server's certificate names `host`, or resumes a `session` with that host.

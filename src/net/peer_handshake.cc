@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/errors.h"
 #include "runtime/combinators.h"
@@ -69,8 +70,17 @@ void SetSocketOptions(const Socket& socket) {
 
 }  // namespace
 
-PeerHandshake::PeerHandshake(EventLoop& loop, const std::string& secret)
-    : loop_(loop), context_(CreateTlsContext()) {
+PeerHandshake::PeerHandshake(EventLoop& loop, const std::string& secret) : loop_(loop) {
+  SetSecret(secret);
+}
+
+void PeerHandshake::SetSecret(const std::string& secret) {
+  const std::string previous = std::exchange(secret_, secret);
+  if (secret == previous) {
+    return;
+  }
+  loop_.Count<"net.peer_secret_changes">(previous.empty() ? 0 : 1);
+  context_ = CreateTlsContext();
   SSL_CTX* context = context_.get();
   DEED_CHECK(SSL_CTX_set_ex_data(context, GetSecretIndex(), new std::string(secret)) == 1);
   DEED_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
@@ -80,6 +90,17 @@ PeerHandshake::PeerHandshake(EventLoop& loop, const std::string& secret)
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_psk_use_session_callback(context, OfferPsk);
   SSL_CTX_set_psk_find_session_callback(context, FindPsk);
+  secret_replaced_.NotifyAll();
+}
+
+Task<Status> PeerHandshake::RunWhileSecretIsCurrent(Task<Status> connection) {
+  co_return (co_await secret_replaced_.RunUntilNotified(std::move(connection)))
+      .value_or(Status(StatusCode::kUnavailable, "the pool's secret was replaced"));
+}
+
+Task<> PeerHandshake::WaitForFailure(TimePoint deadline) {
+  co_await failure_occurred_.WaitUntil([this] { return has_failed_; }, deadline);
+  has_failed_ = false;
 }
 
 Task<Status> PeerHandshake::Run(Stream& stream, TlsRole role) {
@@ -98,6 +119,8 @@ Task<Status> PeerHandshake::Run(Stream& stream, TlsRole role) {
     co_return Status();
   }
   loop_.Count<"net.peer_handshake_failed">();
+  has_failed_ = true;
+  failure_occurred_.NotifyAll();
   co_return MakeError(StatusCode::kUnavailable, "handshake with the pool's secret failed: {}",
                       status.ok() ? "the peer did not use it" : status.message());
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "net/stream.h"
+#include "runtime/condition.h"
 
 namespace deed {
 
@@ -24,9 +25,21 @@ class PeerHandshake {
   // Sets the socket options of a peer connection and authenticates it, within a timeout.
   Task<Status> Run(Stream& stream, TlsRole role);
 
+  // Does nothing for the current secret.
+  void SetSecret(const std::string& secret);
+  // Returns the result of `connection`, which includes its handshake. Cancels it when the secret is
+  // replaced, so that no connection outlives the secret that authenticated it.
+  Task<Status> RunWhileSecretIsCurrent(Task<Status> connection);
+  // Waits until a handshake has failed since the previous call, or `deadline` passes.
+  Task<> WaitForFailure(TimePoint deadline);
+
  private:
   EventLoop& loop_;
+  std::string secret_;
   TlsContext context_;
+  Condition secret_replaced_;
+  bool has_failed_ = false;
+  Condition failure_occurred_;
 };
 
 }  // namespace deed

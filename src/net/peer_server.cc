@@ -1,5 +1,9 @@
 #include "net/peer_server.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <tuple>
+
 #include "base/errors.h"
 #include "runtime/combinators.h"
 #include "runtime/file_limit.h"
@@ -60,18 +64,23 @@ Task<> PeerServer::AcceptConnections(Listener listener) {
 }
 
 Task<> PeerServer::ServeConnection(Socket socket) {
+  std::ignore = co_await handshake_.RunWhileSecretIsCurrent(ServeRequests(std::move(socket)));
+}
+
+Task<Status> PeerServer::ServeRequests(Socket socket) {
+  absl::Cleanup end_handshake = [this] {
+    --running_handshake_count_;
+    handshake_ended_.NotifyAll();
+  };
   Stream stream(loop_, std::move(socket));
-  const Status handshake = co_await handshake_.Run(stream, TlsRole::kServer);
-  --running_handshake_count_;
-  handshake_ended_.NotifyAll();
-  if (!handshake.ok()) {
-    co_return;
-  }
+  DEED_CO_RETURN_IF_ERROR(co_await handshake_.Run(stream, TlsRole::kServer));
+  std::move(end_handshake).Invoke();
   const auto connection = std::make_shared<Connection>();
   TaskScope scope(loop_);
   scope.Spawn(SetFuture(connection->writer.Run(stream), connection->close_reason));
   scope.Spawn(SetFuture(ReadRequests(stream, connection), connection->close_reason));
   co_await connection->close_reason.Wait();
+  co_return Status();
 }
 
 Task<Status> PeerServer::ReadRequests(Stream& stream, std::weak_ptr<Connection> connection) {

@@ -20,7 +20,8 @@ namespace deed {
 // use and destroy the server on the thread of `loop`.
 class PeerServer {
  public:
-  PeerServer(EventLoop& loop, const std::string& secret) : loop_(loop), handshake_(loop, secret) {}
+  // `handshake` must outlive the server.
+  PeerServer(EventLoop& loop, PeerHandshake& handshake) : loop_(loop), handshake_(handshake) {}
 
   struct BoundAddress {
     HostPort address;
@@ -41,10 +42,11 @@ class PeerServer {
 
   Task<> AcceptConnections(Listener listener);
   Task<> ServeConnection(Socket socket);
+  Task<Status> ServeRequests(Socket socket);
   Task<Status> ReadRequests(Stream& stream, std::weak_ptr<Connection> connection);
 
   EventLoop& loop_;
-  PeerHandshake handshake_;
+  PeerHandshake& handshake_;
   size_t running_handshake_count_ = 0;
   Condition handshake_ended_;
   // Apart from the connections, because a handler outlives a closed connection.

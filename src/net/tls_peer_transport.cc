@@ -13,6 +13,10 @@
 namespace deed {
 namespace {
 
+constexpr Duration kSecretCheckInterval = 60s;  // The mean.
+// Anyone who reaches the port can make a handshake fail.
+constexpr Duration kMinSecretCheckInterval = 1s;
+
 // The calls of one outgoing connection. They share it, because they may outlive the transport.
 struct OutgoingCalls {
   void FailAll(const Status& error) const {
@@ -63,7 +67,7 @@ Result<std::string> GetAdvertiseAddress(const std::string& option,
 class TlsPeerTransport final : public PeerTransport {
  public:
   TlsPeerTransport(EventLoop& loop, const std::string& secret)
-      : loop_(loop), handshake_(loop, secret), server_(loop, secret), connections_(loop) {}
+      : loop_(loop), handshake_(loop, secret), server_(loop, handshake_), connections_(loop) {}
 
   ~TlsPeerTransport() override {
     server_.Close();  // Handlers may have calls in flight.
@@ -76,6 +80,9 @@ class TlsPeerTransport final : public PeerTransport {
     DEED_ASSIGN_OR_RETURN(const PeerServer::BoundAddress bound,
                           server_.Listen(options.listen_address));
     DEED_ASSIGN_OR_RETURN(address_, GetAdvertiseAddress(options.advertise_address, bound));
+    if (options.read_secret) {
+      connections_.Spawn(TrackSecret(options.read_secret));
+    }
     return {};
   }
 
@@ -92,6 +99,18 @@ class TlsPeerTransport final : public PeerTransport {
   }
 
  private:
+  // A node that has a new secret closes its connections. Its peers then fail a handshake and read
+  // the secret too, so a rotation spreads within a few store round trips.
+  Task<> TrackSecret(std::function<Task<Result<std::string>>()> read_secret) {
+    while (true) {
+      co_await handshake_.WaitForFailure(loop_.GetTime() + loop_.AddJitter(kSecretCheckInterval));
+      if (const Result<std::string> secret = co_await read_secret(); secret.ok()) {
+        handshake_.SetSecret(*secret);
+      }
+      co_await Sleep(loop_, kMinSecretCheckInterval);
+    }
+  }
+
   Task<Result<Cord>> SendRequest(const std::string& address, Cord request, TimePoint deadline) {
     if (request.size() > kMaxPeerMessageBytes) {
       co_return MakeError(StatusCode::kTooLarge, "request exceeds {} bytes", kMaxPeerMessageBytes);
@@ -124,7 +143,8 @@ class TlsPeerTransport final : public PeerTransport {
   }
 
   Task<> RunConnection(std::string address, std::shared_ptr<OutgoingCalls> calls) {
-    const Status error = co_await ExchangeMessages(address, *calls);
+    const Status error =
+        co_await handshake_.RunWhileSecretIsCurrent(ExchangeMessages(address, *calls));
     calls_by_address_.erase(address);
     calls->FailAll(error);
   }

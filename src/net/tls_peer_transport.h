@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -13,6 +14,9 @@ struct TlsPeerOptions {
   std::string listen_address;     // See NodeOptions::peer_listen.
   std::string advertise_address;  // See NodeOptions::peer_advertise.
   std::string secret;             // The pool's 32-byte pre-shared key.
+  // Returns the current key. If it is set, the transport calls it after a failed handshake and
+  // about once a minute, and closes all connections if the key has changed.
+  std::function<Task<Result<std::string>>()> read_secret = nullptr;
 };
 
 // Returns a transport that multiplexes calls over one TLS 1.3 connection per peer. Both sides

@@ -300,6 +300,7 @@ NodeStatus NodeCore::GetStatus() const {
   status.stop_reason = node.pool.guard->status().message();
   status.store_limits = node.pool.controller->DescribeLimits();
   status.store_error = node.pool.controller->GetRepeatedError();
+  status.is_store_access_denied = node.pool.controller->IsAccessDenied();
   status.admission = components_->admission.GetStatus();
   status.oldest_pending_operation_age_ms =
       node.pending_operations.GetMaxAge(node.runtime.GetTime()) / 1ms;

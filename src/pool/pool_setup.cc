@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "attempt/reader.h"
+#include "attempt/replacement.h"
 #include "attempt/resolver.h"
 #include "base/errors.h"
 #include "base/logging.h"
@@ -170,6 +171,14 @@ Task<Result<std::string>> ReadSecret(PoolAccess& pool, TimePoint deadline) {
                         kPeerSecretKey);
   }
   co_return stored->secret();
+}
+
+Task<Status> RotateSecret(PoolAccess& pool, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<VersionToken> token,
+                           co_await ReadVersionToken(pool, kPeerSecretKey, deadline));
+  co_return co_await ReplaceObject(
+      pool, kPeerSecretKey, token,
+      {ObjectKind::kPeerSecret, GenerateSecret(pool.runtime).SerializeAsString()}, deadline);
 }
 
 Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline) {

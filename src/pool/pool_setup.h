@@ -28,4 +28,7 @@ pb::PeerSecret GenerateSecret(Runtime& runtime);
 // Fails with kCorrupt if `secret` is damaged or missing.
 Task<Result<std::string>> ReadSecret(PoolAccess& pool, TimePoint deadline);
 
+// Returns once this or a concurrent call has replaced the `secret` that existed at its start.
+Task<Status> RotateSecret(PoolAccess& pool, TimePoint deadline);
+
 }  // namespace deed

@@ -147,7 +147,7 @@ Task<Status> RepairWriteOnceObjects(RepairContext& context) {
   };
   if (context.fsck.survey.is_secret_damaged) {
     DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
-        kPeerSecretKey, "create a new secret; restart the running nodes, which have the old one",
+        kPeerSecretKey, "create a new secret, which running nodes adopt by themselves",
         ReplaceSecret(context.pool, context.GetDeadline())));
   }
   for (const ZonalDamage& damage : context.fsck.survey.zonal_damages) {

@@ -22,6 +22,23 @@ class TerminationSignals {
     sigwait(&signals_, &signal_number);
   }
 
+  // Makes SIGHUP arrive only through WaitForReload. Call it before any other thread starts.
+  static void BlockReloadSignal() {
+    sigset_t reload{};
+    sigemptyset(&reload);
+    sigaddset(&reload, SIGHUP);
+    pthread_sigmask(SIG_BLOCK, &reload, nullptr);
+  }
+
+  // Like Wait, but also ends at SIGHUP, for which it returns true.
+  bool WaitForReload() const {
+    sigset_t signals = signals_;
+    sigaddset(&signals, SIGHUP);
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    return signal_number == SIGHUP;
+  }
+
   // Returns true if a signal arrives within `timeout`, which is below one second.
   bool WaitFor(std::chrono::nanoseconds timeout) const {
     const timespec interval{.tv_sec = 0, .tv_nsec = timeout.count()};

@@ -169,7 +169,8 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
   if (!AreSecretsEqual(key.SignRequest(authorization.timestamp, canonical_request),
                        authorization.signature)) {
     return MakeS3Error(S3ErrorCode::kSignatureDoesNotMatch,
-                       "the signature does not match the request and the secret access key");
+                       "the signature does not match the request and the secret access key of {}",
+                       QuoteText(access_key_id));
   }
   return RequestSignature{access_key_id,
                           key,

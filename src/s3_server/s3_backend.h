@@ -152,6 +152,14 @@ class S3Backend {
 
   // Runs before any other method receives `bucket`, also as the source of a copy.
   virtual Status CheckBucket(const std::string& /*bucket*/) { return {}; }
+  // Follows each CheckBucket. Fails unless the request's key may read, or change, `bucket`.
+  virtual Status CheckAccess(const S3Request& /*request*/, const std::string& /*bucket*/,
+                             bool /*is_write*/) {
+    return {};
+  }
+
+  // Receives the result of each request, also of one that was not authenticated.
+  virtual void RecordResult(const HttpRequestHead& /*head*/, const Status& /*status*/) {}
 
   // Runs after the authentication, before the body is read. An error rejects the request.
   virtual Task<Status> AdmitRequest(const S3Request& /*request*/) { co_return Status(); }

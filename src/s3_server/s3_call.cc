@@ -120,6 +120,7 @@ Result<S3CopySource> S3Call::ParseCopySource() const {
       absl::StrSplit(absl::StripPrefix(path, "/"), absl::MaxSplits('/', 1));
   DEED_RETURN_IF_ERROR(ValidateObjectKey(fields.second, "the key of x-amz-copy-source"));
   DEED_RETURN_IF_ERROR(backend.CheckBucket(fields.first));
+  DEED_RETURN_IF_ERROR(backend.CheckAccess(request, fields.first, /*is_write=*/false));
   return S3CopySource{fields.first, fields.second,
                       if_match == "*" ? std::nullopt : if_match.transform(UnquoteEtag)};
 }

@@ -52,6 +52,8 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
   request.key = std::move(resource.key);
   if (!request.bucket.empty() || !request.key.empty()) {
     DEED_RETURN_IF_ERROR(backend.CheckBucket(request.bucket));
+    const bool is_write = head.method != "GET" && head.method != "HEAD";
+    DEED_RETURN_IF_ERROR(backend.CheckAccess(request, request.bucket, is_write));
   }
   if (!request.key.empty()) {
     DEED_RETURN_IF_ERROR(ValidateObjectKey(request.key));
@@ -92,6 +94,7 @@ S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& he
 
 Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpExchange& exchange) {
   const Status status = co_await DispatchRequest(backend, options, exchange);
+  backend.RecordResult(exchange.GetRequest(), status);
   if (status.ok()) {
     co_return;
   }

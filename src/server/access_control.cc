@@ -1,24 +1,63 @@
 #include "server/access_control.h"
 
 #include <absl/strings/match.h>
-#include <openssl/crypto.h>
+
+#include <variant>
 
 #include "base/errors.h"
 #include "base/names.h"
 #include "net/url.h"
-#include "runtime/hash.h"
 
 namespace deed {
-bool HasBearerToken(const HttpHeaders& headers, std::string_view token) {
+namespace {
+
+// It has no generic overload, so a new kind of mutation does not compile without its check.
+struct MutationChecker {
+  Status operator()(const Put& put) const { return CheckWrite(put.namespace_name); }
+  Status operator()(const Remove& remove) const { return CheckWrite(remove.namespace_name); }
+  Status operator()(const Drop& drop) const { return CheckWrite(drop.namespace_name); }
+  // It locks the part, and its namespace may keep the receipt.
+  Status operator()(const Require& require) const { return CheckWrite(require.namespace_name); }
+  Status operator()(const Rename& rename) const { return CheckBoth(Permission::kWrite, rename); }
+  Status operator()(const Concatenate& join) const { return CheckBoth(Permission::kWrite, join); }
+  Status operator()(const Clone& clone) const { return CheckBoth(Permission::kRead, clone); }
+  Status operator()(const Snapshot& copy) const { return CheckBoth(Permission::kRead, copy); }
+
+  Status CheckWrite(const std::string& name) const { return scope.Check(Permission::kWrite, name); }
+
+  Status CheckBoth(Permission source_permission, const auto& mutation) const {
+    DEED_RETURN_IF_ERROR(scope.Check(source_permission, mutation.namespace_name));
+    return CheckWrite(mutation.to_namespace.empty() ? mutation.namespace_name
+                                                    : mutation.to_namespace);
+  }
+
+  const AccessScope& scope;
+};
+
+}  // namespace
+
+std::string_view GetBearerToken(const HttpHeaders& headers) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view value = FindHeader(headers, "Authorization").value_or("");
-  if (token.empty() || !absl::StartsWithIgnoreCase(ToAbslView(value), ToAbslView(kScheme))) {
-    return false;
+  return absl::StartsWithIgnoreCase(ToAbslView(value), ToAbslView(kScheme))
+             ? value.substr(kScheme.size())
+             : "";
+}
+
+Status CheckMutations(const AccessScope& scope, const std::vector<Mutation>& mutations) {
+  for (const Mutation& mutation : mutations) {
+    DEED_RETURN_IF_ERROR(std::visit(MutationChecker{scope}, mutation));
   }
-  // Digests have equal lengths, so the comparison does not reveal the token's.
-  const auto expected = ComputeSha256(token);
-  const auto actual = ComputeSha256(value.substr(kScheme.size()));
-  return CRYPTO_memcmp(expected.data(), actual.data(), expected.size()) == 0;
+  return {};
+}
+
+void RedactOutcome(const AccessScope& scope, Outcome& outcome) {
+  std::erase_if(outcome.parts, [&](const BoundName& part) {
+    return !scope.Permits(Permission::kRead, part.namespace_name);
+  });
+  if (outcome.kind == OutcomeKind::kRefused && !scope.Permits(Permission::kRead, "")) {
+    outcome.message = GetReasonName(outcome.reason);  // The text may name any part.
+  }
 }
 
 Status CheckLocalClient(const HttpHeaders& headers) {

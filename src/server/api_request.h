@@ -14,6 +14,7 @@
 #include "net/http_server.h"
 #include "net/url.h"
 #include "runtime/offload.h"
+#include "server/access_policy.h"
 #include "server/json.h"
 #include "server/json_encoding.h"
 #include "server/metrics.h"
@@ -33,6 +34,8 @@ struct ApiContext {
   ClientRegistry& clients;
   UploadRegistry uploads;
   Metrics metrics;
+  PolicyPointer access;
+  std::optional<uint64_t> certificate_expiry_time_ms;  // Unset without TLS.
   RequestTracker requests;
   std::atomic<bool> is_unready = false;  // See ApiServer::ReportUnready.
 };
@@ -70,6 +73,8 @@ struct ApiRequest {
   // For the JSON of the request or of the response.
   MemoryReservation memory{exchange.GetMemoryAccount()};
   RequestTarget target;
+  // The router checks the path against it. A handler checks the namespaces that a body names.
+  ScopePointer scope;
   // The variable segments of the path. `name` is that of a part, an upload or an operation.
   std::string namespace_name;
   std::string name;
@@ -77,7 +82,6 @@ struct ApiRequest {
   std::chrono::milliseconds timeout = kDefaultTimeout;
   // Set for a mutation.
   std::optional<OperationId> operation_id;
-  bool has_read_only_token = false;
   // Once it is set, an error can only reset the connection.
   bool is_response_started = false;
 };

@@ -1,7 +1,10 @@
 #include "server/api_server.h"
 
+#include <functional>
 #include <tuple>
+#include <utility>
 
+#include "base/logging.h"
 #include "base/names.h"
 #include "server/access_control.h"
 #include "server/api_request.h"
@@ -12,39 +15,54 @@ namespace deed {
 
 Status ValidateApiServerOptions(const ApiServerOptions& options) {
   DEED_ASSIGN_OR_RETURN(const bool is_loopback, IsLoopbackAddress(options.http.listen_address));
-  if (!is_loopback && options.token.empty() && options.read_token.empty()) {
+  if (!is_loopback && !options.access->requires_token()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "listen address {} is not loopback, so the API needs a bearer token: use "
-                     "--token-file or DEED_TOKEN",
+                     "--token-file or DEED_TOKEN, or --access-file",
                      QuoteText(options.http.listen_address));
   }
-  if (!options.token.empty() && options.token == options.read_token) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "the read-only token must differ from the read-write token");
-  }
-  return options.http.tls ? ValidateTlsFiles(*options.http.tls) : Status();
+  return options.http.tls ? LoadServerCertificate(*options.http.tls).status() : Status();
 }
 
 Result<std::unique_ptr<ApiServer>> ApiServer::Start(const ServerHost& host,
                                                     const ApiServerOptions& options) {
   DEED_RETURN_IF_ERROR(ValidateApiServerOptions(options));
-  std::unique_ptr<ApiServer> server(new ApiServer(host.loop, options));
-  const auto start_on_loop = [&] {
+  std::unique_ptr<ApiServer> server(new ApiServer(host.loop));
+  const auto start_on_loop = [&]() -> Status {
     server->context_ = std::make_unique<ApiContext>(host, options.uploads);
-    return HttpServer::StartOnLoop(host.loop, host.clients, options.http,
-                                   std::bind_front(&ApiServer::HandleExchange, server.get()));
+    server->context_->access = options.access;
+    DEED_ASSIGN_OR_RETURN(
+        server->http_server_,
+        HttpServer::StartOnLoop(host.loop, host.clients, options.http,
+                                std::bind_front(&ApiServer::HandleExchange, server.get())));
+    if (const auto& certificate = server->http_server_->certificate()) {
+      server->context_->certificate_expiry_time_ms = certificate->expiry_time_ms;
+    }
+    return Status();
   };
-  DEED_ASSIGN_OR_RETURN(server->http_server_, host.loop.Invoke(start_on_loop));
+  DEED_RETURN_IF_ERROR(host.loop.Invoke(start_on_loop));
   return server;
 }
 
-ApiServer::ApiServer(EventLoop& loop, const ApiServerOptions& options)
-    : loop_(loop), token_(options.token), read_token_(options.read_token) {}
+ApiServer::ApiServer(EventLoop& loop) : loop_(loop) {}
 
 ApiServer::~ApiServer() {
   loop_.Invoke([this] {
     http_server_.reset();
     context_.reset();
+  });
+}
+
+Metrics& ApiServer::GetMetrics() { return context_->metrics; }
+
+void ApiServer::SetCredentials(PolicyPointer access,
+                               const std::optional<ServerCertificate>& certificate) {
+  loop_.Invoke([&] {
+    context_->access = std::move(access);
+    if (certificate) {
+      http_server_->SetCertificate(*certificate);
+      context_->certificate_expiry_time_ms = certificate->expiry_time_ms;
+    }
   });
 }
 
@@ -61,29 +79,45 @@ Task<> ApiServer::HandleExchange(HttpExchange& exchange) {
   const Status status = co_await AdmitRequest(request);
   if (!status.ok() && !request.is_response_started) {
     // A failure to send means that the client has disconnected.
-    std::ignore = co_await request.RespondWithError(status, GetHttpStatus(status.code()));
+    std::ignore = co_await (status.GetDetail<ScopeViolation>() != nullptr
+                                ? DenyRequest(request, status, 403)
+                                : request.RespondWithError(status, GetHttpStatus(status.code())));
   }
 }
 
 Task<Status> ApiServer::AdmitRequest(ApiRequest& request) {
   const HttpRequestHead& head = request.exchange.GetRequest();
-  const bool is_health_check = head.target == "/healthz";  // Load balancers send no token.
-  if (token_.empty() && read_token_.empty()) {
+  if (!context_->access->requires_token()) {
     if (const Status access = CheckLocalClient(head.headers); !access.ok()) {
-      co_return co_await request.RespondWithError(access, 403);
+      co_return co_await DenyRequest(request, access, 403);
     }
-  } else if (HasBearerToken(head.headers, read_token_)) {
-    request.has_read_only_token = true;
-  } else if (!is_health_check && !HasBearerToken(head.headers, token_)) {
-    co_return co_await request.RespondWithError(
+    request.scope = local_scope_;
+  } else if (head.target == "/healthz") {  // Load balancers send no token.
+    request.scope = std::make_shared<AccessScope>();
+  } else {
+    request.scope = context_->access->FindToken(GetBearerToken(head.headers));
+  }
+  if (request.scope == nullptr) {
+    co_return co_await DenyRequest(
+        request,
         {StatusCode::kPermissionDenied,
          "the bearer token in the Authorization header is missing or wrong"},
-        401, {{"WWW-Authenticate", "Bearer"}});
+        401);
   }
   if (context_->requests.IsDraining()) {
     co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
   }
   co_return co_await RouteRequest(request);
+}
+
+Task<Status> ApiServer::DenyRequest(ApiRequest& request, const Status& error, int http_status) {
+  loop_.Count<"api.denied_requests">();
+  if (denial_warnings_.ShouldLog(loop_.GetTime())) {
+    GetLogger().warn("denied a request to the API: {}", error.message());
+  }
+  co_return co_await request.RespondWithError(
+      error, http_status,
+      http_status == 401 ? HttpHeaders{{"WWW-Authenticate", "Bearer"}} : HttpHeaders());
 }
 
 }  // namespace deed

@@ -4,21 +4,22 @@
 #include <memory>
 #include <string>
 
+#include "base/log_throttle.h"
 #include "library/server_host.h"
 #include "net/http_server.h"
+#include "server/access_policy.h"
 #include "server/upload_registry.h"
 
 namespace deed {
 
+class Metrics;
 struct ApiContext;
 struct ApiRequest;
 
 struct ApiServerOptions {
   HttpServerOptions http;
-  // Bearer tokens, which differ. If either is set, every request must carry one. One is required
-  // unless the listener is on loopback.
-  std::string token;
-  std::string read_token;  // Permits only GET and HEAD.
+  // It must require a token unless the listener is on loopback.
+  PolicyPointer access = std::make_shared<AccessPolicy>();
   UploadLimits uploads;
 };
 
@@ -37,6 +38,12 @@ class ApiServer {
   const std::string& GetAddress() const { return http_server_->GetAddress(); }
   std::string GetUrl() const { return http_server_->GetUrl(); }
 
+  // Lives as long as the server.
+  Metrics& GetMetrics();
+
+  // Applies `access` to new requests, and `certificate`, if it is set, to new connections.
+  void SetCredentials(PolicyPointer access, const std::optional<ServerCertificate>& certificate);
+
   // Answers /healthz with 503 from now on, and closes connections after a JSON response, so that
   // a load balancer moves their clients. All other requests are still served.
   void ReportUnready();
@@ -46,14 +53,16 @@ class ApiServer {
   bool Drain(std::chrono::milliseconds timeout);
 
  private:
-  ApiServer(EventLoop& loop, const ApiServerOptions& options);
+  explicit ApiServer(EventLoop& loop);
 
   Task<> HandleExchange(HttpExchange& exchange);
   Task<Status> AdmitRequest(ApiRequest& request);
+  Task<Status> DenyRequest(ApiRequest& request, const Status& error, int http_status);
 
   EventLoop& loop_;
-  std::string token_;
-  std::string read_token_;
+  const ScopePointer local_scope_ =
+      std::make_shared<AccessScope>(AccessScope::CreateUnrestricted("loopback"));
+  LogThrottle denial_warnings_;
   std::unique_ptr<ApiContext> context_;
   std::unique_ptr<HttpServer> http_server_;
 };

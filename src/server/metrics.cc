@@ -160,6 +160,8 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
       MakeStoreLimitGauge(status.store_limits),
       MakeGauge("deed_store_failing", "1 while a store request keeps failing",
                 status.store_error.empty() ? 0 : 1),
+      MakeGauge("deed_store_access_denied", "1 while the store rejects the node's credentials",
+                status.is_store_access_denied ? 1 : 0),
       MakeSecondsGauge("deed_queue_delay_seconds", "Time for which requests wait for the thread",
                        status.admission.queue_delay_ms),
       MakeGauge("deed_queued_requests", "Requests that wait for the thread or for credits",
@@ -186,6 +188,11 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
        {resolve_seconds_.Collect()}},
   };
   families[0].metric[0].label = {{"server_id", status.server_id}, {"pool_id", status.pool_id}};
+  if (gauges.certificate_expiry_time_ms) {
+    families.push_back(MakeSecondsGauge("deed_certificate_expiry_timestamp_seconds",
+                                        "End of the validity of the node's TLS certificate",
+                                        *gauges.certificate_expiry_time_ms));
+  }
   families.push_back(MakeStageFamily(stages));
   AppendCounters(status.counters, families);
   if (collector.ok()) {

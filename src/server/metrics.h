@@ -3,6 +3,7 @@
 #include <prometheus/histogram.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "deed/node.h"
@@ -14,6 +15,7 @@ struct ServerGauges {
   uint64_t active_request_count = 0;
   uint64_t staged_upload_count = 0;
   uint64_t body_bytes = 0;
+  std::optional<uint64_t> certificate_expiry_time_ms = {};
 };
 
 // The Prometheus metrics of one node. Thread-safe.

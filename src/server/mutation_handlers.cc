@@ -4,6 +4,7 @@
 #include "base/names.h"
 #include "deed/limits.h"
 #include "s3_server/object_headers.h"
+#include "server/access_control.h"
 #include "server/error_encoding.h"
 #include "server/handlers.h"
 #include "server/part_stager.h"
@@ -19,10 +20,12 @@ Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
 }
 
 Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations) {
+  DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.scope, mutations));
   // Without an id, the library can replace one that turns out to be below the horizon.
   const auto operation_id =
       request.FindHeader("Idempotency-Key") ? request.operation_id : std::nullopt;
-  return request.context.service.Commit({std::move(mutations), operation_id, request.timeout});
+  co_return co_await request.context.service.Commit(
+      {std::move(mutations), operation_id, request.timeout});
 }
 
 Task<Status> CommitAndRespond(ApiRequest& request, Mutation mutation) {
@@ -81,8 +84,8 @@ using OperationMethod = Task<Result<Outcome>> (NodeService::*)(OperationRequest)
 Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
   DEED_CO_ASSIGN_OR_RETURN(request.operation_id, OperationId::Parse(request.name));
   const OperationRequest operation{request.namespace_name, *request.operation_id, request.timeout};
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await (request.context.service.*method)(operation));
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await (request.context.service.*method)(operation));
+  RedactOutcome(*request.scope, outcome);
   co_return co_await RespondWithOutcome(request, outcome);
 }
 

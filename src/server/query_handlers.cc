@@ -3,6 +3,7 @@
 
 #include "deed/limits.h"
 #include "server/handlers.h"
+#include "server/scoped_listing.h"
 #include "server/stage_encoding.h"
 
 namespace deed {
@@ -36,9 +37,10 @@ Task<Status> HandleListParts(ApiRequest& request) {
 
 Task<Status> HandleListNamespaces(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(ListOptions options, ParseListOptions(request));
-  DEED_CO_ASSIGN_OR_RETURN(NamespacePage page,
-                           co_await request.context.service.ListNamespaces(
-                               std::move(options), request.memory, request.GetDeadline()));
+  DEED_CO_ASSIGN_OR_RETURN(
+      NamespacePage page,
+      co_await ListReadableNamespaces(request.context.service, *request.scope, std::move(options),
+                                      request.memory, request.GetDeadline()));
   const size_t entry_count = page.namespace_names.size();
   co_return co_await request.RespondWithEntries(std::make_shared<NamespacePage>(std::move(page)),
                                                 entry_count);
@@ -68,6 +70,13 @@ Task<Status> HandleHealth(ApiRequest& request) {
   if (!status.stop_reason.empty()) {
     co_return Status(StatusCode::kCorrupt, status.stop_reason);
   }
+  if (status.is_store_access_denied) {
+    co_return MakeError(StatusCode::kUnavailable, "the store rejects the node's credentials");
+  }
+  if (const auto expiry_time_ms = request.context.certificate_expiry_time_ms;
+      expiry_time_ms && *expiry_time_ms < request.GetLoop().GetWallTimeMs()) {
+    co_return MakeError(StatusCode::kUnavailable, "the node's TLS certificate has expired");
+  }
   if (!status.degraded_reason.empty()) {
     co_return MakeError(StatusCode::kUnavailable, "the node is degraded: {}",
                         status.degraded_reason);
@@ -82,7 +91,8 @@ Task<Status> HandleMetrics(ApiRequest& request) {
   const NodeStatus status = context.service.GetStatus();
   const ServerGauges gauges{.active_request_count = context.requests.GetActiveCount(),
                             .staged_upload_count = context.uploads.GetCount(),
-                            .body_bytes = context.clients.GetReservedBytes()};
+                            .body_bytes = context.clients.GetReservedBytes(),
+                            .certificate_expiry_time_ms = context.certificate_expiry_time_ms};
   co_return co_await request.Respond(
       {.headers = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
        .body =

@@ -19,6 +19,15 @@ constexpr uint64_t kMaxTimeoutMs = 3'600'000;
 
 using Names = std::vector<std::string_view>;
 
+// What the caller's scope must permit before the handler runs.
+enum class Access {
+  kRead,   // The path's namespace, or all if it has none. A handler checks a target.
+  kWrite,  // The same.
+  kWriteAll,
+  kMonitor,
+  kCheckedByHandler,  // It checks each namespace that it uses or returns.
+};
+
 struct Route {
   std::string_view method;  // GET includes HEAD.
   // "{namespace}" and "{name}" match one segment, and "{path}" matches all that remain.
@@ -26,7 +35,10 @@ struct Route {
   Task<Status> (*handler)(ApiRequest&);
   RouteInputs inputs = {};
   bool has_operation_id = false;
-  bool is_read = method == "GET";  // The read-only token permits it.
+  bool is_read = method == "GET";
+  // The body of a mutation may name other namespaces than the path, so such a route is closed to
+  // limited scopes unless it states otherwise.
+  Access access = is_read ? Access::kRead : inputs.has_body ? Access::kWriteAll : Access::kWrite;
 };
 
 Names InNamespace(const Names& suffix) {
@@ -39,22 +51,43 @@ std::vector<Route> CreateRoutes() {
   const Names part = InNamespace({"parts", "{name}"});
   const Names operation = InNamespace({"operations", "{name}"});
   return {
-      {"PUT",
-       part,
-       HandlePublish,
-       {.parameters = {"overwrite"}, .headers = {"If-Match", "If-None-Match"}, .has_body = true},
-       true},
-      {"POST", {"v1", "transactions"}, HandleTransaction, {.has_body = true}, true},
+      {.method = "PUT",
+       .pattern = part,
+       .handler = HandlePublish,
+       .inputs = {.parameters = {"overwrite"},
+                  .headers = {"If-Match", "If-None-Match"},
+                  .has_body = true},
+       .has_operation_id = true,
+       .access = Access::kWrite},
+      {.method = "POST",
+       .pattern = {"v1", "transactions"},
+       .handler = HandleTransaction,
+       .inputs = {.has_body = true},
+       .has_operation_id = true,
+       .access = Access::kCheckedByHandler},
       {"DELETE", part, HandleRemove, {.headers = {"If-Match"}}, true},
       {"DELETE", InNamespace({}), HandleDrop, {}, true},
-      {"POST", InNamespace({"snapshots"}), HandleSnapshot, {.has_body = true}, true},
-      {"POST", InNamespace({"uploads"}), HandleCreateUpload, {.has_body = true}},
+      {.method = "POST",
+       .pattern = InNamespace({"snapshots"}),
+       .handler = HandleSnapshot,
+       .inputs = {.has_body = true},
+       .has_operation_id = true,
+       .access = Access::kRead},
+      {.method = "POST",
+       .pattern = InNamespace({"uploads"}),
+       .handler = HandleCreateUpload,
+       .inputs = {.has_body = true},
+       .access = Access::kWrite},
       {"DELETE", InNamespace({"uploads", "{name}"}), HandleDeleteUpload},
       {"POST", InNamespace({"views"}), HandleOpenView, {.parameters = {"lease_ms"}}},
       {"POST", InNamespace({"views", "{name}"}), HandleRenewView},
       {"DELETE", InNamespace({"views", "{name}"}), HandleReleaseView},
       {"GET", InNamespace({"views"}), HandleListViews},
-      {"POST", InNamespace({"restores"}), HandleRestore, {.has_body = true}},
+      {.method = "POST",
+       .pattern = InNamespace({"restores"}),
+       .handler = HandleRestore,
+       .inputs = {.has_body = true},
+       .access = Access::kRead},
       {"GET", operation, HandleWaitForOperation},
       {"DELETE", operation, HandleAbortOperation},
       {"GET", part, HandleResolve, {.parameters = {"version"}, .headers = {"If-Match"}}},
@@ -76,14 +109,27 @@ std::vector<Route> CreateRoutes() {
        HandleListParts,
        {.parameters = {"prefix", "start_after", "limit", "delimiter", "page_token", "revision"}}},
       {"GET", InNamespace({"changes"}), HandleReadChanges, {.parameters = {"after"}}},
-      {"GET",
-       {"v1", "namespaces"},
-       HandleListNamespaces,
-       {.parameters = {"prefix", "start_after", "limit"}}},
-      {"GET", {"v1", "status"}, HandleStatus},
-      {"GET", {"v1", "fleet"}, HandleFleet},
-      {"GET", {"healthz"}, HandleHealth},
-      {"GET", {"metrics"}, HandleMetrics},
+      {.method = "GET",
+       .pattern = {"v1", "namespaces"},
+       .handler = HandleListNamespaces,
+       .inputs = {.parameters = {"prefix", "start_after", "limit"}},
+       .access = Access::kCheckedByHandler},
+      {.method = "GET",
+       .pattern = {"v1", "status"},
+       .handler = HandleStatus,
+       .access = Access::kMonitor},
+      {.method = "GET",
+       .pattern = {"v1", "fleet"},
+       .handler = HandleFleet,
+       .access = Access::kMonitor},
+      {.method = "GET",
+       .pattern = {"healthz"},
+       .handler = HandleHealth,
+       .access = Access::kCheckedByHandler},
+      {.method = "GET",
+       .pattern = {"metrics"},
+       .handler = HandleMetrics,
+       .access = Access::kMonitor},
   };
 }
 
@@ -122,8 +168,29 @@ Status BindOperationId(ApiRequest& request) {
   return {};
 }
 
+Status CheckAccess(const Route& route, const ApiRequest& request) {
+  const AccessScope& scope = *request.scope;
+  switch (route.access) {
+    case Access::kRead:
+      return scope.Check(Permission::kRead, request.namespace_name);
+    case Access::kWrite:
+      return scope.Check(Permission::kWrite, request.namespace_name);
+    case Access::kWriteAll:
+      return scope.Check(Permission::kWrite, "");
+    case Access::kMonitor:
+      return scope.CheckMonitoring();
+    case Access::kCheckedByHandler:
+      break;
+  }
+  // A credential that can write nothing must not make the node parse a transaction.
+  return route.inputs.has_body && scope.write_prefixes.empty()
+             ? scope.Check(Permission::kWrite, request.namespace_name)
+             : Status();
+}
+
 Status BindArguments(const Route& route, ApiRequest& request) {
   DEED_RETURN_IF_ERROR(BindPath(route, request));
+  DEED_RETURN_IF_ERROR(CheckAccess(route, request));
   DEED_ASSIGN_OR_RETURN(
       const uint64_t timeout_ms,
       request.GetIntegerParameter("timeout_ms", kDefaultTimeout.count(), 0, kMaxTimeoutMs));
@@ -165,10 +232,6 @@ Task<Status> RouteRequest(ApiRequest& request) {
       continue;
     }
     if (route.method == method) {
-      if (request.has_read_only_token && !route.is_read) {
-        co_return co_await request.RespondWithError(
-            {StatusCode::kPermissionDenied, "the read-only token permits only reads"}, 403);
-      }
       DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
       DEED_CO_RETURN_IF_ERROR(co_await AdmitRequest(route, request));

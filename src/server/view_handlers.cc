@@ -46,6 +46,9 @@ Task<Status> HandleRestore(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(
       const Json body, co_await ReadJsonRequest(request.exchange, request.memory, request.timeout));
   DEED_CO_ASSIGN_OR_RETURN(RestoreRequest restore, DecodeRestore(request.namespace_name, body));
+  if (!restore.is_dry_run) {
+    DEED_CO_RETURN_IF_ERROR(request.scope->Check(Permission::kWrite, restore.to_namespace));
+  }
   restore.timeout = request.timeout;
   DEED_CO_ASSIGN_OR_RETURN(
       const RestoreProgress progress,

@@ -5,6 +5,7 @@ import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
+from access_fixtures import run_extra_node
 from harness import (
     REPOSITORY_ROOT,
     create_certificate,
@@ -24,12 +25,16 @@ def scrape_metrics(node):
     return {name: float(value) for name, value in samples}
 
 
-def test_alert_rules_are_valid_documented_and_use_existing_metrics(cluster):
+def test_alert_rules_are_valid_documented_and_use_existing_metrics(start_cluster, tmp_path):
     subprocess.run([PROMTOOL, "check", "rules", ALERT_RULES], check=True)
     subprocess.run(
         [PROMTOOL, "test", "rules", ALERT_RULES.with_name("alerts_test.yml")], check=True
     )
-    text = cluster.nodes[0].request("GET", "/metrics").expect(200).body
+    cluster = start_cluster(1, "--in-memory")
+    certificate, key = create_certificate(tmp_path, "node")
+    tls_options = ("--tls-certificate-file", certificate, "--tls-key-file", key)
+    with run_extra_node(cluster, tmp_path, "with-tls", *tls_options) as node:
+        text = node.request("GET", "/metrics", ca_file=certificate).expect(200).body
     subprocess.run([PROMTOOL, "check", "metrics"], input=text, check=True)
     rules = ALERT_RULES.read_text()
     for name in re.findall(r"\bdeed_\w+(?:\{[^}]*\})?", rules):

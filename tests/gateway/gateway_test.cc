@@ -29,11 +29,14 @@ class GatewayTest : public S3Fixture {
   // Call it once. The memory limit is smaller than the objects of the tests.
   void StartGateway(std::chrono::milliseconds timeout = 5min,
                     std::chrono::milliseconds upload_expiry = GatewayOptions().upload_expiry) {
+    const auto access = std::make_shared<AccessPolicy>();
+    ASSERT_TRUE(access
+                    ->AddGatewayKey(credentials.secret_access_key,
+                                    AccessScope::CreateUnrestricted(credentials.access_key_id))
+                    .ok());
     gateway_ = GetValue(
-        Gateway::Start(GetServerHost(*node_), {.access_key_id = credentials.access_key_id,
-                                               .secret_access_key = credentials.secret_access_key,
-                                               .timeout = timeout,
-                                               .upload_expiry = upload_expiry}));
+        Gateway::Start(GetServerHost(*node_),
+                       {.access = access, .timeout = timeout, .upload_expiry = upload_expiry}));
     endpoint = gateway_->GetUrl();
   }
 

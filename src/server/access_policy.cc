@@ -1,0 +1,124 @@
+#include "server/access_policy.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxSecretBytes = 4096;
+
+// The prefix "b/" must not expose the unfinished uploads of bucket "b".
+std::string_view GetOwningNamespace(std::string_view name) {
+  for (const std::string_view suffix : {kUploadNamespaceSuffix, kMarkerNamespaceSuffix}) {
+    if (name.ends_with(suffix) && name.find('/') == name.size() - suffix.size()) {
+      return name.substr(0, name.size() - suffix.size());
+    }
+  }
+  return name;
+}
+
+bool MatchesAny(const std::vector<std::string>& prefixes, std::string_view name) {
+  return std::ranges::any_of(prefixes,
+                             [&](const std::string& prefix) { return name.starts_with(prefix); });
+}
+
+Status MakeViolation(const AccessScope& scope, std::string_view action) {
+  return MakeError(StatusCode::kPermissionDenied, "credential {} does not permit {}",
+                   QuoteText(scope.name), action)
+      .WithDetail(ScopeViolation());
+}
+
+}  // namespace
+
+bool AccessScope::Permits(Permission permission, std::string_view namespace_name) const {
+  const std::string_view owner = GetOwningNamespace(namespace_name);
+  return MatchesAny(write_prefixes, owner) ||
+         (permission == Permission::kRead && MatchesAny(read_prefixes, owner));
+}
+
+Status AccessScope::Check(Permission permission, std::string_view namespace_name) const {
+  if (Permits(permission, namespace_name)) {
+    return {};
+  }
+  return MakeViolation(
+      *this, fmt::format("{} {}", permission == Permission::kRead ? "reading" : "writing",
+                         namespace_name.empty() ? "all namespaces"
+                                                : "namespace " + QuoteText(namespace_name)));
+}
+
+Status AccessScope::CheckMonitoring() const {
+  return may_monitor || Permits(Permission::kRead, "") ? Status()
+                                                       : MakeViolation(*this, "monitoring");
+}
+
+std::vector<std::string> AccessScope::GetReadablePrefixes(std::string_view prefix) const {
+  if (MatchesAny(read_prefixes, prefix) || MatchesAny(write_prefixes, prefix)) {
+    return {std::string(prefix)};
+  }
+  std::vector<std::string> granted = read_prefixes;
+  granted.insert(granted.end(), write_prefixes.begin(), write_prefixes.end());
+  std::ranges::sort(granted);
+  std::vector<std::string> prefixes;
+  for (std::string& entry : granted) {
+    if (entry.starts_with(prefix) && (prefixes.empty() || !entry.starts_with(prefixes.back()))) {
+      prefixes.push_back(std::move(entry));
+    }
+  }
+  return prefixes;
+}
+
+Status AccessPolicy::AddToken(std::string_view token, AccessScope scope) {
+  DEED_RETURN_IF_ERROR(ValidateSecret("the secret of token " + QuoteText(scope.name), token));
+  const auto shared_scope = std::make_shared<const AccessScope>(std::move(scope));
+  const auto [entry, is_new] = scopes_by_digest_.emplace(ComputeSha256(token), shared_scope);
+  if (!is_new) {
+    return MakeError(StatusCode::kInvalidArgument, "token {} must differ from token {}",
+                     QuoteText(shared_scope->name), QuoteText(entry->second->name));
+  }
+  RequireToken();
+  return {};
+}
+
+Status AccessPolicy::AddGatewayKey(std::string secret, AccessScope scope) {
+  const std::string id = scope.name;
+  DEED_RETURN_IF_ERROR(ValidateSecret("the secret of gateway key " + QuoteText(id), secret));
+  if (!ValidateSecret("id", id).ok() || id.find_first_of("/,") != std::string::npos) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "access key id {} must be printable ASCII without spaces, '/' and ','",
+                     QuoteText(id));
+  }
+  GatewayKey key{std::move(secret), std::make_shared<const AccessScope>(std::move(scope))};
+  if (!gateway_keys_.emplace(id, std::move(key)).second) {
+    return MakeError(StatusCode::kInvalidArgument, "access key id {} is defined twice",
+                     QuoteText(id));
+  }
+  return {};
+}
+
+ScopePointer AccessPolicy::FindToken(std::string_view token) const {
+  const auto entry = scopes_by_digest_.find(ComputeSha256(token));
+  return entry == scopes_by_digest_.end() ? nullptr : entry->second;
+}
+
+const AccessPolicy::GatewayKey* AccessPolicy::FindGatewayKey(std::string_view access_key_id) const {
+  const auto entry = gateway_keys_.find(access_key_id);
+  return entry == gateway_keys_.end() ? nullptr : &entry->second;
+}
+
+Status ValidateSecret(std::string_view field, std::string_view secret) {
+  if (secret.empty() || secret.size() > kMaxSecretBytes ||
+      !std::ranges::all_of(secret, absl::ascii_isgraph)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} must be 1 to {} printable ASCII characters without spaces", field,
+                     kMaxSecretBytes);
+  }
+  return {};
+}
+
+}  // namespace deed

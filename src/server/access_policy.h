@@ -1,0 +1,79 @@
+// Who may call the HTTP API and the gateway, and on which namespaces. See docs/access.md.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "deed/status.h"
+#include "runtime/hash.h"
+
+namespace deed {
+
+// The gateway keeps its own state of bucket B in the namespaces B + suffix.
+inline constexpr std::string_view kUploadNamespaceSuffix = "/s3-uploads";
+inline constexpr std::string_view kMarkerNamespaceSuffix = "/s3-writes";
+
+enum class Permission { kRead, kWrite };
+
+// The detail of a kPermissionDenied that is about the caller, and not about the store.
+struct ScopeViolation {};
+
+// What one token or gateway key permits. The empty prefix matches every namespace.
+struct AccessScope {
+  static AccessScope CreateUnrestricted(std::string name) { return {std::move(name), {}, {""}}; }
+
+  // Permission to write includes reading. An empty `namespace_name` stands for all namespaces.
+  bool Permits(Permission permission, std::string_view namespace_name) const;
+  // The same with an error that has a ScopeViolation.
+  Status Check(Permission permission, std::string_view namespace_name) const;
+  // For the reports on a node or the pool, which name any namespace.
+  Status CheckMonitoring() const;
+
+  // Returns the sorted, disjoint prefixes of the readable namespaces that start with `prefix`.
+  std::vector<std::string> GetReadablePrefixes(std::string_view prefix) const;
+
+  std::string name;  // For messages; not a secret.
+  std::vector<std::string> read_prefixes = {};
+  std::vector<std::string> write_prefixes = {};
+  bool may_monitor = false;
+};
+
+using ScopePointer = std::shared_ptr<const AccessScope>;
+
+// Immutable once it is in use: a reload replaces the whole policy.
+class AccessPolicy {
+ public:
+  struct GatewayKey {
+    std::string secret;
+    ScopePointer scope;  // Its name is the access key id.
+  };
+
+  // Each fails for a duplicate or malformed credential. No message contains a secret.
+  Status AddToken(std::string_view token, AccessScope scope);
+  Status AddGatewayKey(std::string secret, AccessScope scope);
+  // Closes the API even if the policy has no token.
+  void RequireToken() { requires_token_ = true; }
+
+  // Each returns null for an unknown credential. Only digests of tokens are compared, so the time
+  // reveals nothing about them.
+  ScopePointer FindToken(std::string_view token) const;
+  const GatewayKey* FindGatewayKey(std::string_view access_key_id) const;
+
+  bool requires_token() const { return requires_token_; }
+  const auto& gateway_keys() const { return gateway_keys_; }
+
+ private:
+  bool requires_token_ = false;
+  std::map<Sha256Digest, ScopePointer> scopes_by_digest_;
+  std::map<std::string, GatewayKey, std::less<>> gateway_keys_;
+};
+
+using PolicyPointer = std::shared_ptr<const AccessPolicy>;
+
+// Requires 1 to 4,096 printable ASCII characters without spaces. The message names `field`.
+Status ValidateSecret(std::string_view field, std::string_view secret);
+
+}  // namespace deed
