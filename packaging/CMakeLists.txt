@@ -40,6 +40,7 @@ if(DEED_BUILD_PROGRAMS)
   install(FILES deedstore.service DESTINATION lib/systemd/system)
   install(FILES sysusers.conf RENAME deedstore.conf DESTINATION lib/sysusers.d)
   install(FILES ${PROJECT_SOURCE_DIR}/ops/deed.toml ${PROJECT_SOURCE_DIR}/ops/alerts.yml
+    ${PROJECT_SOURCE_DIR}/ops/dashboard.json
     DESTINATION ${CMAKE_INSTALL_DATADIR}/deedstore)
 endif()
 

@@ -61,6 +61,13 @@ struct AdmissionStatus {
   uint64_t queued_request_count = 0;  // Those that wait for the thread or for credits.
 };
 
+// The share of a namespace that one node leads.
+struct NamespaceUsage {
+  uint64_t part_count = 0;
+  uint64_t dropped_part_count = 0;  // Those that a drop has not released yet.
+  uint64_t size_bytes = 0;          // Of the files of both kinds, before deduplication.
+};
+
 struct NodeStatus {
   std::string server_id;
   std::string pool_id;
@@ -88,6 +95,7 @@ struct NodeStatus {
   uint64_t cached_bytes = 0;  // The part of NodeOptions::cache_limit_bytes that is in use.
   // True if the store has denied the node's newest read or its newest write.
   bool is_store_access_denied = false;
+  std::map<std::string, NamespaceUsage> usage_by_namespace = {};
 };
 
 // Receives consecutive pieces of a file. An error stops the read and becomes its result.

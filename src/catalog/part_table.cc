@@ -22,6 +22,10 @@ bool HasPrefix(const PartTable::Map::value_type& entry, std::string_view prefix)
   return std::string_view(entry.first).starts_with(prefix);
 }
 
+uint64_t GetContentBytes(const SerializedPart& part) {
+  return IsInternalName(part.name()) ? 0 : part.GetFields().content.size;
+}
+
 }  // namespace
 
 PartTable::Cursor::Cursor(const PartTable& table, bool includes_dropped)
@@ -58,6 +62,7 @@ Status PartTable::Insert(PartPointer part) {
   }
   const size_t size = part->bytes().size();
   const std::string_view name = part->name();
+  const uint64_t content_size = GetContentBytes(*part);
   const bool is_dropped = FindDropPosition(*part) != 0;
   if ((is_dropped ? map() : dropped_map()).contains(name) ||
       !GetUnsharedMap(is_dropped ? dropped_map_ : map_)
@@ -67,6 +72,8 @@ Status PartTable::Insert(PartPointer part) {
                      QuoteText(name));
   }
   serialized_bytes_ += size;
+  internal_count_ += IsInternalName(name) ? 1 : 0;
+  content_bytes_ += content_size;
   return {};
 }
 
@@ -80,6 +87,8 @@ PartPointer PartTable::Extract(std::string_view name) {
   parts.erase(entry);
   DEED_CHECK(serialized_bytes_ >= part->bytes().size());
   serialized_bytes_ -= part->bytes().size();
+  internal_count_ -= IsInternalName(part->name()) ? 1 : 0;
+  content_bytes_ -= GetContentBytes(*part);
   DEED_CHECK(!map().empty() || !dropped_map().empty() || serialized_bytes_ == 0);
   return part;
 }

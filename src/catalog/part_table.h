@@ -62,6 +62,9 @@ class PartTable {
   }
   bool has_drops() const { return drop_list_ != nullptr; }
   size_t serialized_bytes() const { return serialized_bytes_; }
+  // These two exclude the internal parts. The bytes are those of the bound and the dropped parts.
+  size_t GetVisibleCount() const { return map().size() - internal_count_; }
+  uint64_t content_bytes() const { return content_bytes_; }
 
  private:
   static const Map& GetEmptyMap();
@@ -72,6 +75,8 @@ class PartTable {
   std::shared_ptr<Map> dropped_map_;               // Null before the first drop.
   std::shared_ptr<const pb::DropList> drop_list_;  // Null if it is empty.
   size_t serialized_bytes_ = 0;
+  size_t internal_count_ = 0;
+  uint64_t content_bytes_ = 0;
 };
 
 }  // namespace deed

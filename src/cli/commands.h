@@ -18,6 +18,7 @@ void AddCollectorCommands(Program& program);
 void AddZonalCommands(Program& program);
 void AddFsckCommands(Program& program);
 void AddRepairCommand(Program& program);
+void AddUsageCommand(Program& program);
 void AddSecretCommand(Program& program);
 void AddBenchCommands(Program& program);
 

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddScanCommand(program);
   deed::AddImportCommand(program);
   deed::AddStatusCommands(program);
+  deed::AddUsageCommand(program);
   deed::AddCollectorCommands(program);
   deed::AddZonalCommands(program);
   deed::AddFsckCommands(program);

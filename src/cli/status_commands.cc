@@ -1,4 +1,5 @@
 // status and probe.
+#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -66,6 +67,39 @@ std::string FormatMemberTable(const Json& members) {
   return text;
 }
 
+std::string FormatBottlenecks(const Json& members) {
+  std::string text;
+  for (const Json& member : members) {
+    const std::string server_id = FormatValue(GetString(member, "server_id"));
+    if (const std::string reason = GetString(member, "degraded_reason"); !reason.empty()) {
+      text += fmt::format("degraded: {}: {}\n", server_id, FormatValue(reason));
+    }
+    for (const Json& limit : member.value("limits", Json::array())) {
+      text += fmt::format("limit: {}: {} at {} requests/s\n", server_id,
+                          FormatValue(GetString(limit, "resource")),
+                          FormatValue(limit.value("requests_per_second", Json())));
+    }
+  }
+  return text;
+}
+
+std::string FormatChanges(const Json& changes) {
+  constexpr size_t kMaxLineCount = 10;
+  const size_t omitted_count = changes.size() - std::min(changes.size(), kMaxLineCount);
+  std::string text =
+      omitted_count > 0 ? fmt::format("--json shows {} earlier changes\n", omitted_count) : "";
+  for (size_t index = omitted_count; index < changes.size(); ++index) {
+    const Json& change = changes[index];
+    const auto format_field = [&](const char* key) { return FormatValue(GetString(change, key)); };
+    const absl::Time time = absl::FromUnixMillis(change.value("time_ms", int64_t{0}));
+    text += fmt::format("{} {} of {} {}: {}\n",
+                        absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", time, absl::UTCTimeZone()),
+                        format_field("kind"), format_field("namespace"),
+                        format_field("description"), format_field("reason"));
+  }
+  return text;
+}
+
 // `deed gc status` has the details.
 std::string FormatCollector(Json collector) {
   const std::string blocker = GetString(collector, "blocker");
@@ -99,7 +133,8 @@ Result<ExitCode> PrintStatus(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(Json fleet, client->GetFleet());
   const Json pool = {{"pool_id", status["pool_id"]}};
   std::string text = FormatFields(pool) + FormatMemberTable(fleet["members"]) +
-                     FormatCollector(fleet["collector"]);
+                     FormatBottlenecks(fleet["members"]) + FormatCollector(fleet["collector"]) +
+                     FormatChanges(fleet.value("placement_changes", Json::array()));
   bool is_healthy = std::ranges::none_of(fleet["members"], IsUnhealthy);
   Json result = is_remote ? status : pool;
   result.update(fleet);

@@ -86,7 +86,8 @@ struct NodeComponents {
   OperationPreparer preparer{commit, reader, sharded_reader};
   Executor executor{runtime, own_log, retention, placement, preparer, outcomes, admission};
   PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,
-                           verifier, own_log,  epochs,      placement_service, executor};
+                           verifier, own_log,  epochs,      placement_service, executor,
+                           admission};
   Submitter submitter{pool,      settings, identity,   own_log,   epochs, holds,     peers,
                       directory, executor, references, admission, router, shard_maps};
 

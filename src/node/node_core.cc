@@ -311,6 +311,14 @@ NodeStatus NodeCore::GetStatus() const {
     status.log_id = session->log().ToString();
     for (const auto& [id, shard] : session->shards()) {
       status.led_namespaces.push_back(FormatShardName(id.namespace_name()));
+      if (!shard->is_partial()) {
+        const PartTable& parts = shard->state().part_table();
+        NamespaceUsage& usage =
+            status.usage_by_namespace[std::string(GetNamespaceOfShard(id.namespace_name()))];
+        usage.part_count += parts.GetVisibleCount();
+        usage.dropped_part_count += parts.dropped_map().size();
+        usage.size_bytes += parts.content_bytes();
+      }
     }
   }
   return status;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "catalog/queries.h"
+#include "format/shard_name.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -219,6 +220,10 @@ Task<bool> Balancer::MoveShard(PlannedMove move, TimePoint deadline) {
     co_return false;
   }
   runtime_.Count<"node.moves">();
+  dependencies_.policy.RecordChange(
+      {runtime_.GetWallTimeMs(), "move", FormatShardName(move.shard.namespace_name()),
+       fmt::format("from {} to {}", move.request.leader_address(), move.address),
+       std::string(move.reason)});
   dependencies_.directory.AddHint(move.shard, reply->route());
   dependencies_.traffic.Erase(move.shard);
   if (session != nullptr && session->Find(move.shard) != nullptr &&

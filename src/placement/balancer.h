@@ -20,7 +20,7 @@ class Balancer {
  public:
   struct Dependencies {
     Runtime& runtime;
-    const PlacementPolicy& policy;
+    PlacementPolicy& policy;
     HealthMonitor& health;
     MemberTable& members;
     TrafficMeter& traffic;
@@ -33,6 +33,8 @@ class Balancer {
   explicit Balancer(const Dependencies& dependencies) : dependencies_(dependencies) {}
 
   Task<> Run();
+
+  PlacementPolicy& policy() const { return dependencies_.policy; }
 
   // Gossips this server's record if it has changed significantly. With `is_exact`, any change of
   // its load or its number of shards is significant.

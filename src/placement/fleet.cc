@@ -24,6 +24,24 @@ LogState GetLogState(const Revision<pb::Head>& head) {
   return head.value.state() == pb::Head::FENCED ? LogState::kFenced : LogState::kRetired;
 }
 
+MemberReport DecodeReport(const pb::NodeReport& message, bool is_stalled) {
+  MemberReport report{.epoch = message.epoch(),
+                      .led_namespace_count = message.led_namespace_count(),
+                      .pending_operation_count = message.pending_operation_count(),
+                      .is_stalled = is_stalled,
+                      .is_leaving = message.is_leaving(),
+                      .is_degraded = message.is_degraded(),
+                      .degraded_reason = message.degraded_reason()};
+  for (const pb::NodeReport::Limit& limit : message.limits()) {
+    report.limits.push_back({limit.resource(), limit.requests_per_second()});
+  }
+  for (const pb::NodeReport::Change& change : message.changes()) {
+    report.changes.push_back({change.time_ms(), change.kind(), change.namespace_name(),
+                              change.description(), change.reason()});
+  }
+  return report;
+}
+
 }  // namespace
 
 // Returns nullopt unless the writer of `member`'s log answers.
@@ -35,12 +53,7 @@ Task<std::optional<MemberReport>> Fleet::RequestReport(const pb::Member& member,
   if (!reply.ok() || reply->report().log_id() != member.log_id()) {
     co_return std::nullopt;
   }
-  co_return MemberReport{.epoch = reply->report().epoch(),
-                         .led_namespace_count = reply->report().led_namespace_count(),
-                         .pending_operation_count = reply->report().pending_operation_count(),
-                         .is_stalled = reply->is_stalled(),
-                         .is_leaving = reply->report().is_leaving(),
-                         .is_degraded = reply->report().is_degraded()};
+  co_return DecodeReport(reply->report(), reply->is_stalled());
 }
 
 Task<Status> Fleet::DescribeMember(const pb::Member& member, MemberStatus& status,

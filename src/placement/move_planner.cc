@@ -89,11 +89,14 @@ std::vector<PlannedMove> MovePlanner::PlanImprovement(std::vector<LedShard> shar
       target = FindBusyLog(own_.zone(), shard.load);
     }
     if (target != nullptr) {
-      AddMove(shard, *target, target->record->capacity(), /*is_consolidation=*/true);
+      AddMove(shard, *target, target->record->capacity(),
+              is_far ? "its writers are in another zone" : "fewer logs cost fewer requests",
+              /*is_consolidation=*/true);
     } else if (Node* writer = FindSoleWriter(shard);
                writer != nullptr && (is_far || own_load - shard.load < tuning_.busy_load / 2) &&
                shard.tenure >= kReturnTenureFactor * tuning_.min_tenure) {
-      AddMove(shard, *writer, std::max<double>(writer->record->capacity(), shard.load * 1.25));
+      AddMove(shard, *writer, std::max<double>(writer->record->capacity(), shard.load * 1.25),
+              "that node is its only writer");
     }
   }
   return std::move(moves_);
@@ -109,7 +112,7 @@ void MovePlanner::PlanRelief(const std::vector<LedShard>& shards, double load) {
     }
     const double max_load = std::max<double>(target->record->capacity(), load / 2);
     if (shard.tenure >= tuning_.min_tenure && target->load + shard.load <= max_load) {
-      AddMove(shard, *target, max_load);
+      AddMove(shard, *target, max_load, "the leader was overloaded");
       load -= shard.load;
     }
   }
@@ -120,7 +123,7 @@ std::vector<PlannedMove> MovePlanner::PlanEvacuation(std::vector<LedShard> shard
   for (LedShard& shard : shards) {
     const double load = std::exchange(shard.load, std::max(shard.load, kMinEvacuationLoad));
     if (Node* target = FindNodeWithRoom(shard)) {
-      AddMove(shard, *target, std::nullopt);
+      AddMove(shard, *target, std::nullopt, "the leader was degraded or shutting down");
       moves_.back().request.set_load(load);
     }
   }
@@ -202,7 +205,7 @@ MovePlanner::Node* MovePlanner::FindSoleWriter(const LedShard& shard) {
 }
 
 void MovePlanner::AddMove(const LedShard& shard, Node& target, std::optional<double> max_load,
-                          bool is_consolidation) {
+                          std::string_view reason, bool is_consolidation) {
   target.load += shard.load;
   pb::Request::Move& request = moves_.emplace_back(shard.id, target.record->address()).request;
   request.set_load(shard.load);
@@ -210,6 +213,7 @@ void MovePlanner::AddMove(const LedShard& shard, Node& target, std::optional<dou
     request.set_max_load(*max_load);
   }
   request.set_is_consolidation(is_consolidation);
+  moves_.back().reason = reason;
 }
 
 }  // namespace deed

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "placement/member_table.h"
@@ -22,6 +23,7 @@ struct PlannedMove {
   ShardId shard;
   std::string address;
   pb::Request::Move request;
+  std::string_view reason = "a new shard needs a leader";  // A literal, for `deed status`.
 };
 
 // Decides where the shards of one leader should go, from its view of the members. It performs no
@@ -57,7 +59,7 @@ class MovePlanner {
   bool IsFarFromWriters(const LedShard& shard) const;
   void PlanRelief(const std::vector<LedShard>& shards, double load);
   void AddMove(const LedShard& shard, Node& target, std::optional<double> max_load,
-               bool is_consolidation = false);
+               std::string_view reason, bool is_consolidation = false);
 
   const PlacementTuning& tuning_;
   const MemberTable& members_;

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <utility>
 
+#include "deed/member_status.h"
 #include "placement/placement_tuning.h"
 #include "placement/traffic_meter.h"
 
@@ -19,6 +21,15 @@ class PlacementPolicy {
   // An empty `reason` means that the node is healthy.
   void SetDegradation(std::string reason) { degradation_ = std::move(reason); }
 
+  // For `deed status` only. Keeps the newest kMaxChangeCount.
+  void RecordChange(PlacementChange change) {
+    if (changes_.size() == kMaxChangeCount) {
+      changes_.pop_front();
+    }
+    changes_.push_back(std::move(change));
+  }
+  const std::deque<PlacementChange>& changes() const { return changes_; }
+
   // A draining node gives up its shards, and adopts one only if no other node does.
   bool is_draining() const { return is_leaving_ || !degradation_.empty(); }
   const std::string& degradation() const { return degradation_; }
@@ -27,10 +38,13 @@ class PlacementPolicy {
   const PlacementTuning& tuning() const { return tuning_; }
 
  private:
+  static constexpr size_t kMaxChangeCount = 100;
+
   const PlacementTuning tuning_;
   TrafficMeter traffic_;
   bool is_leaving_ = false;
   std::string degradation_;
+  std::deque<PlacementChange> changes_;
 };
 
 }  // namespace deed

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/names.h"
+#include "format/shard_name.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -216,6 +217,7 @@ Takeover::State Takeover::ReplaceLeader() {
 }
 
 Task<Result<Takeover::State>> Takeover::AskForRelease(TimePoint deadline) {
+  is_recovering_ = false;
   DEED_CO_ASSIGN_OR_RETURN(session_, co_await dependencies_.own_log.WaitForSession(deadline));
   DEED_CO_ASSIGN_OR_RETURN(const bool is_current, co_await LoadReplica(deadline));
   if (!is_current) {
@@ -239,6 +241,7 @@ Task<Result<Takeover::State>> Takeover::RecoverLog(TimePoint deadline) {
   if (IsBoundToOwnLog()) {
     co_return co_await RecoverOwnTerm(deadline);
   }
+  is_recovering_ = true;
   const TermKey term(shard_.namespace_name(), GetCurrentTerm(binding_.value).term());
   const std::shared_ptr<LogRecovery> recovery = dependencies_.recoveries.Join(
       {GetCurrentTerm(binding_.value).log_id()}, binding_.value.peer_address());
@@ -326,6 +329,7 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
     binding_ = loader_.binding();
   }
   const uint64_t term = GetCurrentTerm(binding_.value).term() + 1;
+  const std::string previous_address = binding_.value.peer_address();
   const auto add_term = [&](pb::Binding& binding) {
     if (GetCurrentTerm(binding).term() + 1 != term) {
       return false;
@@ -341,6 +345,12 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
   dependencies_.bindings.Add(shard_, binding_);
   if (binding_.is_own_write) {
     runtime_.Count<"node.terms_bound">();
+    if (is_recovering_) {
+      dependencies_.policy.RecordChange(
+          {runtime_.GetWallTimeMs(), "takeover", FormatShardName(shard_.namespace_name()),
+           fmt::format("from {} to {}", previous_address, own_address_),
+           "the leader had exited, stalled or stopped answering"});
+    }
     co_return co_await PromoteReplica(std::move(replica), term, deadline);
   }
   runtime_.Count<"node.binding_conflicts">();

@@ -22,7 +22,7 @@ class Takeover {
   struct Dependencies {
     PoolAccess& pool;
     const NodeIdentity& identity;
-    const PlacementPolicy& policy;
+    PlacementPolicy& policy;
     const MemberTable& members;
     OwnLog& own_log;
     PeerClient& peers;
@@ -106,6 +106,7 @@ class Takeover {
   Condition state_changed_;
   TimePoint deadline_;
   Status last_error_;
+  bool is_recovering_ = false;  // The latest try to end the term did not ask its leader.
   BindingRevision binding_;
   uint64_t loaded_term_ = 0;
   std::string suspect_address_;

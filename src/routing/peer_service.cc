@@ -23,7 +23,7 @@ PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const P
                          const PlacementPolicy& placement,
                          const PendingOperations& pending_operations, PeerVerifier& verifier,
                          OwnLog& own_log, EpochTracker& epochs, PlacementService& placement_service,
-                         Executor& executor)
+                         Executor& executor, AdmissionController& admission)
     : runtime_(pool.runtime),
       guard_(*pool.guard),
       store_controller_(*pool.controller),
@@ -36,7 +36,8 @@ PeerService::PeerService(PoolAccess& pool, const NodeIdentity& identity, const P
       own_log_(own_log),
       epochs_(epochs),
       placement_service_(placement_service),
-      executor_(executor) {}
+      executor_(executor),
+      admission_(admission) {}
 
 Task<Cord> PeerService::ServePeer(Cord bytes) {
   const TimePoint arrival_time = runtime_.GetTime();
@@ -135,6 +136,26 @@ pb::Reply PeerService::DescribeNode() const {
   report.set_pending_operation_count(pending_operations_.size());
   report.set_is_leaving(placement_.is_leaving());
   report.set_is_degraded(!placement_.degradation().empty());
+  report.set_degraded_reason(placement_.degradation());
+  const auto add_limit = [&](const std::string& resource, uint64_t requests_per_second) {
+    pb::NodeReport::Limit& limit = *report.add_limits();
+    limit.set_resource(resource);
+    limit.set_requests_per_second(requests_per_second);
+  };
+  if (const AdmissionStatus status = admission_.GetStatus(); !status.reason.empty()) {
+    add_limit(status.reason, status.requests_per_second);
+  }
+  for (const StoreLimit& limit : store_controller_.DescribeLimits()) {
+    add_limit("store_" + limit.kind, static_cast<uint64_t>(limit.requests_per_second));
+  }
+  for (const PlacementChange& change : placement_.changes()) {
+    pb::NodeReport::Change& encoded = *report.add_changes();
+    encoded.set_time_ms(change.time_ms);
+    encoded.set_kind(change.kind);
+    encoded.set_namespace_name(change.namespace_name);
+    encoded.set_description(change.description);
+    encoded.set_reason(change.reason);
+  }
   if (const SessionPointer session = own_log_.GetSession()) {
     report.set_log_id(session->log().value);
     report.set_led_namespace_count(session->shards().size());

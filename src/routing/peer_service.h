@@ -14,7 +14,8 @@ class PeerService {
   PeerService(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
               const PlacementPolicy& placement, const PendingOperations& pending_operations,
               PeerVerifier& verifier, OwnLog& own_log, EpochTracker& epochs,
-              PlacementService& placement_service, Executor& executor);
+              PlacementService& placement_service, Executor& executor,
+              AdmissionController& admission);
 
   // The handler of the PeerTransport.
   Task<Cord> ServePeer(Cord bytes);
@@ -45,6 +46,7 @@ class PeerService {
   EpochTracker& epochs_;
   PlacementService& placement_service_;
   Executor& executor_;
+  AdmissionController& admission_;
   FollowHandler follow_handler_;
 };
 

@@ -1,6 +1,8 @@
 #include "server/json_encoding.h"
 
+#include <algorithm>
 #include <array>
+#include <span>
 #include <utility>
 
 namespace deed {
@@ -30,7 +32,37 @@ Json EncodeMember(const MemberStatus& member) {
                  {"pending_operation_count", member.report->pending_operation_count},
                  {"stalled", member.report->is_stalled},
                  {"degraded", member.report->is_degraded},
-                 {"leaving", member.report->is_leaving}});
+                 {"leaving", member.report->is_leaving},
+                 {"degraded_reason", member.report->degraded_reason},
+                 {"limits", Json::array()}});
+    for (const ThroughputLimit& limit : member.report->limits) {
+      json["limits"].push_back(
+          {{"resource", limit.resource}, {"requests_per_second", limit.requests_per_second}});
+    }
+  }
+  return json;
+}
+
+// Returns the newest changes of all `members`, oldest first.
+Json EncodeChanges(const std::vector<MemberStatus>& members) {
+  constexpr size_t kMaxChangeCount = 1000;
+  std::vector<const PlacementChange*> changes;
+  for (const MemberStatus& member : members) {
+    if (member.report) {
+      for (const PlacementChange& change : member.report->changes) {
+        changes.push_back(&change);
+      }
+    }
+  }
+  std::ranges::sort(changes, {}, &PlacementChange::time_ms);
+  Json json = Json::array();
+  for (const PlacementChange* change :
+       std::span(changes).last(std::min(changes.size(), kMaxChangeCount))) {
+    json.push_back({{"time_ms", change->time_ms},
+                    {"kind", change->kind},
+                    {"namespace", change->namespace_name},
+                    {"description", change->description},
+                    {"reason", change->reason}});
   }
   return json;
 }
@@ -161,7 +193,9 @@ Json EncodeResult(const CollectorStatus& status) {
 }
 
 Json EncodeFleet(const std::vector<MemberStatus>& members, const CollectorStatus& collector) {
-  Json json = {{"members", Json::array()}, {"collector", EncodeResult(collector)}};
+  Json json = {{"members", Json::array()},
+               {"collector", EncodeResult(collector)},
+               {"placement_changes", EncodeChanges(members)}};
   for (const MemberStatus& member : members) {
     json["members"].push_back(EncodeMember(member));
   }

@@ -5,6 +5,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 #include <vector>
@@ -104,6 +105,30 @@ void AppendCounters(std::map<std::string, uint64_t> counters, std::vector<Metric
   }
 }
 
+// The limit protects the monitoring system from a pool with very many small namespaces.
+void AppendNamespaceGauges(const std::map<std::string, NamespaceUsage>& usage_by_namespace,
+                           std::vector<MetricFamily>& families) {
+  constexpr size_t kMaxNamespaceCount = 1000;
+  std::vector<std::pair<std::string_view, NamespaceUsage>> largest(usage_by_namespace.begin(),
+                                                                   usage_by_namespace.end());
+  std::ranges::sort(largest, std::greater(),
+                    [](const auto& entry) { return entry.second.size_bytes; });
+  largest.resize(std::min(largest.size(), kMaxNamespaceCount));
+  const auto append = [&](const char* name, const char* help, uint64_t NamespaceUsage::* field) {
+    MetricFamily family{name, help, MetricType::Gauge, {}};
+    for (const auto& [namespace_name, usage] : largest) {
+      family.metric.push_back({.label = {{"deed_namespace", std::string(namespace_name)}},
+                               .gauge = {static_cast<double>(usage.*field)}});
+    }
+    families.push_back(std::move(family));
+  };
+  append("deed_namespace_parts", "Parts in the shards that the node leads",
+         &NamespaceUsage::part_count);
+  append("deed_namespace_dropped_parts", "Dropped parts that those shards still retain",
+         &NamespaceUsage::dropped_part_count);
+  append("deed_namespace_bytes", "File bytes of both kinds of parts", &NamespaceUsage::size_bytes);
+}
+
 void AppendCollectorGauges(const CollectorStatus& status, std::vector<MetricFamily>& families) {
   families.insert(
       families.end(),
@@ -193,6 +218,7 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
                                         "End of the validity of the node's TLS certificate",
                                         *gauges.certificate_expiry_time_ms));
   }
+  AppendNamespaceGauges(status.usage_by_namespace, families);
   families.push_back(MakeStageFamily(stages));
   AppendCounters(status.counters, families);
   if (collector.ok()) {

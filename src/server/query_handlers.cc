@@ -59,7 +59,11 @@ Task<Status> HandleFleet(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(const CollectorStatus collector,
                            co_await service.GetCollectorStatus(request.GetDeadline()));
   DEED_CO_ASSIGN_OR_RETURN(const auto members, co_await pending_members.Take());
-  co_return co_await request.RespondWithJson(EncodeFleet(members, collector));
+  Json fleet = EncodeFleet(members, collector);
+  if (!request.scope->Permits(Permission::kRead, "")) {
+    fleet["scoped"] = true;  // The totals cover namespaces that the caller cannot list.
+  }
+  co_return co_await request.RespondWithJson(fleet);
 }
 
 Task<Status> HandleHealth(ApiRequest& request) {

@@ -116,6 +116,16 @@ Task<> Resharder::ChangeShardCount(SessionPointer session, ShardLeaderPointer sh
     runtime_.Count<"shard.further_steps">(new_count == old_count ? 1 : 0);
     GetLogger().info("moved parts of namespace {} into {} shards in {} ms", name, new_count,
                      duration / 1ms);
+    if (new_count != old_count) {
+      const bool is_split = new_count > old_count;
+      balancer_.policy().RecordChange(
+          {runtime_.GetWallTimeMs(), is_split ? "split" : "join",
+           std::string(GetNamespaceOfShard(shard->namespace_name())),
+           fmt::format("from {} to {} shards", old_count, new_count),
+           is_split
+               ? fmt::format("the load of a shard exceeded split-load, {}", options_.split_load)
+               : "fewer shards sufficed for the whole join-delay"});
+    }
     delay_factors_.erase(shard->id());
     co_await Sleep(runtime_, duration);  // The writes get at least half of the time.
     co_return;
