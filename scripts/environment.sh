@@ -17,6 +17,7 @@ readonly TEST_PACKAGES=(
   spin
   "${PACKAGING_PACKAGES[@]}" git python3-venv systemd
 )
+readonly CEPH_PACKAGES=(ceph-mon ceph-osd radosgw)
 readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)
 
 # Debian 12 does not have these, so they come from conda-forge.

@@ -24,6 +24,9 @@ struct StoreOptions {
   std::string session_token;
   std::string ca_file;  // PEM trust anchors; default: AWS_CA_BUNDLE, then the system's.
   AddressingStyle addressing_style = AddressingStyle::kAutomatic;
+  // "AES256", "aws:kms" or "aws:kms:dsse"; default: DEED_SSE, then the bucket's own setting.
+  std::string server_side_encryption = {};
+  std::string kms_key_id = {};  // Needs one of the latter two; default: DEED_SSE_KMS_KEY_ID.
 };
 
 // Fixed when the pool is created. A node that opens an existing pool uses the stored settings.

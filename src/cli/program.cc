@@ -89,6 +89,10 @@ void Program::AddCommonOptions(CLI::App& command) {
   add_text("--region", options_.store.region, "REGION", "Signing region (default: AWS_REGION)");
   add_text("--ca-file", options_.store.ca_file, "FILE",
            "Trust anchors for the store (default: AWS_CA_BUNDLE)");
+  add_text("--sse", options_.store.server_side_encryption, "ALGORITHM",
+           "Server-side encryption: AES256, aws:kms or aws:kms:dsse (default: DEED_SSE)");
+  add_text("--sse-kms-key-id", options_.store.kms_key_id, "KEY",
+           "Its KMS key (default: DEED_SSE_KMS_KEY_ID)");
   const auto set_addressing_style = [this](const std::string& style) {
     options_.store.addressing_style =
         style == "path" ? AddressingStyle::kPath : AddressingStyle::kVirtualHost;

@@ -24,6 +24,10 @@ constexpr size_t kRoundsPerRace = 3;
 constexpr size_t kRacingWriteCount = 4;
 constexpr int kMaxTriesPerRound = 50;
 constexpr Duration kReachabilityTimeout = 3s;
+// Some stores accept one write a second per key. The creation of an overwritten key, the winner and
+// one loser then need a second each.
+constexpr Duration kKeyWriteInterval = 1100ms;
+constexpr int kMaxPacedTransmissionCount = 4;
 // Covers the trailer and the checksums of a blob.
 constexpr size_t kBodyMarginBytes = size_t{64} << 10;
 
@@ -147,8 +151,10 @@ class Probe {
   Task<Status> DecideRound(RaceCheck race) {
     Backoff backoff(pool_.runtime);
     Duration reply_timeout = kInitialProbeTimeout;
+    bool is_paced = false;
     for (int try_count = 1;; ++try_count) {
-      const Status status = co_await RunRound(race, reply_timeout);
+      const Status status = co_await RunRound(race, reply_timeout, is_paced);
+      is_paced = status.code() == StatusCode::kOverloaded;
       if (!IsTransient(status.code()) && status.code() != StatusCode::kCorrupt) {
         co_return status;
       }
@@ -161,7 +167,7 @@ class Probe {
   }
 
   // Each round has a new key, so that a late write of an earlier round cannot affect it.
-  Task<Status> RunRound(RaceCheck race, Duration reply_timeout) {
+  Task<Status> RunRound(RaceCheck race, Duration reply_timeout, bool is_paced) {
     const std::string key = objects_.CreateKey();
     StoredRevision base;
     std::optional<AttemptId> previous;
@@ -170,20 +176,31 @@ class Probe {
       previous = base.attempt_id;
     }
     Replies replies;
-    const TimePoint reply_deadline = std::min(deadline_, pool_.runtime.GetTime() + reply_timeout);
     DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
         pool_.runtime, kRacingWriteCount, kRacingWriteCount,
-        [&](size_t) { return SendRacingWrite(key, base, reply_deadline, replies); }));
+        [&](size_t) { return SendRacingWrite(key, base, reply_timeout, is_paced, replies); }));
     DEED_CO_ASSIGN_OR_RETURN(const ProbeObservation stored,
                              co_await ReadProbeObject(pool_, {.key = key}, deadline_));
     co_return ClassifyRound(race, replies, previous, stored.attempt_id);
   }
 
+  // If `is_paced`, repeats a throttled write until the round has a rejection.
   Task<Status> SendRacingWrite(const std::string& key, const StoredRevision& base,
-                               TimePoint deadline, Replies& replies) {
+                               Duration reply_timeout, bool is_paced, Replies& replies) {
     const Attempt attempt = PrepareOverwrite(pool_, key, base, "").second;
     replies.sent.push_back(attempt.id);
-    const Result<VersionToken> reply = co_await TransmitAttempt(pool_, attempt, deadline);
+    const auto transmit = [&] {
+      return TransmitAttempt(pool_, attempt,
+                             std::min(deadline_, pool_.runtime.GetTime() + reply_timeout));
+    };
+    Result<VersionToken> reply = co_await transmit();
+    for (int count = 1; is_paced && reply.code() == StatusCode::kOverloaded &&
+                        replies.rejected.empty() && count < kMaxPacedTransmissionCount &&
+                        pool_.runtime.GetTime() + kKeyWriteInterval < deadline_;
+         ++count) {
+      co_await Sleep(pool_.runtime, kKeyWriteInterval);
+      reply = co_await transmit();
+    }
     if (reply.ok()) {
       replies.accepted.push_back(attempt.id);
     } else if (reply.code() == StatusCode::kPreconditionFailed) {

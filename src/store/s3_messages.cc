@@ -129,6 +129,15 @@ std::string FindDestructiveAction(pugi::xml_node rule) {
   return "";
 }
 
+// Ceph RGW compares the header with the ETag without its quotes, and S3 accepts both forms. An
+// empty header or "*" would be another condition, so such an ETag keeps its quotes.
+std::string FormatIfMatch(const std::string& etag) {
+  const bool is_quoted = etag.size() > 2 && etag.starts_with('"') && etag.ends_with('"');
+  return is_quoted && etag.find_first_of("*, ") == std::string::npos
+             ? etag.substr(1, etag.size() - 2)
+             : etag;
+}
+
 }  // namespace
 
 HttpHeaders BuildPutHeaders(const PutRequest& request) {
@@ -136,7 +145,7 @@ HttpHeaders BuildPutHeaders(const PutRequest& request) {
   const uint32_t crc = request.body_crc32c ? *request.body_crc32c : ComputeCrc32c(request.body);
   AppendBigEndian(crc, sizeof(uint32_t), checksum);
   return {{request.if_match ? "if-match" : "if-none-match",
-           request.if_match ? request.if_match->value : "*"},
+           request.if_match ? FormatIfMatch(request.if_match->value) : "*"},
           {"x-amz-checksum-crc32c", absl::Base64Escape(checksum)}};
 }
 

@@ -74,6 +74,13 @@ class S3Store final : public ObjectStore {
                   .payload_hash = std::string(kUnsignedPayload),
                   .traffic_class = request.traffic_class,
                   .progress = request.progress};
+    if (!config_.server_side_encryption.empty()) {
+      put.head.headers.emplace_back("x-amz-server-side-encryption", config_.server_side_encryption);
+    }
+    if (!config_.kms_key_id.empty()) {
+      put.head.headers.emplace_back("x-amz-server-side-encryption-aws-kms-key-id",
+                                    config_.kms_key_id);
+    }
     co_return co_await Execute(std::move(put), deadline, ParsePutResponse);
   }
 

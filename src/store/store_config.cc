@@ -117,6 +117,27 @@ Status ResolveEndpoint(std::string endpoint, AddressingStyle style,
   return {};
 }
 
+Status ResolveEncryption(const StoreOptions& options, const EnvironmentReader& read_variable,
+                         StoreConfig& config) {
+  config.server_side_encryption =
+      SelectFirst({options.server_side_encryption, read_variable("DEED_SSE")});
+  config.kms_key_id = SelectFirst({options.kms_key_id, read_variable("DEED_SSE_KMS_KEY_ID")});
+  const std::string& algorithm = config.server_side_encryption;
+  const bool uses_kms = algorithm == "aws:kms" || algorithm == "aws:kms:dsse";
+  if (!uses_kms && algorithm != "AES256" && !algorithm.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "server-side encryption {} must be AES256, aws:kms or aws:kms:dsse",
+                     QuoteText(algorithm));
+  }
+  if (!config.kms_key_id.empty() && (!uses_kms || !IsIdentifier(config.kms_key_id, ":/-_."))) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "KMS key {} must be an id, an alias or an ARN, and needs the server-side "
+                     "encryption aws:kms or aws:kms:dsse",
+                     QuoteText(config.kms_key_id));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string StoreConfig::GetPoolUrl() const {
@@ -145,6 +166,9 @@ Result<StoreConfig> LocateZonalDirectory(StoreConfig pool, const std::string& bu
       fmt::format("{}{}/{}{}", kZonalKeyPrefix, config.bucket, config.key_prefix, directory);
   config.bucket = bucket_name;
   config.is_directory_bucket = true;
+  // A directory bucket always applies its own setting, and rejects any other.
+  config.server_side_encryption.clear();
+  config.kms_key_id.clear();
   return config;
 }
 
@@ -174,6 +198,7 @@ Result<StoreConfig> ResolveStoreConfig(const StoreOptions& options,
                                             profile["s3.endpoint_url"], profile["endpoint_url"]});
   DEED_RETURN_IF_ERROR(
       ResolveEndpoint(endpoint, options.addressing_style, profile["s3.addressing_style"], config));
+  DEED_RETURN_IF_ERROR(ResolveEncryption(options, read_variable, config));
   config.ca_file =
       SelectFirst({options.ca_file, read_variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
   DEED_ASSIGN_OR_RETURN(

@@ -28,6 +28,8 @@ struct StoreConfig {
   bool is_path_style = true;
   bool is_directory_bucket = false;  // Its requests need a session.
   CredentialSource credentials;
+  std::string server_side_encryption = {};
+  std::string kms_key_id = {};
 };
 
 // Returns the location of `directory` of `pool` in a directory bucket. It includes the bucket and
@@ -45,6 +47,7 @@ std::string ReadProcessEnvironment(const char* name);
 //   endpoint     AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL      s3.endpoint_url, endpoint_url
 //   region       AWS_REGION, AWS_DEFAULT_REGION             region (default: us-east-1)
 //   ca_file      AWS_CA_BUNDLE                              ca_bundle
+//   encryption   DEED_SSE, DEED_SSE_KMS_KEY_ID
 //   addressing                                              s3.addressing_style
 //
 // `options` comes first. The profile is AWS_PROFILE, AWS_DEFAULT_PROFILE or "default", in

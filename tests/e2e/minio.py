@@ -75,7 +75,7 @@ def install_certificate(directory):
 
 
 @contextlib.contextmanager
-def run_minio_process(directory, address):
+def run_minio_process(directory, address, env):
     """Yields true when the server is ready, or false if it exited."""
     environment = {
         "PATH": os.defpath,
@@ -86,7 +86,7 @@ def run_minio_process(directory, address):
         "MINIO_UPDATE": "off",
         "MINIO_CALLHOME_ENABLE": "off",
         "MINIO_BROWSER": "off",
-    }
+    } | env
     command = [MINIO, "server", "--address", address, "--certs-dir", "certs", "data"]
     log_path = directory / "minio.log"
     with log_path.open("wb") as log:
@@ -101,7 +101,7 @@ def run_minio_process(directory, address):
 
 
 @contextlib.contextmanager
-def start_minio(directory, bucket="deed", use_tls=False):
+def start_minio(directory, bucket="deed", use_tls=False, env=None):
     """Yields a LocalStore that keeps its data and minio.log under `directory`."""
     require_program(MINIO)
     directory = Path(directory).resolve() / "minio"
@@ -110,7 +110,7 @@ def start_minio(directory, bucket="deed", use_tls=False):
     # MinIO cannot bind port 0, and another process can take a free port first.
     for _ in range(MAX_START_COUNT):
         address = f"127.0.0.1:{find_free_ports(1)[0]}"
-        with run_minio_process(directory, address) as is_ready:
+        with run_minio_process(directory, address, env or {}) as is_ready:
             if is_ready:
                 minio = LocalStore(f"{'https' if use_tls else 'http'}://{address}", bucket, ca_file)
                 result = minio.create_bucket()

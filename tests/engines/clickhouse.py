@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import uuid
 
 from engine_tools import NODE, PROGRAM_TIMEOUT_S, SCRIPT_DIRECTORY, create_program_environment
 
@@ -17,9 +18,9 @@ QUERIES = (
 )
 
 
-def format_disk_setting(aws_env, bucket):
+def format_disk_setting(aws_env, bucket, disk_type="s3"):
     return f"""disk = disk(
-        type = s3, endpoint = '{aws_env["AWS_ENDPOINT_URL"]}/{bucket}/clickhouse/',
+        type = {disk_type}, endpoint = '{aws_env["AWS_ENDPOINT_URL"]}/{bucket}/clickhouse/',
         region = '{aws_env["AWS_REGION"]}', use_environment_credentials = 0,
         access_key_id = '{aws_env["AWS_ACCESS_KEY_ID"]}',
         secret_access_key = '{aws_env["AWS_SECRET_ACCESS_KEY"]}')"""
@@ -56,6 +57,10 @@ class ClickHouse:
 
     def create_table(self, table, *settings):
         self.execute(f"CREATE TABLE {table} {COLUMNS} SETTINGS {', '.join(settings)}")
+
+    def attach_table(self, table, *settings):
+        name = f"{table} UUID '{uuid.uuid4()}'"
+        self.execute(f"ATTACH TABLE {name} {COLUMNS} SETTINGS {', '.join(settings)}")
 
     def insert_rows(self, table, first_id, row_count):
         """Each row depends on its id alone, and has 128 bytes that do not compress."""

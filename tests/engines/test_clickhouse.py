@@ -80,6 +80,33 @@ def test_merge_tree_through_the_gateway_during_a_brownout(start_cluster, tmp_pat
     assert sum(cluster.get_store_statistics()["faults"].values()) > 0
 
 
+def test_plain_rewritable_disk_keeps_a_table_without_local_metadata(start_cluster, tmp_path):
+    cluster = start_cluster(2, "--latency", "s3", "--gc-interval", "1", "--gc-retention", "0")
+    leader, forwarder = cluster.nodes
+    bucket = BucketClient(cluster, leader, "plain")
+    bucket.request("PUT").expect(200)
+    env = get_gateway_env(cluster, forwarder)
+    settings = (format_disk_setting(env, "plain", "s3_plain_rewritable"), "table_disk = 1")
+
+    with ClickHouse(tmp_path / "first", env) as server:
+        server.create_table("db.pooled", *settings, *PROMPT_CLEANUP)
+        server.create_table("db.reference", *PROMPT_CLEANUP)
+        for table in TABLES:
+            server.insert_rows(table, 0, 3000)
+            server.insert_rows(table, 3000, 2000)
+        leader.kill()
+        for table in TABLES:
+            server.insert_rows(table, 10**6, 1000)
+            server.execute(f"OPTIMIZE TABLE {table} FINAL")
+        results = compare_tables(server)
+        assert results[0].startswith("6000\t")
+
+    # The disk allows one writer, so the second server starts after the first has ended.
+    with ClickHouse(tmp_path / "second", env) as server:
+        server.attach_table("db.pooled", *settings)
+        assert server.run_queries("db.pooled") == results
+
+
 def test_part_directories_move_between_servers(cluster, namespace, tmp_path):
     publisher, fetcher = cluster.nodes[:2]
     env = get_gateway_env(cluster, publisher)

@@ -30,7 +30,7 @@ TEST_F(S3RequestTest, PutSignsItsPreconditionAndChecksum) {
               HasSubstr("SignedHeaders=host;if-none-match;x-amz-checksum-crc32c;"));
 
   ASSERT_TRUE(store_.Put({.key = "a", .if_match = VersionToken{"\"old\""}}).ok());
-  EXPECT_EQ(server_.GetLastRequest().GetHeader("If-Match"), "\"old\"");
+  EXPECT_EQ(server_.GetLastRequest().GetHeader("If-Match"), "old");
   EXPECT_EQ(server_.GetLastRequest().GetHeader("If-None-Match"), "(absent)");
 }
 

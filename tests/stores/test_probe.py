@@ -133,3 +133,9 @@ def test_versioned_minio_bucket_is_reported(tmp_path):
         result = store.run_aws("s3api", "put-bucket-versioning", *arguments)
         assert result.returncode == 0, result.stderr
         assert has_versioning_warning(store)
+
+
+def test_probe_passes_with_one_write_a_second_per_key():
+    with start_emulator('--limits={"key_writes_per_second": 1}') as store:
+        checks = json.loads(run_deed("probe", "--json", env=store.env | POOL).stdout)["passed"]
+        assert "overwrite-if-version-matches admits one of several racing writers" in checks
