@@ -84,6 +84,7 @@ void CatalogOracle::ApplyToNamespace(const pb::Change& change, const pb::Slot& s
   const std::string& name = change.namespace_name();
   NamespaceModel& model = namespaces_[name];
   for (const pb::Part& part : change.removed()) {
+    model.lifetimes_ms[FormatVersion(part.version())].second = change.time_ms();
     const auto node = model.parts.extract(part.name());
     reporter_.Check(node && FormatVersion(node.mapped().version()) == FormatVersion(part.version()),
                     "promise 2: a shard removes {}/{}, which has another version", name,
@@ -92,6 +93,7 @@ void CatalogOracle::ApplyToNamespace(const pb::Change& change, const pb::Slot& s
   for (const pb::Part& part : change.added()) {
     reporter_.Check(model.parts.emplace(part.name(), part).second,
                     "promise 2: a shard binds {}/{}, which is bound", name, part.name());
+    model.lifetimes_ms[FormatVersion(part.version())] = {part.commit_time_ms(), UINT64_MAX};
     model.manifest_ids[FormatVersion(part.version())] = part.content().manifest_id();
     reporter_.Check(model.version_indexes.insert(part.version().index()).second,
                     "promise 2: {} reuses the index of version {}", name,

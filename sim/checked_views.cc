@@ -30,8 +30,11 @@ Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::mill
   }
   const bool may_write = node_.config().options.mode != NodeMode::kReadOnly;
   const bool may_restore = may_write && context_.restore_count < kMaxRestoreCount;
-  if (may_restore && random_.DrawBool(0.2)) {
-    co_await UndoDrop(timeout);
+  if (context_.catalog.ListShards(namespace_name).size() > 1 && random_.DrawBool(0.3)) {
+    co_await ListAtTime(std::move(namespace_name), timeout);
+  } else if (may_restore && random_.DrawBool(0.2)) {
+    co_await (random_.DrawBool(0.7) ? UndoDrop(timeout)
+                                    : RestoreListing(std::move(namespace_name), timeout));
   } else if (may_write && (open_views.empty() || random_.DrawBool(0.15))) {
     co_await OpenView(std::move(namespace_name), timeout);
   } else if (!open_views.empty()) {
@@ -150,6 +153,61 @@ Task<> CheckedViews::RestoreView(const ViewModel& model, std::chrono::millisecon
                  model.versions, model.end_time);
 }
 
+Task<> CheckedViews::ListAtTime(std::string namespace_name, std::chrono::milliseconds timeout) {
+  const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
+  const auto earlier_lifetimes_ms = model.lifetimes_ms;
+  const uint64_t time_ms = node_.runtime().GetWallTimeMs() - random_.DrawSize(1, 2000);
+  const Result<RestoreReport> point =
+      co_await node_.core().FindRestorePoint({.namespace_name = namespace_name,
+                                              .to_namespace = {},
+                                              .time_ms = time_ms,
+                                              .timeout = timeout});
+  if (!point.ok() || !DecodeRevision(point->revision).has_max_time_ms()) {
+    co_return;
+  }
+  const Result<VersionMap> listed =
+      co_await ListRevision({namespace_name, "at a time", point->revision}, timeout);
+  if (!listed.ok()) {
+    CheckFailure("listing at a time", listed.status(), TimePoint::min());
+    co_return;
+  }
+  node_.runtime().Count<"sim.listings_at_a_time">();
+  // A transaction that took effect after the start of the call may be omitted, whatever its time.
+  for (const auto& [version, lifetime_ms] : model.lifetimes_ms) {
+    const auto earlier = earlier_lifetimes_ms.find(version);
+    const bool was_bound = earlier != earlier_lifetimes_ms.end();
+    const bool is_required =
+        was_bound && lifetime_ms.first <= time_ms && time_ms < lifetime_ms.second;
+    const bool is_excluded =
+        lifetime_ms.first > time_ms || (was_bound && earlier->second.second <= time_ms);
+    const bool is_listed = std::ranges::count(std::views::values(*listed), version) > 0;
+    context_.reporter.Check(
+        (is_listed ? !is_excluded : !is_required) || context_.max_clock_error != Duration::zero(),
+        "S69: the state of {} at time_ms {} {} version {}, which was bound from {} to {}",
+        namespace_name, time_ms, is_listed ? "has" : "lacks", version, lifetime_ms.first,
+        lifetime_ms.second);
+  }
+}
+
+Task<> CheckedViews::RestoreListing(std::string namespace_name, std::chrono::milliseconds timeout) {
+  const Result<PartPage> page =
+      co_await node_.core().ListParts(namespace_name, {}, context_.GetTime() + timeout);
+  if (!page.ok() || page->parts.empty()) {
+    co_return;
+  }
+  VersionMap versions;
+  for (const PartInfo& part : page->parts) {
+    versions.emplace(part.name, part.version);
+  }
+  co_await Sleep(node_.runtime(), random_.DrawDuration(context_.settings.duration / 20,
+                                                       context_.settings.duration / 3));
+  co_await Restore({.namespace_name = namespace_name,
+                    .to_namespace = {},
+                    .revision = page->revision,
+                    .timeout = timeout},
+                   std::move(versions), TimePoint::min());
+}
+
 Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
   const std::vector<TransactionOracle::CommittedDrop>& drops =
       context_.catalog.transactions().drops();
@@ -192,9 +250,11 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
   context_.reporter.Check(progress->report.copied_part_count == 0 || context_.GetTime() >= end_time,
                           "S67: the restore to {} has copied retained parts", request.to_namespace);
   const NamespaceModel& source = context_.catalog.GetNamespace(request.namespace_name);
+  // A concatenated file gets another manifest id when it is uploaded again.
   const auto is_copy = [&](const auto& original, const auto& restored) {
     return original.first == restored.first &&
-           source.manifest_ids.at(original.second) == restored.second.content().manifest_id();
+           (progress->report.copied_part_count > 0 ||
+            source.manifest_ids.at(original.second) == restored.second.content().manifest_id());
   };
   context_.reporter.Check(
       std::ranges::equal(expected, context_.catalog.GetNamespace(request.to_namespace).parts,

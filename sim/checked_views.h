@@ -23,6 +23,10 @@ class CheckedViews {
   Task<> ReadView(const ViewModel& model, std::chrono::milliseconds timeout);
   Task<Result<VersionMap>> ListRevision(const View& view, std::chrono::milliseconds timeout);
   Task<> RestoreView(const ViewModel& model, std::chrono::milliseconds timeout);
+  // Lists the state of a split namespace at a recent time.
+  Task<> ListAtTime(std::string namespace_name, std::chrono::milliseconds timeout);
+  // Restores a revision that no view has, after some of its parts may have been replaced.
+  Task<> RestoreListing(std::string namespace_name, std::chrono::milliseconds timeout);
   Task<> UndoDrop(std::chrono::milliseconds timeout);
   // Restores into a new namespace. Until `end_time`, it must not expire and must copy no bytes.
   Task<> Restore(RestoreRequest request, VersionMap expected, const TimePoint& end_time);

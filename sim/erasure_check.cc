@@ -56,8 +56,8 @@ std::set<std::pair<std::string, std::string>> ListRetainedParts(Context& context
 
 // A pack looks shared between two records of one relocation, although it has no removed bytes.
 bool IsFilledPack(Context& context, const ObjectId& object) {
-  return object.kind() == ObjectId::Kind::kPack && context.catalog.IsReferenced(object) &&
-         !FindSharedObjects(context).contains(object);
+  return (object.kind() == ObjectId::Kind::kPack || IsPackedBlob(object.encoded())) &&
+         context.catalog.IsReferenced(object) && !FindSharedObjects(context).contains(object);
 }
 
 // Adds the earlier checkpoints whose sections the heads still need.

@@ -94,6 +94,7 @@ pb::Change IntentOracle::ExecuteIntent(const std::string& shard_name, const pb::
   pb::Change change;
   change.set_namespace_name(std::string(GetNamespaceOfShard(shard_name)));
   change.set_last_index(intent.version_count());
+  change.set_time_ms(intent.time_ms());
   for (const auto& [name, part] : shards_[shard_name].parts) {
     if (!IsInternalName(name) && IsRemoved(intent, name)) {
       *change.add_removed() = part;

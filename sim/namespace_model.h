@@ -39,7 +39,9 @@ struct NamespaceModel {
   std::map<std::string, uint64_t> removal_times_ms;
   std::multimap<std::string, uint64_t> move_times_ms;
   std::map<std::string, std::string> manifest_ids;  // By version.
-  std::set<OperationId> reported_aborts;            // By canonical id.
+  // By version: the times of the transactions that bound and removed it (S69).
+  std::map<std::string, std::pair<uint64_t, uint64_t>> lifetimes_ms;
+  std::set<OperationId> reported_aborts;  // By canonical id.
 };
 
 using ModelMap = std::map<std::string, NamespaceModel>;

@@ -56,7 +56,8 @@ std::string ScanBoundParts(const PartTable& table, const List& list, uint64_t ma
   for (auto entry = cursor.Next(); entry && entry->part.name.starts_with(list.prefix());
        entry = cursor.Next()) {
     const PartFields& part = entry->part;
-    if (!entry->is_at_position) {
+    if (!entry->is_at_position ||
+        (list.has_max_time_ms() && part.commit_time_ms > list.max_time_ms())) {
       if (++skipped_count >= list.max_skipped_count()) {
         reply.mutable_listing()->set_scan_end(std::string(part.name));
         return std::string(part.name);
@@ -97,14 +98,18 @@ pb::Reply MakeExpiredReply(std::string_view reason) {
 
 pb::Reply AnswerList(const NamespaceState& state, const List& list, const HistoryBounds& bounds) {
   const uint64_t index = list.has_position() ? list.position().index() : state.last_index();
-  if (list.has_position() && HasViewAt(state.part_table(), list.position(), list.prefix())) {
+  if (list.has_position() && !list.has_max_time_ms() &&
+      HasViewAt(state.part_table(), list.position(), list.prefix())) {
     pb::Reply reply = MakeReply(pb::Reply::OK);  // S65: it needs no history.
     *reply.mutable_listing()->mutable_position() = list.position();
     reply.mutable_listing()->set_is_from_view(true);
     ScanBoundParts(state.part_table(), list, index, /*has_view=*/true, reply);
     return reply;
   }
-  if (index < state.lineage().min_index()) {
+  // S69: no transaction up to this position is omitted.
+  const std::optional<uint64_t> base_index =
+      list.has_max_time_ms() ? state.timeline().FindIndex(list.max_time_ms()) : index;
+  if (!base_index || std::min(*base_index, index) < state.lineage().min_index()) {
     return MakeExpiredReply("is no longer retained");
   }
   pb::Reply reply = MakeReply(pb::Reply::OK);
@@ -119,13 +124,14 @@ pb::Reply AnswerList(const NamespaceState& state, const List& list, const Histor
   DEED_CHECK(CountEntries(reply) <= list.limit());
 
   bool is_expired = false;
-  state.replaced_versions().VisitEntriesAfter(index, [&](const pb::ReplacedVersions& versions) {
-    is_expired = is_expired || versions.time_ms() < bounds.min_removal_time_ms;
-    if (versions.min_position() <= bounds.max_uncached_position &&
-        index < bounds.max_uncached_position && MayHoldListedPart(versions, list, end_name)) {
-      (*listing.add_removal_segments() = versions).clear_indexes();
-    }
-  });
+  state.replaced_versions().VisitEntriesAfter(
+      std::min(*base_index, index), [&](const pb::ReplacedVersions& versions) {
+        is_expired = is_expired || versions.time_ms() < bounds.min_removal_time_ms;
+        if (versions.min_position() <= bounds.max_uncached_position &&
+            index < bounds.max_uncached_position && MayHoldListedPart(versions, list, end_name)) {
+          (*listing.add_removal_segments() = versions).clear_indexes();
+        }
+      });
   return is_expired ? MakeExpiredReply("is no longer retained") : std::move(reply);
 }
 

@@ -178,7 +178,8 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
   }
   if (header.last_index() > last_index_ && !header.is_purge()) {
     lineage_.Advance(header.last_index(), slot.log_id());
-    timeline_.Advance(header.last_index(), header.time_ms(), header.is_move());
+    timeline_.Advance(header.last_index(), std::max(header.time_ms(), header.transaction_time_ms()),
+                      header.is_move());
   }
   if (IsVisibleChange(header)) {
     change_index_.AddChange(header.last_index(), header.time_ms(), slot.log_id(), slot.sequence());

@@ -57,6 +57,8 @@ class Planner {
     } else {
       if (input_.prior_index) {
         receipt_.set_prior_index(*input_.prior_index);
+      } else {
+        receipt_.set_time_ms(input_.time_ms);
       }
       // The home is the least mutated namespace, so in reverse order its changes come last.
       for (auto& [name, draft] : std::views::reverse(drafts_)) {
@@ -283,7 +285,7 @@ class Planner {
       if (MaybeRefusal refusal = has_snapshot_ ? snapshot_budget_.Spend(**part) : std::nullopt) {
         return refusal;
       }
-      Bind(target, GetFieldsForCopy(**part, span_buffer_));
+      Bind(target, GetFieldsForCopy(**part, span_buffer_, /*is_snapshot=*/true));
     }
     target.MarkWritten();  // The snapshot of an empty table can be restored.
     has_snapshot_ = true;

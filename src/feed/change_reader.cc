@@ -218,6 +218,10 @@ Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, s
   }
   const TokenCodec codec(pool_id_, namespace_name);
   DEED_CO_ASSIGN_OR_RETURN(pb::RevisionToken revision, codec.DecodeRevision("after", after));
+  if (revision.has_max_time_ms()) {
+    co_return MakeError(StatusCode::kInvalidArgument,
+                        "after is the revision of a restore, which has no position in the feed");
+  }
   Call call(*this, namespace_name, deadline);
   ChangePage page;
   DEED_CO_ASSIGN_OR_RETURN(page.changes, co_await call.Run(revision));

@@ -18,7 +18,8 @@ SpanFields ReadSpan(std::string_view bytes) {
           .offset = reader.ReadInteger(pb::Span::kOffsetFieldNumber),
           .size = reader.ReadInteger(pb::Span::kSizeFieldNumber),
           .object_size = reader.ReadInteger(pb::Span::kObjectSizeFieldNumber),
-          .write_time_ms = reader.ReadInteger(pb::Span::kWriteTimeMsFieldNumber)};
+          .write_time_ms = reader.ReadInteger(pb::Span::kWriteTimeMsFieldNumber),
+          .is_shared = reader.ReadInteger(pb::Span::kIsSharedFieldNumber) != 0};
 }
 
 void AppendSpan(const SpanFields& span, std::string& output) {
@@ -28,6 +29,7 @@ void AppendSpan(const SpanFields& span, std::string& output) {
   AppendInteger(pb::Span::kSizeFieldNumber, span.size, output);
   AppendInteger(pb::Span::kObjectSizeFieldNumber, span.object_size, output);
   AppendInteger(pb::Span::kWriteTimeMsFieldNumber, span.write_time_ms, output);
+  AppendInteger(pb::Span::kIsSharedFieldNumber, span.is_shared ? 1 : 0, output);
   EndField(start, output);
 }
 
@@ -160,13 +162,15 @@ ContentFields GetContentFields(const pb::Content& content, std::string& span_buf
   return {content.manifest_id(), content.size(), content.files(), span_buffer};
 }
 
-PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer) {
+PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer,
+                            bool is_snapshot) {
   PartFields fields = part.GetFields();
   span_buffer.clear();
   for (FieldReader reader(fields.content.spans); !reader.IsAtEnd();) {
     SpanFields span = ReadSpan(reader.ReadBytes(pb::Content::kSpansFieldNumber));
-    if (span.write_time_ms == 0 && MayHoldSeveralExtents(span.object_id)) {
-      span.write_time_ms = fields.commit_time_ms;
+    if (MayHoldSeveralExtents(span.object_id)) {
+      span.write_time_ms = span.write_time_ms == 0 ? fields.commit_time_ms : span.write_time_ms;
+      span.is_shared = span.is_shared || is_snapshot;
     }
     AppendSpan(span, span_buffer);
   }

@@ -22,6 +22,7 @@ struct SpanFields {
   uint64_t size = 0;
   uint64_t object_size = 0;
   uint64_t write_time_ms = 0;
+  bool is_shared = false;
 };
 
 struct ContentFields {
@@ -90,8 +91,9 @@ PartPointer SerializePart(const PartFields& fields);
 ContentFields GetContentFields(const pb::Content& content, std::string& span_buffer);
 
 // Returns the fields of `part` for a copy with another commit time. Its spans, which are serialized
-// into `span_buffer`, keep their write times.
-PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer);
+// into `span_buffer`, keep their write times, and are marked as shared if `is_snapshot` is set.
+PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer,
+                            bool is_snapshot = false);
 
 // Returns `part` without files, spans and attributes, as a listing has it.
 PartPointer SummarizePart(const SerializedPart& part);

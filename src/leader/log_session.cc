@@ -236,6 +236,9 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
           status.ok() ? MakeError(StatusCode::kUnavailable, "the leader has changed") : status);
     }
   }
+  if (request.view_query().announces_snapshot()) {
+    shard->MarkPartsShared();
+  }
   if (request.has_cut()) {
     co_await shard->gate().ServeCut(runtime_, request.cut(), deadline);
   }

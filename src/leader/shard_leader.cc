@@ -81,6 +81,9 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) cons
 }
 
 pb::Reply ShardLeader::AnswerListing(const pb::Request::List& list) const {
+  if (list.has_max_time_ms()) {  // The recent removals lack the times of their transactions.
+    return AnswerList(state(), list, {GetMinHistoryTimeMs()});
+  }
   pb::Reply reply =
       AnswerList(state(), list, {GetMinHistoryTimeMs(), recent_removals_.max_uncached_position()});
   if (reply.has_listing() && !reply.listing().is_from_view()) {

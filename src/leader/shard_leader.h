@@ -82,6 +82,13 @@ class ShardLeader {
     return control_.IsSoleShard() ? std::optional(state().last_index()) : std::nullopt;
   }
 
+  // Notes that a snapshot copies the current parts. Only the repacker uses this hint, so it is not
+  // logged.
+  void MarkPartsShared() { snapshot_index_ = state().last_index(); }
+  bool MayBeInSnapshot(const SerializedPart& part) const {
+    return part.GetFields().GetBoundIndex() <= snapshot_index_;
+  }
+
   LoadMeter& load() { return load_; }
   ShardControl& control() { return control_; }
   const ShardControl& control() const { return control_; }
@@ -123,6 +130,7 @@ class ShardLeader {
   ShardViews views_{state()};
   std::set<uint64_t> active_try_ids_;
   LoadMeter load_;
+  uint64_t snapshot_index_ = 0;
   UnprovenEdits unproven_edits_;
   std::weak_ptr<ChangeTap> tap_;
   RecentRemovals recent_removals_{state().last_index()};

@@ -73,9 +73,9 @@ void LocationTable::FindReferences(std::string_view object_id,
                                    std::vector<PartReference>& references) const {
   if (const auto object = references_.find(ToAbslView(object_id)); object != references_.end()) {
     for (const auto& [key, part] : object->second) {
-      const PartTable& table = namespaces_.find(key.second)->second->state().part_table();
-      if (table.FindDropPosition(*part) == 0) {
-        references.push_back({std::string(key.second), part});
+      const ShardLeader& shard = *namespaces_.find(key.second)->second;
+      if (shard.state().part_table().FindDropPosition(*part) == 0) {
+        references.push_back({std::string(key.second), part, shard.MayBeInSnapshot(*part)});
       }
     }
   }

@@ -61,7 +61,8 @@ std::optional<uint64_t> Relocator::AppendRelocation(std::span<const PartReferenc
   size_t manifest_bytes = 0;
   for (; !references.empty() && manifest_bytes < tuning_.record_manifest_bytes;
        references = references.subspan(1)) {
-    const auto& [namespace_name, part] = references.front();
+    const std::string& namespace_name = references.front().namespace_name;
+    const PartPointer& part = references.front().part;
     const ShardLeaderPointer shard = session_.Find(ShardId(namespace_name));
     // S23: the part is still the one whose locations are replaced.
     if (shard == nullptr || shard->state().FindPart(part->name()) != part ||

@@ -25,7 +25,7 @@ class Relocator {
         session_(session),
         epochs_(epochs),
         holds_(holds),
-        copier_(pool, references) {}
+        copier_(pool, epochs, references) {}
 
   // `find_references` returns the current parts that have a span in one of the objects. An object
   // that cannot be read keeps its parts. The caller bounds the used bytes.

@@ -2,16 +2,21 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/logging.h"
 #include "runtime/combinators.h"
+#include "runtime/hash.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kConcurrentObjectCount = 8;
+// Other leaders cannot find a blob that stays unreferenced for two rounds (S17), and would store it
+// again.
+constexpr size_t kConcurrentWriteCount = 128;
 constexpr uint64_t kMaxPackBytes = uint64_t{8} << 20;
 // A pack of this size ends with its namespace, whose parts tend to be removed and to change their
 // leader together.
@@ -27,13 +32,25 @@ std::vector<Cord> EncodeExtents(std::vector<std::string> contents) {
   return stored_extents;
 }
 
+std::string GetIdentity(const SpanUsage& span) {
+  std::string identity;
+  AppendBigEndian(span.extents.size(), sizeof(uint32_t), identity);
+  for (const auto& [offset, extent] : span.extents) {
+    identity += ViewBytes(extent.hash);
+  }
+  return identity;
+}
+
 }  // namespace
 
 struct SpanCopier::SpanCopy {
+  bool is_shared() const { return !identity.empty(); }
+
   SpanKey source;
   std::string namespace_name;
   SpanMove move = {};
   Cord bytes = {};
+  std::string identity = {};  // Of a shared span: the number of its extents, and their hashes.
 };
 
 Task<Result<CopiedSpans>> SpanCopier::CopySpans(const UsageMap& usages, TimePoint read_deadline) {
@@ -57,23 +74,43 @@ Task<Result<CopiedSpans>> SpanCopier::CopySpans(const UsageMap& usages, TimePoin
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(runtime, usages.size(), kConcurrentObjectCount, read_object));
 
-  std::ranges::sort(
-      copies, {}, [](const SpanCopy& copy) { return std::tie(copy.namespace_name, copy.source); });
-  std::vector<std::span<SpanCopy>> packs;
-  uint64_t pack_bytes = 0;
-  for (auto first = copies.begin(), copy = first; copy != copies.end();) {
-    pack_bytes += (copy++)->bytes.size();
-    if (copy == copies.end() || pack_bytes >= kMaxPackBytes ||
-        (pack_bytes >= kMinPackBytes && copy->namespace_name != std::prev(copy)->namespace_name)) {
-      packs.emplace_back(std::exchange(first, copy), copy);
-      pack_bytes = 0;
-    }
+  const std::vector<std::span<SpanCopy>> packs = GroupCopies(copies);
+  // An older pin would miss the blobs that other leaders have just written (S17b).
+  if (std::ranges::any_of(copies, &SpanCopy::is_shared)) {
+    std::ignore = co_await epochs_.Refresh(read_deadline);
   }
   CopiedSpans result;
   DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(runtime, packs.size(), kConcurrentObjectCount,
+      co_await RunInParallel(runtime, packs.size(), kConcurrentWriteCount,
                              [&](size_t index) { return WritePack(packs[index], result); }));
   co_return result;
+}
+
+std::vector<std::span<SpanCopier::SpanCopy>> SpanCopier::GroupCopies(
+    std::vector<SpanCopy>& copies) {
+  std::ranges::sort(copies, {}, [](const SpanCopy& copy) {
+    return std::tuple<bool, const std::string&, const SpanKey&>(copy.is_shared(),
+                                                                copy.namespace_name, copy.source);
+  });
+  const auto ends_group = [](const SpanCopy& last, const SpanCopy& next, uint64_t size_bytes) {
+    const bool ends_namespace = last.namespace_name != next.namespace_name;
+    if (next.is_shared()) {
+      return !last.is_shared() || ends_namespace ||
+             std::get<0>(last.source) != std::get<0>(next.source);
+    }
+    return ends_namespace && size_bytes >= kMinPackBytes;
+  };
+  std::vector<std::span<SpanCopy>> groups;
+  uint64_t size_bytes = 0;
+  for (auto first = copies.begin(), copy = first; copy != copies.end();) {
+    size_bytes += (copy++)->bytes.size();
+    if (copy == copies.end() || size_bytes >= kMaxPackBytes ||
+        ends_group(*std::prev(copy), *copy, size_bytes)) {
+      groups.emplace_back(std::exchange(first, copy), copy);
+      size_bytes = 0;
+    }
+  }
+  return groups;
 }
 
 Task<Result<std::vector<SpanCopier::SpanCopy>>> SpanCopier::ReadSpans(const ObjectUsage& usage,
@@ -95,6 +132,7 @@ Task<Result<std::vector<SpanCopier::SpanCopy>>> SpanCopier::ReadSpans(const Obje
   for (const auto& [key, span] : usage.spans) {
     SpanCopy copy{.source = key, .namespace_name = span.namespace_name};
     std::map<uint64_t, uint64_t> extent_offsets;
+    copy.identity = span.is_shared ? GetIdentity(span) : "";
     for (const auto& [offset, extent] : span.extents) {
       extent_offsets.emplace(offset, copy.bytes.size());
       copy.bytes.Append(std::move(*stored_extent++));
@@ -113,11 +151,18 @@ Task<Result<std::vector<SpanCopier::SpanCopy>>> SpanCopier::ReadSpans(const Obje
 
 Task<Status> SpanCopier::WritePack(std::span<SpanCopy> copies, CopiedSpans& result) {
   EncodedObject pack;
+  std::string identities(1, '\0');  // The odd size distinguishes them from the hashes of an upload.
   for (SpanCopy& copy : copies) {
+    identities += copy.identity;
+    copy.move.destination.set_is_shared(copy.is_shared());
     copy.move.destination.set_offset(pack.payload.size());
     copy.move.destination.set_size(copy.bytes.size());
     copy.move.destination.set_write_time_ms(reader_.runtime().GetWallTimeMs());
     pack.payload.Append(std::move(copy.bytes));
+  }
+  if (copies.front().is_shared()) {
+    pack.blob_hash = DerivePackedBlobHash(ComputeSha256(identities));
+    reader_.runtime().Count<"repack.shared_copies">();
   }
   const uint64_t pack_size = pack.payload.size();
   DEED_CO_ASSIGN_OR_RETURN(HeldObject stored, co_await uploader_.StoreObject(std::move(pack)));

@@ -5,6 +5,7 @@
 
 #include "data/extent_reader.h"
 #include "data/uploader.h"
+#include "leader/epoch_tracker.h"
 #include "repack/span_relocation.h"
 
 namespace deed {
@@ -15,11 +16,12 @@ struct CopiedSpans {
   std::vector<std::unique_ptr<Hold>> holds;
 };
 
-// Copies the used extents of segments and packs into new packs.
+// Copies the used extents of segments and packs into new packs. The shared spans of one object and
+// one namespace become a blob instead, so all leaders that have just those spans store one copy.
 class SpanCopier {
  public:
-  SpanCopier(PoolAccess& pool, ReferenceSource& references)
-      : reader_(pool), uploader_(pool, references) {}
+  SpanCopier(PoolAccess& pool, EpochTracker& epochs, ReferenceSource& references)
+      : epochs_(epochs), reader_(pool), uploader_(pool, references) {}
 
   // Verifies every extent's SHA-256, and omits the objects that it cannot read by `read_deadline`.
   // The caller bounds the used bytes, which are all in memory at once.
@@ -29,8 +31,10 @@ class SpanCopier {
   struct SpanCopy;
 
   Task<Result<std::vector<SpanCopy>>> ReadSpans(const ObjectUsage& usage, TimePoint deadline);
+  static std::vector<std::span<SpanCopy>> GroupCopies(std::vector<SpanCopy>& copies);
   Task<Status> WritePack(std::span<SpanCopy> copies, CopiedSpans& result);
 
+  EpochTracker& epochs_;
   ExtentReader reader_;
   Uploader uploader_;
 };

@@ -24,8 +24,10 @@ void AddUsage(const PartReference& reference, UsageMap& usages) {
       usage.referenced_bytes += static_cast<int64_t>(span.size());
       usage.object_size = span.object_size();
       usage.oldest_commit_time_ms = std::min(usage.oldest_commit_time_ms, part.commit_time_ms());
-      span_usages[index] = {&usage, &usage.spans[GetSpanKey(span)]};
-      span_usages[index].second->namespace_name = reference.namespace_name;
+      SpanUsage& used = usage.spans[GetSpanKey(span)];
+      used.namespace_name = std::max(used.namespace_name, reference.namespace_name);
+      used.is_shared = used.is_shared || span.is_shared() || reference.may_be_in_snapshot;
+      span_usages[index] = {&usage, &used};
     }
   }
   const Result<pb::FileList> files = DecodeFiles(content);

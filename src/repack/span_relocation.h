@@ -18,13 +18,15 @@ namespace deed {
 struct PartReference {
   std::string namespace_name;
   PartPointer part;
+  bool may_be_in_snapshot = false;
 };
 
 // The encoded object id, the offset and the size of a span.
 using SpanKey = std::tuple<std::string, uint64_t, uint64_t>;
 
 struct SpanUsage {
-  std::string namespace_name;  // Of one part that has the span.
+  std::string namespace_name;  // The greatest of the parts that have the span.
+  bool is_shared = false;      // Other leaders probably have it too.
   // The extents that any of its parts needs, by their offset in the span.
   std::map<uint64_t, LocatedExtent> extents;
 };

@@ -73,6 +73,9 @@ Preparation::Need Preparation::CollectNamespaces(TimePoint now) {
         shard != nullptr && shard->control().IsPlain() &&
         !operation.mutations(index).has_source_version()) {
       need = AddView(name, shard);
+      if (operation.mutations(index).type() == pb::Mutation::SNAPSHOT) {
+        shard->MarkPartsShared();
+      }
     } else {
       need = Need::kCopiedParts;
     }
@@ -195,6 +198,12 @@ Task<Status> OperationPreparer::ReadSource(Preparation& preparation, int mutatio
     }
     co_return Status();
   }
+  // The source's leader takes no part in the read, which does not wait for this hint.
+  pb::Request hint;
+  hint.set_namespace_name(mutation.source_namespace());
+  hint.mutable_view_query()->set_announces_snapshot(true);
+  TaskScope scope(runtime_);
+  SpawnFuture(scope, reader_.Query(std::move(hint), deadline));
   DEED_CO_ASSIGN_OR_RETURN(NamespaceReader::AllParts source,
                            co_await reader_.ReadAllParts(mutation.source_namespace(), deadline));
   if (source.needs_lock) {

@@ -28,8 +28,9 @@ class PartLister {
                                    const pb::RevisionToken& revision, TimePoint deadline);
 
  private:
-  // The namespace, the version index of the listed position, the log and the sequence number.
-  using CacheKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t>;
+  // The namespace, the version index and the `max_time_ms` of the listing, the log and the sequence
+  // number.
+  using CacheKey = std::tuple<std::string, uint64_t, uint64_t, uint64_t, uint64_t>;
   struct CacheEntry {
     std::vector<PartPointer> parts;
     uint64_t size_bytes = 0;
@@ -40,8 +41,9 @@ class PartLister {
   Task<Result<pb::Reply>> ReadAllShards(const std::string& namespace_name,
                                         const pb::Request::List& list, pb::RevisionToken& revision,
                                         TimePoint deadline);
-  Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Reply::Listing& listing,
-                               RemovedEntries& entries, TimePoint deadline);
+  Task<Status> AddRemovedParts(const std::string& namespace_name, const pb::Request::List& list,
+                               const pb::Reply::Listing& listing, RemovedEntries& entries,
+                               TimePoint deadline);
   Task<Status> AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline);
   void AddToCache(CacheKey key, std::vector<PartPointer> parts);
 

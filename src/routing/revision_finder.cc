@@ -60,13 +60,6 @@ Status MakeNotRetainedError(const RestoreRequest& request) {
                                   : fmt::format("at time_ms {}", request.time_ms.value_or(0)));
 }
 
-Status MakeSplitError(const std::string& namespace_name) {
-  return MakeError(StatusCode::kExpired,
-                   "namespace {} has or had several shards, so it can be restored only to a "
-                   "revision, or to the state of a prefix before a drop that can still be undone",
-                   QuoteText(namespace_name));
-}
-
 }  // namespace
 
 Task<Result<RevisionFinder::History>> RevisionFinder::QueryShards(const std::string& namespace_name,
@@ -131,41 +124,42 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
                               .expiry_time_ms = GetExpiryTimeMs(shard_views)};
     }
   }
+  std::optional<uint64_t> time_ms = request.time_ms;
   if (request.before) {
-    DEED_CO_ASSIGN_OR_RETURN(const uint64_t index,
-                             co_await FindPriorIndex(name, *request.before, deadline));
-    query.set_index(index);
-    DEED_CO_ASSIGN_OR_RETURN(history, co_await QueryShards(name, query, deadline));
-  } else if (const pb::ShardMap& map = history.root.map();
-             GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1) {
-    co_return MakeSplitError(name);
-  }
-  if (!history.root.has_position()) {
-    co_return MakeNotRetainedError(request);
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Receipt receipt, co_await FindReceipt(request, deadline));
+    if (receipt.has_prior_index()) {
+      query.set_index(receipt.prior_index());
+      DEED_CO_ASSIGN_OR_RETURN(history, co_await QueryShards(name, query, deadline));
+    } else if (receipt.time_ms() > 0) {
+      time_ms = receipt.time_ms() - 1;
+    }
   }
   pb::RevisionToken revision;
-  *revision.add_shards()->mutable_position() = history.root.position();
+  if (time_ms && !shards_.MayHaveOneShard(name)) {
+    DEED_CO_ASSIGN_OR_RETURN(revision, co_await shards_.FindCut(name, deadline));
+    revision.set_max_time_ms(*time_ms);
+  } else if (history.root.has_position()) {
+    *revision.add_shards()->mutable_position() = history.root.position();
+  }
+  // A sole shard defers drops, whose purges lack the time of their transaction.
+  if (revision.shards_size() < (revision.has_max_time_ms() ? 2 : 1)) {
+    co_return MakeNotRetainedError(request);
+  }
   co_return RestoreReport{codec.EncodeRevision(revision)};
 }
 
-Task<Result<uint64_t>> RevisionFinder::FindPriorIndex(const std::string& namespace_name,
-                                                      OperationId id, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      const pb::Reply reply,
-      co_await shards_.FindOutcome(namespace_name, std::string(ViewBytes(id.bytes)), deadline));
-  const pb::Receipt& receipt = reply.receipt();
-  if (reply.code() == pb::Reply::NO_RECEIPT ||
-      (reply.code() == pb::Reply::OK && receipt.refusal() != pb::Receipt::NONE)) {
+Task<Result<pb::Receipt>> RevisionFinder::FindReceipt(const RestoreRequest& request,
+                                                      TimePoint deadline) {
+  const OperationId id = request.before.value_or(OperationId());
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                           co_await shards_.FindOutcome(
+                               request.namespace_name, std::string(ViewBytes(id.bytes)), deadline));
+  if (reply.code() == pb::Reply::NO_RECEIPT || reply.receipt().refusal() != pb::Receipt::NONE) {
     co_return MakeError(StatusCode::kNotFound,
                         "namespace {} is not the home of a committed operation {}",
-                        QuoteText(namespace_name), id.ToString());
+                        QuoteText(request.namespace_name), id.ToString());
   }
-  if (receipt.has_prior_index()) {
-    co_return receipt.prior_index();
-  }
-  co_return receipt.has_slot() && shards_.MayHaveBeenSplit(namespace_name)
-      ? MakeSplitError(namespace_name)
-      : MakeNotRetainedError({.namespace_name = namespace_name, .to_namespace = {}, .before = id});
+  co_return reply.receipt();
 }
 
 }  // namespace deed

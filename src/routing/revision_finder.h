@@ -34,9 +34,9 @@ class RevisionFinder {
 
   Task<Result<History>> QueryShards(const std::string& namespace_name, pb::ViewQuery query,
                                     TimePoint deadline);
-  // Returns the version index of the namespace before the operation.
-  Task<Result<uint64_t>> FindPriorIndex(const std::string& namespace_name, OperationId id,
-                                        TimePoint deadline);
+  // Returns the receipt of the committed operation `request.before`, which is empty if it has
+  // expired.
+  Task<Result<pb::Receipt>> FindReceipt(const RestoreRequest& request, TimePoint deadline);
 
   Runtime& runtime_;
   const std::string pool_id_;

@@ -49,9 +49,6 @@ class ShardedReader {
 
   // Returns false if the namespace had several shards when this node last heard of it.
   bool MayHaveOneShard(const std::string& namespace_name) const;
-  bool MayHaveBeenSplit(const std::string& namespace_name) const {
-    return !maps_.Get(namespace_name).generations().empty();
-  }
 
  private:
   using Replies = std::vector<pb::Reply>;

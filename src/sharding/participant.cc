@@ -99,6 +99,9 @@ class Participant {
     fields.mutable_position()->set_index(shard_->state().last_index());
     fields.set_max_id_time_ms(is_reshard ? GetMaxIdTimeMs(shard_->state()) : 0);
     ReadLockedParts(reply);
+    if (step_.lock().reads_all_contents() && !is_reshard) {
+      shard_->MarkPartsShared();
+    }
     // The later intent proves what the conditions need. References need a proof before it (S17d).
     if (!reply.is_truncated() &&
         (step_.lock().reads_all_contents() || !step_.lock().content_names().empty())) {

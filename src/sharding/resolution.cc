@@ -123,6 +123,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
       AdvanceIndex(shard_number, std::max({input.last_index, reserved_index, min_index})));
   header.set_is_move(intent.has_map());
   header.set_try_id(intent.try_id());
+  header.set_transaction_time_ms(intent.time_ms());
   header.set_operation_id(intent.operation_id());
   header.set_share_count(intent.share_count());
   if (intent.has_map()) {

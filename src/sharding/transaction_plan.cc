@@ -174,6 +174,7 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
   }
   for (auto& [shard, share] : shares) {
     share.intent.set_version_count(version_counts[GetNamespace(shard)]);
+    share.intent.set_time_ms(input.time_ms);
   }
   pb::Receipt& receipt = *changes.back().header.mutable_receipt();
   if (receipt.refusal() == pb::Receipt::NONE) {

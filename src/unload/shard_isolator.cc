@@ -23,7 +23,7 @@ std::vector<PartReference> FindReferences(const ShardLeader& shard,
   std::vector<PartReference> references;
   for (const auto& [name, part] : shard.state().parts()) {
     if (std::ranges::any_of(part->GetSpans(), is_selected, &SpanFields::object_id)) {
-      references.push_back({shard.namespace_name(), part});
+      references.push_back({shard.namespace_name(), part, shard.MayBeInSnapshot(*part)});
     }
   }
   return references;

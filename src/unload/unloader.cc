@@ -130,9 +130,19 @@ class LogUnloader {
     if (views.table().empty()) {
       return HasRetainedParts(shard.state().part_table());
     }
-    return views.table().lease_count() > 0 || views.is_sweeping() ||
-           views.table().min_expiry_time() <
-               runtime_.GetTime() + GetWakerPassDuration(node_.settings.receipt_retention_ms());
+    const Duration pass_duration = GetWakerPassDuration(node_.settings.receipt_retention_ms());
+    const TimePoint now = runtime_.GetTime();
+    if (views.table().lease_count() > 0 || views.is_sweeping() ||
+        views.table().min_expiry_time() < now + pass_duration) {
+      return true;
+    }
+    // The next leader would restart the undo period of a view whose time is far in the future.
+    const uint64_t max_time_ms = node_.pool.clocks.GetMinTimeMs() + pass_duration / 1ms;
+    bool is_in_future = false;
+    VisitViews(shard.state().part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
+      is_in_future = is_in_future || view.time_ms() > max_time_ms;
+    });
+    return is_in_future;
   }
 
   // A release that is deferred would follow further changes.

@@ -197,7 +197,7 @@ TEST_F(RepackTest, ARequestErasesASegmentThatSeveralLeadersShare) {
   const Result<CollectorRunReport> report = first.Run(first.core().EraseGarbage(0s, GetDeadline()));
   ASSERT_TRUE(report.ok()) << report.status().message();
   EXPECT_THAT(FindKeysContaining("survivor-garbage-1aaa"), IsEmpty());
-  EXPECT_THAT(ListDataKeys(), Each(StartsWith("packs/")));
+  EXPECT_THAT(ListDataKeys(), ElementsAre(StartsWith("blobs/")));
   ExpectFiles(first, "survivor", MakeFiles("survivor"));
   ExpectFiles(first, "survivor", MakeFiles("survivor"), "backup");
 }
@@ -271,7 +271,7 @@ TEST_F(RepackTest, ClonesAndSnapshotsKeepSharingTheirSpan) {
   Commit(node, Snapshot{"table", "backup"});
   RunFor(60s);
   const std::string location = GetLocation(Resolve(node, "source"));
-  EXPECT_THAT(location, StartsWith("packs/"));
+  EXPECT_THAT(location, StartsWith("blobs/"));
   for (const char* name : {"source", "clone", "derived"}) {
     EXPECT_EQ(GetLocation(Resolve(node, name)), location);
     EXPECT_EQ(GetLocation(Resolve(node, name, "backup")), location);
@@ -333,6 +333,27 @@ TEST_F(RepackTest, DoesNotCopyBytesThatAnotherLeaderKeepsInADenseSegment) {
   RunFor(10min);
   EXPECT_THAT(ListDataKeys(), ElementsAre(StartsWith("packs/")));
   ExpectFiles(first, "copy", MakeFiles("1"), "other");
+}
+
+TEST_F(RepackTest, SnapshotsUnderOtherLeadersShareOneCopy) {
+  sim::SimNode& source = cluster_.StartNode("source");
+  std::vector<sim::SimNode*> nodes;
+  for (const char* name : {"a", "b", "c"}) {
+    nodes.push_back(&cluster_.StartNode(name));
+  }
+  PublishSparseSegment(source, {"kept1", "kept2"}, 20);
+  for (sim::SimNode* node : nodes) {
+    Commit(*node, Snapshot{"table", node->address()});
+  }
+  RunFor(10min);
+  EXPECT_THAT(FindKeysContaining("kept1aaa"), ElementsAre(StartsWith("blobs/")));
+  EXPECT_THAT(FindKeysContaining("garbage-2aaa"), testing::IsEmpty());
+
+  Commit(source, Remove{"table", "kept1"});
+  Commit(source, Drop{"a"});
+  RunFor(10min);
+  ExpectFiles(source, "kept2", MakeFiles("kept2"));
+  ExpectFiles(source, "kept1", MakeFiles("kept1"), "c");
 }
 
 TEST_F(RepackTest, FollowsChangesDuringTheCopy) {

@@ -1,6 +1,9 @@
 // Views, the undo of drops, and restores (S65 to S68), on virtual time.
 #include <fmt/core.h>
 
+#include <ranges>
+#include <set>
+
 #include "pool/binding.h"
 #include "service/restore.h"
 #include "sim/world/store_client.h"
@@ -221,6 +224,46 @@ TEST_P(ViewTest, ErasureEndsTheUndoOfAnIdleNamespace) {
   ASSERT_TRUE(report.ok()) << report.status().message();
   EXPECT_THAT(FindContentKeys(), IsEmpty());
   EXPECT_EQ(Restore({"t", "copy", id}).code(), StatusCode::kExpired);
+}
+
+TEST_P(ViewTest, RestoreBeforeAnOperationHasExactlyTheEarlierOnes) {
+  CommitMutation(CreatePut(GetNode(), "t", "earlier", contents_["earlier"] = "content"));
+  const OperationId id = CommitMutation(Rename{"t", "p5", "renamed"});
+  CommitMutation(Remove{"t", "p6"});
+  CommitMutation(CreatePut(GetNode(), "t", "later"));
+  const Result<RestoreProgress> progress = Restore({"t", "copy", id});
+  ASSERT_TRUE(progress.ok()) << progress.status().message();
+  EXPECT_EQ(ReadNamespace("copy"), contents_);
+  RunFor(kCollectionTime);
+  EXPECT_EQ(Restore({"t", "late", id}).code(), StatusCode::kExpired);
+}
+
+Task<> RenameRepeatedly(sim::SimNode& node, std::string name) {
+  for (int count = 0; count < 40; ++count) {
+    const std::string source = std::exchange(name, name + "x");
+    const Result<Outcome> outcome = co_await node.core().Commit({{Rename{"t", source, name}}});
+    EXPECT_THAT(ExpectOutcome(outcome), IsCommitted());
+  }
+}
+
+TEST_P(ViewTest, StateAtAnyTimeHasEachTransactionWhole) {
+  RunFor(1s);
+  const uint64_t start_time_ms = GetNode().runtime().GetWallTimeMs();
+  for (const auto& [name, content] : contents_) {
+    nodes_[0]->tasks().Spawn(RenameRepeatedly(*nodes_[0], name));
+  }
+  RunFor(500ms);
+  std::set<std::string> first_names;
+  for (uint64_t offset_ms = 0; offset_ms < 400; offset_ms += 23) {
+    const Result<RestoreReport> point =
+        GetNode().Run(GetNode().core().FindRestorePoint({"t", "", {}, start_time_ms + offset_ms}));
+    ASSERT_TRUE(point.ok()) << point.status().message();
+    const Contents state = ReadNamespace("t", point->revision);
+    EXPECT_TRUE(std::ranges::equal(std::views::values(state), std::views::values(contents_)))
+        << testing::PrintToString(state);
+    first_names.insert(state.begin()->first);
+  }
+  EXPECT_TRUE(!GetParam() || first_names.size() > 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, ViewTest, testing::Bool());
