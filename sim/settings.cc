@@ -102,6 +102,7 @@ ShardingTuning DrawShardingTuning(RandomSource& random) {
   tuning.publication_interval = random.DrawDuration(300ms, 5s);
   tuning.load_interval = random.DrawDuration(200ms, 1s);
   tuning.target_fraction = random.DrawLogUniform(0.15, 0.5);
+  tuning.min_split_interval = tuning.load_interval;
   tuning.max_shards_per_server = 4;
   VarySize(random, tuning.max_step_bytes, 200, 8000);
   return tuning;

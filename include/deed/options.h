@@ -93,7 +93,7 @@ struct NodeOptions {
   // The most shards into which this server splits a busy namespace that it leads, from 1 to 256.
   // With 1, it splits none.
   uint32_t max_shard_count = 256;
-  // The operations per second above which it splits a namespace. Each shard gets a fifth of them.
+  // The load above which it splits a namespace (docs/shards.md). Each shard gets a third of it.
   uint32_t split_load = 1500;
   // It joins the shards of a namespace that has needed at most half of them for this time.
   std::chrono::milliseconds join_delay = std::chrono::minutes(5);

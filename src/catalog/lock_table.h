@@ -28,7 +28,7 @@ class LockTable {
     pb::ShardRequest::LockMode mode = pb::ShardRequest::NAMES;
     State state = State::kQueued;
     uint64_t token = 0;
-    TimePoint start_time = TimePoint::min();
+    TimePoint inquiry_time = TimePoint::min();  // The delay of the next inquiry counts from it.
   };
   using Predicate = absl::FunctionRef<bool(const Lock&)>;
 

@@ -69,7 +69,7 @@ void ShardControl::AddControlPart(const SerializedPart& part) {
     if (const Lock* granted = locks_.Find(lock.intent.try_id())) {
       lock.mode = granted->mode;
       lock.token = granted->token;
-      lock.start_time = granted->start_time;
+      lock.inquiry_time = granted->inquiry_time;
       locks_.Erase(lock.intent.try_id());
     }
     if (lock.intent.has_map()) {

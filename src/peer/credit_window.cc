@@ -59,6 +59,17 @@ void CreditWindow::LimitByTransitDelay(Duration transit_delay, uint64_t used_cou
   }
 }
 
+void CreditWindow::EnterTerm(uint64_t term) {
+  if (term <= term_ || std::exchange(term_, term) == 0) {
+    return;
+  }
+  const TimePoint now = runtime_.GetTime();
+  if (last_success_time_ < now - tuning_.max_transit_delay || IsLeaderOverloaded()) {
+    credit_count_ = 1;
+    last_grant_time_ = now;
+  }
+}
+
 bool CreditWindow::ExceedsInlineLimit(uint64_t payload_bytes) const {
   if (runtime_.GetTime() < congestion_end_time_) {
     return payload_bytes > tuning_.min_inline_limit_bytes;

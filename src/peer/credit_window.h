@@ -45,6 +45,14 @@ class CreditWindow {
   // its requests spend outside the leader is standing. `used_count` is that of the request.
   void LimitByTransitDelay(Duration transit_delay, uint64_t used_count, pb::Grant& grant);
 
+  // Call it before a request to the leader of `term` takes its credit. After an outage or an
+  // overload, the backlogs of all callers together could congest a new leader's network. So the
+  // window then starts again with one credit.
+  void EnterTerm(uint64_t term);
+  // For a request that the leader has executed promptly.
+  void RecordSuccess() { last_success_time_ = runtime_.GetTime(); }
+  uint64_t term() const { return term_; }
+
   // Returns true if a payload of this size should bypass the leader.
   bool ExceedsInlineLimit(uint64_t payload_bytes) const;
 
@@ -69,6 +77,8 @@ class CreditWindow {
   FairQueue waiters_{tuning_};
   bool has_had_waiter_ = false;  // Since the last call of `on_drained_`.
   TimePoint last_grant_time_ = TimePoint::min();
+  uint64_t term_ = 0;
+  TimePoint last_success_time_ = TimePoint::min();
   TimePoint last_overload_time_ = TimePoint::min();
   std::optional<uint64_t> inline_limit_bytes_;
   StandingDelay transit_delay_{tuning_.max_transit_delay, tuning_.interval};

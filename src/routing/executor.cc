@@ -13,7 +13,8 @@ namespace deed {
 namespace {
 
 constexpr uint64_t kMaxTryDurationMs = 20'000;
-constexpr double kBytesPerLoadUnit = 64 << 10;
+// A machine's network is exhausted long before its leader's thread. See journal/shards.md.
+constexpr double kBytesPerLoadUnit = 16 << 10;
 
 Record CreateRecord(const PeerRequest& request, std::vector<Change> changes) {
   Record record{std::move(changes)};
@@ -75,14 +76,15 @@ std::optional<CreditClaim> GetCreditClaim(const PeerRequest& request) {
 
 Executor::Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention,
                    PlacementPolicy& placement, OperationPreparer& preparer, OutcomeFinder& outcomes,
-                   AdmissionController& admission)
+                   AdmissionController& admission, const Resharder& resharder)
     : runtime_(runtime),
       own_log_(own_log),
       retention_(retention),
       placement_(placement),
       preparer_(preparer),
       outcomes_(outcomes),
-      admission_(admission) {}
+      admission_(admission),
+      resharder_(resharder) {}
 
 TimePoint Executor::GetTryDeadline(uint64_t timeout_ms) const {
   return runtime_.GetTime() + std::chrono::milliseconds(std::min(timeout_ms, kMaxTryDurationMs));
@@ -104,7 +106,15 @@ Task<pb::Reply> Executor::Serve(const PeerRequest& request, TimePoint deadline) 
 }
 
 pb::Grant Executor::GrantCredits(const CreditClaim& claim) {
-  return admission_.GrantCredits(claim.flow, claim.used_count, GetLogFraction());
+  pb::Grant grant = admission_.GrantCredits(claim.flow, claim.used_count, GetLogFraction());
+  // The requests of the split must not queue in the network behind the callers' payloads.
+  if (const ShardLeaderPointer shard = own_log_.Find(ShardId(claim.flow.namespace_name));
+      shard != nullptr && resharder_.IsSplitUrgent(*shard) &&
+      claim.flow.kind != RequestKind::kRead) {
+    grant.set_reason(pb::Grant::NETWORK);
+    grant.set_credit_count(1);
+  }
+  return grant;
 }
 
 double Executor::GetLogFraction() const {
@@ -134,6 +144,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
                                          request.payload.size());
   }
   if (message.has_execute()) {
+    shard->load().RecordReport(message.caller().id(), message.offered_load());
     co_return co_await Execute(session, request, deadline, proof);
   }
   if (message.has_find_operation_id()) {
@@ -256,7 +267,6 @@ std::optional<pb::Reply> Executor::TryAppend(Execution& execution, ShardLeader& 
     receipt = AppendOperation(preparation, request);
   }
   home.load().RecordWork(GetDivisibleLoad(request, execution.search.id()));
-  home.load().RecordReport(request.message.caller().id(), request.message.offered_load());
   if (!receipt) {
     execution.is_appended = true;
     return std::nullopt;

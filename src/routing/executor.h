@@ -6,6 +6,7 @@
 #include "peer/admission_controller.h"
 #include "routing/operation_preparation.h"
 #include "routing/outcome_finder.h"
+#include "sharding/resharder.h"
 
 namespace deed {
 
@@ -25,7 +26,8 @@ double GetDivisibleLoad(const PeerRequest& request, const OperationId& id);
 class Executor {
  public:
   Executor(Runtime& runtime, OwnLog& own_log, RetentionClock& retention, PlacementPolicy& placement,
-           OperationPreparer& preparer, OutcomeFinder& outcomes, AdmissionController& admission);
+           OperationPreparer& preparer, OutcomeFinder& outcomes, AdmissionController& admission,
+           const Resharder& resharder);
 
   // Returns the deadline of a try whose caller waits for `timeout_ms`. Its bound limits the time
   // for which one try can defer a release or hold back the collector.
@@ -70,6 +72,7 @@ class Executor {
   OperationPreparer& preparer_;
   OutcomeFinder& outcomes_;
   AdmissionController& admission_;
+  const Resharder& resharder_;
 };
 
 }  // namespace deed

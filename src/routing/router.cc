@@ -4,12 +4,14 @@
 
 #include "base/names.h"
 #include "catalog/queries.h"
+#include "format/shard_name.h"
 
 namespace deed {
 namespace {
 
 // A smaller request overtakes the large ones, or shares no queue with them.
 constexpr size_t kMinTransitSampleBytes = 4096;
+constexpr Duration kMaxPromptLatency = 500ms;
 
 FlowKey GetFlow(const PeerRequest& request) {
   std::optional<FlowKey> key = ClassifyRequest(request.message);
@@ -46,7 +48,11 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   const FlowKey key = GetFlow(request);
   const ShardId shard(key.namespace_name);
   const std::shared_ptr<CreditWindow> window = admission_.GetWindow(key);
+  if (request.message.has_execute()) {
+    window->EnterTerm(route.term);
+  }
   CreditWindow::Credit credit(window, key.kind);
+  const bool is_delayed = !credit.IsGranted() || window->credit_count() == 1;
   if (!credit.IsGranted()) {
     if (!co_await credit.WaitUntilGranted(deadline)) {
       co_return MakeBacklogReply(key);
@@ -59,15 +65,23 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   request.message.set_used_credit_count(window->used_count());
   request.message.set_route_term(route.term);
   const TimePoint send_time = runtime_.GetTime();
+  if (is_delayed && request.message.has_execute()) {
+    request.message.set_offered_load(static_cast<float>(admission_.demand().RecordArrival(
+        std::string(GetNamespaceOfShard(key.namespace_name)), 0, send_time)));
+  }
   Result<pb::Reply> reply = co_await peers_.Call(route.address, request, deadline);
   const TimePoint now = runtime_.GetTime();
-  if (reply.ok() && reply->has_grant()) {
+  // A node that no longer leads knows nothing about its successor's load.
+  if (reply.ok() && reply->has_grant() && route.term >= window->term()) {
     const Duration transit = now - send_time - reply->service_time_us() * Duration(1us);
     runtime_.RecordStage<"peer.transit">(transit);
     admission_.RecordTransit(transit, request.payload.size());
     if (request.payload.size() >= kMinTransitSampleBytes) {
       window->LimitByTransitDelay(transit, request.message.used_credit_count(),
                                   *reply->mutable_grant());
+    }
+    if (reply->code() == pb::Reply::OK && now - send_time < kMaxPromptLatency) {
+      window->RecordSuccess();
     }
     admission_.ObeyGrant(reply->grant(), *window);
   }

@@ -23,7 +23,7 @@ Task<> IgnoreStatus(Task<Status> task) { std::ignore = co_await task; }
 
 Task<> IntentResolver::Finish(TimePoint deadline) {
   timer_.CancelAll();
-  ScanShards(runtime_.GetTime());
+  ScanShards(kNoDeadline);
   co_await tasks_.Join(0, deadline);
   is_finished_ = true;
   tasks_.CancelAll();
@@ -53,7 +53,7 @@ Task<> IntentResolver::RunPeriodically() {
   }
 }
 
-void IntentResolver::ScanShards(TimePoint max_start_time) {
+void IntentResolver::ScanShards(TimePoint max_inquiry_time) {
   const SessionPointer session = own_log_.GetSession();
   if (session == nullptr) {
     return;
@@ -63,7 +63,7 @@ void IntentResolver::ScanShards(TimePoint max_start_time) {
       StartCompletion(session, shard, try_id);
     }
     for (const auto& [try_id, lock] : shard->control().locks().locks()) {
-      if (lock.start_time <= max_start_time) {
+      if (lock.inquiry_time <= max_inquiry_time) {
         StartOnce(inquiry_keys_, {shard.get(), try_id},
                   InquireAboutLock(shard, ShardId(lock.intent.home_shard()), try_id));
       }
@@ -118,6 +118,10 @@ Task<Status> IntentResolver::InquireAboutLock(ShardLeaderPointer shard, ShardId 
   }
   const pb::ShardReply::TryState state = reply->shard().try_state();
   if (state == pb::ShardReply::ACTIVE) {
+    // The home is slow, and frequent inquiries about all its tries would slow it further.
+    if (LockTable::Lock* lock = shard->control().locks().Find(try_id)) {
+      lock->inquiry_time = runtime_.GetTime() + 2 * tuning_.inquiry_delay;
+    }
     co_return Status();
   }
   runtime_.Count<"shard.resolutions_by_inquiry">();

@@ -30,7 +30,7 @@ class IntentResolver {
   using TaskKey = std::pair<const ShardLeader*, uint64_t>;  // With the try id.
 
   Task<> RunPeriodically();
-  void ScanShards(TimePoint max_start_time);
+  void ScanShards(TimePoint max_inquiry_time);
   // Does nothing while another Task runs for `key`. The next scan repeats one that fails.
   void StartOnce(std::set<TaskKey>& keys, TaskKey key, Task<Status> task);
   Task<Status> CompleteDecision(SessionPointer session, ShardLeaderPointer home, uint64_t try_id);

@@ -129,7 +129,7 @@ class Participant {
     }
     Lock queued{.mode = lock.mode(),
                 .token = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1,
-                .start_time = runtime_.GetTime()};
+                .inquiry_time = runtime_.GetTime()};
     queued.intent.set_try_id(step_.try_id());
     queued.intent.set_home_shard(lock.home_shard());
     *queued.intent.mutable_scope() = lock.scope();

@@ -21,6 +21,8 @@ constexpr Duration kPlacementTimeout = 1s;
 constexpr Duration kStepTimeout = 10s;
 // The delay after a failed step, in multiples of its duration, doubles up to this value.
 constexpr int kMaxDelayFactor = 16;
+// After more failures, the split is too unlikely to justify slowing the callers.
+constexpr int kMaxUrgentDelayFactor = 2;
 // Each step adds a generation to the map, and a table may become quiet every night.
 constexpr uint64_t kMaxJoinStepCount = 8;
 
@@ -47,6 +49,22 @@ Task<> Resharder::Run() {
   }
 }
 
+bool Resharder::IsSplitUrgent(ShardLeader& shard) const {
+  const pb::ShardMap& map = shard.control().map();
+  const auto delay = delay_factors_.find(shard.id());
+  return options_.max_shard_count > 1 && IsLoadUrgent(shard.load().recent(), options_.split_load) &&
+         shard.control().IsFirstShard() &&
+         GetShardNumbers(map, GetCurrentGeneration(map)).size() == 1 && !shard.is_partial() &&
+         (delay == delay_factors_.end() || delay->second <= kMaxUrgentDelayFactor) &&
+         GetMaxShardCount() > 1;
+}
+
+uint32_t Resharder::GetMaxShardCount() const {
+  return static_cast<uint32_t>(
+      std::min<size_t>(options_.max_shard_count,
+                       (members_.ListLivePeers().size() + 1) * tuning_.max_shards_per_server));
+}
+
 std::optional<uint32_t> Resharder::ChooseShardCount(const ShardLeader& shard, ShardLoad load) {
   const pb::ShardMap& map = shard.control().map();
   const uint32_t count = GetShardCount(map, GetCurrentGeneration(map));
@@ -56,7 +74,7 @@ std::optional<uint32_t> Resharder::ChooseShardCount(const ShardLeader& shard, Sh
     return std::nullopt;
   }
   if (IsChangeIncomplete(map) ||
-      (count == 1 && std::max(load.served, load.offered) <= options_.split_load)) {
+      (count == 1 && std::max(load.served, load.recently_offered) <= options_.split_load)) {
     policies_.erase(shard.id());
     return IsChangeIncomplete(map) ? std::optional(count) : std::nullopt;
   }
@@ -67,10 +85,7 @@ std::optional<uint32_t> Resharder::ChooseShardCount(const ShardLeader& shard, Sh
     policies_.erase(shard.id());
     return std::nullopt;
   }
-  const auto max_count = static_cast<uint32_t>(
-      std::min<size_t>(options_.max_shard_count,
-                       (members_.ListLivePeers().size() + 1) * tuning_.max_shards_per_server));
-  const std::optional<uint32_t> new_count = policy.AddSample(load, max_count, now);
+  const std::optional<uint32_t> new_count = policy.AddSample(load, GetMaxShardCount(), now);
   const bool is_large = shard.state().part_table().serialized_bytes() * count >
                         kMaxJoinStepCount * tuning_.max_step_bytes;
   return new_count < count && is_large ? std::nullopt : new_count;

@@ -24,7 +24,11 @@ class Resharder {
 
   Task<> Run();
 
+  // Returns true if `shard` is about to be split because of a flood. See IsLoadUrgent.
+  bool IsSplitUrgent(ShardLeader& shard) const;
+
  private:
+  uint32_t GetMaxShardCount() const;
   // Returns the count toward which the namespace of `shard` should take a step now, if any.
   std::optional<uint32_t> ChooseShardCount(const ShardLeader& shard, ShardLoad load);
   Task<> PlaceNewShards(const ShardLeader& shard, uint32_t new_count);

@@ -17,10 +17,21 @@ constexpr double kMaxLoadFactor = 2;
 // large overload has little time to build a backlog, and a small one must last.
 constexpr std::chrono::duration<double> kMaxExcessDuration = 500ms;
 
+constexpr size_t kMinUrgentCallerCount = 4;
+
 }  // namespace
+
+bool IsLoadUrgent(ShardLoad load, double split_load) {
+  return load.caller_count >= kMinUrgentCallerCount &&
+         load.recently_offered > kMaxLoadFactor * split_load;
+}
 
 std::optional<uint32_t> ShardPolicy::AddSample(ShardLoad sample, uint32_t max_shard_count,
                                                TimePoint now) {
+  if (shard_count_ == 1 && max_shard_count > 1 && IsLoadUrgent(sample, split_load_)) {
+    // The reports lag behind a rising load, and lack the merges that will follow.
+    return std::min(GetNeededCount(kMaxLoadFactor * sample.recently_offered), max_shard_count);
+  }
   const double served_load = sample.served * shard_count_;
   const double load = std::max(served_load, sample.offered);
   // A burst within one interval ends before a split could help.
@@ -33,9 +44,11 @@ std::optional<uint32_t> ShardPolicy::AddSample(ShardLoad sample, uint32_t max_sh
   if (kMaxLoadFactor * GetNeededCount(sustained_load) > shard_count_) {
     quiet_start_time_ = now;
     max_quiet_load_ = 0;
-    const uint32_t count = std::min(GetNeededCount(load), max_shard_count);
-    return excess_ >= 1 && count >= kMinGrowthFactor * shard_count_ ? std::optional(count)
-                                                                    : std::nullopt;
+    const uint32_t count =
+        std::min(GetNeededCount(std::max(load, sample.recently_offered)), max_shard_count);
+    return excess_ >= 1 && now >= min_split_time_ && count >= kMinGrowthFactor * shard_count_
+               ? std::optional(count)
+               : std::nullopt;
   }
   max_quiet_load_ = std::max(max_quiet_load_, sustained_load);
   return now - quiet_start_time_ >= join_delay_ ? std::optional(GetNeededCount(max_quiet_load_))

@@ -9,6 +9,10 @@
 
 namespace deed {
 
+// Returns true if many callers offer so much to a namespace with one shard that they may soon
+// congest its leader's network. Credits do not prevent that, since each caller needs only a few.
+bool IsLoadUrgent(ShardLoad load, double split_load);
+
 // Chooses the number of shards of one namespace from the load of one of them, which stands for all
 // since names are hashed. It performs no I/O and proves nothing. See journal/shards.md.
 class ShardPolicy {
@@ -19,6 +23,7 @@ class ShardPolicy {
         target_load_(tuning.target_fraction * split_load_),
         join_delay_(options.join_delay),
         shard_count_(shard_count),
+        min_split_time_(shard_count > 1 ? now + tuning.min_split_interval : now),
         sample_time_(now),
         quiet_start_time_(now) {}
 
@@ -35,6 +40,7 @@ class ShardPolicy {
   const double target_load_;
   const Duration join_delay_;
   const uint32_t shard_count_;
+  const TimePoint min_split_time_;
   double previous_load_ = 0;
   TimePoint sample_time_;
   double excess_ = 0;  // Of the current overload. A split starts at 1.

@@ -22,7 +22,9 @@ struct ShardingTuning {
   Duration load_interval = 250ms;
   // The load of each new shard, as a fraction of NodeOptions::split_load. Placement merges the logs
   // of small shards where the network allows it, but cannot relieve a host of a large one.
-  double target_fraction = 0.2;
+  double target_fraction = 1.0 / 3;
+  // After a change, the backlog of its callers looks like further load for about this long.
+  Duration min_split_interval = 5s;
   uint32_t max_shards_per_server = 1;
   // A step of a split or a join stops the writes to a namespace while it moves these manifests.
   uint64_t max_step_bytes = uint64_t{16} << 20;
