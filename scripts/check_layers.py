@@ -37,6 +37,8 @@ FORBIDDEN_PROTOCOL_INCLUDE = re.compile(
 )
 DIRECT_WRITE = re.compile(r"\bPutRequest\b|store\w*(\(\))?(\.|->)Put\(")
 INCLUDE = re.compile(r'\s*#\s*include\s*[<"]([^>"]+)[>"]')
+NAMESPACE = re.compile(r"^namespace ([\w:]+) \{", re.MULTILINE)
+TYPE_DEFINITION = re.compile(r"^(?:struct|class|enum class) (\w+) (?:final )?[:{]", re.MULTILINE)
 COMMENT_OR_LITERAL = re.compile(
     r"""//[^\n]*|/\*.*?\*/|"(\\.|[^"\\\n])*"|'(\\.|[^'\\\n])'""", re.DOTALL
 )
@@ -90,9 +92,19 @@ def check_source(text: str, layer: str, layers: list[str]) -> Iterator[tuple[int
             yield from ((line_number, error) for error in check_protocol_line(code_line, layer))
 
 
+def check_type_names(text: str, path: str, paths_by_type: dict[str, str]) -> Iterator[str]:
+    """The linker silently merges the inline functions of two types that have the same name."""
+    namespace = NAMESPACE.search(text)
+    for match in TYPE_DEFINITION.finditer(text):
+        name = f"{namespace[1] if namespace else ''}::{match[1]}"
+        if (first_path := paths_by_type.setdefault(name, path)) != path:
+            yield f"{path}: defines {name}, which {first_path} defines too"
+
+
 def check_repository(root: Path) -> list[str]:
     layers = read_layers(root)
     errors: list[str] = []
+    paths_by_type: dict[str, str] = {}
     for top_directory in sorted({layer.split("/")[0] for layer in layers}):
         for path in sorted((root / top_directory).rglob("*")):
             if path.suffix not in (".h", ".cc"):
@@ -102,7 +114,10 @@ def check_repository(root: Path) -> list[str]:
             if layer is None:
                 errors.append(f"{relative_path}: is in no layer that CMakeLists.txt lists")
                 continue
-            for line_number, error in check_source(path.read_text(encoding="utf-8"), layer, layers):
+            text = path.read_text(encoding="utf-8")
+            if path.suffix == ".h":
+                errors += check_type_names(text, relative_path, paths_by_type)
+            for line_number, error in check_source(text, layer, layers):
                 errors.append(f"{relative_path}:{line_number}: {error}")
     return errors
 

@@ -96,7 +96,7 @@ class SortedReceipts {
     sources_.push_back({.receipts = receipts.recent, .untaken_count = receipts.recent.size()});
     for (uint32_t index = 0; index < receipts.recent.size(); ++index) {
       const std::string_view id =
-          FieldReader(receipts.recent[index]).ReadBytes(pb::Receipt::kOperationIdFieldNumber);
+          WireReader(receipts.recent[index]).ReadBytes(pb::Receipt::kOperationIdFieldNumber);
       entries_.push_back({{CopyBytes<kOperationIdBytes>(id)}, 0, index});
     }
     AddBlocks(receipts.blocks, /*is_archived=*/false);

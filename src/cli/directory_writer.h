@@ -44,7 +44,7 @@ class DirectoryWriter final : public FileSink {
   std::filesystem::path file_path_;
   size_t file_count_ = 0;
   FileHandle file_{nullptr, std::fclose};
-  TransferProgress progress_{"downloading"};
+  TransferDisplay progress_{"downloading"};
 };
 
 }  // namespace deed

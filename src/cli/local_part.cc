@@ -68,7 +68,7 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
   for (const FileInfo& file : part.files) {
     total_bytes += file.size;
   }
-  TransferProgress progress("uploading", total_bytes);
+  TransferDisplay progress("uploading", total_bytes);
   for (const FileInfo& file : part.files) {
     const fs::path path = part.directory / file.path;
     const auto describe_change = [&] {

@@ -35,7 +35,7 @@ void ProgressLine::Erase() {
   }
 }
 
-void TransferProgress::AddBytes(uint64_t byte_count) {
+void TransferDisplay::AddBytes(uint64_t byte_count) {
   transferred_bytes_ += byte_count;
   line_.Update([this] {
     const double transferred_mib = static_cast<double>(transferred_bytes_) / kBytesPerMib;

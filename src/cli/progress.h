@@ -32,9 +32,9 @@ class ProgressLine {
 };
 
 // Shows the size and the rate of a transfer.
-class TransferProgress {
+class TransferDisplay {
  public:
-  explicit TransferProgress(std::string label, std::optional<uint64_t> total_bytes = {})
+  explicit TransferDisplay(std::string label, std::optional<uint64_t> total_bytes = {})
       : label_(std::move(label)), total_bytes_(total_bytes) {}
 
   void AddBytes(uint64_t byte_count);

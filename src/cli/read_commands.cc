@@ -71,7 +71,7 @@ Status FetchPart(const CommonOptions& options, const ReadArguments& arguments) {
 
 Status PrintFile(const CommonOptions& options, const ReadArguments& arguments) {
   DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
-  TransferProgress progress("downloading");
+  TransferDisplay progress("downloading");
   // A program that reads a pipe may write to the same terminal.
   std::error_code ignored;
   const bool shows_progress = std::filesystem::is_regular_file("/dev/stdout", ignored);

@@ -13,7 +13,7 @@ constexpr size_t kTypicalFieldBytes = 256;
 constexpr size_t kTypicalSpanBytes = 48;
 
 SpanFields ReadSpan(std::string_view bytes) {
-  FieldReader reader(bytes);
+  WireReader reader(bytes);
   return {.object_id = reader.ReadBytes(pb::Span::kObjectIdFieldNumber),
           .offset = reader.ReadInteger(pb::Span::kOffsetFieldNumber),
           .size = reader.ReadInteger(pb::Span::kSizeFieldNumber),
@@ -34,7 +34,7 @@ void AppendSpan(const SpanFields& span, std::string& output) {
 }
 
 ContentFields ReadContent(std::string_view bytes) {
-  FieldReader reader(bytes);
+  WireReader reader(bytes);
   return {.manifest_id = reader.ReadBytes(pb::Content::kManifestIdFieldNumber),
           .size = reader.ReadInteger(pb::Content::kSizeFieldNumber),
           .files = reader.ReadBytes(pb::Content::kFilesFieldNumber),
@@ -42,9 +42,9 @@ ContentFields ReadContent(std::string_view bytes) {
 }
 
 // Reads the name and the version.
-PartFields ReadIdentity(FieldReader& reader) {
+PartFields ReadIdentity(WireReader& reader) {
   const std::string_view name = reader.ReadBytes(pb::Part::kNameFieldNumber);
-  FieldReader version(reader.ReadBytes(pb::Part::kVersionFieldNumber));
+  WireReader version(reader.ReadBytes(pb::Part::kVersionFieldNumber));
   return {
       .name = name,
       .term = version.ReadInteger(pb::Version::kTermFieldNumber),
@@ -88,11 +88,11 @@ SerializedPart* SerializedPart::Allocate(size_t size) {
 }
 
 std::string_view SerializedPart::name() const {
-  return FieldReader(bytes()).ReadBytes(pb::Part::kNameFieldNumber);
+  return WireReader(bytes()).ReadBytes(pb::Part::kNameFieldNumber);
 }
 
 pb::Version SerializedPart::version() const {
-  FieldReader reader(bytes());
+  WireReader reader(bytes());
   const PartFields fields = ReadIdentity(reader);
   pb::Version version;
   version.set_term(fields.term);
@@ -102,14 +102,14 @@ pb::Version SerializedPart::version() const {
 }
 
 std::string_view SerializedPart::operation_id() const {
-  FieldReader reader(bytes());
+  WireReader reader(bytes());
   ReadIdentity(reader);
   reader.ReadBytes(pb::Part::kOwnerFieldNumber);
   return reader.ReadBytes(pb::Part::kOperationIdFieldNumber);
 }
 
 PartFields SerializedPart::GetFields() const {
-  FieldReader reader(bytes());
+  WireReader reader(bytes());
   PartFields fields = ReadIdentity(reader);
   fields.owner = reader.ReadBytes(pb::Part::kOwnerFieldNumber);
   fields.operation_id = reader.ReadBytes(pb::Part::kOperationIdFieldNumber);
@@ -121,7 +121,7 @@ PartFields SerializedPart::GetFields() const {
 
 absl::InlinedVector<SpanFields, 2> SerializedPart::GetSpans() const {
   absl::InlinedVector<SpanFields, 2> spans;
-  for (FieldReader reader(GetFields().content.spans); !reader.IsAtEnd();) {
+  for (WireReader reader(GetFields().content.spans); !reader.IsAtEnd();) {
     spans.push_back(ReadSpan(reader.ReadBytes(pb::Content::kSpansFieldNumber)));
   }
   return spans;
@@ -166,7 +166,7 @@ PartFields GetFieldsForCopy(const SerializedPart& part, std::string& span_buffer
                             bool is_snapshot) {
   PartFields fields = part.GetFields();
   span_buffer.clear();
-  for (FieldReader reader(fields.content.spans); !reader.IsAtEnd();) {
+  for (WireReader reader(fields.content.spans); !reader.IsAtEnd();) {
     SpanFields span = ReadSpan(reader.ReadBytes(pb::Content::kSpansFieldNumber));
     if (MayHoldSeveralExtents(span.object_id)) {
       span.write_time_ms = span.write_time_ms == 0 ? fields.commit_time_ms : span.write_time_ms;

@@ -82,9 +82,9 @@ inline void EndField(size_t start, std::string& output) {
 
 // Reads a message that this process serialized; it does not validate. The caller reads all fields
 // in the order of their numbers, which are below 16. An absent field reads as empty or zero.
-class FieldReader {
+class WireReader {
  public:
-  explicit FieldReader(std::string_view bytes) : unread_(bytes) {}
+  explicit WireReader(std::string_view bytes) : unread_(bytes) {}
 
   bool IsAtEnd() const { return unread_.empty(); }
 

@@ -18,7 +18,7 @@ constexpr size_t kMaxPreparesPerShard = 8;
 
 // Calls `function` for all shares at once.
 Task<Status> VisitShares(Runtime& runtime, ShareMap& shares,
-                         std::function<Task<Status>(const ShardId&, Share&)> function) {
+                         std::function<Task<Status>(const ShardId&, ShardShare&)> function) {
   auto next = shares.begin();
   co_return co_await RunInParallel(runtime, shares.size(), shares.size(), [&](size_t /*index*/) {
     auto& [shard, share] = *next++;
@@ -76,7 +76,7 @@ Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> 
     }
   }
   std::optional<ShardId> conflict;
-  const auto lock = [&](const ShardId& shard, Share& share) -> Task<Status> {
+  const auto lock = [&](const ShardId& shard, ShardShare& share) -> Task<Status> {
     if (shard != first) {
       DEED_CO_ASSIGN_OR_RETURN(const bool is_locked,
                                co_await LockShare(shard, share, shares_.size() == 1, deadline));
@@ -88,7 +88,7 @@ Task<Result<std::optional<ShardId>>> CommitTry::LockOnce(std::optional<ShardId> 
   co_return conflict;
 }
 
-Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, Share& share, bool waits,
+Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share, bool waits,
                                         TimePoint deadline) {
   contacted_shards_.push_back(shard);
   PeerRequest request = CreateShardRequest(shard, id_);
@@ -129,12 +129,12 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, Share& share, bool
 Task<Status> CommitTry::PrepareShares(std::optional<Epoch> pin, const Cord& payload,
                                       TimePoint deadline) {
   const Epoch least_pin = std::min(read_pin_, pin.value_or(read_pin_));
-  co_return co_await VisitShares(runtime_, shares_, [&](const ShardId& shard, Share& share) {
+  co_return co_await VisitShares(runtime_, shares_, [&](const ShardId& shard, ShardShare& share) {
     return PrepareShare(shard, share, least_pin, payload, deadline);
   });
 }
 
-Task<Status> CommitTry::PrepareShare(const ShardId& shard, Share& share, Epoch pin,
+Task<Status> CommitTry::PrepareShare(const ShardId& shard, ShardShare& share, Epoch pin,
                                      const Cord& payload, TimePoint deadline) {
   const auto batches = DivideParts(share.staged_parts, session_->tuning().max_parts_per_change);
   const auto send = [&](size_t index) {
@@ -154,7 +154,7 @@ Task<Status> CommitTry::PrepareShare(const ShardId& shard, Share& share, Epoch p
   co_return co_await RunInParallel(runtime_, batches.size(), kMaxPreparesPerShard, send);
 }
 
-Task<Status> CommitTry::SendPrepare(PeerRequest request, Share& share, TimePoint deadline) {
+Task<Status> CommitTry::SendPrepare(PeerRequest request, ShardShare& share, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
                            co_await dependencies_.caller.Call(request, deadline));
   if (reply.code() != pb::Reply::OK) {

@@ -46,12 +46,13 @@ class CommitTry {
 
  private:
   // Returns false for a conflict.
-  Task<Result<bool>> LockShare(const ShardId& shard, Share& share, bool waits, TimePoint deadline);
+  Task<Result<bool>> LockShare(const ShardId& shard, ShardShare& share, bool waits,
+                               TimePoint deadline);
   // Returns a shard with a conflict, if there is one.
   Task<Result<std::optional<ShardId>>> LockOnce(std::optional<ShardId> first, TimePoint deadline);
-  Task<Status> PrepareShare(const ShardId& shard, Share& share, Epoch pin, const Cord& payload,
+  Task<Status> PrepareShare(const ShardId& shard, ShardShare& share, Epoch pin, const Cord& payload,
                             TimePoint deadline);
-  Task<Status> SendPrepare(PeerRequest request, Share& share, TimePoint deadline);
+  Task<Status> SendPrepare(PeerRequest request, ShardShare& share, TimePoint deadline);
   void Abort();
 
   const Dependencies& dependencies_;

@@ -36,7 +36,7 @@ pb::ShardMap StartGeneration(pb::ShardMap map, uint32_t shard_count) {
 ShareMap CreateShares(std::string_view namespace_name, const pb::ShardMap& new_map,
                       uint64_t max_step_bytes) {
   const pb::ShardMap::Generation& next = *new_map.generations().rbegin();
-  Share share{.generation = GetCurrentGeneration(new_map) - 1};
+  ShardShare share{.generation = GetCurrentGeneration(new_map) - 1};
   share.lock.mutable_scope()->add_prefixes("");
   share.lock.set_mode(pb::ShardRequest::RESHARD);
   share.lock.set_reads_all_parts(true);
@@ -109,14 +109,14 @@ Status SetMinIndexes(const pb::ShardMap& map, bool is_first_step, ShareMap& shar
 }
 
 void PlanMoves(const pb::ShardMap& map, ShareMap& shares) {
-  std::map<uint32_t, Share*> shares_by_number;
+  std::map<uint32_t, ShardShare*> shares_by_number;
   for (auto& [shard, share] : shares) {
     shares_by_number[GetShardNumber(shard.namespace_name())] = &share;
   }
   for (auto& [shard, share] : shares) {
     *share.intent.mutable_map() = map;
     for (PartPointer& part : std::exchange(share.read_parts, {})) {
-      Share* owner =
+      ShardShare* owner =
           shares_by_number.at(GetShardOfName(map, GetCurrentGeneration(map), part->name()));
       if (owner != &share) {
         share.intent.mutable_removed()->add_names(std::string(part->name()));

@@ -11,7 +11,7 @@
 namespace deed {
 
 // The share of one shard in one try, at the coordinator. Each step sets one group of fields.
-struct Share {
+struct ShardShare {
   uint32_t generation = 0;
   pb::ShardRequest::Lock lock;
 
@@ -24,6 +24,6 @@ struct Share {
   pb::Version first_version;
 };
 
-using ShareMap = std::map<ShardId, Share>;
+using ShareMap = std::map<ShardId, ShardShare>;
 
 }  // namespace deed

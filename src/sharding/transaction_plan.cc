@@ -162,7 +162,7 @@ pb::Receipt PlanShares(const pb::Operation& operation, PlannerInput input,
     const std::string& name = change.header.namespace_name();
     version_counts[name] = std::max(version_counts[name], change.header.last_index());
     for (const PartPointer& part : change.removed) {
-      Share& share = shares.at(GetOwner(name, maps.at(name), part->name()));
+      ShardShare& share = shares.at(GetOwner(name, maps.at(name), part->name()));
       // The others are under a dropped prefix.
       if (std::ranges::binary_search(share.lock.scope().names(), part->name())) {
         share.intent.mutable_removed()->add_names(std::string(part->name()));

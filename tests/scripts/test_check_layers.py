@@ -55,3 +55,11 @@ def test_accepts_allowed_code(tmp_path, path, line):
 
 def test_reports_directory_without_layer(tmp_path):
     assert "no layer" in check_file(tmp_path, "src/unlisted/a.h", "")[0]
+
+
+def test_reports_two_types_with_one_name(tmp_path):
+    assert check_file(tmp_path, "src/base/a.h", "namespace deed {\nstruct Share {\n") == []
+    assert check_file(tmp_path, "src/log/a.h", "namespace deed::sim {\nstruct Share {\n") == []
+    assert check_file(tmp_path, "src/net/a.h", "namespace deed {\nclass Share {\n") == [
+        "src/net/a.h: defines deed::Share, which src/base/a.h defines too"
+    ]
