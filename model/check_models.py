@@ -32,6 +32,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "unloading.pml": [[]],
     "shard_commit.pml": [[]],
     "shard_cut.pml": [[]],
+    "follower.pml": [[]],
     "shard_map.pml": [[]],
     "published_cut.pml": [[]],
     "views.pml": [[]],

@@ -58,32 +58,50 @@ pb::RevisionToken DecodeRevision(const std::string& text) {
 }
 
 Task<Result<Part>> CheckedReader::Resolve(PartRequest request) {
-  history::Resolve event{.interval = {.start_ns = context_.reporter.TakeTimestamp()},
-                         .namespace_name = request.namespace_name,
-                         .name = request.name};
+  const int64_t start_ns = context_.reporter.TakeTimestamp();
   Result<Part> part = co_await node_.core().Resolve(request);
-  if (!part.ok() && part.code() != StatusCode::kNotFound) {
+  if (part.ok() || part.code() == StatusCode::kNotFound) {
+    CheckResolve(request.namespace_name, request.name, start_ns, part.ok() ? &*part : nullptr);
+  } else {
     CheckFailure("resolve", part.status());
-    co_return part;
   }
-  event.interval.end_ns = context_.reporter.TakeTimestamp();
-  if (part.ok()) {
+  co_return part;
+}
+
+Task<> CheckedReader::ResolveParts(ResolveRequest request) {
+  const int64_t start_ns = context_.reporter.TakeTimestamp();
+  const Result<ResolvedParts> parts = co_await node_.core().ResolveParts(request);
+  if (!parts.ok()) {
+    CheckFailure("resolve of many names", parts.status());
+    co_return;
+  }
+  for (size_t index = 0; index < request.parts.size(); ++index) {
+    const std::optional<Part>& part = parts->at(index);
+    CheckResolve(request.namespace_name, request.parts[index].name, start_ns,
+                 part ? &*part : nullptr);
+  }
+}
+
+void CheckedReader::CheckResolve(const std::string& namespace_name, const std::string& name,
+                                 int64_t start_ns, const Part* part) {
+  history::Resolve event{.interval = {start_ns, context_.reporter.TakeTimestamp()},
+                         .namespace_name = namespace_name,
+                         .name = name};
+  if (part != nullptr) {
     event.part = ConvertPart(part->info);
     context_.catalog.transactions().CheckAttributes(*part);
     context_.resolved_parts.push_back(*part);
   }
   context_.Record(node_, event);
-  const std::string version = part.ok() ? part->info.version : "absent";
+  const std::string version = part != nullptr ? part->info.version : "absent";
   const auto is_match = [&](const VersionMap& versions) {
-    const auto entry = versions.find(request.name);
-    return entry == versions.end() ? !part.ok() : entry->second == version;
+    const auto entry = versions.find(name);
+    return entry == versions.end() ? part == nullptr : entry->second == version;
   };
   context_.reporter.Check(
-      HasMatchingState(context_.catalog.GetNamespace(request.namespace_name), event.interval,
-                       is_match),
+      HasMatchingState(context_.catalog.GetNamespace(namespace_name), event.interval, is_match),
       "promise 5: {} resolved {}/{} as {}, which it was at no time during the call",
-      node_.address(), request.namespace_name, request.name, version);
-  co_return part;
+      node_.address(), namespace_name, name, version);
 }
 
 Task<Result<Part>> CheckedReader::ResolveVersion(Part part, std::chrono::milliseconds timeout) {

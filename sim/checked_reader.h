@@ -18,6 +18,8 @@ class CheckedReader {
   CheckedReader(Context& context, SimNode& node) : context_(context), node_(node) {}
 
   Task<Result<Part>> Resolve(PartRequest request);
+  // Requires that `request` selects no version.
+  Task<> ResolveParts(ResolveRequest request);
 
   // Resolves the version of `part`, which may have been replaced.
   Task<Result<Part>> ResolveVersion(Part part, std::chrono::milliseconds timeout);
@@ -32,6 +34,9 @@ class CheckedReader {
   Task<> ListNamespaces(std::chrono::milliseconds timeout);
 
  private:
+  // `part` is null for an absent name.
+  void CheckResolve(const std::string& namespace_name, const std::string& name, int64_t start_ns,
+                    const Part* part);
   Task<> ReadRandomRange(const Part& part, const FileMap& files, std::chrono::milliseconds timeout);
   // Checks a read error that claims nothing about the pool's contents.
   void CheckFailure(std::string_view call_name, const Status& error);

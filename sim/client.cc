@@ -144,6 +144,13 @@ Task<> Client::RunResolve() {
     request.namespace_name = recent.namespace_name;
     request.name = recent.name.empty() ? request.name : recent.name;
   }
+  if (random_.DrawBool(0.2)) {
+    ResolveRequest batch{request.namespace_name, {{request.name}}, request.timeout};
+    while (random_.DrawBool(0.7)) {
+      batch.parts.push_back({planner_.DrawName(request.namespace_name, random_.DrawBool(0.8))});
+    }
+    co_return co_await reader_.ResolveParts(std::move(batch));
+  }
   const Result<Part> part = co_await reader_.Resolve(request);
   if (part.ok() && random_.DrawBool(0.6)) {
     std::ignore = co_await reader_.ReadPart(*part, DrawTimeout());

@@ -122,6 +122,12 @@ FeedTuning DrawFeedTuning(RandomSource& random) {
   if (random.DrawBool(0.05)) {
     tuning.max_event_bytes = random.DrawSize(128, 1024);
   }
+  VarySize(random, tuning.min_follower_read_count, 1, 8);
+  VaryDuration(random, tuning.demand_period, 1s, 10s);
+  VaryDuration(random, tuning.max_follower_wait, 1ms, 1s);
+  if (random.DrawBool(0.2)) {
+    tuning.follower_memory_fraction = random.DrawLogUniform(1e-6, 1e-4);
+  }
   return tuning;
 }
 

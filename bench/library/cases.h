@@ -28,6 +28,9 @@ struct Settings {
   size_t collector_interval_s = 30;
   uint64_t buffer_limit_bytes = NodeOptions().buffer_limit_bytes;
   uint64_t chunk_bytes = PoolSettings().chunk_bytes;
+  int duration_s = 30;
+  bool reads_changes = false;
+  bool lists_parts = false;
 };
 
 // Produces parts whose files all differ.
@@ -74,6 +77,10 @@ Result<Report> MeasureLoad(const Settings& settings);
 
 // Times the first commit in a namespace whose leader has exited, and a listing and a snapshot.
 Result<Report> MeasureTakeover(const Settings& settings);
+
+// Publishes at one node's reference rate, and may follow or list the namespace meanwhile. Reports
+// the times of each call.
+Result<Report> MeasureReader(const Settings& settings);
 
 // Times single calls on idle nodes, interleaved with bare store requests.
 Result<Report> MeasureIdleLatency(const Settings& settings);

@@ -14,7 +14,7 @@ int main(int argc, char** argv) {
       {"load", bench::MeasureLoad},           {"takeover", bench::MeasureTakeover},
       {"large", bench::MeasureLargeParts},    {"encode", bench::MeasureEncoder},
       {"idle", bench::MeasureIdleLatency},    {"query", bench::MeasureQuery},
-      {"cached", bench::MeasureCachedRanges}};
+      {"cached", bench::MeasureCachedRanges}, {"reader", bench::MeasureReader}};
   std::string case_name;
   bench::Settings settings;
   CLI::App app("Benchmarks an embedded node on the pool that DEED_POOL names");
@@ -35,6 +35,10 @@ int main(int argc, char** argv) {
   app.add_option("--writers", settings.writer_count)->check(CLI::PositiveNumber);
   app.add_option("--merge-sources", settings.merge_source_count, "0 only publishes");
   app.add_option("--collector-interval", settings.collector_interval_s)->check(CLI::PositiveNumber);
+  app.add_option("--duration", settings.duration_s, "Seconds of the case `reader`")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--reads-changes", settings.reads_changes, "For `reader`");
+  app.add_flag("--lists-parts", settings.lists_parts, "For `reader`");
   CLI11_PARSE(app, argc, argv);
 
   const deed::Result<bench::Report> report = cases.at(case_name)(settings);

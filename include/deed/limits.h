@@ -23,6 +23,9 @@ inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
 inline constexpr size_t kMaxBulkMutationsPerTransaction = 100;
 inline constexpr size_t kMaxNamespacesPerTransaction = 16;
 inline constexpr size_t kMaxListLimit = 10'000;
+// The names of one Node::ResolveParts call, and the total size of their stored manifests.
+inline constexpr size_t kMaxResolvedPartCount = 10'000;
+inline constexpr size_t kMaxResolvedManifestBytes = size_t{32} << 20;
 inline constexpr size_t kMaxViewsPerNamespace = 10'000;
 inline constexpr uint64_t kMaxViewLeaseMs = 86'400'000;
 // Total size of the ranges of one Node::Read or Node::ReadParts call. Node::ReadStream has no

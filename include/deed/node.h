@@ -18,6 +18,7 @@
 #include "deed/options.h"
 #include "deed/part.h"
 #include "deed/part_writer.h"
+#include "deed/resolves.h"
 #include "deed/status.h"
 #include "deed/transaction.h"
 #include "deed/view.h"
@@ -138,6 +139,11 @@ class Node {
   // Linearizable. kNotFound is proven absence; kExpired is a version that is no longer retained.
   virtual void ResolveAsync(PartRequest request, Callback<Part> callback) = 0;
   Result<Part> Resolve(PartRequest request);
+
+  // Like a Resolve of each name, with one request to a leader for 256 of them. The results need not
+  // be of one instant; for that, pass the versions of a listing. Any error fails the call.
+  virtual void ResolvePartsAsync(ResolveRequest request, Callback<ResolvedParts> callback) = 0;
+  Result<ResolvedParts> ResolveParts(ResolveRequest request);
 
   // Linearizable.
   virtual void ListPartsAsync(std::string namespace_name, ListOptions options,

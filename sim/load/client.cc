@@ -94,6 +94,9 @@ Task<Outcome> Client::Commit(Operation operation) {
                              });
     if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
       ledger_.RecordOutcome(transaction.mutations, *outcome, operation.is_race);
+      if (outcome_observer_) {
+        outcome_observer_(*outcome);
+      }
       RecordSuccess(measurements_.commit_probes, outcome->home_namespace, start_time);
       co_return *std::move(outcome);
     }

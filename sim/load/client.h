@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,11 @@ class Client {
 
   // No try starts after `deadline`.
   void SetRetryDeadline(TimePoint deadline) { retry_deadline_ = deadline; }
+
+  // `observer` receives each final outcome.
+  void SetOutcomeObserver(std::function<void(const Outcome&)> observer) {
+    outcome_observer_ = std::move(observer);
+  }
 
   // Repeats the operation with one id until it is committed or refused.
   Task<Outcome> Commit(Operation operation);
@@ -57,6 +63,7 @@ class Client {
   double& read_timeout_count_ = measurements_.values["read_timeouts"];
   TimePoint retry_deadline_ = kNoDeadline;
   Ledger ledger_;
+  std::function<void(const Outcome&)> outcome_observer_;
   std::vector<bool> is_node_down_;
   TaskScope health_probes_{runtime_};
 };

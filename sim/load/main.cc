@@ -74,6 +74,11 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
                  "Tables extra0, extra1, ... that node 0 creates before the load");
   app.add_option("--extra-table-parts", parameters.parts_per_extra_table, "Parts in each of them");
   app.add_option("--dropped-tables", parameters.dropped_table_count, "How many of them it drops");
+  app.add_option("--subscribers", parameters.has_subscribers,
+                 "If true, every node reads the change feed of the shared table");
+  app.add_option("--listing-interval-ms", parameters.listing_interval_ms,
+                 "If positive, every node lists the shared table at this interval")
+      ->check(CLI::Range(0, 1000 * kMaxSeconds));
   app.add_option("--shared-table-parts", parameters.initial_shared_part_count,
                  "Parts that the shared table has before the load");
 }

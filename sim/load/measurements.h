@@ -20,7 +20,16 @@ inline constexpr int kWindowS = 5;
 using Metrics = std::map<std::string, double>;
 
 // A kMerge includes the publish of its output under `tmp_`, and its kMergeTransaction does not.
-enum class CallKind : uint8_t { kPublish, kMerge, kResolve, kRead, kMergeTransaction, kRename };
+enum class CallKind : uint8_t {
+  kPublish,
+  kMerge,
+  kResolve,
+  kRead,
+  kMergeTransaction,
+  kRename,
+  kChange,
+  kListing
+};
 
 struct Sample {
   double start_s = 0;

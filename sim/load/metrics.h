@@ -11,7 +11,7 @@ namespace deed::sim::load {
 
 // Indexed by CallKind.
 inline constexpr auto kCallKindNames = std::to_array<std::string_view>(
-    {"publish", "merge", "resolve", "read", "merge_transaction", "rename"});
+    {"publish", "merge", "resolve", "read", "merge_transaction", "rename", "change", "listing"});
 
 struct Period {
   double start_s = 0;

@@ -46,6 +46,8 @@ struct Parameters {
   size_t extra_table_count = 0;
   size_t parts_per_extra_table = 1;
   size_t dropped_table_count = 0;
+  bool has_subscribers = false;
+  int listing_interval_ms = 0;
   size_t initial_shared_part_count = 0;
   uint32_t max_shard_count = NodeOptions().max_shard_count;
   uint32_t split_load = NodeOptions().split_load;

@@ -5,6 +5,7 @@
 
 #include "sim/load/faults.h"
 #include "sim/load/metrics.h"
+#include "sim/load/table_readers.h"
 
 namespace deed::sim::load {
 namespace {
@@ -32,6 +33,7 @@ class Simulation {
     const TimePoint end_time = measurements_.origin + parameters_.duration_s * 1s;
     client_.SetRetryDeadline(end_time + parameters_.settle_timeout_s * 1s);
     scope.Spawn(generator_.RunLoad(end_time));
+    readers_.Start(end_time);
     co_await RecordTotals(-parameters_.warmup_s, 0);
     RecordInitialState();
     scope.Spawn(InjectFault(parameters_, fleet_, generator_, measurements_));
@@ -39,6 +41,7 @@ class Simulation {
     RecordFinalState();
     co_await scope.Join();
 
+    co_await readers_.Finish();
     co_await client_.VerifyTables();
     result_.violations = client_.ledger().violations();
   }
@@ -78,6 +81,7 @@ class Simulation {
   Fleet fleet_{parameters_};
   Client client_{parameters_, fleet_, measurements_};
   Generator generator_{parameters_, fleet_, client_, measurements_};
+  TableReaders readers_{parameters_, fleet_, client_, measurements_};
 };
 
 // Returns the parts per second that the healthy fleet commits in a closed loop.

@@ -129,6 +129,20 @@ Result<Json> DecodeListPartsReply(const HttpResponse& response, const ListOption
   return DecodeResult(response, [&](const Json& body) { return IsPage(body, "parts", options); });
 }
 
+Result<Json> DecodeResolvePartsReply(const HttpResponse& response, const ResolveRequest& request) {
+  const auto is_answer = [&](const PartSelector& selector, const Json& part) {
+    return part.is_null() ||
+           (GetString(part, "namespace") == request.namespace_name &&
+            GetString(part, "name") == selector.name &&
+            (!selector.version || GetString(part, "version") == *selector.version));
+  };
+  return DecodeResult(response, [&](const Json& body) {
+    return HasField(body, "parts", Json::value_t::array) &&
+           std::equal(request.parts.begin(), request.parts.end(), body["parts"].begin(),
+                      body["parts"].end(), is_answer);
+  });
+}
+
 Result<Json> DecodeChangesReply(const HttpResponse& response, const ChangeRequest& request) {
   return DecodeResult(response, [&](const Json& body) {
     return FindHeader(response.headers, "Deed-After").value_or("") == request.after &&

@@ -29,6 +29,7 @@ Result<std::string> DecodeUploadReply(const HttpResponse& response);
 
 Result<Json> DecodeResolveReply(const HttpResponse& response, const PartRequest& part);
 Result<Json> DecodeListPartsReply(const HttpResponse& response, const ListOptions& options);
+Result<Json> DecodeResolvePartsReply(const HttpResponse& response, const ResolveRequest& request);
 Result<Json> DecodeChangesReply(const HttpResponse& response, const ChangeRequest& request);
 Result<Json> DecodeListNamespacesReply(const HttpResponse& response, const ListOptions& options);
 Result<Json> DecodeStatusReply(const HttpResponse& response);

@@ -8,6 +8,7 @@
 
 #include "net/url.h"
 #include "s3_server/object_headers.h"
+#include "server/json.h"
 
 namespace deed {
 namespace {
@@ -118,6 +119,18 @@ HttpRequestHead CreateBatchReadRequest(std::string_view namespace_name) {
 HttpRequestHead CreateListPartsRequest(std::string_view namespace_name,
                                        const ListOptions& options) {
   return CreateListRequest(FormatPath(namespace_name, "parts"), options);
+}
+
+HttpRequestHead CreateResolvePartsRequest(const ResolveRequest& request) {
+  return {"POST", FormatPath(request.namespace_name, "resolves"), {}};
+}
+
+std::string EncodeResolvePartsBody(const ResolveRequest& request) {
+  Json body = {{"parts", Json::array()}};
+  for (const auto& [name, version] : request.parts) {
+    body["parts"].push_back({{"name", name}, {"version", version ? Json(*version) : Json()}});
+  }
+  return FormatJson(body);
 }
 
 HttpRequestHead CreateChangesRequest(const ChangeRequest& request) {

@@ -26,6 +26,8 @@ HttpRequestHead CreateArchiveRequest(const PartRequest& part, std::string_view s
 // See server/batch_read_json.h for the body.
 HttpRequestHead CreateBatchReadRequest(std::string_view namespace_name);
 HttpRequestHead CreateListPartsRequest(std::string_view namespace_name, const ListOptions& options);
+HttpRequestHead CreateResolvePartsRequest(const ResolveRequest& request);
+std::string EncodeResolvePartsBody(const ResolveRequest& request);
 HttpRequestHead CreateChangesRequest(const ChangeRequest& request);
 HttpRequestHead CreateListNamespacesRequest(const ListOptions& options);
 

@@ -30,15 +30,6 @@ void CopyWithoutLocations(const PartFields& part, pb::Part& copy) {
   copy.mutable_content()->set_size(part.content.size);
 }
 
-// Returns nullopt if `name`, which starts with the prefix, is listed as a part.
-std::optional<std::string_view> FindCommonPrefix(std::string_view name, const List& list) {
-  const size_t offset = name.find(list.delimiter(), list.prefix().size());
-  if (list.delimiter().empty() || offset == std::string_view::npos) {
-    return std::nullopt;
-  }
-  return name.substr(0, offset + list.delimiter().size());
-}
-
 size_t CountEntries(const pb::Reply& page) {
   return page.parts().size() + page.common_prefixes().size();
 }
@@ -95,6 +86,14 @@ pb::Reply MakeExpiredReply(std::string_view reason) {
 }
 
 }  // namespace
+
+std::optional<std::string_view> FindCommonPrefix(std::string_view name, const List& list) {
+  const size_t offset = name.find(list.delimiter(), list.prefix().size());
+  if (list.delimiter().empty() || offset == std::string_view::npos) {
+    return std::nullopt;
+  }
+  return name.substr(0, offset + list.delimiter().size());
+}
 
 pb::Reply AnswerList(const NamespaceState& state, const List& list, const HistoryBounds& bounds) {
   const uint64_t index = list.has_position() ? list.position().index() : state.last_index();

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,10 @@ struct HistoryBounds {
 // Returns the bound parts of the page, and the segments that may hold its removed parts.
 pb::Reply AnswerList(const NamespaceState& state, const pb::Request::List& list,
                      const HistoryBounds& bounds);
+
+// Returns nullopt if `name`, which starts with the prefix, is listed as a part.
+std::optional<std::string_view> FindCommonPrefix(std::string_view name,
+                                                 const pb::Request::List& list);
 
 // Sorts the entries of `page`, removes repetitions, and truncates it to `limit` entries.
 void NormalizePage(uint64_t limit, pb::Reply& page);

@@ -82,6 +82,7 @@ pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
     pb::Reply reply = MakeReply(pb::Reply::OK);
     *reply.mutable_history() =
         state.change_index().AnswerHistory(request.history(), state.lineage(), state.last_index());
+    reply.mutable_history()->set_part_count(state.parts().size());
     return reply;
   }
   if (request.has_view_query()) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/internal_parts.h"
+#include "catalog/lookup.h"
 #include "catalog/queries.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
@@ -139,6 +140,9 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
       ParseControlPart(*part, *reply.mutable_shard()->mutable_published_cut());
     }
     return reply;
+  }
+  if (request.has_lookup()) {
+    return AnswerLookup(state, *this, request.lookup());
   }
   if (IsPlain() || request.has_history() || request.has_view_query() ||
       request.list().has_position() || request.resolve().is_from_history() ||

@@ -30,6 +30,7 @@ class Client {
 
   virtual Result<Json> Resolve(const PartRequest& request) = 0;
   virtual Result<Json> ListParts(const std::string& namespace_name, const ListOptions& options) = 0;
+  virtual Result<Json> ResolveParts(const ResolveRequest& request) = 0;
   virtual Result<Json> ReadChanges(const ChangeRequest& request) = 0;
   virtual Result<Json> ListNamespaces(const ListOptions& options) = 0;
   virtual Result<Json> GetStatus() = 0;

@@ -58,6 +58,10 @@ class EmbeddedClient final : public Client {
     return Encode(node_->ListParts(namespace_name, options, timeout_));
   }
 
+  Result<Json> ResolveParts(const ResolveRequest& request) override {
+    return Encode(node_->ResolveParts(request));
+  }
+
   Result<Json> ReadChanges(const ChangeRequest& request) override {
     return Encode(node_->ReadChanges(request));
   }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "cli/client.h"
 #include "cli/commands.h"
 #include "cli/directory_writer.h"
@@ -19,6 +20,7 @@ struct ReadArguments {
   PartRequest part;
   std::string output_directory;
   FileRange range;
+  std::vector<std::string> further_names;
 };
 
 using ReadAction = Status (*)(const CommonOptions&, const ReadArguments&);
@@ -83,7 +85,35 @@ Status PrintFile(const CommonOptions& options, const ReadArguments& arguments) {
   });
 }
 
+// An absent part is null in the JSON result, and otherwise an error after the other parts.
+Status PrintParts(const CommonOptions& options, const ReadArguments& arguments) {
+  if (arguments.part.version) {
+    return MakeError(StatusCode::kInvalidArgument, "--version requires a single NAME");
+  }
+  ResolveRequest request{arguments.part.namespace_name, {{arguments.part.name}}, options.timeout};
+  for (const std::string& name : arguments.further_names) {
+    request.parts.push_back({name});
+  }
+  DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
+  DEED_ASSIGN_OR_RETURN(const Json result, client->ResolveParts(request));
+  std::string text;
+  Status status;
+  for (size_t index = 0; index < request.parts.size(); ++index) {
+    if (const Json& part = result["parts"][index]; !part.is_null()) {
+      text += (text.empty() ? "" : "\n") + FormatFields(part);
+    } else if (status.ok() && !options.is_json) {
+      status = MakeError(StatusCode::kNotFound, "part {} does not exist in namespace {}",
+                         QuoteText(request.parts[index].name), QuoteText(request.namespace_name));
+    }
+  }
+  PrintResult(options, result, text);
+  return status;
+}
+
 Status PrintPart(const CommonOptions& options, const ReadArguments& arguments) {
+  if (!arguments.further_names.empty()) {
+    return PrintParts(options, arguments);
+  }
   DEED_ASSIGN_OR_RETURN(const auto client, CreateReadClient(options));
   DEED_ASSIGN_OR_RETURN(const Json part, client->Resolve(arguments.part));
   PrintResult(options, part, FormatFields(part));
@@ -167,8 +197,8 @@ void AddReadCommands(Program& program) {
   AddBytesOption(cat, "--length", arguments->range.length, "Most bytes to write", /*min_bytes=*/1)
       ->default_str("");
 
-  AddReadCommand(program, "resolve", "Show a part's version, owner and files", arguments,
-                 PrintPart);
+  AddReadCommand(program, "resolve", "Show a part's version, owner and files", arguments, PrintPart)
+      .add_option("NAMES", arguments->further_names, "Further part names");
   AddListCommand(program);
 }
 

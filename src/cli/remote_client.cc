@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "cli/client.h"
+#include "deed/limits.h"
 #include "server/tar/tar_writer.h"
 #include "server/transaction_json.h"
 
@@ -101,6 +102,18 @@ class RemoteClient final : public Client {
   Result<Json> ListParts(const std::string& namespace_name, const ListOptions& options) override {
     return CallAndDecode(CreateListPartsRequest(namespace_name, options), DecodeListPartsReply,
                          options);
+  }
+
+  Result<Json> ResolveParts(const ResolveRequest& request) override {
+    for (const PartSelector& selector : request.parts) {  // JSON would replace invalid UTF-8.
+      DEED_RETURN_IF_ERROR(ValidateName("name", selector.name, kMaxPartNameBytes));
+    }
+    std::string body = EncodeResolvePartsBody(request);
+    DEED_ASSIGN_OR_RETURN(const auto call,
+                          api_.Start(CreateResolvePartsRequest(request), body.size()));
+    std::ignore = call->WriteBody(Cord(std::move(body)));  // The response shows any failure.
+    DEED_ASSIGN_OR_RETURN(const HttpResponse response, api_.ReadResponse(*call));
+    return DecodeResolvePartsReply(response, request);
   }
 
   Result<Json> ReadChanges(const ChangeRequest& request) override {

@@ -65,7 +65,7 @@ class ChangeReader::Call {
 
  private:
   Status Subscribe(const pb::RevisionToken& revision) {
-    // Such tries expire their positions, unless these shards have resolved them since.
+    // It omits the unresolved tries (S43): no log has the positions that include them.
     *revision_.mutable_shards() = revision.shards();
     streams_.clear();
     queues_.assign(revision.shards_size(), {});
@@ -93,10 +93,7 @@ class ChangeReader::Call {
   }
 
   bool HasNews(size_t index) const {
-    const EventBuffer& buffer = streams_[index]->buffer();
-    const pb::ShardPosition& position = GetLoadedPosition(index);
-    return NeedsEvents(index) && position.index() <= buffer.end().index() &&
-           !IsSamePosition(position, buffer.end());
+    return NeedsEvents(index) && streams_[index]->buffer().HasNewsAfter(GetLoadedPosition(index));
   }
 
   // Returns true if any shard had further events.

@@ -34,6 +34,10 @@ class EventBuffer {
 
   // S61: only the position of an event, or the one before the first, is covered.
   Coverage GetCoverage(const pb::ShardPosition& position) const;
+  // Returns false if the buffer ends at `position`, or has not reached it.
+  bool HasNewsAfter(const pb::ShardPosition& position) const {
+    return position.index() <= end().index() && !IsSamePosition(position, end());
+  }
   // Returns the first events after a covered `position`, until they reach `max_bytes`.
   EventList GetEventsAfter(const pb::ShardPosition& position, size_t max_bytes) const;
 

@@ -27,8 +27,17 @@ struct FeedTuning {
   uint32_t batch_segment_count = 64;
   // A subscriber lists the namespace again instead of receiving a larger event.
   size_t max_event_bytes = size_t{32} << 20;
-  // The page size with which a node lists the parts of a deferred drop.
+  // The page size with which a node lists the parts of a deferred drop, or loads a follower.
   uint64_t page_part_count = 1000;
+
+  // A node follows a shard once it has read this many parts more than the shard has, within
+  // `demand_period`. A follower ends after such a period with too few reads.
+  uint64_t min_follower_read_count = 2000;
+  Duration demand_period = 30s;
+  // A page waits this long for the followers to reach its revision. Then it asks the leaders.
+  Duration max_follower_wait = 200ms;
+  // The memory of all followers, as a fraction of NodeOptions::buffer_limit_bytes.
+  double follower_memory_fraction = 0.25;
 };
 
 }  // namespace deed

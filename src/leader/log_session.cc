@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/names.h"
+#include "catalog/lookup.h"
 #include "catalog/queries.h"
 #include "catalog/shard_map.h"
 #include "catalog/view_parts.h"
@@ -224,9 +225,7 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
                                   TimePoint deadline, PartPointer* shared_part) {
   shard->RecordUse(runtime_.GetTime());
   if (shard->is_partial() && !request.has_history()) {
-    const auto names =
-        request.has_resolve() ? std::optional(std::vector{request.resolve().name()}) : std::nullopt;
-    Status status = co_await part_loader_.LoadNames(shard, names, deadline);
+    Status status = co_await part_loader_.LoadNames(shard, GetResolvedNames(request), deadline);
     if (status.ok() && request.resolve().has_version() && !shard->views().table().empty() &&
         FindCurrentPart(shard->state(), request.resolve()) == nullptr) {  // It may be retained.
       status = co_await part_loader_.LoadNames(shard, std::nullopt, deadline);
@@ -250,7 +249,7 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   const pb::Request::Resolve& resolve = request.resolve();
   auto [reply, part, position, needs_proof] = shard->AnswerUnproven(request);
-  shard->load().RecordWork(request.has_resolve() ? kResolveLoad : 0);
+  shard->load().RecordWork(request.has_resolve() || request.has_lookup() ? kResolveLoad : 0);
   // S43: a reader of the store sees the records of different logs in the order of their effect.
   if (request.cut().round() == pb::CutRequest::COLLECT) {
     const Status status = co_await writer_.WaitUntilEffective(position, deadline);

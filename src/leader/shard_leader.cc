@@ -55,6 +55,13 @@ ShardLeader::Answer ShardLeader::AnswerUnproven(const pb::Request& request) cons
     // The caller acts on these only after another read.
     answer.needs_proof =
         answer.reply.code() == pb::Reply::OK && request.cut().round() == pb::CutRequest::VERIFY;
+    if (request.has_lookup()) {  // S64
+      answer.needs_proof = true;
+      answer.position = 0;
+      for (const pb::LookupRequest::Entry& entry : request.lookup().entries()) {
+        answer.position = std::max(answer.position, GetUnprovenPosition(entry.name()));
+      }
+    }
     return answer;
   }
   if (request.has_list()) {

@@ -26,6 +26,10 @@ Result<PartPage> Node::ListParts(std::string namespace_name, ListOptions options
                                 std::move(options), timeout);
 }
 
+Result<ResolvedParts> Node::ResolveParts(ResolveRequest request) {
+  return CallBlocking<ResolvedParts>(this, &Node::ResolvePartsAsync, std::move(request));
+}
+
 Result<ChangePage> Node::ReadChanges(ChangeRequest request) {
   return CallBlocking<ChangePage>(this, &Node::ReadChangesAsync, std::move(request));
 }

@@ -184,6 +184,14 @@ void EmbeddedNode::ListPartsAsync(std::string namespace_name, ListOptions option
                     });
 }
 
+void EmbeddedNode::ResolvePartsAsync(ResolveRequest request, Callback<ResolvedParts> callback) {
+  calls_->StartCall(std::move(callback),
+                    [this, request = std::move(request)]() mutable -> Task<Result<ResolvedParts>> {
+                      MemoryReservation memory(service().account());
+                      co_return co_await service().ResolveParts(std::move(request), memory);
+                    });
+}
+
 void EmbeddedNode::ReadChangesAsync(ChangeRequest request, Callback<ChangePage> callback) {
   calls_->StartCall(std::move(callback), [this, request = std::move(request)]() mutable {
     return service().ReadChanges(std::move(request));

@@ -52,6 +52,7 @@ class EmbeddedNode final : public Node {
   void ResolveAsync(PartRequest request, Callback<Part> callback) override;
   void ListPartsAsync(std::string namespace_name, ListOptions options,
                       std::chrono::milliseconds timeout, Callback<PartPage> callback) override;
+  void ResolvePartsAsync(ResolveRequest request, Callback<ResolvedParts> callback) override;
   void ReadChangesAsync(ChangeRequest request, Callback<ChangePage> callback) override;
   void ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,
                            Callback<NamespacePage> callback) override;

@@ -2,7 +2,9 @@
 
 #include <memory>
 
+#include "feed/batch_resolver.h"
 #include "feed/change_reader.h"
+#include "feed/follower_lister.h"
 #include "gc/collector.h"
 #include "leader/log_references.h"
 #include "leader/receipt_maintainer.h"
@@ -96,6 +98,18 @@ struct NodeComponents {
   StreamTable streams{
       {runtime, identity, tuning.feed, placement, own_log, peers, directory, history}};
   ChangeReader change_reader{runtime, settings.pool_id(), tuning.feed, lister, history, streams};
+  // A read-only node has the replicas of its NamespaceReader instead.
+  const size_t follower_limit_bytes =
+      options.mode == NodeMode::kReadOnly
+          ? 0
+          : static_cast<size_t>(tuning.feed.follower_memory_fraction *
+                                static_cast<double>(options.buffer_limit_bytes));
+  FollowerTable followers{runtime, tuning.feed, follower_limit_bytes, lister, history, streams};
+  CutSharer cuts{runtime, shard_maps, own_log, directory, peers, sharded_reader};
+  FollowerLister follower_lister{
+      {runtime, settings.pool_id(), tuning.feed, shard_maps, lister, cuts, followers}};
+  BatchResolver resolver{
+      {runtime, tuning.routing, shard_maps, reader, sharded_reader, part_decoder, followers}};
 
   NodeCollectorHost collector_host{identity, placement, peers, directory};
   std::unique_ptr<Collector> collector = nullptr;  // The background actor.

@@ -45,6 +45,11 @@ Status ValidateNamespace(const std::string& name) {
   return ValidateName("namespace", name, kMaxNamespaceBytes);
 }
 
+Status ValidateSelector(const PartSelector& selector) {
+  DEED_RETURN_IF_ERROR(ValidateName("name", selector.name, kMaxPartNameBytes));
+  return selector.version ? ValidateName("version", *selector.version, kMaxVersionBytes) : Status();
+}
+
 Status ValidateListOptions(const ListOptions& options) {
   if (options.limit == 0 || options.limit > kMaxListLimit) {
     return MakeError(StatusCode::kInvalidArgument, "limit is {}; it must be 1 to {}", options.limit,
@@ -68,7 +73,10 @@ NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings
     : components_(new NodeComponents{pool, transport, std::move(settings), options,
                                      ApplyOptions(options, tuning)}) {
   components_->peer_service.SetFollowHandler(
-      std::bind_front(&StreamTable::ServeFollow, &components_->streams));
+      [this](const pb::Request& request, TimePoint deadline) {
+        return request.has_follow() ? components_->streams.ServeFollow(request, deadline)
+                                    : components_->cuts.ServeFindCut(request, deadline);
+      });
   if (transport != nullptr) {
     transport->SetHandler(
         [this](Cord request) { return components_->peer_service.ServePeer(std::move(request)); });
@@ -156,6 +164,8 @@ Task<> NodeCore::Close(TimePoint deadline) {
   co_await components_->receipt_maintainer.Finish(deadline);
   components_->store_monitor.CancelAll();
   co_await components_->own_log.Close(deadline);
+  components_->followers.Stop();
+  components_->resolver.Stop();
   components_->streams.Stop();
   is_closed_.Set(true);
 }
@@ -197,14 +207,12 @@ Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
 
 Task<Result<Part>> NodeCore::Resolve(PartRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
-  DEED_CO_RETURN_IF_ERROR(ValidateName("name", request.name, kMaxPartNameBytes));
-  if (request.version) {
-    DEED_CO_RETURN_IF_ERROR(ValidateName("version", *request.version, kMaxVersionBytes));
-  }
+  PartSelector selector{request.name, request.version};
+  DEED_CO_RETURN_IF_ERROR(ValidateSelector(selector));
   DEED_CO_ASSIGN_OR_RETURN(
       const PartPointer part,
-      co_await RunUntilClosed(components_->sharded_reader.Resolve(
-          request.namespace_name, request.name, request.version, GetDeadline(request.timeout))));
+      co_await RunUntilClosed(components_->resolver.Resolve(
+          request.namespace_name, std::move(selector), GetDeadline(request.timeout))));
   if (part == nullptr) {
     co_return MakeError(StatusCode::kNotFound, "part {}{} does not exist in namespace {}",
                         QuoteText(request.name),
@@ -214,12 +222,28 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request) {
   co_return components_->part_decoder.Decode(request.namespace_name, *part);
 }
 
+Task<Result<ResolvedParts>> NodeCore::ResolveParts(ResolveRequest request) {
+  DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
+  if (request.parts.size() > kMaxResolvedPartCount) {
+    co_return MakeError(StatusCode::kTooLarge, "the resolve has {} parts; the limit is {}",
+                        request.parts.size(), kMaxResolvedPartCount);
+  }
+  for (size_t index = 0; index < request.parts.size(); ++index) {
+    if (const Status status = ValidateSelector(request.parts[index]); !status.ok()) {
+      co_return AddContext(status, fmt::format("parts[{}]", index));
+    }
+  }
+  const TimePoint deadline = GetDeadline(request.timeout);
+  co_return co_await RunUntilClosed(
+      components_->resolver.ResolveParts(std::move(request), deadline));
+}
+
 Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptions options,
                                            TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(namespace_name));
   DEED_CO_RETURN_IF_ERROR(ValidateListOptions(options));
-  co_return co_await RunUntilClosed(
-      components_->lister.ListPage(std::move(namespace_name), std::move(options), deadline));
+  co_return co_await RunUntilClosed(components_->follower_lister.ListPage(
+      std::move(namespace_name), std::move(options), deadline));
 }
 
 Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request) {

@@ -49,6 +49,7 @@ class NodeCore {
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   Task<Result<Part>> Resolve(PartRequest request);
+  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request);
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    TimePoint deadline);
   Task<Result<ChangePage>> ReadChanges(ChangeRequest request);

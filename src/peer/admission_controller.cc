@@ -36,8 +36,8 @@ std::optional<FlowKey> ClassifyRequest(const pb::Request& request) {
     return FlowKey{request.namespace_name(),
                    is_publish ? RequestKind::kPublish : RequestKind::kTransaction};
   }
-  if (request.has_resolve() || request.has_list() || request.has_history() ||
-      request.has_view_query() || request.has_find_operation_id() ||
+  if (request.has_resolve() || request.has_lookup() || request.has_list() ||
+      request.has_history() || request.has_view_query() || request.has_find_operation_id() ||
       (request.has_cut() && request.cut().round() == pb::CutRequest::DRAIN)) {
     return FlowKey{request.namespace_name(), RequestKind::kRead};
   }

@@ -25,6 +25,17 @@ PartInfo GetPartInfo(const pb::Part& part) {
           .commit_time_ms = part.commit_time_ms()};
 }
 
+PartInfo GetSerializedPartInfo(const SerializedPart& part) {
+  const PartFields fields = part.GetFields();
+  return {.name = std::string(fields.name),
+          .version = FormatVersion(part.version()),
+          .owner = std::string(fields.owner),
+          .operation_id = {CopyBytes<16>(fields.operation_id)},
+          .manifest_id = EncodeHex(fields.content.manifest_id),
+          .size = fields.content.size,
+          .commit_time_ms = fields.commit_time_ms};
+}
+
 Result<Part> PartDecoder::Decode(const std::string& namespace_name,
                                  const SerializedPart& serialized) {
   const pb::Part stored = serialized.Decode();

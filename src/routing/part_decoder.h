@@ -13,6 +13,8 @@
 namespace deed {
 
 PartInfo GetPartInfo(const pb::Part& part);
+// The same without decoding the part first.
+PartInfo GetSerializedPartInfo(const SerializedPart& part);
 
 // Converts stored parts to the public type. The results for one large version share their
 // locations for as long as a caller holds one of them.

@@ -21,6 +21,16 @@ constexpr uint64_t kBytesPerCachedPart = 32;
 
 }  // namespace
 
+void SetPageTokens(const TokenCodec& codec, pb::Request::List list,
+                   const pb::RevisionToken& revision, PartPage& page) {
+  page.revision = codec.EncodeRevision(revision);
+  if (page.is_truncated) {
+    list.set_start_after(std::max(page.parts.empty() ? "" : page.parts.back().name,
+                                  page.common_prefixes.empty() ? "" : page.common_prefixes.back()));
+    page.next_page_token = codec.EncodePageToken(list, revision);
+  }
+}
+
 PartLister::PartLister(Runtime& runtime, std::string pool_id, const RoutingTuning& tuning,
                        NamespaceReader& reader, ShardedReader& shards)
     : runtime_(runtime),
@@ -33,7 +43,7 @@ Task<Result<PartPage>> PartLister::ListPage(std::string namespace_name, ListOpti
                                             TimePoint deadline) {
   const TokenCodec codec(pool_id_, namespace_name);
   pb::RevisionToken revision;
-  DEED_CO_ASSIGN_OR_RETURN(pb::Request::List list, codec.DecodeOptions(options, revision));
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Request::List list, codec.DecodeOptions(options, revision));
   const bool is_first_page = revision.shards().empty();
   Result<pb::Reply> result = co_await ReadAllShards(namespace_name, list, revision, deadline);
   // A cut can expire before its first page is read, such as when a leader resolves one of its
@@ -46,16 +56,12 @@ Task<Result<PartPage>> PartLister::ListPage(std::string namespace_name, ListOpti
     result = co_await ReadAllShards(namespace_name, list, revision, deadline);
   }
   DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, std::move(result));
-  PartPage page{.is_truncated = reply.is_truncated(),
-                .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()},
-                .revision = codec.EncodeRevision(revision)};
+  PartPage page{
+      .is_truncated = reply.is_truncated(),
+      .common_prefixes = {reply.common_prefixes().begin(), reply.common_prefixes().end()}};
   page.parts.reserve(reply.parts().size());
   std::ranges::transform(reply.parts(), std::back_inserter(page.parts), GetPartInfo);
-  if (page.is_truncated) {
-    list.set_start_after(std::max(page.parts.empty() ? "" : page.parts.back().name,
-                                  page.common_prefixes.empty() ? "" : page.common_prefixes.back()));
-    page.next_page_token = codec.EncodePageToken(list, revision);
-  }
+  SetPageTokens(codec, list, revision, page);
   co_return page;
 }
 

@@ -7,10 +7,15 @@
 #include <vector>
 
 #include "catalog/listing.h"
+#include "catalog/token_codec.h"
 #include "deed/part.h"
 #include "routing/sharded_reader.h"
 
 namespace deed {
+
+// Sets the revision of `page`, which answers `list`, and its token if it is truncated.
+void SetPageTokens(const TokenCodec& codec, pb::Request::List list,
+                   const pb::RevisionToken& revision, PartPage& page);
 
 // Assembles the pages of listings (S15). The leader supplies what it has in memory. The node that
 // serves the caller reads the other removed parts from the segments that removed them.

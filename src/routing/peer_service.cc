@@ -118,7 +118,7 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
       co_return *std::move(reply);
     }
   }
-  if (request->message.has_follow()) {
+  if (request->message.has_follow() || request->message.has_find_cut()) {
     co_return co_await follow_handler_(request->message, deadline);
   }
   if (const ShardLeaderPointer shard = own_log_.Find(id)) {

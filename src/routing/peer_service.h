@@ -20,7 +20,7 @@ class PeerService {
   // The handler of the PeerTransport.
   Task<Cord> ServePeer(Cord bytes);
 
-  // `handler` answers the requests with `follow`, which belong to a higher layer.
+  // `handler` answers the requests with `follow` or `find_cut`, which belong to a higher layer.
   using FollowHandler = std::function<Task<pb::Reply>(const pb::Request&, TimePoint deadline)>;
   void SetFollowHandler(FollowHandler handler) { follow_handler_ = std::move(handler); }
 

@@ -27,6 +27,7 @@ Task<Status> HandleListViews(ApiRequest& request);
 Task<Status> HandleRestore(ApiRequest& request);
 
 Task<Status> HandleListParts(ApiRequest& request);
+Task<Status> HandleResolveParts(ApiRequest& request);
 Task<Status> HandleReadChanges(ApiRequest& request);
 Task<Status> HandleListNamespaces(ApiRequest& request);
 Task<Status> HandleStatus(ApiRequest& request);

@@ -130,6 +130,14 @@ Json EncodeResult(const PartPage& page) {
   return json;
 }
 
+Json EncodeResult(const ResolvedParts& parts) {
+  Json json = {{"parts", Json::array()}};
+  for (const std::optional<Part>& part : parts) {
+    json["parts"].push_back(part ? EncodeResult(*part) : Json());
+  }
+  return json;
+}
+
 Json EncodeResult(const ChangePage& page) {
   Json json = {{"revision", page.revision}, {"changes", Json::array()}};
   for (const ChangeEntry& change : page.changes) {

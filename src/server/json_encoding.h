@@ -9,6 +9,7 @@ namespace deed {
 Json EncodeResult(const Outcome& outcome);
 Json EncodeResult(const Part& part);
 Json EncodeResult(const PartPage& page);
+Json EncodeResult(const ResolvedParts& parts);
 Json EncodeResult(const ChangePage& page);
 Json EncodeResult(const NamespacePage& page);
 Json EncodeResult(const NodeStatus& status);

@@ -15,6 +15,8 @@ namespace {
 
 // A decoded entry with the longest name.
 constexpr uint64_t kListEntryBytes = 1536;
+// A decoded part with about ten files.
+constexpr uint64_t kResolvedPartBytes = 6144;
 
 }  // namespace
 
@@ -95,6 +97,16 @@ Task<Result<SharedPart>> NodeService::ResolveShared(PartRequest request,
 SharedPart NodeService::FindCachedPart(const PartCache::Key& key,
                                        std::shared_ptr<MemoryAccount> account) {
   return parts_.Find(key, runtime().GetTime(), MemoryReservation(std::move(account)));
+}
+
+Task<Result<ResolvedParts>> NodeService::ResolveParts(ResolveRequest request,
+                                                      MemoryReservation& memory) {
+  const TimePoint deadline = GetDeadline(request.timeout);
+  DEED_CO_RETURN_IF_ERROR(co_await memory.Resize(
+      runtime(), MemoryClass::kMessage,
+      std::min(request.parts.size(), kMaxResolvedPartCount) * kResolvedPartBytes, deadline));
+  request.timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - runtime().GetTime());
+  co_return co_await core_.ResolveParts(std::move(request));
 }
 
 Task<Result<ChangePage>> NodeService::ReadChanges(ChangeRequest request) {

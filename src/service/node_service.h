@@ -70,6 +70,8 @@ class NodeService {
   // The same for the version that a name probably has; see PartCache::FindOnlyVersion.
   SharedPart GuessCurrentPart(const std::string& namespace_name, const std::string& name);
 
+  // It first resizes `memory` to the result's size with typical manifests.
+  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, MemoryReservation& memory);
   Task<Result<ChangePage>> ReadChanges(ChangeRequest request);
 
   // These first resize `memory` to the largest possible page.

@@ -1,8 +1,9 @@
-"""A listing plus the change feed equals the table, through each interface."""
+"""The change feed and the resolve of many names, through each interface."""
 
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from deedstore import Client, Committed, Put, Remove
 from harness import TIMEOUT_S, format_path, wait_until
 
@@ -87,3 +88,39 @@ def apply_change(change, table):
     for part in change.removed:
         assert table.pop(part.name).version == part.version
     table.update({part.name: part for part in change.added})
+
+
+def test_each_interface_resolves_many_names(cluster, namespace):
+    node = cluster.nodes[1]
+    for name in ("a", "b é"):
+        cluster.nodes[0].publish(namespace, name, {"f": name.encode()}).expect(200)
+    names = ["b é", "absent", "a"]
+    expected = [node.resolve(namespace, "b é").json, None, node.resolve(namespace, "a").json]
+    body = {"parts": [{"name": name} for name in names]}
+    response = node.request("POST", format_path(namespace, "resolves"), body)
+    assert response.expect(200).json == {"parts": expected}
+    for options in ((), ("--node", node.url)):
+        result = cluster.run_deed("resolve", namespace, *names, "--json", *options)
+        assert json.loads(result.stdout) == {"parts": expected}
+
+    client = create_client(node)
+    listed = list(client.list_parts(namespace))
+    node.publish(namespace, "a", {"f": b"new"}, overwrite="true").expect(200)
+    parts = client.resolve_parts(namespace, [*listed, "a", *["absent"] * 5000])
+    assert [client.read_file(part, "f") for part in parts[:3]] == [b"a", "b é".encode(), b"new"]
+    assert parts[3:] == [None] * 5000
+
+
+@pytest.mark.parametrize(
+    ("body", "status", "cause"),
+    [
+        ({"names": ["a"]}, 400, "parts"),
+        ({"parts": ["a"]}, 400, "parts[0]"),
+        ({"parts": [{"name": "a"}, {"name": "a", "verison": "1-1"}]}, 400, "parts[1]"),
+        ({"parts": [{"name": "a\0"}]}, 400, "parts[0]"),
+        ({"parts": [{"name": "a"}] * 10_001}, 413, "10000"),
+    ],
+)
+def test_http_rejects_invalid_resolves(cluster, namespace, body, status, cause):
+    response = cluster.nodes[0].request("POST", format_path(namespace, "resolves"), body)
+    assert cause in response.expect(status).json["message"]

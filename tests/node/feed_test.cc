@@ -1,6 +1,7 @@
-// The change feed (S60-S63), on virtual time. The simulator checks it under faults.
+// The change feed and followers (S60-S64), on virtual time. The simulator checks it under faults.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -118,6 +119,77 @@ TEST_F(FeedTest, RevisionExpiresOnlyIfItsNextChangeIsOlderThanTheRetentionPeriod
   ASSERT_TRUE(page.ok()) << page.status().message();
   ASSERT_EQ(page->changes.size(), 1);
   EXPECT_EQ(page->changes[0].added.at(0).name, "third");
+}
+
+struct FollowerTest : FeedTest {
+  FollowerTest() { cluster.default_config().tuning.feed.min_follower_read_count = 1; }
+
+  static std::vector<std::string> ListEntries(sim::SimNode& node, ListOptions options) {
+    std::vector<std::string> entries;
+    do {
+      const PartPage page =
+          *node.Run(node.core().ListParts("t", options, node.runtime().GetTime() + 30s));
+      std::ranges::transform(page.parts, std::back_inserter(entries), &PartInfo::name);
+      std::ranges::copy(page.common_prefixes, std::back_inserter(entries));
+      options.page_token = page.next_page_token;
+    } while (!options.page_token.empty());
+    return entries;
+  }
+
+  void StartFollowing(sim::SimNode& node) {
+    ASSERT_TRUE(ListPage(node).ok());
+    cluster.scheduler().RunFor(1s);
+  }
+};
+
+TEST_F(FollowerTest, ListsCurrentAndRecentRevisionsFromItsReplica) {
+  StartNodes(2);
+  for (const char* name : {"a/1", "a/2", "b", "c/1"}) {
+    EXPECT_THAT(Publish(*nodes[0], "t", name), IsCommitted());
+  }
+  StartFollowing(*nodes[1]);
+  const std::string revision = ListPage(*nodes[1])->revision;
+  EXPECT_THAT(Commit(*nodes[0], {{Rename{"t", "b", "d"}}}), IsCommitted());
+  const uint64_t page_count = GetCounter("follower.pages");
+  EXPECT_THAT(ListEntries(*nodes[1], {.limit = 1, .delimiter = "/"}),
+              testing::ElementsAre("a/", "c/", "d", "first"));
+  EXPECT_THAT(ListEntries(*nodes[1], {.start_after = "a/1", .revision = revision}),
+              testing::ElementsAre("a/2", "b", "c/1", "first"));
+  EXPECT_EQ(GetCounter("follower.pages"), page_count + 5);
+
+  cluster.scheduler().RunFor(2min);  // The idle follower ends.
+  EXPECT_THAT(ListEntries(*nodes[1], {.prefix = "c"}), testing::ElementsAre("c/1"));
+  EXPECT_EQ(GetCounter("follower.pages"), page_count + 5);
+}
+
+TEST_F(FollowerTest, FollowsNothingBeyondItsMemory) {
+  cluster.default_config().tuning.feed.follower_memory_fraction = 1e-7;
+  StartNodes(2);
+  StartFollowing(*nodes[1]);
+  EXPECT_THAT(ListNames(*nodes[1], "t"), testing::ElementsAre("first"));
+  EXPECT_EQ(GetCounter("follower.loads"), 0);
+}
+
+TEST_F(FollowerTest, ResolvesManyNamesInOneRequestAndKeepsTheirManifests) {
+  StartNodes(2);
+  sim::SimNode& node = *nodes[1];
+  const std::string old_version = Publish(*nodes[0], "t", "a").parts.at(0).version;
+  StartFollowing(node);
+  const ResolveRequest request{"t", {{"a"}, {"absent"}, {"first"}, {"a", old_version}}};
+  ASSERT_TRUE(node.Run(node.core().ResolveParts(request)).ok());
+  EXPECT_EQ(GetCounter("follower.lookup_requests"), 1);
+
+  Put put = CreatePut(*nodes[0], "t", "a", "other content");
+  put.overwrite = true;
+  const std::string new_version = Commit(*nodes[0], {{put}}).parts.at(0).version;
+  const ResolvedParts parts = *node.Run(node.core().ResolveParts(request));
+  const auto get_version = [](const std::optional<Part>& part) {
+    return part ? part->info.version : "absent";
+  };
+  EXPECT_EQ(get_version(parts[0]), new_version);
+  EXPECT_EQ(get_version(parts[1]), "absent");
+  EXPECT_EQ(get_version(parts[3]), old_version);
+  EXPECT_EQ(GetCounter("follower.confirmed_resolves"), 1);
 }
 
 }  // namespace

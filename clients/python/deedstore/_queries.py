@@ -1,6 +1,7 @@
 """Resolves and listings, with the checks that a reply answers them."""
 
 import itertools
+import json
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +17,28 @@ def resolve_part(current: Try, namespace: str, name: str, version: str | None) -
         return decode_part(namespace, body) if is_answer else None
 
     request = Request("GET", format_path(namespace, "parts", name), {"version": version})
+    return current.request_result(request, decode_reply)
+
+
+def resolve_parts(
+    current: Try, namespace: str, selectors: list[tuple[str, str | None]]
+) -> list[Part | None]:
+    def is_answer(selector: tuple[str, str | None], body: Any) -> bool:
+        name, version = selector
+        return body is None or (
+            (body["namespace"], body["name"]) == (namespace, name)
+            and version in (None, body["version"])
+        )
+
+    def decode_reply(body: Any) -> list[Part | None] | None:
+        parts = body["parts"]
+        if len(parts) != len(selectors) or not all(map(is_answer, selectors, parts)):
+            return None
+        return [None if part is None else decode_part(namespace, part) for part in parts]
+
+    entries = [{"name": name, "version": version} for name, version in selectors]
+    body = json.dumps({"parts": entries}).encode()
+    request = Request("POST", format_path(namespace, "resolves"), body=body)
     return current.request_result(request, decode_reply)
 
 

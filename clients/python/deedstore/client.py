@@ -17,7 +17,7 @@ from ._directory import create_directory_atomically, create_file
 from ._download import FileDownload, OutputOpener, PartDownload, PartVersion
 from ._failover import Failover, Try
 from ._part_file import PartFile
-from ._queries import ListQuery, resolve_part
+from ._queries import ListQuery, resolve_part, resolve_parts
 from ._replies import T, read_metrics
 from ._transaction import Transaction, release_upload, stage_archive
 from ._view_calls import ViewCalls
@@ -143,6 +143,23 @@ class Client(ViewCalls):
             if not is_truncated:
                 return
             query.start_after = names[-1]
+
+    def resolve_parts(self, namespace: str, parts: Iterable[str | PartInfo]) -> list[Part | None]:
+        """Resolves names, or the versions of listed parts, 5,000 in each request.
+
+        None is proven absence. The current versions of several names need not be of one instant.
+        """
+        if isinstance(parts, str):
+            raise TypeError("parts must be an iterable of names, not one str")
+        selectors = [
+            (part, None) if isinstance(part, str) else (part.name, part.version) for part in parts
+        ]
+        resolved: list[Part | None] = []
+        for start in range(0, len(selectors), 5000):
+            batch = selectors[start : start + 5000]
+            run_try = functools.partial(resolve_parts, namespace=namespace, selectors=batch)
+            resolved += self._failover.call(run_try)
+        return resolved
 
     def get_revision(self, namespace: str) -> str:
         """Returns a token of the namespace's current instant, which several listings can share."""

@@ -1,0 +1,135 @@
+#include "feed/batch_resolver.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/lookup.h"
+#include "catalog/version.h"
+#include "deed/limits.h"
+#include "format/envelope.h"
+#include "format/shard_name.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+
+Task<Result<PartPointer>> BatchResolver::Resolve(std::string namespace_name, PartSelector selector,
+                                                 TimePoint deadline) {
+  const ShardId shard = GetShard(namespace_name, selector.name);
+  if (followers_.Find(shard) != nullptr) {
+    co_return co_await ResolveInBatch(namespace_name, selector, deadline);
+  }
+  followers_.RecordRead(shard, 1);
+  co_return co_await dependencies_.shards.Resolve(
+      std::move(namespace_name), std::move(selector.name), std::move(selector.version), deadline);
+}
+
+Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request,
+                                                        TimePoint deadline) {
+  ResolvedParts parts(request.parts.size());
+  size_t size_bytes = 0;
+  const auto resolve = [&](size_t index) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(
+        const PartPointer part,
+        co_await ResolveInBatch(request.namespace_name, request.parts[index], deadline));
+    if (part == nullptr) {
+      co_return Status();
+    }
+    size_bytes += part->bytes().size();
+    if (size_bytes > kMaxResolvedManifestBytes) {
+      co_return MakeError(StatusCode::kTooLarge,
+                          "the manifests exceed the limit of {} bytes; resolve fewer names at once",
+                          kMaxResolvedManifestBytes);
+    }
+    DEED_CO_ASSIGN_OR_RETURN(parts[index],
+                             dependencies_.decoder.Decode(request.namespace_name, *part));
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, parts.size(), parts.size(), resolve));
+  co_return parts;
+}
+
+Task<Result<PartPointer>> BatchResolver::ResolveInBatch(const std::string& namespace_name,
+                                                        const PartSelector& selector,
+                                                        TimePoint deadline) {
+  ShardId shard = GetShard(namespace_name, selector.name);
+  followers_.RecordRead(shard, 1);
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<PartPointer> part,
+                           co_await LookUpName(shard, selector.name, deadline));
+  if (!part && shard != GetShard(namespace_name, selector.name)) {  // The reply had a newer map.
+    shard = GetShard(namespace_name, selector.name);
+    DEED_CO_ASSIGN_OR_RETURN(part, co_await LookUpName(shard, selector.name, deadline));
+  }
+  if (!part || (selector.version &&
+                (*part == nullptr || FormatVersion((*part)->version()) != *selector.version))) {
+    runtime_.Count<"follower.single_resolves">();
+    DEED_CO_ASSIGN_OR_RETURN(part, co_await dependencies_.shards.Resolve(
+                                       namespace_name, selector.name, selector.version, deadline));
+  }
+  if (*part != nullptr) {
+    followers_.StoreManifest(shard, *part);
+  }
+  co_return *std::move(part);
+}
+
+Task<Result<std::optional<PartPointer>>> BatchResolver::LookUpName(const ShardId& shard,
+                                                                   const std::string& name,
+                                                                   TimePoint deadline) {
+  std::shared_ptr<Batch>& unsent = unsent_batches_[shard];
+  if (unsent == nullptr || unsent->request.lookup().entries_size() == kMaxLookupNameCount) {
+    unsent = std::make_shared<Batch>();
+    tasks_.Spawn(SendBatch(shard, unsent));
+  }
+  const std::shared_ptr<Batch> batch = unsent;
+  batch->deadline = std::max(batch->deadline, deadline);
+  const FollowerPointer follower = followers_.Find(shard);
+  PartPointer part = follower != nullptr && follower->state == Follower::State::kFollowing
+                         ? follower->replica->FindManifest(name)
+                         : nullptr;
+  const int index = batch->request.lookup().entries_size();
+  AddLookupEntry(name, part.get(), *batch->request.mutable_lookup());
+  // At the batch's own deadline, its error names the cause.
+  if (!co_await batch->reply.Wait(deadline) && deadline < batch->deadline) {
+    co_return MakeError(StatusCode::kUnavailable, "timeout while resolving {}", QuoteText(name));
+  }
+  co_await batch->reply.Wait();
+  const Result<pb::Reply>& reply = batch->reply.Get();
+  DEED_CO_RETURN_IF_ERROR(reply.status());
+  if (index >= reply->lookup_results_size() ||
+      reply->lookup_results(index).kind() == pb::LookupResult::DEFERRED) {
+    co_return std::optional<PartPointer>();
+  }
+  const pb::LookupResult& result = reply->lookup_results(index);
+  if (result.kind() == pb::LookupResult::PART) {
+    pb::Part decoded;
+    DEED_CO_RETURN_IF_ERROR(ParseMessage(result.part(), decoded));
+    part = SerializePart(decoded);
+  }
+  runtime_.Count<"follower.confirmed_resolves">(result.kind() == pb::LookupResult::KNOWN ? 1 : 0);
+  co_return std::optional(result.kind() == pb::LookupResult::ABSENT ? nullptr : std::move(part));
+}
+
+// It starts after the calls that are ready to run have added their names.
+Task<> BatchResolver::SendBatch(ShardId shard, std::shared_ptr<Batch> batch) {
+  if (const auto entry = unsent_batches_.find(shard);
+      entry != unsent_batches_.end() && entry->second == batch) {
+    unsent_batches_.erase(entry);
+  }
+  runtime_.Count<"follower.lookup_requests">();
+  batch->request.set_namespace_name(shard.namespace_name());
+  batch->request.mutable_lookup()->set_max_part_bytes(dependencies_.tuning.max_small_part_bytes);
+  Result<pb::Reply> reply =
+      co_await dependencies_.reader.Query(std::move(batch->request), batch->deadline);
+  if (reply.ok()) {
+    dependencies_.maps.Update(GetNamespaceOfShard(shard.namespace_name()), reply->shard().map());
+  }
+  batch->reply.Set(std::move(reply));
+}
+
+ShardId BatchResolver::GetShard(const std::string& namespace_name, const std::string& name) const {
+  const pb::ShardMap& map = dependencies_.maps.Get(namespace_name);
+  return ShardId(
+      GetShardName(namespace_name, GetShardOfName(map, GetCurrentGeneration(map), name)));
+}
+
+}  // namespace deed

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "deed/resolves.h"
+#include "feed/follower_table.h"
+#include "routing/part_decoder.h"
+
+namespace deed {
+
+// Resolves names with one request to a leader for many of them. If this node follows the shard,
+// the leader only confirms the manifests that the follower has (S64).
+class BatchResolver {
+ public:
+  struct Dependencies {
+    Runtime& runtime;
+    const RoutingTuning& tuning;
+    ShardMapCache& maps;
+    NamespaceReader& reader;
+    ShardedReader& shards;
+    PartDecoder& decoder;
+    FollowerTable& followers;
+  };
+
+  explicit BatchResolver(const Dependencies& dependencies) : dependencies_(dependencies) {}
+
+  // See ShardedReader::Resolve. With a follower, the calls of one iteration of the event loop share
+  // a request.
+  Task<Result<PartPointer>> Resolve(std::string namespace_name, PartSelector selector,
+                                    TimePoint deadline);
+
+  // See Node::ResolveParts.
+  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, TimePoint deadline);
+
+  // Cancels the requests. Requires that no call follows.
+  void Stop() { tasks_.CancelAll(); }
+
+ private:
+  struct Batch {
+    pb::Request request;
+    TimePoint deadline = TimePoint::min();  // The latest of its callers'.
+    Future<Result<pb::Reply>> reply;
+  };
+
+  Task<Result<PartPointer>> ResolveInBatch(const std::string& namespace_name,
+                                           const PartSelector& selector, TimePoint deadline);
+  // Returns nullopt if the shard leaves the name to another request.
+  Task<Result<std::optional<PartPointer>>> LookUpName(const ShardId& shard, const std::string& name,
+                                                      TimePoint deadline);
+  Task<> SendBatch(ShardId shard, std::shared_ptr<Batch> batch);
+  ShardId GetShard(const std::string& namespace_name, const std::string& name) const;
+
+  const Dependencies dependencies_;
+  Runtime& runtime_ = dependencies_.runtime;
+  FollowerTable& followers_ = dependencies_.followers;
+  std::map<ShardId, std::shared_ptr<Batch>> unsent_batches_;
+  TaskScope tasks_{runtime_};
+};
+
+}  // namespace deed
