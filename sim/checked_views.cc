@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,19 @@ constexpr size_t kMaxRestoreCount = 6;  // In one simulation.
 Task<Result<Upload>> StageCopy(SimNode& node, Part part, Duration timeout) {
   DEED_CO_ASSIGN_OR_RETURN(FileMap files, co_await node.ReadFiles(std::move(part), timeout));
   co_return co_await node.StageFiles(std::move(files));
+}
+
+// Returns the number of `versions` that are removed, and that no shard retains.
+size_t CountUnreferenced(CatalogOracle& catalog, const std::string& namespace_name,
+                         const VersionMap& versions) {
+  std::set<std::string> referenced;
+  for (const std::string& shard_name : catalog.ListShards(namespace_name)) {
+    referenced.merge(GetReferencedVersions(catalog.GetShard(shard_name)));
+  }
+  return std::ranges::count_if(std::views::values(versions), [&](const std::string& version) {
+    return catalog.GetNamespace(namespace_name).removal_times_ms.contains(version) &&
+           !referenced.contains(version);
+  });
 }
 
 }  // namespace
@@ -235,6 +249,8 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
   request.to_namespace = fmt::format("{}{}", kRestoredNamespacePrefix, context_.restore_count++);
   context_.reporter.Trace("{} restores {} to {}", node_.address(), request.namespace_name,
                           request.to_namespace);
+  const size_t unreferenced_count =
+      CountUnreferenced(context_.catalog, request.namespace_name, expected);
   const Result<RestoreProgress> progress = co_await RestoreParts(
       node_.runtime(), node_.core(),
       [&](const Part& part) { return StageCopy(node_, part, request.timeout); }, request,
@@ -249,6 +265,9 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
   node_.runtime().Count<"sim.undone_drops">(request.before ? 1 : 0);
   context_.reporter.Check(progress->report.copied_part_count == 0 || context_.GetTime() >= end_time,
                           "S67: the restore to {} has copied retained parts", request.to_namespace);
+  context_.reporter.Check(progress->report.copied_part_count >= unreferenced_count,
+                          "S67: the restore to {} has cloned a version without a reference",
+                          request.to_namespace);
   const NamespaceModel& source = context_.catalog.GetNamespace(request.namespace_name);
   // A concatenated file gets another manifest id when it is uploaded again.
   const auto is_copy = [&](const auto& original, const auto& restored) {

@@ -25,6 +25,8 @@ VersionMap GetContents(const pb::View& view, const NamespaceModel& shard) {
   return versions;
 }
 
+}  // namespace
+
 std::set<std::string> GetReferencedVersions(const NamespaceModel& shard) {
   std::set<std::string> versions;
   for (const auto* parts : {&shard.parts, &shard.dropped_parts}) {
@@ -36,8 +38,6 @@ std::set<std::string> GetReferencedVersions(const NamespaceModel& shard) {
   }
   return versions;
 }
-
-}  // namespace
 
 void ViewOracle::CheckShard(const std::string& shard_name, const NamespaceModel& shard) {
   std::map<std::string, VersionMap>& views = contents_[shard_name];

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "sim/namespace_model.h"
@@ -22,6 +23,9 @@ class ViewOracle {
   // The contents of each view, by the names of its shard and of its internal part.
   std::map<std::string, std::map<std::string, VersionMap>> contents_;
 };
+
+// Returns the versions that are bound, dropped or retained in `shard`.
+std::set<std::string> GetReferencedVersions(const NamespaceModel& shard);
 
 // Returns true if `shard` has a view or a retained part.
 bool HasViewParts(const NamespaceModel& shard);

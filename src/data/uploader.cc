@@ -91,6 +91,12 @@ Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const EncodedObj
     if (!existing && lookup_count++ < kMaxLookupCount) {
       existing = co_await FindBlob(hash, object.payload.size(), pin);
     }
+    // Such a blob is too old for S17(b), and its first reference may be after the cut of the index.
+    if (!existing && object.is_deferrable && pin >= 2 &&
+        co_await ReadBlobTrailer(pool_, ObjectId::ForBlob(hash, pin - 2), object.payload.size(),
+                                 runtime().GetTime() + kLookupTimeout)) {
+      co_return MakeError(StatusCode::kUnavailable, "the blob exists, but is not indexed yet");
+    }
     if (!existing && (state.is_writing || state.FindWrittenBlob(pin))) {
       runtime().Count<"data.shared_blob_writes">();
       continue;

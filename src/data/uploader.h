@@ -19,6 +19,8 @@ struct EncodedObject {
   Cord payload;
   // If set, it saves the node's thread a pass over `payload`.
   std::optional<uint32_t> payload_crc32c;
+  // Fails with kUnavailable instead of writing a blob that the next index will probably admit.
+  bool is_deferrable = false;
 };
 
 // A durable pack or blob.

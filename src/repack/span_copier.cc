@@ -75,9 +75,8 @@ Task<Result<CopiedSpans>> SpanCopier::CopySpans(const UsageMap& usages, TimePoin
       co_await RunInParallel(runtime, usages.size(), kConcurrentObjectCount, read_object));
 
   const std::vector<std::span<SpanCopy>> packs = GroupCopies(copies);
-  // An older pin would miss the blobs that other leaders have just written (S17b).
   if (std::ranges::any_of(copies, &SpanCopy::is_shared)) {
-    std::ignore = co_await epochs_.Refresh(read_deadline);
+    co_await LoadCurrentIndex(read_deadline);
   }
   CopiedSpans result;
   DEED_CO_RETURN_IF_ERROR(
@@ -149,6 +148,19 @@ Task<Result<std::vector<SpanCopier::SpanCopy>>> SpanCopier::ReadSpans(const Obje
   co_return copies;
 }
 
+// A pin that is older than the newest round finds neither the newest blobs nor, unless it is loaded
+// already, its index (S17).
+Task<> SpanCopier::LoadCurrentIndex(TimePoint deadline) {
+  constexpr int kMaxTryCount = 3;
+  for (int count = 0; count < kMaxTryCount; ++count) {
+    const Epoch epoch = epochs_.epoch();
+    co_await references_.FindIndexedBlob({}, epoch, deadline);
+    if (!(co_await epochs_.Refresh(deadline)).ok() || epochs_.epoch() == epoch) {
+      break;
+    }
+  }
+}
+
 Task<Status> SpanCopier::WritePack(std::span<SpanCopy> copies, CopiedSpans& result) {
   EncodedObject pack;
   std::string identities(1, '\0');  // The odd size distinguishes them from the hashes of an upload.
@@ -162,10 +174,16 @@ Task<Status> SpanCopier::WritePack(std::span<SpanCopy> copies, CopiedSpans& resu
   }
   if (copies.front().is_shared()) {
     pack.blob_hash = DerivePackedBlobHash(ComputeSha256(identities));
+    pack.is_deferrable = true;
     reader_.runtime().Count<"repack.shared_copies">();
   }
   const uint64_t pack_size = pack.payload.size();
-  DEED_CO_ASSIGN_OR_RETURN(HeldObject stored, co_await uploader_.StoreObject(std::move(pack)));
+  Result<HeldObject> object = co_await uploader_.StoreObject(std::move(pack));
+  if (object.code() == StatusCode::kUnavailable) {  // A later pass moves these spans.
+    reader_.runtime().Count<"repack.deferred_copies">();
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(HeldObject stored, std::move(object));
   reader_.runtime().Count<"repack.packs_written">();
   reader_.runtime().Count<"repack.copied_bytes">(pack_size);
   for (SpanCopy& copy : copies) {

@@ -21,7 +21,7 @@ struct CopiedSpans {
 class SpanCopier {
  public:
   SpanCopier(PoolAccess& pool, EpochTracker& epochs, ReferenceSource& references)
-      : epochs_(epochs), reader_(pool), uploader_(pool, references) {}
+      : epochs_(epochs), references_(references), reader_(pool), uploader_(pool, references) {}
 
   // Verifies every extent's SHA-256, and omits the objects that it cannot read by `read_deadline`.
   // The caller bounds the used bytes, which are all in memory at once.
@@ -32,9 +32,11 @@ class SpanCopier {
 
   Task<Result<std::vector<SpanCopy>>> ReadSpans(const ObjectUsage& usage, TimePoint deadline);
   static std::vector<std::span<SpanCopy>> GroupCopies(std::vector<SpanCopy>& copies);
+  Task<> LoadCurrentIndex(TimePoint deadline);
   Task<Status> WritePack(std::span<SpanCopy> copies, CopiedSpans& result);
 
   EpochTracker& epochs_;
+  ReferenceSource& references_;
   ExtentReader reader_;
   Uploader uploader_;
 };
