@@ -13,6 +13,7 @@ void AddWatchCommand(Program& program);
 void AddViewCommands(Program& program);
 void AddScanCommand(Program& program);
 void AddImportCommand(Program& program);
+void AddExportCommand(Program& program);
 void AddStatusCommands(Program& program);
 void AddCollectorCommands(Program& program);
 void AddZonalCommands(Program& program);

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddViewCommands(program);
   deed::AddScanCommand(program);
   deed::AddImportCommand(program);
+  deed::AddExportCommand(program);
   deed::AddStatusCommands(program);
   deed::AddUsageCommand(program);
   deed::AddCollectorCommands(program);

@@ -1,0 +1,157 @@
+"""`deed export` follows docs/migration.md."""
+
+import hashlib
+import json
+import os
+
+from gateway_client import MIB, BucketClient
+from harness import create_files, read_directory, wait_until, write_directory
+from migration import (
+    SourceStore,
+    create_parts,
+    flatten_parts,
+    kill_when,
+    read_parts,
+    run_json,
+    run_load,
+)
+
+
+def publish_parts(node, namespace, parts):
+    for name, files in parts.items():
+        node.publish(namespace, name, files).expect(200)
+
+
+def read_plain_files(directory):
+    files = read_directory(directory)
+    return {path: content for path, content in files.items() if not path.startswith(".deed/")}
+
+
+def list_views(cluster, namespace):
+    return run_json(cluster, "view", "ls", namespace)["views"]
+
+
+def test_export_is_the_inverse_of_import(cluster, namespace, tmp_path):
+    files = {"p/a/b": os.urandom(3 * MIB), "p/empty": b"", "q/f": b"1", "version.txt": b"2"}
+    run_json(cluster, "import", namespace, write_directory(tmp_path / "tree", files))
+    output = tmp_path / "output"
+    assert run_json(cluster, "export", namespace, output)["copied_parts"] == 3
+    assert read_plain_files(output) == files
+    assert sorted(os.listdir(output / ".deed")) == ["export.json", "parts-1-of-1.jsonl"]
+    lines = (output / ".deed/parts-1-of-1.jsonl").read_text().splitlines()
+    chunk = {"size": 1, "sha256": hashlib.sha256(b"1").hexdigest()}
+    assert json.loads(lines[1])["files"] == [{"path": "f", "chunks": [chunk]}]
+    assert list_views(cluster, namespace) == []
+    assert run_json(cluster, "export", namespace, output)["skipped_parts"] == 3
+
+
+def test_any_name_and_attribute_survives_a_round_trip(cluster, namespace, tmp_path):
+    names = [
+        "../up",
+        "/root",
+        ".",
+        ".deed/export.json",
+        "a",
+        "a-",
+        "a/f",
+        "b/",
+        "n" * 300,
+        "x/y\nü",
+    ]
+    parts = {name: create_files(2) | {"f": b"1"} for name in names} | {"no_files": {}}
+    node = cluster.nodes[0]
+    publish_parts(node, namespace, parts)
+    metadata = {"x-amz-meta-text": "text", "Content-Type": "text/csv"}
+    BucketClient(cluster, node, namespace).put("object", b"body", metadata)
+    output = tmp_path / "parent/output"
+    run_json(cluster, "export", namespace, output, "--objects")
+    assert os.listdir(output.parent) == ["output"]
+    assert sorted(os.listdir(output)) == [".deed", "a", "a-", "no_files", "object", "x"]
+    assert (output / "object").read_bytes() == b"body"
+
+    store = SourceStore(cluster, f"export-{namespace}")
+    store.put_objects(read_directory(output))
+    for copy, source in ((f"{namespace}.disk", [output]), (f"{namespace}.s3", store.arguments)):
+        run_json(cluster, "import", copy, *source)
+        assert read_parts(node, copy, parts) == parts
+        assert node.list_names(copy) == node.list_names(namespace)
+        response = BucketClient(cluster, node, copy).request("GET", "object").expect(200)
+        assert {name: response.headers[name] for name in metadata} == metadata
+
+
+def test_import_rejects_a_damaged_export(cluster, namespace, tmp_path):
+    publish_parts(cluster.nodes[0], namespace, {"p": {"f": b"1"}, "q": {"f": b"2"}})
+    output = tmp_path / "output"
+    run_json(cluster, "export", namespace, output)
+    arguments = ("import", f"{namespace}.copy", output)
+    (output / "p/f").write_bytes(b"3")
+    assert b'file "f" differs' in cluster.run_deed(*arguments, exit_code=1).stderr
+    assert cluster.nodes[0].list_names(f"{namespace}.copy") == ["q"]
+    index = output / ".deed/parts-1-of-1.jsonl"
+    lines = index.read_text().splitlines(keepends=True)
+    for text, message in [
+        ("".join(lines[:-1]), b"truncated"),
+        ("".join(lines[1:]), b"malformed"),
+        ("".join(lines).replace('"location":"p"', '"location":"../p"'), b"must be relative"),
+    ]:
+        index.write_text(text)
+        assert message in cluster.run_deed(*arguments, exit_code=1).stderr
+    index.unlink()
+    assert b"unfinished" in cluster.run_deed(*arguments, exit_code=2).stderr
+
+
+def test_output_must_be_empty_or_the_same_export(cluster, namespace, tmp_path):
+    publish_parts(cluster.nodes[0], namespace, {"p": {"f": b"1"}})
+    foreign = write_directory(tmp_path / "foreign", {"p": b"mine"})
+    assert b"must be absent" in cluster.run_deed("export", namespace, foreign, exit_code=2).stderr
+    assert read_directory(foreign) == {"p": b"mine"}
+    output = tmp_path / "output"
+    run_json(cluster, "export", namespace, output)
+    for arguments in (("other", output), (namespace, output, "--prefix", "p")):
+        assert b"other settings" in cluster.run_deed("export", *arguments, exit_code=2).stderr
+    result = cluster.run_deed("export", namespace, output, "--share", "1/2", exit_code=2)
+    assert b"needs --view" in result.stderr
+
+
+def test_shares_export_one_view(cluster, namespace, tmp_path):
+    parts, node = create_parts(20), cluster.nodes[0]
+    publish_parts(node, namespace, parts)
+    view_id = run_json(cluster, "view", "open", namespace, "--lease", 600)["view_id"]
+    arguments = ("export", namespace, tmp_path / "output", "--view", view_id, "--share")
+    first_count = run_json(cluster, *arguments, "1/2")["copied_parts"]
+    import_arguments = ("import", f"{namespace}.copy", tmp_path / "output")
+    assert b"lacks .deed/parts-2-of-2" in cluster.run_deed(*import_arguments, exit_code=2).stderr
+    assert run_json(cluster, *import_arguments, "--share", "1/2")["copied_parts"] == first_count
+    node.publish(namespace, "late", create_files()).expect(200)
+    assert 0 < run_json(cluster, *arguments, "2/2")["copied_parts"] == len(parts) - first_count
+    assert read_plain_files(tmp_path / "output") == flatten_parts(parts)
+    assert len(list_views(cluster, namespace)) == 1
+
+
+def test_export_keeps_its_instant_across_a_kill_under_load(start_cluster, tmp_path):
+    options = ("--latency", "express", "--gc-interval", "0.5", "--gc-retention", "1")
+    cluster = start_cluster(3, "--in-memory", *options)
+    parts = create_parts(60, file_count=3) | {"z_large": {"f": os.urandom(20 * MIB)}}
+    publish_parts(cluster.nodes[0], "table", parts)
+    output = tmp_path / "output"
+    index = output / ".deed/parts-1-of-1.incomplete/index"
+    cluster.set_faults(latency_multiplier=20, methods=["GET"])
+    arguments = ("export", "table", output)
+    kill_when(
+        lambda: index.exists() and index.stat().st_size, cluster, *arguments, "--concurrency", 1
+    )
+    with index.open("ab") as file:
+        file.write(b'{"name":"torn')
+    cluster.set_faults(read_error=0.02)
+    cluster.nodes[0].kill()
+    node = cluster.nodes[1]
+    with run_load(node, "table", list(reversed(parts))):
+        wait_until(lambda: "f" not in node.read_part("table", "z_large"))
+        cluster.run_deed("gc", "run", "--retention", "0")
+        report = run_json(cluster, *arguments)
+    assert report["skipped_parts"] > 0 and report["copied_parts"] > 0
+    assert report["skipped_parts"] + report["copied_parts"] == len(parts)
+    assert read_plain_files(output) == flatten_parts(parts)
+    assert list_views(cluster, "table") == []
+    run_json(cluster, "import", "copy", output)
+    assert read_parts(node, "copy") == parts
