@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <ctime>
 #include <future>
-#include <latch>
+#include <optional>
 #include <semaphore>
 #include <vector>
 
@@ -64,21 +64,30 @@ Result<std::vector<PartInfo>> ListTable(Node& node, const std::string& namespace
   return parts;
 }
 
+// All calls run at once.
 Result<std::vector<Part>> ResolveParts(Node& node, const std::string& namespace_name,
                                        const std::vector<PartInfo>& infos) {
-  std::vector<Part> parts(infos.size());
-  std::latch pending_count(std::ssize(infos));
-  Status error;
-  for (size_t index = 0; index < infos.size(); ++index) {
-    node.ResolveAsync({namespace_name, infos[index].name, infos[index].version},
-                      [&, index](Result<Part> part) {
-                        error = error.ok() ? part.status() : error;
-                        parts[index] = part.ok() ? *std::move(part) : Part();
-                        pending_count.count_down();
-                      });
+  std::vector<std::future<Result<ResolvedParts>>> calls;
+  for (size_t begin = 0; begin < infos.size(); begin += kMaxResolvedPartCount) {
+    ResolveRequest request{namespace_name, {}};
+    for (size_t index = begin; index < std::min(infos.size(), begin + kMaxResolvedPartCount);
+         ++index) {
+      request.parts.push_back({infos[index].name, infos[index].version});
+    }
+    calls.push_back(std::async(std::launch::async, [&node, request = std::move(request)] {
+      return node.ResolveParts(request);
+    }));
   }
-  pending_count.wait();
-  DEED_RETURN_IF_ERROR(error);
+  std::vector<Part> parts;
+  for (auto& call : calls) {
+    DEED_ASSIGN_OR_RETURN(ResolvedParts resolved, call.get());
+    for (std::optional<Part>& part : resolved) {
+      if (!part) {
+        return MakeError(StatusCode::kNotFound, "a listed part is absent");
+      }
+      parts.push_back(*std::move(part));
+    }
+  }
   return parts;
 }
 
