@@ -58,6 +58,7 @@ requests, against a target of 1.5, and nine in ten are those reads. A move needs
 |---|---|
 | Keep a log's tail for 3 s after its last use | No gain |
 | Read ahead by the expected number of new segments | No gain |
+| A checkpoint every 32 segments instead of 96 | No gain; failover about 0.1 s faster, for 4.5% more cost. Reverted. |
 | Grow the read-ahead of later walks by one slot at a time | 5.6 to 4.0 times, but every move took longer. Reverted, since p99 comes first. |
 
 With six nodes the slowest call takes 3.1 to 4.4 s, and with 30 nodes 9.8 s, against a target of 3 s.

@@ -94,7 +94,8 @@ void Balancer::PublishRecord(bool is_exact) {
 }
 
 MovePlanner Balancer::CreatePlanner() const {
-  return {tuning_, dependencies_.members, dependencies_.members.own_record().process_id()};
+  return {tuning_, dependencies_.members, dependencies_.members.own_record().process_id(),
+          dependencies_.health.HasSpareBandwidth()};
 }
 
 LedShard Balancer::DescribeShard(const ShardLeader& shard) const {
@@ -129,10 +130,6 @@ Task<> Balancer::Rebalance() {
   }
   MovePlanner planner = CreatePlanner();
   std::vector<PlannedMove> moves = planner.PlanImprovement(ListActiveShards());
-  // Fewer logs only save cost, and concentrate their bytes on a few machines.
-  if (!dependencies_.health.HasSpareBandwidth()) {
-    std::erase_if(moves, [](const PlannedMove& move) { return move.request.is_consolidation(); });
-  }
   is_consolidating_ = !moves.empty() && !planner.is_own_log_needed();
   const absl::Cleanup on_end = [this] { is_consolidating_ = false; };
   const TimePoint start_time = runtime_.GetTime();

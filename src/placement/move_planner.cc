@@ -37,8 +37,9 @@ auto FindMaxValue(const auto& counts) {
 
 }  // namespace
 
-MovePlanner::MovePlanner(const PlacementTuning& tuning, const MemberTable& members, uint64_t seed)
-    : tuning_(tuning), members_(members), seed_(seed) {
+MovePlanner::MovePlanner(const PlacementTuning& tuning, const MemberTable& members, uint64_t seed,
+                         bool has_spare_bandwidth)
+    : tuning_(tuning), members_(members), seed_(seed), has_spare_bandwidth_(has_spare_bandwidth) {
   for (const auto& [id, record] : members.records()) {
     if (&record == &own_ || (!record.is_down() && !record.is_draining())) {
       nodes_.push_back({&record, static_cast<double>(record.load())});
@@ -159,8 +160,9 @@ MovePlanner::Node* MovePlanner::FindBusyLog(const std::string& zone, double load
   Node* best = nullptr;
   uint64_t best_rank = 0;
   for (Node& node : nodes_) {
-    if (node.is_needed && node.record->zone() == zone && !node.record->is_congested() &&
-        node.record->load() >= tuning_.busy_load && node.GetRoom() >= load) {
+    if (has_spare_bandwidth_ && node.is_needed && node.record->zone() == zone &&
+        !node.record->is_congested() && node.record->load() >= tuning_.busy_load &&
+        node.GetRoom() >= load) {
       if (const uint64_t rank = HashText(node.record->address(), seed_); rank >= best_rank) {
         best = &node;
         best_rank = rank;
@@ -171,7 +173,8 @@ MovePlanner::Node* MovePlanner::FindBusyLog(const std::string& zone, double load
 }
 
 // Prefers the writers' zone. There, it prefers a busy log, then a sole writer, then a node that the
-// plan already uses, then the least load and the fewest shards.
+// plan already uses, then a low load and few shards. The seed keeps the nodes of one failing
+// machine from all choosing the least load.
 MovePlanner::Node* MovePlanner::FindNodeWithRoom(const LedShard& shard) {
   const std::string zone = SelectZone(shard);
   if (Node* node = FindBusyLog(zone, shard.load)) {
@@ -183,10 +186,12 @@ MovePlanner::Node* MovePlanner::FindNodeWithRoom(const LedShard& shard) {
   const auto get_cost = [&](const Node& node) {
     const bool has_room = node.GetRoom() >= std::min(shard.load, node.record->capacity() / 2.0);
     const bool is_chosen = node.load > node.record->load();
+    const double factor =
+        1 + static_cast<double>(HashText(node.record->address(), seed_) % 1024) / 1024;
     return std::tuple(node.record->is_congested(), !has_room,
                       has_room && node.record->zone() != zone,
-                      !(is_chosen && node.GetRoom() >= shard.load), node.load,
-                      node.record->shard_count(), HashText(node.record->address(), seed_));
+                      !(is_chosen && node.GetRoom() >= shard.load),
+                      (node.load + node.record->shard_count() + 1) * factor);
   };
   return nodes_.empty() ? nullptr : &*std::ranges::min_element(nodes_, {}, get_cost);
 }

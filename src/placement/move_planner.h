@@ -30,8 +30,10 @@ struct PlannedMove {
 // I/O and proves nothing: the receiver may refuse. See journal/placement.md.
 class MovePlanner {
  public:
-  // `seed` spreads the choices of different leaders.
-  MovePlanner(const PlacementTuning& tuning, const MemberTable& members, uint64_t seed);
+  // `seed` spreads the choices of different leaders. Fewer logs only save cost, and concentrate
+  // their bytes on a few machines, so busy logs attract shards only with `has_spare_bandwidth`.
+  MovePlanner(const PlacementTuning& tuning, const MemberTable& members, uint64_t seed,
+              bool has_spare_bandwidth);
 
   // Returns the moves that lower the cost or relieve this node, if any.
   std::vector<PlannedMove> PlanImprovement(std::vector<LedShard> shards);
@@ -65,6 +67,7 @@ class MovePlanner {
   const MemberTable& members_;
   const pb::MemberRecord& own_ = members_.own_record();
   const uint64_t seed_;
+  const bool has_spare_bandwidth_;
   std::vector<Node> nodes_;  // The others that can lead, busiest first.
   bool is_own_log_needed_ = true;
   std::vector<PlannedMove> moves_;

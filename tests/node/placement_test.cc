@@ -82,7 +82,8 @@ class MovePlannerTest : public testing::Test {
 
   std::vector<std::string> Plan(std::vector<LedShard> shards) {
     std::vector<std::string> moves;
-    for (const auto& move : MovePlanner(tuning_, members_, 0).PlanImprovement(std::move(shards))) {
+    for (const auto& move : MovePlanner(tuning_, members_, 0, /*has_spare_bandwidth=*/true)
+                                .PlanImprovement(std::move(shards))) {
       moves.push_back(move.shard.namespace_name() + ">" + move.address);
     }
     return moves;
@@ -98,6 +99,17 @@ TEST_F(MovePlannerTest, JoinsABusierLogInTheWritersZone) {
   AddMember(3, "b", 500);
   EXPECT_THAT(Plan({CreateShard("near", 100), CreateShard("far", 50, 3)}),
               ElementsAre("near>node2", "far>node3"));
+}
+
+TEST_F(MovePlannerTest, EvacuationAvoidsBusyLogsWithoutSpareBandwidth) {
+  AddMember(1, "a", 150);
+  AddMember(2, "a", 300);
+  AddMember(3, "a", 0);
+  for (const bool has_spare_bandwidth : {true, false}) {
+    MovePlanner planner(tuning_, members_, 0, has_spare_bandwidth);
+    EXPECT_EQ(planner.PlanEvacuation({CreateShard("table", 150)}).at(0).address,
+              has_spare_bandwidth ? "node2" : "node3");
+  }
 }
 
 TEST_F(MovePlannerTest, KeepsItsShardsIfTheZoneNeedsItsLog) {
