@@ -48,6 +48,9 @@ struct LogOptions {
   // `max_repeated_bytes` of copies in each. See journal/repeated-segments.md.
   uint32_t repeat_distance = 2;
   size_t max_repeated_bytes = size_t{3} << 20;
+  // The copies take at most one median write latency at this rate. On a faster store they would
+  // cost more time than they save.
+  double repeated_bytes_per_second = 64 << 20;
   // A log is busy after about this many segments that were closed while another was in flight.
   int min_overlap_count = 4;
   // A zonal write is so fast that segments rarely overlap. While records arrive during writes, a

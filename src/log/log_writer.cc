@@ -320,7 +320,9 @@ size_t LogWriter::GetRepeatBudget() const {
       pool_.cpu_load->IsScarce(now)) {
     return 0;
   }
-  return std::min(options_.max_repeated_bytes, controller.repeat_budget().GetBytes(now));
+  const Duration latency = std::max(pool_.control_writes.latency.median(), Duration(1ms));
+  return std::min({options_.max_repeated_bytes, controller.repeat_budget().GetBytes(now),
+                   static_cast<size_t>(options_.repeated_bytes_per_second * latency / 1s)});
 }
 
 LogWriter::ClosedBatch& LogWriter::GetClosedBatch(uint64_t sequence) {
