@@ -102,3 +102,27 @@ Repeats shrink at once. Logs merge only after a minute without such delays, sinc
 
 A busy log that cannot repeat sends at most every 0.9 median latencies instead of 0.43. In the simulator, with leaders at their
 writers, that changed 87 / 186 ms at $1.99 to 88 / 184 ms at $1.49. Applied to every log without repeats, it delayed a failover by about 100 ms.
+
+## The shared table on the fleet
+
+The first run with splitting on by default collapsed, although the simulator had split that table within seconds. Three faults added up.
+
+| Fault | Fix |
+|---|---|
+| The table split at a load that already saturated its leader's machine. Each successor was then flooded by the backlog of 300 callers, and every split failed. | It splits by bytes, at about a third of that rate, and callers start with one credit at a new leader ([shards.md](shards.md)). |
+| The emulator throttled every upload that took over a second, since it charged the request at its arrival time. A slow link then never completed a large segment. | Its token buckets use a clock that does not go back. Earlier collapses in this entry, those of 0.2.0 too, may have been deepened by this. |
+| In a congested network, pings to healthy leaders timed out. Each suspicion loads a namespace, so the store's reads tripled, which congested the network further. | The timeout grows with the mean round trip of pings to all peers. |
+
+The three were not measured apart. With all of them, the next run had 98 / 215 / 308 ms, and no seal or move in a brownout.
+
+## The early hedge
+
+A segment above 256 KiB reports its progress every 10 ms, and the hedge's delay counted from the last progress, plus the
+transfer time. That postponed it by about 30 ms. Three fleets of 30 nodes each ran three builds in a different order. The table has the
+median of each second's p99, in ms.
+
+| Build | Fleet 1 | Fleet 2 | Fleet 3 |
+|---|---|---|---|
+| Delay from the last progress | 195 | 227 | 196 |
+| Delay from the start, unless the body is still in transit (kept) | 182 | 201 | 182 |
+| The same at p65 instead of p80, with twice the budget | 183 | 193 | 187 |

@@ -81,11 +81,14 @@ class Resolution {
     co_return has_new_failure_;
   }
 
+  // The delay counts from the start, like the latencies from which it is derived.
   Task<> HedgeEarly() {
     policy_.early_hedge_budget.RecordFirstTransmission();
-    if (!co_await WaitForFailure(policy_.latency.GetEarlyHedgeDelay(size_bytes_)) &&
-        runtime_.GetTime() < context_.deadline && !attempt_.is_repeated() &&
-        !pool_.cpu_load->IsScarce(runtime_.GetTime())) {
+    const TimePoint time = start_time_ + policy_.latency.GetEarlyHedgeDelay(size_bytes_);
+    if (!co_await failed_.WaitUntil([this] { return has_new_failure_; },
+                                    std::min(time, context_.deadline)) &&
+        !transfers_.IsTransferring() && runtime_.GetTime() < context_.deadline &&
+        !attempt_.is_repeated() && !pool_.cpu_load->IsScarce(runtime_.GetTime())) {
       StartSpareReadBack();
       if (TransmitSpareCopy(policy_.early_hedge_budget)) {
         runtime_.Count<"attempt.early_hedges">();

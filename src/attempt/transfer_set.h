@@ -48,6 +48,14 @@ class TransferSet {
     return stall_time;
   }
 
+  // Returns true if the body of some copy is still in transit.
+  bool IsTransferring() const {
+    return std::ranges::any_of(copies_, [](const std::weak_ptr<TransferProgress>& copy) {
+      const auto progress = copy.lock();
+      return progress != nullptr && progress->is_mid_body();
+    });
+  }
+
   // Returns true if a copy without any progress may be waiting behind other transfers.
   bool MayWaitForLink() const {
     return is_large_bulk_ && pool_.controller->IsLargeTransferActive();

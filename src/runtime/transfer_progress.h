@@ -37,6 +37,7 @@ class TransferProgress {
 
   // Returns the time from the start to the last progress.
   Duration GetTransferTime() const { return last_progress_time_ - start_time_; }
+  bool is_mid_body() const { return is_mid_body_; }
   uint64_t byte_count() const { return byte_count_; }
 
  private:
