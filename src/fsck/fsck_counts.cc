@@ -4,7 +4,8 @@
 #include <utility>
 
 #include "attempt/deleter.h"
-#include "gc/run_writer.h"
+#include "gc/chunk_spill.h"
+#include "gc/run_format.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -171,25 +172,10 @@ Task<> TracedCounts::Spill() {
 }
 
 Task<Status> TracedCounts::SpillGroup(size_t group, std::vector<Chunk> chunks) {
-  TierMerger merger(context_->runs, kMergeBufferBytes);
-  for (Chunk& chunk : chunks) {
-    merger.AddChunk(0, std::move(chunk));
-  }
-  RunWriter writer(context_->pool, progress_.state().committed_round() + 1, {});
-  while (true) {
-    DEED_CO_ASSIGN_OR_RETURN(std::vector<MergedEntry> batch,
-                             co_await merger.ReadBatch(context_->GetDeadline()));
-    if (batch.empty()) {
-      break;
-    }
-    std::vector<IndexEntry> entries;
-    entries.reserve(batch.size());
-    for (MergedEntry& entry : batch) {
-      entries.push_back({std::move(entry.object_id), entry.sums[0].value_or(IndexValue())});
-    }
-    DEED_CO_RETURN_IF_ERROR(co_await writer.Add(std::move(entries), context_->GetDeadline()));
-  }
-  DEED_CO_ASSIGN_OR_RETURN(pb::Tier tier, co_await writer.Finish(context_->GetDeadline()));
+  DEED_CO_ASSIGN_OR_RETURN(
+      pb::Tier tier,
+      co_await SpillChunks(context_->runs, progress_.state().committed_round() + 1,
+                           std::move(chunks), [this] { return context_->GetDeadline(); }));
   if (!tier.runs().empty()) {
     pb::FsckCheckpoint::Spill& spill = *progress_.add_spills();
     spill.set_group(group);

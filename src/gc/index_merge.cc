@@ -159,8 +159,8 @@ class IndexMerge {
         state_(std::make_shared<MergeState>(std::move(rules), tuning_,
                                             GetSliceEntryCount(*parent_, change_count, tuning_))) {}
 
-  Task<Result<MergeResult>> Run(std::vector<Chunk> chunks, std::vector<pb::Tier> corrections) {
-    AddInputs(std::move(chunks), std::move(corrections));
+  Task<Result<MergeResult>> Run(std::vector<Chunk> chunks, std::vector<pb::Tier> stored_changes) {
+    AddInputs(std::move(chunks), std::move(stored_changes));
     while (true) {
       DEED_CO_ASSIGN_OR_RETURN(state_->batch, co_await merger_.ReadBatch(deadline_));
       if (state_->batch.empty()) {
@@ -187,9 +187,9 @@ class IndexMerge {
     return {actor_.pool, parent_->round() + 1, &actor_.cache, is_preview_};
   }
 
-  void AddInputs(std::vector<Chunk> chunks, std::vector<pb::Tier> corrections) {
-    for (pb::Tier& correction : corrections) {
-      merger_.AddTier(kChanges, std::move(correction));
+  void AddInputs(std::vector<Chunk> chunks, std::vector<pb::Tier> stored_changes) {
+    for (pb::Tier& tier : stored_changes) {
+      merger_.AddTier(kChanges, std::move(tier));
     }
     for (Chunk& chunk : chunks) {
       merger_.AddChunk(kChanges, std::move(chunk));
@@ -327,13 +327,17 @@ Task<Status> AddLegacyCandidates(ActorContext& actor, const pb::IndexRoot& paren
 }  // namespace
 
 Task<Result<MergeResult>> MergeIndex(ActorContext& actor, RoundRules rules, EntrySorter& changes,
-                                     std::vector<pb::Tier> corrections, bool is_preview,
+                                     std::vector<pb::Tier> stored_changes, bool is_preview,
                                      TimePoint deadline) {
   if (!rules.parent->has_base()) {
     DEED_CO_RETURN_IF_ERROR(co_await AddLegacyCandidates(actor, *rules.parent, changes, deadline));
   }
-  IndexMerge merge(actor, std::move(rules), changes.entry_count(), is_preview, deadline);
-  co_return co_await merge.Run(co_await changes.TakeChunks(), std::move(corrections));
+  uint64_t change_count = changes.entry_count();
+  for (const pb::Tier& tier : stored_changes) {
+    change_count += CountEntries(tier);
+  }
+  IndexMerge merge(actor, std::move(rules), change_count, is_preview, deadline);
+  co_return co_await merge.Run(co_await changes.TakeChunks(), std::move(stored_changes));
 }
 
 }  // namespace deed

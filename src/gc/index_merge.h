@@ -20,11 +20,11 @@ struct MergeResult {
   Status skipped_list_error;  // A candidate list was damaged or missing.
 };
 
-// Writes the runs of the index after `rules.parent`, `changes` and `corrections`. They have no
+// Writes the runs of the index after `rules.parent`, `changes` and `stored_changes`. They have no
 // effect until a committed root names them (S21). A preview writes nothing. Fails with kCorrupt if
 // a run is damaged or missing.
 Task<Result<MergeResult>> MergeIndex(ActorContext& actor, RoundRules rules, EntrySorter& changes,
-                                     std::vector<pb::Tier> corrections, bool is_preview,
+                                     std::vector<pb::Tier> stored_changes, bool is_preview,
                                      TimePoint deadline);
 
 }  // namespace deed

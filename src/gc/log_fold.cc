@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "data/semaphore.h"
+#include "gc/chunk_spill.h"
 #include "gc/retirement.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
@@ -20,6 +22,10 @@ constexpr size_t kMaxLogsInFlight = 32;
 // A tail holds up to a hundred segments in memory.
 constexpr size_t kMaxTailsInFlight = 4;
 constexpr uint64_t kMaxCheckpointsInFlight = 4;
+// Of all logs together. A decoded reference section takes about 3 MiB.
+constexpr uint64_t kMaxSectionsInFlight = 8;
+// The changes are spilled whenever this fraction of `max_round_entry_count` is in memory.
+constexpr size_t kSpillsPerFullRound = 8;
 // Adding this many takes about a millisecond, after which other work runs.
 constexpr size_t kChangesPerStep = 8192;
 
@@ -89,7 +95,32 @@ class LogFold {
         [this, &logs, visit](size_t index) { return (this->*visit)(*logs[index]); });
   }
 
-  bool IsFull() const { return changes_.entry_count() >= actor_.tuning.max_round_entry_count; }
+  bool IsFull() const {
+    return spilled_entry_count_ + changes_.entry_count() >= actor_.tuning.max_round_entry_count;
+  }
+
+  bool IsSpillDue() const {
+    return !is_preview_ &&
+           changes_.entry_count() > actor_.tuning.max_round_entry_count / kSpillsPerFullRound;
+  }
+
+  // The other logs are folded during a spill, until the next one is due.
+  Task<Status> SpillIfDue() {
+    if (!IsSpillDue()) {
+      co_return Status();
+    }
+    const auto permit = co_await spill_permits_.Acquire(1);
+    if (IsSpillDue()) {
+      actor_.pool.runtime.Count<"gc.spills">();
+      spilled_entry_count_ += changes_.entry_count();
+      std::vector<Chunk> chunks = co_await changes_.TakeChunks();
+      DEED_CO_ASSIGN_OR_RETURN(
+          pb::Tier tier, co_await SpillChunks(actor_.cache, actor_.state.value().announced_round(),
+                                              std::move(chunks), [this] { return deadline_; }));
+      fold_.spills.push_back(std::move(tier));
+    }
+    co_return Status();
+  }
 
   // A reference to an older pack or blob comes from a clone or from deduplication.
   bool IsNewUpload(const ObjectId& object) const {
@@ -111,9 +142,10 @@ class LogFold {
       if (changes_.entry_count() % kChangesPerStep == 0) {
         co_await Sleep(actor_.pool.runtime, Duration::zero());
         co_await changes_.SortIfFull();
+        DEED_CO_RETURN_IF_ERROR(co_await SpillIfDue());
       }
     }
-    co_return Status();
+    co_return co_await SpillIfDue();
   }
 
   // Returns the cut after the checkpoints up to that of `head`, or an earlier one if the fold
@@ -141,6 +173,7 @@ class LogFold {
         RequireExistence(checkpoint.status(), ObjectId::ForCheckpoint(log, number).ToKey()));
     DEED_CO_RETURN_IF_ERROR(co_await AddDeltas(checkpoint->reference_deltas(), log));
     for (int index = 0; index < checkpoint->reference_sections_size(); ++index) {
+      const auto permit = co_await section_permits_.Acquire(1);
       DEED_CO_ASSIGN_OR_RETURN(
           const ReferenceDeltaList deltas,
           co_await ReadReferenceSection(actor_.pool, *checkpoint, index, deadline_));
@@ -218,6 +251,9 @@ class LogFold {
   const bool is_preview_;
   const TimePoint deadline_;
   Fold fold_;
+  size_t spilled_entry_count_ = 0;
+  Semaphore spill_permits_{1};
+  Semaphore section_permits_{kMaxSectionsInFlight};
 };
 
 Task<Result<Fold>> RunLogFold(ActorContext& actor, const std::vector<LogStatus>& logs,

@@ -14,11 +14,13 @@ struct Fold {
   bool is_complete = true;
   // An estimate of the objects that the writers of the folded checkpoints created.
   uint64_t created_object_count = 0;
+  // The changes that did not fit in memory, as temporary runs.
+  std::vector<pb::Tier> spills;
 };
 
-// Adds to `changes` the checkpoints up to each head, and the tails of sealed logs. Unless an index
-// is pinned, retires the logs that the parent has as sealed and that no binding needs. Fails with
-// kCorrupt if an input is damaged or missing.
+// Adds the checkpoints up to each head, and the tails of sealed logs, to `changes` or to the
+// result's `spills`. Unless an index is pinned, retires the logs that the parent has as sealed and
+// that no binding needs. Fails with kCorrupt if an input is damaged or missing.
 Task<Result<Fold>> FoldLogs(ActorContext& actor, const std::vector<LogStatus>& logs,
                             EntrySorter& changes, TimePoint deadline);
 

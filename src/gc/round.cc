@@ -85,8 +85,8 @@ class Round {
     *root_->mutable_parent() = announced_.index();
     *root_->mutable_sweep() = sweep.cursor;
     root_->mutable_cut()->Add(fold.cut.begin(), fold.cut.end());
-    outcome_.is_idle =
-        changes_.entry_count() == 0 && std::ranges::none_of(fold.cut, &pb::LogCut::has_sealed);
+    outcome_.is_idle = changes_.entry_count() == 0 && fold.spills.empty() &&
+                       std::ranges::none_of(fold.cut, &pb::LogCut::has_sealed);
     outcome_.is_behind = !fold.is_complete;
     if (!fold.is_complete) {
       runtime_.Count<"gc.partial_rounds">();
@@ -101,9 +101,10 @@ class Round {
     RoundRules rules{.parent = parent_, .is_complete = fold.is_complete};
     DEED_CO_ASSIGN_OR_RETURN(rules.pinned,
                              co_await ReadPinnedRoot(actor_.pool, announced_, deadline_));
-    DEED_CO_ASSIGN_OR_RETURN(corrections_,
+    DEED_CO_ASSIGN_OR_RETURN(stored_changes_,
                              co_await ReadCorrections(actor_.pool, announced_, deadline_));
-    co_return co_await MergeIndex(actor_, std::move(rules), changes_, corrections_, false,
+    std::ranges::copy(fold.spills, std::back_inserter(stored_changes_));
+    co_return co_await MergeIndex(actor_, std::move(rules), changes_, stored_changes_, false,
                                   deadline_);
   }
 
@@ -163,8 +164,8 @@ class Round {
     std::vector<pb::CollectorObject> objects = GetNamedObjects(*parent_);
     objects.push_back(announced_.index());
     std::ranges::copy(announced_.corrections(), std::back_inserter(objects));
-    for (const pb::Tier& correction : corrections_) {
-      std::ranges::transform(correction.runs(), std::back_inserter(objects), &pb::Run::object);
+    for (const pb::Tier& tier : stored_changes_) {
+      std::ranges::transform(tier.runs(), std::back_inserter(objects), &pb::Run::object);
     }
     std::ranges::copy_if(
         parent_->superseded_objects(), std::back_inserter(objects),
@@ -254,7 +255,7 @@ class Round {
   const std::shared_ptr<pb::IndexRoot> root_ = std::make_shared<pb::IndexRoot>();
   std::vector<std::string> unused_registration_keys_;
   EntrySorter changes_ = CreateChangeSorter(actor_);
-  std::vector<pb::Tier> corrections_;
+  std::vector<pb::Tier> stored_changes_;  // The corrections and the spills.
   bool has_marker_ = false;
   RoundOutcome outcome_;
   TaskScope tasks_;

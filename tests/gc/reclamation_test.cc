@@ -218,6 +218,28 @@ TEST_F(ReclamationTest, BacklogIsFoldedInBoundedRoundsThatCondemnNothing) {
   ExpectDrained(2);
 }
 
+TEST_F(ReclamationTest, SpilledChangesAreCountedAndTheirRunsAreDeleted) {
+  tuning().max_round_entry_count = 64;
+  sim::SimNode& node = cluster_.StartNode("node");
+  Publish(node, "source", MakeBlobFiles("source"));
+  RunRounds(node, 3);
+  const uint64_t initial_spill_count = GetCounter("gc.spills");
+  Commit(node, Clone{"table", "source", "clone", "copies"});
+  for (int index = 0; index < 8; ++index) {
+    Publish(node, fmt::format("part-{}", index), MakeBlobFiles(fmt::format("part-{}", index)));
+  }
+  RunRounds(node, 3);
+  const uint64_t spill_count = GetCounter("gc.spills");
+  EXPECT_GT(spill_count, initial_spill_count);
+  Commit(node, Drop{.namespace_name = "table", .is_permanent = true});
+  RunRounds(node, 10);
+  EXPECT_GT(GetCounter("gc.spills"), spill_count);
+  ExpectFiles(node, "clone", MakeBlobFiles("source"), "copies");
+  Commit(node, Drop{.namespace_name = "copies", .is_permanent = true});
+  RunRounds(node, 10);
+  ExpectDrained(1);
+}
+
 TEST_F(ReclamationTest, DryRunEstimatesAndChangesNothing) {
   sim::SimNode& node = cluster_.StartNode("node");
   sim::SimNode& reader = cluster_.StartNode("reader", NodeMode::kReadOnly);
