@@ -79,9 +79,18 @@ uint64_t CountBacklogSteps(Context& context) {
          counters.at("gc.deleted_unrecorded_keys");
 }
 
-// A seed may limit a round or a garbage list to two entries, so that a backlog takes longer than
-// kErasureTimeout. Only a backlog that advances in every kProgressInterval extends the timeout.
+bool HasSmallRoundsOrLists(const NodeConfig& node) {
+  const CollectorTuning& tuning = node.tuning.collector;
+  return tuning.max_round_entry_count < CollectorTuning().max_round_entry_count ||
+         tuning.index.max_run_entry_count < IndexTuning().max_run_entry_count;
+}
+
+// A seed may limit a round or a garbage list to a few entries, so that a backlog takes longer than
+// kErasureTimeout. Only there, a backlog that advances in every kProgressInterval extends it.
 Task<Result<CollectorRunReport>> EraseWhileAdvancing(Context& context, SimNode& node) {
+  if (std::ranges::none_of(context.settings.nodes, HasSmallRoundsOrLists)) {
+    co_return co_await node.core().EraseGarbage(std::nullopt, context.GetTime() + kErasureTimeout);
+  }
   TaskScope scope(node.runtime());
   const auto report = SpawnFuture(
       scope, node.core().EraseGarbage(std::nullopt, context.GetTime() + kMaxErasureDuration));

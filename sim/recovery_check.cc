@@ -183,7 +183,8 @@ class RecoveryCheck {
     const TimePoint deadline = context_.GetTime() + kCallTimeout;
     Status status = part.ok() ? co_await reader.ReadPart(*part, kCallTimeout) : part.status();
     // A rate limit outlasts the throttling that caused it, and sheds reads with back-pressure.
-    while (part.ok() && status.code() == StatusCode::kOverloaded && context_.GetTime() < deadline) {
+    while (part.ok() && status.code() == StatusCode::kOverloaded &&
+           node.pool().controller->reads().IsLimited() && context_.GetTime() < deadline) {
       co_await SleepUntil(context_.GetTime() + 200ms);
       status = co_await reader.ReadPart(*part, kCallTimeout);
     }

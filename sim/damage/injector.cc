@@ -58,14 +58,15 @@ std::string Damage::Describe() const {
   return fmt::format("{} of {}", kNames.at(std::to_underlying(kind)), key);
 }
 
-bool Damage::MayLoseRecords() const {
+bool Damage::MayLoseRecords(std::string_view namespace_name) const {
   return object_kind == kBindingMarker
-             ? !DecodeRegister<pb::BindingMarker>(original_body).snapshot().empty()
+             ? key == GetBindingMarkerKey(namespace_name) &&
+                   !DecodeRegister<pb::BindingMarker>(original_body).snapshot().empty()
              : object_kind == kSegment || object_kind == kSeal || object_kind == kCheckpoint;
 }
 
-bool Damage::IsRetiredHead() const {
-  return key.ends_with("/head") &&
+bool Damage::IsRetiredHeadOf(std::string_view log_id) const {
+  return key == fmt::format("logs/{}/head", log_id) &&
          DecodeRegister<pb::Head>(original_body).state() == pb::Head::RETIRED;
 }
 

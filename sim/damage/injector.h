@@ -32,9 +32,10 @@ enum class DamageKind { kDeletion, kBitFlip, kTruncation, kRollback };
 
 struct Damage {
   std::string Describe() const;
-  // Returns true if the object had records or a state that no other object need have.
-  bool MayLoseRecords() const;
-  bool IsRetiredHead() const;
+  // Returns true if the object may have had the only copy of records or state of `namespace_name`.
+  bool MayLoseRecords(std::string_view namespace_name) const;
+  // `log_id` has the form of LogId::ToString.
+  bool IsRetiredHeadOf(std::string_view log_id) const;
 
   std::string key;
   StoredKind object_kind{};

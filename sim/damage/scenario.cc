@@ -216,18 +216,21 @@ class DamageScenario {
   }
 
   void CheckLosses(std::vector<RepairLoss> losses, const std::set<PartName>& unreadable_parts) {
-    const bool is_in_memory = is_held_by_leader_ && !workload_.HasServerStoppedFor(damage_.key);
+    const bool has_leader_stopped =
+        damage_.kind == DamageKind::kDeletion && workload_.HasServerStoppedFor(damage_.key);
+    const bool is_in_memory = is_held_by_leader_ && !has_leader_stopped;
     std::set<std::string> incomplete_namespaces;
     // Only a retired head proves that a term in its collected log was empty. Without it, a repair
-    // lists the collected slots, but every part must remain.
-    if (damage_.IsRetiredHead()) {
-      std::erase_if(losses, [](const RepairLoss& loss) { return loss.part_name.empty(); });
-    }
+    // lists the collected slots of that log, but every part must remain.
+    std::erase_if(losses, [&](const RepairLoss& loss) {
+      return loss.message.starts_with("any changes in slots ") &&
+             damage_.IsRetiredHeadOf(loss.message.substr(loss.message.rfind(' ') + 1));
+    });
     for (const RepairLoss& loss : losses) {
       const PartName name(loss.namespace_name, loss.part_name);
       if (loss.part_name.empty()) {
         incomplete_namespaces.insert(loss.namespace_name);
-        Check(damage_.MayLoseRecords() && !is_in_memory,
+        Check(damage_.MayLoseRecords(loss.namespace_name) && !is_in_memory,
               fmt::format("S31: namespace {} lost {}", loss.namespace_name, loss.message));
       } else if (!incomplete_namespaces.contains(loss.namespace_name)) {
         Check(loss.object_key == damage_.key, "promise 4: the damage spread to " + loss.object_key);
