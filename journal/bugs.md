@@ -117,8 +117,8 @@ In these cases the simulator's expectation was wrong:
 | Report | Cause | Change |
 |---|---|---|
 | S32: receipts move to a missing pack | In the last phase of a seed, the oracle saw the zonal buckets but not the standard one. | It sees none. |
-| The erasure fails after 10 minutes | With rounds or garbage lists of a few entries, the backlog took longer. Seed 205367 deleted 9,454 keys. | The timeout extends while the backlog advances in every minute, up to 2 hours. |
-| A read after the faults fails with `overloaded` | Ten seconds after the throttling, the node's limit was still one read a second. | The read is repeated for 90 s, as the commit is. |
-| A damaged marker loses changes | It held the only snapshot of an unloaded namespace. | Only such a marker may lose them. |
-| A deleted checkpoint of a running leader loses changes | The leader missed it after naming it, and stopped, as S27 requires. | Only a leader that has not stopped for that key must rewrite it. |
-| A damaged head loses slots | The log was retired, and a binding listed an empty term of it. Only the head proved that. | The repair may list the slots, but every part must remain. Inferring the retirement from a missing registration was rejected: logs of format 2 have none, and a wrong guess would drop their references. |
+| The erasure fails after 10 minutes | With rounds or garbage lists of a few entries, the backlog took longer. Seed 205367 deleted 9,454 keys. | Only in such seeds, the timeout extends while the backlog advances in every minute, up to 2 hours. |
+| A read after the faults fails with `overloaded` | Ten seconds after the throttling, the node's limit was still one read a second. | The read is repeated for 90 s, as the commit is, but only while the node limits its reads. |
+| A damaged marker loses changes | It held the only snapshot of an unloaded namespace. | Only such a marker may lose them, and only those of its own namespace. |
+| A deleted checkpoint of a running leader loses changes | The leader missed it after naming it, and stopped, as S27 requires. | The leader must rewrite it, unless the key was deleted and the leader has stopped for it. |
+| A damaged head loses slots | The log was retired, and a binding listed an empty term of it. Only the head proved that. | The repair may list the slots of that log and nothing else, and every part must remain. Inferring the retirement from a missing registration was rejected: logs of format 2 have none, and a wrong guess would drop their references. |

@@ -48,6 +48,19 @@ The parts were not measured separately. [The manual](../docs/collector.md#perfor
 emulator's model thread was saturated during the listing, at about 290,000 keys a second. That phase takes over half of a pass.
 The busiest thread of fsck used 17 s, with no function above 14% of it, so nothing was tuned.
 
+More concurrent listings would gain nothing. We scaled the latency of LIST instead, which changes the number of pages per second
+that 256 listings can fetch. With 5 million blobs, and with fsck, the servers and the emulator on 6 loaded cores, one run each:
+
+| Latency of LIST | The listing ends after | The check takes | CPU of fsck |
+|---|---|---|---|
+| 0.01x | 28.5 s | 38.6 s | 23 s |
+| 1x | 27.8 s | 37.5 s | 24 s |
+| 8x | 30.6 s | 43.7 s | 26 s |
+
+So the listing is limited by CPU, which fsck shares with the emulator here. These runs extrapolate to 1.9 to 2.2 hours for 900 million
+blobs. The manual keeps the 2.5 hours from 10 million blobs, because a pool of 5 million spills nothing during its listing. Tracing
+during the listing was rejected by reasoning: it brings back the GET for each blob that is deleted in between. Nothing was changed.
+
 A linear digest of the counts per key range was rejected by reasoning. It needs no spill, but a rebuild and the existence check
 need the sort anyway.
 

@@ -94,6 +94,35 @@ and the longest pause in the deletions stayed at 5 to 7 intervals. It was revert
 
 ## Memory in a large drop
 
-A round stops folding at 4 million changes, which should bound its memory. But in a drop of 5 million real blobs the actor's node grew
-from 168 to 759 MiB, against a target of 512. That was not profiled, and no second design was tried. One suspect is that the limit is
-tested only between checkpoints, so the large checkpoints of a drop overshoot it.
+In a drop of 5 million real blobs the actor's node grew from 168 to 759 MiB, against a target of 512. In one of 10 million, with the
+tables on the same node, it reached 1,350 MiB.
+
+Samples of a drop of 2 million showed that the memory rises within each round and returns after it, with a peak of 309 MiB. heaptrack
+on `collector_benchmark`, with 900,000 removals in a round, attributed the collector's heap at its peak as follows:
+
+| Use | MiB | Bound |
+|---|---|---|
+| Output runs that are being built or uploaded | 54 | 5 per output, of 8 MiB |
+| Sorted changes | 38 | 4 million changes, tested only between the checkpoints of 32 logs |
+| Runs that were read | 15 | `merge_buffer_bytes` |
+| The batch | 4 | Fixed |
+
+So only the changes grow with a drop. A round now spills them to the store after each half million, with the code of fsck, and merges
+the spills like corrections. The root lists them as superseded. Also, at most 8 reference sections are decoded at once, instead of 128;
+by calculation those took up to 400 MiB, and the effect was not measured. A lower limit per round was rejected: at 40,000 blobs a
+second a round has 2.4 million changes, and an incomplete round condemns nothing.
+
+| Case, one run each | Before | After |
+|---|---|---|
+| `collector_benchmark`, 5 million objects, 900,000 removals in one round: heap | 90 MiB | 82 MiB |
+| The same with 3.6 million removals: heap, store time | 249 MiB, 4.4 s | 147 MiB, 5.9 s |
+| 90 million objects, 40,000 added and removed a second: heap, store time, requests per day | 243 MiB, 8.0 s, $2.70 | 122 MiB, 9.8 s, $3.20 |
+| A real drop of 5 million: peak resident memory, time, publish p99 | 759 MiB, 169 s, 1.03x | 422 MiB, 169 s, 1.07x |
+
+The last row is not a controlled comparison. The servers were restarted before the second drop, and one node purged all tables, so
+its rounds spilled only five times. The first run was not sampled, so the spill may explain only part of the difference.
+
+Two things remain. The resident growth within a round is about twice the benchmark's heap. We suspect that mimalloc keeps the buffers
+of 8 MiB that one thread allocates and another frees, but did not verify it. And the node that receives the drops of unloaded tables
+loads them all: 320 MiB for 2 million blobs, and 678 MiB for 5 million. A purge from checkpoint sections, without a load, would
+bound that. It was not built.

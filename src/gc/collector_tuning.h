@@ -27,7 +27,7 @@ struct IndexTuning {
 struct CollectorTuning {
   IndexTuning index;
   // A round that has read this many reference deltas commits them and condemns nothing, so a
-  // backlog of any size is folded in bounded memory, at up to 50 bytes per delta.
+  // backlog of any size is folded in bounded rounds. Each eighth of them is spilled to the store.
   size_t max_round_entry_count = size_t{4} << 20;
   // While rounds find nothing to do, the interval doubles up to this multiple.
   int max_idle_interval_factor = 8;
