@@ -10,7 +10,9 @@ import contextlib
 import json
 import os
 import subprocess
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 BINARY_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
 WARMUP_MS = 8000
@@ -18,11 +20,18 @@ MARGIN_MS = 3000  # The nodes do not end at the same time.
 
 
 @contextlib.contextmanager
-def run_emulator():
+def run_emulator() -> Iterator[dict[str, str]]:
     """Yields the environment of a pool on a new emulator."""
-    command = [BINARY_DIRECTORY / "deed-emulator", "--listen", "127.0.0.1:0", "--latency", "s3"]
+    command = [
+        str(BINARY_DIRECTORY / "deed-emulator"),
+        "--listen",
+        "127.0.0.1:0",
+        "--latency",
+        "s3",
+    ]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as emulator:
         try:
+            assert emulator.stdout is not None
             yield os.environ | {
                 "AWS_ENDPOINT_URL": emulator.stdout.readline().split('"')[3],
                 "AWS_REGION": "us-east-1",
@@ -35,9 +44,9 @@ def run_emulator():
             emulator.terminate()
 
 
-def run_nodes(options, flags):
+def run_nodes(options: argparse.Namespace, flags: list[str]) -> list[Any]:
     """Returns the report of each node."""
-    program = BINARY_DIRECTORY / "deed-library-bench"
+    program = str(BINARY_DIRECTORY / "deed-library-bench")
     with run_emulator() as environment:
         fill = [program, "publish", f"--parts={options.parts}", "--part-bytes=1024"]
         subprocess.run(fill, env=environment, check=True, stdout=subprocess.DEVNULL)
@@ -52,17 +61,17 @@ def run_nodes(options, flags):
     return [json.loads(output) for output in outputs]
 
 
-def format_percentiles(values_ms):
+def format_percentiles(values_ms: Iterable[float]) -> str:
     values_ms = sorted(values_ms)
     p50, p99 = (values_ms[int(fraction * len(values_ms))] for fraction in (0.5, 0.99))
     return f"{p50:.1f} / {p99:.1f} ms of {len(values_ms)}"
 
 
-def print_figures(reports, min_part_count):
+def print_figures(reports: list[Any], min_part_count: int) -> None:
     start_ms = max(report["publishes"][0][1] for report in reports) + WARMUP_MS
     end_ms = min(report["publishes"][-1][1] for report in reports) - MARGIN_MS
 
-    def select_rows(key, time_index):
+    def select_rows(key: str, time_index: int) -> list[Any]:
         rows = (row for report in reports for row in report[key])
         return [row for row in rows if start_ms <= row[time_index] < end_ms]
 
@@ -82,15 +91,15 @@ def print_figures(reports, min_part_count):
         print("  listing:", format_percentiles(end - start for start, end, _ in listings))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--parts", type=int, default=50_000, help="of the shared table")
     parser.add_argument("--duration", type=int, default=30, help="seconds of each run")
     options = parser.parse_args()
-    for flags in ([], ["--reads-changes"], ["--lists-parts"]):
-        print(*flags or ["publishes only"], flush=True)
-        print_figures(run_nodes(options, flags), options.parts)
+    for flags in ("", "--reads-changes", "--lists-parts"):
+        print(flags or "publishes only", flush=True)
+        print_figures(run_nodes(options, flags.split()), options.parts)
 
 
 if __name__ == "__main__":

@@ -162,9 +162,12 @@ void FollowerReplica::StoreManifest(PartPointer part) {
 }
 
 FollowerReplica::EntryMap::iterator FollowerReplica::FindBoundEntry(std::string_view name) {
-  auto entry = entries_.lower_bound(Key(name, kMaxIndex));
-  const bool is_bound = entry != entries_.begin() && (--entry)->first.first == name &&
-                        entry->second.removed_index == kMaxIndex;
+  const auto next = entries_.lower_bound(Key(name, kMaxIndex));
+  if (next == entries_.begin()) {
+    return entries_.end();
+  }
+  const auto entry = std::prev(next);
+  const bool is_bound = entry->first.first == name && entry->second.removed_index == kMaxIndex;
   return is_bound ? entry : entries_.end();
 }
 
