@@ -11,6 +11,7 @@ void AddMutationCommands(Program& program);
 void AddReadCommands(Program& program);
 void AddWatchCommand(Program& program);
 void AddViewCommands(Program& program);
+void AddBackupCommand(Program& program);
 void AddScanCommand(Program& program);
 void AddImportCommand(Program& program);
 void AddExportCommand(Program& program);

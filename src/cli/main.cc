@@ -12,6 +12,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   deed::AddReadCommands(program);
   deed::AddWatchCommand(program);
   deed::AddViewCommands(program);
+  deed::AddBackupCommand(program);
   deed::AddScanCommand(program);
   deed::AddImportCommand(program);
   deed::AddExportCommand(program);

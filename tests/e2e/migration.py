@@ -1,4 +1,4 @@
-"""What the tests and the benchmark of `deed import` and `deed export` share."""
+"""What the tests and the benchmark of `deed import`, `export` and `backup` share."""
 
 import contextlib
 import itertools
@@ -29,6 +29,11 @@ def flatten_parts(parts):
     return {f"{name}/{path}": parts[name][path] for name in parts for path in parts[name]}
 
 
+def publish_parts(node, namespace, parts):
+    for name, files in parts.items():
+        node.publish(namespace, name, files, overwrite="true").expect(200)
+
+
 def read_parts(node, namespace, names=None):
     return {name: node.read_part(namespace, name) for name in names or node.list_names(namespace)}
 
@@ -53,7 +58,7 @@ def run_load(node, namespace, names=("load",)):
     """Replaces the parts `names` in turn, until the block ends."""
     is_stopped = threading.Event()
 
-    def publish_parts():
+    def replace_parts():
         commit_count = 0
         for name in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.cycle(names)):
             response = node.publish(namespace, name, create_files(), overwrite="true")
@@ -62,7 +67,7 @@ def run_load(node, namespace, names=("load",)):
 
     node.publish(namespace, "load", create_files(), overwrite="true").expect(200)
     with ThreadPoolExecutor(1) as executor:
-        load = executor.submit(publish_parts)
+        load = executor.submit(replace_parts)
         try:
             yield
         finally:

@@ -11,15 +11,11 @@ from migration import (
     create_parts,
     flatten_parts,
     kill_when,
+    publish_parts,
     read_parts,
     run_json,
     run_load,
 )
-
-
-def publish_parts(node, namespace, parts):
-    for name, files in parts.items():
-        node.publish(namespace, name, files).expect(200)
 
 
 def read_plain_files(directory):

@@ -22,8 +22,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kSyncInterval{1};
 constexpr std::chrono::milliseconds kMaxRenewalInterval{60'000};
-// The streams of a node share their read-ahead, so more large parts at once would gain nothing.
-constexpr uint64_t kMaxPartMemoryBytes = uint64_t{64} << 20;
 
 struct ExportArguments {
   MigrationArguments migration;

@@ -4,12 +4,10 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "base/names.h"
 #include "cli/commands.h"
 #include "cli/migration/migration_command.h"
 #include "cli/migration/part_importer.h"
 #include "cli/migration/source_parts.h"
-#include "store/store_config.h"
 
 namespace deed {
 namespace {
@@ -22,9 +20,7 @@ constexpr uint64_t kMinLargePartMemoryBytes = uint64_t{32} << 20;
 
 struct ImportArguments {
   MigrationArguments migration;
-  std::string source;
-  std::string source_endpoint;
-  std::string source_region;
+  SecondStoreArguments source;
   size_t part_depth = 1;
   bool has_objects = false;
   bool overwrites = false;
@@ -32,36 +28,14 @@ struct ImportArguments {
   bool skips_md5 = false;
 };
 
-// The source has the pool's settings, unless it has its own.
-StoreOptions GetSourceOptions(const ImportArguments& arguments, StoreOptions store) {
-  store.pool_url = arguments.source;
-  store.endpoint = arguments.source_endpoint.empty() ? store.endpoint : arguments.source_endpoint;
-  store.region = arguments.source_region.empty() ? store.region : arguments.source_region;
-  if (std::string key_id = ReadProcessEnvironment("DEED_SOURCE_ACCESS_KEY_ID"); !key_id.empty()) {
-    store.access_key_id = std::move(key_id);
-    store.secret_access_key = ReadProcessEnvironment("DEED_SOURCE_SECRET_ACCESS_KEY");
-    store.session_token = ReadProcessEnvironment("DEED_SOURCE_SESSION_TOKEN");
-  }
-  return store;
-}
-
 Result<std::unique_ptr<Source>> OpenSource(const ImportArguments& arguments,
                                            const NodeOptions& node) {
-  if (!arguments.source.starts_with("s3://")) {
-    return OpenLocalSource(arguments.source);
+  if (!arguments.source.url.starts_with("s3://")) {
+    return OpenLocalSource(arguments.source.url);
   }
-  const StoreOptions options = GetSourceOptions(arguments, node.store);
-  DEED_ASSIGN_OR_RETURN(const StoreConfig pool, ResolveStoreConfig(node.store));
-  const Result<StoreConfig> source = ResolveStoreConfig(options);
-  if (!source.ok()) {
-    return AddContext(source.status(), "SOURCE");
-  }
-  const std::string listed_prefix = source->key_prefix + arguments.migration.selection.prefix;
-  if (source->endpoint == pool.endpoint && source->bucket == pool.bucket &&
-      (listed_prefix.starts_with(pool.key_prefix) || pool.key_prefix.starts_with(listed_prefix))) {
-    return MakeError(StatusCode::kInvalidArgument, "the source {} overlaps the pool {}",
-                     QuoteText(arguments.source), QuoteText(pool.GetPoolUrl()));
-  }
+  const StoreOptions options = GetSecondStoreOptions(arguments.source, "DEED_SOURCE_", node.store);
+  DEED_RETURN_IF_ERROR(
+      CheckNoOverlap(node.store, options, "the source", arguments.migration.selection.prefix));
   return OpenS3Source(options, node.open_timeout);
 }
 
@@ -125,7 +99,7 @@ void AddImportCommand(Program& program) {
       "import", "Copy a directory tree or an S3 prefix of parts into a namespace",
       [arguments](const CommonOptions& options) { return RunImport(options, *arguments); });
   AddMigrationOptions(command, arguments->migration);
-  AddTextOption(command, "SOURCE", arguments->source, "PATH|URL",
+  AddTextOption(command, "SOURCE", arguments->source.url, "PATH|URL",
                 "A directory, or s3://BUCKET/PREFIX")
       ->required();
   CLI::Option* depth_option =
@@ -141,9 +115,9 @@ void AddImportCommand(Program& program) {
   command.add_flag("--verify", arguments->verifies,
                    "Read the source again, and compare each part's SHA-256 digests with it");
   command.add_flag("--skip-md5", arguments->skips_md5, "Do not compare objects with their ETags");
-  AddTextOption(command, "--source-endpoint", arguments->source_endpoint, "URL",
+  AddTextOption(command, "--source-endpoint", arguments->source.endpoint, "URL",
                 "Store of the source (default: that of the pool)");
-  AddTextOption(command, "--source-region", arguments->source_region, "REGION",
+  AddTextOption(command, "--source-region", arguments->source.region, "REGION",
                 "Signing region of the source (default: that of the pool)");
 }
 

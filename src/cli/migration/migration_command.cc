@@ -1,10 +1,13 @@
 #include "cli/migration/migration_command.h"
 
+#include <utility>
+
 #include "base/errors.h"
 #include "base/names.h"
 #include "base/numbers.h"
 #include "cli/program.h"
 #include "deed/limits.h"
+#include "store/store_config.h"
 
 namespace deed {
 namespace {
@@ -26,6 +29,15 @@ Result<Share> ParseShare(std::string_view text) {
 
 }  // namespace
 
+void AddPipelineOptions(CLI::App& command, PipelineOptions& pipeline) {
+  command.add_option("--concurrency", pipeline.concurrency, "Most parts at a time")
+      ->transform(RequireInteger(1, kMaxConcurrency))
+      ->capture_default_str();
+  AddBytesOption(command, "--buffer-limit", pipeline.buffer_limit_bytes,
+                 "Bound on the bytes of the running parts, and on the node's buffers",
+                 kMinBufferLimitBytes);
+}
+
 void AddMigrationOptions(CLI::App& command, MigrationArguments& arguments) {
   command.add_option("NAMESPACE", arguments.namespace_name, "Namespace")->required();
   command.add_option("--prefix", arguments.selection.prefix, "Only parts with this prefix");
@@ -36,21 +48,53 @@ void AddMigrationOptions(CLI::App& command, MigrationArguments& arguments) {
           "Only the Ith of N equal shares of the parts, for one of N machines")
       ->check([](const std::string& text) { return ParseShare(text).status().message(); })
       ->type_name("I/N");
-  command.add_option("--concurrency", arguments.pipeline.concurrency, "Most parts at a time")
-      ->transform(RequireInteger(1, kMaxConcurrency))
-      ->capture_default_str();
-  AddBytesOption(command, "--buffer-limit", arguments.pipeline.buffer_limit_bytes,
-                 "Bound on the bytes of the running parts, and on the node's buffers",
-                 kMinBufferLimitBytes);
+  AddPipelineOptions(command, arguments.pipeline);
+}
+
+Result<NodeOptions> GetPipelineNodeOptions(const CommonOptions& options,
+                                           const PipelineOptions& pipeline) {
+  DEED_ASSIGN_OR_RETURN(NodeOptions node, GetAdminOptions(options));
+  node.buffer_limit_bytes = pipeline.buffer_limit_bytes;
+  node.cache_limit_bytes = 0;  // No byte is read twice.
+  return node;
 }
 
 Result<NodeOptions> GetMigrationNodeOptions(const CommonOptions& options,
                                             const MigrationArguments& arguments) {
   DEED_RETURN_IF_ERROR(ValidateName("namespace", arguments.namespace_name, kMaxNamespaceBytes));
-  DEED_ASSIGN_OR_RETURN(NodeOptions node, GetAdminOptions(options));
-  node.buffer_limit_bytes = arguments.pipeline.buffer_limit_bytes;
-  node.cache_limit_bytes = 0;  // No byte is read twice.
-  return node;
+  return GetPipelineNodeOptions(options, arguments.pipeline);
+}
+
+StoreOptions GetSecondStoreOptions(const SecondStoreArguments& arguments,
+                                   const std::string& variable_prefix, StoreOptions store) {
+  const auto read_variable = [&](const char* name) {
+    return ReadProcessEnvironment((variable_prefix + name).c_str());
+  };
+  store.pool_url = arguments.url;
+  store.endpoint = arguments.endpoint.empty() ? store.endpoint : arguments.endpoint;
+  store.region = arguments.region.empty() ? store.region : arguments.region;
+  if (std::string key_id = read_variable("ACCESS_KEY_ID"); !key_id.empty()) {
+    store.access_key_id = std::move(key_id);
+    store.secret_access_key = read_variable("SECRET_ACCESS_KEY");
+    store.session_token = read_variable("SESSION_TOKEN");
+  }
+  return store;
+}
+
+Status CheckNoOverlap(const StoreOptions& pool_options, const StoreOptions& second_options,
+                      std::string_view role, const std::string& key_prefix) {
+  DEED_ASSIGN_OR_RETURN(const StoreConfig pool, ResolveStoreConfig(pool_options));
+  const Result<StoreConfig> second = ResolveStoreConfig(second_options);
+  if (!second.ok()) {
+    return AddContext(second.status(), role);
+  }
+  const std::string used_prefix = second->key_prefix + key_prefix;
+  if (second->endpoint == pool.endpoint && second->bucket == pool.bucket &&
+      (used_prefix.starts_with(pool.key_prefix) || pool.key_prefix.starts_with(used_prefix))) {
+    return MakeError(StatusCode::kInvalidArgument, "{} {} overlaps the pool {}", role,
+                     QuoteText(second_options.pool_url), QuoteText(pool.GetPoolUrl()));
+  }
+  return {};
 }
 
 Json EncodeMigrationReport(const MigrationArguments& arguments, const MigrationReport& report) {

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <thread>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "cli/migration/retries.h"
 #include "cli/output.h"
 
 namespace deed {
@@ -16,9 +16,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr int kMaxTryCount = 4;
-constexpr milliseconds kMinRetryDelay{20};
-constexpr milliseconds kMaxRetryDelay{1000};
 constexpr milliseconds kTickInterval{100};
 constexpr std::chrono::seconds kLogInterval{10};
 constexpr std::chrono::seconds kWorkerIdleTimeout{10};
@@ -112,28 +109,15 @@ Result<PartResult> PartPipeline::RunWithMemory(const Job& job, uint64_t memory_b
         lock, [&] { return used_memory_bytes_ + memory_bytes <= options_.buffer_limit_bytes; });
     used_memory_bytes_ += memory_bytes;
   }
-  Result<PartResult> result = RunWithRetries(job);
+  const auto run_unless_cancelled = [&]() -> Result<PartResult> {
+    DEED_RETURN_IF_ERROR(RecordBytes(0));
+    return job();
+  };
+  Result<PartResult> result = RunWithRetries(run_unless_cancelled, timeout_);
   const std::scoped_lock lock(memory_mutex_);
   used_memory_bytes_ -= memory_bytes;
   memory_released_.notify_one();
   return result;
-}
-
-// kCorrupt is repeated too, since a reply may be damaged and not the object.
-Result<PartResult> PartPipeline::RunWithRetries(const Job& job) {
-  const Clock::time_point deadline = Clock::now() + timeout_;
-  milliseconds delay = kMinRetryDelay;
-  for (int try_count = 1;; ++try_count) {
-    DEED_RETURN_IF_ERROR(RecordBytes(0));
-    Result<PartResult> result = job();
-    const bool is_repeatable = IsTransient(result.code()) || result.code() == StatusCode::kCorrupt;
-    const bool waits_for_capacity =
-        result.code() == StatusCode::kOverloaded && Clock::now() < deadline;
-    if (!is_repeatable || (try_count >= kMaxTryCount && !waits_for_capacity)) {
-      return result;
-    }
-    std::this_thread::sleep_for(std::exchange(delay, std::min(2 * delay, kMaxRetryDelay)));
-  }
 }
 
 }  // namespace deed

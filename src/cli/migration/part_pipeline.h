@@ -1,4 +1,4 @@
-// Runs the jobs of an import or an export in parallel, one job for each part.
+// Runs the jobs of an import, an export or a backup in parallel, one job for each part.
 #pragma once
 
 #include <atomic>
@@ -16,6 +16,10 @@
 #include "runtime/worker_pool.h"
 
 namespace deed {
+
+// The most memory that a job reserves to stream a part from a pool.
+// The streams of a node share their read-ahead, so more large parts at once would gain nothing.
+inline constexpr uint64_t kMaxPartMemoryBytes = uint64_t{64} << 20;
 
 struct PipelineOptions {
   size_t concurrency = 256;
@@ -78,7 +82,6 @@ class PartPipeline {
   Status CollectResults(size_t max_pending_count);
   void ShowProgress();
   Result<PartResult> RunWithMemory(const Job& job, uint64_t memory_bytes);
-  Result<PartResult> RunWithRetries(const Job& job);
 
   const std::string label_;
   const PipelineOptions options_;

@@ -1,0 +1,37 @@
+# Backup of a live pool
+
+## Problem
+
+Every copy of a live pool by `mc mirror` was unreadable: a listing is no instant, and the collector deletes objects while they are copied.
+
+## Decision
+
+The backup is a client of two embedded nodes. It reads views of the source, and commits ordinary transactions in the destination. So it
+needs no new rule of the protocol, no stored format and no second reader, and the result is a pool by construction.
+
+| Choice | Reason | Not built |
+|---|---|---|
+| Copy parts | The copy has no garbage, and can be verified against the manifests. | Copying the stored objects at a cut needs a pin on all deletion, and bindings and heads written for that cut. |
+| Stage all parts in one namespace, named by a digest of the source version | A kill changes no table. A later run opens new views and still finds the copies. A late write of an older run stores the same content, so staging needs no fence. | A staging namespace per table doubles the namespaces for ever, and every put would need the fence. |
+| Find the changes by listing both pools | It works after any interval, and notices parts that the backup has lost. | The feed and a view last 8 minutes and a day. Keeping a view between runs would also retain the source's garbage. |
+| Store 16 bytes per copied version | A listing has no attributes, and a concatenated part gets another manifest id. | Comparing manifest ids would miss the first and copy the second in every run. |
+| Switch by clones in one transaction, and by a snapshot only above 10,000 changes | An update writes only the manifests that changed. | A snapshot in every run rewrites all manifests of the table twice. |
+| Bind the staged name by a rename, after the read-back | A resumed run need not read its earlier copies again. It costs a second commit per part. | |
+
+A claim in the destination fences the switches, and precedes the views. So of two overlapping runs, the one that can still switch has the later instants.
+
+## No common instant
+
+A view belongs to one namespace, so a transaction across namespaces can fall between two views. A common instant would need a cut
+like S43 over all shards of the pool, which delays every writer and needs every leader. The feed could detect a divided transaction, but
+reopening those views need not converge under a steady stream of them. The backup opens its views concurrently, reports the window, and
+lists the namespaces a second time, so that a table that was moved to a new name before its view was opened is not missed.
+
+## What failed
+
+- The first switch resolved each staged part for its version and manifest size. Each resolve is a store read, and they ran in sequence.
+  The test's update of 10,002 parts took 60.9 s with the `express` model. Taking the sizes from the staging, and the unchanged parts
+  from a snapshot, made it 6.4 s.
+- A part's commit had retries inside the retries of its job. With `--timeout 3`, a destination that corrupts reads failed the run after 40.1 s. With one level, it takes 12.6 s.
+
+[backup.md](../docs/backup.md#performance) has the timings. Small parts reach about 500 a second: each takes two commits and five reads in sequence, on one of 256 threads.

@@ -1,0 +1,166 @@
+#include "cli/backup/destination.h"
+
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/errors.h"
+#include "base/names.h"
+#include "cli/migration/retries.h"
+#include "cli/migration/verifying_sink.h"
+#include "cli/part_stream.h"
+#include "data/part_locations.h"
+#include "runtime/hash.h"
+#include "server/part_writer_sink.h"
+
+namespace deed {
+namespace {
+
+constexpr const char* kAssemblyPrefix = ".deed-backup/";
+constexpr const char* kClaimName = "claim";
+constexpr const char* kSourceAttribute = "source_pool_id";
+constexpr const char* kStagedPrefix = "staged/";
+
+Status CheckCommitted(const Result<Outcome>& outcome, StatusCode refusal_code) {
+  return !outcome.ok() || outcome->kind == OutcomeKind::kCommitted
+             ? outcome.status()
+             : MakeError(refusal_code, "the destination refused a transaction: {}",
+                         outcome->message);
+}
+
+// Returns the version of the only name that the transaction has bound. A refusal is transient.
+Result<std::string> GetBoundVersion(const Result<Outcome>& outcome) {
+  DEED_RETURN_IF_ERROR(CheckCommitted(outcome, StatusCode::kUnavailable));
+  DEED_CHECK(outcome->parts.size() == 1);
+  return outcome->parts.front().version;
+}
+
+uint64_t CountManifestBytes(const Part& part) {
+  uint64_t size_bytes = part.locations->files.ByteSizeLong();
+  for (const auto& [key, value] : part.attributes) {
+    size_bytes += key.size() + value.size();
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
+bool IsBackupNamespace(std::string_view namespace_name) {
+  return namespace_name == kBackupNamespace || namespace_name.starts_with(kAssemblyPrefix);
+}
+
+std::string GetAssemblyNamespace(std::string_view namespace_name) {
+  return kAssemblyPrefix + EncodeHex(ViewBytes(ComputeSha256(namespace_name)));
+}
+
+std::string GetStagedName(std::string_view version_digest) {
+  return kStagedPrefix + EncodeHex(version_digest);
+}
+
+Status Destination::Claim(const std::string& source_pool_id) {
+  DEED_ASSIGN_OR_RETURN(std::optional<Part> claim, pool_.FindPart(kBackupNamespace, kClaimName));
+  if (claim && claim->attributes[kSourceAttribute] != source_pool_id) {
+    return MakeError(StatusCode::kPreconditionFailed,
+                     "the destination is a backup of pool {}, not of pool {}",
+                     QuoteText(claim->attributes[kSourceAttribute]), QuoteText(source_pool_id));
+  }
+  if (!claim) {
+    DEED_ASSIGN_OR_RETURN(std::vector<std::string> names, pool_.ListNamespaces(""));
+    std::erase_if(names, IsBackupNamespace);
+    if (!names.empty()) {
+      return MakeError(StatusCode::kPreconditionFailed,
+                       "the destination is a pool with the namespace {}, and is no backup",
+                       QuoteText(names.front()));
+    }
+  }
+  DEED_ASSIGN_OR_RETURN(Put put, CreateRecord(kClaimName, kSourceAttribute, source_pool_id));
+  put.overwrite = false;
+  put.if_version = claim ? std::optional(claim->info.version) : std::nullopt;
+  put.attributes = {{kSourceAttribute, source_pool_id}};
+  DEED_ASSIGN_OR_RETURN(claim_version_, GetBoundVersion(Commit({std::move(put)})));
+  return {};
+}
+
+// It needs no fence, since a staged name determines its content.
+Result<StagedCopy> Destination::StagePart(const PoolReader& source, const PartRequest& request,
+                                          std::string_view version_digest,
+                                          const std::function<Status(uint64_t)>& on_bytes) const {
+  const std::string name = GetStagedName(version_digest);
+  DEED_ASSIGN_OR_RETURN(const std::optional<Part> staged, pool_.FindPart(kBackupNamespace, name));
+  if (staged) {
+    return StagedCopy{/*is_copied=*/false, CountManifestBytes(*staged)};
+  }
+  DEED_ASSIGN_OR_RETURN(const Part part, source.node.Resolve(request));
+  const std::unique_ptr<PartWriter> writer = pool_.node.CreatePartWriter(pool_.timeout);
+  PartWriterSink sink(*writer);
+  DEED_RETURN_IF_ERROR(StreamPart(source.node, part, sink, source.timeout, on_bytes));
+  const std::string unverified_name = name + ".unverified";
+  Put put{kBackupNamespace, unverified_name, nullptr, {}, /*overwrite=*/true, part.attributes};
+  DEED_ASSIGN_OR_RETURN(put.upload, writer->Finish());
+  DEED_ASSIGN_OR_RETURN(const std::string version,
+                        GetBoundVersion(TryCommit({{std::move(put)}, {}, pool_.timeout})));
+
+  DEED_ASSIGN_OR_RETURN(const Part copy, pool_.node.Resolve({kBackupNamespace, unverified_name,
+                                                             version, pool_.timeout}));
+  const PlainPart expected = DescribePlainPart(part);
+  VerifyingSink verifier(expected, /*next=*/nullptr);
+  DEED_RETURN_IF_ERROR(StreamPart(pool_.node, copy, verifier, pool_.timeout, on_bytes));
+  DEED_RETURN_IF_ERROR(verifier.Finish());
+  const Rename rename{kBackupNamespace, unverified_name, name, {}, version};
+  DEED_RETURN_IF_ERROR(GetBoundVersion(TryCommit({{rename}, {}, pool_.timeout})).status());
+  return StagedCopy{/*is_copied=*/true, CountManifestBytes(copy)};
+}
+
+Result<Put> Destination::CreateRecord(std::string name, std::string_view path,
+                                      std::string_view content) const {
+  const auto upload_file = [&]() -> Result<Upload> {
+    const std::unique_ptr<PartWriter> writer = pool_.node.CreatePartWriter(pool_.timeout);
+    DEED_RETURN_IF_ERROR(writer->BeginFile(path));
+    DEED_RETURN_IF_ERROR(writer->Append(content));
+    return writer->Finish();
+  };
+  DEED_ASSIGN_OR_RETURN(Upload upload, RunWithRetries(upload_file, pool_.timeout));
+  return Put{kBackupNamespace, std::move(name), std::move(upload), {}, /*overwrite=*/true};
+}
+
+Status Destination::CommitFenced(std::vector<Mutation> mutations) const {
+  mutations.insert(mutations.begin(), Require{kBackupNamespace, kClaimName, claim_version_});
+  const Result<Outcome> outcome = Commit(std::move(mutations));
+  if (outcome.ok() && outcome->mutation_index == 0) {
+    return MakeError(StatusCode::kPreconditionFailed,
+                     "a later backup has claimed the destination, or it is no longer a backup");
+  }
+  return CheckCommitted(outcome, StatusCode::kPreconditionFailed);
+}
+
+Status Destination::CompleteRun(std::string_view report) const {
+  DEED_ASSIGN_OR_RETURN(Put record, CreateRecord("completed", "report.json", report));
+  DEED_RETURN_IF_ERROR(CommitFenced({std::move(record)}));
+  DEED_RETURN_IF_ERROR(
+      CommitFenced({Drop{kBackupNamespace, kStagedPrefix, /*is_permanent=*/true}}));
+  DEED_ASSIGN_OR_RETURN(const auto assembly_names, pool_.ListNamespaces(kAssemblyPrefix));
+  for (const std::string& name : assembly_names) {
+    DEED_RETURN_IF_ERROR(CommitFenced({Drop{name, "", /*is_permanent=*/true}}));
+  }
+  return {};
+}
+
+Result<Outcome> Destination::TryCommit(Transaction transaction) const {
+  DEED_ASSIGN_OR_RETURN(Outcome outcome, pool_.node.Commit(std::move(transaction)));
+  if (outcome.kind != OutcomeKind::kUnresolved) {
+    return outcome;
+  }
+  return MakeError(
+      outcome.reason == Reason::kOverloaded ? StatusCode::kOverloaded : StatusCode::kUnavailable,
+      "operation {} in the destination is unresolved: {}", outcome.operation_id.ToString(),
+      outcome.message);
+}
+
+Result<Outcome> Destination::Commit(std::vector<Mutation> mutations) const {
+  const Transaction transaction{std::move(mutations), pool_.node.CreateOperationId(),
+                                pool_.timeout};
+  return RunWithRetries([&] { return TryCommit(transaction); }, pool_.timeout);
+}
+
+}  // namespace deed

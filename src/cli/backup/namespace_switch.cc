@@ -1,0 +1,128 @@
+#include "cli/backup/namespace_switch.h"
+
+#include <algorithm>
+#include <cstdint>
+#include <iterator>
+#include <string>
+#include <utility>
+
+#include "base/errors.h"
+#include "cli/backup/parallel_jobs.h"
+#include "deed/limits.h"
+
+namespace deed {
+namespace {
+
+// Half of a transaction's limits, which leaves room for the fence and the version records.
+constexpr size_t kMaxBatchMutationCount = kMaxMutationsPerTransaction / 2;
+constexpr uint64_t kMaxBatchManifestBytes = uint64_t{64} << 20;
+constexpr size_t kMaxPlansPerBatch = kMaxNamespacesPerTransaction - 1;
+// Each may hold kMaxBatchManifestBytes of the node's buffers.
+constexpr size_t kMaxTransactionsInFlight = 8;
+
+// Mutations that must commit together.
+struct Batch {
+  bool CanAppend(const Batch& other) const {
+    return mutations.empty() ||
+           (mutations.size() + other.mutations.size() <= kMaxBatchMutationCount &&
+            manifest_bytes + other.manifest_bytes <= kMaxBatchManifestBytes &&
+            plans.size() + other.plans.size() <= kMaxPlansPerBatch && !has_snapshot &&
+            !other.has_snapshot);
+  }
+
+  void Append(Batch other) {
+    std::ranges::move(other.mutations, std::back_inserter(mutations));
+    std::ranges::copy(other.plans, std::back_inserter(plans));
+    manifest_bytes += other.manifest_bytes;
+    has_snapshot = has_snapshot || other.has_snapshot;
+  }
+
+  std::vector<Mutation> mutations = {};
+  std::vector<const NamespacePlan*> plans = {};  // Those that the mutations complete.
+  uint64_t manifest_bytes = 0;
+  bool has_snapshot = false;  // Its size is unbounded, so it shares no transaction.
+};
+
+// Adds `next` to the last of `batches` if it fits, and otherwise to a new one.
+void AddToBatches(Batch next, std::vector<Batch>& batches) {
+  if (batches.empty() || !batches.back().CanAppend(next)) {
+    batches.emplace_back();
+  }
+  batches.back().Append(std::move(next));
+}
+
+// Returns the mutations that turn the previous state of `plan` in `namespace_name` into the next.
+std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& namespace_name) {
+  std::vector<Batch> batches;
+  for (const std::string& name : plan.removed_names) {
+    AddToBatches({.mutations = {Remove{namespace_name, name, {}, /*ignore_missing=*/true}}},
+                 batches);
+  }
+  for (const AddedPart& part : plan.added_parts) {
+    const Clone clone{.namespace_name = kBackupNamespace,
+                      .name = GetStagedName(part.version_digest),
+                      .to_name = part.name,
+                      .to_namespace = namespace_name,
+                      .overwrite = true};
+    AddToBatches({.mutations = {clone}, .manifest_bytes = part.manifest_bytes + part.name.size()},
+                 batches);
+  }
+  return batches;
+}
+
+// Builds the next state in another namespace, and returns a batch that swaps it in.
+Result<Batch> AssembleState(const Destination& destination, const NamespacePlan& plan) {
+  Batch swap{.mutations = {Drop{plan.namespace_name, "", /*is_permanent=*/true}},
+             .plans = {&plan},
+             .has_snapshot = true};
+  if (plan.kept_part_count == 0 && plan.added_parts.empty()) {
+    return swap;
+  }
+  const std::string assembly_name = GetAssemblyNamespace(plan.namespace_name);
+  DEED_RETURN_IF_ERROR(destination.CommitFenced({Drop{assembly_name, "", /*is_permanent=*/true}}));
+  if (plan.kept_part_count > 0) {
+    DEED_RETURN_IF_ERROR(destination.CommitFenced({Snapshot{plan.namespace_name, assembly_name}}));
+  }
+  for (Batch& batch : CreateChanges(plan, assembly_name)) {
+    DEED_RETURN_IF_ERROR(destination.CommitFenced(std::move(batch.mutations)));
+  }
+  swap.mutations.emplace_back(Snapshot{assembly_name, plan.namespace_name});
+  return swap;
+}
+
+Result<Batch> PrepareSwitch(const Destination& destination, const NamespacePlan& plan) {
+  if (std::vector<Batch> changes = CreateChanges(plan, plan.namespace_name); changes.size() == 1) {
+    changes.front().plans = {&plan};
+    return std::move(changes.front());
+  }
+  return AssembleState(destination, plan);
+}
+
+Status CommitSwitch(const Destination& destination, Batch batch) {
+  for (const NamespacePlan* plan : batch.plans) {
+    DEED_ASSIGN_OR_RETURN(Put record, CreateVersionRecord(destination, *plan));
+    batch.mutations.emplace_back(std::move(record));
+  }
+  return destination.CommitFenced(std::move(batch.mutations));
+}
+
+}  // namespace
+
+Status SwitchNamespaces(const Destination& destination, const std::vector<NamespacePlan>& plans,
+                        size_t thread_count) {
+  thread_count = std::min(thread_count, kMaxTransactionsInFlight);
+  std::vector<Batch> switches(plans.size());
+  DEED_RETURN_IF_ERROR(RunParallelJobs(plans.size(), thread_count, [&](size_t index) -> Status {
+    DEED_ASSIGN_OR_RETURN(switches[index], PrepareSwitch(destination, plans[index]));
+    return {};
+  }));
+  std::vector<Batch> batches;
+  for (Batch& next : switches) {
+    AddToBatches(std::move(next), batches);
+  }
+  return RunParallelJobs(batches.size(), thread_count, [&](size_t index) {
+    return CommitSwitch(destination, std::move(batches[index]));
+  });
+}
+
+}  // namespace deed

@@ -1,0 +1,276 @@
+"""`deed backup` follows docs/backup.md."""
+
+import contextlib
+import itertools
+import json
+import os
+import shlex
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from documents import find_code_block, replace_placeholders
+from harness import (
+    DEED,
+    TIMEOUT_S,
+    create_environment,
+    create_files,
+    format_path,
+    run_deed,
+    run_node,
+    wait_until,
+)
+from migration import create_parts, kill_when, publish_parts, read_parts, run_json
+from pool_objects import PoolObjects
+
+MIB = 1 << 20
+MAX_DIRECT_CHANGE_COUNT = 10_000
+
+
+class Backup:
+    """A location in the emulator of `store`."""
+
+    def __init__(self, store, log_path, prefix="backup"):
+        self.store = store
+        self.log_path = log_path
+        self.url = f"s3://deed/{prefix}"
+        self.command = ("backup", "--to", self.url, "--to-endpoint", store.endpoint)
+        self.options = ("--pool", self.url, "--endpoint", store.endpoint)
+
+    def run_deed(self, *arguments, **options):
+        return run_deed(*arguments, *self.options, env=self.store.env, **options)
+
+    def get_manual_commands(self, expected_text):
+        placeholders = {"s3://backups/pool": self.url, "https://store.example": self.store.endpoint}
+        block = find_code_block("docs/backup.md", "sh", expected_text)
+        lines = (replace_placeholders(line, placeholders) for line in block.splitlines())
+        return [shlex.split(line)[1:] for line in lines]
+
+    def count_staged_parts(self):
+        page = run_json(self, "ls", ".deed-backup", "--prefix", "staged/")
+        return sum(not part["name"].endswith(".unverified") for part in page["parts"])
+
+    def start_node(self):
+        options = ("--server-id", "recovered", "--listen", "127.0.0.1:0", *self.options)
+        return run_node(self.log_path, *options, env=self.store.env)
+
+    def read_namespaces(self, *namespaces):
+        with self.start_node() as node:
+            return [read_parts(node, namespace) for namespace in namespaces]
+
+
+@pytest.fixture
+def backup(start_cluster, tmp_path):
+    return Backup(start_cluster(1, "--in-memory", "--latency", "express"), tmp_path / "node.log")
+
+
+def list_manifest_ids(pool, namespace):
+    return {part["name"]: part["manifest_id"] for part in run_json(pool, "ls", namespace)["parts"]}
+
+
+@contextlib.contextmanager
+def run_merges(node, namespace):
+    """Replaces the two oldest parts with two new ones in a loop. Yields the list of all states."""
+    states = [create_parts(8)]
+    publish_parts(node, namespace, states[0])
+    is_stopped = threading.Event()
+
+    def merge_parts():
+        for index in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count()):
+            parts = list(states[-1].items())
+            outputs = {f"merged_{index}_{half}": create_files(2, 3000) for half in range(2)}
+            mutations = [{"type": "remove", "name": name} for name, _ in parts[:2]]
+            for name, files in outputs.items():
+                upload_id = node.stage(namespace, files)
+                mutations.append({"type": "put", "name": name, "upload_id": upload_id})
+            states.append(dict(parts[2:]) | outputs)
+            node.commit(*(each | {"namespace": namespace} for each in mutations)).expect(200)
+
+    with ThreadPoolExecutor(1) as executor:
+        merges = executor.submit(merge_parts)
+        try:
+            yield states
+        finally:
+            is_stopped.set()
+        merges.result(TIMEOUT_S)
+
+
+def test_manual_recovers_a_destroyed_pool_after_kills_under_load(start_cluster, backup):
+    options = ("--gc-interval", "0.2", "--gc-retention", "0", "--pack-threshold", "2KiB")
+    source = start_cluster(3, "--in-memory", "--latency", "express", *options)
+    leader, node, _ = source.nodes
+    backup_command, collect_command = backup.get_manual_commands("deed backup")
+    old_parts = create_parts(5)
+    publish_parts(leader, "bulk", old_parts)
+    leader.publish("merged", "part_000000", create_files()).expect(200)
+    with run_merges(node, "merged") as states:
+        run_json(source, *backup_command)
+        first_backup = backup.read_namespaces("bulk", "merged")
+        assert first_backup[0] == old_parts and first_backup[1] in states
+
+        new_parts = create_parts(40, file_count=3) | {"z_large": {"f": os.urandom(20 * MIB)}}
+        publish_parts(leader, "bulk", new_parts)
+        source.set_faults(latency_multiplier=10, methods=["GET"])
+        slow_command = (*backup_command, "--concurrency", 1, "--lease", 3)
+        kill_when(lambda: backup.count_staged_parts() >= 2, source, *slow_command)
+        leader.kill()
+        assert backup.read_namespaces("bulk", "merged") == first_backup
+
+        source.set_faults(read_error=0.02)
+        backup.store.set_faults(error_after_apply=0.05, corrupt_read=0.02)
+        first_state_index = len(states) - 2
+        report = run_json(source, *backup_command)
+        backup.store.set_faults()
+        source.set_faults()
+    assert report["resumed_parts"] >= 2 and report["parts"] == len(new_parts) + 8
+    assert report["resumed_parts"] + report["copied_parts"] <= report["parts"]
+    wait_until(lambda: run_json(source, "view", "ls", "bulk")["views"] == [])
+    source.stop()  # Its store was in memory.
+
+    collection = json.loads(run_deed(*collect_command, "--json", env=backup.store.env).stdout)
+    assert collection["deleted_object_count"] > 0
+    outputs = [
+        run_deed(*command, env=backup.store.env).stdout
+        for command in backup.get_manual_commands("deed fsck")
+    ]
+    assert json.loads(outputs[0]) == report
+    with backup.start_node() as recovered:
+        assert read_parts(recovered, "bulk") == new_parts
+        assert read_parts(recovered, "merged") in states[first_state_index:]
+        recovered.publish("bulk", "after_recovery", create_files()).expect(200)
+    backup.run_deed("fsck", "--verify-data")
+
+
+def start_slow_backup(source, backup, *options):
+    """Returns the process once it has staged a part. It stays slow until the faults are cleared."""
+    source.set_faults(latency_multiplier=30, methods=["GET"], key_prefix="pool/blobs/")
+    arguments = (*backup.command, "--dir", source.directory, "--concurrency", "1", *options)
+    process = subprocess.Popen([DEED, *arguments], env=create_environment(), stderr=subprocess.PIPE)
+    wait_until(lambda: process.poll() is not None or backup.count_staged_parts() > 0)
+    return process
+
+
+def test_run_keeps_its_instant_beyond_its_lease_while_the_collector_deletes(start_cluster, backup):
+    options = ("--gc-interval", "0.2", "--gc-retention", "0", "--pack-threshold", "0")
+    source = start_cluster(1, "--in-memory", "--latency", "express", *options)
+    run_json(source, *backup.command)
+    parts = create_parts(60, file_count=1)
+    publish_parts(source.nodes[0], "t", parts)
+    with start_slow_backup(source, backup, "--lease", "4") as process:
+        source.nodes[0].commit({"type": "drop", "namespace": "t", "permanent": True}).expect(200)
+        _, error_output = process.communicate(timeout=TIMEOUT_S)
+    assert process.returncode == 0, error_output
+    assert backup.read_namespaces("t") == [parts]
+    wait_until(lambda: not PoolObjects(source).list_keys("blobs/"))
+
+
+def test_later_run_fences_an_earlier_one(start_cluster, backup):
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    run_json(source, *backup.command)
+    publish_parts(source.nodes[0], "t", create_parts(60, file_count=1))
+    with start_slow_backup(source, backup) as process:
+        with pause_process(process):
+            source.set_faults()
+            source.nodes[0].commit({"type": "drop", "namespace": "t"}).expect(200)
+            parts = create_parts(3)
+            publish_parts(source.nodes[0], "t", parts)
+            run_json(source, *backup.command)
+        _, error_output = process.communicate(timeout=TIMEOUT_S)
+    assert process.returncode == 1 and b"a later backup has claimed" in error_output, error_output
+    assert backup.read_namespaces("t") == [parts]
+
+
+@contextlib.contextmanager
+def pause_process(process):
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+def test_update_copies_only_changed_versions(cluster, namespace, backup):
+    node, command = cluster.nodes[0], (*backup.command, "--prefix", namespace)
+    namespaces = [f"{namespace}.{index}" for index in range(20)]
+    parts = create_parts(2) | {"../ü\n": {"f": os.urandom(3 * MIB)}, "no_files": {}}
+    for name in namespaces:
+        publish_parts(node, name, parts if name == namespaces[0] else create_parts(1))
+    assert run_json(cluster, *command)["copied_parts"] == 23
+    assert run_json(cluster, *command)["copied_parts"] == 0
+
+    table = {"namespace": namespaces[0], "name": "part_000000"}
+    clone = {"type": "clone", "to_name": "part_000000", "overwrite": True, "attributes": {"a": "b"}}
+    node.commit(table | clone, table | {"type": "remove", "name": "part_000001"}).expect(200)
+    node.commit({"type": "drop", "namespace": namespaces[1]}).expect(200)
+    report = run_json(cluster, *command)
+    assert (report["copied_parts"], report["removed_parts"], report["parts"]) == (1, 2, 21)
+    for name in namespaces:
+        assert list_manifest_ids(backup, name) == list_manifest_ids(cluster, name)
+    assert run_json(cluster, "view", "ls", namespaces[0])["views"] == []
+    assert backup.count_staged_parts() == 0
+
+    backup.run_deed("rm", namespaces[0], "no_files")
+    assert run_json(cluster, *command)["copied_parts"] == 1
+    second = Backup(backup.store, backup.log_path, "second")
+    assert run_json(backup, *second.command)["namespaces"] == len(namespaces)
+    with second.start_node() as recovered:
+        assert read_parts(recovered, namespaces[0]) == read_parts(node, namespaces[0])
+        assert recovered.resolve(namespaces[0], "part_000000").json["attributes"] == {"a": "b"}
+
+
+def test_changes_beyond_one_transaction_replace_the_namespace(cluster, namespace, backup):
+    node, command = cluster.nodes[0], (*backup.command, "--prefix", namespace)
+    publish_parts(node, namespace, {"kept": {"f": b"1"}, "removed": {}, "replaced": {}})
+    run_json(cluster, *command)
+    publish_parts(node, namespace, {"replaced": {"f": b"2"}})
+    rename = {"type": "rename", "namespace": namespace, "name": "removed", "to_name": "empty"}
+    clone = {"type": "clone", "namespace": namespace, "name": "empty"}
+    clones = (clone | {"to_name": f"clone_{index}"} for index in range(MAX_DIRECT_CHANGE_COUNT))
+    node.commit(rename, *clones).expect(200)
+    assert run_json(cluster, *command)["copied_parts"] == MAX_DIRECT_CHANGE_COUNT + 2
+    assert list_manifest_ids(backup, namespace) == list_manifest_ids(cluster, namespace)
+    assert run_json(backup, "fsck")["part_count"] == MAX_DIRECT_CHANGE_COUNT + 3 + 3  # And records.
+    node.request("DELETE", format_path(namespace)).expect(200)
+    assert run_json(cluster, *command)["removed_parts"] == MAX_DIRECT_CHANGE_COUNT + 3
+    assert list_manifest_ids(backup, namespace) == {}
+
+
+def test_copy_that_cannot_be_read_back_changes_nothing(cluster, namespace, backup):
+    node, command = cluster.nodes[0], (*backup.command, "--prefix", namespace)
+    parts = create_parts(1)
+    publish_parts(node, namespace, parts)
+    run_json(cluster, *command)
+    node.publish(namespace, "large", {"f": os.urandom(MIB)}).expect(200)
+    backup.store.set_faults(corrupt_read=1, key_prefix="backup/blobs/")
+    assert b'"large"' in cluster.run_deed(*command, "--timeout", 3, exit_code=1).stderr
+    backup.store.set_faults()
+    assert list(list_manifest_ids(backup, namespace)) == list(parts)
+    assert run_json(cluster, *command)["copied_parts"] == 1
+
+
+def test_destination_with_other_data_is_refused(cluster, namespace, backup):
+    def expect_refusal(source, url, endpoint, message, exit_code=1):
+        command = ("backup", "--to", url, "--to-endpoint", endpoint, "--prefix", namespace)
+        assert message in source.run_deed(*command, exit_code=exit_code).stderr
+
+    store = backup.store
+    for pool in (cluster, store):
+        publish_parts(pool.nodes[0], namespace, create_parts(1))
+    expect_refusal(cluster, "s3://deed/pool/backup", cluster.endpoint, b"overlaps", exit_code=2)
+    alias = cluster.endpoint.replace("127.0.0.1", "localhost")
+    expect_refusal(cluster, "s3://deed/pool", alias, b"itself", exit_code=2)
+    expect_refusal(cluster, "s3://deed/pool", store.endpoint, b"is no backup")
+    run_json(cluster, *backup.command, "--prefix", namespace)
+    expect_refusal(store, backup.url, store.endpoint, b"is a backup of pool")
+    with backup.start_node() as node:
+        node.publish(namespace, "foreign", create_files()).expect(200)
+    expect_refusal(cluster, backup.url, store.endpoint, b'has written the part "foreign"')
+    backup.run_deed("drop", ".deed-backup", "--permanent")
+    expect_refusal(cluster, backup.url, store.endpoint, b"is no backup")
+    assert list(list_manifest_ids(backup, namespace)) == ["foreign", "part_000000"]
+
+    env = {"DEED_TO_ACCESS_KEY_ID": "unknown", "DEED_TO_SECRET_ACCESS_KEY": "unknown"}
+    result = cluster.run_deed(*backup.command, "--timeout", 2, env=env, exit_code=1)
+    assert b"the destination: " in result.stderr
