@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "format/keys.h"
+#include "format/shard_name.h"
 #include "log/segment_copy.h"
 #include "pool/binding.h"
 #include "sim/stored_message.h"
@@ -59,10 +60,13 @@ std::string Damage::Describe() const {
 }
 
 bool Damage::MayLoseRecords(std::string_view namespace_name) const {
-  return object_kind == kBindingMarker
-             ? key == GetBindingMarkerKey(namespace_name) &&
-                   !DecodeRegister<pb::BindingMarker>(original_body).snapshot().empty()
-             : object_kind == kSegment || object_kind == kSeal || object_kind == kCheckpoint;
+  if (object_kind != kBindingMarker) {
+    return object_kind == kSegment || object_kind == kSeal || object_kind == kCheckpoint;
+  }
+  const std::optional<std::string> shard_name =
+      ParseBindingKey(key.substr(std::string_view(kBindingMarkerPrefix).size()));
+  return shard_name && GetNamespaceOfShard(*shard_name) == namespace_name &&
+         !DecodeRegister<pb::BindingMarker>(original_body).snapshot().empty();
 }
 
 bool Damage::IsRetiredHeadOf(std::string_view log_id) const {
