@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
@@ -33,6 +34,24 @@ def select_fields(actual, expected):
     return {field: actual.get(field) for field in expected}
 
 
+def check_drop_is_undone(node, expected):
+    restore = {"to_namespace": "dropped", "before": expected["drop_receipt"]["operation_id"]}
+    node.request("POST", format_path("dropped", "restores"), restore).expect(200)
+    parts = describe_parts(node, ["dropped"])
+    assert parts.keys() == expected["dropped_parts"].keys()
+    for key, part in expected["dropped_parts"].items():
+        assert parts[key]["hashes"] == part["hashes"]
+
+
+def check_and_erase_retained_parts(node, expected, environment):
+    if time.time() < expected["undo_deadline_s"]:
+        check_drop_is_undone(node, expected)
+    # The lease is one day, so the view may have expired since the archive was written.
+    views = node.request("GET", format_path("viewed", "views")).expect(200).json["views"]
+    assert [view["revision"] for view in views] in ([], [expected["view"]["revision"]])
+    run_deed("gc", "erase", "--retention", "0", env=environment)
+
+
 @pytest.mark.parametrize("archive_path", ARCHIVES, ids=lambda path: path.name)
 def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, tmp_path):
     with tarfile.open(archive_path) as archive:
@@ -55,6 +74,8 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
             path = format_path(receipt["namespace"], "operations", receipt["operation_id"])
             assert select_fields(node.request("GET", path).expect(200).json, receipt) == receipt
         run_deed("fsck", "--verify-data", env=environment)
+        if "view" in expected:
+            check_and_erase_retained_parts(node, expected, environment)
 
         for namespace in list_namespaces(node):
             node.commit({"type": "drop", "namespace": namespace, "permanent": True}).expect(200)

@@ -36,6 +36,7 @@ from signed_request import list_objects
 NODE_ARGUMENTS = ("--server-id", "sample", "--peer-advertise", "127.0.0.1:1")
 CLUSTER_ARGUMENTS = ("--in-memory", "--zonal-logs")
 ZONAL_BUCKETS = [f"deed--az{number}--x-s3" for number in (1, 2, 3)]
+UNDO_PERIOD_S = 365 * 86_400  # The maximum, so that the test of the archive can undo its drop.
 
 
 def get_sample_environment(cluster):
@@ -86,6 +87,7 @@ def create_content(label, size):
 def run_until_crash(environment, collector_argument="--no-gc"):
     command = [DEED, "node", "--listen", "127.0.0.1:0", collector_argument, *NODE_ARGUMENTS]
     command += ["--gc-interval", "0.1", "--chunk-size", "128KiB", "--pack-threshold", "64KiB"]
+    command += ["--gc-undo-period", str(UNDO_PERIOD_S)]
     with subprocess.Popen(
         command, env=create_environment(environment), stdout=subprocess.PIPE
     ) as process:
@@ -201,6 +203,26 @@ def write_parts(node):
     node.request("POST", snapshot_path, {"to_namespace": "backup"}).expect(200)
 
 
+def write_retained_parts(node):
+    """Leaves one part that only a view retains, and one that only a drop retains."""
+    for namespace in ("viewed", "dropped"):
+        files = {"data.bin": create_content(namespace, 200_000)}
+        node.publish(namespace, "retained", files).expect(200)
+    dropped_parts = describe_parts(node, ["dropped"])
+    undo_deadline_s = int(time.time()) + UNDO_PERIOD_S
+    drop = node.commit({"type": "drop", "namespace": "dropped"}).expect(200).json
+    view = (
+        node.request("POST", format_path("viewed", "views"), lease_ms=86_400_000).expect(200).json
+    )
+    node.commit({"type": "remove", "namespace": "viewed", "name": "retained"}).expect(200)
+    return {
+        "view": view,
+        "drop_receipt": drop,
+        "dropped_parts": dropped_parts,
+        "undo_deadline_s": undo_deadline_s,
+    }
+
+
 def write_sample(environment, log_directory):
     """Returns the description of the pool that it wrote."""
     with run_until_crash(environment, "--gc-retention=0") as node:
@@ -229,7 +251,7 @@ def write_sample(environment, log_directory):
         rename = {"type": "rename", "namespace": "db.events", "name": "inline", "to_name": "tail"}
         node.commit(rename | {"to_namespace": "db/größe"}).expect(200)
         assert get_counter(node, "zonal.quorum_segments") > 0
-        return {
+        return write_retained_parts(node) | {
             "parts": describe_parts(node, namespaces) | unloaded_parts,
             "receipt": receipt,
             "archived_receipt": archived_receipt,
