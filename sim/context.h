@@ -86,9 +86,12 @@ struct Context {
     return names;
   }
 
-  // Adds `event` to the history and to the trace.
+  // Adds `event` to the history and to the trace. A background resolve can end after the history
+  // was checked, and is then only traced.
   void Record(const SimNode& node, const history::Event& event) {
-    history.Add(event);
+    if (!is_history_checked) {
+      history.Add(event);
+    }
     if (reporter.is_tracing()) {
       std::string line;
       history::AppendJsonLine(event, line);
@@ -106,6 +109,7 @@ struct Context {
   ZonalOracle zonal_oracle{reporter, store_oracle};
   AttemptOracle attempt_oracle{reporter, random};
   history::Checker history;
+  bool is_history_checked = false;
 
   std::deque<PlannedOperation> operations;
   std::vector<Part> resolved_parts;

@@ -29,6 +29,7 @@ void RunWithFaults(Context& context, std::list<Host>& hosts) {
 
 void CheckHistory(Context& context) {
   const history::CheckReport report = context.history.Finish();
+  context.is_history_checked = true;
   for (const history::Violation& violation : report.violations) {
     context.reporter.Check(false, "history: {}", history::FormatViolation(violation));
   }
