@@ -89,6 +89,7 @@ def test_systemd_accepts_the_unit_and_its_user(package_prefix, tmp_path):
     root = tmp_path / "root"
     shutil.copytree(package_prefix, root / "usr", symlinks=True)
     (root / "usr/lib/systemd/system/sysinit.target").write_text("[Unit]\n")
+    shutil.copy("/bin/kill", root / "usr/bin")  # From procps, a dependency of the package.
     verify = ("systemd-analyze", "verify", f"--root={root}", "deedstore.service")
     assert run_command(*verify).stderr == ""
     assert "deedstore" in run_command("systemd-sysusers", "--dry-run", f"--root={root}").stderr
