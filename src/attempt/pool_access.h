@@ -5,6 +5,7 @@
 #include <bit>
 #include <memory>
 
+#include "attempt/hedge_limit.h"
 #include "attempt/latency_tracker.h"
 #include "attempt/pool_guard.h"
 #include "attempt/retry_budget.h"
@@ -31,6 +32,7 @@ struct RequestPolicy {
   RetryBudget early_hedge_budget{5};
   // For large bulk transfers, which a full link can delay before their first progress.
   RetryBudget large_hedge_budget{12, 2};
+  HedgeLimit unanswered_hedges{};  // Of reads.
 };
 
 // A node's access to its pool: the injected interfaces, and what it has learned about the store.

@@ -15,11 +15,22 @@
 namespace deed {
 namespace {
 
+constexpr Duration kMinStallDuration = 1s;
+constexpr Duration kLimitPollInterval = 100ms;
+
 // Sends a request, and more copies while no reply arrives and none of them makes progress.
 class HedgedRead {
  public:
   HedgedRead(PoolAccess& pool, const GetRequest& request, RequestContext context)
       : pool_(pool), request_(request), context_(std::move(context)) {}
+  HedgedRead(const HedgedRead&) = delete;
+  HedgedRead& operator=(const HedgedRead&) = delete;
+  // A read that its caller cancels early shows nothing about the store.
+  ~HedgedRead() {
+    if (is_answered_ || runtime_.GetTime() < creation_time_ + kMinStallDuration) {
+      policy_.unanswered_hedges.Release(hedge_count_);
+    }
+  }
 
   // Returns the first reply that is no transient error, or the error of the last copy in flight.
   Task<Result<GetReply>> Run(std::optional<TimePoint> first_try_time) {
@@ -31,7 +42,8 @@ class HedgedRead {
     primary_.Spawn(SendCopy(std::move(permit)));
     co_await reply_.RunUntilReady(SendHedges());
     Result<GetReply> result = co_await reply_.Take();
-    if (!IsTransient(result.code())) {
+    is_answered_ = !IsTransient(result.code());
+    if (is_answered_) {
       // The wait for an outage to end is not the store's latency.
       policy_.latency.Record(
           std::min(runtime_.GetTime() - start_time, schedule_.initial_delay() + reply_latency_),
@@ -50,7 +62,7 @@ class HedgedRead {
            time = transfers_.GetStallTime(delay)) {
         co_await SleepUntil(time);
       }
-      if (runtime_.GetTime() >= context_.deadline) {
+      if (!co_await WaitForHedgeLimit()) {
         co_return false;
       }
       std::optional<Permit> permit;
@@ -68,8 +80,23 @@ class HedgedRead {
         }
         send_time = runtime_.GetTime();
         hedges_.Spawn(SendCopy(*std::move(permit)));
+      } else {
+        --hedge_count_;
+        policy_.unanswered_hedges.Release(1);
       }
     }
+  }
+
+  // Returns false at the deadline. After an outage, each answer admits the hedge of another read.
+  Task<bool> WaitForHedgeLimit() {
+    while (runtime_.GetTime() < context_.deadline) {
+      if (policy_.unanswered_hedges.TryAcquire(runtime_.GetTime())) {
+        ++hedge_count_;
+        co_return true;
+      }
+      co_await Sleep(runtime_, runtime_.AddJitter(kLimitPollInterval));
+    }
+    co_return false;
   }
 
   Task<> SendCopy(Permit permit) {
@@ -96,6 +123,9 @@ class HedgedRead {
   TransferSet transfers_{pool_, request_.traffic_class, size_bytes_};
   Future<Result<GetReply>> reply_;
   Duration reply_latency_{};
+  const TimePoint creation_time_ = runtime_.GetTime();
+  int hedge_count_ = 0;
+  bool is_answered_ = false;
   TaskScope primary_{runtime_};  // The first copy, which gets its full timeout.
   TaskScope hedges_{runtime_};
 };

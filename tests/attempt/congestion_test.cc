@@ -134,6 +134,20 @@ TEST_F(CongestionTest, ReadRecoversSoonAfterItsRepliesWereLost) {
   EXPECT_TRUE(reply.Get().ok());
 }
 
+TEST_F(CongestionTest, StalledReadsSendFewHedgesAndRecoverTogether) {
+  constexpr size_t kReadCount = 200;
+  ASSERT_EQ(WriteObjects(1), 1);
+  server_.SetFaults({{.methods = {StoreMethod::kGet}, .drop_reply = 1}});
+  TaskScope scope(first_.runtime);
+  std::vector<Future<Result<GetReply>>> replies(kReadCount);
+  std::ranges::generate(replies, [&] { return SpawnFuture(scope, ReadObject("0", 30s)); });
+  scheduler_.RunFor(5s);
+  EXPECT_LE(first_.GetCounter("attempt.hedged_reads"), 60);
+  server_.SetFaults({});
+  EXPECT_TRUE(scheduler_.RunUntil(
+      [&] { return std::ranges::all_of(replies, &Future<Result<GetReply>>::IsReady); }, 3s));
+}
+
 TEST_F(CongestionTest, TransfersOnASlowLinkAreSentOnce) {
   constexpr size_t kObjectCount = 24;
   constexpr size_t kObjectBytes = size_t{1} << 20;
