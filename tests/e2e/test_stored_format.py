@@ -22,11 +22,16 @@ ARCHIVES = sorted((Path(__file__).parents[1] / "format").glob("pool-v*.tar.gz"))
 # Every kind of docs/format.md except those of the probe and of a pending zonal cleanup.
 FIRST_KINDS = {1, 2, 3, 4, 5, 6, 7, 8, 10, 11}
 DURABLE_KINDS = {"pool-v1": FIRST_KINDS, "pool-v2": FIRST_KINDS, "pool-v3": FIRST_KINDS | {14, 50}}
+SAMPLE_PACK_CONTENTS = (b"repacked repacked", b"unloaded")
 
 
 def read_kinds(directory):
     paths = (path for path in directory.rglob("*") if path.is_file())
     return {int.from_bytes(path.read_bytes()[-12:-10], "big") for path in paths}
+
+
+def read_packs(directory):
+    return {path.relative_to(directory): path.read_bytes() for path in directory.glob("packs/*/*")}
 
 
 def select_fields(actual, expected):
@@ -87,5 +92,8 @@ def test_sample_pool_is_read_written_and_collected(archive_path, start_cluster, 
 
     copy_objects(cluster, "s3://deed/sample", tmp_path / "collected")
     assert not (tmp_path / "collected/blobs").exists()
-    pack_count = len(list(tmp_path.glob("collected/packs/*/*")))
-    assert pack_count == expected.get("receipt_pack_count", 0)
+    packs = read_packs(tmp_path / "collected")
+    sample_keys = read_packs(tmp_path / "objects").keys()
+    assert len(packs.keys() & sample_keys) == expected.get("receipt_pack_count", 0)
+    # In a slow run, the node unloads a namespace and archives its receipts in a new pack.
+    assert not any(content in pack for pack in packs.values() for content in SAMPLE_PACK_CONTENTS)
