@@ -19,6 +19,9 @@ namespace {
 // is a fixed time plus some rounds at the interval of an idle pool.
 constexpr Duration kCollectionTimeout = 10min;
 constexpr int kMaxIdleRoundCount = 20;
+// A partial round condemns nothing, and with a tiny `max_round_entry_count` it folds only a few
+// checkpoints. This many of them count as progress.
+constexpr int kMaxPartialRoundCount = 500;
 
 // Returns an empty root before the first round.
 pb::IndexRoot GetCommittedRoot(Context& context) {
@@ -30,8 +33,7 @@ pb::IndexRoot GetCommittedRoot(Context& context) {
       context.cluster.server().objects().Get(GetCollectorKey(name))->body);
 }
 
-uint64_t CountCandidates(Context& context) {
-  const pb::IndexRoot root = GetCommittedRoot(context);
+uint64_t CountCandidates(const pb::IndexRoot& root) {
   uint64_t count = 0;
   for (const pb::GarbageList& list : root.candidates()) {
     count += list.run().entry_count();
@@ -181,19 +183,24 @@ void CheckGarbageIsCollected(Context& context) {
     empty_slot_budget += log.is_sealed ? kMaxPipelineDepth : 0;
   }
   uint64_t candidate_count = 0;
+  uint64_t last_round = 0;
+  int partial_round_count = 0;
   while (!scheduler.RunUntil(has_violation, 1s + interval)) {
     const std::string garbage = FindGarbage(context, old_keys);
     if (garbage.empty()) {
       return;
     }
-    const uint64_t previous_count = std::exchange(candidate_count, CountCandidates(context));
+    const pb::IndexRoot root = GetCommittedRoot(context);
+    const bool is_catching_up = std::exchange(last_round, root.round()) != root.round() &&
+                                root.is_behind() && ++partial_round_count <= kMaxPartialRoundCount;
+    const uint64_t previous_count = std::exchange(candidate_count, CountCandidates(root));
     const uint64_t drained_count =
         std::min(empty_slot_budget, previous_count - std::min(previous_count, candidate_count));
     empty_slot_budget -= drained_count;
     const std::set<std::string> keys = ListAllKeys(context);
     const size_t deleted_count =
         std::erase_if(old_keys, [&](const std::string& key) { return !keys.contains(key); });
-    if (deleted_count + drained_count > 0) {
+    if (deleted_count + drained_count > 0 || is_catching_up) {
       deadline = context.GetTime() + timeout;
     }
     context.reporter.Check(context.GetTime() < deadline,
