@@ -62,6 +62,9 @@ Parts in the six brownouts together, of about 44,000 for each open loop:
 No system lost an acknowledged part in any case. One commit of a tuned table format carries tens of parts, so its counts come from
 few commits. "Stored anyway" is any exception for a commit that is present, I/O errors included: the caller cannot retry it safely.
 
+In nine later brownouts of the tuned SlateDB, without Delta Lake and Lance beside it, one read-back lacked 57 acknowledged parts.
+Whether SlateDB or the benchmark's worker lost them was not investigated.
+
 ## One writer, 512 callers, `express` model
 
 | System | Parts/s | p50 / p99 ms | $ per million | Parts per CPU-second | The same without Node's threads |

@@ -78,3 +78,22 @@ about 5 ms. The flush interval is f / n median latencies for n records.
 - The early hedge stays for a segment that nothing repeats, as in a log with a few writes a second.
 - Copies stay stored as long as their carriers. With a retention period of zero, the churn test stores 1.76 times its live bytes
   instead of under 1.3.
+
+## A fast store
+
+On the `express` model, 3 MiB of copies take longer to upload than the write that they could overtake, and repeats
+[halved an embedded node's throughput](node-cpu.md#the-embedded-node). The copies are now limited to what 64 MiB/s transfers in one
+median write latency.
+
+`bench/library/run.sh express 'publish --parts 60000 --concurrency 400'` on a quiet machine with 32 cores. The last two rows were
+alternated; the first two are from the earlier measurement, so other changes lie between them and the limit.
+
+| Build | Parts/s | p50, ms | p99, ms | Parts per CPU-second |
+|---|---|---|---|---|
+| 3 MiB of copies | 7,000 to 8,700 | 43 to 54 | 67 to 77 | 5,630, 4,530, 5,970 |
+| No repeats | 12,600 to 13,400 | 25 to 26 | 56 to 57 | 8,480, 8,680, 9,380 |
+| **Limited by the write latency** | 12,090, 13,370, 11,720 | 28, 25, 29 | 63, 52, 67 | 7,660, 8,850, 7,800 |
+| 0.2.0 | 13,930, 13,160, 13,240 | 25, 25, 26 | 42, 49, 39 | 10,340, 8,860, 9,130 |
+
+The limit recovers most of the loss. By the medians, the throughput is still 9% below 0.2.0's, the parts per CPU-second 15% below,
+and p99 1.5 times as high. Most of that p99 is there without repeats too, and its cause is not known.
