@@ -54,8 +54,23 @@ during a collapse, so they have no figure of their own. No run lasted five minut
 
 ## 30 nodes
 
-Ten fleets of six machines ran side by side, one event each. [docs/performance.md](../docs/performance.md#events) has the
-seven of 0.2.0. Its run with a slow CPU had a p99 of 7 s before the event, with a bare PUT's p99 of 528 ms and two seals;
+Ten fleets of six machines ran side by side, one event each. These are the
+seven of 0.2.0:
+
+| Case | Parts/s | p50 / p99 | Then |
+|---|---|---|---|
+| Healthy, six of seven runs | 4,000 | 101 to 107 / 209 to 271 | $1.25 to $1.28 per million parts; a bare PUT's p99 was 197 to 240 |
+| Brownout, 20 s | 3,982 | 197 / 464 | No seal; usual p99 at once |
+| Slow CPU, 20 s | 2,618 | 538 / 44,206 | Not recovered after 25 s. This seventh run already had a p99 of 7,085 before the event. |
+| Slow store path, 20 s | 3,713 | 131 / 5,002 | No table moved; usual p99 after 6 s |
+| Throttled bucket, 20 s | 174 | 27,970 / 53,939* | Sent 10 times the write limit and 20 times the read limit; not recovered after 25 s |
+| Three times the rate, 20 s | 10,815 | 670 / 12,247* | Usual p99 after 7 s |
+| Rolling restart, 30 s | 4,002 | 113 / 420 | Usual p99 at once |
+| Loss of a zone, 15 s | 2,678 of 2,665 offered | 106 / 2,084 | Its tables committed after 2.8 s (median) and 3.4 s (worst) |
+
+\* The machines were saturated, so the generator lagged by about 0.1 s at p99, and the report marks the period as invalid.
+
+Its run with a slow CPU had a p99 of 7 s before the event, with a bare PUT's p99 of 528 ms and two seals;
 we do not know why. The three of main:
 
 | Event | Before: p50 / p99 | During: parts/s, p50 / p99 | Then |
@@ -126,3 +141,29 @@ median of each second's p99, in ms.
 | Delay from the last progress | 195 | 227 | 196 |
 | Delay from the start, unless the body is still in transit (kept) | 182 | 201 | 182 |
 | The same at p65 instead of p80, with twice the budget | 183 | 193 | 187 |
+
+## Five minutes
+
+| Run | Result |
+|---|---|
+| Before the limit on hedges | After 20 s one store machine stalled for 30 s, for an unknown reason. The fleet never recovered: 36,500 parts/s, p99 121 s. |
+| With it | 99 / 215 / 528 ms at the full rate. No store machine stalled, so this run does not show that the limit works. |
+
+In the first run every node sent 120 hedges a second, of which almost none reached the store. A read without an answer was
+hedged about once a second, outside the retry budget, and each abandoned copy kept its connection for 10 s. A dozen such reads filled a
+node's 128 control connections. All other reads then waited for a connection, counted as overdue, and were hedged too.
+
+A node now has at most 32 unanswered hedges, and gains four a second. With that alone, 200 stalled reads needed more than
+3 s to recover after an outage, since each asked only at its own next hedge. They now ask every 100 ms.
+
+## Open: a rolling restart saturates the network
+
+All 300 nodes restarted within 30 s. Each gave its tables to a node with little load, which is rarely one of their writers. A table
+returns only to a sole writer, and most have several. So forwarded operations rose from 25,700 to 40,000 a second, the median
+machine sent 197 MB/s instead of 140, and pings began to fail. The fleet had not recovered 8 s after the last restart, when the next event began.
+The run's latencies were lost, because the overloaded hosts could not exchange their results.
+
+Before this run an evacuation preferred busy logs, which left 30 nodes at a p99 of 355 ms after a rolling restart. Spreading it is not enough.
+Without spare bandwidth, a table should go to its busiest writer, and return there after the restart. That is not built.
+
+Zonal logs upload three times the bytes, and saturated 30 nodes at 2,300 of 4,000 parts/s. They have no figure on this network.
