@@ -19,6 +19,9 @@
 namespace deed::sim {
 namespace {
 
+// The timeout detects endless loops, and a seed takes over ten times as long with AddressSanitizer.
+constexpr time_t kTimeoutFactor = __has_feature(address_sanitizer) ? 10 : 1;
+
 constexpr size_t kMaxCounterCount = 1024;
 
 // Lives in memory that the parent and all workers share.
@@ -60,7 +63,8 @@ void RecordResult(uint64_t seed, const SeedResult& result, SharedState& state) {
       break;
     }
     state.running_seeds[job_index] = seeds[seed_index];
-    const itimerval cpu_timeout{.it_value = {.tv_sec = options.seed_cpu_timeout_s}};
+    const itimerval cpu_timeout{
+        .it_value = {.tv_sec = kTimeoutFactor * options.seed_cpu_timeout_s}};
     setitimer(ITIMER_VIRTUAL, &cpu_timeout, nullptr);
     RecordResult(seeds[seed_index], run_seed(seeds[seed_index]), state);
   }
