@@ -172,19 +172,32 @@ class Node:
 
     def kill(self, signal_number=signal.SIGKILL):
         self.send_signal(signal_number)
-        wait_until(lambda: not is_running(self.description["pid"]))
         self._reserve_ports()
+        wait_until(lambda: not is_running(self.description["pid"]))
 
     def _reserve_ports(self):
         """Keeps the kernel from assigning the node's ports to another test before its restart.
 
         A socket that is bound but does not listen refuses connections, and lets the node bind.
+        A node that drains closes its listeners at different times, long before it exits.
         """
-        for option, address in itertools.pairwise(self.description.get("command", [])):
-            if option.endswith("-listen"):
-                reservation = self._port_reservations.enter_context(socket.socket())
-                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                reservation.bind(("127.0.0.1", int(address.rpartition(":")[2])))
+        pending_ports = {
+            int(address.rpartition(":")[2])
+            for option, address in itertools.pairwise(self.description.get("command", []))
+            if option.endswith("-listen")
+        }
+
+        def reserve_closed_ports():
+            for port in list(pending_ports):
+                with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                    reservation = stack.enter_context(socket.socket())
+                    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    reservation.bind(("127.0.0.1", port))
+                    self._port_reservations.enter_context(stack.pop_all())
+                    pending_ports.remove(port)
+            return not pending_ports
+
+        deed_processes.wait_until(reserve_closed_ports, "closed ports", poll_interval_s=0.002)
 
 
 @contextlib.contextmanager
