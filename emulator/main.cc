@@ -103,6 +103,19 @@ void AddModelOptions(CLI::App& app, StoreModelOptions& options) {
                "Defect: ignore If-None-Match and If-Match in writes");
   app.add_flag("--racing-creates-win", options.defects.lets_racing_creates_win,
                "Defect: let concurrent creates of one key all succeed");
+  app.add_flag("--racing-overwrites-fail", options.defects.fails_racing_overwrites,
+               "Defect: answer 500 to the losers of concurrent overwrites of one key");
+  app.add_flag("--overwrites-create", options.defects.lets_overwrites_create,
+               "Defect: let a write with If-Match create a missing key");
+  app.add_flag("--ignore-amz-checksums", options.defects.ignores_amz_checksums,
+               "Defect: ignore x-amz-checksum-* in PutObject");
+  app.add_flag("--ignore-content-md5", options.defects.ignores_content_md5,
+               "Defect: ignore Content-MD5 in PutObject");
+  app.add_flag("--accept-missing-body", options.defects.accepts_missing_body,
+               "Defect: take a PutObject that ends after its headers for one of an empty object")
+      ->needs("--ignore-amz-checksums");
+  app.add_flag("--omit-size-in-416", options.defects.omits_size_in_416,
+               "Defect: do not state the object's size in the error for an unsatisfiable range");
   app.add_flag("--versioned", options.defects.is_versioned,
                "Defect: report that versioning is enabled");
 }

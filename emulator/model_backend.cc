@@ -1,5 +1,6 @@
 #include "emulator/model_backend.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -34,6 +35,45 @@ class CordStream final : public S3BodyStream {
  private:
   Cord bytes_;
   bool is_truncated_;
+};
+
+// Ends the body of a PutObject without the errors that `defects` ignore.
+class LenientBodyStream final : public S3BodyStream {
+ public:
+  LenientBodyStream(S3BodyStream& body, const S3Request& request, const StoreDefects& defects)
+      : body_(body), request_(request), defects_(defects) {}
+
+  Task<Result<Cord>> ReadPiece() override {
+    Result<Cord> piece = co_await body_.ReadPiece();
+    if (piece.ok()) {
+      hasher_.Update(*piece);
+      is_empty_ = is_empty_ && piece->empty();
+      co_return piece;
+    }
+    const bool is_mismatch = DescribeS3Error(piece.status()).error == S3ErrorCode::kBadDigest;
+    if (!is_mismatch && !(defects_.accepts_missing_body && is_empty_)) {
+      co_return piece;
+    }
+    // `body_` reports only the first mismatch.
+    const bool is_md5_valid = MatchesContentMd5();
+    const bool is_accepted = (is_md5_valid || defects_.ignores_content_md5) &&
+                             (!is_md5_valid || defects_.ignores_amz_checksums);
+    co_return is_accepted ? Result<Cord>(Cord()) : piece;
+  }
+
+ private:
+  bool MatchesContentMd5() {
+    const auto header = FindHeader(request_.exchange.GetRequest().headers, "Content-MD5");
+    std::string digest;
+    return !header || (absl::Base64Unescape(ToAbslView(*header), &digest) &&
+                       EncodeHex(digest) == hasher_.Finish());
+  }
+
+  S3BodyStream& body_;
+  const S3Request& request_;
+  const StoreDefects& defects_;
+  EtagHasher hasher_;
+  bool is_empty_ = true;
 };
 
 std::string EncodeMetadata(const HttpHeaders& metadata) {
@@ -146,7 +186,14 @@ Task<Result<S3ObjectInfo>> ModelBackend::PutObject(const S3Request& request, S3B
                                                    HttpHeaders metadata,
                                                    S3WriteCondition condition) {
   const bool has_md5_etag = !IsDirectoryBucket(request.bucket);
-  DEED_CO_ASSIGN_OR_RETURN(StoredObject object, co_await ReceiveObject(body, has_md5_etag));
+  std::optional<LenientBodyStream> lenient_body;
+  if (const StoreDefects& defects = model_.options().defects;
+      defects.ignores_amz_checksums || defects.ignores_content_md5) {
+    lenient_body.emplace(body, request, defects);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(
+      StoredObject object,
+      co_await ReceiveObject(lenient_body ? *lenient_body : body, has_md5_etag));
   if (!has_md5_etag) {
     object.etag = EncodeHex(ViewBytes(request.exchange.GetLoop().GenerateBytes<16>()));
   }
@@ -162,6 +209,9 @@ Task<Result<S3Object>> ModelBackend::GetObject(const S3Request& request,
                    .range = range};
   DEED_CO_ASSIGN_OR_RETURN(const StoreReply reply, co_await Execute(request, std::move(get)));
   const Cord& body = reply.object.body;
+  if (range && range->length > 0 && body.empty() && model_.options().defects.omits_size_in_416) {
+    co_return MakeS3Error(S3ErrorCode::kInvalidRange, "the range is not satisfiable");
+  }
   co_return S3Object{
       DescribeObject(reply.object), reply.body_offset, body.size(),
       std::make_unique<CordStream>(body, reply.outcome == StoreOutcome::kTruncatedBody)};

@@ -12,7 +12,7 @@
 namespace deed {
 namespace {
 
-// The least latency of a create in a store that lets racing creates win, so that they can overlap.
+// The least latency of a write in a store that mishandles its races, so that they can overlap.
 constexpr Duration kMinRaceLatency = 200ms;
 
 Duration ScaleDuration(Duration duration, double factor) {
@@ -70,12 +70,19 @@ StoreRequest GetEffectiveRequest(StoreRequest request, const FaultDecision& deci
   std::erase_if(request.keys, [&](const std::string& key) {
     return std::ranges::count(decision.undeleted_keys, key) > 0;
   });
+  const bool accepts_missing_key =
+      (defects.lets_racing_creates_win && request.condition.requires_absence) ||
+      (defects.lets_overwrites_create && request.condition.required_etag);
   if (defects.ignores_conditions ||
-      (defects.lets_racing_creates_win && request.condition.requires_absence &&
-       !request.table->Contains(request.keys.front()))) {
+      (accepts_missing_key && !request.table->Contains(request.keys.front()))) {
     request.condition = {};
   }
   return request;
+}
+
+bool HasRequiredEtag(const StoreRequest& request) {
+  const Result<StoredObject> object = request.table->Get(request.keys.front());
+  return object.ok() && object->etag == request.condition.required_etag;
 }
 
 }  // namespace
@@ -101,12 +108,17 @@ Task<StoreReply> StoreModel::Execute(Runtime& runtime, StoreRequest& request) {
     reply.outcome = StoreOutcome::kBodyTooLarge;
   } else {
     StoreRequest effective_request = GetEffectiveRequest(request, decision, options_.defects);
+    const bool fails_if_replaced = options_.defects.fails_racing_overwrites &&
+                                   request.condition.required_etag && HasRequiredEtag(request);
     co_await WaitForTime(runtime, apply_time);
     if (decision.fault == Fault::kDuplicateApply) {
       co_await Apply(runtime, effective_request);
       co_await WaitForTime(runtime, apply_time + (reply_time - apply_time) / 2);
     }
     reply = co_await Apply(runtime, std::move(effective_request));
+    if (fails_if_replaced && reply.outcome == StoreOutcome::kPreconditionFailed) {
+      reply.outcome = StoreOutcome::kInternalError;
+    }
     reply.throttled_keys = SelectKeys(request, /*is_permitted=*/false);
     InjectReplyFault(decision, request, reply);
   }
@@ -173,7 +185,8 @@ StoreModel::Timing StoreModel::DrawTiming(const StoreRequest& request,
   Duration latency =
       ScaleDuration((is_write ? distributions.write : distributions.read).GetLatency(z_score),
                     decision.latency_multiplier);
-  if (options_.defects.lets_racing_creates_win && request.condition.requires_absence) {
+  if ((options_.defects.lets_racing_creates_win && request.condition.requires_absence) ||
+      (options_.defects.fails_racing_overwrites && request.condition.required_etag)) {
     latency = std::max(latency, kMinRaceLatency);
   }
   const double apply_fraction =

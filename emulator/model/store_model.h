@@ -26,7 +26,15 @@ struct StoreDefects {
   bool ignores_conditions = false;
   // A create checks for the key on arrival, and writes unconditionally later.
   bool lets_racing_creates_win = false;
+  // An overwrite whose condition holds on arrival, but not when it is applied, gets 500.
+  bool fails_racing_overwrites = false;
+  bool lets_overwrites_create = false;  // If-Match holds for a missing key.
   bool is_versioned = false;
+  // These four apply only to requests over HTTP.
+  bool ignores_amz_checksums = false;
+  bool ignores_content_md5 = false;
+  bool accepts_missing_body = false;  // A body that ends before its first byte counts as empty.
+  bool omits_size_in_416 = false;
   uint64_t max_body_bytes = UINT64_MAX;  // A larger PUT gets 413.
 };
 

@@ -184,7 +184,8 @@ class Probe {
     co_return ClassifyRound(race, replies, previous, stored.attempt_id);
   }
 
-  // If `is_paced`, repeats a throttled write until the round has a rejection.
+  // If `is_paced`, repeats a throttled write until the round has a rejection. Ceph RGW answers 500
+  // to a write that loses after the check of its condition, and 412 only to its retransmission.
   Task<Status> SendRacingWrite(const std::string& key, const StoredRevision& base,
                                Duration reply_timeout, bool is_paced, Replies& replies) {
     const Attempt attempt = PrepareOverwrite(pool_, key, base, "").second;
@@ -194,6 +195,10 @@ class Probe {
                              std::min(deadline_, pool_.runtime.GetTime() + reply_timeout));
     };
     Result<VersionToken> reply = co_await transmit();
+    if (const auto* error = reply.status().GetDetail<StoreError>();
+        error != nullptr && error->http_status == 500) {
+      reply = co_await transmit();
+    }
     for (int count = 1; is_paced && reply.code() == StatusCode::kOverloaded &&
                         replies.rejected.empty() && count < kMaxPacedTransmissionCount &&
                         pool_.runtime.GetTime() + kKeyWriteInterval < deadline_;

@@ -167,6 +167,36 @@ class ConsistencyCheck {
   } false_write_;
 };
 
+// Unless the store has rejected a wrong CRC32C, each write has an MD5, which it must then verify.
+Task<Status> CheckChecksums(PoolAccess& pool, ProbeObjects& objects, TimePoint deadline) {
+  Backoff backoff(pool.runtime);
+  Duration timeout = kInitialProbeTimeout;
+  while (true) {
+    Status error;
+    for (const BodyChecksum checksum : {BodyChecksum::kCrc32c, BodyChecksum::kMd5}) {
+      DEED_CO_RETURN_IF_ERROR(pool.guard->status());
+      const Result<bool> is_rejected = co_await pool.store.RejectsWrongChecksum(
+          checksum, objects.CreateKey(), std::min(deadline, pool.runtime.GetTime() + timeout));
+      if (is_rejected.ok() && *is_rejected) {
+        co_return Status();
+      }
+      error = is_rejected.ok() ? error : is_rejected.status();
+    }
+    if (error.ok()) {
+      co_return MakeStoreDefect(kChecksumCheck,
+                                "a wrong x-amz-checksum-crc32c and a wrong Content-MD5 were "
+                                "accepted, so a body that is damaged in transit would be stored");
+    }
+    if (!IsTransient(error.code()) && error.code() != StatusCode::kPreconditionFailed) {
+      co_return error;
+    }
+    if (!co_await backoff.Wait(deadline)) {
+      co_return Status(StatusCode::kUnavailable, error.message());
+    }
+    timeout = std::min(2 * timeout, kMaxProbeTimeout);
+  }
+}
+
 // Returns the defect that one round proves. Any other failure is only logged.
 Task<Status> FindDefect(PoolAccess& pool, Duration timeout, bool checks_lifecycle) {
   const TimePoint deadline = pool.runtime.GetTime() + timeout;
@@ -187,7 +217,9 @@ Task<Status> FindDefect(PoolAccess& pool, Duration timeout, bool checks_lifecycl
 Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
   ProbeObjects objects(pool);
   ConsistencyCheck check(pool, objects.CreateKey(), deadline);
-  const Status status = co_await check.Run();
+  const Status status = co_await RunInParallel(pool.runtime, 2, 2, [&](size_t index) {
+    return index == 0 ? check.Run() : CheckChecksums(pool, objects, deadline);
+  });
   if (pool.runtime.GetTime() < deadline) {
     std::ignore = co_await objects.DeleteAll();
   }

@@ -15,16 +15,17 @@ inline constexpr std::string_view kStaleVersionCheck =
     "overwrite-if-version-matches rejects a stale version";
 inline constexpr std::string_view kCurrentVersionCheck =
     "overwrite-if-version-matches accepts the current version";
+inline constexpr std::string_view kChecksumCheck = "a write with a wrong checksum is rejected";
 inline constexpr std::string_view kLifecycleCheck =
     "no lifecycle rule expires or archives the pool's objects";
 
 // The checks of CheckConsistency.
-inline constexpr std::array kConsistencyChecks = {kCreateCheck, kStaleVersionCheck,
-                                                  kCurrentVersionCheck, kReadAfterWriteCheck};
+inline constexpr std::array kConsistencyChecks = {
+    kCreateCheck, kStaleVersionCheck, kCurrentVersionCheck, kReadAfterWriteCheck, kChecksumCheck};
 
-// Uses a temporary key as the protocol uses a register, in five round trips, and deletes it. Fails
-// with kMisconfigured if the store fails a check, and with kUnavailable if faults leave one
-// undecided at `deadline`.
+// Uses a temporary key as the protocol uses a register, in five round trips, and deletes it. Beside
+// that, it sends a damaged body. Fails with kMisconfigured if the store fails a check, and with
+// kUnavailable if faults leave one undecided at `deadline`.
 Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline);
 
 // Fails with kMisconfigured for a harmful rule. Returns false if the rules cannot be read.

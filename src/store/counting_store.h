@@ -34,6 +34,10 @@ class CountingStore final : public ObjectStore {
   Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) override {
     return CountRequest().ListDestructiveRules(deadline);
   }
+  Task<Result<bool>> RejectsWrongChecksum(BodyChecksum checksum, std::string key,
+                                          TimePoint deadline) override {
+    return CountRequest().RejectsWrongChecksum(checksum, std::move(key), deadline);
+  }
 
  private:
   ObjectStore& CountRequest() {

@@ -96,11 +96,14 @@ struct LifecycleRule {
   std::string action;      // For messages.
 };
 
+// The checksums by which a store can reject a body that was damaged in transit.
+enum class BodyChecksum { kCrc32c, kMd5 };
+
 inline constexpr size_t kMaxKeysPerDelete = 1000;
 inline constexpr uint64_t kMaxGetBytes = uint64_t{1} << 30;
 
-// Each call sends at most one request, and ends by `deadline`. A write that failed, timed out or
-// was cancelled may still be applied at any later time.
+// Each call sends its request at most once, and ends by `deadline`. A write that failed, timed out
+// or was cancelled may still be applied at any later time.
 //
 // Errors: kMissingObject only for a GET of a key that does not exist in an existing bucket;
 // kPreconditionFailed for a PUT answered with 412, 409 or 404 NoSuchKey; kOverloaded for
@@ -130,6 +133,14 @@ class ObjectStore {
 
   // Returns the bucket's lifecycle rules that expire or archive current objects of the pool.
   virtual Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) = 0;
+
+  // Creates the new `key` with a body that does not match `checksum`, and returns true if the store
+  // rejects that. Later writes omit the MD5 if the CRC32C suffices. The default is for a store in
+  // this process, to which no body is in transit.
+  virtual Task<Result<bool>> RejectsWrongChecksum(BodyChecksum /*checksum*/, std::string /*key*/,
+                                                  TimePoint /*deadline*/) {
+    co_return true;
+  }
 };
 
 }  // namespace deed

@@ -7,6 +7,7 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <memory>
 #include <pugixml.hpp>
 #include <sstream>
 
@@ -86,13 +87,9 @@ Result<GetReply> ParseUnsatisfiableRange(const ByteRange& range, const HttpRespo
   if (!object_size && range.offset.value_or(0) == 0) {
     object_size = 0;  // Every other object satisfies such a range.
   }
-  if (!object_size || ResolveRange(range, *object_size).length > 0) {
-    return CreateMalformedError(
-        response,
-        fmt::format("to {} has no object size that excludes that range", FormatRangeHeader(range)));
-  }
-  return GetReply{.token = {std::string(FindHeader(response.headers, "ETag").value_or(""))},
-                  .object_size = *object_size};
+  DEED_ASSIGN_OR_RETURN(GetReply reply, CreateEmptyRangeReply(range, object_size));
+  reply.token = {std::string(FindHeader(response.headers, "ETag").value_or(""))};
+  return reply;
 }
 
 // Returns the root element, which lives in `document`. S3 can report an error inside a 200.
@@ -140,13 +137,31 @@ std::string FormatIfMatch(const std::string& etag) {
 
 }  // namespace
 
-HttpHeaders BuildPutHeaders(const PutRequest& request) {
+std::optional<std::string> ComputeContentMd5(const Cord& body) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                        EVP_MD_CTX_free);
+  if (EVP_DigestInit_ex(context.get(), EVP_md5(), nullptr) != 1) {
+    return std::nullopt;
+  }
+  for (const absl::string_view chunk : body.Chunks()) {
+    DEED_CHECK(EVP_DigestUpdate(context.get(), chunk.data(), chunk.size()) == 1);
+  }
+  std::array<uint8_t, 16> digest{};
+  DEED_CHECK(EVP_DigestFinal_ex(context.get(), digest.data(), nullptr) == 1);
+  return absl::Base64Escape(ToAbslView(ViewBytes(digest)));
+}
+
+HttpHeaders BuildPutHeaders(const PutRequest& request, std::optional<std::string> content_md5) {
   std::string checksum;
   const uint32_t crc = request.body_crc32c ? *request.body_crc32c : ComputeCrc32c(request.body);
   AppendBigEndian(crc, sizeof(uint32_t), checksum);
-  return {{request.if_match ? "if-match" : "if-none-match",
-           request.if_match ? FormatIfMatch(request.if_match->value) : "*"},
-          {"x-amz-checksum-crc32c", absl::Base64Escape(checksum)}};
+  HttpHeaders headers = {{request.if_match ? "if-match" : "if-none-match",
+                          request.if_match ? FormatIfMatch(request.if_match->value) : "*"},
+                         {"x-amz-checksum-crc32c", absl::Base64Escape(checksum)}};
+  if (content_md5) {
+    headers.emplace_back("content-md5", *std::move(content_md5));
+  }
+  return headers;
 }
 
 Result<VersionToken> ParsePutResponse(const HttpResponse& response) {
@@ -160,6 +175,17 @@ Result<VersionToken> ParsePutResponse(const HttpResponse& response) {
                               : ConvertS3Error(S3Operation::kPutObject, error);
   }
   return ParseToken(response);
+}
+
+Result<bool> ParseWrongChecksumResponse(const HttpResponse& response) {
+  if (response.status == 400) {
+    const std::string code = ParseS3Error(response).code;
+    if (code == "BadDigest" || code == "InvalidDigest" || code.ends_with("ChecksumMismatch")) {
+      return true;
+    }
+  }
+  DEED_RETURN_IF_ERROR(ParsePutResponse(response).status());
+  return false;
 }
 
 std::string FormatRangeHeader(const ByteRange& range) {
@@ -193,6 +219,16 @@ Result<GetReply> ParseGetResponse(const std::optional<ByteRange>& range, HttpRes
                   .token = std::move(token),
                   .object_size = object_size,
                   .is_range_ignored = extent.length < object_size};
+}
+
+Result<GetReply> CreateEmptyRangeReply(const ByteRange& range,
+                                       std::optional<uint64_t> object_size) {
+  if (!object_size || ResolveRange(range, *object_size).length > 0) {
+    return CreateMalformedError(
+        {.status = 416},
+        fmt::format("to {} has no object size that excludes that range", FormatRangeHeader(range)));
+  }
+  return GetReply{.object_size = *object_size};
 }
 
 std::string BuildListQuery(std::string_view key_prefix, const ListRequest& request) {
@@ -259,15 +295,14 @@ std::string BuildDeleteBody(std::string_view key_prefix, const std::vector<std::
 }
 
 HttpHeaders BuildDeleteHeaders(std::string_view body) {
-  std::array<uint8_t, 16> digest{};
-  // Some stores accept only MD5, and OpenSSL lacks it in FIPS mode.
-  if (EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr) != 1) {
+  // Some stores accept only MD5.
+  std::optional<std::string> content_md5 = ComputeContentMd5(Cord(ToAbslView(body)));
+  if (!content_md5) {
     return {
         {"x-amz-checksum-sha256", absl::Base64Escape(ToAbslView(ViewBytes(ComputeSha256(body))))},
         {"content-type", "application/xml"}};
   }
-  return {{"content-md5", absl::Base64Escape(ToAbslView(ViewBytes(digest)))},
-          {"content-type", "application/xml"}};
+  return {{"content-md5", *std::move(content_md5)}, {"content-type", "application/xml"}};
 }
 
 Result<std::vector<DeleteFailure>> ParseDeleteResponse(std::string_view key_prefix,

@@ -15,12 +15,19 @@
 
 namespace deed {
 
+// Returns the value of Content-MD5, or nullopt if OpenSSL lacks MD5, as it does in FIPS mode.
+std::optional<std::string> ComputeContentMd5(const Cord& body);
+
 // Returns the precondition and checksum headers.
-HttpHeaders BuildPutHeaders(const PutRequest& request);
+HttpHeaders BuildPutHeaders(const PutRequest& request, std::optional<std::string> content_md5);
 Result<VersionToken> ParsePutResponse(const HttpResponse& response);
+// Returns what ObjectStore::RejectsWrongChecksum specifies.
+Result<bool> ParseWrongChecksumResponse(const HttpResponse& response);
 
 std::string FormatRangeHeader(const ByteRange& range);
 Result<GetReply> ParseGetResponse(const std::optional<ByteRange>& range, HttpResponse response);
+// Returns the reply to a `range` that got 416, or an error if `object_size` does not exclude it.
+Result<GetReply> CreateEmptyRangeReply(const ByteRange& range, std::optional<uint64_t> object_size);
 
 // In the functions below, `key_prefix` is the pool's, and is added to and removed from each key.
 

@@ -21,6 +21,7 @@ constexpr size_t kBulkConnectionCount = 384;
 constexpr size_t kLogConnectionCount = 128;
 // The checksum of a smaller body takes less time than two wake-ups of threads.
 constexpr size_t kMinOffloadedChecksumBytes = size_t{2} << 20;
+constexpr size_t kMinOffloadedMd5Bytes = size_t{64} << 10;
 
 struct S3Request {
   S3Operation operation;
@@ -66,45 +67,47 @@ class S3Store final : public ObjectStore {
       request.body_crc32c = co_await runtime_.RunOn(
           WorkerKind::kTransfer, [body = request.body] { return ComputeCrc32c(body); });
     }
-    // CRC32C protects the body. A signed payload would need a second SHA-256 pass over each byte.
-    S3Request put{.operation = S3Operation::kPutObject,
-                  .subject = request.key,
-                  .head = {"PUT", BuildObjectTarget(request.key), BuildPutHeaders(request)},
-                  .body = std::move(request.body),
-                  .payload_hash = std::string(kUnsignedPayload),
-                  .traffic_class = request.traffic_class,
-                  .progress = request.progress};
-    if (!config_.server_side_encryption.empty()) {
-      put.head.headers.emplace_back("x-amz-server-side-encryption", config_.server_side_encryption);
+    std::optional<std::string> content_md5;
+    if (RequiresMd5() && request.body.size() >= kMinOffloadedMd5Bytes) {
+      content_md5 = co_await runtime_.RunOn(
+          WorkerKind::kTransfer, [body = request.body] { return ComputeContentMd5(body); });
+    } else if (RequiresMd5()) {
+      content_md5 = ComputeContentMd5(request.body);
     }
-    if (!config_.kms_key_id.empty()) {
-      put.head.headers.emplace_back("x-amz-server-side-encryption-aws-kms-key-id",
-                                    config_.kms_key_id);
+    co_return co_await Execute(BuildPut(std::move(request), std::move(content_md5)), deadline,
+                               ParsePutResponse);
+  }
+
+  Task<Result<bool>> RejectsWrongChecksum(BodyChecksum checksum, std::string key,
+                                          TimePoint deadline) override {
+    runtime_.Count<"store.put_requests">();
+    const Cord other_body("original body");
+    PutRequest request{.key = std::move(key), .body = Cord("damaged body")};
+    const bool is_crc32c = checksum == BodyChecksum::kCrc32c;
+    request.body_crc32c = ComputeCrc32c(is_crc32c ? other_body : request.body);
+    const Result<bool> is_rejected = co_await Execute(
+        BuildPut(std::move(request), is_crc32c ? std::nullopt : ComputeContentMd5(other_body)),
+        deadline, ParseWrongChecksumResponse);
+    if (is_crc32c && is_rejected.ok()) {
+      // Only some of the servers behind the endpoint may verify it.
+      verifies_crc32c_ = verifies_crc32c_.value_or(true) && *is_rejected;
     }
-    co_return co_await Execute(std::move(put), deadline, ParsePutResponse);
+    co_return is_rejected;
   }
 
   Task<Result<GetReply>> Get(GetRequest request, TimePoint deadline) override {
-    runtime_.Count<"store.get_requests">();
-    S3Request get{.operation = S3Operation::kGetObject,
-                  .subject = request.key,
-                  .head = {.method = "GET", .target = BuildObjectTarget(request.key)},
-                  .traffic_class = request.traffic_class,
-                  .progress = request.progress};
-    if (request.range) {
-      DEED_CHECK(request.range->length > 0);
-      get.head.headers.emplace_back("range", FormatRangeHeader(*request.range));
+    Result<GetReply> reply = co_await SendGet(request, deadline);
+    const auto* error = reply.status().GetDetail<StoreError>();
+    if (error == nullptr || error->http_status != 416 || !request.range) {
+      co_return reply;
     }
-    co_return co_await Execute(std::move(get), deadline, [&](HttpResponse response) {
-      const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
-      HttpHeaders headers = request.returns_headers ? response.headers : HttpHeaders();
-      Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
-      if (reply.ok()) {
-        reply->store_time_ms = store_time_ms;
-        reply->headers = std::move(headers);
-      }
-      return reply;
-    });
+    // The 416 of Ceph RGW does not state the size of the object.
+    const ByteRange range = *std::exchange(request.range, ByteRange{.length = 1});
+    request.progress = nullptr;
+    DEED_CO_ASSIGN_OR_RETURN(const GetReply suffix, co_await SendGet(request, deadline));
+    reply = CreateEmptyRangeReply(range, suffix.object_size);
+    co_return reply.ok() ? reply
+                         : RecordError(S3Operation::kGetObject, request.key, reply.status());
   }
 
   Task<Result<ListReply>> List(ListRequest request, TimePoint deadline) override {
@@ -157,6 +160,54 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  // Ceph RGW and SeaweedFS ignore the CRC32C, which is far cheaper. Directory buckets have no MD5.
+  bool RequiresMd5() const {
+    return !config_.is_directory_bucket && !verifies_crc32c_.value_or(false);
+  }
+
+  // A checksum protects the body. A signed payload would need a second SHA-256 pass over each byte.
+  S3Request BuildPut(PutRequest request, std::optional<std::string> content_md5) const {
+    S3Request put{.operation = S3Operation::kPutObject,
+                  .subject = request.key,
+                  .head = {"PUT", BuildObjectTarget(request.key),
+                           BuildPutHeaders(request, std::move(content_md5))},
+                  .body = std::move(request.body),
+                  .payload_hash = std::string(kUnsignedPayload),
+                  .traffic_class = request.traffic_class,
+                  .progress = request.progress};
+    if (!config_.server_side_encryption.empty()) {
+      put.head.headers.emplace_back("x-amz-server-side-encryption", config_.server_side_encryption);
+    }
+    if (!config_.kms_key_id.empty()) {
+      put.head.headers.emplace_back("x-amz-server-side-encryption-aws-kms-key-id",
+                                    config_.kms_key_id);
+    }
+    return put;
+  }
+
+  Task<Result<GetReply>> SendGet(const GetRequest& request, TimePoint deadline) {
+    runtime_.Count<"store.get_requests">();
+    S3Request get{.operation = S3Operation::kGetObject,
+                  .subject = request.key,
+                  .head = {.method = "GET", .target = BuildObjectTarget(request.key)},
+                  .traffic_class = request.traffic_class,
+                  .progress = request.progress};
+    if (request.range) {
+      DEED_CHECK(request.range->length > 0);
+      get.head.headers.emplace_back("range", FormatRangeHeader(*request.range));
+    }
+    co_return co_await Execute(std::move(get), deadline, [&](HttpResponse response) {
+      const std::optional<uint64_t> store_time_ms = GetStoreTimeMs(response);
+      HttpHeaders headers = request.returns_headers ? response.headers : HttpHeaders();
+      Result<GetReply> reply = ParseGetResponse(request.range, std::move(response));
+      if (reply.ok()) {
+        reply->store_time_ms = store_time_ms;
+        reply->headers = std::move(headers);
+      }
+      return reply;
+    });
+  }
+
   std::unique_ptr<CredentialsProvider> CreateSessions() {
     return CreateSessionProvider(runtime_, [this](TimePoint deadline) {
       runtime_.Count<"store.zonal_sessions">();
@@ -335,6 +386,7 @@ class S3Store final : public ObjectStore {
   const std::unique_ptr<HttpClient> log_client_ =
       control_client_->CreateSibling(kLogConnectionCount);
   SigningKeyCache signing_keys_;
+  std::optional<bool> verifies_crc32c_;  // Unset until RejectsWrongChecksum has an answer.
   int64_t clock_offset_ms_ = 0;
   std::string last_date_;
   std::optional<uint64_t> last_date_ms_;

@@ -120,7 +120,7 @@ TEST(ProbeTest, PassesACorrectStoreWithinTwoSecondsAndLeavesNoObject) {
     World world(seed);
     const Result<ProbeReport> report = world.Probe();
     ASSERT_EQ(report.status().message(), "");
-    EXPECT_EQ(report->passed_checks.size(), 10);
+    EXPECT_EQ(report->passed_checks.size(), 11);
     EXPECT_THAT(report->warnings, IsEmpty());
     EXPECT_THAT(world.server.objects().ListKeys(), IsEmpty());
     durations.push_back(world.scheduler.GetElapsedTime());
@@ -218,7 +218,7 @@ TEST(ProbeTest, VersioningIsAWarningAndMayBeUnknown) {
   World world(0, {.is_versioned = true});
   EXPECT_THAT(world.Probe()->warnings, ElementsAre(HasSubstr("DELETE frees no space")));
   world.store.denies_versioning_query = true;
-  EXPECT_EQ(world.Probe()->passed_checks.size(), 9);
+  EXPECT_EQ(world.Probe()->passed_checks.size(), 10);
 }
 
 class ProbeFaultTest : public testing::TestWithParam<FaultDescription> {

@@ -26,8 +26,9 @@ TEST_F(S3RequestTest, PutSignsItsPreconditionAndChecksum) {
   EXPECT_EQ(request.GetHeader("If-None-Match"), "*");
   EXPECT_EQ(request.GetHeader("x-amz-content-sha256"), "UNSIGNED-PAYLOAD");
   EXPECT_EQ(request.GetHeader("x-amz-checksum-crc32c"), "4waSgw==");  // 0xE3069283
+  EXPECT_EQ(request.GetHeader("Content-MD5"), "JfnnlDI7RTiF9RgfG2JNCw==");
   EXPECT_THAT(request.GetHeader("Authorization"),
-              HasSubstr("SignedHeaders=host;if-none-match;x-amz-checksum-crc32c;"));
+              HasSubstr("SignedHeaders=content-md5;host;if-none-match;x-amz-checksum-crc32c;"));
 
   ASSERT_TRUE(store_.Put({.key = "a", .if_match = VersionToken{"\"old\""}}).ok());
   EXPECT_EQ(server_.GetLastRequest().GetHeader("If-Match"), "old");

@@ -199,7 +199,9 @@ TEST_F(S3ResponseTest, UnsatisfiableRangeIsEmptyIfObjectSizeAgrees) {
   EXPECT_EQ(GetRange({0, 1}, 416, "", ""), "/0");
   EXPECT_EQ(GetRange({{}, 1}, 416, "", ""), "/0");
   EXPECT_EQ(GetRange({9, 1}, 416, "bytes */10", ""), "unavailable");
-  EXPECT_EQ(GetRange({9, 1}, 416, "", ""), "unavailable");
+  // The client asks for the last byte, which only an empty object lacks.
+  EXPECT_EQ(GetRange({9, 1}, 416, "", ""), "/0");
+  EXPECT_EQ(server_.GetLastRequest().GetHeader("Range"), "bytes=-1");
 }
 
 TEST_F(S3ResponseTest, DecodesListedKeysOnlyIfEncoded) {

@@ -3,6 +3,7 @@
 import json
 import subprocess
 
+import pytest
 from harness import BINARY_DIRECTORY, create_environment
 from minio import start_minio
 from seaweedfs import start_seaweedfs
@@ -44,10 +45,11 @@ def test_seaweedfs(tmp_path):
         run_conformance_tests(seaweedfs.env, "ConformanceTest.*:-*.Racing*")
 
 
-def test_emulator():
+@pytest.mark.parametrize("defects", [[], ["--omit-size-in-416", "--ignore-amz-checksums"]])
+def test_emulator(defects):
     command = [BINARY_DIRECTORY / "deed-emulator", "--listen", "127.0.0.1:0", "--bucket", "deed"]
     command += ["--latency", "none", "--access-key-id", "key", "--secret-access-key", "secret"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as emulator:
+    with subprocess.Popen([*command, *defects], stdout=subprocess.PIPE) as emulator:
         try:
             variables = {
                 "AWS_ENDPOINT_URL": json.loads(emulator.stdout.readline())["endpoint"],
