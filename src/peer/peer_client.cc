@@ -29,6 +29,15 @@ Status GetUnreachableError(const std::string& address) {
   return MakeError(StatusCode::kUnavailable, "the node at {} is unreachable", address);
 }
 
+// Returns a request that no process executes, since it has neither a callee nor a namespace. The
+// reply is UNVERIFIED with `callee`, or in formats 1 and 2 that of a ping.
+Cord EncodeGreeting(const pb::Process& caller) {
+  PeerRequest greeting;
+  *greeting.message.mutable_caller() = caller;
+  greeting.message.set_probe_log_id(0);
+  return EncodePeerRequest(greeting);
+}
+
 }  // namespace
 
 Cord EncodePeerRequest(const PeerRequest& request) {
@@ -110,32 +119,56 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
   return peers_[address] = std::make_shared<Peer>(address);
 }
 
-// S25. A process that this one has not verified executes nothing, and replies with its id.
+// S25. A process of format 1 or 2 ignores `callee_process_id`, and can take any address. So a
+// connection carries only greetings until the verified process has answered on it.
 Task<Result<pb::Reply>> PeerClient::SendVerified(PeerPointer peer, PeerRequest& request,
                                                  TimePoint deadline) {
   *request.message.mutable_caller() = verifier_.DescribeCaller();
-  for (bool is_first_try = true;; is_first_try = false) {
+  if (request.message.describe_node()) {  // It has no effect, and any process answers it.
+    co_return co_await Send(peer, EncodePeerRequest(request), deadline);
+  }
+  for (bool has_verified = false;;) {
+    const uint64_t connection_id = transport_->GetConnectionId(peer->address);
+    const bool is_greeting = peer->verified_connection_id != connection_id;
     request.message.set_callee_process_id(peer->verified_process_id);
-    Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest(request), deadline);
-    if (!reply.ok() || reply->code() != pb::Reply::UNVERIFIED) {
+    Result<pb::Reply> reply = co_await Send(
+        peer, is_greeting ? EncodeGreeting(request.message.caller()) : EncodePeerRequest(request),
+        deadline);
+    if (!reply.ok() || reply->code() == pb::Reply::FAILED ||
+        (!is_greeting && reply->code() != pb::Reply::UNVERIFIED)) {
       co_return reply;
     }
-    if (!is_first_try) {
+    if (!reply->has_callee()) {
+      runtime_.Count<"peer.foreign_processes">();
+      co_return MakeError(StatusCode::kUnavailable,
+                          "the node at {} runs a release with a format version below {}",
+                          peer->address, kFormatVersion);
+    }
+    if (!is_greeting && has_verified) {
       co_return MakeError(
           StatusCode::kUnavailable,
           "the node at {} does not find this process in its pool; one of them may use a copy",
           peer->address);
     }
-    const pb::Process& callee = reply->callee();
-    const Future<Status> result = verifications_.Join(callee.id(), [&] {
-      return verifier_.VerifyCallee(callee, runtime_.GetTime() + kVerificationTimeout);
-    });
-    if (!co_await result.Wait(deadline) || !result.Get().ok()) {
-      co_return MakeError(StatusCode::kUnavailable, "cannot verify the node at {}: {}",
-                          peer->address, result.IsReady() ? result.Get().message() : "timeout");
+    if (!is_greeting || reply->callee().id() != peer->verified_process_id) {
+      DEED_CO_RETURN_IF_ERROR(co_await VerifyCallee(*peer, reply->callee(), deadline));
+      has_verified = true;
     }
-    peer->verified_process_id = callee.id();
+    peer->verified_process_id = reply->callee().id();
+    peer->verified_connection_id = connection_id;
   }
+}
+
+Task<Status> PeerClient::VerifyCallee(const Peer& peer, const pb::Process& callee,
+                                      TimePoint deadline) {
+  const Future<Status> result = verifications_.Join(callee.id(), [&] {
+    return verifier_.VerifyCallee(callee, runtime_.GetTime() + kVerificationTimeout);
+  });
+  if (!co_await result.Wait(deadline) || !result.Get().ok()) {
+    co_return MakeError(StatusCode::kUnavailable, "cannot verify the node at {}: {}", peer.address,
+                        result.IsReady() ? result.Get().message() : "timeout");
+  }
+  co_return Status();
 }
 
 Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {

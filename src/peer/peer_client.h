@@ -67,6 +67,8 @@ class PeerClient {
   struct Peer {
     std::string address;
     uint64_t verified_process_id = 0;
+    // The connection on which that process has stated its id.
+    std::optional<uint64_t> verified_connection_id;
     TimePoint last_reply_time = TimePoint::min();
     TimePoint exit_report_time = TimePoint::min();
     // Until this time, calls fail without waiting for another ping timeout.
@@ -84,6 +86,7 @@ class PeerClient {
 
   PeerPointer GetPeer(const std::string& address);
   Task<Result<pb::Reply>> SendVerified(PeerPointer peer, PeerRequest& request, TimePoint deadline);
+  Task<Status> VerifyCallee(const Peer& peer, const pb::Process& callee, TimePoint deadline);
   Task<Result<pb::Reply>> Send(PeerPointer peer, Cord request, TimePoint deadline);
   Task<Result<pb::Reply>> WaitForFailure(PeerPointer peer);
   Future<bool> StartPing(const PeerPointer& peer);

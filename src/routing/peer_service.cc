@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/queries.h"
+#include "format/envelope.h"
 #include "format/wire.h"
 #include "routing/operation_validation.h"
 
@@ -94,6 +95,12 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
   if (name.empty() && (request->message.describe_node() ||
                        request->message.body_case() == pb::Request::BODY_NOT_SET)) {
     co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
+  }
+  if (!request->message.has_caller()) {  // Formats 1 and 2 take an unknown code for an answer.
+    co_return MakeErrorReply(
+        MakeError(StatusCode::kUnavailable,
+                  "the node has format version {}, and serves no process of an earlier release",
+                  kFormatVersion));
   }
   const TimePoint deadline = executor_.GetTryDeadline(request->message.timeout_ms());
   const pb::Process& caller = request->message.caller();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -25,6 +26,10 @@ class PeerTransport {
   // Serves each incoming request in its own Task. Replacing the handler cancels the running Tasks;
   // with a null handler, requests fail.
   virtual void SetHandler(Handler handler) = 0;
+
+  // Returns the id of the connection that a Call to `address` uses if it starts at once. Requests
+  // with one connection id reach one process.
+  virtual uint64_t GetConnectionId(const std::string& address) = 0;
 
   // Sends `request` at most once. After an error it may or may not have been served. Calls to one
   // address are concurrent, so a slow handler delays no other call. Fails with kNotFound if the
