@@ -63,7 +63,8 @@ Task<> Client::RunAction(Action action) {
     case Action::kRunCollector:
       return RunCompetingCollector(context_, node_);
     case Action::kInterruptCollector:
-      return InterruptCollector(context_, node_);
+      return context_.random.DrawBool(0.4) ? RepeatUpgrade(context_, node_)
+                                           : InterruptCollector(context_, node_);
     case Action::kCheckPool:
       return RunFsck(context_, node_, /*must_succeed=*/false);
     case Action::kResolve:

@@ -6,6 +6,8 @@
 #include "fsck/fsck.h"
 #include "gc/collector.h"
 #include "gc/control.h"
+#include "node/node_components.h"
+#include "pool/pool_upgrade.h"
 #include "runtime/combinators.h"
 
 namespace deed::sim {
@@ -63,6 +65,14 @@ Task<> RunFsck(Context& context, SimNode& node, bool must_succeed) {
     context.reporter.Check(false, "S22: fsck reports {} at {} in an intact pool: {}",
                            GetProblemName(problem.kind), problem.object_key, problem.message);
   }
+}
+
+Task<> RepeatUpgrade(Context& context, SimNode& node) {
+  const auto find_no_log = [](std::string /*peer_address*/) -> Task<LogId> { co_return LogId(); };
+  const Status status = co_await UpgradePool(node.pool(), node.core().components().settings,
+                                             find_no_log, context.GetTime() + 10s);
+  context.reporter.Check(status.ok() || IsTransient(status.code()),
+                         "S72: a late upgrade failed: {}", status.message());
 }
 
 Task<> InterruptCollector(Context& context, SimNode& node) {

@@ -11,6 +11,9 @@ Task<> RunCompetingCollector(Context& context, SimNode& node);
 // Runs fsck, sometimes with a rebuild of the index. It must report no problem.
 Task<> RunFsck(Context& context, SimNode& node, bool must_succeed);
 
+// Runs the upgrade as a process does that has lagged while another finished it.
+Task<> RepeatUpgrade(Context& context, SimNode& node);
+
 // Pauses the collector and resumes it, or suspends it for a while.
 Task<> InterruptCollector(Context& context, SimNode& node);
 

@@ -1,18 +1,11 @@
 #include "sim/store_oracle.h"
 
+#include <algorithm>
+
 #include "format/keys.h"
 #include "sim/stored_message.h"
 
 namespace deed::sim {
-namespace {
-
-std::optional<LogId> ParseHeadKey(std::string_view key) {
-  const size_t digits_offset = key.find('/') + 1;
-  const LogId log{ParseBigEndian(DecodeHex(key.substr(digits_offset, 16)).value_or(""))};
-  return GetHeadKey(log) == key ? std::optional(log) : std::nullopt;
-}
-
-}  // namespace
 
 bool LogModel::RequiresCheckpoint(uint64_t number) const {
   const auto required = required_checkpoints.find(head.checkpoint_number());
@@ -149,10 +142,14 @@ void StoreOracle::ObserveCheckpoint(const pb::Checkpoint& checkpoint) {
   std::set<uint64_t>& required =
       logs_[{checkpoint.log_id()}].required_checkpoints[checkpoint.number()];
   required = {checkpoint.number()};
+  auto& snapshots = logs_[{checkpoint.log_id()}].unnamed_snapshots[checkpoint.number()];
   for (const pb::Checkpoint::Section& section : checkpoint.reference_sections()) {
     required.insert(section.checkpoint_number());
   }
   for (const pb::Checkpoint::TermState& term : checkpoint.terms()) {
+    if (!term.is_continuation()) {
+      snapshots.emplace_back(term.namespace_name(), term.term());
+    }
     for (const auto* sections :
          {&term.snapshot(), &term.deltas(), &term.summary(), &term.name_indexes()}) {
       for (const pb::Checkpoint::Section& section : *sections) {
@@ -167,6 +164,9 @@ void StoreOracle::ObserveRegister(const std::string& key, const pb::Register& co
     ObserveHead(*log, ParseOrAbort<pb::Head>(contents.value()));
   } else if (const std::optional<std::string> namespace_name = ParseBindingKey(key)) {
     ObserveBinding(*namespace_name, ParseOrAbort<pb::Binding>(contents.value()));
+  } else if (key.starts_with(kBindingMarkerPrefix)) {
+    ObserveBindingMarker(ParseBindingKey(key.substr(kBindingMarkerPrefix.size())).value(),
+                         ParseOrAbort<pb::BindingMarker>(contents.value()));
   } else if (key.starts_with(kUnloadedDirectoryPrefix)) {
     const auto directory = ParseOrAbort<pb::UnloadedDirectory>(contents.value());
     for (const pb::UnloadedDirectory::Entry& entry : directory.entries()) {
@@ -210,6 +210,10 @@ void StoreOracle::ObserveHead(LogId log_id, const pb::Head& head) {
   } else if (head.checkpoint_number() > 0) {
     std::set<uint64_t>& required = log.required_checkpoints[head.checkpoint_number()];
     required.insert(head.checkpoint_number());
+    for (const auto& [namespace_name, term] :
+         std::exchange(log.unnamed_snapshots[head.checkpoint_number()], {})) {
+      checkpointed_terms_[namespace_name] = std::max(checkpointed_terms_[namespace_name], term);
+    }
     for (const uint64_t number : required) {
       reporter_.Check(IsIntact(ObjectId::ForCheckpoint(log_id, number)),
                       "S8: the head of log {} needs checkpoint {}, which is missing", name, number);
@@ -237,6 +241,16 @@ void StoreOracle::ObserveBinding(const std::string& namespace_name, const pb::Bi
   reporter_.Check(next.term() == previous.term() + 1 && has_previous_ended,
                   "S10: term {} of {} was bound before term {} ended", next.term(), namespace_name,
                   previous.term());
+}
+
+void StoreOracle::ObserveBindingMarker(const std::string& namespace_name,
+                                       const pb::BindingMarker& marker) {
+  const uint64_t term = marker.snapshot().empty() ? 0 : marker.term();
+  const uint64_t previous_term = std::exchange(marker_snapshot_terms_[namespace_name], term);
+  reporter_.Check(
+      previous_term <= term || previous_term < checkpointed_terms_[namespace_name],
+      "S36: the marker of {} lost its snapshot of term {}, and no named checkpoint has a later one",
+      namespace_name, previous_term);
 }
 
 void StoreOracle::CheckDelete(const std::string& key, ObjectKind kind) {

@@ -40,6 +40,8 @@ struct LogModel {
   pb::Head head;
   // For each checkpoint, the numbers of the checkpoints that a reader of it needs.
   std::map<uint64_t, std::set<uint64_t>> required_checkpoints;
+  // For each checkpoint that the head has not named, the namespaces and terms of its snapshots.
+  std::map<uint64_t, std::vector<std::pair<std::string, uint64_t>>> unnamed_snapshots;
 };
 
 class StoreOracle {
@@ -65,6 +67,7 @@ class StoreOracle {
   void ObserveCollectorState(pb::CollectorState state);
   void ObserveHead(LogId log, const pb::Head& head);
   void ObserveBinding(const std::string& namespace_name, const pb::Binding& binding);
+  void ObserveBindingMarker(const std::string& namespace_name, const pb::BindingMarker& marker);
   void CheckDelete(const std::string& key, ObjectKind kind);
 
   Reporter& reporter_;
@@ -75,6 +78,9 @@ class StoreOracle {
   pb::CollectorState collector_state_;
   std::map<std::string, pb::Binding::Term> current_terms_;
   std::set<std::pair<std::string, uint64_t>> released_terms_;
+  // By namespace: the newest term with a snapshot in a named checkpoint, and that in the marker.
+  std::map<std::string, uint64_t> checkpointed_terms_;
+  std::map<std::string, uint64_t> marker_snapshot_terms_;
   std::set<std::string> unloaded_names_;  // That the directory has ever listed.
   std::set<ObjectId> written_objects_;
   std::set<ObjectId> deleted_objects_;

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/control.pb.h"
+#include "format/envelope.h"
 
 namespace deed {
 namespace {
@@ -30,6 +31,16 @@ void PoolGuard::SetPool(std::string pool_id, bool is_upgraded) {
   DEED_CHECK(pool_id_.empty() || pool_id_ == pool_id);
   pool_id_ = std::move(pool_id);
   is_upgraded_ = is_upgraded;
+}
+
+Status PoolGuard::CheckWritable(std::string_view key) const {
+  if (!status_.ok() || is_upgraded_ || is_upgrading_ || key.starts_with("probe/")) {
+    return status_;
+  }
+  return MakeError(StatusCode::kMisconfigured,
+                   "cannot write {}: the pool has a format version below {}; use the earlier "
+                   "release, or stop it and start `deed node` to upgrade the pool",
+                   key, kFormatVersion);
 }
 
 PoolGuard::Watermark PoolGuard::GetWatermark(const std::string& key) const {

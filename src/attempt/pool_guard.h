@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 
 #include "deed/status.h"
 #include "format/ids.h"
@@ -28,6 +29,13 @@ class PoolGuard {
   // on demand.
   void SetPool(std::string pool_id, bool is_upgraded);
 
+  // Permits writes to a pool that is not upgraded. Requires that no earlier release is running.
+  void BeginUpgrade() { is_upgrading_ = true; }
+
+  // Fails if the process is stopped. Until BeginUpgrade, also fails with kMisconfigured if an
+  // earlier release may read `key`, since it cannot decode what this one writes (S72).
+  Status CheckWritable(std::string_view key) const;
+
   Watermark GetWatermark(const std::string& key) const;
 
   // Records that a request, sent when `key` had `watermark`, showed the revision `stored`. Stops
@@ -50,6 +58,7 @@ class PoolGuard {
  private:
   std::string pool_id_;
   bool is_upgraded_ = true;
+  bool is_upgrading_ = false;
   std::map<std::string, Watermark> watermarks_;
   Status status_;
   std::atomic<bool> is_stopped_ = false;

@@ -64,7 +64,7 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
 
 Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit permit,
                                    bool is_key_idle, TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(pool.guard->status());
+  DEED_CO_RETURN_IF_ERROR(pool.guard->CheckWritable(request.key));
   RequestLimiter& limiter = pool.controller->writes();
   const size_t size = request.body.size();
   const double cost = permit.cost() * pool.controller->UpdateWriteCost(size);

@@ -15,8 +15,13 @@ namespace {
 constexpr const char* kBindingDirectory = "namespaces/";
 // Sorts before '/' and the digits, and keeps a key from being the directory of another.
 constexpr const char* kBindingSuffix = ".ns";
-// Stores that map keys to files limit a path component to 255 bytes.
-constexpr size_t kComponentDigits = 200;
+constexpr size_t kComponentDigits = 2 * kBindingComponentBytes;
+
+// Decodes the digits after the first directory. The result is arbitrary if they are not a log id.
+LogId ParseLogOfKey(std::string_view key) {
+  const std::string_view digits = key.substr(key.find('/') + 1, 2 * sizeof(LogId));
+  return {ParseBigEndian(DecodeHex(digits).value_or(""))};
+}
 
 }  // namespace
 
@@ -32,9 +37,13 @@ std::string GetHeadKey(LogId log) { return fmt::format("logs/{}/head", log.ToStr
 
 std::string GetRegistrationKey(LogId log) { return kRegistrationDirectory + log.ToString(); }
 
+std::optional<LogId> ParseHeadKey(std::string_view key) {
+  const LogId log = ParseLogOfKey(key);
+  return GetHeadKey(log) == key ? std::optional(log) : std::nullopt;
+}
+
 std::optional<LogId> ParseRegistrationKey(std::string_view key) {
-  const std::string_view digits = key.substr(key.find('/') + 1, 2 * sizeof(LogId));
-  const LogId log{ParseBigEndian(DecodeHex(digits).value_or(""))};
+  const LogId log = ParseLogOfKey(key);
   return GetRegistrationKey(log) == key ? std::optional(log) : std::nullopt;
 }
 

@@ -17,6 +17,10 @@ inline constexpr const char* kCollectorStateKey = "gc/state";
 std::string GetMemberShardKey(uint32_t shard_index);
 
 std::string GetHeadKey(LogId log);
+
+// Returns nullopt for a key that GetHeadKey does not produce.
+std::optional<LogId> ParseHeadKey(std::string_view key);
+
 inline constexpr std::string_view kUnloadedDirectoryPrefix = "unloaded/";
 std::string GetUnloadedDirectoryKey(uint32_t directory_index);
 
@@ -29,6 +33,10 @@ std::optional<LogId> ParseRegistrationKey(std::string_view key);
 
 // A marker's key is this prefix and the key of its binding.
 inline constexpr std::string_view kBindingMarkerPrefix = "created/";
+
+// The bytes of a name in one path component of its binding's key. Stores that map keys to files
+// limit a component to 255 characters.
+inline constexpr size_t kBindingComponentBytes = 100;
 
 // Binding keys sort like their namespaces, and hold no character that a store treats specially.
 std::string GetBindingKey(std::string_view namespace_name);

@@ -175,6 +175,9 @@ Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count
   if (options.checkpoint_interval <= Duration::zero()) {
     co_return MakeError(StatusCode::kInvalidArgument, "checkpoint_interval must be positive");
   }
+  if (options.rebuild_index) {
+    DEED_CO_RETURN_IF_ERROR(pool.guard->CheckWritable(kCollectorStateKey));
+  }
   FsckContext context{pool, member_shard_count, options, timeout};
   FsckLease lease(context);
   const Result<std::vector<std::string>> namespace_names = co_await CheckUnderLease(context, lease);

@@ -27,7 +27,8 @@ bool IsValidCheckpoint(const pb::FsckCheckpoint& checkpoint) {
 }  // namespace
 
 Status IgnoreUnwritableState(const Status& status) {
-  return status.code() == StatusCode::kPermissionDenied || status.code() == StatusCode::kCorrupt
+  return status.code() == StatusCode::kPermissionDenied || status.code() == StatusCode::kCorrupt ||
+                 status.code() == StatusCode::kMisconfigured
              ? Status()
              : status;
 }

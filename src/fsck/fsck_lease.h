@@ -9,7 +9,7 @@
 
 namespace deed {
 
-// Read-only credentials, and a damaged `gc/state`, still get a report.
+// Read-only credentials, a pool that is not upgraded, and a damaged `gc/state` still get a report.
 Status IgnoreUnwritableState(const Status& status);
 
 // A pin of the committed index and, for its replacement, a suspension of the collector. Both are

@@ -324,9 +324,11 @@ Task<Status> Checkpointer::PruneBindings() {
 Task<Status> Checkpointer::PruneBinding(TermKey key) {
   const ShardId shard(key.first);
   const bool has_snapshot = FindSnapshot(latest_, key) != nullptr;
+  std::optional<BindingRevision> base;
   if (has_snapshot && unpruned_terms_.contains(key)) {
-    DEED_CO_RETURN_IF_ERROR(co_await RaiseBindingMarker(pool_, shard, key.second,
-                                                        runtime_.GetTime() + kBindingTimeout));
+    DEED_CO_ASSIGN_OR_RETURN(base,
+                             co_await RaiseBindingMarker(pool_, shard, key.second, session_.log(),
+                                                         runtime_.GetTime() + kBindingTimeout));
   }
   const auto prune = [&](pb::Binding& binding) {
     const uint64_t oldest_term = GetOldestTermNumber(binding);
@@ -339,7 +341,8 @@ Task<Status> Checkpointer::PruneBinding(TermKey key) {
   };
   DEED_CO_ASSIGN_OR_RETURN(
       const BindingRevision binding,
-      co_await UpdateBinding(pool_, shard, prune, runtime_.GetTime() + kBindingTimeout));
+      co_await UpdateBinding(pool_, shard, prune, runtime_.GetTime() + kBindingTimeout,
+                             std::move(base)));
   DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsLog(binding.value, shard, key.second, session_.log()));
   if (GetOldestTermNumber(binding.value) >= key.second) {
     unpruned_terms_.erase(key);

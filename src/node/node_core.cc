@@ -59,11 +59,11 @@ Status ValidateListOptions(const ListOptions& options) {
 }
 
 // Only a process of format version 3 or later identifies itself.
-Task<bool> IsOldProcess(PeerClient& peers, TimePoint deadline, std::string address) {
+Task<LogId> FindOldLog(PeerClient& peers, TimePoint deadline, std::string address) {
   PeerRequest request;
   request.message.set_describe_node(true);
   const Result<pb::Reply> reply = co_await peers.Call(std::move(address), request, deadline);
-  co_return reply.ok() && reply->has_report() && !reply->has_callee();
+  co_return LogId{reply.ok() && !reply->has_callee() ? reply->report().log_id() : 0};
 }
 
 }  // namespace
@@ -100,12 +100,16 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     DEED_CO_RETURN_IF_ERROR(ValidateName("zone", options.zone, kMaxServerIdBytes));
   }
   if (options.mode != NodeMode::kReadOnly && !components_->pool.guard->is_upgraded()) {
+    const TimePoint start_time = components_->runtime.GetTime();
     const Status status = co_await UpgradePool(
         components_->pool, components_->settings,
-        std::bind_front(IsOldProcess, std::ref(components_->peers), deadline), deadline);
+        std::bind_front(FindOldLog, std::ref(components_->peers), deadline), deadline);
     if (!status.ok()) {
       co_return AddContext(status, "cannot upgrade the pool");
     }
+    // The upgrade has a timeout for each step, so its duration does not count.
+    deadline = components_->runtime.GetTime() +
+               std::min<Duration>(deadline - start_time, ClampTimeout(options.open_timeout));
   }
   if (options.mode != NodeMode::kReadOnly) {
     components_->store_monitor.Spawn(

@@ -38,6 +38,18 @@ Task<Status> UpdateMarker(PoolAccess& pool, const ShardId& shard,
       : status;
 }
 
+// Removes the snapshot of an earlier term, so the caller must know of a later copy of the state.
+Task<Status> ReplaceEarlierMarker(PoolAccess& pool, const ShardId& shard, uint64_t term,
+                                  TimePoint deadline) {
+  const auto raise = [term](pb::BindingMarker& marker) {
+    const bool is_lower = marker.term() < term;
+    marker.set_term(term);
+    marker.clear_snapshot();
+    return is_lower;
+  };
+  co_return co_await UpdateMarker(pool, shard, raise, deadline);
+}
+
 }  // namespace
 
 Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline) {
@@ -48,15 +60,25 @@ Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint dead
       .status();
 }
 
-Task<Status> RaiseBindingMarker(PoolAccess& pool, ShardId shard, uint64_t term,
-                                TimePoint deadline) {
-  const auto raise = [term](pb::BindingMarker& marker) {
-    const bool is_lower = marker.term() < term;
-    marker.set_term(term);
-    marker.clear_snapshot();
-    return is_lower;
-  };
-  co_return co_await UpdateMarker(pool, shard, raise, deadline);
+Task<Result<BindingRevision>> RaiseBindingMarker(PoolAccess& pool, ShardId shard, uint64_t term,
+                                                 LogId log, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding, co_await ReadBinding(pool, shard, deadline));
+  DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsLog(binding.value, shard, term, log));
+  if (GetOldestTermNumber(binding.value) <= term) {  // Otherwise the marker belongs to a successor.
+    DEED_CO_RETURN_IF_ERROR(co_await ReplaceEarlierMarker(pool, shard, term, deadline));
+  }
+  co_return binding;
+}
+
+Task<Status> RestoreBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await ReadBinding(pool, shard, deadline));
+  if (!binding.exists() || StartsUnloaded(binding.value)) {
+    co_return Status();
+  }
+  // S11: the binding has dropped the earlier terms, so no load needs their snapshots.
+  co_return co_await ReplaceEarlierMarker(pool, shard, GetOldestTermNumber(binding.value),
+                                          deadline);
 }
 
 Task<Status> BindUnloadedTerm(PoolAccess& pool, ShardId shard, const pb::BindingMarker& marker,

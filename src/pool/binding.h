@@ -20,9 +20,16 @@ Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, ShardId shard, TimeP
 // Requires that the binding exists. No record of `shard` precedes its marker (S26).
 Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline);
 
-// Records that a named checkpoint holds `term`. It precedes the removal of earlier terms from the
-// binding (S30). Replaces a damaged marker, and removes the snapshot of an earlier term.
-Task<Status> RaiseBindingMarker(PoolAccess& pool, ShardId shard, uint64_t term, TimePoint deadline);
+// Records that a named checkpoint of `log` has a snapshot of `term`. Only the writer of that
+// checkpoint may call it, because it removes the snapshot of an earlier term from the marker (S36).
+// It precedes the removal of earlier terms from the binding (S30), and replaces a damaged marker.
+// Returns the binding, which it reads first and checks with CheckBindingFollowsLog.
+Task<Result<BindingRevision>> RaiseBindingMarker(PoolAccess& pool, ShardId shard, uint64_t term,
+                                                 LogId log, TimePoint deadline);
+
+// Gives a missing, corrupt or outdated marker the oldest term of the binding. Does nothing if that
+// term is unloaded, since the marker may then have the only copy of the state (S36).
+Task<Status> RestoreBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline);
 
 // Returns the default value if the marker is missing or corrupt.
 Task<Result<pb::BindingMarker>> FindMarker(PoolAccess& pool, ShardId shard, TimePoint deadline);
@@ -64,10 +71,14 @@ inline bool IsUnloaded(const pb::Binding& binding) {
   return !binding.terms().empty() && GetCurrentTerm(binding).log_id() == 0;
 }
 
+// Returns true if a load of the shard starts with the snapshot in its marker (S36).
+inline bool StartsUnloaded(const pb::Binding& binding) {
+  return !binding.terms().empty() && binding.terms(0).log_id() == 0;
+}
+
 // Returns the term that the marker has reached before `binding` was written.
 inline uint64_t GetMinMarkerTerm(const pb::Binding& binding) {
-  const bool starts_unloaded = !binding.terms().empty() && binding.terms(0).log_id() == 0;
-  return GetOldestTermNumber(binding) - (starts_unloaded ? 1 : 0);
+  return GetOldestTermNumber(binding) - (StartsUnloaded(binding) ? 1 : 0);
 }
 
 }  // namespace deed

@@ -6,8 +6,13 @@
 
 namespace deed {
 
-// Lists the namespaces that have a binding. It is as complete as the store's LIST.
+// Lists the namespaces that have a binding or a marker, so a read of one whose binding is lost
+// fails (S26). It omits a namespace only if the store's LIST omits both.
 Task<Result<NamespacePage>> ListBoundNamespaces(PoolAccess& pool, ListOptions options,
                                                 TimePoint deadline);
+
+// The same, with the names of child shards too.
+Task<Result<NamespacePage>> ListBoundShards(PoolAccess& pool, ListOptions options,
+                                            TimePoint deadline);
 
 }  // namespace deed

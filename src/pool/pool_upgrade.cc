@@ -1,14 +1,16 @@
 #include "pool/pool_upgrade.h"
 
+#include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
+#include "attempt/listing.h"
 #include "attempt/reader.h"
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/collector.pb.h"
 #include "log/log_tail.h"
-#include "log/members.h"
 #include "pool/binding.h"
 #include "pool/namespace_listing.h"
 #include "runtime/combinators.h"
@@ -18,13 +20,49 @@ namespace {
 
 constexpr size_t kMaxRequestsInFlight = 64;
 
+// Damage must not prevent the upgrade, which a repair needs.
+Status IgnoreDamage(const PoolAccess& pool, const Status& status) {
+  return status.code() == StatusCode::kCorrupt ? pool.guard->status() : status;
+}
+
+struct OldMembers {
+  std::map<LogId, pb::Member> by_log;
+  bool is_complete = true;  // False if a member shard is corrupt.
+};
+
+// Reads the members that processes of an earlier version have registered.
+Task<Result<OldMembers>> ReadOldMembers(PoolAccess& pool, uint32_t member_shard_count,
+                                        TimePoint deadline) {
+  OldMembers members;
+  const auto read = [&](size_t index) -> Task<Status> {
+    const auto shard =
+        co_await ReadRegister<pb::MemberShard>(pool, GetMemberShardKey(index), deadline);
+    if (!shard.ok()) {
+      members.is_complete = false;
+      co_return IgnoreDamage(pool, shard.status());
+    }
+    for (const pb::Member& member : shard->value.members()) {
+      if (member.process_id() == 0) {
+        members.by_log[{member.log_id()}] = member;
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, member_shard_count, kMaxRequestsInFlight, read));
+  co_return members;
+}
+
+// A process on a copy of the pool has the same secret and may have the same address, but another
+// log.
 Task<Status> CheckNoOldProcess(PoolAccess& pool, uint32_t member_shard_count,
-                               const OldProcessCheck& is_old_process, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const std::vector<pb::Member> members,
-                           co_await ReadMembers(pool, member_shard_count, deadline));
-  const auto check = [&](size_t index) -> Task<Status> {
-    const pb::Member& member = members[index];
-    if (member.process_id() == 0 && co_await is_old_process(member.peer_address())) {
+                               const OldLogQuery& find_old_log, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const OldMembers members,
+                           co_await ReadOldMembers(pool, member_shard_count, deadline));
+  auto next = members.by_log.begin();
+  const auto check = [&](size_t /*index*/) -> Task<Status> {
+    const auto& [log, member] = *next++;
+    if (co_await find_old_log(member.peer_address()) == log) {
       co_return MakeError(
           StatusCode::kMisconfigured,
           "server {} at {} still runs an earlier version; stop all processes of that version first",
@@ -32,7 +70,35 @@ Task<Status> CheckNoOldProcess(PoolAccess& pool, uint32_t member_shard_count,
     }
     co_return Status();
   };
-  co_return co_await RunInParallel(pool.runtime, members.size(), kMaxRequestsInFlight, check);
+  co_return co_await RunInParallel(pool.runtime, members.by_log.size(), kMaxRequestsInFlight,
+                                   check);
+}
+
+// Finds the logs of an earlier version by their heads. An open head that states the pool's id has
+// a writer of this version, and a fenced one may be from an interrupted upgrade.
+Task<Result<std::vector<LogId>>> ListOldLogs(PoolAccess& pool, Duration step_timeout) {
+  std::vector<LogId> logs;
+  const auto add_head = [&](const ListedObject& object) {
+    if (const std::optional<LogId> log = ParseHeadKey(object.key)) {
+      logs.push_back(*log);
+    }
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await ListAllObjects(pool, {.prefix = "logs/"}, add_head, step_timeout));
+  std::vector<LogId> old_logs;
+  const auto read = [&](size_t index) -> Task<Status> {
+    const auto head = co_await ReadRegister<pb::Head>(pool, GetHeadKey(logs[index]),
+                                                      pool.runtime.GetTime() + step_timeout);
+    if (head.ok() &&
+        (head->value.state() == pb::Head::FENCED ||
+         (head->value.state() == pb::Head::OPEN && head->stored.contents.pool_id().empty()))) {
+      old_logs.push_back(logs[index]);
+    }
+    co_return IgnoreDamage(pool, head.status());
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, logs.size(), kMaxRequestsInFlight, read));
+  co_return old_logs;
 }
 
 template <typename Message>
@@ -46,32 +112,43 @@ Task<Status> RewriteRegister(PoolAccess& pool, std::string key, TimePoint deadli
   co_return (co_await UpdateRegister<Message>(pool, key, keep_value, deadline, revision)).status();
 }
 
-// A process of an earlier version may be paused or cut off. It cannot read the rewritten registers,
-// so it neither collects nor opens a log, and the log that it has is sealed.
-Task<Status> FenceOldProcesses(PoolAccess& pool, uint32_t member_shard_count, TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RewriteRegister<pb::CollectorState>(pool, kCollectorStateKey, deadline));
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
-      pool.runtime, member_shard_count, kMaxRequestsInFlight, [&](size_t index) {
-        return RewriteRegister<pb::MemberShard>(pool, GetMemberShardKey(index), deadline);
-      }));
-  DEED_CO_ASSIGN_OR_RETURN(std::vector<pb::Member> members,
-                           co_await ReadMembers(pool, member_shard_count, deadline));
-  std::erase_if(members, [](const pb::Member& member) { return member.process_id() != 0; });
-  const auto seal = [&](size_t index) -> Task<Status> {
-    LogTail tail(pool, {members[index].log_id()});
-    const Status status = (co_await tail.Seal(deadline)).status();
-    // Damage must not prevent the upgrade, which a repair needs.
-    co_return status.code() == StatusCode::kCorrupt ? Status() : status;
+// A process of an earlier version may be paused or cut off. It can read neither a rewritten
+// register nor a corrupt one, so it neither collects nor opens a log, and the log that it has is
+// sealed.
+Task<Status> FenceOldProcesses(PoolAccess& pool, uint32_t member_shard_count,
+                               Duration step_timeout) {
+  const TimePoint deadline = pool.runtime.GetTime() + step_timeout;
+  DEED_CO_RETURN_IF_ERROR(IgnoreDamage(
+      pool, co_await RewriteRegister<pb::CollectorState>(pool, kCollectorStateKey, deadline)));
+  const auto rewrite = [&](size_t index) -> Task<Status> {
+    co_return IgnoreDamage(
+        pool, co_await RewriteRegister<pb::MemberShard>(pool, GetMemberShardKey(index), deadline));
   };
-  co_return co_await RunInParallel(pool.runtime, members.size(), 8, seal);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, member_shard_count, kMaxRequestsInFlight, rewrite));
+  DEED_CO_ASSIGN_OR_RETURN(const OldMembers members,
+                           co_await ReadOldMembers(pool, member_shard_count, deadline));
+  std::vector<LogId> logs;
+  if (!members.is_complete) {
+    DEED_CO_ASSIGN_OR_RETURN(logs, co_await ListOldLogs(pool, step_timeout));
+  }
+  for (const auto& [log, member] : members.by_log) {
+    logs.push_back(log);
+  }
+  const auto seal = [&](size_t index) -> Task<Status> {
+    LogTail tail(pool, logs[index]);
+    co_return IgnoreDamage(pool,
+                           (co_await tail.Seal(pool.runtime.GetTime() + step_timeout)).status());
+  };
+  co_return co_await RunInParallel(pool.runtime, logs.size(), 8, seal);
 }
 
 Task<Status> CreateMarkerFromBinding(PoolAccess& pool, ShardId shard, TimePoint deadline) {
-  const Result<BindingRevision> binding = co_await ReadBinding(pool, shard, deadline);
-  DEED_CO_RETURN_IF_ERROR(binding.code() == StatusCode::kCorrupt ? Status() : binding.status());
-  const uint64_t term = binding.ok() ? GetOldestTermNumber(binding->value) : 1;
-  co_return co_await RaiseBindingMarker(pool, shard, term, deadline);
+  Status status = co_await RestoreBindingMarker(pool, shard, deadline);
+  if (status.code() == StatusCode::kCorrupt) {  // The binding is damaged.
+    status = co_await CreateBindingMarker(pool, shard, deadline);
+  }
+  co_return IgnoreDamage(pool, status);
 }
 
 Task<Status> CreateBindingMarkers(PoolAccess& pool, Duration step_timeout) {
@@ -116,11 +193,13 @@ Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count,
                                  TimePoint deadline) {
   const auto create = [&](size_t index) -> Task<Status> {
     if (index == member_shard_count) {
-      co_return (co_await CreateRegister(pool, kCollectorStateKey, pb::CollectorState(), deadline))
-          .status();
+      co_return IgnoreDamage(
+          pool, (co_await CreateRegister(pool, kCollectorStateKey, pb::CollectorState(), deadline))
+                    .status());
     }
-    co_return (co_await CreateRegister(pool, GetMemberShardKey(index), pb::MemberShard(), deadline))
-        .status();
+    co_return IgnoreDamage(
+        pool, (co_await CreateRegister(pool, GetMemberShardKey(index), pb::MemberShard(), deadline))
+                  .status());
   };
   co_return co_await RunInParallel(pool.runtime, member_shard_count + 1, kMaxRequestsInFlight,
                                    create);
@@ -128,17 +207,18 @@ Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count,
 
 void UpgradeSettings(pb::Pool& settings) { settings.set_format_version(kFormatVersion); }
 
-Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldProcessCheck is_old_process,
+Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldLogQuery find_old_log,
                          TimePoint deadline) {
   // The whole upgrade grows with the number of namespaces, so each step gets the timeout.
   const Duration step_timeout = std::min<Duration>(deadline - pool.runtime.GetTime(), 10min);
   const auto get_deadline = [&] { return pool.runtime.GetTime() + step_timeout; };
   const uint32_t shard_count = settings.member_shard_count();
   DEED_CO_RETURN_IF_ERROR(
-      co_await CheckNoOldProcess(pool, shard_count, is_old_process, get_deadline()));
+      co_await CheckNoOldProcess(pool, shard_count, find_old_log, get_deadline()));
+  pool.guard->BeginUpgrade();
   GetLogger().warn("upgrading the pool to format version {}", kFormatVersion);
   DEED_CO_RETURN_IF_ERROR(co_await CreatePoolRegisters(pool, shard_count, get_deadline()));
-  DEED_CO_RETURN_IF_ERROR(co_await FenceOldProcesses(pool, shard_count, get_deadline()));
+  DEED_CO_RETURN_IF_ERROR(co_await FenceOldProcesses(pool, shard_count, step_timeout));
   DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarkers(pool, step_timeout));
   DEED_CO_RETURN_IF_ERROR(co_await StoreSettings(pool, settings, get_deadline()));
   pool.guard->SetPool(settings.pool_id(), /*is_upgraded=*/true);

@@ -16,13 +16,14 @@ Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count, 
 // Changes stored `settings` to those that the pool has after its upgrade.
 void UpgradeSettings(pb::Pool& settings);
 
-// Returns true if a process of an earlier format version answers at a peer address.
-using OldProcessCheck = std::function<Task<bool>(std::string peer_address)>;
+// Returns the log of the process of an earlier format version that answers at a peer address, or 0.
+using OldLogQuery = std::function<Task<LogId>(std::string peer_address)>;
 
 // Stores `settings`, which are from UpgradeSettings, once every other step is done. Fails with
 // kMisconfigured, before any write, if an earlier version is running. Any number of processes may
-// run it, and each may stop at any step.
-Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldProcessCheck is_old_process,
+// run it, and each may stop at any step, or resume after another has finished. It skips damaged
+// objects, which only a repair of the upgraded pool can replace.
+Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldLogQuery find_old_log,
                          TimePoint deadline);
 
 }  // namespace deed

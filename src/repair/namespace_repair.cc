@@ -271,10 +271,9 @@ class NamespaceRepair {
       binding.set_peer_address(leader.peer_address());
       return is_outdated;
     };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RaiseBindingMarker(context_.pool, ShardId(name), term, context_.GetDeadline()));
-    co_return co_await RepairRegister<pb::Binding>(context_.pool, GetBindingKey(name), replace,
-                                                   context_.GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(co_await RepairRegister<pb::Binding>(context_.pool, GetBindingKey(name),
+                                                                 replace, context_.GetDeadline()));
+    co_return co_await RestoreBindingMarker(context_.pool, ShardId(name), context_.GetDeadline());
   }
 
   Task<Status> SealAndRetire(PartialLog& log) {

@@ -99,13 +99,6 @@ Task<Result<pb::Pool>> OpenOrRestorePool(PoolAccess& pool, const RepairOptions& 
   co_return *settings;
 }
 
-Task<Status> RepairBindingMarker(RepairContext& context, ShardId shard) {
-  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
-                           co_await ReadBinding(context.pool, shard, context.GetDeadline()));
-  co_return co_await RaiseBindingMarker(context.pool, shard, GetMinMarkerTerm(binding.value),
-                                        context.GetDeadline());
-}
-
 // The entry is due at once, so a leader will replace it by an exact one.
 Task<Status> RepairUnloadedEntry(RepairContext& context, ShardId shard) {
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
@@ -119,6 +112,7 @@ Task<Status> RepairUnloadedEntry(RepairContext& context, ShardId shard) {
     entry.set_namespace_name(shard.namespace_name());
     entry.set_term(term);
     entry.set_wake_time_ms(1);
+    entry.set_has_retained_parts(true);  // Unknown, so an erasure must wake the shard (S68).
     return true;
   };
   co_return co_await UpdateUnloadedDirectory(context.pool, GetUnloadedDirectoryIndex(shard), add,
@@ -144,7 +138,8 @@ Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& chec
     if (problem.object_key == GetBindingMarkerKey(problem.namespace_name)) {
       DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
           problem.object_key, "rebuild the marker from the binding",
-          RepairBindingMarker(context, ShardId(problem.namespace_name))));
+          RestoreBindingMarker(context.pool, ShardId(problem.namespace_name),
+                               context.GetDeadline())));
     } else if (problem.object_key.starts_with(kUnloadedDirectoryPrefix)) {
       DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
           problem.object_key, "list the unloaded namespace " + QuoteText(problem.namespace_name),

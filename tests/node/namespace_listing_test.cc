@@ -1,0 +1,123 @@
+// Listings of namespaces after damage, and on a store that lists like a file system.
+#include "pool/namespace_listing.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "format/keys.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::ElementsAre;
+using Names = std::vector<std::string>;
+
+Result<NamespacePage> ListNamespaces(sim::SimNode& node) {
+  return node.Run(node.core().ListNamespaces({}, node.runtime().GetTime() + 30s));
+}
+
+TEST(NamespaceListingTest, HasANamespaceWhoseBindingOrMarkerIsLost) {
+  sim::Cluster cluster;
+  sim::SimNode& node = cluster.StartNode("node");
+  for (const char* name : {"a", "b", "c"}) {
+    ASSERT_THAT(Publish(node, name, "part"), IsCommitted());
+  }
+  ASSERT_TRUE(cluster.server().objects().Delete(GetBindingKey("a")).ok());
+  ASSERT_TRUE(cluster.server().objects().Delete(GetBindingMarkerKey("b")).ok());
+  EXPECT_THAT(ListNamespaces(node)->namespace_names, ElementsAre("a", "b", "c"));
+}
+
+TEST(NamespaceListingTest, FailsAtAReadOnlyNodeWhosePoolIsDeleted) {
+  sim::Cluster cluster;
+  sim::SimNode& writer = cluster.StartNode("writer");
+  ASSERT_THAT(Publish(writer, "table", "part"), IsCommitted());
+  cluster.CloseNode(writer);
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  for (const std::string& key : cluster.server().objects().ListKeys()) {
+    ASSERT_TRUE(cluster.server().objects().Delete(key).ok());
+  }
+  EXPECT_EQ(ListNamespaces(reader).code(), StatusCode::kCorrupt);
+}
+
+// Like SeaweedFS, it sorts keys by path component, and fails for a `start_after` without the
+// prefix.
+class FileSystemStore final : public ObjectStore {
+ public:
+  explicit FileSystemStore(Names keys) : keys_(std::move(keys)) {
+    std::ranges::sort(keys_, {}, SplitKey);
+  }
+
+  Task<Result<ListReply>> List(ListRequest request, TimePoint /*deadline*/) override {
+    if (!request.start_after.empty() && !request.start_after.starts_with(request.prefix)) {
+      co_return Status(StatusCode::kMisconfigured, "start_after lacks the prefix");
+    }
+    const Names start = SplitKey(request.continuation_token.empty() ? request.start_after
+                                                                    : request.continuation_token);
+    ListReply reply;
+    for (const std::string& key : keys_) {
+      if (key.starts_with(request.prefix) && SplitKey(key) > start) {
+        if (reply.objects.size() == 2) {
+          reply.continuation_token = reply.objects.back().key;
+          break;
+        }
+        reply.objects.push_back({key});
+      }
+    }
+    co_return reply;
+  }
+
+  Task<Result<VersionToken>> Put(PutRequest /*request*/, TimePoint /*deadline*/) override {
+    co_return kRefusal;
+  }
+  Task<Result<GetReply>> Get(GetRequest /*request*/, TimePoint /*deadline*/) override {
+    co_return kRefusal;
+  }
+  Task<Result<std::vector<DeleteFailure>>> Delete(Names /*keys*/, TimePoint /*deadline*/) override {
+    co_return kRefusal;
+  }
+  Task<Result<bool>> IsVersioningEnabled(TimePoint /*deadline*/) override { co_return false; }
+  Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint /*deadline*/) override {
+    co_return kRefusal;
+  }
+
+ private:
+  static Names SplitKey(const std::string& key) { return absl::StrSplit(key, '/'); }
+
+  static inline const Status kRefusal{StatusCode::kPermissionDenied, "the store only lists"};
+  Names keys_;
+};
+
+TEST(NamespaceListingTest, PagesAreInByteOrderOnAStoreThatListsDirectoriesFirst) {
+  const std::string outer(kBindingComponentBytes, 'm');
+  const std::string inner = outer + outer;
+  Names names = {"a",         "b",         outer.substr(1), outer,       outer + "a",
+                 outer + "b", outer + "c", inner,           inner + "a", inner + "b",
+                 inner + "c", inner + "d", outer + "x",     outer + "y", "z"};
+  Names keys;
+  std::ranges::transform(names, std::back_inserter(keys), GetBindingKey);
+  FileSystemStore store(keys);
+  sim::Scheduler scheduler(1);
+  sim::SimRuntime runtime(scheduler);
+  PoolAccess pool{runtime, store};
+  for (const std::string& prefix : Names{"", "a", "m", outer, outer + "m", inner, "z"}) {
+    for (const std::string& start_after : names) {
+      for (const size_t limit : {1, 2, 3, 100}) {
+        Names expected;
+        std::ranges::copy_if(names, std::back_inserter(expected), [&](const std::string& name) {
+          return name.starts_with(prefix) && name > start_after;
+        });
+        const Result<NamespacePage> page = runtime.Run(ListBoundNamespaces(
+            pool, {.prefix = prefix, .start_after = start_after, .limit = limit}, kNoDeadline));
+        ASSERT_TRUE(page.ok()) << page.status().message();
+        EXPECT_EQ(page->is_truncated, expected.size() > limit);
+        expected.resize(std::min(expected.size(), limit));
+        ASSERT_EQ(page->namespace_names, expected);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace deed
