@@ -6,6 +6,7 @@
  *   - A try is applied in a shard only if it is decided, at most once, and to the value that it
  *     read (S40). The intent of a decided try is never dropped (S41).
  *   - A read returns a value that the name had during the read, counted from the decisions (S42).
+ *   - Each shard has applied an acknowledged try, so a read that ignores intents sees it (S47).
  *
  * Bounds: 2 tries, 2 shards, 1 change of a leader, 1 repetition of a try's requests, 1 read.
  *
@@ -78,6 +79,11 @@ inline prepare(target, try_id, sent_token, sent_value, succeeds) {
     fi
 }
 
+/* A leader of the home answers the caller, a retry, a wait or an abort. */
+inline acknowledge(try_id) {
+    assert(!was_decided[try_id] || applied[try_id] == 3)
+}
+
 /* The network delivers the requests of a try to shard 0 again, at any later time. */
 proctype repeat_requests(byte id; byte own_token; byte new_value) {
     byte unused;
@@ -122,12 +128,15 @@ active [2] proctype run_try() {
         fi;
         is_active[id] = 0
     }
+#ifdef MUTANT_ACKNOWLEDGED_AT_DECISION
+    acknowledge(id);
+#endif
     atomic { resolve(0, id, was_decided[id]) }
 #ifdef MUTANT_DECISION_REMOVED_EARLY
     has_decision[id] = 0;
 #endif
     atomic { resolve(1, id, was_decided[id]) }
-    has_decision[id] = 0;
+    atomic { has_decision[id] = 0; acknowledge(id) }
 #ifdef REACH_BOTH_TRIES_COMMIT
     assert(value[0] < 2)
 #endif

@@ -281,6 +281,9 @@ void CatalogOracle::CheckOutcome(const Outcome& outcome) {
           is_committed ? 1 : 3, id, GetOutcomeName(outcome.kind))) {
     return;
   }
+  if (is_committed) {
+    intents_.CheckAcknowledgement(receipt->operation_id());
+  }
   if (outcome.evidence) {
     reporter_.Check(outcome.evidence->segment_key == GetSegmentId(receipt->slot()).ToKey() &&
                         outcome.evidence->attempt_id == EncodeHex(receipt->slot().attempt_id()),

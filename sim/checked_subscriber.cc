@@ -98,7 +98,7 @@ Task<bool> CheckedSubscriber::ReadChanges(FeedSubscriber& subscriber,
     ApplyEntry(entry, subscriber);
   }
   CheckRevision(subscriber);
-  if (page->changes.empty() && timeout == std::chrono::milliseconds::zero()) {
+  if (page->changes.empty()) {
     CheckNothingIsMissing(subscriber, event.interval.start_ns);
   }
   co_return true;
@@ -142,18 +142,23 @@ void CheckedSubscriber::CheckRevision(const FeedSubscriber& subscriber) {
       subscriber.namespace_name, node_.address());
 }
 
-// S63. In a split namespace, an entry may wait for the resolution of another transaction.
+// S63. Only a transaction that some of its shards lack, and that is thus unacknowledged, may wait.
 void CheckedSubscriber::CheckNothingIsMissing(const FeedSubscriber& subscriber, int64_t start_ns) {
   const pb::RevisionToken revision = DecodeRevision(subscriber.revision);
-  if (revision.shards_size() > 1) {
-    return;
+  for (const pb::RevisionToken::Shard& shard : revision.shards()) {
+    const std::string shard_name = GetShardName(subscriber.namespace_name, shard.id());
+    const auto& states = context_.catalog.GetShard(shard_name).states;
+    auto next = std::ranges::upper_bound(states, shard.position().index(), {},
+                                         &NamespaceModel::State::last_index);
+    if (next != states.end() && revision.shards_size() > 1 &&
+        context_.catalog.intents().IsPartialShare(shard_name, next->last_index, start_ns)) {
+      next = std::ranges::upper_bound(states, next->last_index, {},
+                                      &NamespaceModel::State::last_index);
+    }
+    reporter_.Check(next == states.end() || next->start_ns > start_ns,
+                    "S63: the feed of {} on {} omits a change from before the call",
+                    FormatShardName(shard_name), node_.address());
   }
-  const auto& states = context_.catalog.GetShard(subscriber.namespace_name).states;
-  const auto next = std::ranges::upper_bound(states, revision.shards(0).position().index(), {},
-                                             &NamespaceModel::State::last_index);
-  reporter_.Check(next == states.end() || next->start_ns > start_ns,
-                  "S63: the feed of {} on {} omits a change from before the call",
-                  subscriber.namespace_name, node_.address());
 }
 
 bool CheckedSubscriber::MayHaveExpired(const FeedSubscriber& subscriber, const Status& error) {

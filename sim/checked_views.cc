@@ -233,15 +233,17 @@ Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
   const Duration age(context_.reporter.TakeTimestamp() - drop.creation_ns);
   const TimePoint end_time =
       context_.GetTime() - age + context_.settings.GetCommonOptions().collector.undo_period;
-  // Without the view of the drop, the state may lack a transaction that awaited its resolution.
-  if (context_.GetTime() + timeout < end_time || !context_.catalog.intents().HasTries()) {
-    co_await Restore({.namespace_name = drop.namespace_name,
-                      .to_namespace = {},
-                      .before = drop.operation_id,
-                      .prefix = drop.prefix,
-                      .timeout = timeout},
-                     drop.versions, end_time);
+  // Without the view of the drop, clocks order the transactions of a split namespace (S69).
+  if (context_.GetTime() + timeout >= end_time &&
+      context_.catalog.ListShards(drop.namespace_name).size() > 1) {
+    co_return;
   }
+  co_await Restore({.namespace_name = drop.namespace_name,
+                    .to_namespace = {},
+                    .before = drop.operation_id,
+                    .prefix = drop.prefix,
+                    .timeout = timeout},
+                   drop.versions, end_time);
 }
 
 Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,

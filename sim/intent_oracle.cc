@@ -70,6 +70,7 @@ std::vector<pb::Change> IntentOracle::ObserveDecision(uint64_t try_id,
     }
     const auto intent = ParseControlMessage<pb::Intent>(stored->second);
     const pb::Change change = ExecuteIntent(shard_name, intent);
+    try_ids_[intent.operation_id()] = try_id;
     Share& share = committed.shares[shard_name];
     std::ranges::transform(change.removed(), std::inserter(share.removed, share.removed.end()),
                            GetIdentity);
@@ -138,12 +139,33 @@ void IntentOracle::ObserveInternalRemoval(const std::string& shard_name,
                     ParseTryId(part_name));
   } else if (part_name.starts_with(kIntentPrefix) &&
              committed_tries_.contains(ParseTryId(part_name))) {
-    Share& share = committed_tries_.at(ParseTryId(part_name)).shares[shard_name];
+    CommittedTry& committed = committed_tries_.at(ParseTryId(part_name));
+    committed.last_resolution_ns = reporter_.TakeTimestamp();
+    Share& share = committed.shares[shard_name];
     share.is_resolved = true;
     reporter_.Check(share.removed.empty() && share.added.empty(),
                     "S41: {} drops the intent of the committed try {:x}",
                     FormatShardName(shard_name), ParseTryId(part_name));
   }
+}
+
+void IntentOracle::CheckAcknowledgement(const std::string& operation_id) {
+  if (const auto entry = try_ids_.find(operation_id); entry != try_ids_.end()) {
+    for (const auto& [shard_name, share] : committed_tries_.at(entry->second).shares) {
+      reporter_.Check(share.is_resolved, "S47: try {:x} is acknowledged before {} has applied it",
+                      entry->second, FormatShardName(shard_name));
+    }
+  }
+}
+
+bool IntentOracle::IsPartialShare(const std::string& shard_name, uint64_t index,
+                                  int64_t time_ns) const {
+  return std::ranges::any_of(std::views::values(committed_tries_), [&](const CommittedTry& entry) {
+    const auto share = entry.shares.find(shard_name);
+    return share != entry.shares.end() && share->second.resolution_index == index &&
+           (entry.last_resolution_ns > time_ns ||
+            !std::ranges::all_of(std::views::values(entry.shares), &Share::is_resolved));
+  });
 }
 
 std::optional<VersionMap> IntentOracle::FindCut(const std::string& namespace_name,

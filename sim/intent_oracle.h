@@ -29,7 +29,12 @@ class IntentOracle {
   std::optional<VersionMap> FindCut(const std::string& namespace_name,
                                     const pb::RevisionToken& revision, history::Interval interval);
 
-  bool HasTries() const { return !committed_tries_.empty(); }
+  // S47: checks an operation that is reported as committed.
+  void CheckAcknowledgement(const std::string& operation_id);
+
+  // Returns true if position `index` of the shard applies a try that another shard had not applied
+  // at `time_ns`.
+  bool IsPartialShare(const std::string& shard_name, uint64_t index, int64_t time_ns) const;
 
  private:
   struct Share {
@@ -42,6 +47,7 @@ class IntentOracle {
   };
   struct CommittedTry {
     int64_t decision_ns = 0;
+    int64_t last_resolution_ns = 0;
     std::map<std::string, Share> shares = {};  // By shard name.
   };
 
@@ -53,6 +59,7 @@ class IntentOracle {
   Reporter& reporter_;
   ModelMap& shards_;
   std::map<uint64_t, CommittedTry> committed_tries_;
+  std::map<std::string, uint64_t> try_ids_;  // By the operation id in the intents.
 };
 
 }  // namespace deed::sim

@@ -29,6 +29,7 @@ class LockTable {
     State state = State::kQueued;
     uint64_t token = 0;
     TimePoint inquiry_time = TimePoint::min();  // The delay of the next inquiry counts from it.
+    bool is_decided = false;                    // A reader has found the try's decision (S42).
   };
   using Predicate = absl::FunctionRef<bool(const Lock&)>;
 

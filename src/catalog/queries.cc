@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "catalog/listing.h"
 #include "catalog/version.h"
 #include "catalog/view_parts.h"
@@ -34,6 +35,18 @@ pb::Reply AnswerResolve(const NamespaceState& state, const pb::Request& request,
   return MakeErrorReply(MakeError(StatusCode::kExpired,
                                   "version {} of part {} is not current and is no longer retained",
                                   QuoteText(resolve.version()), QuoteText(resolve.name())));
+}
+
+bool HasPendingMove(const NamespaceState& state) {
+  for (auto entry = state.parts().lower_bound(kIntentPrefix);
+       entry != state.parts().end() && entry->second->name().starts_with(kIntentPrefix); ++entry) {
+    pb::Intent intent;
+    ParseControlPart(*entry->second, intent);
+    if (intent.has_map()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -83,6 +96,7 @@ pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
     *reply.mutable_history() =
         state.change_index().AnswerHistory(request.history(), state.lineage(), state.last_index());
     reply.mutable_history()->set_part_count(state.parts().size());
+    reply.mutable_history()->set_has_pending_move(HasPendingMove(state));
     return reply;
   }
   if (request.has_view_query()) {

@@ -147,8 +147,13 @@ std::optional<uint64_t> ReceiptTable::FindNewestDroppedTimeMs(uint64_t horizon_m
 }
 
 std::optional<uint64_t> ReceiptTable::FindNewestTimeMs() const {
-  constexpr uint64_t kMaxTimestampMs = (uint64_t{1} << 48) - 1;
-  const std::optional<uint64_t> time_ms = FindNewestDroppedTimeMs(kMaxTimestampMs);
+  std::optional<uint64_t> time_ms;
+  if (!recent_.empty()) {
+    time_ms = recent_.rbegin()->first.GetTimestampMs();
+  }
+  for (const ReceiptBlockPointer& block : blocks_.GetBlocks()) {
+    time_ms = std::max(time_ms.value_or(0), GetLastId(*block).GetTimestampMs());
+  }
   return runs_.entries().empty()
              ? time_ms
              : std::max(time_ms.value_or(0), runs_.entries().back()->max_time_ms());

@@ -47,7 +47,7 @@ bool ShardControl::Apply(const Change& change) {
       locks_.Erase(ParseTryId(part->name()));
       is_changed = true;
     } else if (part->name().starts_with(kDecisionPrefix)) {
-      decided_try_ids_.erase(ParseTryId(part->name()));
+      decisions_.erase(ParseTryId(part->name()));
     }
   }
   for (const PartPointer& part : change.added) {
@@ -63,7 +63,7 @@ void ShardControl::AddControlPart(const SerializedPart& part) {
   if (part.name() == kMapPartName) {
     ParseControlPart(part, map_);
   } else if (part.name().starts_with(kDecisionPrefix)) {
-    decided_try_ids_.insert(ParseTryId(part.name()));
+    ParseControlPart(part, decisions_[ParseTryId(part.name())]);
   } else if (part.name().starts_with(kIntentPrefix)) {
     Lock lock{.state = LockTable::State::kPrepared};
     ParseControlPart(part, lock.intent);
@@ -174,6 +174,26 @@ pb::Reply ShardControl::MakeWrongShardReply() const {
   pb::Reply reply = MakeReply(pb::Reply::WRONG_SHARD);
   *reply.mutable_shard()->mutable_map() = map_;
   return reply;
+}
+
+std::optional<uint64_t> ShardControl::FindDecidedTry(const pb::Receipt& receipt) const {
+  for (const auto& [try_id, decision] : decisions_) {
+    if (!decision.operation_id().empty() && decision.operation_id() == receipt.operation_id()) {
+      return try_id;
+    }
+  }
+  return std::nullopt;
+}
+
+void ShardControl::RecordDecisions(const pb::Request& request) {
+  if (request.has_list() && request.list().has_position()) {
+    return;  // Its try ids come from a caller's token, which proves nothing.
+  }
+  for (const uint64_t try_id : request.committed_try_ids()) {
+    if (Lock* lock = locks_.Find(try_id)) {
+      lock->is_decided = true;
+    }
+  }
 }
 
 void ShardControl::ListIntents(pb::Reply& reply) const {

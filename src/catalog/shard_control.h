@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 
@@ -42,12 +42,17 @@ class ShardControl {
                                          const NamespaceState& state) const;
   pb::Reply MakeWrongShardReply() const;
 
+  // S47. Returns the try that has committed the operation of `receipt`, while it has its decision.
+  std::optional<uint64_t> FindDecidedTry(const pb::Receipt& receipt) const;
+  // S42. Marks the intents whose decisions the sender of `request` has read.
+  void RecordDecisions(const pb::Request& request);
+
   // Returns the greatest version index that an intent has reserved.
   uint64_t reserved_index() const { return reserved_index_; }
   uint32_t number() const { return number_; }
   // The map as of the last split or join that this shard took part in. The root takes part in all.
   const pb::ShardMap& map() const { return map_; }
-  const std::set<uint64_t>& decided_try_ids() const { return decided_try_ids_; }
+  const std::map<uint64_t, pb::Decision>& decisions() const { return decisions_; }
   LockTable& locks() { return locks_; }
   const LockTable& locks() const { return locks_; }
 
@@ -60,7 +65,7 @@ class ShardControl {
   const uint32_t number_;
   pb::ShardMap map_;
   LockTable locks_;
-  std::set<uint64_t> decided_try_ids_;
+  std::map<uint64_t, pb::Decision> decisions_;  // By try id.
   uint64_t reserved_index_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/names.h"
@@ -25,6 +26,16 @@ Status ValidateRevision(const pb::RevisionToken& revision) {
                  std::ranges::all_of(revision.shards(), is_expected)
              ? Status()
              : MakeError(StatusCode::kInvalidArgument, "the revision has invalid shards");
+}
+
+Result<pb::Request::List> CheckPrefix(pb::Request::List list, const pb::RevisionToken& revision) {
+  if (!list.prefix().starts_with(revision.prefix())) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the revision is a state of only the names with prefix {}, so it cannot be "
+                     "listed with prefix {}",
+                     QuoteText(revision.prefix()), QuoteText(list.prefix()));
+  }
+  return list;
 }
 
 }  // namespace
@@ -58,7 +69,7 @@ Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options,
     DEED_ASSIGN_OR_RETURN(revision, DecodeRevision("revision", options.revision));
   }
   if (options.page_token.empty()) {
-    return list;
+    return CheckPrefix(std::move(list), revision);
   }
   pb::PageToken token;
   DEED_RETURN_IF_ERROR(Decode("page_token", options.page_token, token));
@@ -73,7 +84,7 @@ Result<pb::Request::List> TokenCodec::DecodeOptions(const ListOptions& options,
     return MakeError(StatusCode::kInvalidArgument,
                      "page_token is from a listing with another prefix, delimiter or revision");
   }
-  return list;
+  return CheckPrefix(std::move(list), revision);
 }
 
 std::string TokenCodec::Encode(const google::protobuf::MessageLite& token) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/names.h"
 #include "catalog/token_codec.h"
 #include "feed/event_merger.h"
 #include "format/shard_name.h"
@@ -48,8 +49,9 @@ class ChangeReader::Call {
       const bool is_overdue = runtime_.GetTime() >= deadline_;
       DEED_CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await LoadEvents(is_overdue));
       DEED_CO_ASSIGN_OR_RETURN(std::vector<ChangeEntry> entries, co_await TakeEntries());
-      if (!entries.empty() ||
-          (is_overdue && !has_loaded && !std::ranges::all_of(queues_, StartsWithMove))) {
+      const bool is_exhausted =
+          is_overdue && !has_loaded && !std::ranges::all_of(queues_, StartsWithMove);
+      if (!entries.empty() || (is_exhausted && !MayWithholdChanges())) {
         revision = revision_;
         co_return entries;
       }
@@ -57,8 +59,10 @@ class ChangeReader::Call {
         DEED_CO_RETURN_IF_ERROR(co_await EnterGeneration(queues_.front().front()->move_target()));
       } else if (CountBytes(queues_) > kMaxQueuedBytes) {
         co_return MakeFeedExpiredError(streams_.front()->id(), "is too far behind in some shards");
+      } else if (is_exhausted) {
+        DEED_CO_RETURN_IF_ERROR(co_await WaitForShares());
       } else if (!has_loaded) {
-        co_await WaitForStreams();
+        co_await WaitForStreams(deadline_);
       }
     }
   }
@@ -69,13 +73,38 @@ class ChangeReader::Call {
     *revision_.mutable_shards() = revision.shards();
     streams_.clear();
     queues_.assign(revision.shards_size(), {});
-    is_checked_.assign(revision.shards_size(), false);
+    ResetChecks();
     for (const pb::RevisionToken::Shard& shard : revision.shards()) {
       DEED_ASSIGN_OR_RETURN(Subscription stream,
                             reader_.streams_.Subscribe(GetShardId(shard.id()), shard.position()));
       streams_.push_back(std::move(stream));
     }
     return {};
+  }
+
+  void ResetChecks() {
+    is_checked_.assign(queues_.size(), false);
+    has_pending_move_ = false;
+  }
+
+  // S63: an acknowledged change may follow a transaction that some of its shards lack.
+  bool MayWithholdChanges() const {
+    return has_pending_move_ || std::ranges::any_of(queues_, [](const EventList& events) {
+             return events.size() > 1 || StartsWithMove(events);
+           });
+  }
+
+  Task<Status> WaitForShares() {
+    const TimePoint deadline = deadline_ + kReadMargin;
+    co_await WaitForStreams(
+        std::min(deadline, runtime_.GetTime() + reader_.tuning_.heartbeat_interval));
+    ResetChecks();
+    co_return runtime_.GetTime() < deadline
+        ? Status()
+        : MakeError(StatusCode::kUnavailable,
+                    "the next changes of namespace {} wait for a transaction that only some of "
+                    "its shards have applied",
+                    QuoteText(namespace_name_));
   }
 
   ShardId GetShardId(uint64_t number) const {
@@ -123,11 +152,10 @@ class ChangeReader::Call {
     co_return has_loaded || !history_indexes.empty();
   }
 
-  // S63: a heartbeat ends a long wait. Otherwise only the shard itself shows that it has no change.
+  // S63: otherwise only the shard itself shows that it has no change.
   bool IsStreamCurrent(size_t index) const {
     const Subscription& stream = streams_[index];
-    return stream->heartbeat_time() > start_time_ + reader_.tuning_.heartbeat_interval / 2 &&
-           deadline_ > start_time_ + reader_.tuning_.heartbeat_interval &&
+    return stream->confirmation_time() > start_time_ &&
            IsSamePosition(GetLoadedPosition(index), stream->buffer().end());
   }
 
@@ -141,6 +169,7 @@ class ChangeReader::Call {
                              co_await reader_.history_.ReadEvents(shard, after, history, deadline));
     queues_[index].insert(queues_[index].end(), events.begin(), events.end());
     is_checked_[index] = is_overdue && history.end_index() == history.position().index();
+    has_pending_move_ = has_pending_move_ || (is_overdue && history.has_pending_move());
     co_return Status();
   }
 
@@ -183,7 +212,7 @@ class ChangeReader::Call {
     co_return Subscribe(revision);
   }
 
-  Task<> WaitForStreams() {
+  Task<> WaitForStreams(TimePoint deadline) {
     const Future<bool> has_news;
     TaskScope waits(runtime_);
     for (size_t index = 0; index < streams_.size(); ++index) {
@@ -191,7 +220,7 @@ class ChangeReader::Call {
           SetFuture(streams_[index]->changed().WaitUntil([this, index] { return HasNews(index); }),
                     has_news));
     }
-    co_await has_news.Wait(deadline_);
+    co_await has_news.Wait(deadline);
   }
 
   ChangeReader& reader_;
@@ -202,7 +231,8 @@ class ChangeReader::Call {
   pb::RevisionToken revision_;  // Before the queued events.
   std::vector<Subscription> streams_;
   std::vector<EventList> queues_;
-  std::vector<bool> is_checked_;  // The queue has reached a position from after the deadline.
+  std::vector<bool> is_checked_;   // The queue has reached a position from after the deadline.
+  bool has_pending_move_ = false;  // At one of those positions.
 };
 
 Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, std::string after,
@@ -215,7 +245,7 @@ Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, s
   }
   const TokenCodec codec(pool_id_, namespace_name);
   DEED_CO_ASSIGN_OR_RETURN(pb::RevisionToken revision, codec.DecodeRevision("after", after));
-  if (revision.has_max_time_ms()) {
+  if (revision.has_max_time_ms() || !revision.prefix().empty()) {
     co_return MakeError(StatusCode::kInvalidArgument,
                         "after is the revision of a restore, which has no position in the feed");
   }

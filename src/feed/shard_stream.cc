@@ -19,6 +19,8 @@ constexpr int kSubscriberTimeoutFactor = 3;
 constexpr int kSourceTimeoutFactor = 6;
 constexpr Duration kPollMargin = 5s;
 constexpr Duration kHistoryTimeout = 20s;
+// An older confirmation is not sent, since it helps no call.
+constexpr Duration kMinConfirmationOffset = -std::chrono::hours(24);
 constexpr size_t kMinOffloadedPartCount = 2000;
 
 }  // namespace
@@ -101,6 +103,9 @@ Task<> ShardStream::FollowOwnLog(SessionPointer session, ShardLeaderPointer shar
       }
     } else if (tap->empty()) {
       AppendEvents({});
+      if (!shard->control().IsResharding()) {
+        RecordConfirmation(writer.slots().open_send_time());
+      }
       std::ignore = co_await tap->changed().Wait(now + tuning_.heartbeat_interval);
     } else if ((co_await writer.WaitUntilEffective(tap->GetFirstLogPosition(),
                                                    now + tuning_.heartbeat_interval))
@@ -151,16 +156,18 @@ Task<ShardStream::PollResult> ShardStream::PollSource() {
   follow.set_relay_address(AcceptsSubscribers() ? dependencies_.identity.peer_address : "");
   follow.set_zone(dependencies_.identity.zone);
   follow.set_refuses_redirect(relay_failure_count_ >= kMaxRelayFailureCount);
-  const TimePoint deadline = runtime_.GetTime() + tuning_.heartbeat_interval + kPollMargin;
+  const TimePoint send_time = runtime_.GetTime();
+  const TimePoint deadline = send_time + tuning_.heartbeat_interval + kPollMargin;
   Result<pb::Reply> reply = co_await (
       route && !is_to_relay ? dependencies_.directory.CallLeader(*route, request, deadline)
                             : dependencies_.peers.Call(relay_address_, request, deadline));
   co_return reply.ok() && reply->has_follow()
-      ? ApplyPoll(*reply->mutable_follow(), follow.wait_ms() > 0)
+      ? ApplyPoll(*reply->mutable_follow(), follow.wait_ms() > 0, send_time)
       : LeaveSource();
 }
 
-ShardStream::PollResult ShardStream::ApplyPoll(pb::FollowReply& reply, bool has_waited) {
+ShardStream::PollResult ShardStream::ApplyPoll(pb::FollowReply& reply, bool has_waited,
+                                               TimePoint send_time) {
   if (!reply.redirect_address().empty()) {
     runtime_.Count<"feed.redirects">();
     relay_address_ = reply.redirect_address();
@@ -187,6 +194,11 @@ ShardStream::PollResult ShardStream::ApplyPoll(pb::FollowReply& reply, bool has_
       events.push_back(std::make_shared<const pb::FeedEvent>(std::move(event)));
     }
     AppendEvents(std::move(events));
+    if (reply.has_confirmation_offset_us()) {
+      const int64_t max_offset_us = (runtime_.GetTime() - send_time) / 1us;
+      RecordConfirmation(send_time + 1us * std::clamp(reply.confirmation_offset_us(),
+                                                      kMinConfirmationOffset / 1us, max_offset_us));
+    }
   }
   return reply.coverage() == pb::FollowReply::MISSING ? PollResult::kGap : PollResult::kCurrent;
 }
@@ -201,7 +213,8 @@ ShardStream::PollResult ShardStream::LeaveSource() {
 
 Task<bool> ShardStream::CatchUp() {
   HistoryReader& reader = dependencies_.history;
-  const TimePoint deadline = runtime_.GetTime() + kHistoryTimeout;
+  const TimePoint start_time = runtime_.GetTime();
+  const TimePoint deadline = start_time + kHistoryTimeout;
   const Result<pb::HistoryReply> history =
       co_await reader.FindSegments(id_, buffer_.end(), deadline);
   if (!history.ok()) {
@@ -212,6 +225,9 @@ Task<bool> ShardStream::CatchUp() {
     Result<EventList> events = co_await reader.ReadEvents(id_, buffer_.end(), *history, deadline);
     if (events.ok()) {
       AppendEvents(*std::move(events));
+      if (!history->has_pending_move()) {
+        RecordConfirmation(start_time);
+      }
       co_return true;
     }
     if (IsTransient(events.code())) {
@@ -253,6 +269,10 @@ void ShardStream::AppendEvents(EventList events) {
   }
 }
 
+void ShardStream::RecordConfirmation(TimePoint time) {
+  confirmation_time_ = std::max(confirmation_time_, time);
+}
+
 void ShardStream::SetPath(std::vector<uint64_t> path) {
   if (path != path_) {
     path_ = std::move(path);
@@ -286,6 +306,12 @@ Task<pb::Reply> ShardStream::ServePoll(const pb::Request& request, TimePoint dea
   if (fields.coverage() == pb::FollowReply::COVERED) {
     for (const EventPointer& event : buffer_.GetEventsAfter(follow.after(), tuning_.batch_bytes)) {
       *fields.add_events() = *event;
+    }
+    const pb::ShardPosition& end =
+        fields.events().empty() ? follow.after() : fields.events().rbegin()->position();
+    if (IsSamePosition(end, buffer_.end()) && confirmation_time_ > now + kMinConfirmationOffset) {
+      fields.set_confirmation_offset_us(
+          std::chrono::floor<std::chrono::microseconds>(confirmation_time_ - now).count());
     }
   }
   runtime_.Count<"feed.events_sent">(fields.events_size());

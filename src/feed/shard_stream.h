@@ -51,8 +51,8 @@ class ShardStream {
 
   const ShardId& id() const { return id_; }
   const EventBuffer& buffer() const { return buffer_; }
-  // The last time at which the source had no further event. It proves nothing.
-  TimePoint heartbeat_time() const { return heartbeat_time_; }
+  // S63: the buffer has reached every change that was in effect at this time.
+  TimePoint confirmation_time() const { return confirmation_time_; }
   // Is notified when the buffer or the source changes.
   Condition& changed() { return changed_; }
 
@@ -64,12 +64,13 @@ class ShardStream {
   Task<> FollowOwnLog(SessionPointer session, ShardLeaderPointer shard);
   Task<> AppendChanges(std::vector<Change> changes, LogId log);
   Task<PollResult> PollSource();
-  PollResult ApplyPoll(pb::FollowReply& reply, bool has_waited);
+  PollResult ApplyPoll(pb::FollowReply& reply, bool has_waited, TimePoint send_time);
   PollResult LeaveSource();
   // Returns false unless the buffer has reached the position that the shard had during the call.
   Task<bool> CatchUp();
   Task<> LoadIfUnloaded();
   void AppendEvents(EventList events);
+  void RecordConfirmation(TimePoint time);
   void SetPath(std::vector<uint64_t> path);
 
   const Dependencies dependencies_;
@@ -82,7 +83,8 @@ class ShardStream {
   SubscriberTable subscribers_;
   size_t subscription_count_ = 0;
   TimePoint last_use_time_ = runtime_.GetTime();
-  TimePoint heartbeat_time_ = TimePoint::min();
+  TimePoint heartbeat_time_ = TimePoint::min();  // Of the source's last answer.
+  TimePoint confirmation_time_ = TimePoint::min();
   std::vector<uint64_t> path_;   // The processes from the leader to this one.
   std::string relay_address_;    // Of the source. Empty for the leader.
   bool is_attached_ = false;     // The source has accepted the last poll.

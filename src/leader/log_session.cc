@@ -224,6 +224,7 @@ void LogSession::CompleteSlot(const pb::Slot& slot) {
 Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& request,
                                   TimePoint deadline, PartPointer* shared_part) {
   shard->RecordUse(runtime_.GetTime());
+  shard->control().RecordDecisions(request);
   if (shard->is_partial() && !request.has_history()) {
     Status status = co_await part_loader_.LoadNames(shard, GetResolvedNames(request), deadline);
     if (status.ok() && request.resolve().has_version() && !shard->views().table().empty() &&

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "leader/log_session.h"
@@ -24,7 +25,10 @@ struct RequiredProof {
   bool IsNeeded() const { return session != nullptr; }
 
   // After an error, the reply must be discarded.
-  Task<Status> Wait() const { return session->writer().WaitUntilEffective(position, deadline); }
+  Task<Status> Wait() const {
+    return resolution ? WaitWithResolution(*resolution)
+                      : session->writer().WaitUntilEffective(position, deadline);
+  }
 
   // After a successful Wait, sets the attempt id that the reply lacks if its batch was still open.
   void AddAttemptId(pb::Reply& reply) const {
@@ -37,6 +41,22 @@ struct RequiredProof {
   uint64_t position = 0;
   TimePoint deadline;
   std::shared_ptr<const std::string> attempt_id;
+  // For a transaction across shards: is set once all of them have applied it (S47).
+  std::optional<Future<Status>> resolution = std::nullopt;
+
+ private:
+  Task<Status> WaitWithResolution(Future<Status> result) const {
+    DEED_CO_RETURN_IF_ERROR(co_await session->writer().WaitUntilEffective(position, deadline));
+    if (!co_await result.Wait(deadline)) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "timeout while the shards of the transaction apply it");
+    }
+    // The transaction is decided, so no error of a shard is its outcome.
+    co_return result.Get().ok()
+        ? Status()
+        : MakeError(StatusCode::kUnavailable, "a shard has not applied the transaction yet: {}",
+                    result.Get().message());
+  }
 };
 
 }  // namespace deed

@@ -112,7 +112,7 @@ class ShardLeader {
   uint64_t change_count() const { return change_count_; }  // In this term.
   // Returns true if a transaction across shards needs the shard to have a leader.
   bool HasTries() const {
-    return !control_.locks().locks().empty() || !control_.decided_try_ids().empty() ||
+    return !control_.locks().locks().empty() || !control_.decisions().empty() ||
            !active_try_ids_.empty();
   }
   std::optional<TimePoint> last_use_time() const { return last_use_time_; }

@@ -70,6 +70,8 @@ class SlotTracker {
   // Every record below it may be answered.
   uint64_t effective_position() const { return effective_position_; }
   RoundNumber proven_read_round() const { return proven_read_round_; }
+  // The head was open at this time or later.
+  TimePoint open_send_time() const { return open_send_time_; }
 
  private:
   struct Slot {

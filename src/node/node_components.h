@@ -76,7 +76,7 @@ struct NodeComponents {
 
   PendingOperations pending_operations = {};
   Router router{runtime, directory, peers, admission};
-  OutcomeFinder outcomes{pool, receipts};
+  OutcomeFinder outcomes{pool, receipts, intent_resolver};
   NamespaceReader reader{pool,  identity,  tuning.routing, own_log,
                          tails, directory, outcomes,       router};
   ShardedReader sharded_reader{runtime, tuning.sharding, shard_maps, reader};

@@ -204,7 +204,7 @@ Task<pb::Reply> Executor::Execute(SessionPointer session, const PeerRequest& req
                                                    : RepeatOutcome(execution, *std::move(reply));
     if (reply) {
       if (reply->code() == pb::Reply::OK || reply->code() == pb::Reply::BELOW_HORIZON) {
-        proof = RequiredProof::ForOutcome(preparation.session, *home, *reply, deadline);
+        proof = outcomes_.CreateProof(preparation.session, home, *reply, deadline);
         AddNewerMap(home->control().map(), request.message, *reply);
       }
       co_return *std::move(reply);

@@ -260,6 +260,11 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
     co_return AnswerQuery(loader->state(), request, /*min_removal_time_ms=*/0);
   }
   runtime_.Count<"shard.resolutions_in_memory">(resolved ? 1 : 0);
+  // S47: the reader of an intent waits for an outcome, which needs a leader's resolution.
+  if (resolved && identity_.mode != NodeMode::kReadOnly &&
+      request.resolve().name().starts_with(kIntentPrefix)) {
+    directory_.EstablishInBackground(id);
+  }
   const NamespaceState& state = resolved ? *resolved : loader->state();
   if (std::optional<pb::Reply> reply = InterceptRead(state, request)) {
     co_return *std::move(reply);

@@ -6,7 +6,7 @@
 #include "base/names.h"
 #include "catalog/horizon.h"
 #include "catalog/queries.h"
-#include "leader/required_proof.h"
+#include "catalog/shard_control.h"
 
 namespace deed {
 namespace {
@@ -25,18 +25,29 @@ std::optional<pb::Reply> FindAtLeader(const ShardLeader& shard, OutcomeSearch& s
 
 }  // namespace
 
+RequiredProof OutcomeFinder::CreateProof(const SessionPointer& session,
+                                         const ShardLeaderPointer& home, const pb::Reply& reply,
+                                         TimePoint deadline) {
+  RequiredProof proof = RequiredProof::ForOutcome(session, *home, reply, deadline);
+  if (const std::optional<uint64_t> try_id = home->control().FindDecidedTry(reply.receipt())) {
+    proof.resolution = resolver_.StartCompletion(session, home, *try_id);
+  }
+  return proof;
+}
+
 Task<pb::Reply> OutcomeFinder::QueryLeader(SessionPointer session, const pb::Request& request,
                                            TimePoint deadline) {
   const pb::Operation operation = CreateLookup(request);
   OutcomeSearch search(operation);
   while (const ShardLeaderPointer shard = session->Find(ShardId(request.namespace_name()))) {
+    shard->control().RecordDecisions(request);
     Status status;
     if (!session->CanAppend(shard->id())) {
       status = co_await session->WaitUntilIdle(deadline);  // The state may be inside a record.
     } else if (auto redirection = shard->control().InterceptRead(request, shard->state())) {
       co_return *std::move(redirection);
     } else if (std::optional<pb::Reply> reply = FindAtLeader(*shard, search)) {
-      const auto proof = RequiredProof::ForOutcome(session, *shard, *reply, deadline);
+      const RequiredProof proof = CreateProof(session, shard, *reply, deadline);
       status = co_await proof.Wait();
       proof.AddAttemptId(*reply);
       co_return status.ok() ? *std::move(reply) : MakeErrorReply(status);
@@ -57,6 +68,12 @@ Task<Result<pb::Reply>> OutcomeFinder::QueryLoader(ReplicaLoader& loader,
   OutcomeSearch search(operation);
   while (true) {
     if (std::optional<pb::Reply> reply = search.FindOutcome(loader.state())) {
+      const ShardControl control(request.namespace_name(), loader.state());
+      if (const std::optional<uint64_t> try_id = control.FindDecidedTry(reply->receipt())) {
+        reply->mutable_shard()->set_decided_try_id(*try_id);
+        *reply->mutable_shard()->mutable_decided_shards() =
+            control.decisions().at(*try_id).shards();
+      }
       co_return *std::move(reply);
     }
     DEED_CO_RETURN_IF_ERROR(co_await reader_.ReadPendingRuns(search, deadline));

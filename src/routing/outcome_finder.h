@@ -2,21 +2,27 @@
 
 #include <optional>
 
-#include "leader/log_session.h"
+#include "leader/required_proof.h"
 #include "replica/receipt_reader.h"
 #include "replica/replica_loader.h"
+#include "sharding/intent_resolver.h"
 
 namespace deed {
 
 // Runs an OutcomeSearch against the state of a leader or of a loader.
 class OutcomeFinder {
  public:
-  OutcomeFinder(PoolAccess& pool, ReceiptReader& reader) : pool_(pool), reader_(reader) {}
+  OutcomeFinder(PoolAccess& pool, ReceiptReader& reader, IntentResolver& resolver)
+      : pool_(pool), reader_(reader), resolver_(resolver) {}
+
+  // RequiredProof::ForOutcome, which also waits until all shards have applied the operation (S47).
+  RequiredProof CreateProof(const SessionPointer& session, const ShardLeaderPointer& home,
+                            const pb::Reply& reply, TimePoint deadline);
 
   // These answer a request with `find_operation_id`.
   Task<pb::Reply> QueryLeader(SessionPointer session, const pb::Request& request,
                               TimePoint deadline);
-  // Requires that `loader` has just been refreshed.
+  // Requires that `loader` has just been refreshed. The caller must check `decided_shards`.
   Task<Result<pb::Reply>> QueryLoader(ReplicaLoader& loader, const pb::Request& request,
                                       TimePoint deadline);
 
@@ -33,6 +39,7 @@ class OutcomeFinder {
  private:
   PoolAccess& pool_;
   ReceiptReader& reader_;
+  IntentResolver& resolver_;
   const TimePoint start_time_ = pool_.runtime.GetTime();
 };
 

@@ -120,7 +120,11 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
   // Each shard applies a drop at its own time, so the positions agree only on the dropped names.
   for (const std::vector<pb::View>& shard_views : history.views) {
     if (shard_views[0].has_drop() && CoversPrefix(shard_views[0], request.prefix)) {
-      co_return RestoreReport{.revision = codec.EncodeRevision(GetViewRevision(shard_views)),
+      pb::RevisionToken revision = GetViewRevision(shard_views);
+      if (shard_views.size() > 1 && !CoversPrefix(shard_views[0], "")) {
+        revision.set_prefix(request.prefix);
+      }
+      co_return RestoreReport{.revision = codec.EncodeRevision(revision),
                               .expiry_time_ms = GetExpiryTimeMs(shard_views)};
     }
   }

@@ -147,8 +147,32 @@ Task<Result<pb::Reply>> ShardedReader::FindOutcome(std::string namespace_name,
     request.set_generation(generation);
     return QueryShard(request, deadline);
   };
-  co_return co_await AskPossibleHomes(runtime_, maps_, namespace_name, operation_id, query,
-                                      deadline);
+  DEED_CO_ASSIGN_OR_RETURN(
+      pb::Reply reply,
+      co_await AskPossibleHomes(runtime_, maps_, namespace_name, operation_id, query, deadline));
+  for (const std::string& shard_name : reply.shard().decided_shards()) {  // S47
+    DEED_CO_RETURN_IF_ERROR(
+        co_await WaitForResolution(shard_name, reply.shard().decided_try_id(), deadline));
+  }
+  co_return reply;
+}
+
+Task<Status> ShardedReader::WaitForResolution(std::string shard_name, uint64_t try_id,
+                                              TimePoint deadline) {
+  const pb::Request request = CreateResolve(shard_name, GetTryPartName(kIntentPrefix, try_id));
+  pb::Request decided_request = request;
+  decided_request.add_committed_try_ids(try_id);
+  Backoff backoff(runtime_, 10ms, 200ms);
+  do {
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await reader_.Query(request, deadline));
+    if (reply.parts().empty()) {
+      co_return Status();
+    }
+    // This makes a leader resolve the intent without the home. Its answer may be from memory (S42).
+    DEED_CO_RETURN_IF_ERROR((co_await reader_.Query(decided_request, deadline)).status());
+  } while (co_await backoff.Wait(deadline));
+  co_return MakeError(StatusCode::kUnavailable, "{} has not applied the transaction yet",
+                      QuoteText(FormatShardName(shard_name)));
 }
 
 Task<Result<pb::Reply>> ShardedReader::QueryShard(pb::Request request, TimePoint deadline) {

@@ -67,6 +67,8 @@ class ShardedReader {
   Task<Result<pb::Reply>> QueryShard(pb::Request request, TimePoint deadline);
   Task<Result<PartPointer>> ResolveInOwner(std::string namespace_name, pb::Request request,
                                            TimePoint deadline);
+  // Returns once `shard_name` has no intent of the try.
+  Task<Status> WaitForResolution(std::string shard_name, uint64_t try_id, TimePoint deadline);
   Task<Result<bool>> HasDecision(const pb::Intent& intent, TimePoint deadline);
   Task<Result<PartPointer>> ReadResolvedPart(const pb::Request& request, Result<pb::Reply> reply,
                                              TimePoint deadline);

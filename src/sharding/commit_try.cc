@@ -167,10 +167,11 @@ Task<Status> CommitTry::SendPrepare(PeerRequest request, ShardShare& share, Time
   co_return Status();
 }
 
-Change CommitTry::Decide() {
+Change CommitTry::Decide(std::string operation_id) {
   DEED_CHECK(id_ != 0 && session_->Find(home_->id()) == home_);
   runtime_.Count<"shard.commits">();
   pb::Decision decision;
+  decision.set_operation_id(std::move(operation_id));
   for (const auto& [shard, share] : shares_) {
     DEED_CHECK(share.first_version.term() != 0);
     decision.add_shards(shard.namespace_name());

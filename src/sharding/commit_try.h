@@ -36,8 +36,9 @@ class CommitTry {
   Task<Status> PrepareShares(std::optional<Epoch> pin, const Cord& payload, TimePoint deadline);
 
   // Returns the change that commits the try. The caller must append it before it suspends. Requires
-  // that PrepareShares has succeeded, and that the session can append to the home.
-  Change Decide();
+  // that PrepareShares has succeeded, and that the session can append to the home. The outcome of
+  // `operation_id`, if there is one, waits for the resolutions (S47).
+  Change Decide(std::string operation_id = {});
 
   ShareMap& shares() { return shares_; }
   const ShardLeaderPointer& home() const { return home_; }

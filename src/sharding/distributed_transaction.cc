@@ -67,9 +67,10 @@ Task<> DistributedTransaction::PlanOperation(const pb::Operation& operation, Pla
 }
 
 Record DistributedTransaction::Decide() {
-  Change change = try_.Decide();
+  const bool is_committed = receipt_.refusal() == pb::Receipt::NONE;
+  Change change = try_.Decide(is_committed ? receipt_.operation_id() : "");
   if (const std::optional<uint64_t> index = try_.home()->FindNamespaceIndex();
-      index && receipt_.refusal() == pb::Receipt::NONE) {
+      index && is_committed) {
     receipt_.set_prior_index(*index);
   }
   *change.header.mutable_receipt() = std::move(receipt_);

@@ -19,6 +19,8 @@ Task<> RunAndErase(Task<Status> task, auto& keys, auto key) {
 
 Task<> IgnoreStatus(Task<Status> task) { std::ignore = co_await task; }
 
+Status MakeClosingError() { return MakeError(StatusCode::kUnavailable, "the leader is closing"); }
+
 }  // namespace
 
 Task<> IntentResolver::Finish(TimePoint deadline) {
@@ -27,11 +29,23 @@ Task<> IntentResolver::Finish(TimePoint deadline) {
   co_await tasks_.Join(0, deadline);
   is_finished_ = true;
   tasks_.CancelAll();
+  for (const auto& [key, resolution] : std::exchange(completions_, {})) {
+    resolution.Set(MakeClosingError());
+  }
 }
 
-void IntentResolver::StartCompletion(const SessionPointer& session, const ShardLeaderPointer& home,
-                                     uint64_t try_id) {
-  StartOnce(completion_keys_, {home.get(), try_id}, CompleteDecision(session, home, try_id));
+Future<Status> IntentResolver::StartCompletion(const SessionPointer& session,
+                                               const ShardLeaderPointer& home, uint64_t try_id) {
+  if (is_finished_) {
+    const Future<Status> resolution;
+    resolution.Set(MakeClosingError());
+    return resolution;
+  }
+  const auto [entry, is_new] = completions_.try_emplace({home.get(), try_id});
+  if (is_new) {
+    tasks_.Spawn(CompleteDecision(session, home, try_id, entry->second));
+  }
+  return entry->second;
 }
 
 void IntentResolver::StartAbort(const ShardId& shard, uint64_t try_id) {
@@ -59,11 +73,14 @@ void IntentResolver::ScanShards(TimePoint max_inquiry_time) {
     return;
   }
   for (const auto& [id, shard] : session->shards()) {
-    for (const uint64_t try_id : shard->control().decided_try_ids()) {
+    for (const auto& [try_id, decision] : shard->control().decisions()) {
       StartCompletion(session, shard, try_id);
     }
     for (const auto& [try_id, lock] : shard->control().locks().locks()) {
-      if (lock.inquiry_time <= max_inquiry_time) {
+      if (lock.is_decided) {  // S42: a read waits, and the home may have no leader.
+        StartOnce(resolution_keys_, {shard.get(), try_id},
+                  SendResolution(id, try_id, /*is_committed=*/true));
+      } else if (lock.inquiry_time <= max_inquiry_time) {
         StartOnce(inquiry_keys_, {shard.get(), try_id},
                   InquireAboutLock(shard, ShardId(lock.intent.home_shard()), try_id));
       }
@@ -71,17 +88,30 @@ void IntentResolver::ScanShards(TimePoint max_inquiry_time) {
   }
 }
 
-Task<Status> IntentResolver::CompleteDecision(SessionPointer session, ShardLeaderPointer home,
-                                              uint64_t try_id) {
-  const std::string name = GetTryPartName(kDecisionPrefix, try_id);
-  const PartPointer part = home->state().FindPart(name);
-  if (part == nullptr) {
+Task<> IntentResolver::CompleteDecision(SessionPointer session, ShardLeaderPointer home,
+                                        uint64_t try_id, Future<Status> resolution) {
+  resolution.Set(co_await ResolveIntents(*session, *home, try_id));
+  if (resolution.Get().ok() && (co_await WaitUntilAppendable(*session, home, kNoDeadline)).ok()) {
+    if (PartPointer part = home->state().FindPart(GetTryPartName(kDecisionPrefix, try_id))) {
+      Change change = home->CreateChange();
+      change.header.set_is_relocation(true);
+      change.removed.push_back(std::move(part));
+      session->Append({.changes = {std::move(change)}});
+    }
+  }
+  completions_.erase({home.get(), try_id});
+}
+
+Task<Status> IntentResolver::ResolveIntents(LogSession& session, const ShardLeader& home,
+                                            uint64_t try_id) {
+  const auto entry = home.control().decisions().find(try_id);
+  if (entry == home.control().decisions().end()) {
     co_return Status();
   }
-  pb::Decision decision;
-  ParseControlPart(*part, decision);
-  DEED_CO_RETURN_IF_ERROR(co_await session->writer().WaitUntilEffective(
-      home->GetUnprovenPosition(name), runtime_.GetTime() + kResolutionTimeout));
+  const pb::Decision decision = entry->second;
+  DEED_CO_RETURN_IF_ERROR(co_await session.writer().WaitUntilEffective(
+      home.GetUnprovenPosition(GetTryPartName(kDecisionPrefix, try_id)),
+      runtime_.GetTime() + kResolutionTimeout));
   Status error;  // A shard that fails does not delay the others.
   const auto resolve = [&](size_t index) -> Task<Status> {
     const Status status = co_await SendResolution(ShardId(decision.shards(static_cast<int>(index))),
@@ -91,13 +121,7 @@ Task<Status> IntentResolver::CompleteDecision(SessionPointer session, ShardLeade
   };
   const size_t count = decision.shards_size();
   std::ignore = co_await RunInParallel(runtime_, count, count, resolve);
-  DEED_CO_RETURN_IF_ERROR(error);
-  DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(*session, home, kNoDeadline));
-  Change change = home->CreateChange();
-  change.header.set_is_relocation(true);
-  change.removed.push_back(part);
-  session->Append({.changes = {std::move(change)}});
-  co_return Status();
+  co_return error;
 }
 
 Task<Status> IntentResolver::InquireAboutLock(ShardLeaderPointer shard, ShardId home,

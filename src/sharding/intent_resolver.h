@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <utility>
 
@@ -8,7 +9,7 @@
 
 namespace deed {
 
-// Ends the locks and the intents of tries, after their callers have been answered or have crashed
+// Ends the locks and the intents of tries, even if their callers have left or have crashed
 // (S41). A home sends its decisions, and a participant asks about the locks that have become old.
 class IntentResolver {
  public:
@@ -20,9 +21,10 @@ class IntentResolver {
   // Resolves what it can until `deadline`, and then stops for good.
   Task<> Finish(TimePoint deadline);
 
-  // Resolves the intents of a try whose decision is appended to `home`, and then removes it.
-  void StartCompletion(const SessionPointer& session, const ShardLeaderPointer& home,
-                       uint64_t try_id);
+  // Resolves the intents of a try whose decision is appended to `home`, and then removes it. The
+  // result is OK once all resolutions are proven. After an error, the next scan starts again.
+  Future<Status> StartCompletion(const SessionPointer& session, const ShardLeaderPointer& home,
+                                 uint64_t try_id);
   // Tells `shard` once that the try will never be decided.
   void StartAbort(const ShardId& shard, uint64_t try_id);
 
@@ -33,7 +35,9 @@ class IntentResolver {
   void ScanShards(TimePoint max_inquiry_time);
   // Does nothing while another Task runs for `key`. The next scan repeats one that fails.
   void StartOnce(std::set<TaskKey>& keys, TaskKey key, Task<Status> task);
-  Task<Status> CompleteDecision(SessionPointer session, ShardLeaderPointer home, uint64_t try_id);
+  Task<> CompleteDecision(SessionPointer session, ShardLeaderPointer home, uint64_t try_id,
+                          Future<Status> resolution);
+  Task<Status> ResolveIntents(LogSession& session, const ShardLeader& home, uint64_t try_id);
   Task<Status> InquireAboutLock(ShardLeaderPointer shard, ShardId home, uint64_t try_id);
   Task<Status> SendResolution(ShardId shard, uint64_t try_id, bool is_committed);
 
@@ -42,7 +46,8 @@ class IntentResolver {
   OwnLog& own_log_;
   ShardCaller& caller_;
   bool is_finished_ = false;
-  std::set<TaskKey> completion_keys_;
+  std::map<TaskKey, Future<Status>> completions_;
+  std::set<TaskKey> resolution_keys_;
   std::set<TaskKey> inquiry_keys_;
   TaskScope tasks_{runtime_};
   TaskScope timer_{runtime_};

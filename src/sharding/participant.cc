@@ -274,7 +274,7 @@ class Participant {
     if (shard_->active_try_ids().contains(step_.try_id())) {
       co_return reply;
     }
-    reply.mutable_shard()->set_try_state(control_.decided_try_ids().contains(step_.try_id())
+    reply.mutable_shard()->set_try_state(control_.decisions().contains(step_.try_id())
                                              ? pb::ShardReply::COMMITTED
                                              : pb::ShardReply::ABORTED);
     DEED_CO_RETURN_IF_ERROR(co_await ProveState());

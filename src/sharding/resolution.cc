@@ -11,6 +11,7 @@
 #include "catalog/shard_map.h"
 #include "catalog/work_budget.h"
 #include "format/shard_name.h"
+#include "runtime/hash.h"
 
 namespace deed {
 namespace {
@@ -152,6 +153,17 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   }
 }
 
+// Names the position that resolves `try_id` in memory. It depends on the position of `state`, since
+// a removal may advance that without passing the versions that the try has reserved.
+uint64_t ComputeResolvedLogId(const NamespaceState& state, uint64_t try_id) {
+  const pb::ShardPosition position = state.lineage().GetPosition(state.last_index());
+  std::string input;
+  for (const uint64_t field : {try_id, position.index(), position.log_id()}) {
+    AppendBigEndian(field, sizeof(field), input);
+  }
+  return ParseBigEndian(ViewBytes(ComputeSha256(input)).substr(0, sizeof(uint64_t)));
+}
+
 }  // namespace
 
 bool IsSmallResolution(const ResolutionInput& input) {
@@ -206,7 +218,7 @@ Result<std::optional<NamespaceState>> ResolveInMemory(const std::string& shard_n
     input.header.set_namespace_name(shard_name);
     ParseControlPart(*intent_part, input.intent);
     pb::Slot slot;
-    slot.set_log_id(try_id);
+    slot.set_log_id(ComputeResolvedLogId(copy, try_id));
     for (const Change& change : PlanResolution(input)) {
       DEED_RETURN_IF_ERROR(copy.Apply(change, slot));
     }

@@ -176,6 +176,32 @@ TEST_F(ShardTest, RetriesWaitsAndAbortsFindTheReceiptsOfAllGenerations) {
   }
 }
 
+TEST_F(ShardTest, IdWithTheGreatestTimestampIsNotExecutedAgainUnderLoad) {
+  const OperationId id = OperationId::Create((uint64_t{1} << 48) - 1, {});
+  const auto remove = [&] { return Commit(*nodes[2], {{Remove{"t", names[0]}}, id}); };
+  ASSERT_THAT(remove(), IsCommitted());
+  const Outcome later = Publish(*nodes[2], "t", names[0]);
+  const BackgroundLoad load(*nodes[1], "t");
+  cluster.scheduler().RunFor(8s);
+  EXPECT_THAT(remove(), IsCommitted());
+  EXPECT_EQ(ResolveVersion(*nodes[3], names[0]), later.parts[0].version);
+}
+
+TEST_F(ShardTest, RevisionOfTheUndoOfAPrefixServesOnlyThatPrefix) {
+  SplitUnderLoad();
+  sim::SimNode& node = *nodes[2];
+  const Outcome drop = Commit(node, {{Drop{"t", "p"}}});
+  const Result<RestoreReport> point = node.Run(node.core().FindRestorePoint(
+      {.namespace_name = "t", .to_namespace = {}, .before = drop.operation_id, .prefix = "p"}));
+  ASSERT_TRUE(point.ok()) << point.status().message();
+  EXPECT_EQ(
+      ReadPages(node, ListPage(node, {.prefix = "p", .limit = 3, .revision = point->revision})),
+      names);
+  EXPECT_EQ(ListPage(node, {.revision = point->revision}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(node.Run(node.core().ReadChanges({"t", point->revision, 0ms})).code(),
+            StatusCode::kInvalidArgument);
+}
+
 TEST_F(ShardTest, AnAbortRefusesTheOperationWhateverItsName) {
   SplitUnderLoad();
   const OperationId id = nodes[2]->core().CreateOperationId();
@@ -250,12 +276,19 @@ TEST_F(ShardTest, AReaderSeesACommittedMergeThatNoLeaderHasResolved) {
     cluster.CrashNode(*node);
   }
   sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
-  const Outcome merge = ExpectOutcome(reader.Run(reader.core().WaitForOperation({"t", id})));
-  ASSERT_THAT(merge, IsCommitted());
-  EXPECT_EQ(ResolveVersion(reader, "p_merged"), merge.parts[0].version);
+  // S47: the merge has taken effect, and is not acknowledged before the shards have applied it.
+  EXPECT_EQ(ExpectOutcome(reader.Run(reader.core().WaitForOperation({"t", id}))).kind,
+            OutcomeKind::kUnresolved);
+  const std::string version = ResolveVersion(reader, "p_merged");
   EXPECT_THAT(ReadPages(reader, ListPage(reader, {.prefix = "p"})), ElementsAre("p_merged"));
   EXPECT_EQ(ReadPages(reader, ListPage(reader, {.limit = 3})), ListNames(reader, "t"));
   EXPECT_GT(GetCounter("shard.resolutions_in_memory"), 0);
+  sim::SimNode& server = cluster.StartNode("server");
+  for (sim::SimNode* node : {&server, &reader}) {
+    const Outcome merge = ExpectOutcome(node->Run(node->core().WaitForOperation({"t", id})));
+    ASSERT_THAT(merge, IsCommitted());
+    EXPECT_EQ(merge.parts[0].version, version);
+  }
 }
 
 TEST_F(ShardTest, AListingPrefixDoesNotShowInternalParts) {
