@@ -43,6 +43,20 @@ Result<std::optional<GatewayCredentials>> ReadCredentials(const std::string& pat
   return std::optional(GatewayCredentials{access_key_id, secret});
 }
 
+// Returns the error message, or an empty string.
+std::string CheckDomains(const std::string& domains) {
+  const auto is_allowed = [](char c) {
+    return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_';
+  };
+  for (const absl::string_view domain : absl::StrSplit(domains, ',')) {
+    if (domain.empty() || domain.front() == '.' || !std::ranges::all_of(domain, is_allowed)) {
+      return fmt::format("{} must be a DNS name without a scheme or port, such as s3.example.com",
+                         QuoteText(ToStdView(domain)));
+    }
+  }
+  return "";
+}
+
 // Returns an empty string for a source of temporary credentials.
 std::string GetLongTermSecret(const CredentialSource& source) {
   if (const auto* files = std::get_if<ProfileSource>(&source)) {
@@ -69,8 +83,11 @@ void GatewayArguments::AddOptions(CLI::App& command) {
                   fmt::format("File with the gateway's ID:SECRET; default: {} and {}",
                               kGatewayAccessKeyVariable, kGatewaySecretVariable))
       ->type_name("FILE");
-  command.add_option("--s3-domain", domain, "A Host of BUCKET.DOMAIN selects that bucket")
-      ->type_name("DOMAIN")
+  command
+      .add_option("--s3-domain", domain,
+                  "The gateway's DNS names; a Host of BUCKET.DOMAIN selects that bucket")
+      ->type_name("DOMAIN[,DOMAIN...]")
+      ->check(CLI::Validator(CheckDomains, ""))
       ->capture_default_str();
   AddSecondsOption(command, "--s3-upload-expiry", upload_expiry,
                    "Idle time after which a multipart upload is aborted; 0 for never");

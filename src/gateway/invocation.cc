@@ -5,11 +5,21 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "net/url.h"
 
 namespace deed {
 namespace {
+
+// Substrings of User-Agent.
+// The transfer client of the AWS Common Runtime states attempt=1 in every try.
+constexpr std::string_view kCrtAgent = "CRTS3NativeClient";
+constexpr auto kAgentsWithTryNumbers = std::to_array<std::string_view>(
+    {"aws-cli/", "Botocore/", "ClickHouse", "aws-sdk-cpp", "aws-sdk-go-v2", "aws-sdk-java",
+     "aws-sdk-js", "aws-sdk-rust"});
+constexpr auto kAgentsWithCollidingIds =
+    std::to_array<std::string_view>({"aws-sdk-cpp", "aws-sdk-rust"});
 
 // The header has a form such as "ttl=20270106T070000Z; attempt=2; max=3".
 std::optional<uint32_t> ParseTryNumber(std::string_view header) {
@@ -33,10 +43,18 @@ std::optional<Invocation> Invocation::Find(const S3Request& request) {
   // The query tells the requests of a multipart upload apart.
   const std::string_view query =
       std::string_view(head.target).substr(std::min(head.target.find('?'), head.target.size()));
+  const std::string_view agent = FindHeader(head.headers, "User-Agent").value_or("");
+  const auto has_agent = [&](std::string_view name) { return agent.contains(name); };
   return Invocation{
       .key = fmt::format("{} {} {} {}", head.method, PercentEncode(request.key), query, id),
       .signing_time_ms = *request.signing_time_ms,
-      .try_number = FindHeader(head.headers, "amz-sdk-request").and_then(ParseTryNumber)};
+      .try_number = has_agent(kCrtAgent)
+                        ? std::nullopt
+                        : FindHeader(head.headers, "amz-sdk-request").and_then(ParseTryNumber),
+      .has_verified_try_number = std::ranges::any_of(kAgentsWithTryNumbers, has_agent),
+      // Each call that creates an upload gets its own upload id, which is then part of the key.
+      .may_collide =
+          std::ranges::any_of(kAgentsWithCollidingIds, has_agent) && !query.contains("uploadId=")};
 }
 
 // The times are the client's, so that a try that was delayed on its way or in a paused node is
@@ -47,7 +65,10 @@ OperationId Invocation::DeriveOperationId(uint32_t generation) const {
 }
 
 uint64_t Invocation::GetMinTryTimeMs() const {
-  return start_time_ms.value_or(signing_time_ms - (MayBeRetry() ? kRetryWindowMs : 0));
+  // Any time before the id's own makes the leader search all receipts.
+  const uint64_t first_try_window_ms = MayBeRetry() || may_collide ? 1 : 0;
+  return start_time_ms.value_or(signing_time_ms -
+                                (try_number == 1 ? first_try_window_ms : kRetryWindowMs));
 }
 
 bool Invocation::HasOperationId(const OperationId& id) const {

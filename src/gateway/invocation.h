@@ -28,7 +28,7 @@ struct Invocation {
   // signing time.
   static std::optional<Invocation> Find(const S3Request& request);
 
-  bool MayBeRetry() const { return try_number != 1; }
+  bool MayBeRetry() const { return try_number != 1 || !has_verified_try_number; }
 
   // Returns an id that is the same operation in every try.
   OperationId DeriveOperationId(uint32_t generation) const;
@@ -43,6 +43,11 @@ struct Invocation {
   uint64_t signing_time_ms = 0;
   std::optional<uint32_t> try_number;          // Starts at 1. Unset if the SDK does not state it.
   std::optional<uint64_t> start_time_ms = {};  // From RetryTable::RecordTry.
+  // False if the client may state `try_number` 1 in a retry too.
+  bool has_verified_try_number = true;
+  // True if calls of other processes may have the same `key`, because the SDK draws its ids from a
+  // generator that fork() copies. A receipt then does not prove that this call was executed.
+  bool may_collide = false;
 };
 
 // When the calls that have needed a retry began. A request does not state that, and a client may

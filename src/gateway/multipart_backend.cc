@@ -13,9 +13,8 @@
 namespace deed {
 namespace {
 
-// The tries of one invocation get the same id.
-std::string CreateUploadId(const S3Request& request) {
-  const std::optional<Invocation> invocation = Invocation::Find(request);
+// The tries of one `invocation` get the same id.
+std::string CreateUploadId(const S3Request& request, const std::optional<Invocation>& invocation) {
   return EncodeHex(
       ViewBytes(invocation ? CopyBytes<kUploadIdBytes>(ViewBytes(ComputeSha256(invocation->key)))
                            : request.exchange.GetLoop().GenerateBytes<kUploadIdBytes>()));
@@ -71,19 +70,47 @@ std::vector<std::string> DescribeCompletion(const S3Request& request, const Uplo
   return fields;
 }
 
+// Returns the marker that all uploads of equal parts and metadata to the key have in common, unless
+// the upload has ended or the request has an invocation id.
+Task<Result<std::optional<WriteMarker>>> CreateContentMarker(
+    const PoolClient& client, const S3Request& request, const UploadNames& names,
+    const std::vector<S3PartReference>& references) {
+  SharedPart record;
+  if (!client.HasUniqueInvocationId()) {
+    DEED_CO_ASSIGN_OR_RETURN(record,
+                             co_await client.FindPart(names.namespace_name, names.record_name));
+  }
+  if (!record) {
+    co_return std::optional<WriteMarker>();
+  }
+  std::vector<std::string> fields = {"multipart", request.key, std::to_string(references.size())};
+  for (const S3PartReference& reference : references) {
+    fields.push_back(reference.etag);
+  }
+  for (const auto& [name, value] : record->attributes) {
+    fields.insert(fields.end(), {name, value});
+  }
+  co_return std::optional(WriteMarker(client, request.bucket, fields));
+}
+
 }  // namespace
 
 Task<Result<std::string>> PoolBackend::CreateUpload(const S3Request& request,
                                                     HttpHeaders metadata) {
-  const std::string upload_id = CreateUploadId(request);
+  // Calls whose invocation ids collide must not share an upload.
+  const bool has_unique_id = GetClient(request).HasUniqueInvocationId();
+  const PoolClient client =
+      has_unique_id ? GetClient(request) : GetClient(request).WithoutInvocation();
+  const std::string upload_id =
+      CreateUploadId(request, has_unique_id ? Invocation::Find(request) : std::nullopt);
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
                            UploadNames::Create(request.bucket, request.key, upload_id));
-  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, GetClient(request).CreateEmptyUpload());
+  DEED_CO_ASSIGN_OR_RETURN(Upload no_files, client.CreateEmptyUpload());
   const Put record{.namespace_name = names.namespace_name,
                    .name = names.record_name,
                    .upload = std::move(no_files),
                    .attributes = EncodeMetadata(metadata)};
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await GetClient(request).Commit({record}));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit({record}));
   DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
   co_return upload_id;
 }
@@ -140,6 +167,10 @@ Task<Result<std::unique_ptr<S3BodyStream>>> PoolBackend::OpenPart(const S3Reques
     co_return MakeError(StatusCode::kUnavailable, "part {} changed during the request",
                         part.number);
   }
+  if (content->files.size() != 1) {  // A native writer may use the upload namespace.
+    co_return MakeS3Error(S3ErrorCode::kInvalidPart, "part {} has {} files instead of one",
+                          part.number, content->files.size());
+  }
   const ByteInterval interval{0, content->info.size};
   co_return std::unique_ptr<S3BodyStream>(
       new ObjectStream(service_, request.exchange.GetMemoryAccount(), std::move(content), interval,
@@ -191,14 +222,28 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
   mutations.emplace_back(Drop{names.namespace_name, names.part_prefix, /*is_permanent=*/true});
   const WriteMarker marker(client, request.bucket, DescribeCompletion(request, names, references));
   DEED_CO_RETURN_IF_ERROR(marker.AppendTo(mutations));
+  DEED_CO_ASSIGN_OR_RETURN(const auto content_marker,
+                           co_await CreateContentMarker(client, request, names, references));
+  if (content_marker) {
+    DEED_CO_RETURN_IF_ERROR(content_marker->AppendTo(mutations));
+  }
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit(std::move(mutations)));
   if (outcome.mutation_index == 0) {
-    // An upload is completed once, so its id proves that the marker is of this completion.
+    // An upload is completed once, so its id proves that the marker is of this completion. But a
+    // native transaction, such as a snapshot, may have bound the marker again.
     DEED_CO_ASSIGN_OR_RETURN(const auto earlier_outcome, co_await marker.FindOutcome());
-    co_return earlier_outcome ? DescribeWrite(request, *earlier_outcome) : MakeNoSuchUploadError();
+    co_return earlier_outcome&& FindBoundObject(request, *earlier_outcome) != nullptr
+        ? DescribeWrite(request, *earlier_outcome)
+        : MakeNoSuchUploadError();
   }
   if (outcome.mutation_index == concatenate_index && outcome.reason != Reason::kAlreadyExists) {
     co_return MakeS3Error(S3ErrorCode::kInvalidPart, outcome.message);
+  }
+  if (outcome.kind == OutcomeKind::kRefused && content_marker) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool may_be_retry, co_await content_marker->IsRecent());
+    if (may_be_retry) {
+      co_return MakeIdenticalWriteError();
+    }
   }
   co_return DescribeWrite(request, outcome);
 }

@@ -50,6 +50,15 @@ void PoolBackend::RecordResult(const HttpRequestHead& head, const Status& status
 
 Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
   HttpExchange& exchange = request.exchange;
+  // In path style, the key of a virtual-host request would select another bucket.
+  if (request.has_unknown_domain) {
+    co_return MakeS3Error(
+        S3ErrorCode::kInvalidRequest,
+        "Host {} is not under --s3-domain {}, so the request may be in path style "
+        "or in virtual-host style; add the gateway's DNS name to that option",
+        QuoteText(FindHeader(exchange.GetRequest().headers, "Host").value_or("")),
+        QuoteText(options_.protocol.domain));
+  }
   const std::string& method = exchange.GetRequest().method;
   FlowKey flow{request.bucket, RequestKind::kTransaction};
   if (method == "PUT") {
@@ -57,8 +66,8 @@ Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
   } else if (method == "GET" || method == "HEAD") {
     flow.kind = RequestKind::kRead;
   }
-  return service_.AdmitRequest(std::move(flow), service_.GetDeadline(options_.timeout),
-                               [&exchange] { return exchange.HasClientLeft(); });
+  co_return co_await service_.AdmitRequest(std::move(flow), service_.GetDeadline(options_.timeout),
+                                           [&exchange] { return exchange.HasClientLeft(); });
 }
 
 Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request& request) {
@@ -81,14 +90,9 @@ Task<Result<S3BucketInfo>> PoolBackend::GetBucket(const S3Request& request) {
 
 // Any operation makes ListBuckets show the namespace.
 Task<Status> PoolBackend::CreateBucket(const S3Request& request) {
-  if (request.has_unknown_domain) {
-    // A 200 could acknowledge the PutObject of an empty object. This error fails that call, and
-    // clients that create a bucket before they write to it accept it.
-    co_return MakeS3Error(S3ErrorCode::kBucketAlreadyOwnedByYou,
-                          "every bucket exists; set --s3-domain to the gateway's host name");
-  }
-  // It changes no part, so its outcome does not matter.
-  co_return (co_await GetClient(request).Commit({Require{request.bucket, "any"}})).status();
+  // It changes no part, so its outcome does not matter, and a retry may execute it again.
+  const PoolClient client = GetClient(request).WithoutInvocation();
+  co_return (co_await client.Commit({Require{request.bucket, "any"}})).status();
 }
 
 Task<Status> PoolBackend::DeleteBucket(const S3Request& request) {
@@ -232,11 +236,22 @@ void PoolBackend::AppendMatchCondition(const S3Request& request, const S3WriteCo
   }
 }
 
+const BoundName* PoolBackend::FindBoundObject(const S3Request& request, const Outcome& outcome) {
+  const auto bound = std::ranges::find_if(outcome.parts, [&](const BoundName& part) {
+    return part.namespace_name == request.bucket && part.name == request.key;
+  });
+  return bound == outcome.parts.end() ? nullptr : &*bound;
+}
+
 Result<S3ObjectInfo> PoolBackend::DescribeWrite(const S3Request& request,
                                                 const Outcome& outcome) const {
   DEED_RETURN_IF_ERROR(CheckCommitted(outcome));
-  const BoundName& bound = outcome.parts.at(0);
-  return S3ObjectInfo{.etag = GetCodec(bound.namespace_name).FormatEtag(bound.version),
+  const BoundName* bound = FindBoundObject(request, outcome);
+  if (bound == nullptr) {
+    return MakeError(StatusCode::kUnavailable, "operation {} has committed, but not bound key {}",
+                     outcome.operation_id.ToString(), QuoteText(request.key));
+  }
+  return S3ObjectInfo{.etag = GetCodec(request.bucket).FormatEtag(bound->version),
                       .modified_time_ms = request.exchange.GetLoop().GetWallTimeMs()};
 }
 

@@ -72,6 +72,9 @@ class PoolBackend final : public S3Backend {
   void AppendMatchCondition(const S3Request& request, const S3WriteCondition& condition,
                             std::vector<Mutation>& mutations) const;
 
+  // Returns null unless `outcome` has bound the request's key.
+  static const BoundName* FindBoundObject(const S3Request& request, const Outcome& outcome);
+
   // Returns the object that `outcome` bound, or the S3 error of its refusal.
   Result<S3ObjectInfo> DescribeWrite(const S3Request& request, const Outcome& outcome) const;
 

@@ -11,29 +11,6 @@
 namespace deed {
 namespace {
 
-// Returns true for the refusals that say nothing about the request itself.
-bool IsRetryableRefusal(const Outcome& outcome) {
-  return outcome.reason == Reason::kUploadLost || outcome.reason == Reason::kAborted;
-}
-
-Status MakeRetryError() {
-  return MakeError(StatusCode::kUnavailable, "the operation was aborted or its upload was lost");
-}
-
-Result<Outcome> RequireFinalOutcome(Result<Outcome> outcome) {
-  if (outcome.code() == StatusCode::kOperationIdReused) {
-    return MakeS3Error(S3ErrorCode::kInvalidRequest,
-                       "amz-sdk-invocation-id was already used for another request on this key");
-  }
-  if (outcome.ok() && outcome->kind == OutcomeKind::kUnresolved) {
-    return MakeError(
-        outcome->reason == Reason::kOverloaded ? StatusCode::kOverloaded : StatusCode::kUnavailable,
-        "operation {} is unresolved ({}) and may have taken effect: {}",
-        outcome->operation_id.ToString(), GetReasonName(outcome->reason), outcome->message);
-  }
-  return outcome;
-}
-
 // Returns the name that a mutation of the gateway binds, without a version.
 std::optional<BoundName> FindTarget(const Mutation& mutation) {
   if (const auto* put = std::get_if<Put>(&mutation)) {
@@ -50,6 +27,29 @@ std::optional<BoundName> FindTarget(const Mutation& mutation) {
 
 }  // namespace
 
+// Returns true for the refusals that say nothing about the request itself.
+bool PoolClient::IsRetryableRefusal(const Outcome& outcome) {
+  return outcome.reason == Reason::kUploadLost || outcome.reason == Reason::kAborted;
+}
+
+Status PoolClient::MakeRetryError() {
+  return MakeError(StatusCode::kUnavailable, "the operation was aborted or its upload was lost");
+}
+
+Result<Outcome> PoolClient::RequireFinalOutcome(Result<Outcome> outcome) {
+  if (outcome.code() == StatusCode::kOperationIdReused) {
+    return MakeS3Error(S3ErrorCode::kInvalidRequest,
+                       "amz-sdk-invocation-id was already used for another request on this key");
+  }
+  if (outcome.ok() && outcome->kind == OutcomeKind::kUnresolved) {
+    return MakeError(
+        outcome->reason == Reason::kOverloaded ? StatusCode::kOverloaded : StatusCode::kUnavailable,
+        "operation {} is unresolved ({}) and may have taken effect: {}",
+        outcome->operation_id.ToString(), GetReasonName(outcome->reason), outcome->message);
+  }
+  return outcome;
+}
+
 PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
                        std::optional<Invocation> invocation, RetryTable& retries,
                        std::chrono::milliseconds timeout)
@@ -58,9 +58,15 @@ PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> acco
       timeout_(timeout),
       retries_(&retries),
       invocation_(std::move(invocation)) {
-  if (invocation_ && invocation_->MayBeRetry()) {
+  if (invocation_ && invocation_->try_number != 1) {
     invocation_->start_time_ms = retries.RecordTry(*invocation_);
   }
+}
+
+PoolClient PoolClient::WithoutInvocation() const {
+  PoolClient client = *this;
+  client.invocation_.reset();
+  return client;
 }
 
 Task<Result<SharedPart>> PoolClient::Resolve(std::string namespace_name, std::string name) const {
@@ -118,14 +124,21 @@ Task<Result<std::vector<std::string>>> PoolClient::ListBuckets(
 
 Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const {
   if (!invocation_) {
-    DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await Submit({.mutations = std::move(mutations)}));
-    co_return IsRetryableRefusal(outcome) ? Result<Outcome>(MakeRetryError()) : std::move(outcome);
+    co_return co_await CommitWithoutId(std::move(mutations));
   }
-  Result<Outcome> outcome = co_await CommitOnce(*invocation_, mutations);
+  Task<Result<Outcome>> commit = invocation_->may_collide
+                                     ? CommitWithCollidingId(*invocation_, mutations)
+                                     : CommitOnce(*invocation_, mutations);
+  Result<Outcome> outcome = co_await commit;
   if (IsTransient(outcome.code())) {
     retries_->RecordTry(*invocation_);
   }
   co_return outcome;
+}
+
+Task<Result<Outcome>> PoolClient::CommitWithoutId(std::vector<Mutation> mutations) const {
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await Submit({.mutations = std::move(mutations)}));
+  co_return IsRetryableRefusal(outcome) ? Result<Outcome>(MakeRetryError()) : std::move(outcome);
 }
 
 // All tries walk the generations in the same order and leave one only after its refusal, so at

@@ -25,7 +25,10 @@ class PoolClient {
              std::chrono::milliseconds timeout);
 
   Runtime& GetRuntime() const { return service_.runtime(); }
-  bool HasInvocationId() const { return invocation_.has_value(); }
+  // Returns true if the request has an invocation id that no other call has.
+  bool HasUniqueInvocationId() const { return invocation_ && !invocation_->may_collide; }
+  // Returns a client for which each Commit is a new operation.
+  PoolClient WithoutInvocation() const;
 
   Result<Upload> CreateEmptyUpload() const { return service_.CreatePartWriter(account_).Finish(); }
   // Waits for the transfers of `upload`.
@@ -40,7 +43,8 @@ class PoolClient {
       std::string (*get_namespace)(const std::string& bucket)) const;
 
   // Returns an outcome that is kCommitted or kRefused; anything unproven is a transient error.
-  // Every try of an invocation must pass equal mutations, and then they execute once.
+  // Every try of an invocation must pass equal mutations, and then they execute once. If its id may
+  // collide, they must be one Put, one Clone or only Removes, all without a condition.
   Task<Result<Outcome>> Commit(std::vector<Mutation> mutations) const;
 
   // Refuses the operation unless it has an outcome, and returns its outcome as Commit does.
@@ -57,6 +61,16 @@ class PoolClient {
   Task<Result<std::optional<OperationId>>> FindEarlierCommit(
       const Invocation& invocation, const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> Submit(Transaction transaction) const;
+  Task<Result<Outcome>> CommitWithoutId(std::vector<Mutation> mutations) const;
+  static bool IsRetryableRefusal(const Outcome& outcome);
+  static Status MakeRetryError();
+  static Result<Outcome> RequireFinalOutcome(Result<Outcome> outcome);
+
+  // These are in colliding_invocations.cc.
+  Task<Result<Outcome>> CommitWithCollidingId(Invocation invocation,
+                                              const std::vector<Mutation>& mutations) const;
+  Task<Result<Outcome>> ConfirmEffect(const std::vector<Mutation>& mutations) const;
+  Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
 
   NodeService& service_;
   std::shared_ptr<MemoryAccount> account_;

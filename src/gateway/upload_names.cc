@@ -73,6 +73,9 @@ Concatenate::Source UploadNames::GetSource(const S3PartReference& part,
 
 void UploadNames::AddEntry(const PartInfo& entry, const EtagCodec& codec,
                            std::vector<S3Part>& parts) const {
+  if (!entry.name.starts_with(part_prefix)) {
+    return;
+  }
   const std::vector<std::string> fields =
       absl::StrSplit(entry.name.substr(part_prefix.size()), absl::MaxSplits('/', 3));
   S3Part part{.info = codec.DescribePart(entry)};

@@ -9,6 +9,7 @@
 #include "gateway/object_mapping.h"
 #include "runtime/condition.h"
 #include "runtime/hash.h"
+#include "s3_server/authentication.h"
 
 namespace deed {
 namespace {
@@ -18,6 +19,12 @@ namespace {
 bool IsRecentWrite(const PoolClient& client, const PartInfo& part) {
   return part.operation_id.GetTimestampMs() + kMarkerLifetime.count() >
          client.GetRuntime().GetWallTimeMs();
+}
+
+// A derived id has the time of the client, whose clock a signature allows to be behind.
+uint64_t GetMaxWriteTimeMs(const PartInfo& marker) {
+  const OperationId& id = marker.operation_id;
+  return id.GetTimestampMs() + (id.GetKeyDigest() ? kMaxClockSkewMinutes * 60'000 : 0);
 }
 
 // What a write stores under a key.
@@ -92,7 +99,7 @@ Task<Result<uint64_t>> SampleNewestMarkerTime(const PoolClient& client,
   DEED_CO_ASSIGN_OR_RETURN(const PartPage page, co_await client.ListParts(namespace_name, {}));
   uint64_t time_ms = 0;
   for (const PartInfo& marker : page.parts) {
-    time_ms = std::max(time_ms, marker.operation_id.GetTimestampMs());
+    time_ms = std::max(time_ms, GetMaxWriteTimeMs(marker));
   }
   co_return std::min(time_ms, client.GetRuntime().GetWallTimeMs());
 }
@@ -105,7 +112,7 @@ Task<Status> RemoveMarkers(const PoolClient& client, const std::string& namespac
                              co_await client.ListParts(namespace_name, options));
     std::vector<Mutation> mutations;
     for (const PartInfo& marker : page.parts) {
-      if (IsMarker(marker) && marker.operation_id.GetTimestampMs() <= max_time_ms) {
+      if (IsMarker(marker) && GetMaxWriteTimeMs(marker) <= max_time_ms) {
         mutations.emplace_back(
             Remove{namespace_name, marker.name, marker.version, /*ignore_missing=*/true});
       }
@@ -166,13 +173,15 @@ Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation>
       mutations.size() > 1 ||
       !(clone != nullptr ? clone->overwrite : std::get<Put>(mutation).overwrite);
   const bool has_source_condition = clone != nullptr && clone->if_version;
-  if (client.HasInvocationId() || (!has_target_condition && !has_source_condition)) {
+  if (client.HasUniqueInvocationId() || (!has_target_condition && !has_source_condition)) {
     co_return co_await client.Commit(std::move(mutations));
   }
+  // With a colliding id, two contenders with equal content would both get the winner's receipt.
+  const PoolClient plain_client = client.WithoutInvocation();
   DEED_CO_ASSIGN_OR_RETURN(const ObjectWrite write, co_await DescribeObjectWrite(client, mutation));
   const WriteMarker marker(client, write.bucket, write.marker_fields);
   DEED_CO_RETURN_IF_ERROR(marker.AppendTo(mutations));
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await client.Commit(std::move(mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await plain_client.Commit(std::move(mutations)));
   if (outcome.kind == OutcomeKind::kCommitted) {
     co_return outcome;
   }
@@ -182,13 +191,16 @@ Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation>
     DEED_CO_ASSIGN_OR_RETURN(may_be_retry, co_await IsValueCurrent(client, mutation, write));
   }
   if (may_be_retry) {
-    co_return MakeError(
-        StatusCode::kUnavailable,
-        "the condition does not hold, but an identical write committed within the last hour and "
-        "may "
-        "be an earlier try of this request, which has no amz-sdk-invocation-id; read the object");
+    co_return MakeIdenticalWriteError();
   }
   co_return outcome;
+}
+
+Status MakeIdenticalWriteError() {
+  return MakeError(StatusCode::kUnavailable,
+                   "the condition does not hold, but an identical write committed within the last "
+                   "hour and may be an earlier try of this request, which has no unique "
+                   "amz-sdk-invocation-id; read the object");
 }
 
 Task<Status> ExpireMarkers(const PoolClient& client, Duration lifetime) {

@@ -44,6 +44,9 @@ class WriteMarker {
 // the result is then a transient error.
 Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation> mutations);
 
+// The answer to a failed condition if an identical write may be an earlier try.
+Status MakeIdenticalWriteError();
+
 // Removes the markers that exist now, after `lifetime` has passed on the monotonic clock, unless
 // they are bound again meanwhile. So one wall clock that is ahead removes no marker early.
 Task<Status> ExpireMarkers(const PoolClient& client, Duration lifetime);

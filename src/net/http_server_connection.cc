@@ -14,6 +14,8 @@ namespace {
 
 // Up to this many unread body bytes are discarded to keep the connection.
 constexpr uint64_t kMaxDrainBytes = uint64_t{1} << 20;
+// No memory is reserved for them, so a connection holds only this many at a time.
+constexpr size_t kDrainPieceBytes = size_t{4} << 10;
 constexpr uint64_t kMaxUnreservedResponseBytes = uint64_t{8} << 10;
 constexpr Duration kLingerIdleTimeout = 5s;
 constexpr Duration kMaxLingerTime = 60s;
@@ -183,8 +185,12 @@ class ServerExchange final : public HttpExchange {
       co_return false;
     }
     if (is_persistent_ && CanDrainRequest()) {
-      co_return reader_.GetUnreadBytes() == 0 ||
-          (co_await reader_.ReadBodyPiece(kMaxDrainBytes)).ok();
+      while (reader_.GetUnreadBytes() != 0) {
+        if (!(co_await reader_.ReadBodyPiece(kDrainPieceBytes)).ok()) {
+          co_return false;
+        }
+      }
+      co_return true;
     }
     // Closing with unread input would send RST, which can destroy the response in transit.
     stream_.GetSocket().ShutDownOutput();

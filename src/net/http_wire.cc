@@ -48,6 +48,12 @@ Task<Status> HttpReader<IsRequest>::ReadHead(MemoryReservation* reservation) {
   while (!this->is_header_done()) {
     DEED_CO_RETURN_IF_ERROR(co_await ParseNextElement(reservation));
   }
+  // Handlers search the headers once for each header. 8 KiB of S3 metadata need fewer than this.
+  if (constexpr size_t kMaxHeaderCount = 1000;
+      IsRequest && head_.headers.size() > kMaxHeaderCount) {
+    co_return MakeError(StatusCode::kTooLarge, "the request has {} headers; the limit is {}",
+                        head_.headers.size(), kMaxHeaderCount);
+  }
   if (IsRequest && !this->chunked() && FindHeader(head_.headers, "Transfer-Encoding")) {
     co_return MakeError(StatusCode::kInvalidArgument, "Transfer-Encoding must be chunked");
   }

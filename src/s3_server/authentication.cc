@@ -1,6 +1,8 @@
 #include "s3_server/authentication.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
@@ -20,7 +22,6 @@
 namespace deed {
 namespace {
 
-constexpr int kMaxClockSkewMinutes = 15;
 constexpr uint32_t kMaxUrlLifetimeSeconds = 7 * 24 * 3600;
 constexpr std::string_view kCredentialForm = "ID/DATE/REGION/s3/aws4_request";
 
@@ -122,16 +123,37 @@ Result<uint64_t> CheckTimestamp(const Authorization& authorization, const Signin
 
 Result<HttpHeaders> SelectSignedHeaders(const HttpHeaders& headers,
                                         const std::vector<absl::string_view>& signed_names) {
+  const absl::flat_hash_set<absl::string_view> name_set(signed_names.begin(), signed_names.end());
   HttpHeaders signed_headers;
   for (const auto& [name, value] : headers) {
     std::string lowercase_name = absl::AsciiStrToLower(name);
-    if (std::ranges::count(signed_names, absl::string_view(lowercase_name)) > 0) {
+    if (name_set.contains(lowercase_name)) {
       signed_headers.emplace_back(std::move(lowercase_name), value);
     } else if (lowercase_name == "host" || lowercase_name.starts_with("x-amz-")) {
       return MakeS3Error(S3ErrorCode::kAccessDenied, "header {} must be signed", QuoteText(name));
     }
   }
   return signed_headers;
+}
+
+// Returns the x-amz-content-sha256 that the body must match. A presigned URL states it in a signed
+// header or parameter, while `signed_hash`, that of the canonical request, is UNSIGNED-PAYLOAD.
+Result<std::string> GetPayloadHash(std::string_view signed_hash, const HttpHeaders& headers,
+                                   const RequestTarget& target) {
+  std::string hash(signed_hash);
+  for (const auto* fields : {&headers, &target.parameters}) {
+    for (const auto& [name, value] : *fields) {
+      if (!absl::EqualsIgnoreCase(name, "x-amz-content-sha256") || value == kUnsignedPayload) {
+        continue;
+      }
+      if (hash != kUnsignedPayload && hash != value) {
+        return MakeS3Error(S3ErrorCode::kInvalidArgument,
+                           "x-amz-content-sha256 has several values");
+      }
+      hash = value;
+    }
+  }
+  return hash;
 }
 
 }  // namespace
@@ -172,11 +194,13 @@ Result<RequestSignature> AuthenticateRequest(S3Backend& backend, const HttpReque
                        "the signature does not match the request and the secret access key of {}",
                        QuoteText(access_key_id));
   }
+  DEED_ASSIGN_OR_RETURN(std::string payload_hash,
+                        GetPayloadHash(*authorization.payload_hash, head.headers, target));
   return RequestSignature{access_key_id,
                           key,
                           std::string(authorization.timestamp),
                           std::move(authorization.signature),
-                          std::string(*authorization.payload_hash),
+                          std::move(payload_hash),
                           is_presigned ? std::nullopt : std::optional(signing_time_ms),
                           scope.service};
 }

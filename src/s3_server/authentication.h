@@ -12,6 +12,9 @@
 
 namespace deed {
 
+// The greatest difference between x-amz-date and the server's time.
+inline constexpr int kMaxClockSkewMinutes = 15;
+
 // A verified request signature, and what the verification of the body needs.
 struct RequestSignature {
   std::string access_key_id;

@@ -118,6 +118,11 @@ Status RequestBody::CheckSize(uint64_t byte_count) const {
   if (byte_count > max_bytes_) {
     return MakeS3Error(S3ErrorCode::kEntityTooLarge, "the body exceeds {} bytes", max_bytes_);
   }
+  // The memory for the body is reserved by its declared size.
+  if (byte_count > declared_size_.value_or(byte_count)) {
+    return MakeS3Error(S3ErrorCode::kIncompleteBody, "the body exceeds its declared {} bytes",
+                       *declared_size_);
+  }
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <arpa/inet.h>
 
@@ -18,13 +19,19 @@
 namespace deed {
 namespace {
 
+// No operation takes more than 25, and the checks of a request compare each with all others.
+constexpr size_t kMaxParameterCount = 100;
+
 constexpr std::array kReservedPrefixes = {"amzn-s3-demo-", "sthree-", "xn--"};
 constexpr std::array kReservedSuffixes = {"--ol-s3", "--table-s3", "-s3alias", ".mrap"};
 
 // Returns the Host without its port and without the dot that may end a DNS name.
 std::string GetHostName(const HttpRequestHead& head) {
-  const Result<HostPort> address = ParseHostPort(FindHeader(head.headers, "Host").value_or(""), 0);
-  return address.ok() ? std::string(absl::StripSuffix(address->host, ".")) : "";
+  const std::string host(FindHeader(head.headers, "Host").value_or(""));
+  // A bucket's name may have characters that ParseHostPort rejects. An IPv6 address has no domain.
+  return host.starts_with('[')
+             ? ""
+             : std::string(absl::StripSuffix(host.substr(0, host.rfind(':')), "."));
 }
 
 bool IsIpv4Address(const std::string& text) {
@@ -41,6 +48,10 @@ Result<S3Call> ParseCall(S3Backend& backend, const S3ServerOptions& options,
     return MakeS3Error(S3ErrorCode::kInvalidUri, parsed_target.status().message());
   }
   RequestTarget& target = *parsed_target;
+  if (target.parameters.size() > kMaxParameterCount) {
+    return MakeS3Error(S3ErrorCode::kInvalidUri, "the query has {} parameters; the limit is {}",
+                       target.parameters.size(), kMaxParameterCount);
+  }
   DEED_ASSIGN_OR_RETURN(
       RequestSignature signature,
       AuthenticateRequest(backend, head, target, exchange.GetLoop().GetWallTimeMs()));
@@ -82,14 +93,20 @@ Task<Status> DispatchRequest(S3Backend& backend, const S3ServerOptions& options,
 S3Resource GetResource(const S3ServerOptions& options, const HttpRequestHead& head,
                        const RequestTarget& target) {
   const std::string host = GetHostName(head);
-  if (absl::EndsWithIgnoreCase(host, "." + options.domain)) {
-    return {host.substr(0, host.size() - options.domain.size() - 1),
-            absl::StrJoin(target.segments, "/")};
+  // The longest match applies, because one domain may be under another.
+  size_t domain_bytes = 0;
+  for (absl::string_view domain : absl::StrSplit(options.domain, ',')) {
+    absl::ConsumeSuffix(&domain, ".");
+    if (absl::EndsWithIgnoreCase("." + host, "." + std::string(domain))) {
+      domain_bytes = std::max(domain_bytes, domain.size());
+    }
+  }
+  if (domain_bytes > 0 && domain_bytes < host.size()) {
+    return {host.substr(0, host.size() - domain_bytes - 1), absl::StrJoin(target.segments, "/")};
   }
   return {.bucket = target.segments.front(),
           .key = absl::StrJoin(target.segments.begin() + 1, target.segments.end(), "/"),
-          .has_unknown_domain = host.contains('.') && !IsIpv4Address(host) &&
-                                !absl::EqualsIgnoreCase(host, options.domain)};
+          .has_unknown_domain = domain_bytes == 0 && host.contains('.') && !IsIpv4Address(host)};
 }
 
 Task<> ServeS3Request(S3Backend& backend, const S3ServerOptions& options, HttpExchange& exchange) {

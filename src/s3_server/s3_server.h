@@ -11,7 +11,8 @@
 namespace deed {
 
 struct S3ServerOptions {
-  // A Host of BUCKET.DOMAIN selects the virtual-host style; any other, the path style.
+  // DNS names, separated by commas. A Host of BUCKET.DOMAIN selects the virtual-host style; any
+  // other, the path style.
   std::string domain = "localhost";
 };
 

@@ -475,4 +475,8 @@ def test_a_virtual_host_put_is_stored_or_refused(cluster, namespace, clients):
         response = root_key.request("PUT", "", body, unknown_host | headers)
         assert response.status >= 400 and b"path style" in response.body
     root_key.put("", b"1", {"Host": f"{namespace}.LOCALHOST.:80"})
-    assert clients[1].request("GET", "report.csv", headers=unknown_host).expect(200).body == b"1"
+    # In the virtual-host style, these requests address the key NAMESPACE/report.csv.
+    for method in ("GET", "PUT", "DELETE"):
+        response = clients[1].request(method, "report.csv", headers=unknown_host)
+        assert get_error(response) == "400 InvalidRequest" and b"--s3-domain" in response.body
+    assert clients[1].get("report.csv") == b"1"

@@ -100,7 +100,8 @@ def test_a_repeated_completion_gets_the_first_answer(clients, has_invocation_ids
 
     with ThreadPoolExecutor() as executor:
         (body,) = {response.expect(200).body for response in executor.map(complete_upload, clients)}
-    complete_upload(clients[1], other_id).expect(412)
+    # Without an invocation id, an upload of equal parts may be a repetition of the whole write.
+    complete_upload(clients[1], other_id).expect(412 if has_invocation_ids else 503)
     clients[1].put("key", b"later")
     assert complete_upload(clients[2]).expect(200).body == body
     assert clients[2].get("key") == b"later"

@@ -38,7 +38,7 @@ def create_program_environment(aws_env):
     )
 
 
-def run_program(aws_env, *command):
+def run_program(aws_env, *command, exit_code=0):
     result = subprocess.run(
         list(map(str, command)),
         env=create_program_environment(aws_env),
@@ -46,7 +46,7 @@ def run_program(aws_env, *command):
         text=True,
         timeout=PROGRAM_TIMEOUT_S,
     )
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == exit_code, result.stderr
     return result
 
 

@@ -172,7 +172,9 @@ def test_the_retry_of_an_sdk_does_not_overwrite_a_later_write(
         if program == "aws":
             run_aws(env, "s3", "cp", path, f"s3://{bucket}/key")
         else:
-            run_program(env, CLIENT_PYTHON, SCRIPT_DIRECTORY / "pyarrow_job.py", "put", bucket)
+            # The retry equals that of a forked process whose first try was lost, so it gets 503.
+            job = [CLIENT_PYTHON, SCRIPT_DIRECTORY / "pyarrow_job.py", "put", bucket]
+            assert "read the object" in run_program(env, *job, exit_code=1).stderr
     assert client.get("key") == b"later"
 
 

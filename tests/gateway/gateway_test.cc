@@ -5,6 +5,7 @@
 #include "gateway/upload_names.h"
 #include "gateway/write_markers.h"
 #include "runtime/combinators.h"
+#include "runtime/hash.h"
 #include "tests/data/test_files.h"
 #include "tests/s3_server/s3_fixture.h"
 
@@ -92,6 +93,106 @@ TEST_F(GatewayTest, RetriesPassALostUploadAndCommitOnce) {
   EXPECT_EQ(second.status, 200);
   EXPECT_EQ(Send("PUT", "/deed/key", GetTryHeaders(3), "1").GetHeader("ETag"),
             second.GetHeader("ETag"));
+}
+
+TEST_F(GatewayTest, ACrtRetryPassesALostUpload) {
+  StartGateway();
+  const Transaction lost{
+      .mutations = {Put{"deed", "key", nullptr}},
+      .operation_id = OperationId::Derive(loop.GetWallTimeMs(), "0 PUT key  call")};
+  ASSERT_EQ(GetValue(node_->Commit(lost)).reason, Reason::kUploadLost);
+  HttpHeaders headers = GetTryHeaders(1);
+  headers.emplace_back("User-Agent", "aws-cli/2.36.47 CRTS3NativeClient/0.1.x");
+  EXPECT_EQ(Send("PUT", "/deed/key", headers, "1").status, 200);
+}
+
+TEST(InvocationTest, AnUnverifiedFirstTrySearchesArchivedReceipts) {
+  constexpr uint64_t kTimeMs = 10 * kRetryWindowMs;
+  Invocation invocation{.key = "call", .signing_time_ms = kTimeMs, .try_number = 1};
+  EXPECT_EQ(invocation.DeriveOperationId(0).GetMinTryTimeMs(), kTimeMs);
+  invocation.has_verified_try_number = false;
+  EXPECT_LT(invocation.DeriveOperationId(0).GetMinTryTimeMs(), kTimeMs);
+}
+
+std::string FormatCompletion(const std::string& etag) {
+  return fmt::format("<{0}><Part><PartNumber>1</PartNumber><ETag>{1}</ETag></Part></{0}>",
+                     "CompleteMultipartUpload", etag);
+}
+
+TEST_F(GatewayTest, APartWithoutAFileIsInvalid) {
+  StartGateway();
+  const std::string upload_id = Send("POST", "/deed/key?uploads").SelectText("//UploadId");
+  const UploadNames names = GetValue(UploadNames::Create("deed", "key", upload_id));
+  const std::string etag = FormatPartEtag(1, "manifest");
+  const Clone part{names.namespace_name, names.record_name, names.part_prefix + "00001/" + etag};
+  ASSERT_EQ(GetValue(node_->Commit({{part}})).kind, OutcomeKind::kCommitted);
+  EXPECT_EQ(Send("POST", "/deed/key?uploadId=" + upload_id, {{"x-amz-checksum-crc32", "AAAAAA=="}},
+                 FormatCompletion(etag))
+                .GetError(),
+            "400 InvalidPart");
+}
+
+TEST_F(GatewayTest, AMarkerOfAnotherOperationProvesNoCompletion) {
+  StartGateway();
+  const std::string target =
+      "/deed/key?uploadId=" + Send("POST", "/deed/key?uploads").SelectText("//UploadId");
+  const std::string completion =
+      FormatCompletion(Send("PUT", target + "&partNumber=1", {}, "part").GetHeader("ETag"));
+  ASSERT_EQ(Send("POST", target, {}, completion).status, 200);
+  const Snapshot save{.namespace_name = "deed/s3-writes", .to_namespace = "saved"};
+  ASSERT_EQ(GetValue(node_->Commit({{save}})).kind, OutcomeKind::kCommitted);
+  const Snapshot restore{.namespace_name = "saved", .to_namespace = "deed/s3-writes"};
+  ASSERT_EQ(GetValue(node_->Commit({{Drop{"deed"}, Drop{"deed/s3-writes"}, restore}})).kind,
+            OutcomeKind::kCommitted);
+  EXPECT_EQ(Send("POST", target, {}, completion).GetError(), "404 NoSuchUpload");
+}
+
+TEST_F(GatewayTest, ARepeatedConditionalUploadIsNotReportedAsALoser) {
+  StartGateway();
+  const auto upload_object = [&](const std::string& body, const std::string& owner) {
+    const std::string target =
+        "/deed/key?uploadId=" +
+        Send("POST", "/deed/key?uploads", {{"x-amz-meta-owner", owner}}).SelectText("//UploadId");
+    const std::string etag = Send("PUT", target + "&partNumber=1", {}, body).GetHeader("ETag");
+    return Send("POST", target, {{"If-None-Match", "*"}}, FormatCompletion(etag)).status;
+  };
+  EXPECT_EQ(upload_object("1", "a"), 200);
+  EXPECT_EQ(upload_object("1", "a"), 503);
+  EXPECT_EQ(upload_object("2", "a"), 412);
+  EXPECT_EQ(upload_object("1", "b"), 412);
+}
+
+TEST_F(GatewayTest, VerifiesAContentHashThatTheCanonicalRequestLacks) {
+  StartGateway();
+  const std::string target =
+      "/deed/key?X-Amz-Content-Sha256=" + EncodeHex(ViewBytes(ComputeSha256("expected")));
+  EXPECT_EQ(Send("PUT", target, {}, "other").GetError(), "400 XAmzContentSHA256Mismatch");
+  EXPECT_EQ(Send("GET", "/deed/key").status, 404);
+  EXPECT_EQ(Send("PUT", target, {}, "expected").status, 200);
+}
+
+TEST_F(GatewayTest, LimitsHeadersAndParametersBeforeAuthentication) {
+  StartGateway();
+  EXPECT_EQ(SendHead({"GET", "/deed/key", HttpHeaders(1001, {"a", "1"})}).status, 431);
+  std::string target = "/deed/key?a";
+  for (int index = 0; index < 100; ++index) {
+    target += "&a";
+  }
+  EXPECT_EQ(SendHead({"GET", target, {}}).GetError(), "400 InvalidURI");
+}
+
+TEST(GetResourceTest, SelectsTheLongestOfSeveralDomains) {
+  const auto get_bucket = [](const std::string& host) {
+    const S3Resource resource =
+        GetResource({.domain = "example.test,s3.example.test."}, {"GET", "/a/b", {{"Host", host}}},
+                    GetValue(ParseRequestTarget("/a/b")));
+    return resource.has_unknown_domain ? "unknown" : resource.bucket;
+  };
+  EXPECT_EQ(get_bucket("s3.example.test:80"), "a");
+  EXPECT_EQ(get_bucket("logs.s3.example.test"), "logs");
+  EXPECT_EQ(get_bucket("logs.example.test"), "logs");
+  EXPECT_EQ(get_bucket("[::ffff:10.0.0.1]:80"), "a");
+  EXPECT_EQ(get_bucket("a+b.otherexample.test"), "unknown");
 }
 
 TEST_F(GatewayTest, DrainRejectsNewRequests) {

@@ -1,0 +1,83 @@
+"""SDKs whose invocation ids or try numbers do not identify a try."""
+
+import time
+
+import pytest
+from gateway_client import IF_ABSENT, BucketClient, create_tries, get_error
+
+# Forked processes of this SDK send the same invocation ids.
+CPP_AGENT = {"User-Agent": "aws-sdk-cpp/1.11.833 ua/2.1 api/S3"}
+
+
+@pytest.fixture
+def client(cluster, namespace):
+    return BucketClient(cluster, cluster.nodes[0], namespace)
+
+
+@pytest.fixture
+def tries():
+    return [headers | CPP_AGENT for headers in create_tries()]
+
+
+def test_first_tries_with_colliding_ids_all_take_effect(client, tries):
+    first_try = tries[0]
+    for index in range(3):
+        content = b"%d" % index
+        client.put("source", content)
+        client.copy(f"{client.bucket}/source", "copy", first_try).expect(200)
+        assert client.get("copy") == content
+        client.request("DELETE", "source", headers=first_try).expect(204)
+        client.request("GET", "source").expect(404)
+        for body in (b"equal", content):
+            client.put("key", b"other")
+            etag = client.put("key", body, first_try)
+            response = client.request("GET", "key")
+            assert (response.body, response.headers["ETag"]) == (body, etag)
+    assert client.create_upload("key", first_try) != client.create_upload("key", first_try)
+
+
+def test_the_refusal_of_a_colliding_call_is_not_repeated(client, tries):
+    assert get_error(client.copy(f"{client.bucket}/source", "copy", tries[0])) == "404 NoSuchKey"
+    client.put("source", b"1")
+    client.copy(f"{client.bucket}/source", "copy", tries[0]).expect(200)
+    assert client.get("copy") == b"1"
+
+
+@pytest.mark.parametrize("method", ["PUT", "COPY", "DELETE"])
+def test_a_retry_with_a_colliding_id_is_acknowledged_only_with_its_effect(client, tries, method):
+    def send_try(headers):
+        if method == "COPY":
+            return client.copy(f"{client.bucket}/source", "key", headers).status
+        return client.request(method, "key", b"1" if method == "PUT" else b"", headers).status
+
+    client.put("source", b"1")
+    client.put("key", b"earlier")
+    status = send_try(tries[0])
+    etag = client.request("HEAD", "key").headers.get("ETag")
+    assert status in (200, 204) and send_try(tries[1]) == status
+    assert client.request("HEAD", "key").headers.get("ETag") == etag
+    # This may be a retry, or another call whose first try was lost.
+    client.put("key", b"later")
+    assert send_try(tries[1]) == 503
+    assert client.get("key") == b"later"
+
+
+def test_a_retry_of_other_content_is_another_call(client, tries):
+    client.put("key", b"1", tries[0])
+    client.put("key", b"2", tries[1])
+    assert client.get("key") == b"2"
+
+
+def test_a_first_try_does_not_execute_after_its_retry(client, tries):
+    start_time_s = time.time()
+    client.put("key", b"1", tries[1])
+    client.put("key", b"later")
+    assert client.request("PUT", "key", b"1", tries[0], start_time_s).status == 503
+    assert client.get("key") == b"later"
+
+
+def test_colliding_contenders_do_not_both_win(client, tries):
+    client.put("lock", b"equal", tries[0] | IF_ABSENT)
+    for headers in tries:
+        assert client.request("PUT", "lock", b"equal", headers | IF_ABSENT).status == 503
+        assert client.request("PUT", "lock", b"other", headers | IF_ABSENT).status == 412
