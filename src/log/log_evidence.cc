@@ -5,6 +5,13 @@
 #include "format/keys.h"
 
 namespace deed {
+namespace {
+
+constexpr std::string_view kForkDescription =
+    " has two versions, from a process whose memory was restored; unless that process still runs, "
+    "run `deed repair`";
+
+}  // namespace
 
 ObjectBody EncodeRegistration(const pb::Member& member, const pb::Pool& settings) {
   pb::Registration registration;
@@ -68,6 +75,13 @@ Status MakeUnfencedHeadError(LogId log, uint64_t seal_position) {
   return MakeError(StatusCode::kCorrupt, "{} is outdated: it is open, but slot {} holds a seal",
                    GetHeadKey(log), seal_position);
 }
+
+Status MakeForkError(LogId log, uint64_t sequence) {
+  return MakeError(StatusCode::kUnavailable, "{}{}", ObjectId::ForSegment(log, sequence).ToKey(),
+                   kForkDescription);
+}
+
+bool IsForkError(const Status& status) { return status.message().ends_with(kForkDescription); }
 
 Status MakeLostSegmentError(LogId log, uint64_t sequence) {
   return MakeError(StatusCode::kCorrupt, "{}: a proven segment is missing from the store",

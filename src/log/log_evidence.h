@@ -31,4 +31,9 @@ Status MakeUnfencedHeadError(LogId log, uint64_t seal_position);
 
 Status MakeLostSegmentError(LogId log, uint64_t sequence);
 
+// Returns the error for a slot of which a restored process has left two versions (S29). It is
+// transient, since that process withdraws its version if it still runs.
+Status MakeForkError(LogId log, uint64_t sequence);
+bool IsForkError(const Status& status);
+
 }  // namespace deed

@@ -146,10 +146,7 @@ Task<Status> LogTail::ReadView() {
       co_return MakeUnfencedHeadError(log_, end_position);
     }
     if (end_.is_forked && end_position >= head_.floor()) {
-      co_return MakeError(StatusCode::kUnavailable,
-                          "{} has two versions, from a process whose memory was restored; unless "
-                          "that process still runs, delete the newest of this key and the next {}",
-                          ObjectId::ForSegment(log_, end_position).ToKey(), kMaxRepeatDistance);
+      co_return MakeForkError(log_, end_position);
     }
     if (end_.has_foreign_segment && head_.floor() != walked_floor) {
       continue;  // The predecessor of this segment may have been the foreign one (S6).
