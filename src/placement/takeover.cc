@@ -241,6 +241,13 @@ Task<Result<Takeover::State>> Takeover::RecoverLog(TimePoint deadline) {
   if (IsBoundToOwnLog()) {
     co_return co_await RecoverOwnTerm(deadline);
   }
+  // S73: the term of a repair cannot be loaded before its checkpoint, which a seal would prevent.
+  if (binding_.value.peer_address().empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool is_current, co_await LoadReplica(deadline));
+    if (!is_current) {
+      co_return State::kProbingLeader;
+    }
+  }
   is_recovering_ = true;
   const TermKey term(shard_.namespace_name(), GetCurrentTerm(binding_.value).term());
   const std::shared_ptr<LogRecovery> recovery = dependencies_.recoveries.Join(
