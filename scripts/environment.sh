@@ -18,6 +18,7 @@ readonly TEST_PACKAGES=(
   "${PACKAGING_PACKAGES[@]}" git python3-venv systemd
 )
 readonly CEPH_PACKAGES=(ceph-mon ceph-osd radosgw)
+readonly REPRODUCTION_PACKAGES=(libfaketime ntfs-3g)
 readonly LINT_PACKAGES=(clang-format-19 clang-tidy-19 git mypy shellcheck)
 
 # Debian 12 does not have these, so they come from conda-forge.

@@ -1,0 +1,84 @@
+"""Runs each script of this directory. A script shows one bug on unchanged programs.
+
+It exits with 0 if the product behaves, with 1 after a line "FINDING: ...", and with 2 if its set-up
+fails. With --control, it leaves the trigger out. Codes such as VIEW4 are from journal/promises.md.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = DIRECTORY.parent.parent
+TIMEOUT_S = 600
+
+KNOWN_BUGS = tomllib.loads((DIRECTORY / "known_bugs.toml").read_text())
+OPEN_BUGS = {name: title for title, names in KNOWN_BUGS["open"].items() for name in names}
+SCRIPT_NAMES = sorted(
+    path.stem for path in DIRECTORY.glob("*.py") if not path.name.startswith(("_", "test_"))
+)
+
+
+class BugShownError(AssertionError):
+    """Only this failure is expected, so a mark hides no broken set-up."""
+
+
+def create_parameter(name):
+    marks = []
+    if name in OPEN_BUGS:
+        # Not strict, because most scripts depend on timing.
+        marks.append(pytest.mark.xfail(reason=OPEN_BUGS[name], raises=BugShownError, strict=False))
+    if name in KNOWN_BUGS["needs_idle_machine"]:
+        marks.append(pytest.mark.needs_idle_machine)
+    elif name in OPEN_BUGS:
+        marks.append(pytest.mark.in_ci)
+    return pytest.param(name, marks=marks)
+
+
+def run_script(name, log_path):
+    with log_path.open("wb") as log_file:
+        process = subprocess.Popen(
+            [sys.executable, DIRECTORY / f"{name}.py"],
+            cwd=REPOSITORY,
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+            start_new_session=True,
+            # A background job inherits an ignored SIGINT, and some scripts interrupt a command.
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # noqa: PLW1509
+        )
+    try:
+        return process.wait(TIMEOUT_S)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+@pytest.mark.parametrize("name", map(create_parameter, SCRIPT_NAMES))
+def test_product_behaves(name, tmp_path):
+    exit_code = run_script(name, tmp_path / "log")
+    output = (tmp_path / "log").read_text(errors="replace")
+    findings = [line for line in output.splitlines() if line.startswith("FINDING: ")]
+    if exit_code == 1 and findings:
+        raise BugShownError(findings[-1])
+    assert exit_code == 0, output
+
+
+@pytest.mark.in_ci
+def test_each_open_bug_has_a_script_and_a_known_issue():
+    known_issues = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2]
+    assert [title for title in KNOWN_BUGS["open"] if f"**{title}" not in known_issues] == []
+    assert sorted({*OPEN_BUGS, *KNOWN_BUGS["needs_idle_machine"]} - {*SCRIPT_NAMES}) == []
+
+
+@pytest.mark.in_ci
+def test_each_fixed_bug_has_a_journal_file():
+    journal_names = {path.stem for path in REPOSITORY.glob("journal/bugs/*.md")}
+    assert sorted({*SCRIPT_NAMES} - {*OPEN_BUGS} - journal_names) == []
