@@ -10,12 +10,15 @@ namespace {
 
 // A caller that pauses gets no reply that lifts its limits.
 constexpr Duration kGrantLifetime = 2s;
+// The two sides of a partition each lead a namespace once in this time.
+constexpr Duration kMaxTurnPeriod = 4s;
 
 }  // namespace
 
 CreditWindow::Credit::Credit(std::shared_ptr<CreditWindow> window, RequestKind kind)
     : window_(std::move(window)) {
   if (window_->IsIdle()) {
+    window_->slow_start_time_ = TimePoint::min();
     window_->credit_count_ = window_->tuning_.initial_credit_count;
   }
   if (window_->used_count_ < window_->credit_count_) {
@@ -65,7 +68,9 @@ void CreditWindow::EnterTerm(uint64_t term) {
   }
   const TimePoint now = runtime_.GetTime();
   if (last_success_time_ < now - tuning_.max_transit_delay || IsLeaderOverloaded()) {
-    credit_count_ = 1;
+    const bool is_interrupted =
+        std::exchange(slow_start_time_, now) > now - kMaxTurnPeriod && !IsLeaderOverloaded();
+    credit_count_ = is_interrupted ? std::max<size_t>(1, credit_count_ / 2) : 1;
     last_grant_time_ = now;
   }
 }

@@ -47,7 +47,8 @@ class CreditWindow {
 
   // Call it before a request to the leader of `term` takes its credit. After an outage or an
   // overload, the backlogs of all callers together could congest a new leader's network. So the
-  // window then starts again with one credit.
+  // window then starts again with one credit. If it has just done so, it keeps half of what it has
+  // gained, or terms that last a few round trips would never drain its backlog.
   void EnterTerm(uint64_t term);
   // For a request that the leader has executed promptly.
   void RecordSuccess() { last_success_time_ = runtime_.GetTime(); }
@@ -79,6 +80,7 @@ class CreditWindow {
   TimePoint last_grant_time_ = TimePoint::min();
   uint64_t term_ = 0;
   TimePoint last_success_time_ = TimePoint::min();
+  TimePoint slow_start_time_ = TimePoint::min();
   TimePoint last_overload_time_ = TimePoint::min();
   std::optional<uint64_t> inline_limit_bytes_;
   StandingDelay transit_delay_{tuning_.max_transit_delay, tuning_.interval};
