@@ -8,13 +8,32 @@
 
 namespace deed {
 
+namespace {
+
+StatusCode GetFileErrorCode(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+    case ENOTDIR:
+    case EISDIR:
+    case EEXIST:
+    case ENOTEMPTY:
+    case ENAMETOOLONG:
+    case ELOOP:
+      return StatusCode::kInvalidArgument;
+    case EACCES:
+    case EPERM:
+    case EROFS:
+      return StatusCode::kPermissionDenied;
+    default:
+      return StatusCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
 Status MakeFileError(std::string_view action, const std::filesystem::path& path, int error_number) {
-  const bool is_wrong_path = error_number == ENOENT || error_number == ENOTDIR ||
-                             error_number == EISDIR || error_number == EEXIST ||
-                             error_number == ENOTEMPTY;
-  return MakeError(is_wrong_path ? StatusCode::kInvalidArgument : StatusCode::kUnavailable,
-                   "cannot {} {}: {}", action, QuoteText(path.native()),
-                   std::generic_category().message(error_number));
+  return MakeError(GetFileErrorCode(error_number), "cannot {} {}: {}", action,
+                   QuoteText(path.native()), std::generic_category().message(error_number));
 }
 
 Status MakeFileTypeError(const std::filesystem::path& path, bool is_link) {

@@ -14,7 +14,8 @@ namespace deed {
 
 using FileHandle = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
-// Returns "cannot ACTION PATH: reason". A missing or conflicting path is kInvalidArgument.
+// Returns "cannot ACTION PATH: reason". A missing, conflicting or overlong path is
+// kInvalidArgument, and a missing permission is kPermissionDenied.
 Status MakeFileError(std::string_view action, const std::filesystem::path& path, int error_number);
 
 // For a path that is neither a regular file nor a directory.

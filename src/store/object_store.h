@@ -76,7 +76,9 @@ struct ListRequest {
 struct ListedObject {
   std::string key;
   uint64_t size = 0;
-  VersionToken token = {};  // See `returns_tokens`.
+  // These are empty unless `returns_tokens` is set.
+  VersionToken token = {};
+  std::string modification_time = {};  // The store's text.
 };
 
 // A page may be short or empty although more pages follow.

@@ -273,7 +273,8 @@ Result<ListReply> ParseListResponse(std::string_view key_prefix, const ListReque
     if (*key != key_prefix) {
       reply.objects.push_back({key->substr(key_prefix.size()),
                                *size,
-                               {request.returns_tokens ? entry.child_value("ETag") : ""}});
+                               {request.returns_tokens ? entry.child_value("ETag") : ""},
+                               request.returns_tokens ? entry.child_value("LastModified") : ""});
     }
   }
   return reply;

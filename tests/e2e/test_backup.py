@@ -21,9 +21,11 @@ from harness import (
     run_deed,
     run_node,
     wait_until,
+    write_directory,
 )
 from migration import create_parts, kill_when, publish_parts, read_parts, run_json
 from pool_objects import PoolObjects
+from signed_request import request_object
 
 MIB = 1 << 20
 MAX_DIRECT_CHANGE_COUNT = 10_000
@@ -231,6 +233,7 @@ def test_changes_beyond_one_transaction_replace_the_namespace(cluster, namespace
     node.commit(rename, *clones).expect(200)
     assert run_json(cluster, *command)["copied_parts"] == MAX_DIRECT_CHANGE_COUNT + 2
     assert list_manifest_ids(backup, namespace) == list_manifest_ids(cluster, namespace)
+    assert run_json(cluster, *command)["copied_parts"] == 0
     assert run_json(backup, "fsck")["part_count"] == MAX_DIRECT_CHANGE_COUNT + 3 + 3  # And records.
     node.request("DELETE", format_path(namespace)).expect(200)
     assert run_json(cluster, *command)["removed_parts"] == MAX_DIRECT_CHANGE_COUNT + 3
@@ -250,6 +253,78 @@ def test_copy_that_cannot_be_read_back_changes_nothing(cluster, namespace, backu
     assert run_json(cluster, *command)["copied_parts"] == 1
 
 
+def test_part_that_differs_from_the_record_is_copied_again(cluster, namespace, backup, tmp_path):
+    """A repair leaves this state if it rolls back a namespace, but not `.deed-backup`."""
+    command = (*backup.command, "--prefix", namespace)
+    publish_parts(cluster.nodes[0], namespace, {"x": {"f": b"new"}})
+    run_json(cluster, *command)
+    directory = write_directory(tmp_path / "x", {"f": b"old"})
+    options = ("--overwrite", "--server-id", "deed-backup-earlier")
+    backup.run_deed("publish", namespace, "x", directory, *options)
+    assert run_json(cluster, *command)["copied_parts"] == 1
+    assert backup.run_deed("cat", namespace, "x", "f").stdout == b"new"
+
+
+def test_backup_without_its_claim_can_be_adopted(cluster, namespace, backup):
+    command = (*backup.command, "--prefix", namespace)
+    publish_parts(cluster.nodes[0], namespace, create_parts(1))
+    run_json(cluster, *command)
+    assert run_json(backup, "resolve", ".deed-backup", "claim")["files"] == []
+    backup.run_deed("rm", ".deed-backup", "claim")
+    assert b"--adopt" in cluster.run_deed(*command, exit_code=1).stderr
+    assert run_json(cluster, *command, "--adopt")["copied_parts"] == 0
+    run_json(cluster, *command)
+
+
+def test_copy_of_the_source_is_refused(start_cluster, backup):
+    source = start_cluster(1, "--in-memory")
+    publish_parts(source.nodes[0], "t", create_parts(1))
+    source.nodes[0].kill(signal.SIGTERM)
+    objects = PoolObjects(source)
+    for key in objects.list_keys():
+        request_object(source.env | {"DEED_POOL": "s3://deed/copy"}, "PUT", key, objects.read(key))
+    source.restart_node(source.nodes[0])
+    publish_parts(source.nodes[0], "u", create_parts(1))
+    run_json(source, *backup.command)
+    alias = source.endpoint.replace("127.0.0.1", "localhost")
+    run_deed(*backup.command, "--endpoint", alias, env=source.env)
+
+    def back_up_copy(*options, exit_code=1):
+        command = (*backup.command, "--pool", "s3://deed/copy", *options)
+        return run_deed(*command, env=source.env, exit_code=exit_code).stderr
+
+    assert b"a copy of that pool" in back_up_copy()
+    assert b'"u", which the source does not list' in back_up_copy("--adopt")
+    backup.run_deed("drop", "u")
+    back_up_copy("--adopt", exit_code=0)
+
+
+def test_part_that_another_writer_adds_during_the_run_stays(start_cluster, backup, tmp_path):
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    run_json(source, *backup.command)
+    publish_parts(source.nodes[0], "t", create_parts(60, file_count=1))
+    directory = write_directory(tmp_path / "part", {"f": b"foreign"})
+    with start_slow_backup(source, backup) as process:
+        with pause_process(process):
+            backup.run_deed("publish", "t", "part_000059", directory)
+            source.set_faults()
+        _, error_output = process.communicate(timeout=TIMEOUT_S)
+    assert process.returncode == 1 and b"has written the part" in error_output, error_output
+    assert backup.read_namespaces("t") == [{"part_000059": {"f": b"foreign"}}]
+
+
+def test_superseded_run_stops_copying(start_cluster, backup):
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    run_json(source, *backup.command)
+    parts = create_parts(300, file_count=1)
+    publish_parts(source.nodes[0], "t", parts)
+    with start_slow_backup(source, backup) as process:
+        run_json(source, *backup.command, "--prefix", "other")
+        _, error_output = process.communicate(timeout=TIMEOUT_S)
+    assert process.returncode == 1 and b"a later backup has claimed" in error_output, error_output
+    assert backup.count_staged_parts() < len(parts) // 2
+
+
 def test_destination_with_other_data_is_refused(cluster, namespace, backup):
     def expect_refusal(source, url, endpoint, message, exit_code=1):
         command = ("backup", "--to", url, "--to-endpoint", endpoint, "--prefix", namespace)
@@ -262,6 +337,10 @@ def test_destination_with_other_data_is_refused(cluster, namespace, backup):
     alias = cluster.endpoint.replace("127.0.0.1", "localhost")
     expect_refusal(cluster, "s3://deed/pool", alias, b"itself", exit_code=2)
     expect_refusal(cluster, "s3://deed/pool", store.endpoint, b"is no backup")
+    Backup(store, backup.log_path, "empty").run_deed(
+        "import", "t", backup.log_path.parent, "--prefix", "absent", exit_code=2
+    )
+    expect_refusal(cluster, "s3://deed/empty", store.endpoint, b"chunk size")
     run_json(cluster, *backup.command, "--prefix", namespace)
     expect_refusal(store, backup.url, store.endpoint, b"is a backup of pool")
     with backup.start_node() as node:

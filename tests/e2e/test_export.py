@@ -3,6 +3,8 @@
 import hashlib
 import json
 import os
+import shutil
+import time
 
 from gateway_client import MIB, BucketClient
 from harness import create_files, read_directory, wait_until, write_directory
@@ -16,6 +18,7 @@ from migration import (
     run_json,
     run_load,
 )
+from pool_objects import PoolObjects
 
 
 def read_plain_files(directory):
@@ -89,6 +92,7 @@ def test_import_rejects_a_damaged_export(cluster, namespace, tmp_path):
         ("".join(lines[:-1]), b"truncated"),
         ("".join(lines[1:]), b"malformed"),
         ("".join(lines).replace('"location":"p"', '"location":"../p"'), b"must be relative"),
+        ("".join(lines).replace('"name":"q"', '"name":"r"'), b"differs from its checksum"),
     ]:
         index.write_text(text)
         assert message in cluster.run_deed(*arguments, exit_code=1).stderr
@@ -107,6 +111,84 @@ def test_output_must_be_empty_or_the_same_export(cluster, namespace, tmp_path):
         assert b"other settings" in cluster.run_deed("export", *arguments, exit_code=2).stderr
     result = cluster.run_deed("export", namespace, output, "--share", "1/2", exit_code=2)
     assert b"needs --view" in result.stderr
+
+
+def test_earlier_export_is_no_success(cluster, namespace, tmp_path):
+    node, output = cluster.nodes[0], tmp_path / "output"
+    publish_parts(node, namespace, {"p": {"f": b"1"}})
+    arguments = ("export", namespace, output)
+    run_json(cluster, *arguments)
+    publish_parts(node, namespace, {"p": {"f": b"2"}})
+    assert b"an earlier instant" in cluster.run_deed(*arguments, exit_code=2).stderr
+    shutil.rmtree(output / "p")
+    assert b"missing or changed" in cluster.run_deed(*arguments, exit_code=2).stderr
+    (output / ".deed/export.json").unlink()
+    (output / "p").write_bytes(b"mine")
+    assert b"must be absent" in cluster.run_deed(*arguments, exit_code=2).stderr
+
+
+def test_occupied_location_is_never_replaced(cluster, namespace, tmp_path):
+    """A case-insensitive file system shows another part's files at a location in the same way."""
+    node, output = cluster.nodes[0], tmp_path / "output"
+    parts = {"directory": {"f": b"1"}, "file": {"file": b"2"}, "same": {"f": b"3"}, "x/y": {}}
+    publish_parts(node, namespace, parts)
+    view_id = run_json(cluster, "view", "open", namespace, "--lease", 600)["view_id"]
+    arguments = ("export", namespace, output, "--view", view_id)
+    run_json(cluster, *arguments)
+    (output / ".deed/parts-1-of-1.jsonl").unlink()
+    shutil.rmtree(output / "x")
+    other_files = {"directory/f": b"a", "file": b"b", "x": b"c"}
+    for path, content in other_files.items():
+        (output / path).write_bytes(content)
+    assert run_json(cluster, *arguments)["copied_parts"] == 3
+    assert read_plain_files(output) == other_files | {"same/f": b"3"}
+    run_json(cluster, "import", f"{namespace}.copy", output)
+    assert read_parts(node, f"{namespace}.copy") == parts
+
+
+def test_file_name_above_255_bytes_survives_a_round_trip(cluster, namespace, tmp_path):
+    node, parts = cluster.nodes[0], {"p": {"f": b"1", "d/" + "n" * 300: b"2"}}
+    publish_parts(node, namespace, parts)
+    run_json(cluster, "export", namespace, tmp_path / "output")
+    run_json(cluster, "import", f"{namespace}.copy", tmp_path / "output")
+    assert read_parts(node, f"{namespace}.copy") == parts
+
+
+def test_import_uses_only_the_indexes_of_the_newest_export(cluster, namespace, tmp_path):
+    node, copy = cluster.nodes[0], tmp_path / "copy"
+
+    def export_shares(name, share_count):
+        view_id = run_json(cluster, "view", "open", namespace, "--lease", 600)["view_id"]
+        for number in range(1, share_count + 1):
+            share = ("--view", view_id, "--share", f"{number}/{share_count}")
+            run_json(cluster, "export", namespace, tmp_path / name, *share)
+        shutil.copytree(tmp_path / name, copy, dirs_exist_ok=True)
+
+    node.publish(namespace, "old", {"f": b"1"}).expect(200)
+    export_shares("first", 2)
+    rename = {"type": "rename", "namespace": namespace, "name": "old", "to_name": "new"}
+    node.commit(rename).expect(200)
+    export_shares("second", 1)
+    run_json(cluster, "import", f"{namespace}.copy", copy)
+    assert node.list_names(f"{namespace}.copy") == ["new"]
+    for key in (".deed/parts-1-of-2.jsonl", ".deed/parts-2-of-2.jsonl"):  # One of them is empty.
+        export_shares(f"third{key}", 2)
+        shutil.copy(tmp_path / "first" / key, copy / key)
+        result = cluster.run_deed("import", f"{namespace}.copy", copy, exit_code=1)
+        assert b"another export" in result.stderr
+
+
+def test_first_failure_ends_the_queued_jobs_at_once(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--in-memory")
+    publish_parts(cluster.nodes[0], "t", {"a": {"f": os.urandom(2 * MIB)}, "b": {}})
+    clone = {"type": "clone", "namespace": "t", "name": "b"}
+    cluster.nodes[0].commit(*(clone | {"to_name": f"b{n}"} for n in range(4000))).expect(200)
+    objects = PoolObjects(cluster)
+    objects.delete(*objects.list_keys("blobs/"))
+    start_time = time.monotonic()
+    arguments = ("export", "t", tmp_path / "output", "--concurrency", 1, "--timeout", 2)
+    assert b'part "a"' in cluster.run_deed(*arguments, exit_code=1).stderr
+    assert time.monotonic() - start_time < 60  # A retry delay for each job adds up to 560 s.
 
 
 def test_shares_export_one_view(cluster, namespace, tmp_path):

@@ -2,10 +2,12 @@
 
 import json
 import os
+import subprocess
+import time
 
 import pytest
 from gateway_client import MIB, BucketClient
-from harness import create_files, write_directory
+from harness import create_files, wait_until, write_directory
 from migration import (
     SourceStore,
     create_parts,
@@ -57,15 +59,73 @@ def test_other_content_is_replaced_only_with_overwrite(cluster, namespace, tmp_p
     assert node.read_part(namespace, "p") == {"f": b"new"}
 
 
-def test_verify_finds_a_change_that_the_listing_hides(cluster, namespace, tmp_path):
+def test_change_with_the_same_size_and_modification_time_needs_overwrite(
+    cluster, namespace, tmp_path
+):
     tree = write_directory(tmp_path / "tree", {"p/f": b"old"})
-    run_json(cluster, "import", namespace, tree, "--verify")
+    arguments = ("import", namespace, tree)
+    run_json(cluster, *arguments, "--verify")
     time_ns = (tree / "p/f").stat().st_mtime_ns
     (tree / "p/f").write_bytes(b"new")
     os.utime(tree / "p/f", ns=(time_ns, time_ns))
-    assert get_counts(run_json(cluster, "import", namespace, tree)) == (0, 1, 0)
-    assert get_counts(run_json(cluster, "import", namespace, tree, "--verify")) == (1, 0, 0)
+    for options in ((), ("--verify",)):
+        assert get_counts(run_json(cluster, *arguments, *options, exit_code=1)) == (0, 0, 1)
+        assert cluster.nodes[0].read_part(namespace, "p") == {"f": b"old"}
+    assert get_counts(run_json(cluster, *arguments, "--overwrite")) == (1, 0, 0)
     assert cluster.nodes[0].read_part(namespace, "p") == {"f": b"new"}
+
+
+def test_verify_neither_commits_nor_replaces_after_a_damaged_read(cluster, namespace, source):
+    content = os.urandom(100_000)
+    source.put_object("p/f", content)
+    arguments = ("import", namespace, *source.arguments, "--verify", "--skip-md5")
+    fault = {"corrupt_read": 1, "methods": ["GET"], "key_prefix": "source/p"}
+    source.cluster.set_faults(**fault)
+    assert b"second read" in cluster.run_deed(*arguments, env=source.env, exit_code=1).stderr
+    assert cluster.nodes[0].list_names(namespace) == []
+    source.cluster.set_faults()
+    run_json(cluster, *arguments, env=source.env)
+    version = cluster.nodes[0].resolve(namespace, "p").json["version"]
+    source.cluster.set_faults(**fault)
+    assert b"--overwrite" in cluster.run_deed(*arguments, env=source.env, exit_code=1).stderr
+    assert cluster.nodes[0].resolve(namespace, "p").json["version"] == version
+
+
+def test_merged_parts_return_only_on_request(cluster, namespace, tmp_path):
+    tree = write_directory(tmp_path / "tree", {"p1/f": b"1", "p2/f": b"2"})
+    node, arguments = cluster.nodes[0], ("import", namespace, tree, "--overwrite")
+    node.publish(namespace, "p2", {"f": b"2"}).expect(200)
+    assert get_counts(run_json(cluster, *arguments)) == (1, 1, 0)
+    merge = {"type": "concatenate", "namespace": namespace, "to_name": "merged"}
+    node.commit(merge | {"sources": [{"name": "p1"}, {"name": "p2"}]}).expect(200)
+    write_directory(tree / "p3", {"f": b"3"})
+    assert get_counts(run_json(cluster, *arguments, exit_code=1)) == (1, 0, 2)
+    assert get_counts(run_json(cluster, *arguments, "--if-removed", "skip")) == (0, 3, 0)
+    assert node.list_names(namespace) == ["merged", "p3"]
+    assert get_counts(run_json(cluster, *arguments, "--if-removed", "import")) == (2, 1, 0)
+    assert node.list_names(namespace) == ["merged", "p1", "p2", "p3"]
+
+
+def test_unreadable_object_fails_alone(cluster, namespace, source):
+    source.put_objects({"a/f": b"1", "b/f": b"2", "c/f": b"3"})
+    source.cluster.set_faults(read_error=1, methods=["GET"], key_prefix="source/a/f")
+    arguments = ("import", namespace, *source.arguments, "--concurrency", 1, "--timeout", 2)
+    assert get_counts(run_json(cluster, *arguments, env=source.env, exit_code=1)) == (2, 0, 1)
+    assert cluster.nodes[0].list_names(namespace) == ["b", "c"]
+
+
+def test_path_that_cannot_be_opened_fails_alone(cluster, namespace, tmp_path):
+    """It exceeds PATH_MAX, since file modes do not apply to root."""
+    tree = write_directory(tmp_path / "tree", {"a/f": b"1", "b/f": b"2"})
+    subprocess.run(["mkdir", "-p", "/".join(["d" * 255] * 17)], cwd=tree / "a", check=True)
+    assert get_counts(run_json(cluster, "import", namespace, tree, exit_code=1)) == (1, 0, 1)
+    assert cluster.nodes[0].list_names(namespace) == ["b"]
+
+
+def test_prefix_that_selects_no_part_is_rejected(cluster, namespace, tmp_path):
+    tree = write_directory(tmp_path / "tree", {"p/f": b"1"})
+    result = cluster.run_deed("import", namespace, tree, "--prefix", "p/", exit_code=2)
+    assert b"no part whose name" in result.stderr
 
 
 def test_a_bad_part_fails_alone(cluster, namespace, tmp_path):
@@ -108,6 +168,15 @@ def test_objects_keep_their_metadata(cluster, source):
         assert {name: response.headers[name] for name in metadata} == metadata
     result = cluster.run_deed("import", "clash", *source.arguments, env=source.env, exit_code=1)
     assert b"an object has the name of its directory" in result.stderr
+
+
+def test_change_of_only_the_metadata_is_imported(cluster, namespace, source):
+    arguments = ("import", namespace, *source.arguments, "--objects", "--overwrite")
+    for owner in ("first", "second"):
+        source.put_object("a", b"1", {"x-amz-meta-owner": owner})
+        assert get_counts(run_json(cluster, *arguments, env=source.env)) == (1, 0, 0)
+        next_second = int(time.time()) + 1  # The resolution of LastModified.
+        wait_until(lambda limit=next_second: time.time() > limit)
 
 
 def test_damaged_reads_of_the_source_are_never_committed(cluster, namespace, source):

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -17,15 +18,20 @@
 #include "cli/backup/source_views.h"
 #include "cli/commands.h"
 #include "cli/migration/migration_command.h"
+#include "cli/migration/source.h"
+#include "store/store_config.h"
 
 namespace deed {
 namespace {
+
+constexpr std::chrono::seconds kClaimCheckInterval{2};
 
 struct BackupArguments {
   SecondStoreArguments destination;
   std::string prefix;
   PipelineOptions pipeline;
   std::chrono::milliseconds lease = std::chrono::minutes(10);
+  bool adopts = false;
 };
 
 std::string FormatCurrentTime() {
@@ -44,19 +50,50 @@ Result<PoolSettings> ReadPoolSettings(const NodeOptions& options) {
                       std::chrono::milliseconds(pool.value("receipt_retention_ms", int64_t{0}))};
 }
 
-Result<std::unique_ptr<Node>> OpenDestination(const BackupArguments& arguments,
-                                              const NodeOptions& source_options) {
+Result<SourceIdentity> ReadSourceIdentity(const NodeOptions& options, std::string pool_id) {
+  DEED_ASSIGN_OR_RETURN(const StoreConfig store, ResolveStoreConfig(options.store));
+  SourceIdentity identity{std::move(pool_id), store.GetPoolUrl(), store.endpoint, ""};
+  DEED_ASSIGN_OR_RETURN(const auto objects, OpenS3Source(options.store, options.open_timeout));
+  DEED_RETURN_IF_ERROR(objects->ListFiles("pool", [&](const SourceEntry& entry) {
+    if (entry.key == "pool") {
+      identity.modification_time = entry.change_time;
+    }
+    return Status();
+  }));
+  return identity;
+}
+
+Result<NodeOptions> GetDestinationOptions(const BackupArguments& arguments,
+                                          const NodeOptions& source_options) {
   NodeOptions options = source_options;
   options.store = GetSecondStoreOptions(arguments.destination, "DEED_TO_", source_options.store);
   DEED_RETURN_IF_ERROR(CheckNoOverlap(source_options.store, options.store, "the destination"));
   DEED_ASSIGN_OR_RETURN(options.pool_settings, ReadPoolSettings(source_options));
   options.server_id = kBackupOwnerPrefix + options.server_id;
   options.creates_missing_pool = true;
+  options.upgrades_pool = false;  // No backup has an older format, so that pool is refused.
+  return options;
+}
+
+Result<std::unique_ptr<Node>> OpenDestination(const NodeOptions& options) {
   Result<std::unique_ptr<Node>> node = Node::Open(options);
   if (!node.ok()) {
     return AddContext(node.status(), "the destination");
   }
   return node;
+}
+
+// A pool that existed before the backup has ignored the settings in `options`.
+Status CheckChunkSize(const NodeOptions& options) {
+  DEED_ASSIGN_OR_RETURN(const PoolSettings settings, ReadPoolSettings(options));
+  if (settings.chunk_bytes != options.pool_settings.chunk_bytes) {
+    return MakeError(
+        StatusCode::kPreconditionFailed,
+        "the destination is a pool with a chunk size of {} bytes instead of {}, so its "
+        "parts would have other manifest ids",
+        settings.chunk_bytes, options.pool_settings.chunk_bytes);
+  }
+  return {};
 }
 
 // One run, between the claim of the destination and the switch of its namespaces.
@@ -80,8 +117,44 @@ class BackupRun {
     report_ = {{"prefix", arguments_.prefix}, {"earliest_instant", FormatCurrentTime()}};
     DEED_RETURN_IF_ERROR(views.OpenViews(arguments_.prefix));
     report_["latest_instant"] = FormatCurrentTime();
+    DEED_RETURN_IF_ERROR(CheckNoNamespaceIsMissing(views.views()));
     DEED_RETURN_IF_ERROR(PlanNamespaces(views.views()));
     return StageParts();
+  }
+
+  // A pool keeps listing a namespace that it has dropped. One that is missing indicates a damaged
+  // or restored source, so the backup may have its only copy.
+  Status CheckNoNamespaceIsMissing(const std::vector<View>& views) const {
+    std::set<std::string_view> source_names;
+    for (const View& view : views) {
+      source_names.insert(view.namespace_name);
+    }
+    const PoolReader& pool = destination_.pool();
+    DEED_ASSIGN_OR_RETURN(const auto names, pool.ListNamespaces(arguments_.prefix));
+    for (const std::string& name : names) {
+      if (IsBackupNamespace(name) || source_names.contains(name)) {
+        continue;
+      }
+      DEED_RETURN_IF_ERROR(pool.VisitParts(name, {}, [&](const PartInfo& info) {
+        return CheckBackupOwner(info).ok()
+                   ? MakeError(StatusCode::kPreconditionFailed,
+                               "the backup has the namespace {}, which the source does not list; "
+                               "recover it, or drop it in the backup",
+                               QuoteText(name))
+                   : Status();
+      }));
+    }
+    return {};
+  }
+
+  // Ends a run that a later one has superseded.
+  Status CheckClaimPeriodically() {
+    if (std::chrono::steady_clock::now() < next_claim_check_time_) {
+      return {};
+    }
+    const Status status = destination_.CheckClaim();
+    next_claim_check_time_ = std::chrono::steady_clock::now() + kClaimCheckInterval;
+    return IsTransient(status.code()) ? Status() : status;
   }
 
   Status PlanNamespaces(const std::vector<View>& views) {
@@ -100,9 +173,9 @@ class BackupRun {
     uint64_t size_bytes = 0;
     uint64_t removed_part_count = 0;
     for (const NamespacePlan& plan : plans_) {
-      part_count += plan.kept_part_count + plan.added_parts.size();
+      part_count += plan.kept_parts.size() + plan.added_parts.size();
       size_bytes += plan.size_bytes;
-      removed_part_count += plan.removed_names.size();
+      removed_part_count += plan.removed_parts.size();
     }
     report_.update({{"namespaces", plans_.size()},
                     {"parts", part_count},
@@ -114,7 +187,8 @@ class BackupRun {
 
   Status StageParts() {
     PartPipeline pipeline("backing up", arguments_.pipeline, source_.timeout,
-                          {[](const Result<PartResult>& result) { return result.status(); }});
+                          {[](const Result<PartResult>& result) { return result.status(); },
+                           [this] { return CheckClaimPeriodically(); }});
     for (NamespacePlan& plan : plans_) {
       for (AddedPart& part : plan.added_parts) {
         DEED_RETURN_IF_ERROR(
@@ -147,13 +221,17 @@ class BackupRun {
   const BackupArguments& arguments_;
   std::vector<NamespacePlan> plans_;
   Json report_;
+  std::chrono::steady_clock::time_point next_claim_check_time_ =
+      std::chrono::steady_clock::now() + kClaimCheckInterval;
 };
 
 Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& arguments) {
   DEED_ASSIGN_OR_RETURN(const NodeOptions source_options,
                         GetPipelineNodeOptions(options, arguments.pipeline));
   DEED_ASSIGN_OR_RETURN(const auto source_node, Node::Open(source_options));
-  DEED_ASSIGN_OR_RETURN(const auto destination_node, OpenDestination(arguments, source_options));
+  DEED_ASSIGN_OR_RETURN(const NodeOptions destination_options,
+                        GetDestinationOptions(arguments, source_options));
+  DEED_ASSIGN_OR_RETURN(const auto destination_node, OpenDestination(destination_options));
   DEED_ASSIGN_OR_RETURN(const NodeStatus source_status, source_node->GetStatus());
   DEED_ASSIGN_OR_RETURN(const NodeStatus destination_status, destination_node->GetStatus());
   if (source_status.pool_id == destination_status.pool_id) {
@@ -162,11 +240,18 @@ Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& 
                      source_status.pool_id);
   }
   Destination destination({*destination_node, options.timeout});
-  DEED_RETURN_IF_ERROR(destination.Claim(source_status.pool_id));
-  DEED_ASSIGN_OR_RETURN(
-      const Json report,
-      BackupRun({*source_node, options.timeout}, destination, arguments).WriteBackup());
-  PrintResult(options, report, FormatFields(report));
+  DEED_ASSIGN_OR_RETURN(const SourceIdentity source,
+                        ReadSourceIdentity(source_options, source_status.pool_id));
+  DEED_RETURN_IF_ERROR(destination.Claim(source, arguments.adopts,
+                                         [&] { return CheckChunkSize(destination_options); }));
+  const Result<Json> report =
+      BackupRun({*source_node, options.timeout}, destination, arguments).WriteBackup();
+  if (!report.ok()) {
+    // The changes of a later run can cause any error in this one.
+    const Status claim_status = IsTransient(report.code()) ? Status() : destination.CheckClaim();
+    return claim_status.code() == StatusCode::kPreconditionFailed ? claim_status : report.status();
+  }
+  PrintResult(options, *report, FormatFields(*report));
   return ExitCode::kSuccess;
 }
 
@@ -187,6 +272,8 @@ void AddBackupCommand(Program& program) {
   command.add_option("--prefix", arguments->prefix, "Only namespaces with this prefix");
   AddSecondsOption(command, "--lease", arguments->lease,
                    "How long the source keeps the views of a killed run", std::chrono::seconds(1));
+  command.add_flag("--adopt", arguments->adopts,
+                   "Accept a backup from another location of this pool, or one without a claim");
   AddPipelineOptions(command, arguments->pipeline);
 }
 

@@ -20,7 +20,36 @@ namespace {
 constexpr const char* kAssemblyPrefix = ".deed-backup/";
 constexpr const char* kClaimName = "claim";
 constexpr const char* kSourceAttribute = "source_pool_id";
+constexpr const char* kUrlAttribute = "source_url";
+constexpr const char* kEndpointAttribute = "source_endpoint";
+constexpr const char* kTimeAttribute = "source_modification_time";
 constexpr const char* kStagedPrefix = "staged/";
+
+Status MakeLostClaimError() {
+  return {StatusCode::kPreconditionFailed,
+          "a later backup has claimed the destination, or it is no longer a backup"};
+}
+
+// A claim of version 0.3 has only the pool id.
+Status CheckSource(Attributes claim, const SourceIdentity& source, bool adopts) {
+  if (claim[kSourceAttribute] != source.pool_id) {
+    return MakeError(StatusCode::kPreconditionFailed,
+                     "the destination is a backup of pool {}, not of pool {}",
+                     QuoteText(claim[kSourceAttribute]), QuoteText(source.pool_id));
+  }
+  const bool is_same_store =
+      claim[kEndpointAttribute] == source.endpoint ||
+      (!source.modification_time.empty() && claim[kTimeAttribute] == source.modification_time);
+  if (adopts || claim[kUrlAttribute].empty() ||
+      (claim[kUrlAttribute] == source.url && is_same_store)) {
+    return {};
+  }
+  return MakeError(
+      StatusCode::kPreconditionFailed,
+      "the destination is a backup of {} at {}, and the source is a copy of that pool; "
+      "if the pool has moved, pass --adopt",
+      QuoteText(claim[kUrlAttribute]), QuoteText(claim[kEndpointAttribute]));
+}
 
 Status CheckCommitted(const Result<Outcome>& outcome, StatusCode refusal_code) {
   return !outcome.ok() || outcome->kind == OutcomeKind::kCommitted
@@ -38,6 +67,9 @@ Result<std::string> GetBoundVersion(const Result<Outcome>& outcome) {
 
 uint64_t CountManifestBytes(const Part& part) {
   uint64_t size_bytes = part.locations->files.ByteSizeLong();
+  for (const pb::Span& span : part.locations->spans) {
+    size_bytes += span.ByteSizeLong();
+  }
   for (const auto& [key, value] : part.attributes) {
     size_bytes += key.size() + value.size();
   }
@@ -45,6 +77,15 @@ uint64_t CountManifestBytes(const Part& part) {
 }
 
 }  // namespace
+
+Status CheckBackupOwner(const PartInfo& info) {
+  return info.owner.starts_with(kBackupOwnerPrefix)
+             ? Status()
+             : MakeError(StatusCode::kPreconditionFailed,
+                         "{} has written the part {} into the destination, and a backup would "
+                         "remove it; remove it yourself, or choose another destination",
+                         QuoteText(info.owner), QuoteText(info.name));
+}
 
 bool IsBackupNamespace(std::string_view namespace_name) {
   return namespace_name == kBackupNamespace || namespace_name.starts_with(kAssemblyPrefix);
@@ -58,28 +99,49 @@ std::string GetStagedName(std::string_view version_digest) {
   return kStagedPrefix + EncodeHex(version_digest);
 }
 
-Status Destination::Claim(const std::string& source_pool_id) {
-  DEED_ASSIGN_OR_RETURN(std::optional<Part> claim, pool_.FindPart(kBackupNamespace, kClaimName));
-  if (claim && claim->attributes[kSourceAttribute] != source_pool_id) {
+Status Destination::Claim(const SourceIdentity& source, bool adopts,
+                          const std::function<Status()>& check_settings) {
+  // The loser of a race for the claim tries again, and so becomes the later run.
+  const auto try_claim = [&]() -> Status {
+    DEED_ASSIGN_OR_RETURN(const auto claim, pool_.FindPart(kBackupNamespace, kClaimName));
+    DEED_RETURN_IF_ERROR(claim ? CheckSource(claim->attributes, source, adopts)
+                               : CheckUnclaimedPool(adopts));
+    DEED_RETURN_IF_ERROR(claim ? Status() : check_settings());
+    // It has no file, so no lost payload makes a repair remove it.
+    Put put{.namespace_name = kBackupNamespace,
+            .name = kClaimName,
+            .upload = nullptr,
+            .if_version = claim ? std::optional(claim->info.version) : std::nullopt,
+            .attributes = {{kSourceAttribute, source.pool_id},
+                           {kUrlAttribute, source.url},
+                           {kEndpointAttribute, source.endpoint},
+                           {kTimeAttribute, source.modification_time}}};
+    DEED_ASSIGN_OR_RETURN(put.upload, pool_.node.CreatePartWriter(pool_.timeout)->Finish());
+    DEED_ASSIGN_OR_RETURN(claim_version_,
+                          GetBoundVersion(TryCommit({{std::move(put)}, {}, pool_.timeout})));
+    return {};
+  };
+  return RunWithRetries(try_claim, pool_.timeout);
+}
+
+Status Destination::CheckUnclaimedPool(bool adopts) const {
+  DEED_ASSIGN_OR_RETURN(std::vector<std::string> names, pool_.ListNamespaces(""));
+  std::erase_if(names, IsBackupNamespace);
+  if (!names.empty() && !adopts) {
     return MakeError(StatusCode::kPreconditionFailed,
-                     "the destination is a backup of pool {}, not of pool {}",
-                     QuoteText(claim->attributes[kSourceAttribute]), QuoteText(source_pool_id));
+                     "the destination is a pool with the namespace {}, and is no backup; if it is "
+                     "this pool's backup and a repair has discarded its claim, pass --adopt",
+                     QuoteText(names.front()));
   }
-  if (!claim) {
-    DEED_ASSIGN_OR_RETURN(std::vector<std::string> names, pool_.ListNamespaces(""));
-    std::erase_if(names, IsBackupNamespace);
-    if (!names.empty()) {
-      return MakeError(StatusCode::kPreconditionFailed,
-                       "the destination is a pool with the namespace {}, and is no backup",
-                       QuoteText(names.front()));
-    }
+  for (const std::string& name : names) {
+    DEED_RETURN_IF_ERROR(pool_.VisitParts(name, {}, CheckBackupOwner));
   }
-  DEED_ASSIGN_OR_RETURN(Put put, CreateRecord(kClaimName, kSourceAttribute, source_pool_id));
-  put.overwrite = false;
-  put.if_version = claim ? std::optional(claim->info.version) : std::nullopt;
-  put.attributes = {{kSourceAttribute, source_pool_id}};
-  DEED_ASSIGN_OR_RETURN(claim_version_, GetBoundVersion(Commit({std::move(put)})));
   return {};
+}
+
+Status Destination::CheckClaim() const {
+  DEED_ASSIGN_OR_RETURN(const auto claim, pool_.FindPart(kBackupNamespace, kClaimName));
+  return claim && claim->info.version == claim_version_ ? Status() : MakeLostClaimError();
 }
 
 // It needs no fence, since a staged name determines its content.
@@ -95,7 +157,8 @@ Result<StagedCopy> Destination::StagePart(const PoolReader& source, const PartRe
   const std::unique_ptr<PartWriter> writer = pool_.node.CreatePartWriter(pool_.timeout);
   PartWriterSink sink(*writer);
   DEED_RETURN_IF_ERROR(StreamPart(source.node, part, sink, source.timeout, on_bytes));
-  const std::string unverified_name = name + ".unverified";
+  // An overlapping run has another claim, and so cannot replace this copy.
+  const std::string unverified_name = fmt::format("{}.{}.unverified", name, claim_version_);
   Put put{kBackupNamespace, unverified_name, nullptr, {}, /*overwrite=*/true, part.attributes};
   DEED_ASSIGN_OR_RETURN(put.upload, writer->Finish());
   DEED_ASSIGN_OR_RETURN(const std::string version,
@@ -108,7 +171,10 @@ Result<StagedCopy> Destination::StagePart(const PoolReader& source, const PartRe
   DEED_RETURN_IF_ERROR(StreamPart(pool_.node, copy, verifier, pool_.timeout, on_bytes));
   DEED_RETURN_IF_ERROR(verifier.Finish());
   const Rename rename{kBackupNamespace, unverified_name, name, {}, version};
-  DEED_RETURN_IF_ERROR(GetBoundVersion(TryCommit({{rename}, {}, pool_.timeout})).status());
+  const Result<Outcome> outcome = TryCommit({{rename}, {}, pool_.timeout});
+  if (!outcome.ok() || outcome->reason != Reason::kAlreadyExists) {
+    DEED_RETURN_IF_ERROR(GetBoundVersion(outcome).status());
+  }
   return StagedCopy{/*is_copied=*/true, CountManifestBytes(copy)};
 }
 
@@ -124,12 +190,12 @@ Result<Put> Destination::CreateRecord(std::string name, std::string_view path,
   return Put{kBackupNamespace, std::move(name), std::move(upload), {}, /*overwrite=*/true};
 }
 
-Status Destination::CommitFenced(std::vector<Mutation> mutations) const {
+Status Destination::CommitFenced(std::vector<Mutation> mutations,
+                                 std::optional<OperationId> operation_id) const {
   mutations.insert(mutations.begin(), Require{kBackupNamespace, kClaimName, claim_version_});
-  const Result<Outcome> outcome = Commit(std::move(mutations));
+  const Result<Outcome> outcome = Commit(std::move(mutations), operation_id);
   if (outcome.ok() && outcome->mutation_index == 0) {
-    return MakeError(StatusCode::kPreconditionFailed,
-                     "a later backup has claimed the destination, or it is no longer a backup");
+    return MakeLostClaimError();
   }
   return CheckCommitted(outcome, StatusCode::kPreconditionFailed);
 }
@@ -157,9 +223,10 @@ Result<Outcome> Destination::TryCommit(Transaction transaction) const {
       outcome.message);
 }
 
-Result<Outcome> Destination::Commit(std::vector<Mutation> mutations) const {
-  const Transaction transaction{std::move(mutations), pool_.node.CreateOperationId(),
-                                pool_.timeout};
+Result<Outcome> Destination::Commit(std::vector<Mutation> mutations,
+                                    std::optional<OperationId> operation_id) const {
+  const Transaction transaction{
+      std::move(mutations), operation_id.value_or(pool_.node.CreateOperationId()), pool_.timeout};
   return RunWithRetries([&] { return TryCommit(transaction); }, pool_.timeout);
 }
 

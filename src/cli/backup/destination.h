@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,11 +16,22 @@ inline constexpr const char* kBackupNamespace = ".deed-backup";
 // The start of the owner of every part that a backup binds.
 inline constexpr const char* kBackupOwnerPrefix = "deed-backup-";
 
+// Fails with kPreconditionFailed unless a backup has bound the part.
+Status CheckBackupOwner(const PartInfo& info);
 bool IsBackupNamespace(std::string_view namespace_name);
 // Returns the namespace in which the next state of `namespace_name` can be assembled.
 std::string GetAssemblyNamespace(std::string_view namespace_name);
 // Returns the name in kBackupNamespace of the verified copy of a source version.
 std::string GetStagedName(std::string_view version_digest);
+
+// A copy of a pool's objects has the same id as the pool, and differs in the other fields.
+struct SourceIdentity {
+  std::string pool_id;
+  std::string url;
+  std::string endpoint;
+  // Of the object `pool`. It recognizes the store behind another endpoint.
+  std::string modification_time;
+};
 
 struct StagedCopy {
   bool is_copied = false;       // Otherwise it was staged already.
@@ -32,8 +44,13 @@ class Destination {
   explicit Destination(PoolReader pool) : pool_(pool) {}
 
   // Makes this run the only one whose CommitFenced succeeds. Fails with kPreconditionFailed unless
-  // the pool is unused or a backup of `source_pool_id`.
-  Status Claim(const std::string& source_pool_id);
+  // the pool is unused or a backup of `source`. With `adopts`, it also accepts a backup from
+  // another location of that pool, and one that has lost its claim. `check_settings` must accept a
+  // pool that has no claim.
+  Status Claim(const SourceIdentity& source, bool adopts,
+               const std::function<Status()>& check_settings);
+  // Fails with kPreconditionFailed after a later run's Claim.
+  Status CheckClaim() const;
 
   // Copies a version of the source to its staged name, unless an earlier run has. It binds that
   // name only after it has read the copy back and compared it with the source's manifest. It is
@@ -46,7 +63,8 @@ class Destination {
   Result<Put> CreateRecord(std::string name, std::string_view path, std::string_view content) const;
 
   // Fails with kPreconditionFailed if it is refused, as it is after a later run's Claim.
-  Status CommitFenced(std::vector<Mutation> mutations) const;
+  Status CommitFenced(std::vector<Mutation> mutations,
+                      std::optional<OperationId> operation_id = std::nullopt) const;
 
   // Stores `report`, and removes the staged parts and the assembled states of all runs.
   Status CompleteRun(std::string_view report) const;
@@ -54,10 +72,12 @@ class Destination {
   const PoolReader& pool() const { return pool_; }
 
  private:
+  Status CheckUnclaimedPool(bool adopts) const;
   // An unresolved outcome is a transient error.
   Result<Outcome> TryCommit(Transaction transaction) const;
   // Repeats an unresolved transaction with the same operation id.
-  Result<Outcome> Commit(std::vector<Mutation> mutations) const;
+  Result<Outcome> Commit(std::vector<Mutation> mutations,
+                         std::optional<OperationId> operation_id = std::nullopt) const;
 
   const PoolReader pool_;
   std::string claim_version_;

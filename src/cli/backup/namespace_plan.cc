@@ -1,6 +1,7 @@
 #include "cli/backup/namespace_plan.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <string_view>
 #include <utility>
@@ -18,11 +19,26 @@ constexpr size_t kDigestBytes = 16;
 constexpr const char* kRecordPrefix = "versions/";
 constexpr const char* kRecordPath = "digests";
 
+struct StoredPart {
+  std::string name;
+  std::string version;
+  std::string manifest_id;
+  OperationId operation_id;
+};
+
+std::string ComputeDigest(std::string_view bytes) {
+  return std::string(ViewBytes(ComputeSha256(bytes)).substr(0, kDigestBytes));
+}
+
 // A manifest id alone would miss a change of the attributes.
 std::string ComputeVersionDigest(const std::string& namespace_name, const PartInfo& info) {
-  const Sha256Digest digest = ComputeSha256(namespace_name + '\0' + info.name + '\0' +
-                                            info.version + '\0' + info.manifest_id);
-  return std::string(ViewBytes(digest).substr(0, kDigestBytes));
+  return ComputeDigest(namespace_name + '\0' + info.name + '\0' + info.version + '\0' +
+                       info.manifest_id);
+}
+
+// An entry also identifies the copy, since a repair may roll back a namespace without its record.
+std::string ComputeRecordEntry(const std::string& version_digest, const OperationId& operation_id) {
+  return ComputeDigest(version_digest + std::string(ViewBytes(operation_id.bytes)));
 }
 
 Result<std::string> ReadVersionRecord(const PoolReader& destination,
@@ -49,20 +65,18 @@ std::vector<std::string_view> SortDigests(std::string_view digests) {
   return sorted_digests;
 }
 
-Result<std::vector<std::string>> ListStoredNames(const PoolReader& destination,
-                                                 const std::string& namespace_name) {
-  std::vector<std::string> names;
-  DEED_RETURN_IF_ERROR(destination.VisitParts(namespace_name, "", [&](PartInfo info) {
-    if (!info.owner.starts_with(kBackupOwnerPrefix)) {
-      return MakeError(StatusCode::kPreconditionFailed,
-                       "{} has written the part {} into the destination, and a backup would "
-                       "remove it; remove it yourself, or choose another destination",
-                       QuoteText(info.owner), QuoteText(info.name));
-    }
-    names.push_back(std::move(info.name));
-    return Status();
+// Returns the digest of the names and versions that it has visited.
+Result<Sha256Digest> VisitStoredParts(const PoolReader& destination,
+                                      const std::string& namespace_name,
+                                      const std::function<void(PartInfo)>& visit) {
+  Sha256 hash;
+  DEED_RETURN_IF_ERROR(destination.VisitParts(namespace_name, {}, [&](PartInfo info) -> Status {
+    DEED_RETURN_IF_ERROR(CheckBackupOwner(info));
+    hash.Update(info.name + '\0' + info.version + '\0');
+    visit(std::move(info));
+    return {};
   }));
-  return names;
+  return hash.Finish();
 }
 
 }  // namespace
@@ -70,38 +84,73 @@ Result<std::vector<std::string>> ListStoredNames(const PoolReader& destination,
 Result<NamespacePlan> PlanNamespace(const PoolReader& source, const View& view,
                                     const PoolReader& destination) {
   const std::string& namespace_name = view.namespace_name;
-  DEED_ASSIGN_OR_RETURN(const auto stored_names, ListStoredNames(destination, namespace_name));
+  NamespacePlan plan{.namespace_name = namespace_name};
+  std::vector<StoredPart> stored_parts;
+  DEED_ASSIGN_OR_RETURN(plan.stored_digest,
+                        VisitStoredParts(destination, namespace_name, [&](PartInfo info) {
+                          stored_parts.push_back({std::move(info.name), std::move(info.version),
+                                                  std::move(info.manifest_id), info.operation_id});
+                        }));
+  plan.stored_part_count = stored_parts.size();
   DEED_ASSIGN_OR_RETURN(
       const std::string record,
       RunWithRetries([&] { return ReadVersionRecord(destination, namespace_name); },
                      destination.timeout));
-  const std::vector<std::string_view> stored_digests = SortDigests(record);
-  NamespacePlan plan{.namespace_name = namespace_name};
-  auto next_name = stored_names.begin();
-  DEED_RETURN_IF_ERROR(source.VisitParts(namespace_name, view.revision, [&](PartInfo info) {
-    while (next_name != stored_names.end() && *next_name < info.name) {
-      plan.removed_names.push_back(*next_name++);
+  const std::vector<std::string_view> entries = SortDigests(record);
+  const auto has_entry = [&](std::string_view entry) {
+    return std::ranges::binary_search(entries, entry);
+  };
+  auto next = stored_parts.begin();
+  const auto plan_part = [&](PartInfo info) {
+    for (; next != stored_parts.end() && next->name < info.name; ++next) {
+      plan.removed_parts.push_back({next->name, next->version});
     }
-    const bool is_name_stored = next_name != stored_names.end() && *next_name == info.name;
-    next_name += is_name_stored ? 1 : 0;
+    const StoredPart* stored =
+        next != stored_parts.end() && next->name == info.name ? &*next++ : nullptr;
     std::string digest = ComputeVersionDigest(namespace_name, info);
-    plan.version_digests += digest;
     plan.size_bytes += info.size;
-    if (is_name_stored && std::ranges::binary_search(stored_digests, std::string_view(digest))) {
-      ++plan.kept_part_count;
+    // The entries of version 0.3 are the digests themselves.
+    if (stored != nullptr && (has_entry(ComputeRecordEntry(digest, stored->operation_id)) ||
+                              (has_entry(digest) && stored->manifest_id == info.manifest_id))) {
+      plan.kept_parts.push_back({std::move(digest), stored->operation_id});
     } else {
       plan.added_parts.push_back(
-          {std::move(info.name), std::move(info.version), std::move(digest), info.size});
+          {.name = std::move(info.name),
+           .version = std::move(info.version),
+           .version_digest = std::move(digest),
+           .size = info.size,
+           .replaced_version = stored != nullptr ? std::optional(stored->version) : std::nullopt});
     }
     return Status();
-  }));
-  plan.removed_names.insert(plan.removed_names.end(), next_name, stored_names.end());
+  };
+  DEED_RETURN_IF_ERROR(source.VisitParts(namespace_name, {.revision = view.revision}, plan_part));
+  for (; next != stored_parts.end(); ++next) {
+    plan.removed_parts.push_back({next->name, next->version});
+  }
   return plan;
 }
 
-Result<Put> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan) {
-  return destination.CreateRecord(kRecordPrefix + plan.namespace_name, kRecordPath,
-                                  plan.version_digests);
+Status CheckPlanIsCurrent(const PoolReader& destination, const NamespacePlan& plan) {
+  DEED_ASSIGN_OR_RETURN(const Sha256Digest digest,
+                        VisitStoredParts(destination, plan.namespace_name, [](const PartInfo&) {}));
+  return digest == plan.stored_digest
+             ? Status()
+             : MakeError(StatusCode::kPreconditionFailed,
+                         "namespace {} of the destination has changed during the backup",
+                         QuoteText(plan.namespace_name));
+}
+
+Result<Put> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan,
+                                const OperationId& operation_id, bool rebinds_kept_parts) {
+  std::string entries;
+  for (const KeptPart& part : plan.kept_parts) {
+    entries += ComputeRecordEntry(part.version_digest,
+                                  rebinds_kept_parts ? operation_id : part.operation_id);
+  }
+  for (const AddedPart& part : plan.added_parts) {
+    entries += ComputeRecordEntry(part.version_digest, operation_id);
+  }
+  return destination.CreateRecord(kRecordPrefix + plan.namespace_name, kRecordPath, entries);
 }
 
 }  // namespace deed

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <iterator>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -52,18 +53,26 @@ void AddToBatches(Batch next, std::vector<Batch>& batches) {
 }
 
 // Returns the mutations that turn the previous state of `plan` in `namespace_name` into the next.
+// In the plan's own namespace, they are refused instead of removing a part of another writer.
 std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& namespace_name) {
+  const bool is_conditional = namespace_name == plan.namespace_name;
   std::vector<Batch> batches;
-  for (const std::string& name : plan.removed_names) {
-    AddToBatches({.mutations = {Remove{namespace_name, name, {}, /*ignore_missing=*/true}}},
-                 batches);
+  const auto remove_part = [&](const std::string& name, const std::string& version) {
+    const Remove remove{namespace_name, name,
+                        is_conditional ? std::optional(version) : std::nullopt};
+    AddToBatches({.mutations = {remove}}, batches);
+  };
+  for (const RemovedPart& part : plan.removed_parts) {
+    remove_part(part.name, part.version);
   }
   for (const AddedPart& part : plan.added_parts) {
+    if (part.replaced_version) {
+      remove_part(part.name, *part.replaced_version);
+    }
     const Clone clone{.namespace_name = kBackupNamespace,
                       .name = GetStagedName(part.version_digest),
                       .to_name = part.name,
-                      .to_namespace = namespace_name,
-                      .overwrite = true};
+                      .to_namespace = namespace_name};
     AddToBatches({.mutations = {clone}, .manifest_bytes = part.manifest_bytes + part.name.size()},
                  batches);
   }
@@ -72,15 +81,16 @@ std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& n
 
 // Builds the next state in another namespace, and returns a batch that swaps it in.
 Result<Batch> AssembleState(const Destination& destination, const NamespacePlan& plan) {
-  Batch swap{.mutations = {Drop{plan.namespace_name, "", /*is_permanent=*/true}},
-             .plans = {&plan},
-             .has_snapshot = true};
-  if (plan.kept_part_count == 0 && plan.added_parts.empty()) {
+  Batch swap{.plans = {&plan}, .has_snapshot = true};
+  if (plan.stored_part_count > 0) {  // Otherwise any part refuses the snapshot.
+    swap.mutations.emplace_back(Drop{plan.namespace_name, "", /*is_permanent=*/true});
+  }
+  if (plan.kept_parts.empty() && plan.added_parts.empty()) {
     return swap;
   }
   const std::string assembly_name = GetAssemblyNamespace(plan.namespace_name);
   DEED_RETURN_IF_ERROR(destination.CommitFenced({Drop{assembly_name, "", /*is_permanent=*/true}}));
-  if (plan.kept_part_count > 0) {
+  if (!plan.kept_parts.empty()) {
     DEED_RETURN_IF_ERROR(destination.CommitFenced({Snapshot{plan.namespace_name, assembly_name}}));
   }
   for (Batch& batch : CreateChanges(plan, assembly_name)) {
@@ -100,10 +110,15 @@ Result<Batch> PrepareSwitch(const Destination& destination, const NamespacePlan&
 
 Status CommitSwitch(const Destination& destination, Batch batch) {
   for (const NamespacePlan* plan : batch.plans) {
-    DEED_ASSIGN_OR_RETURN(Put record, CreateVersionRecord(destination, *plan));
+    DEED_RETURN_IF_ERROR(CheckPlanIsCurrent(destination.pool(), *plan));
+  }
+  const OperationId operation_id = destination.pool().node.CreateOperationId();
+  for (const NamespacePlan* plan : batch.plans) {
+    DEED_ASSIGN_OR_RETURN(
+        Put record, CreateVersionRecord(destination, *plan, operation_id, batch.has_snapshot));
     batch.mutations.emplace_back(std::move(record));
   }
-  return destination.CommitFenced(std::move(batch.mutations));
+  return destination.CommitFenced(std::move(batch.mutations), operation_id);
 }
 
 }  // namespace

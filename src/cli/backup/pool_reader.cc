@@ -22,9 +22,9 @@ Result<std::vector<std::string>> PoolReader::ListNamespaces(const std::string& p
   return names;
 }
 
-Status PoolReader::VisitParts(const std::string& namespace_name, const std::string& revision,
+Status PoolReader::VisitParts(const std::string& namespace_name, ListOptions options,
                               const std::function<Status(PartInfo)>& visit) const {
-  ListOptions options{.limit = kMaxListLimit, .revision = revision};
+  options.limit = kMaxListLimit;
   for (bool is_truncated = true; is_truncated;) {
     DEED_ASSIGN_OR_RETURN(
         PartPage page,

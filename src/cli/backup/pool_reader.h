@@ -14,8 +14,8 @@ namespace deed {
 // error. Thread-safe.
 struct PoolReader {
   Result<std::vector<std::string>> ListNamespaces(const std::string& prefix) const;
-  // Visits the parts in name order, until `visit` fails. An empty `revision` is the current one.
-  Status VisitParts(const std::string& namespace_name, const std::string& revision,
+  // Visits the parts of one instant in name order, until `visit` fails.
+  Status VisitParts(const std::string& namespace_name, ListOptions options,
                     const std::function<Status(PartInfo)>& visit) const;
   // Returns nullopt if the name is absent.
   Result<std::optional<Part>> FindPart(const std::string& namespace_name,

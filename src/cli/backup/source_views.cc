@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "cli/backup/destination.h"
 #include "cli/backup/parallel_jobs.h"
+#include "cli/migration/import_record.h"
 #include "cli/migration/retries.h"
 
 namespace deed {
@@ -40,7 +41,7 @@ Status SourceViews::OpenMissingViews(const std::string& prefix) {
   }
   const size_t first_index = views_.size();
   for (const std::string& name : names) {
-    if (!IsBackupNamespace(name) && !opened_names.contains(name)) {
+    if (!IsBackupNamespace(name) && name != kImportNamespace && !opened_names.contains(name)) {
       views_.emplace_back().namespace_name = name;
     }
   }

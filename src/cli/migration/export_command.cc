@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "cli/backup/pool_reader.h"
 #include "cli/commands.h"
 #include "cli/migration/export_directory.h"
 #include "cli/migration/export_index.h"
@@ -14,6 +15,7 @@
 #include "cli/migration/verifying_sink.h"
 #include "cli/part_stream.h"
 #include "deed/limits.h"
+#include "runtime/hash.h"
 
 namespace deed {
 namespace {
@@ -32,19 +34,23 @@ struct ExportArguments {
 };
 
 // Every run and every share of one export has these settings.
-Json EncodeSettings(const ExportArguments& arguments, const std::string& view_id) {
-  return {{"namespace", arguments.migration.namespace_name},
-          {"view", view_id},
-          {"owns_view", arguments.view_id.empty()},
-          {"prefix", arguments.migration.selection.prefix},
-          {"share_count", arguments.migration.selection.share.count},
-          {"objects", arguments.has_objects}};
+Json EncodeSettings(const ExportArguments& arguments, const std::string& view_id,
+                    const std::string& export_id) {
+  Json settings = {{"namespace", arguments.migration.namespace_name},
+                   {"view", view_id},
+                   {"owns_view", arguments.view_id.empty()},
+                   {"prefix", arguments.migration.selection.prefix},
+                   {"share_count", arguments.migration.selection.share.count},
+                   {"objects", arguments.has_objects}};
+  if (!export_id.empty()) {
+    settings[kExportIdField] = export_id;
+  }
+  return settings;
 }
 
-// Returns the id of the export's view. The first run opens it, unless the user has.
-Result<std::string> SelectView(Node& node, const ExportDirectory& directory,
-                               const ExportArguments& arguments,
-                               std::chrono::milliseconds timeout) {
+// Returns the settings of the export. The first run opens its view, unless the user has.
+Result<Json> SelectSettings(Node& node, const ExportDirectory& directory,
+                            const ExportArguments& arguments, std::chrono::milliseconds timeout) {
   const std::string& namespace_name = arguments.migration.namespace_name;
   DEED_ASSIGN_OR_RETURN(std::optional<Json> settings, directory.FindSettings());
   if (!settings) {
@@ -52,17 +58,51 @@ Result<std::string> SelectView(Node& node, const ExportDirectory& directory,
                           arguments.view_id.empty()
                               ? node.OpenView({namespace_name, arguments.lease, timeout})
                               : node.RenewView({namespace_name, arguments.view_id, timeout}));
+    // Shares on separate disks get the same id.
+    const std::string export_id = EncodeHex(
+        ViewBytes(ComputeSha256(FormatJson(EncodeSettings(arguments, view.id, "")))).substr(0, 8));
     DEED_ASSIGN_OR_RETURN(const Json stored,
-                          directory.CreateSettings(EncodeSettings(arguments, view.id)));
+                          directory.CreateSettings(EncodeSettings(arguments, view.id, export_id)));
     settings.emplace(stored);
   }
-  std::string view_id =
+  const std::string view_id =
       arguments.view_id.empty() ? GetString(*settings, "view") : arguments.view_id;
-  if (*settings != EncodeSettings(arguments, view_id)) {
+  if (*settings != EncodeSettings(arguments, view_id, GetString(*settings, kExportIdField))) {
     return MakeError(StatusCode::kInvalidArgument, "{} has an export with other settings: {}",
                      QuoteText(arguments.output_directory), FormatCompactJson(*settings));
   }
-  return view_id;
+  return *std::move(settings);
+}
+
+// A finished export is the result of this command only if its view is still open, as after a kill,
+// or if the namespace has exactly its versions. Those match no version of another pool.
+Status CheckFinishedExport(Node& node, const ExportDirectory& directory,
+                           const ExportArguments& arguments, const ViewRequest& view) {
+  if (const Status status = node.RenewView(view).status(); status.code() != StatusCode::kExpired) {
+    return status;
+  }
+  Sha256 exported_hash;
+  DEED_RETURN_IF_ERROR(directory.VisitFinishedIndex([&](const PlainPart& part) {
+    exported_hash.Update(part.name + '\0' + part.version + '\0');
+    return Status();
+  }));
+  Sha256 current_hash;
+  const Selection& selection = arguments.migration.selection;
+  const PoolReader pool{node, view.timeout};
+  DEED_RETURN_IF_ERROR(
+      pool.VisitParts(view.namespace_name, {.prefix = selection.prefix}, [&](const PartInfo& info) {
+        if (selection.Contains(info.name)) {
+          current_hash.Update(info.name + '\0' + info.version + '\0');
+        }
+        return Status();
+      }));
+  if (exported_hash.Finish() != current_hash.Finish()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "output directory {} must be absent, empty or an unfinished export; it has a "
+                     "finished export of an earlier instant or of another pool",
+                     QuoteText(arguments.output_directory));
+  }
+  return {};
 }
 
 // Writes the parts of a view that the directory's index lacks.
@@ -120,10 +160,13 @@ class Exporter {
     DEED_ASSIGN_OR_RETURN(const Part part, node_.Resolve({view_.namespace_name, info.name,
                                                           info.version, view_.timeout}));
     PlainPart plain = DescribePlainPart(part);
-    plain.location = is_plain ? info.name : GetEscapedLocation(info.name);
     plain.is_file =
         plain.files.size() == 1 &&
         (arguments_.has_objects || plain.files.front().path == GetOnlyFilePath(info.name));
+    AssignLocations(is_plain, plain);
+    if (directory_.HasPart(plain)) {
+      return PartResult{/*is_copied=*/false, info.size, std::move(plain)};
+    }
     DEED_RETURN_IF_ERROR(directory_.WritePart(plain, [&](FileSink& writer) {
       VerifyingSink verifier(plain, &writer);
       DEED_RETURN_IF_ERROR(StreamPart(node_, part, verifier, view_.timeout, [this](uint64_t size) {
@@ -131,12 +174,12 @@ class Exporter {
       }));
       return verifier.Finish();
     }));
-    return PartResult{/*is_copied=*/true, info.size, FormatIndexLine(plain)};
+    return PartResult{/*is_copied=*/true, info.size, std::move(plain)};
   }
 
   Status IndexPart(const Result<PartResult>& result) {
     if (result.ok()) {
-      directory_.AddIndexLine(result->index_line);
+      directory_.AddPart(result->exported_part, /*is_written=*/result->is_copied);
     }
     return result.status();
   }
@@ -187,11 +230,14 @@ Result<ExitCode> RunExport(const CommonOptions& options, const ExportArguments& 
   DEED_ASSIGN_OR_RETURN(const auto node, Node::Open(node_options));
   DEED_ASSIGN_OR_RETURN(const auto directory, ExportDirectory::Open(arguments.output_directory,
                                                                     migration.selection.share));
-  ViewRequest view{.namespace_name = migration.namespace_name, .timeout = options.timeout};
-  DEED_ASSIGN_OR_RETURN(view.view_id, SelectView(*node, *directory, arguments, options.timeout));
-  DEED_RETURN_IF_ERROR(directory->LoadIndex());
+  DEED_ASSIGN_OR_RETURN(const Json settings,
+                        SelectSettings(*node, *directory, arguments, options.timeout));
+  const ViewRequest view{migration.namespace_name, GetString(settings, "view"), options.timeout};
+  DEED_RETURN_IF_ERROR(directory->LoadIndex(GetString(settings, kExportIdField)));
   MigrationReport report{.skipped_part_count = directory->part_count()};
-  if (!directory->is_finished()) {
+  if (directory->is_finished()) {
+    DEED_RETURN_IF_ERROR(CheckFinishedExport(*node, *directory, arguments, view));
+  } else {
     DEED_ASSIGN_OR_RETURN(report, Exporter(*node, *directory, arguments, view).ExportParts());
   }
   if (arguments.view_id.empty()) {

@@ -1,5 +1,6 @@
 #include "cli/migration/export_directory.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -14,6 +15,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "cli/migration/export_index.h"
+#include "cli/migration/verifying_sink.h"
 
 namespace deed {
 namespace {
@@ -44,14 +46,46 @@ Status WriteDurably(std::FILE* file, const fs::path& path, std::string_view byte
                                                             : MakeFileError("write", path, errno);
 }
 
-// Another share may start meanwhile. It creates the metadata directory before anything else.
+std::string GetEscapedLocation(const std::string& name) {
+  return fmt::format("{}/escaped/{}", kExportMetadataDirectory, GetNameDigest(name));
+}
+
+bool HasValidComponents(const std::string& path) {
+  const std::vector<absl::string_view> components = absl::StrSplit(path, '/');
+  return std::ranges::all_of(components,
+                             [](absl::string_view text) { return text.size() <= NAME_MAX; });
+}
+
+// Fails if `target` exists, unless both are directories and `target` is empty.
+Status MoveWithoutReplacing(const fs::path& source, const fs::path& target, bool is_file) {
+  DEED_RETURN_IF_ERROR(CreateParentDirectories(target));
+  if (!is_file) {
+    return RenamePath(source, target);
+  }
+  return link(source.c_str(), target.c_str()) == 0 ? RemoveTree(source)
+                                                   : MakeFileError("create", target, errno);
+}
+
+size_t CountFiles(const fs::path& directory) {
+  size_t file_count = 0;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    file_count += entry->is_directory(error) ? 0 : 1;
+  }
+  return file_count;
+}
+
+// Another share may start meanwhile. It creates the settings before any part.
 Status CheckIsEmptyOrExport(const fs::path& root) {
   std::error_code error;
   fs::directory_iterator entry(root, error);
-  if (!error && entry != fs::end(entry) && entry->path().filename() == kRecoveryDirectory) {
+  while (!error && entry != fs::end(entry) &&
+         (entry->path().filename() == kRecoveryDirectory ||
+          entry->path().filename() == kExportMetadataDirectory)) {
     entry.increment(error);
   }
-  if (entry != fs::end(entry) && !fs::exists(root / kExportMetadataDirectory, error)) {
+  if (entry != fs::end(entry) && !fs::exists(root / kExportSettingsKey, error)) {
     return MakeError(StatusCode::kInvalidArgument,
                      "output directory {} must be absent, empty or an unfinished export",
                      QuoteText(root.native()));
@@ -62,13 +96,15 @@ Status CheckIsEmptyOrExport(const fs::path& root) {
 // Writes the files of one part under `path`, or its only file at `path`.
 class PartFileWriter final : public FileSink {
  public:
-  PartFileWriter(fs::path path, bool is_file) : path_(std::move(path)), is_file_(is_file) {}
+  PartFileWriter(fs::path path, const PlainPart& part) : path_(std::move(path)), part_(part) {}
 
   Status BeginFile(std::string_view path, uint64_t /*size*/) override {
     DEED_RETURN_IF_ERROR(CloseFile(file_, file_path_));
     DEED_RETURN_IF_ERROR(ValidateFilePath(path));
-    file_path_ = is_file_ ? path_ : path_ / path;
-    DEED_RETURN_IF_ERROR(path.contains('/') ? CreateParentDirectories(file_path_) : Status());
+    DEED_CHECK(file_count_ < part_.files.size() && part_.files[file_count_].path == path);
+    const std::string& location = part_.files[file_count_++].GetLocation();
+    file_path_ = part_.is_file ? path_ : path_ / location;
+    DEED_RETURN_IF_ERROR(location.contains('/') ? CreateParentDirectories(file_path_) : Status());
     DEED_ASSIGN_OR_RETURN(file_, OpenFile(file_path_, "wbxe"));
     return {};
   }
@@ -81,7 +117,8 @@ class PartFileWriter final : public FileSink {
 
  private:
   const fs::path path_;
-  const bool is_file_;
+  const PlainPart& part_;
+  size_t file_count_ = 0;
   fs::path file_path_;
   FileHandle file_{nullptr, std::fclose};
 };
@@ -142,19 +179,21 @@ Result<Json> ExportDirectory::CreateSettings(const Json& settings) const {
   return stored.value_or(settings);
 }
 
-Status ExportDirectory::LoadIndex() {
-  IndexParser parser([this](PlainPart part) {
+Status ExportDirectory::LoadIndex(std::string export_id) {
+  export_id_ = std::move(export_id);
+  const auto add_part = [this](PlainPart part) -> Status {
+    DEED_RETURN_IF_ERROR(CheckFilesExist(part));
     last_name_ = std::move(part.name);
-    return Status();
-  });
-  const Status status =
-      ReadFilePieces(is_finished_ ? index_path_ : partial_index_path_,
-                     [&](std::string_view bytes) { return parser.Append(bytes); });
-  part_count_ = parser.part_count();
+    ++part_count_;
+    return {};
+  };
   if (is_finished_) {
-    DEED_RETURN_IF_ERROR(status.ok() ? parser.Finish() : status);
+    DEED_RETURN_IF_ERROR(VisitFinishedIndex(add_part));
     return RemoveTree(work_directory_);
   }
+  IndexParser parser(export_id_, add_part);
+  const Status status = ReadFilePieces(
+      partial_index_path_, [&](std::string_view bytes) { return parser.Append(bytes); });
   // A crash may have torn the last append.
   DEED_RETURN_IF_ERROR(status.code() == StatusCode::kCorrupt ? Status() : status);
   if (ftruncate(fileno(partial_index_.get()), static_cast<off_t>(parser.part_line_bytes())) != 0) {
@@ -163,58 +202,121 @@ Status ExportDirectory::LoadIndex() {
   return RemoveTree(work_directory_ / "parts");
 }
 
+Status ExportDirectory::VisitFinishedIndex(const std::function<Status(PlainPart)>& visit) const {
+  IndexParser parser(export_id_, visit);
+  DEED_RETURN_IF_ERROR(
+      ReadFilePieces(index_path_, [&](std::string_view bytes) { return parser.Append(bytes); }));
+  return parser.Finish();
+}
+
+Status ExportDirectory::CheckFilesExist(const PlainPart& part) const {
+  std::error_code error;
+  const auto is_stored = [&](const PlainFile& file) {
+    return fs::file_size(root_ / part.GetKey(file), error) == file.size;
+  };
+  if ((part.is_file || fs::is_directory(root_ / part.location, error)) &&
+      std::ranges::all_of(part.files, is_stored)) {
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "an earlier export has written the part {} to {}, where its files are now "
+                   "missing or changed; empty that directory, including {}",
+                   QuoteText(part.name), QuoteText(root_.native()), kExportMetadataDirectory);
+}
+
+bool ExportDirectory::HasPart(const PlainPart& part) const {
+  if (!CheckFilesExist(part).ok() ||
+      (!part.is_file && CountFiles(root_ / part.location) != part.files.size())) {
+    return false;
+  }
+  VerifyingSink verifier(part, /*next=*/nullptr);
+  const auto append_bytes = [&](std::string_view bytes) { return verifier.Append(bytes); };
+  const auto read_file = [&](const PlainFile& file) {
+    return verifier.BeginFile(file.path, file.size).ok() &&
+           ReadFilePieces(root_ / part.GetKey(file), append_bytes).ok();
+  };
+  return std::ranges::all_of(part.files, read_file) && verifier.Finish().ok();
+}
+
+// The kernel locks a directory for each new entry, so the threads use several.
+fs::path ExportDirectory::GetTemporaryPath(const PlainPart& part) const {
+  const std::string digest = GetNameDigest(part.name);
+  return work_directory_ / "parts" / digest.substr(0, 1) / digest;
+}
+
 Status ExportDirectory::WritePart(const PlainPart& part,
                                   const std::function<Status(FileSink&)>& write_files) const {
-  // The kernel locks a directory for each new entry, so the threads use several.
-  const std::string digest = GetNameDigest(part.name);
-  const fs::path temporary_path = work_directory_ / "parts" / digest.substr(0, 1) / digest;
+  const fs::path temporary_path = GetTemporaryPath(part);
   DEED_RETURN_IF_ERROR(RemoveTree(temporary_path));
   DEED_RETURN_IF_ERROR(
       CreateParentDirectories(part.is_file ? temporary_path : temporary_path / ""));
-  PartFileWriter writer(temporary_path, part.is_file);
+  PartFileWriter writer(temporary_path, part);
   DEED_RETURN_IF_ERROR(write_files(writer));
-  DEED_RETURN_IF_ERROR(writer.Finish());
-  const fs::path path = root_ / part.location;
-  DEED_RETURN_IF_ERROR(CreateParentDirectories(path));
-  DEED_RETURN_IF_ERROR(RemoveTree(path));
-  return RenamePath(temporary_path, path);
+  return writer.Finish();
 }
 
-void ExportDirectory::AddIndexLine(const std::string& line) {
-  pending_lines_ += line;
+Status ExportDirectory::MovePart(PlainPart& part) const {
+  const fs::path temporary_path = GetTemporaryPath(part);
+  const std::string escaped_location = GetEscapedLocation(part.name);
+  if (part.location != escaped_location) {
+    const Status status = MoveWithoutReplacing(temporary_path, root_ / part.location, part.is_file);
+    if (status.code() != StatusCode::kInvalidArgument) {
+      return status;
+    }
+    part.location = escaped_location;
+  }
+  DEED_RETURN_IF_ERROR(RemoveTree(root_ / part.location));  // No other part has this location.
+  return MoveWithoutReplacing(temporary_path, root_ / part.location, part.is_file);
+}
+
+void ExportDirectory::AddPart(PlainPart part, bool is_written) {
+  pending_parts_.push_back({std::move(part), is_written});
   ++part_count_;
 }
 
 // One syncfs flushes the device once, where an fsync of each file would do so for every file.
+Status ExportDirectory::SyncFileSystem() const {
+  return syncfs(fileno(partial_index_.get())) == 0 ? Status() : MakeFileError("sync", root_, errno);
+}
+
 Status ExportDirectory::SyncIndex() {
-  if (pending_lines_.empty()) {
+  if (pending_parts_.empty()) {
     return {};
   }
-  if (syncfs(fileno(partial_index_.get())) != 0) {
-    return MakeFileError("sync", root_, errno);
+  DEED_RETURN_IF_ERROR(SyncFileSystem());
+  std::string lines;
+  for (auto& [part, is_written] : std::exchange(pending_parts_, {})) {
+    DEED_RETURN_IF_ERROR(is_written ? MovePart(part) : Status());
+    lines += FormatIndexLine(part, export_id_);
   }
-  return WriteDurably(partial_index_.get(), partial_index_path_, std::exchange(pending_lines_, {}));
+  DEED_RETURN_IF_ERROR(SyncFileSystem());
+  return WriteDurably(partial_index_.get(), partial_index_path_, lines);
 }
 
 Status ExportDirectory::FinishIndex() {
-  pending_lines_ += FormatIndexTrailer(part_count_);
   DEED_RETURN_IF_ERROR(SyncIndex());
+  DEED_RETURN_IF_ERROR(WriteDurably(partial_index_.get(), partial_index_path_,
+                                    FormatIndexTrailer(part_count_, export_id_)));
   DEED_RETURN_IF_ERROR(RenamePath(partial_index_path_, index_path_));
   is_finished_ = true;
   DEED_RETURN_IF_ERROR(SyncPath(index_path_.parent_path(), fsync));
   return RemoveTree(work_directory_);
 }
 
-std::string GetEscapedLocation(const std::string& name) {
-  return fmt::format("{}/escaped/{}", kExportMetadataDirectory, GetNameDigest(name));
+void AssignLocations(bool is_name_usable, PlainPart& part) {
+  const bool has_valid_paths =
+      part.is_file || std::ranges::all_of(part.files, HasValidComponents, &PlainFile::path);
+  part.location = is_name_usable && has_valid_paths ? part.name : GetEscapedLocation(part.name);
+  for (PlainFile& file : part.files) {
+    file.location = has_valid_paths ? "" : GetNameDigest(file.path);
+  }
 }
 
 bool IsValidLocation(const std::string& name) {
-  const std::vector<absl::string_view> components = absl::StrSplit(name, '/');
-  return ValidateFilePath(name).ok() && ToStdView(components.front()) != kExportMetadataDirectory &&
-         components.front() != kRecoveryDirectory &&
-         std::ranges::all_of(components,
-                             [](absl::string_view text) { return text.size() <= NAME_MAX; });
+  const std::string first_component = name.substr(0, name.find('/'));
+  return ValidateFilePath(name).ok() && HasValidComponents(name) &&
+         !absl::EqualsIgnoreCase(first_component, ToAbslView(kExportMetadataDirectory)) &&
+         !absl::EqualsIgnoreCase(first_component, kRecoveryDirectory);
 }
 
 }  // namespace deed

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "deed/limits.h"
+#include "runtime/hash.h"
 #include "server/json.h"
 
 namespace deed {
@@ -32,7 +33,11 @@ std::string DecodeHexField(const Json& field) {
   return DecodeHex(field.get<std::string>()).value();  // NOLINT(bugprone-unchecked-optional-access)
 }
 
-Result<PlainPart> DecodePart(const Json& line) {
+Result<PlainPart> DecodePart(const Json& line, const std::string& export_id) {
+  if (GetString(line, kExportIdField) != export_id) {
+    return MakeError(StatusCode::kCorrupt, "it belongs to another export than {}",
+                     kExportSettingsKey);
+  }
   PlainPart part{.name = line.at("name"),
                  .location = line.at("location"),
                  .is_file = line.at("is_file"),
@@ -46,7 +51,9 @@ Result<PlainPart> DecodePart(const Json& line) {
   uint64_t part_size = 0;
   for (const Json& entry : line.at("files")) {
     PlainFile& file = part.files.emplace_back(entry.at("path").get<std::string>());
+    file.location = entry.value("location", "");
     DEED_RETURN_IF_ERROR(ValidateFilePath(file.path));
+    DEED_RETURN_IF_ERROR(ValidateFilePath(file.GetLocation()));
     for (const Json& chunk : entry.at("chunks")) {
       const uint64_t size = chunk.at("size");
       if (size == 0 || size > kMaxPartBytes - part_size) {
@@ -60,12 +67,33 @@ Result<PlainPart> DecodePart(const Json& line) {
   return part;
 }
 
-Result<PlainPart> ParsePart(std::string_view line) {
+// Returns the last field of a line that starts with `fields`, and the end of that line.
+std::string FormatChecksumField(std::string_view fields) {
+  return fmt::format(R"(,"checksum":"{}"}}{})",
+                     EncodeHex(ViewBytes(ComputeSha256(fields)).substr(0, 8)), '\n');
+}
+
+Result<PlainPart> ParsePart(std::string_view line, const std::string& export_id) {
   try {
-    return DecodePart(Json::parse(line));
+    DEED_ASSIGN_OR_RETURN(PlainPart part, DecodePart(Json::parse(line), export_id));
+    const std::string_view fields = line.substr(0, line.rfind(','));
+    if (!export_id.empty() && line.substr(fields.size()) != FormatChecksumField(fields)) {
+      return Status(StatusCode::kCorrupt, "it differs from its checksum");
+    }
+    return part;
   } catch (const std::exception& error) {
     return Status(StatusCode::kCorrupt, QuoteText(error.what()));
   }
+}
+
+std::string FormatLine(Json line, const std::string& export_id) {
+  if (export_id.empty()) {
+    return FormatJson(line);
+  }
+  line[kExportIdField] = export_id;
+  std::string fields = FormatCompactJson(line);
+  fields.pop_back();
+  return fields + FormatChecksumField(fields);
 }
 
 }  // namespace
@@ -84,7 +112,7 @@ std::optional<Share> ParseIndexKey(std::string_view key) {
   return is_valid ? std::optional(share) : std::nullopt;
 }
 
-std::string FormatIndexLine(const PlainPart& part) {
+std::string FormatIndexLine(const PlainPart& part, const std::string& export_id) {
   Json files = Json::array();
   for (const PlainFile& file : part.files) {
     Json chunks = Json::array();
@@ -92,17 +120,21 @@ std::string FormatIndexLine(const PlainPart& part) {
       chunks.push_back({{"size", chunk.size}, {"sha256", EncodeHex(chunk.sha256)}});
     }
     files.push_back({{"path", file.path}, {"chunks", std::move(chunks)}});
+    if (!file.location.empty()) {
+      files.back()["location"] = file.location;
+    }
   }
-  return FormatJson({{"name", part.name},
+  return FormatLine({{"name", part.name},
                      {"version", part.version},
                      {"location", part.location},
                      {"is_file", part.is_file},
                      {"attributes", EncodeAttributes(part.attributes)},
-                     {"files", std::move(files)}});
+                     {"files", std::move(files)}},
+                    export_id);
 }
 
-std::string FormatIndexTrailer(uint64_t part_count) {
-  return FormatJson({{"part_count", part_count}});
+std::string FormatIndexTrailer(uint64_t part_count, const std::string& export_id) {
+  return FormatLine({{"part_count", part_count}}, part_count == 0 ? export_id : "");
 }
 
 Status IndexParser::Append(std::string_view bytes) {
@@ -129,11 +161,11 @@ Status IndexParser::Finish() const {
 }
 
 Status IndexParser::ParseLine() {
-  has_trailer_ = line_ == FormatIndexTrailer(part_count_);
+  has_trailer_ = line_ == FormatIndexTrailer(part_count_, export_id_);
   if (has_trailer_) {
     return {};
   }
-  Result<PlainPart> part = ParsePart(line_);
+  Result<PlainPart> part = ParsePart(line_, export_id_);
   if (!part.ok()) {
     return MakeError(StatusCode::kCorrupt, "line {} of the index is malformed: {}", part_count_ + 1,
                      part.status().message());

@@ -18,20 +18,25 @@ namespace deed {
 // Relative to the root of an export.
 inline constexpr std::string_view kExportMetadataDirectory = ".deed";
 inline constexpr std::string_view kExportSettingsKey = ".deed/export.json";
+// The field of the settings and of an index's lines that identifies the export. The exports of
+// version 0.3 lack it, which equals an empty id. A line with an id ends with its checksum.
+inline constexpr const char* kExportIdField = "export_id";
 
 // Only a finished share has this file.
 std::string GetIndexKey(const Share& share);
 // Returns nullopt unless `key` is a result of GetIndexKey.
 std::optional<Share> ParseIndexKey(std::string_view key);
 
-// Both lines end with a line feed.
-std::string FormatIndexLine(const PlainPart& part);
-std::string FormatIndexTrailer(uint64_t part_count);
+// Both lines end with a line feed. The trailer has `export_id` only if it is the only line.
+std::string FormatIndexLine(const PlainPart& part, const std::string& export_id);
+std::string FormatIndexTrailer(uint64_t part_count, const std::string& export_id);
 
-// Receives the bytes of an index, and passes each part to `visit`. A malformed line is kCorrupt.
+// Receives the bytes of an index, and passes each part to `visit`. A malformed line, or one of
+// another export than `export_id`, is kCorrupt.
 class IndexParser final : public FileSink {
  public:
-  explicit IndexParser(std::function<Status(PlainPart)> visit) : visit_(std::move(visit)) {}
+  IndexParser(std::string export_id, std::function<Status(PlainPart)> visit)
+      : export_id_(std::move(export_id)), visit_(std::move(visit)) {}
 
   Status BeginFile(std::string_view /*path*/, uint64_t /*size*/) override { return {}; }
   Status Append(std::string_view bytes) override;
@@ -46,6 +51,7 @@ class IndexParser final : public FileSink {
  private:
   Status ParseLine();
 
+  const std::string export_id_;
   const std::function<Status(PlainPart)> visit_;
   std::string line_;
   uint64_t part_count_ = 0;

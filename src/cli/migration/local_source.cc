@@ -17,8 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string FormatVersion(const struct stat& status) {
-  return fmt::format("{}.{:09}", status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+std::string FormatTime(const timespec& time) {
+  return fmt::format("{}.{:09}", time.tv_sec, time.tv_nsec);
 }
 
 // The name of a directory ends with a slash, so that the order is that of the keys.
@@ -51,7 +51,7 @@ Result<SourcePiece> ReadPiece(const fs::path& path, uint64_t offset, uint64_t le
     return MakeFileError("read", path, errno);
   }
   return SourcePiece{Cord(std::move(bytes)), static_cast<uint64_t>(status.st_size),
-                     FormatVersion(status)};
+                     FormatTime(status.st_mtim)};
 }
 
 class LocalSource final : public Source {
@@ -99,7 +99,10 @@ class LocalSource final : public Source {
     if (!S_ISREG(status.st_mode)) {
       return {.key = key, .error = MakeFileTypeError(path, S_ISLNK(status.st_mode))};
     }
-    return {key, static_cast<uint64_t>(status.st_size), FormatVersion(status)};
+    return {.key = key,
+            .size = static_cast<uint64_t>(status.st_size),
+            .version = FormatTime(status.st_mtim),
+            .change_time = FormatTime(status.st_ctim)};
   }
 
   const fs::path root_;

@@ -9,44 +9,84 @@
 #include "server/part_writer_sink.h"
 
 namespace deed {
+namespace {
+
+// Hashes the paths, sizes and bytes that it receives, and forwards them unless `next` is null.
+class DigestSink final : public FileSink {
+ public:
+  explicit DigestSink(FileSink* next) : next_(next) {}
+
+  Status BeginFile(std::string_view path, uint64_t size) override {
+    hash_.Update(fmt::format("{} {} {}", path.size(), size, path));
+    return next_ == nullptr ? Status() : next_->BeginFile(path, size);
+  }
+
+  Status Append(std::string_view bytes) override {
+    hash_.Update(bytes);
+    return next_ == nullptr ? Status() : next_->Append(bytes);
+  }
+
+  Sha256Digest Finish() { return hash_.Finish(); }
+
+ private:
+  FileSink* const next_;
+  Sha256 hash_;
+};
+
+}  // namespace
 
 Result<PartResult> PartImporter::ImportPart(const PlainPart& part) const {
+  // A marker never precedes its part, so a name that is absent after this read was removed.
+  DEED_ASSIGN_OR_RETURN(const bool has_marker, record_.HasMarker(part.name));
   const Result<Part> stored =
       node_.Resolve({options_.namespace_name, part.name, std::nullopt, options_.timeout});
   if (!stored.ok() && stored.code() != StatusCode::kNotFound) {
     return stored.status();
   }
+  bool is_skipped = false;
   if (stored.ok()) {
-    const OperationId id = stored->info.operation_id;
-    const bool is_from_source = id == CreateOperationId(part, id.GetTimestampMs());
-    if (is_from_source && !options_.verifies) {
-      return PartResult{};
-    }
-    DEED_ASSIGN_OR_RETURN(const std::string difference, FindDifference(part, *stored));
-    if (difference.empty()) {
-      return PartResult{};
-    }
-    // An earlier import of the same files is wrong if it differs, so it is always replaced.
-    if (!options_.overwrites && !is_from_source) {
-      return MakeError(StatusCode::kPreconditionFailed,
-                       "the namespace has it with other content ({}); --overwrite replaces it",
-                       difference);
-    }
+    DEED_ASSIGN_OR_RETURN(is_skipped, IsUpToDate(part, *stored));
+  } else if (has_marker && options_.removed_part_policy == RemovedPartPolicy::kFail) {
+    return Status(StatusCode::kPreconditionFailed,
+                  "it was removed after an earlier import; pass --if-removed skip if a merge has "
+                  "replaced it, or --if-removed import to bring it back");
+  } else {
+    is_skipped = has_marker && options_.removed_part_policy == RemovedPartPolicy::kSkip;
   }
-  DEED_ASSIGN_OR_RETURN(
-      const std::string version,
-      CommitPart(part, stored.ok() ? std::optional(stored->info.version) : std::nullopt));
-  DEED_RETURN_IF_ERROR(options_.verifies ? VerifyVersion(part, version) : Status());
-  return PartResult{.is_copied = true, .size = part.GetSize()};
+  std::vector<Mutation> mutations;
+  if (!is_skipped) {
+    DEED_ASSIGN_OR_RETURN(
+        mutations.emplace_back(),
+        UploadPart(part, stored.ok() ? std::optional(stored->info.version) : std::nullopt));
+  }
+  if (!has_marker) {
+    DEED_ASSIGN_OR_RETURN(mutations.emplace_back(), record_.CreateMarker(part.name));
+  }
+  DEED_RETURN_IF_ERROR(mutations.empty() ? Status() : CommitMutations(part, std::move(mutations)));
+  return PartResult{.is_copied = !is_skipped, .size = part.GetSize()};
 }
 
-// The id is not derived: a part that was removed after an import must be imported anew, whereas a
+Result<bool> PartImporter::IsUpToDate(const PlainPart& part, const Part& stored) const {
+  const OperationId id = stored.info.operation_id;
+  if (!options_.verifies && id == CreateOperationId(part, id.GetTimestampMs())) {
+    return true;
+  }
+  DEED_ASSIGN_OR_RETURN(const std::string difference, FindDifference(part, stored));
+  if (!difference.empty() && !options_.overwrites) {
+    return MakeError(StatusCode::kPreconditionFailed,
+                     "the namespace has it with other content ({}); --overwrite replaces it",
+                     difference);
+  }
+  return difference.empty();
+}
+
+// The id is not derived: a part that was dropped after an import must be imported anew, whereas a
 // derived id would find the receipt of the first import.
 OperationId PartImporter::CreateOperationId(const PlainPart& part, uint64_t timestamp_ms) const {
   Sha256 hash;
-  hash.Update(options_.namespace_name + '\0' + FormatIndexLine(part));
+  hash.Update(options_.namespace_name + '\0' + FormatIndexLine(part, /*export_id=*/""));
   for (const PlainFile& file : part.files) {
-    hash.Update(fmt::format("{} {}\n", file.size, file.source_version));
+    hash.Update(fmt::format("{} {} {}\n", file.size, file.source_version, file.change_time));
   }
   return OperationId::Create(timestamp_ms, CopyBytes<16>(ViewBytes(hash.Finish())));
 }
@@ -76,33 +116,36 @@ Result<std::string> PartImporter::FindDifference(const PlainPart& part, const Pa
   return attributes == stored.attributes ? verifier.Finish().message() : "its attributes differ";
 }
 
-Result<std::string> PartImporter::CommitPart(const PlainPart& part,
-                                             std::optional<std::string> if_version) const {
+Result<Put> PartImporter::UploadPart(const PlainPart& part,
+                                     std::optional<std::string> if_version) const {
+  DigestSink first_digest(/*next=*/nullptr);
+  DEED_ASSIGN_OR_RETURN(const Attributes first_attributes,
+                        options_.verifies ? ReadPart(part, first_digest) : Attributes());
   const std::unique_ptr<PartWriter> writer = node_.CreatePartWriter(options_.timeout);
   PartWriterSink sink(*writer);
+  DigestSink second_digest(&sink);
   Put put{options_.namespace_name, part.name, nullptr, std::move(if_version)};
-  DEED_ASSIGN_OR_RETURN(put.attributes, ReadPart(part, sink));
+  DEED_ASSIGN_OR_RETURN(put.attributes,
+                        options_.verifies ? ReadPart(part, second_digest) : ReadPart(part, sink));
+  if (options_.verifies &&
+      (first_digest.Finish() != second_digest.Finish() || first_attributes != put.attributes)) {
+    return Status(StatusCode::kCorrupt, "a second read of the source gave other content");
+  }
   DEED_ASSIGN_OR_RETURN(put.upload, writer->Finish());
+  return put;
+}
+
+Status PartImporter::CommitMutations(const PlainPart& part, std::vector<Mutation> mutations) const {
   const OperationId id = CreateOperationId(part, node_.CreateOperationId().GetTimestampMs());
   DEED_ASSIGN_OR_RETURN(const Outcome outcome,
-                        node_.Commit({{std::move(put)}, id, options_.timeout}));
-  if (outcome.kind == OutcomeKind::kCommitted && !outcome.parts.empty()) {
-    return outcome.parts.front().version;
+                        node_.Commit({std::move(mutations), id, options_.timeout}));
+  if (outcome.kind == OutcomeKind::kCommitted) {
+    return {};
   }
-  // The put is conditional, so at most one try takes effect, and the next try resolves the name.
+  // The puts are conditional, so at most one try takes effect, and the next try resolves the name.
   return MakeError(
       outcome.reason == Reason::kOverloaded ? StatusCode::kOverloaded : StatusCode::kUnavailable,
       "operation {} is {}: {}", id.ToString(), GetOutcomeName(outcome.kind), outcome.message);
-}
-
-Status PartImporter::VerifyVersion(const PlainPart& part, const std::string& version) const {
-  DEED_ASSIGN_OR_RETURN(const Part stored, node_.Resolve({options_.namespace_name, part.name,
-                                                          version, options_.timeout}));
-  DEED_ASSIGN_OR_RETURN(const std::string difference, FindDifference(part, stored));
-  return difference.empty()
-             ? Status()
-             : MakeError(StatusCode::kCorrupt,
-                         "a second read of the source gave other content ({})", difference);
 }
 
 }  // namespace deed

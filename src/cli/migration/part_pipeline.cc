@@ -50,7 +50,9 @@ Status PartPipeline::AddJob(std::string part_name, uint64_t memory_bytes, Job jo
 
 Status PartPipeline::RecordBytes(uint64_t byte_count) {
   transferred_bytes_ += byte_count;
-  return is_cancelled_ ? Status(StatusCode::kUnavailable, "the command has failed") : Status();
+  // The code is not transient, so that RunWithRetries returns at once.
+  return is_cancelled_ ? Status(StatusCode::kPreconditionFailed, "the command has failed")
+                       : Status();
 }
 
 void PartPipeline::PrintMessage(const std::string& message) {

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <string>
 
+#include "cli/migration/plain_part.h"
 #include "cli/progress.h"
 #include "deed/status.h"
 #include "runtime/worker_pool.h"
@@ -29,7 +30,7 @@ struct PipelineOptions {
 struct PartResult {
   bool is_copied = false;  // Otherwise the destination already had the part.
   uint64_t size = 0;
-  std::string index_line = {};  // Of an export.
+  PlainPart exported_part = {};
 };
 
 struct MigrationReport {

@@ -18,17 +18,22 @@ struct Chunk {
 };
 
 struct PlainFile {
+  const std::string& GetLocation() const { return location.empty() ? path : location; }
+
   std::string path;  // Within the part.
   uint64_t size = 0;
   // The ETag or modification time in a listing of the source. Empty for a file of an export.
   std::string source_version = {};
+  std::string change_time = {};    // See SourceEntry.
   std::vector<Chunk> chunks = {};  // Consecutive. Only if PlainPart::has_chunks is set.
+  // Relative to the part's directory. Empty unless it differs from `path`.
+  std::string location = {};
 };
 
 struct PlainPart {
   // Returns the path of `file` relative to the root of the source or the export.
   std::string GetKey(const PlainFile& file) const {
-    return is_file ? location : location + '/' + file.path;
+    return is_file ? location : location + '/' + file.GetLocation();
   }
   uint64_t GetSize() const;
 

@@ -120,8 +120,10 @@ class S3Source final : public Source {
       for (ListedObject& object : page.objects) {
         // Consoles and Hadoop represent a directory as such an object.
         if (object.size > 0 || !object.key.ends_with('/')) {
-          DEED_RETURN_IF_ERROR(
-              visit({std::move(object.key), object.size, UnquoteEtag(object.token.value)}));
+          DEED_RETURN_IF_ERROR(visit({.key = std::move(object.key),
+                                      .size = object.size,
+                                      .version = UnquoteEtag(object.token.value),
+                                      .change_time = std::move(object.modification_time)}));
         }
       }
     }

@@ -21,7 +21,12 @@ struct SourceEntry {
   uint64_t size = 0;
   std::string version;  // It changes with each write.
   Status error = {};    // Why the entry, such as a link, cannot be read.
+  // If the source states it. It also changes with the metadata, and no user can set it.
+  std::string change_time = {};
 };
+
+// The detail of a Status that reports a failed read of the source, and not of the pool.
+struct SourceFailure {};
 
 struct SourcePiece {
   Cord bytes;

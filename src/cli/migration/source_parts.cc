@@ -1,5 +1,6 @@
 #include "cli/migration/source_parts.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <utility>
@@ -10,6 +11,7 @@
 #include "cli/migration/export_index.h"
 #include "cli/migration/source_reader.h"
 #include "deed/limits.h"
+#include "server/json.h"
 
 namespace deed {
 namespace {
@@ -32,6 +34,7 @@ class PartGrouper {
       : part_depth_(part_depth), selection_(selection), visit_(visit) {}
 
   Status AddEntry(SourceEntry entry) {
+    DEED_RETURN_IF_ERROR(part_depth_ == kObjectDepth ? Status() : CheckOrder(entry.key));
     const size_t end_index = FindNameEnd(entry.key, part_depth_);
     const bool is_file = end_index == std::string::npos;
     const std::string name = entry.key.substr(0, end_index);
@@ -49,7 +52,7 @@ class PartGrouper {
     error_ = error_.ok() ? std::move(entry.error) : error_;
     if (error_.ok() && is_selected_) {
       part_.files.push_back({is_file ? GetOnlyFilePath(name) : entry.key.substr(end_index + 1),
-                             entry.size, std::move(entry.version)});
+                             entry.size, std::move(entry.version), std::move(entry.change_time)});
     }
     return {};
   }
@@ -58,8 +61,28 @@ class PartGrouper {
     return std::exchange(is_selected_, false) ? visit_(std::exchange(part_, {}), error_) : Status();
   }
 
+  // Returns true if a name had the selected prefix, in any share.
+  bool has_matching_name() const { return has_matching_name_; }
+
  private:
+  // Some stores sort the entries of each directory instead of the keys. Either order keeps the
+  // files of a directory consecutive.
+  Status CheckOrder(const std::string& key) {
+    const auto get_rank = [](unsigned char byte) { return byte == '/' ? -1 : int{byte}; };
+    has_byte_order_ = has_byte_order_ && last_key_ < key;
+    has_directory_order_ = has_directory_order_ && std::ranges::lexicographical_compare(
+                                                       last_key_, key, {}, get_rank, get_rank);
+    if (!has_byte_order_ && !has_directory_order_) {
+      return MakeError(StatusCode::kMisconfigured,
+                       "the source's listing is not sorted at the key {}, so parts may lack files",
+                       QuoteText(key));
+    }
+    last_key_ = key;
+    return {};
+  }
+
   void BeginPart(const std::string& name, bool is_file) {
+    has_matching_name_ = has_matching_name_ || name.starts_with(selection_.prefix);
     part_ = PlainPart{.name = name, .location = name, .is_file = is_file};
     is_selected_ = selection_.Contains(name);
     // Only S3 can have the key "a" beside "a/b". Both would be the part "a".
@@ -78,6 +101,10 @@ class PartGrouper {
   AncestorFinder file_names_;  // The files at `part_depth_`.
   PlainPart part_{.is_file = true};
   bool is_selected_ = false;
+  bool has_matching_name_ = false;
+  std::string last_key_;
+  bool has_byte_order_ = true;
+  bool has_directory_order_ = true;
   Status error_;
 };
 
@@ -94,22 +121,23 @@ Status VisitListedParts(Source& source, size_t part_depth, const Selection& sele
         StatusCode::kInvalidArgument, "the source has no file{}",
         selection.prefix.empty() ? "" : " with the prefix " + QuoteText(selection.prefix));
   }
-  return grouper.EndPart();
+  DEED_RETURN_IF_ERROR(grouper.EndPart());
+  return grouper.has_matching_name()
+             ? Status()
+             : MakeError(StatusCode::kInvalidArgument,
+                         "the source has no part whose name starts with {}; check --part-depth",
+                         QuoteText(selection.prefix));
 }
 
-struct ExportListing {
-  bool is_export = false;
-  uint64_t share_count = 1;
-  std::map<std::string, SourceEntry> indexes;  // By key.
-};
+// The files in the metadata directory of an export, by key.
+using ExportListing = std::map<std::string, SourceEntry, std::less<>>;
 
 Result<ExportListing> ListExport(Source& source) {
   ExportListing listing;
-  const auto add_entry = [&](SourceEntry entry) {
-    listing.is_export = true;
-    if (const std::optional<Share> share = ParseIndexKey(entry.key)) {
-      listing.share_count = share->count;
-      listing.indexes.emplace(entry.key, entry);
+  // Not only the indexes and the settings show that the source is an export.
+  const auto add_entry = [&](const SourceEntry& entry) {
+    if (listing.empty() || entry.key == kExportSettingsKey || ParseIndexKey(entry.key)) {
+      listing.emplace(entry.key, entry);
     }
     return entry.error;
   };
@@ -117,35 +145,62 @@ Result<ExportListing> ListExport(Source& source) {
   return listing;
 }
 
-Status VisitIndex(Source& source, const SourceEntry& index, const Selection& selection,
-                  const PartVisitor& visit) {
-  IndexParser parser([&](PlainPart part) {
+Result<SourceEntry> FindMetadataFile(const ExportListing& listing, std::string_view key) {
+  const auto entry = listing.find(key);
+  if (entry == listing.end()) {
+    return MakeError(StatusCode::kInvalidArgument, "the export is unfinished: it lacks {}", key);
+  }
+  return entry->second;
+}
+
+struct ExportSettings {
+  std::string id;
+  uint64_t share_count = 1;
+};
+
+Result<ExportSettings> ReadExportSettings(Source& source, const ExportListing& listing) {
+  DEED_ASSIGN_OR_RETURN(const SourceEntry entry, FindMetadataFile(listing, kExportSettingsKey));
+  DEED_ASSIGN_OR_RETURN(const SourcePiece piece,
+                        source.StartRead(entry.key, 0, std::min(entry.size, kMaxJsonBytes)).get());
+  const Result<Json> settings = ParseJsonObject(std::string(piece.bytes));
+  if (!settings.ok()) {
+    return AddContext(settings.status(), kExportSettingsKey);
+  }
+  const Json share_count = settings->value("share_count", Json());
+  if (!share_count.is_number_unsigned() || share_count == 0 || share_count > kMaxShareCount) {
+    return MakeError(StatusCode::kCorrupt, "{} has the share_count {}", kExportSettingsKey,
+                     FormatCompactJson(share_count));
+  }
+  return ExportSettings{GetString(*settings, kExportIdField), share_count.get<uint64_t>()};
+}
+
+Status VisitIndex(Source& source, const SourceEntry& index, const std::string& export_id,
+                  const Selection& selection, bool checks_md5, const PartVisitor& visit) {
+  IndexParser parser(export_id, [&](PlainPart part) {
     return selection.Contains(part.name) ? visit(std::move(part), Status()) : Status();
   });
   const PlainPart file{
       .location = index.key, .is_file = true, .files = {{index.key, index.size, index.version}}};
   DEED_RETURN_IF_ERROR(
-      ReadSourcePart(source, file, {kIndexBufferBytes, /*checks_md5=*/false}, parser).status());
+      ReadSourcePart(source, file, {kIndexBufferBytes, checks_md5 && export_id.empty()}, parser)
+          .status());
   return parser.Finish();
 }
 
-// With the export's own division, a process needs only the files that one machine wrote.
+// With the export's own division, a process needs only the files that one machine wrote. The
+// settings select the indexes, since a copy may also have those of an older export.
 Status VisitExportedParts(Source& source, const ExportListing& listing, const Selection& selection,
-                          const PartVisitor& visit) {
-  std::vector<const SourceEntry*> indexes;
-  for (Share share{1, listing.share_count}; share.number <= share.count; ++share.number) {
+                          bool checks_md5, const PartVisitor& visit) {
+  DEED_ASSIGN_OR_RETURN(const ExportSettings settings, ReadExportSettings(source, listing));
+  std::vector<SourceEntry> indexes;
+  for (Share share{1, settings.share_count}; share.number <= share.count; ++share.number) {
     if (selection.share.count == share.count && selection.share.number != share.number) {
       continue;
     }
-    const auto index = listing.indexes.find(GetIndexKey(share));
-    if (index == listing.indexes.end()) {
-      return MakeError(StatusCode::kInvalidArgument, "the export is unfinished: it lacks {}",
-                       listing.indexes.empty() ? "an index" : GetIndexKey(share));
-    }
-    indexes.push_back(&index->second);
+    DEED_ASSIGN_OR_RETURN(indexes.emplace_back(), FindMetadataFile(listing, GetIndexKey(share)));
   }
-  for (const SourceEntry* index : indexes) {
-    DEED_RETURN_IF_ERROR(VisitIndex(source, *index, selection, visit));
+  for (const SourceEntry& index : indexes) {
+    DEED_RETURN_IF_ERROR(VisitIndex(source, index, settings.id, selection, checks_md5, visit));
   }
   return {};
 }
@@ -153,10 +208,10 @@ Status VisitExportedParts(Source& source, const ExportListing& listing, const Se
 }  // namespace
 
 Status VisitSourceParts(Source& source, size_t part_depth, const Selection& selection,
-                        const PartVisitor& visit) {
+                        bool checks_md5, const PartVisitor& visit) {
   DEED_ASSIGN_OR_RETURN(const ExportListing listing, ListExport(source));
-  return listing.is_export ? VisitExportedParts(source, listing, selection, visit)
-                           : VisitListedParts(source, part_depth, selection, visit);
+  return !listing.empty() ? VisitExportedParts(source, listing, selection, checks_md5, visit)
+                          : VisitListedParts(source, part_depth, selection, visit);
 }
 
 }  // namespace deed

@@ -20,6 +20,6 @@ using PartVisitor = std::function<Status(PlainPart part, Status error)>;
 // Visits the parts of `selection` until `visit` fails. Each directory at `part_depth` is a part,
 // and so is each file above that depth. Fails if the source has no file with the selected prefix.
 Status VisitSourceParts(Source& source, size_t part_depth, const Selection& selection,
-                        const PartVisitor& visit);
+                        bool checks_md5, const PartVisitor& visit);
 
 }  // namespace deed

@@ -55,7 +55,11 @@ class SourceReader {
     reads_.pop_front();
     pending_bytes_ -= read.length;
     const PlainFile& file = *read.file;
-    DEED_ASSIGN_OR_RETURN(SourcePiece piece, read.piece.get());
+    Result<SourcePiece> result = read.piece.get();
+    if (!result.ok()) {
+      return result.status().WithDetail(SourceFailure{});
+    }
+    SourcePiece& piece = *result;
     if (piece.file_size != file.size || piece.bytes.size() != read.length ||
         (!part_.has_chunks && piece.version != file.source_version)) {
       return MakeError(StatusCode::kPreconditionFailed, "{} has changed since it was listed",

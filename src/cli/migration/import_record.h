@@ -1,0 +1,36 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <string_view>
+
+#include "deed/node.h"
+
+namespace deed {
+
+inline constexpr const char* kImportNamespace = ".deed-import";
+
+// The names that imports have brought into one namespace. Each has a marker: a part without files
+// in kImportNamespace. It tells a part that a merge has replaced from one that is still to be
+// imported. Thread-safe.
+class ImportRecord {
+ public:
+  ImportRecord(Node& node, std::string namespace_name, std::chrono::milliseconds timeout);
+
+  // Removes all markers if the namespace has no part, as after a drop.
+  Status ClearIfNamespaceIsEmpty() const;
+
+  Result<bool> HasMarker(std::string_view name) const;
+  // Returns a mutation that is refused if the marker exists.
+  Result<Put> CreateMarker(std::string_view name) const;
+
+ private:
+  std::string GetMarkerName(std::string_view name) const;
+
+  Node& node_;
+  const std::string namespace_name_;
+  const std::string marker_prefix_;
+  const std::chrono::milliseconds timeout_;
+};
+
+}  // namespace deed
