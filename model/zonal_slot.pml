@@ -12,7 +12,8 @@
  *   - A reported content survives the loss of any one zonal bucket.
  * Scenarios: in FALLBACK the writer may also use the standard bucket. In RESTORE its memory is restored
  * from a snapshot, and its second life gives the slot another segment. The rules do not cover both
- * together, which REACH_RESTORE_WITH_FALLBACK_FAILS shows.
+ * together, which REACH_RESTORE_WITH_FALLBACK_FAILS shows. REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS
+ * shows that no use of the head and of the third bucket changes that.
  * Abstractions: a request and the check of the bucket's identity are one step, since a bucket does not
  * lose its objects and return within the age limit of a check. A deletion ends the validity of the
  * writer's checks if the mirror has changed since, by the same limit. Each check precedes its write,
@@ -116,6 +117,11 @@ active proctype run_writer_and_collector() {
 #if defined(SCENARIO_FALLBACK) || defined(REACH_RESTORE_WITH_FALLBACK_FAILS)
     :: d_step { standard == EMPTY -> standard = life }
     :: d_step { standard == life && !is_head_foreign -> report_value(life) }
+#endif
+#ifdef REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS
+    /* Only the second life falls back, in one step, and only if all that it can reach is its own. */
+    :: d_step { life == SECOND && standard == EMPTY && zonal[2] == life && !is_mirror_foreign[2] &&
+                !is_head_foreign && !is_seal_sent -> standard = life; report_value(life) }
 #endif
 #ifdef SCENARIO_RESTORE
     :: d_step { life == FIRST -> life = SECOND; reset_writer() }

@@ -12,7 +12,10 @@ namespace deed {
 namespace {
 
 std::string DescribeBucket(const ZonalBucketStatus& bucket) {
-  const char* state = bucket.holds_segments ? "holds segments" : "holds no segments";
+  std::string state = bucket.holds_segments ? "holds segments" : "holds no segments";
+  if (bucket.log_count > 0) {
+    state = fmt::format("is needed by {} log{}", bucket.log_count, bucket.log_count > 1 ? "s" : "");
+  }
   return fmt::format("set {}{}: {}{}: {}{}\n", bucket.set_number,
                      bucket.is_active ? " (active)" : "", bucket.name,
                      bucket.is_forgotten ? " (forgotten)" : "",
@@ -32,6 +35,7 @@ Result<ExitCode> PrintStatus(const CommonOptions& options) {
                                {"forgotten", bucket.is_forgotten},
                                {"error", bucket.error},
                                {"holds_segments", bucket.holds_segments},
+                               {"log_count", bucket.log_count},
                                {"has_pending_cleanups", bucket.has_pending_cleanups}});
     text += DescribeBucket(bucket);
   }

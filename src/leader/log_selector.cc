@@ -33,6 +33,20 @@ Task<LogId> LogSelector::SelectLog() {
   co_return CreateLogId(pool_.CreateUniqueId(), number);
 }
 
+Task<Status> LogSelector::ConfirmSelection(LogId log) {
+  const uint32_t number = GetZonalSetNumber(log);
+  if (number == 0) {
+    co_return Status();
+  }
+  ZonalStore& store = *GetZonalStore(pool_);
+  // A damaged configuration fails the status too.
+  const Status status = co_await store.RefreshConfig(kNoDeadline);
+  DEED_CO_RETURN_IF_ERROR(status.code() == StatusCode::kCorrupt ? Status() : status);
+  co_return store.config().active_number() == number
+      ? Status()
+      : MakeError(StatusCode::kUnavailable, "the zonal set {} is no longer active", number);
+}
+
 Task<> LogSelector::WaitUntilOutdated(const LogWriter& writer) {
   if (!is_enabled_) {
     co_await SleepUntil(kNoDeadline);

@@ -17,6 +17,10 @@ class LogSelector {
   // Returns the id of the next log. It is a standard log unless two zonal buckets answer.
   Task<LogId> SelectLog();
 
+  // Follows the registration of `log`. Fails if its set is no longer active, since ReadZonalStatus
+  // may then have missed the log, and permitted the deletion of its buckets (S76).
+  Task<Status> ConfirmSelection(LogId log);
+
   // Returns once the configuration asks for another kind of log, and that of `writer` can be
   // replaced. An idle log reads nothing in a pool that has never had zonal logs.
   Task<> WaitUntilOutdated(const LogWriter& writer);

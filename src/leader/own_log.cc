@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/names.h"
+#include "format/keys.h"
 #include "leader/drop_purger.h"
 #include "leader/view_maintainer.h"
 #include "log/fork_resolution.h"
@@ -188,8 +189,13 @@ Task<Status> OwnLog::OpenLog() {
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await head_future.Take());
   const auto registration =
       SpawnFuture(scope, CreateRegistration(pool_, member, settings_, kNoDeadline));
+  const auto confirmation = SpawnFuture(scope, selector_.ConfirmSelection(log));
   DEED_CO_RETURN_IF_ERROR(co_await epochs_.Refresh(kNoDeadline));
   DEED_CO_RETURN_IF_ERROR(co_await registration.Take());
+  if (const Status status = co_await confirmation.Take(); !status.ok()) {
+    tasks_.Spawn(SealEarlierLog(log));
+    co_return status;
+  }
 
   runtime_.Count<"node.logs_opened">();
   LeaderTuning tuning = tuning_;
@@ -198,6 +204,8 @@ Task<Status> OwnLog::OpenLog() {
   }
   session_ = std::make_shared<LogSession>(pool_, tuning, retention_, tails_, log, std::move(head),
                                           epochs_.epoch());
+  session_->head().WatchMemberShard(
+      GetMemberShardKey(GetMemberShardIndex(identity_.server_id, settings_.member_shard_count())));
   checkpointer_ = std::make_shared<Checkpointer>(pool_, *session_, epochs_, holds_);
   holds_.SetLeader(session_);
   if (is_closed_) {

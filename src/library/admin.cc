@@ -9,6 +9,7 @@
 #include "library/embedded_node.h"
 #include "library/object_inspection.h"
 #include "library/option_checks.h"
+#include "log/members.h"
 #include "node/node_components.h"
 #include "pool/pool_setup.h"
 #include "zonal/zonal_config.h"
@@ -79,7 +80,16 @@ class PoolAdmin final : public Admin {
       return deed::ForgetZonalBucket(pool, bucket_name, deadline);
     });
   }
-  Result<ZonalStatus> GetZonalStatus() override { return Call(ReadZonalStatus); }
+  Result<ZonalStatus> GetZonalStatus() override {
+    return reader_->RunBlocking([&](LibraryComponents& node) {
+      const TimePoint deadline = GetDeadlineAfter(options_.open_timeout);
+      const auto read_members = [&node, deadline] {
+        return ReadMembers(node.pool, node.core->components().settings.member_shard_count(),
+                           deadline);
+      };
+      return ReadZonalStatus(node.pool, read_members, deadline);
+    });
+  }
 
   Status RotatePeerSecret() override {
     DEED_ASSIGN_OR_RETURN(const auto writer, OpenNode(options_, NodeMode::kTransient));

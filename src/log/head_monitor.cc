@@ -20,6 +20,9 @@ constexpr Duration kReadTimeout = 3s;
 constexpr Duration kLimitedProofInterval = 500ms;
 // A writer counts as busy for this long after it sent a segment.
 constexpr Duration kBusyPeriod = 5s;
+constexpr Duration kMembershipCheckInterval = 400ms;
+// A round that follows an idle period of this length waits for its check of the member shard.
+constexpr Duration kMaxMembershipAge = 1s;
 
 }  // namespace
 
@@ -98,11 +101,15 @@ Duration HeadMonitor::GetStallDuration() const {
   return stall_start_time_ ? pool_.runtime.GetTime() - *stall_start_time_ : Duration::zero();
 }
 
+bool HeadMonitor::IsWriterBusy() const {
+  return pool_.runtime.GetTime() - writer_.last_send_time() < kBusyPeriod ||
+         writer_.slots().HasWaiters();
+}
+
 Duration HeadMonitor::GetPollInterval() const {
   const SlotTracker& slots = writer_.slots();
-  const bool is_busy =
-      pool_.runtime.GetTime() - writer_.last_send_time() < kBusyPeriod || slots.HasWaiters();
-  Duration interval = is_busy ? options_.busy_head_poll_interval : options_.idle_head_poll_interval;
+  Duration interval =
+      IsWriterBusy() ? options_.busy_head_poll_interval : options_.idle_head_poll_interval;
   if (writer_.zonal() != nullptr ? slots.HasUnconfirmedSegment() : slots.HasNewSegment()) {
     interval = std::min(interval, pool_.control_writes.latency.median() / kSpacingDivisor);
   }
@@ -144,8 +151,15 @@ Task<> HeadMonitor::RunRound(SlotTracker::Round round, Permit permit) {
   for (const uint64_t sequence : round.slots) {
     checks.Spawn(CheckSlot(round.number, sequence, has_failed));
   }
-  if ((co_await ReadHead(std::move(permit))).ok()) {
+  StartMembershipCheck();
+  const bool is_open = (co_await ReadHead(std::move(permit))).ok();
+  if (is_open) {
     stall_start_time_.reset();
+  }
+  if (is_membership_outdated_) {
+    co_await membership_check_.Join();
+  }
+  if (is_open && pool_.guard->status().ok()) {
     writer_.slots().RecordOpenHead(round.number, send_time);
     writer_.Advance();
   }
@@ -189,6 +203,34 @@ Task<Result<GetReply>> HeadMonitor::ReadTrailer(const ObjectId& object,
   GetRequest request{.key = object.ToKey(), .range = ByteRange{.length = kTrailerBytes}};
   return ReadVerified(pool_, std::move(request), [](const GetReply&) { return Status(); },
                       {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog, std::move(permit)});
+}
+
+void HeadMonitor::StartMembershipCheck() {
+  const Duration age = pool_.runtime.GetTime() - last_membership_time_;
+  if (!member_shard_key_.empty() && IsWriterBusy() && age >= kMembershipCheckInterval &&
+      membership_check_.size() == 0) {
+    is_membership_outdated_ = age > kMaxMembershipAge;
+    membership_check_.Spawn(CheckMembership());
+  }
+}
+
+// The guard notices a rollback of the shard, unless later revisions hide it. A shard that is lost
+// or corrupt is no sign of a restore, and the repair rebuilds it.
+Task<> HeadMonitor::CheckMembership() {
+  const Result<Revision<pb::MemberShard>> shard = co_await ReadRegister<pb::MemberShard>(
+      pool_, member_shard_key_, {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog});
+  // A log leaves the shard only after its head is retired.
+  if (shard.ok() &&
+      std::ranges::count(shard->value.members(), writer_.log().value, &pb::Member::log_id) == 0 &&
+      (co_await ReadHead(std::nullopt)).ok()) {
+    std::ignore = pool_.guard->Stop(
+        fmt::format("{} omits the open log {}", member_shard_key_, writer_.log().ToString()));
+  }
+  if (!pool_.guard->status().ok()) {
+    EndLog();
+  }
+  last_membership_time_ = pool_.runtime.GetTime();
+  is_membership_outdated_ = false;
 }
 
 Task<> HeadMonitor::RunSegmentChecks() {

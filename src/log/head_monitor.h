@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 
 #include "attempt/register.h"
 #include "log/log_writer.h"
@@ -32,6 +33,10 @@ class HeadMonitor {
   // The following calls of NameCheckpoint also write `report`.
   void SetErasureReport(pb::ErasureReport report) { erasure_report_ = std::move(report); }
 
+  // Also reads the member shard `key`, which lists the log, while the writer is busy. A copy from
+  // before the log may be written over the pool and leave the log's own objects intact (S27).
+  void WatchMemberShard(std::string key) { member_shard_key_ = std::move(key); }
+
   // Returns the time for which head reads have been outstanding without a reply.
   Duration GetStallDuration() const;
 
@@ -40,11 +45,14 @@ class HeadMonitor {
 
  private:
   Task<> RunPoller();
+  bool IsWriterBusy() const;
   Duration GetPollInterval() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);
   Task<Status> ReadHead(std::optional<Permit> permit);
   Task<Result<GetReply>> ReadTrailer(const ObjectId& object, std::optional<Permit> permit = {});
   Task<> CheckSlot(SlotTracker::RoundNumber round, uint64_t sequence, bool& has_failed);
+  void StartMembershipCheck();
+  Task<> CheckMembership();
   Task<> RunSegmentChecks();
   Task<Status> CheckRecentSegments();
   Task<> CheckExists(ObjectId object);
@@ -66,10 +74,14 @@ class HeadMonitor {
   // The greatest values that this process has tried to write to the head.
   pb::Head proposed_;
   std::optional<TimePoint> stall_start_time_;
+  std::string member_shard_key_;
+  TimePoint last_membership_time_ = last_read_time_;  // The end of the last check.
+  bool is_membership_outdated_ = false;               // Rounds wait for the running check.
 
   // The floor rises only after the running check, which could no longer tell a lost segment from a
   // collected one.
   Coalescer segment_checks_;
+  TaskScope membership_check_{pool_.runtime};
   TaskScope rounds_;
   TaskScope poller_;
 };

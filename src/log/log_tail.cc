@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
+#include <tuple>
 #include <utility>
 
+#include "attempt/listing.h"
 #include "attempt/register.h"
 #include "format/keys.h"
 #include "log/checkpoint.h"
@@ -12,6 +14,7 @@
 #include "log/log_options.h"
 #include "log/segment_copy.h"
 #include "runtime/combinators.h"
+#include "zonal/zonal_store.h"
 
 namespace deed {
 namespace {
@@ -22,8 +25,11 @@ constexpr size_t kFirstWalkWindow = 16;
 constexpr size_t kLaterWalkWindow = 2;
 constexpr size_t kWindowGrowth = 3;
 constexpr size_t kMaxWindow = 64;
-// A walk waits for this many of its reads beyond the end, which bounds the gap that it detects.
+// A walk waits for this many of its reads beyond the end. Only a listing detects a longer gap.
 constexpr size_t kMaxInspectedSlotCount = 15;
+constexpr size_t kMaxInspectedListedSlotCount = 4;
+// The listing is only evidence of damage, so a log can be read and sealed without it.
+constexpr Duration kListingTimeout = 2s;
 // Reading too much of a suffix costs less than a second round trip.
 constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
 constexpr size_t kMaxExpectedSegmentBytes = size_t{512} << 10;
@@ -86,6 +92,7 @@ Task<Status> LogTail::CreateSeal() {
   }
   const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
   DEED_CO_RETURN_IF_ERROR((co_await FenceHead(pool_, log_, deadline)).status());
+  is_fenced_ = true;
   if (!view_) {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   }
@@ -132,7 +139,17 @@ Task<Status> LogTail::ReadView() {
     cut.Set(pb::LogCut());
   }
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
+  // The slots are listed for the first view, and again for the first one of the fenced log, which
+  // decides what its successors start with.
+  std::optional<Future<std::set<uint64_t>>> listing;
+  const auto start_listing = [&] {
+    is_fenced_ = is_fenced_ || head_.state() != pb::Head::OPEN;
+    if (!listing && (!view_ || (is_fenced_ && !has_listed_after_fence_))) {
+      listing = SpawnFuture(scope, ListLastSlots());
+    }
+  };
   while (head_.state() != pb::Head::RETIRED) {
+    start_listing();
     const uint64_t required_position = reported_position_;
     const uint64_t walked_floor = head_.floor();
     DEED_CO_ASSIGN_OR_RETURN(SlotReads later_reads, co_await Walk(scope, deadline));
@@ -151,7 +168,12 @@ Task<Status> LogTail::ReadView() {
     if (end_.has_foreign_segment && head_.floor() != walked_floor) {
       continue;  // The predecessor of this segment may have been the foreign one (S6).
     }
+    start_listing();
     co_await InspectSlotsAfterEnd(std::move(later_reads));
+    if (listing) {
+      co_await listing->Wait(kNoDeadline);
+      co_await InspectListedSlots(listing->Get(), deadline);
+    }
     reported_position_ = std::max(reported_position_, cut.Get()->sealed().seal_position());
     if (end_position < head_.floor()) {
       pool_.runtime.Count<"log.walks_below_floor">();
@@ -161,6 +183,7 @@ Task<Status> LogTail::ReadView() {
       break;
     }
   }
+  has_listed_after_fence_ = has_listed_after_fence_ || (listing && is_fenced_);
   PublishView();
   co_return Status();
 }
@@ -300,6 +323,42 @@ Task<> LogTail::InspectSlotsAfterEnd(SlotReads reads) {
       reported_position_ = std::max(reported_position_, slot->durable_position);
     }
   }
+}
+
+// Lists only the standard bucket. A directory bucket cannot start a listing at the floor.
+Task<std::set<uint64_t>> LogTail::ListLastSlots() {
+  std::set<uint64_t> slots;
+  const auto add_slot = [&](const ListedObject& object) {
+    if (const std::optional<ObjectId> id = ObjectId::ParseKey(object.key);
+        id && id->kind() == ObjectId::Kind::kSegment) {
+      slots.insert(id->GetNumber());
+    }
+    if (slots.size() > kMaxInspectedListedSlotCount) {
+      slots.erase(slots.begin());
+    }
+  };
+  ZonalStore* const zonal = GetZonalStore(pool_);
+  // The digit excludes the head and the checkpoints.
+  ListRequest request{.prefix = fmt::format("logs/{}/0", log_.ToString()),
+                      .start_after = ObjectId::ForSegment(log_, GetEndPosition()).ToKey()};
+  std::ignore = co_await ListAllObjects(zonal != nullptr ? zonal->standard() : pool_,
+                                        std::move(request), add_slot, kListingTimeout);
+  co_return slots;
+}
+
+Task<> LogTail::InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline) {
+  const std::vector<uint64_t> later_slots(
+      slots.upper_bound(GetEndPosition() + GetLastLink().repeat_distance()), slots.end());
+  const auto inspect = [&](size_t index) -> Task<Status> {
+    if (const Result<SlotObject> slot =
+            co_await ReadSlot(pool_, log_, later_slots[index], deadline);
+        slot.ok()) {
+      reported_position_ = std::max(reported_position_, slot->durable_position);
+    }
+    co_return Status();
+  };
+  std::ignore = co_await RunInParallel(pool_.runtime, later_slots.size(),
+                                       kMaxInspectedListedSlotCount, inspect);
 }
 
 void LogTail::PublishView() {

@@ -82,6 +82,8 @@ class LogTail {
   bool FollowsLastSegment(const pb::Segment& segment) const;
   Task<Status> CreateSealAt(uint64_t sequence, uint64_t end_position, TimePoint deadline);
   Task<> InspectSlotsAfterEnd(SlotReads reads);
+  Task<std::set<uint64_t>> ListLastSlots();
+  Task<> InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline);
   uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
   void PublishView();
 
@@ -92,6 +94,8 @@ class LogTail {
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
+  bool is_fenced_ = false;
+  bool has_listed_after_fence_ = false;
   std::set<uint64_t> copied_slots_;
   End end_;
   // The greatest position that any segment reports as durable.

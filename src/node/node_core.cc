@@ -393,7 +393,9 @@ Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
     outcome = co_await RunUntilClosed(
         components_->submitter.Submit(std::move(transaction), id, !given_id, deadline));
   }
-  if (IsTransient(outcome.code()) || outcome.code() == StatusCode::kCorrupt) {
+  // The error of a stopped process replaces any result, even that of a stored operation.
+  if (IsTransient(outcome.code()) || outcome.code() == StatusCode::kCorrupt ||
+      (!outcome.ok() && components_->pool.guard->is_stopped())) {
     outcome = MakeUnresolvedOutcome(id, home, outcome.status());
   }
   if (!outcome.ok()) {

@@ -65,18 +65,27 @@ class FanOut {
   size_t CountValues() const { return CountResults() - CountErrors(); }
   bool IsFinished() const { return CountResults() == kZonalBucketCount; }
 
-  // Describes the lack of a quorum. It is kUnavailable unless two buckets fail in the same way.
+  // Describes the lack of a quorum. It is kUnavailable unless two buckets fail in the same way. The
+  // loss of two buckets is not kCorrupt, which would mean that this slot holds an object.
   Status MakeQuorumError(const std::string& key) const {
     StatusCode code = StatusCode::kUnavailable;
     std::optional<StatusCode> previous_code;
     std::string causes;
+    size_t lost_count = 0;
     for (size_t index = 0; index < kZonalBucketCount; ++index) {
       if (const auto& result = GetResult(index); result && !result->ok()) {
         code =
             std::exchange(previous_code, result->code()) == result->code() ? result->code() : code;
+        lost_count += IsBucketLoss(result->status()) ? 1 : 0;
         causes +=
             fmt::format("; {}: {}", set_.buckets.at(index)->name(), result->status().message());
       }
+    }
+    if (lost_count >= kZonalQuorum) {
+      code = StatusCode::kMisconfigured;
+      causes +=
+          "; if they are lost for good, run `deed zonal disable`, `deed zonal forget` for "
+          "each, and `deed repair --discard-lost`";
     }
     return MakeError(code, "{}: too few zonal buckets answer to decide the slot{}", key, causes);
   }

@@ -12,7 +12,15 @@ namespace {
 // Five times the p99 latency of a write to S3 Express One Zone.
 constexpr Duration kMinLag = 100ms;
 
+struct LostIdentity {};
+
 }  // namespace
+
+bool IsBucketLoss(const Status& error) {
+  const auto* store_error = error.GetDetail<StoreError>();
+  return error.GetDetail<LostIdentity>() != nullptr ||
+         (store_error != nullptr && store_error->code == "NoSuchBucket");
+}
 
 ZonalBucket::Straggler::Straggler(ZonalBucket& bucket) : bucket_(bucket) {
   ++bucket.straggler_count_;
@@ -33,7 +41,8 @@ Task<Status> ZonalBucket::CheckIdentity(TimePoint deadline) {
       pool_, std::move(request), [](const GetReply&) { return Status(); }, deadline);
   if (reply.code() == StatusCode::kMissingObject && loss_.ok()) {
     pool_.runtime.Count<"zonal.lost_buckets">();
-    loss_ = MakeError(StatusCode::kCorrupt, "the zonal bucket {} has lost its objects", name_);
+    loss_ = MakeError(StatusCode::kCorrupt, "the zonal bucket {} has lost its objects", name_)
+                .WithDetail(LostIdentity());
     GetLogger().error("{}; run `deed zonal enable` to use three buckets again", loss_.message());
   }
   co_return loss_.ok() ? reply.status() : loss_;

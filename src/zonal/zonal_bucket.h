@@ -21,6 +21,9 @@ inline constexpr size_t kZonalQuorum = 2;
 // objects and serves again sooner, and no slot is deleted sooner after a checkpoint or a fence.
 inline constexpr Duration kMaxCheckAge = 1s;
 
+// Returns true if `error` shows that a bucket does not exist, or has lost its objects.
+bool IsBucketLoss(const Status& error);
+
 class ZonalBucket {
  public:
   // Exists while a request continues although its caller has its quorum.

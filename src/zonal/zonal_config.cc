@@ -6,6 +6,7 @@
 
 #include "attempt/listing.h"
 #include "attempt/replacement.h"
+#include "attempt/requests.h"
 #include "base/names.h"
 #include "store/directory_bucket.h"
 #include "zonal/cleanup.h"
@@ -45,8 +46,23 @@ Task<Status> UpdateConfig(ZonalStore& store, std::function<bool(pb::ZonalConfig&
   co_return co_await store.RefreshConfig(deadline);
 }
 
+// S28: a directory bucket has no MD5, so it must verify the CRC32C.
+Task<Status> CheckChecksum(ZonalBucket& bucket, TimePoint deadline) {
+  PoolAccess& pool = bucket.pool();
+  const auto send = [&pool](TimePoint request_deadline) {
+    return pool.store.RejectsWrongChecksum(
+        BodyChecksum::kCrc32c, "probe/" + EncodeHex(ViewBytes(pool.CreateAttemptId().bytes)),
+        request_deadline);
+  };
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_rejected, co_await SendWithRetries(pool, deadline, send));
+  co_return is_rejected ? Status()
+                        : MakeError(StatusCode::kMisconfigured,
+                                    "the bucket {} ignores x-amz-checksum-crc32c", bucket.name());
+}
+
 // S28: the second write shows that the bucket enforces the condition.
 Task<Status> CreateIdentity(ZonalBucket& bucket, const pb::ZonalSet& set, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(co_await CheckChecksum(bucket, deadline));
   DEED_CO_RETURN_IF_ERROR(
       co_await EnsureObject(bucket.pool(), kZonalIdentityKey, EncodeSet(set), deadline));
   const AttemptOutcome outcome =
@@ -64,7 +80,8 @@ Task<Result<uint32_t>> FindIntactSet(ZonalStore& store, std::vector<std::string>
                                      TimePoint deadline) {
   for (int number = store.config().sets_size(); number > 0; --number) {
     DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set, store.GetSet(number));
-    if (std::ranges::is_permutation(set->description.bucket_names(), names)) {
+    if (std::ranges::is_permutation(set->description.bucket_names(), names) &&
+        !store.IsAbandoned(number)) {
       const Status status = co_await RunInParallel(
           set->runtime(), kZonalBucketCount, kZonalBucketCount,
           [&](size_t index) { return set->buckets.at(index)->CheckIdentity(deadline); });
@@ -128,19 +145,25 @@ Task<Result<bool>> HoldsSegments(ZonalBucket& bucket, TimePoint deadline) {
 }
 
 Task<Status> DescribeBucket(ZonalStore& store, BucketSet& set, size_t index,
-                            ZonalBucketStatus& status, TimePoint deadline) {
+                            const std::vector<pb::Member>& members, ZonalBucketStatus& status,
+                            TimePoint deadline) {
   ZonalBucket& bucket = *set.buckets.at(index);
   const uint32_t number = set.description.number();
-  status = {.name = bucket.name(),
-            .set_number = number,
-            .is_active = number == store.config().active_number(),
-            .is_forgotten = store.IsForgotten(bucket)};
+  status.name = bucket.name();
+  status.set_number = number;
+  status.is_forgotten = store.IsForgotten(bucket);
   const Status identity =
       co_await bucket.CheckIdentity(std::min(deadline, set.runtime().GetTime() + kBucketTimeout));
   const Result<bool> holds_segments =
       identity.ok() ? co_await HoldsSegments(bucket, deadline) : identity;
   status.error = holds_segments.status().message();
-  status.holds_segments = holds_segments.ok() && *holds_segments;
+  status.log_count = std::ranges::count(members, number, [](const pb::Member& member) {
+    return GetZonalSetNumber({member.log_id()});
+  });
+  const bool may_return =
+      !holds_segments.ok() && !IsBucketLoss(holds_segments.status()) && !status.is_forgotten;
+  status.holds_segments = (holds_segments.ok() && *holds_segments) ||
+                          (!status.is_active && (status.log_count > 0 || may_return));
   DEED_CO_ASSIGN_OR_RETURN(
       const ListReply page,
       co_await ListPage(store.standard(), {.prefix = GetCleanupDirectory(number, index)},
@@ -215,15 +238,30 @@ Task<Status> ForgetZonalBucket(PoolAccess& pool, std::string bucket_name, TimePo
   co_return error;
 }
 
-Task<Result<ZonalStatus>> ReadZonalStatus(PoolAccess& pool, TimePoint deadline) {
+Task<Status> MarkSetAbandoned(PoolAccess& pool, uint32_t number, TimePoint deadline) {
+  const auto abandon = [number](pb::ZonalConfig& config) {
+    const bool is_new = std::ranges::count(config.abandoned_set_numbers(), number) == 0;
+    config.add_abandoned_set_numbers(number);
+    config.set_active_number(config.active_number() == number ? 0 : config.active_number());
+    return is_new;
+  };
+  return UpdateConfig(*GetZonalStore(pool), abandon, deadline);
+}
+
+// S76: the configuration is read first, then the members, and then the buckets.
+Task<Result<ZonalStatus>> ReadZonalStatus(PoolAccess& pool, MemberReader read_members,
+                                          TimePoint deadline) {
   ZonalStore& store = *GetZonalStore(pool);
   DEED_CO_RETURN_IF_ERROR(co_await store.RefreshConfig(deadline));
-  ZonalStatus status{.is_enabled = store.config().active_number() != 0};
+  const uint32_t active_number = store.config().active_number();
+  ZonalStatus status{.is_enabled = active_number != 0};
   status.buckets.resize(kZonalBucketCount * store.config().sets().size());
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<pb::Member> members, co_await read_members());
   const auto describe = [&](size_t index) -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set, store.GetSet((index / kZonalBucketCount) + 1));
-    co_return co_await DescribeBucket(store, *set, index % kZonalBucketCount, status.buckets[index],
-                                      deadline);
+    status.buckets[index].is_active = set->description.number() == active_number;
+    co_return co_await DescribeBucket(store, *set, index % kZonalBucketCount, members,
+                                      status.buckets[index], deadline);
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(pool.runtime, status.buckets.size(), 4 * kZonalBucketCount, describe));

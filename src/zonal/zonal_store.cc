@@ -1,6 +1,7 @@
 #include "zonal/zonal_store.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "attempt/reader.h"
@@ -58,6 +59,10 @@ bool ZonalStore::IsForgotten(const ZonalBucket& bucket) const {
   return std::ranges::count(config_.forgotten_bucket_names(), bucket.name()) > 0;
 }
 
+bool ZonalStore::IsAbandoned(uint32_t set_number) const {
+  return std::ranges::count(config_.abandoned_set_numbers(), set_number) > 0;
+}
+
 Result<std::unique_ptr<BucketSet>> ZonalStore::ConnectSet(const pb::ZonalSet& description) const {
   if (description.bucket_names_size() != kZonalBucketCount) {
     return MakeError(StatusCode::kCorrupt, "{}: corrupt object: it names {} buckets",
@@ -88,6 +93,25 @@ Task<Result<BucketSet*>> ZonalStore::FindSet(LogId log, TimePoint deadline) {
     DEED_CO_RETURN_IF_ERROR(co_await LoadDescription(log, deadline));
   }
   co_return descriptions_.contains(number) ? GetSet(number) : static_cast<BucketSet*>(nullptr);
+}
+
+Task<Result<BucketSet*>> ZonalStore::FindDecidingSet(LogId log, TimePoint deadline) {
+  // Only servers poll the configuration, and buckets that do not answer would use up `deadline`.
+  if (standard_.runtime.GetTime() >= config_expiry_time_ && config_refresh_.size() == 0) {
+    config_refresh_.Spawn(RefreshExpiredConfig());
+  }
+  DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set, co_await FindSet(log, deadline));
+  if (config_revision_ == 0) {
+    co_await config_refresh_.Join(0, deadline);
+  }
+  co_return IsAbandoned(GetZonalSetNumber(log)) ? nullptr : set;
+}
+
+Task<> ZonalStore::RefreshExpiredConfig() {
+  const TimePoint deadline = standard_.runtime.GetTime() + kConfigLifetime;
+  if ((co_await RefreshConfig(deadline)).code() == StatusCode::kCorrupt) {
+    config_expiry_time_ = deadline;
+  }
 }
 
 // Both the set's own object and the configuration describe it, and both precede its logs.
@@ -133,7 +157,7 @@ Task<AttemptOutcome> ZonalStore::ResolveAttempt(Attempt attempt, TimePoint deadl
   // Segments are written by ZonalLog.
   DEED_CHECK(DecodeTrailer(attempt.request.body)->kind == ObjectKind::kSeal);
   const Result<BucketSet*> set =
-      co_await FindSet(FindZonalLog(attempt.request.key).value(), deadline);
+      co_await FindDecidingSet(FindZonalLog(attempt.request.key).value(), deadline);
   if (!set.ok()) {
     co_return Unresolved{set.status()};
   }
@@ -146,17 +170,27 @@ Task<Result<GetReply>> ZonalStore::ReadVerified(GetRequest request,
                                                 std::function<Status(const GetReply&)> verify,
                                                 TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set,
-                           co_await FindSet(FindZonalLog(request.key).value(), deadline));
-  if (set == nullptr) {
-    co_return co_await deed::ReadVerified(standard_, std::move(request), std::move(verify),
-                                          deadline);
+                           co_await FindDecidingSet(FindZonalLog(request.key).value(), deadline));
+  if (set != nullptr) {
+    Result<GetReply> reply = co_await ReadFromSet(*set, request, verify, deadline);
+    // A repair may have abandoned the lost buckets since the configuration was read.
+    if (reply.code() != StatusCode::kMisconfigured || !(co_await RefreshConfig(deadline)).ok() ||
+        !IsAbandoned(set->description.number())) {
+      co_return reply;
+    }
   }
+  co_return co_await deed::ReadVerified(standard_, std::move(request), std::move(verify), deadline);
+}
+
+Task<Result<GetReply>> ZonalStore::ReadFromSet(BucketSet& set, GetRequest request,
+                                               std::function<Status(const GetReply&)> verify,
+                                               TimePoint deadline) {
   if (request.range && request.range->offset) {
-    co_return co_await ReadSegmentBytes(standard_, *set, std::move(request), std::move(verify),
+    co_return co_await ReadSegmentBytes(standard_, set, std::move(request), std::move(verify),
                                         deadline);
   }
   DEED_CO_ASSIGN_OR_RETURN(GetReply reply,
-                           co_await ReadDecidedSlot(standard_, *set, request, deadline));
+                           co_await ReadDecidedSlot(standard_, set, request, deadline));
   if (const Status status = verify(reply); !status.ok()) {
     co_return AddContext(status, request.key);
   }

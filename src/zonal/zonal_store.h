@@ -30,6 +30,7 @@ class ZonalStore final : public SlotRouter {
   const pb::ZonalConfig& config() const { return config_; }
   Task<Status> RefreshConfig(TimePoint deadline);
   bool IsForgotten(const ZonalBucket& bucket) const;
+  bool IsAbandoned(uint32_t set_number) const;
 
   Result<std::unique_ptr<BucketSet>> ConnectSet(const pb::ZonalSet& description) const;
   // Requires a set that `config` has listed.
@@ -51,6 +52,12 @@ class ZonalStore final : public SlotRouter {
 
  private:
   Task<Status> LoadDescription(LogId log, TimePoint deadline);
+  // FindSet, which also returns null for an abandoned set.
+  Task<Result<BucketSet*>> FindDecidingSet(LogId log, TimePoint deadline);
+  Task<Result<GetReply>> ReadFromSet(BucketSet& set, GetRequest request,
+                                     std::function<Status(const GetReply&)> verify,
+                                     TimePoint deadline);
+  Task<> RefreshExpiredConfig();
 
   PoolAccess standard_;
   const StoreFactory create_store_;
@@ -59,6 +66,7 @@ class ZonalStore final : public SlotRouter {
   TimePoint config_expiry_time_ = TimePoint::min();
   std::map<uint32_t, pb::ZonalSet> descriptions_;
   std::map<uint32_t, std::unique_ptr<BucketSet>> sets_;
+  TaskScope config_refresh_{standard_.runtime};
 };
 
 // Returns null for an access without zonal buckets, as in some tests and benchmarks.

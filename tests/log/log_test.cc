@@ -364,6 +364,38 @@ TEST_F(LogTest, LostSegmentIsReportedAndNotSealedOver) {
   EXPECT_FALSE(server_.objects().Contains(GetSlotKey(1)));
 }
 
+TEST_F(LogTest, LongRunOfLostSegmentsIsReportedAndNotSealedOver) {
+  OpenLog();
+  CommitSegments(90);
+  for (uint64_t sequence = 1; sequence < 89; ++sequence) {
+    ASSERT_TRUE(server_.objects().Delete(GetSlotKey(sequence)).ok());
+  }
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+  EXPECT_EQ(second_.runtime.Run(tail_.Seal(GetDeadline())).code(), StatusCode::kCorrupt);
+  EXPECT_FALSE(server_.objects().Contains(GetSlotKey(1)));
+}
+
+TEST_F(LogTest, FollowerReportsALongRunOfLostSegmentsOnceTheLogIsFenced) {
+  OpenLog();
+  CommitSegments(1);
+  LogTail follower(second_.pool, kLog);
+  ASSERT_TRUE(second_.runtime.Run(follower.Refresh(GetDeadline())).ok());
+  EXPECT_EQ(Refresh().end_position, 1);
+  CommitSegments(30);
+  for (uint64_t sequence = 1; sequence < 30; ++sequence) {
+    ASSERT_TRUE(server_.objects().Delete(GetSlotKey(sequence)).ok());
+  }
+  EXPECT_EQ(second_.runtime.Run(tail_.Seal(GetDeadline())).code(), StatusCode::kCorrupt);
+  EXPECT_EQ(second_.runtime.Run(follower.Refresh(GetDeadline())).code(), StatusCode::kCorrupt);
+}
+
+TEST_F(LogTest, LogIsSealedAlthoughListingsFail) {
+  OpenLog();
+  CommitSegments(3);
+  server_.SetFaults({{.methods = {StoreMethod::kList}, .read_error = 1}});
+  EXPECT_EQ(Seal().end_position, 3);
+}
+
 TEST_F(LogTest, CheckpointDoesNotHideALostSegmentFromARunningCheck) {
   OpenLog({.idle_head_poll_interval = 5s});
   const TimePoint check_time = first_.runtime.GetTime() + 5s;

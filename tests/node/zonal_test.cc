@@ -1,6 +1,10 @@
 // Logs in zonal buckets (S50-S52).
+#include <gtest/gtest-spi.h>
+
 #include "format/keys.h"
 #include "fsck/fsck.h"
+#include "log/log_tail.h"
+#include "log/members.h"
 #include "repair/repair.h"
 #include "tests/node/cluster_fixture.h"
 #include "zonal/cleanup.h"
@@ -29,9 +33,10 @@ class ZonalTest : public testing::Test {
   TimePoint GetDeadline() { return cluster_.runtime().GetTime() + 10min; }
   uint64_t GetCounter(const std::string& name) { return cluster_.GetCounters().at(name); }
 
-  static uint32_t GetSetNumber(sim::SimNode& node) {
-    return GetZonalSetNumber({ParseBigEndian(DecodeHex(node.core().GetStatus().log_id).value())});
+  static LogId GetLog(sim::SimNode& node) {
+    return {ParseBigEndian(DecodeHex(node.core().GetStatus().log_id).value())};
   }
+  static uint32_t GetSetNumber(sim::SimNode& node) { return GetZonalSetNumber(GetLog(node)); }
 
   static std::string Fetch(sim::SimNode& node, std::string name) {
     Result<sim::FileMap> files = node.Run(node.Fetch({"table", std::move(name)}));
@@ -50,6 +55,13 @@ class ZonalTest : public testing::Test {
         node.Run(CheckPool(node.pool(), PoolSettings().member_shard_count, options_, 30s));
     EXPECT_TRUE(report.ok()) << report.status().message();
     return report.ok() ? *report : FsckReport();
+  }
+
+  ZonalStatus ReadStatus(sim::SimNode& node) {
+    const auto read_members = [&] {
+      return ReadMembers(node.pool(), PoolSettings().member_shard_count, GetDeadline());
+    };
+    return *node.Run(ReadZonalStatus(node.pool(), read_members, GetDeadline()));
   }
 
   const FsckOptions options_{.verify_data = true};
@@ -119,10 +131,10 @@ TEST_F(ZonalTest, PartsLeaveTheBucketsAfterZonalLogsAreDisabled) {
   RunFor(20s);
   EXPECT_EQ(GetSetNumber(node), 0);
   RunFor(30min);
-  const Result<ZonalStatus> status = node.Run(ReadZonalStatus(node.pool(), GetDeadline()));
-  ASSERT_EQ(status->buckets.size(), kZonalBucketCount);
+  const ZonalStatus status = ReadStatus(node);
+  ASSERT_EQ(status.buckets.size(), kZonalBucketCount);
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
-    EXPECT_FALSE(status->buckets[index].holds_segments);
+    EXPECT_FALSE(status.buckets[index].holds_segments);
     GetBucket(index).DropObjects();
   }
   EXPECT_EQ(Fetch(node, "a"), "survivor");
@@ -132,6 +144,48 @@ TEST_F(ZonalTest, PartsLeaveTheBucketsAfterZonalLogsAreDisabled) {
       node.Run(EnableZonalLogs(node.pool(), sim::ZonalBuckets::GetNames(), GetDeadline())).ok());
   RunFor(20s);
   EXPECT_EQ(GetSetNumber(node), 2);
+  EXPECT_THAT(Publish(node, "table", "b"), IsCommitted());
+}
+
+TEST_F(ZonalTest, BucketsCanBeDeletedAsSoonAsTheStatusPermitsIt) {
+  cluster_.CrashNode(cluster_.StartNode("crashed"));
+  sim::SimNode& first = cluster_.StartNode("first");
+  ASSERT_TRUE(first.Run(DisableZonalLogs(first.pool(), GetDeadline())).ok());
+  EXPECT_EQ(ReadStatus(first).buckets[0].log_count, 2);
+  const TimePoint deadline = GetDeadline();
+  while (std::ranges::any_of(ReadStatus(first).buckets, &ZonalBucketStatus::holds_segments)) {
+    ASSERT_LT(cluster_.runtime().GetTime(), deadline);
+    RunFor(1s);
+  }
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    GetBucket(index).DropObjects();
+  }
+  EXPECT_THAT(Publish(first, "table", "a"), IsCommitted());
+  cluster_.CrashNode(first);
+  sim::SimNode& second = cluster_.StartNode("second");
+  EXPECT_THAT(Publish(second, "table", "b"), IsCommitted());
+  EXPECT_EQ(Fetch(second, "a"), "content");
+  EXPECT_EQ(Check(second).problem_count, 0);
+}
+
+TEST_F(ZonalTest, StatusDoesNotTakeAnUnreachableBucketForEmpty) {
+  sim::SimNode& node = cluster_.StartNode("command", NodeMode::kTransient);
+  ASSERT_TRUE(node.Run(DisableZonalLogs(node.pool(), GetDeadline())).ok());
+  CutOff(0);
+  const ZonalStatus status = ReadStatus(node);
+  EXPECT_TRUE(status.buckets[0].holds_segments);
+  EXPECT_FALSE(status.buckets[1].holds_segments);
+}
+
+TEST_F(ZonalTest, OutdatedConfigurationOpensNoZonalLog) {
+  cluster_.default_config().tuning.leader.zonal_poll_interval = 60min;
+  sim::SimNode& node = cluster_.StartNode("first");
+  sim::SimNode& other = cluster_.StartNode("other", NodeMode::kReadOnly);
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  ASSERT_TRUE(other.Run(DisableZonalLogs(other.pool(), GetDeadline())).ok());
+  ASSERT_TRUE(other.Run(FenceHead(other.pool(), GetLog(node), GetDeadline())).ok());
+  cluster_.scheduler().RunUntil([&] { return GetCounter("node.logs_opened") == 2; }, 10s);
+  EXPECT_EQ(GetSetNumber(node), 0);
   EXPECT_THAT(Publish(node, "table", "b"), IsCommitted());
 }
 
@@ -228,6 +282,18 @@ class RestoredZonalWriterTest : public ZonalTest {
 TEST_F(RestoredZonalWriterTest, FindsTheSegmentOfItsFirstLife) {
   EXPECT_TRUE(node_.Run(second_life_.CheckSlot(GetKey(0), GetDeadline())).ok());
   EXPECT_EQ(node_.Run(second_life_.WriteSegment(CreateSegment(0, "b"))), WriteOutcome::kEnded);
+}
+
+// Expected to fail: see journal/bugs/known_8a_restored_process_with_fallback.md.
+TEST_F(RestoredZonalWriterTest, KnownBugFallbackHidesTheSegmentOfItsFirstLife) {
+  CutOff(2, {kPut});
+  EXPECT_EQ(node_.Run(first_life_.WriteSegment(CreateSegment(1, "a"))), WriteOutcome::kChecked);
+  RunFor(2s);
+  GetBucket(2).SetFaults({});
+  CutOff(0);
+  CutOff(1);
+  const WriteOutcome outcome = node_.Run(second_life_.WriteSegment(CreateSegment(1, "b")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, WriteOutcome::kEnded), "kEnded");
 }
 
 TEST_F(RestoredZonalWriterTest, DoesNotReuseASlotBelowALaterCheckpoint) {

@@ -1,0 +1,27 @@
+# A restored process is unsafe if its zonal log falls back to the standard bucket
+
+**Found by** the Spin model of zonal slots, before 0.3.0. It is not fixed.
+
+**Symptom.** A server's memory is restored from a snapshot. Its earlier run has acknowledged a segment in two zonal buckets, which
+the restored run cannot reach. After 2 s it writes another segment for that slot to the standard bucket, and acknowledges that too.
+One of them is lost. The reverse order has the same effect.
+
+**Cause.** The log has two quorums that do not intersect: two zonal buckets, and the standard bucket. That is safe for one writer,
+which sends the same segment to both, and for a sealer, which asks both. Two runs of one writer have neither protection.
+
+## Attempts
+
+| Attempt | Result |
+|---|---|
+| The fallback also needs the third bucket, with its own copy and mirror, and an own head | Fails in the model, even as one atomic step: `REACH_RESTORE_WITH_GUARDED_FALLBACK_FAILS`. The earlier run's write to the third bucket may be lost. |
+| The writer announces the fallback in its head, or seals its log and opens a standard one | By argument: the announcement stops a later run, and says nothing about an earlier one. A seal needs two zonal buckets. |
+| No fallback after a jump of the store's `Date` | By argument: it has a resolution of one second, and an idle writer reads it every 2.5 s. So it misses a quick restore and a clone, and ends the fallback after every pause. |
+| No fallback | Safe: `SCENARIO_RESTORE` passes. But publishes then stop while two buckets are unreachable, which the manual rules out. |
+
+No protocol keeps both promises. A publish is answered once two zonal buckets hold it, so the earlier run may leave no trace
+elsewhere. A leader that cannot reach those two must still publish. It sees the same replies whether or not it was restored.
+
+The fallback stays. Two unreachable buckets are an ordinary fault that every zonal pool must survive, whereas only an operator
+can restore a process, and the manual forbids that for servers with zonal logs.
+
+**Test.** `RestoredZonalWriterTest.KnownBugFallbackHidesTheSegmentOfItsFirstLife` in `tests/node/zonal_test.cc` is expected to fail.
