@@ -1,5 +1,7 @@
 #include "sim/checked_views.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 #include <set>
@@ -7,6 +9,7 @@
 #include <vector>
 
 #include "catalog/version.h"
+#include "runtime/combinators.h"
 #include "service/restore.h"
 #include "sim/checked_reader.h"
 
@@ -44,7 +47,11 @@ Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::mill
   }
   const bool may_write = node_.config().options.mode != NodeMode::kReadOnly;
   const bool may_restore = may_write && context_.restore_count < kMaxRestoreCount;
-  if (context_.catalog.ListShards(namespace_name).size() > 1 && random_.DrawBool(0.3)) {
+  view_start_time_ = kNoDeadline;
+  if (may_write && context_.settings.workload.has_killed_erasures &&
+      context_.erasure_end_time == TimePoint::min() && random_.DrawBool(0.3)) {
+    co_await RunKilledErasure();
+  } else if (context_.catalog.ListShards(namespace_name).size() > 1 && random_.DrawBool(0.3)) {
     co_await ListAtTime(std::move(namespace_name), timeout);
   } else if (may_restore && random_.DrawBool(0.2)) {
     co_await (random_.DrawBool(0.7) ? UndoDrop(timeout)
@@ -53,6 +60,7 @@ Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::mill
     co_await OpenView(std::move(namespace_name), timeout);
   } else if (!open_views.empty()) {
     ViewModel& model = *random_.DrawElement(open_views);
+    view_start_time_ = model.start_time;
     if (may_write && random_.DrawBool(0.4)) {
       co_await (random_.DrawBool(0.8) ? RenewView(model, timeout) : ReleaseView(model, timeout));
     } else {
@@ -80,7 +88,7 @@ Task<> CheckedViews::OpenView(std::string namespace_name, std::chrono::milliseco
   if (context_.reporter.Check(versions.has_value(),
                               "promise 5: view {} shows no instant of the call that opened it",
                               view->id)) {
-    context_.views.push_back({*view, *std::move(versions), start_time + lease});
+    context_.views.push_back({*view, *std::move(versions), start_time + lease, start_time});
   }
 }
 
@@ -231,10 +239,11 @@ Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
   const TransactionOracle::CommittedDrop drop =
       random_.DrawBool(0.7) ? drops.back() : random_.DrawElement(drops);
   const Duration age(context_.reporter.TakeTimestamp() - drop.creation_ns);
+  view_start_time_ = context_.GetTime() - age;
   const TimePoint end_time =
-      context_.GetTime() - age + context_.settings.GetCommonOptions().collector.undo_period;
+      view_start_time_ + context_.settings.GetCommonOptions().collector.undo_period;
   // Without the view of the drop, clocks order the transactions of a split namespace (S69).
-  if (context_.GetTime() + timeout >= end_time &&
+  if (MayHaveEnded(end_time - timeout) &&
       context_.catalog.ListShards(drop.namespace_name).size() > 1) {
     co_return;
   }
@@ -244,6 +253,27 @@ Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
                     .prefix = drop.prefix,
                     .timeout = timeout},
                    drop.versions, end_time);
+}
+
+Task<> CheckedViews::RunKilledErasure() {
+  const Duration duration = context_.settings.duration;
+  context_.reporter.Trace("{} starts an erasure", node_.address());
+  context_.erasure_end_time = kNoDeadline;
+  // A crash of the node destroys this Task too.
+  const absl::Cleanup record_end = [&context = context_] {
+    context.erasure_end_time = context.GetTime();
+  };
+  const TimePoint kill_time = context_.GetTime() + random_.DrawDuration(1ms, duration / 3);
+  co_await RunWithDeadline(node_.runtime(),
+                           node_.core().EraseGarbage(std::nullopt, context_.GetTime() + duration),
+                           kill_time);
+  node_.runtime().Count<"sim.killed_erasures">();
+  context_.reporter.Trace("{} has ended its erasure", node_.address());
+}
+
+bool CheckedViews::MayHaveEnded(TimePoint end_time) const {
+  return context_.GetTime() >= end_time ||
+         (view_start_time_ != kNoDeadline && view_start_time_ <= context_.erasure_end_time);
 }
 
 Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
@@ -259,13 +289,13 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
       kNoDeadline);
   if (!progress.ok()) {
     // After the undo period, only the home of the operation knows its id.
-    if (progress.code() != StatusCode::kNotFound || context_.GetTime() < end_time) {
+    if (progress.code() != StatusCode::kNotFound || !MayHaveEnded(end_time)) {
       CheckFailure("restore", progress.status(), end_time);
     }
     co_return;
   }
   node_.runtime().Count<"sim.undone_drops">(request.before ? 1 : 0);
-  context_.reporter.Check(progress->report.copied_part_count == 0 || context_.GetTime() >= end_time,
+  context_.reporter.Check(progress->report.copied_part_count == 0 || MayHaveEnded(end_time),
                           "S67: the restore to {} has copied retained parts", request.to_namespace);
   context_.reporter.Check(progress->report.copied_part_count >= unreferenced_count,
                           "S67: the restore to {} has cloned a version without a reference",
@@ -288,7 +318,7 @@ void CheckedViews::CheckFailure(std::string_view call_name, const Status& error,
   context_.reporter.Trace("{} view {} failed: {}", node_.address(), call_name, error.message());
   if (error.code() == StatusCode::kExpired) {
     node_.runtime().Count<"sim.expired_views">();
-    context_.reporter.Check(context_.GetTime() >= end_time,
+    context_.reporter.Check(MayHaveEnded(end_time),
                             "promise 4: a {} on {} finds a view expired before its end: {}",
                             call_name, node_.address(), error.message());
   } else {

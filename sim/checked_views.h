@@ -28,6 +28,11 @@ class CheckedViews {
   // Restores a revision that no view has, after some of its parts may have been replaced.
   Task<> RestoreListing(std::string namespace_name, std::chrono::milliseconds timeout);
   Task<> UndoDrop(std::chrono::milliseconds timeout);
+  // Starts an erasure, and kills it at a random step.
+  Task<> RunKilledErasure();
+  // Returns true if the view or the drop of the current call, which lasts until `end_time` unless
+  // an erasure ends it, may have ended.
+  bool MayHaveEnded(TimePoint end_time) const;
   // Restores into a new namespace. Until `end_time`, it must not expire and must copy no bytes.
   Task<> Restore(RestoreRequest request, VersionMap expected, const TimePoint& end_time);
   // Only a call that ends at `end_time` or later may fail with kExpired.
@@ -36,6 +41,7 @@ class CheckedViews {
   Context& context_;
   RandomSource& random_;
   SimNode& node_;
+  TimePoint view_start_time_ = kNoDeadline;  // Of the view or the drop of the current call.
 };
 
 }  // namespace deed::sim

@@ -63,7 +63,8 @@ struct FeedSubscriber {
 struct ViewModel {
   View view;
   VersionMap versions;
-  TimePoint end_time;  // It must not end earlier.
+  TimePoint end_time;    // It must not end earlier.
+  TimePoint start_time;  // Of the call that opened it.
   bool is_released = false;
 };
 
@@ -117,6 +118,9 @@ struct Context {
   std::vector<FeedSubscriber> subscribers;
   std::deque<ViewModel> views;
   size_t restore_count = 0;
+  // When the latest erasure ended or was killed; kNoDeadline while it runs. It may end the views
+  // and the drops from before that time, and no others (S81).
+  TimePoint erasure_end_time = TimePoint::min();
   // Names that every node should resolve now, because a commit has changed them.
   std::vector<PartRequest> changed_names;
   Condition changed_name_added;

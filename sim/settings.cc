@@ -353,6 +353,7 @@ void AddViews(RandomSource& random, Settings& settings) {
   for (NodeConfig& node : settings.nodes) {
     node.options.collector.undo_period = undo_period;
   }
+  settings.workload.has_killed_erasures = random.DrawBool(0.3);
 }
 
 }  // namespace

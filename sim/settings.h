@@ -91,6 +91,7 @@ struct WorkloadSettings {
   // That every node resolves the names of an operation as soon as it is acknowledged.
   double read_after_commit_probability = 0;
   double subscriber_probability = 0;      // That a process follows the change feeds.
+  bool has_killed_erasures = false;       // One, beside the calls for views.
   bool has_views = false;                 // Each node also opens views and restores.
   uint64_t attempt_writers_per_node = 0;  // See AttemptOracle.
   Duration mean_attempt_interval{};

@@ -57,7 +57,7 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
                                        reply.ok() ? reply->body.size() : 0);
   }
   if (reply.ok() && reply->store_time_ms) {
-    pool.clocks.RecordStoreTime(*reply->store_time_ms);
+    pool.clocks.RecordStoreTime(*reply->store_time_ms, start_time);
   }
   co_return reply;
 }

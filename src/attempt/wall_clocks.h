@@ -12,10 +12,32 @@ namespace deed {
 // are wrong, the true time lies between them, to within the precision of a reply (S33).
 class WallClocks {
  public:
+  // A reply's time is rounded down to a second, and some servers reuse it for another second.
+  static constexpr int64_t kMaxLagMs = 2000;
+
   explicit WallClocks(Runtime& runtime) : runtime_(runtime) {}
 
-  // `time_ms` is from a reply that has just arrived.
-  void RecordStoreTime(uint64_t time_ms) { store_reading_ = {time_ms, runtime_.GetTime()}; }
+  // `time_ms` is from a reply that has just arrived, to a request that was sent at `request_time`.
+  void RecordStoreTime(uint64_t time_ms, TimePoint request_time) {
+    store_reading_ = {time_ms, runtime_.GetTime()};
+    const OffsetRange range{static_cast<int64_t>(time_ms) - ToMs(runtime_.GetTime()) - 1,
+                            static_cast<int64_t>(time_ms) - ToMs(request_time) + kMaxLagMs};
+    const OffsetRange known = store_offset_.value_or(range);
+    const OffsetRange common{std::max(known.min_ms, range.min_ms),
+                             std::min(known.max_ms, range.max_ms)};
+    store_offset_ = common.min_ms <= common.max_ms ? common : range;
+  }
+
+  // S83: returns the time nearest to this node's clock that the store's clock can have now. So the
+  // timestamps of all nodes are within about a second of the store's, whatever their own clocks.
+  uint64_t GetCorrectedTimeMs() const {
+    const uint64_t wall_time_ms = runtime_.GetWallTimeMs();
+    const int64_t now_ms = ToMs(runtime_.GetTime());
+    return store_offset_
+               ? std::clamp(static_cast<int64_t>(wall_time_ms), now_ms + store_offset_->min_ms,
+                            now_ms + store_offset_->max_ms)
+               : wall_time_ms;
+  }
 
   uint64_t GetMinTimeMs() const { return std::min(runtime_.GetWallTimeMs(), GetStoreTimeMs()); }
   uint64_t GetMaxTimeMs() const { return std::max(runtime_.GetWallTimeMs(), GetStoreTimeMs()); }
@@ -26,6 +48,15 @@ class WallClocks {
     TimePoint arrival_time;
   };
 
+  // Bounds of the store's clock minus the monotonic clock. Each reply narrows them, unless it
+  // contradicts them.
+  struct OffsetRange {
+    int64_t min_ms;
+    int64_t max_ms;
+  };
+
+  static int64_t ToMs(TimePoint time) { return time.time_since_epoch() / 1ms; }
+
   uint64_t GetStoreTimeMs() const {
     return store_reading_
                ? store_reading_->time_ms + (runtime_.GetTime() - store_reading_->arrival_time) / 1ms
@@ -34,6 +65,7 @@ class WallClocks {
 
   Runtime& runtime_;
   std::optional<Reading> store_reading_;
+  std::optional<OffsetRange> store_offset_;
 };
 
 }  // namespace deed

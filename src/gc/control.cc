@@ -5,6 +5,7 @@
 
 #include "base/names.h"
 #include "gc/index_root.h"
+#include "gc/pool_periods.h"
 #include "gc/state_register.h"
 
 namespace deed {
@@ -28,7 +29,8 @@ std::string DescribeBlocker(const pb::CollectorState& state, const pb::IndexRoot
     return fmt::format("round {}: {}", state.announced_round(), state.round_blocker());
   }
   for (const pb::Marker& marker : root.markers()) {
-    const uint64_t due_clock_ms = GetCommitClockMs(marker, state) + state.retention_ms();
+    const uint64_t due_clock_ms =
+        GetCommitClockMs(marker, state) + GetDeletionDelayMs(state.retention_ms());
     if (marker.round() > state.deleted_round() && due_clock_ms > state.clock_ms()) {
       return fmt::format("the retention period of round {} ends in {} ms", marker.round(),
                          due_clock_ms - state.clock_ms());

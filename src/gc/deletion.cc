@@ -7,6 +7,7 @@
 #include "attempt/deleter.h"
 #include "data/damaged_blobs.h"
 #include "gc/condemnation.h"
+#include "gc/pool_periods.h"
 #include "gc/retired_logs.h"
 #include "runtime/combinators.h"
 
@@ -194,8 +195,8 @@ Task<Result<std::optional<Duration>>> DeleteDueObjects(ActorContext& actor,
                            co_await actor.LoadRoot(state.index(), deadline));
   const uint64_t pool_retention_ms =
       state.has_retention_ms() ? state.retention_ms() : ToMilliseconds(actor.options.retention);
-  const uint64_t retention_ms =
-      retention_override ? ToMilliseconds(*retention_override) : pool_retention_ms;
+  const uint64_t retention_ms = retention_override ? ToMilliseconds(*retention_override)
+                                                   : GetDeletionDelayMs(pool_retention_ms);
   actor.marker_times.erase(actor.marker_times.begin(),
                            actor.marker_times.upper_bound(actor.state.GetDeletedRound()));
   for (const pb::Marker& marker : root->markers()) {

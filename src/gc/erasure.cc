@@ -23,6 +23,7 @@ class Erasure {
 
   Task<Result<CollectorRunReport>> Run(ShardWaker wake_shards,
                                        std::optional<Duration> retention_override) {
+    DEED_CO_RETURN_IF_ERROR(co_await AdvanceEpoch());
     DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
     const Status status = co_await WaitForAllShards(std::move(wake_shards));
     co_await WithdrawRequest();
@@ -39,17 +40,47 @@ class Erasure {
     return std::max(Duration::zero(), deadline_ - pool_.runtime.GetTime());
   }
 
+  // S81. Each view from before this call has an epoch below `view_epoch_`, and none from after it.
+  // So a request that outlives this process ends no later view or drop.
+  Task<Status> AdvanceEpoch() {
+    DEED_CO_RETURN_IF_ERROR(co_await state_.Read(deadline_));
+    const Epoch start_round = state_.value().announced_round();
+    while (true) {
+      DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await RunStep({}));
+      // A rebuild does not wait for the logs.
+      if (index.root->round() > start_round && !index.root->is_rebuilt()) {
+        view_epoch_ = index.root->round();
+        co_return Status();
+      }
+      if (GetRemainingTime() <= kRoundSpacing) {
+        co_return MakeError(StatusCode::kUnavailable,
+                            "timeout while erasing: no round has committed");
+      }
+      co_await Sleep(pool_.runtime, kRoundSpacing);
+    }
+  }
+
   // The request expires with the deadline, in case this process is killed.
   Task<Status> WriteRequest() {
+    Status refusal;
     const auto request = [&](pb::CollectorState& state) {
+      // A suspension ends by itself.
+      refusal = CheckRunnable(state, state.suspended_until_clock_ms());
+      if (!refusal.ok()) {
+        return false;
+      }
       request_number_ = state.erasure_request_number() + 1;
       state.set_erasure_request_number(request_number_);
+      state.set_bounded_erasure_number(request_number_);
+      // The request replaces those of concurrent erasures.
+      state.set_erasure_view_epoch(std::max(state.erasure_view_epoch(), view_epoch_));
       state.set_erase_until_clock_ms(std::max(
           state.erase_until_clock_ms(), state.clock_ms() + ToMilliseconds(GetRemainingTime())));
       state.clear_last_error();
       return true;
     };
-    co_return (co_await state_.Update(request, deadline_)).status();
+    DEED_CO_RETURN_IF_ERROR((co_await state_.Update(request, deadline_)).status());
+    co_return refusal;
   }
 
   Task<> WithdrawRequest() {
@@ -164,6 +195,7 @@ class Erasure {
   const TimePoint deadline_;
   StateRegister state_{pool_};
   uint64_t request_number_ = 0;
+  Epoch view_epoch_ = 0;
   CollectorRunReport report_;
 };
 

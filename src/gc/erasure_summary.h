@@ -15,6 +15,13 @@ inline uint64_t GetActiveErasureRequest(const pb::CollectorState& state) {
   return state.clock_ms() < state.erase_until_clock_ms() ? state.erasure_request_number() : 0;
 }
 
+// Returns the least epoch of the views that the newest request does not end (S81).
+inline uint64_t GetErasureViewEpoch(const pb::CollectorState& state) {
+  return state.bounded_erasure_number() == state.erasure_request_number()
+             ? state.erasure_view_epoch()
+             : UINT64_MAX;
+}
+
 // `logs` has the heads that the round read after `announced`.
 pb::ErasureSummary SummarizeErasure(const pb::CollectorState& announced,
                                     const pb::ErasureSummary& parent,

@@ -11,6 +11,7 @@
 #include "gc/index_merge.h"
 #include "gc/index_pin.h"
 #include "gc/log_fold.h"
+#include "gc/pool_periods.h"
 #include "gc/round_evidence.h"
 #include "gc/sweep.h"
 #include "runtime/combinators.h"
@@ -182,7 +183,7 @@ class Round {
     *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs);
     DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorObject name,
                              co_await WriteIndexRoot(actor_.pool, round_, *root_, deadline_));
-    const std::optional<uint64_t> retention_ms = GetPromisedRetentionMs(logs);
+    const ServerPeriods periods = GetGreatestPeriods(logs);
     const auto commit = [&](pb::CollectorState& state) {
       if (!IsSameObject(state.index(), announced_.index()) ||
           !CheckRunnable(state, state.clock_ms()).ok()) {
@@ -193,9 +194,7 @@ class Round {
       *state.mutable_index() = name;
       RemoveFoldedCorrections(announced_, state);
       state.set_commit_clock_ms(state.clock_ms());
-      if (retention_ms) {
-        state.set_retention_ms(*retention_ms);
-      }
+      UpdatePoolPeriods(periods, state);
       state.clear_round_blocker();
       state.set_round_duration_ms(ToMilliseconds(runtime_.GetTime() - start_time_));
       return true;
@@ -222,14 +221,15 @@ class Round {
     co_return Status();
   }
 
-  static std::optional<uint64_t> GetPromisedRetentionMs(const std::vector<LogStatus>& logs) {
-    std::optional<uint64_t> retention_ms;
+  static ServerPeriods GetGreatestPeriods(const std::vector<LogStatus>& logs) {
+    ServerPeriods periods;
     for (const LogStatus& log : logs) {
       if (log.member.has_retention_ms()) {
-        retention_ms = std::max(retention_ms.value_or(0), log.member.retention_ms());
+        periods.retention_ms =
+            std::max(periods.retention_ms.value_or(0), log.member.retention_ms());
       }
     }
-    return retention_ms;
+    return periods;
   }
 
   Task<Status> Stop(std::string reason) {

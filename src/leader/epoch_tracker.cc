@@ -7,6 +7,7 @@
 #include "format/collector.pb.h"
 #include "format/keys.h"
 #include "gc/erasure_summary.h"
+#include "gc/state_register.h"
 
 namespace deed {
 
@@ -14,6 +15,7 @@ namespace deed {
 EpochTracker::EpochTracker(PoolAccess& pool, NodeMode mode, Duration collector_interval,
                            RetentionClock& retention)
     : pool_(pool),
+      is_server_(mode == NodeMode::kServer),
       poll_interval_(std::clamp<Duration>(collector_interval / 4, 10ms,
                                           mode == NodeMode::kServer ? 5s : 250ms)),
       retention_(retention) {}
@@ -31,14 +33,26 @@ void EpochTracker::Observe(Epoch epoch) {
 
 Task<Status> EpochTracker::Refresh(TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(
-      const Revision<pb::CollectorState> state,
+      Revision<pb::CollectorState> state,
       co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
   erasure_request_number_ = GetActiveErasureRequest(state.value);
+  erasure_view_epoch_ = GetErasureViewEpoch(state.value);
   finished_erasure_count_ = state.value.finished_erasure_count();
   refreshed_.NotifyAll();
   retention_.SetPoolRetention(std::chrono::milliseconds(state.value.retention_ms()));
+  if (state.value.has_undo_period_ms()) {
+    retention_.SetPoolUndoPeriod(std::chrono::milliseconds(state.value.undo_period_ms()));
+  }
   Observe(state.value.announced_round());
   damaged_blobs_.Observe(state.value);
+  const auto raise_periods = [this](pb::CollectorState& value) {
+    return RaisePoolPeriods(
+        {retention_.own_retention().count(), retention_.GetUndoPeriod().count()}, value);
+  };
+  if (is_server_ && raise_periods(state.value)) {
+    StateRegister state_register(pool_);
+    co_return (co_await state_register.Update(raise_periods, deadline)).status();
+  }
   co_return Status();
 }
 

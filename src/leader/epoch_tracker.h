@@ -3,6 +3,7 @@
 #include "attempt/pool_access.h"
 #include "data/damaged_blobs.h"
 #include "deed/options.h"
+#include "gc/pool_periods.h"
 #include "leader/retention_clock.h"
 #include "runtime/condition.h"
 #include "runtime/task.h"
@@ -25,10 +26,13 @@ class EpochTracker {
   // Records that round `epoch` is announced.
   void Observe(Epoch epoch);
 
+  // Reads `gc/state`. A server also raises the pool's periods there to its own (S82).
   Task<Status> Refresh(TimePoint deadline);
 
   // Returns the number of the active erasure request, or 0 (S35).
   uint64_t erasure_request_number() const { return erasure_request_number_; }
+  // That request ends no view with this epoch or a later one (S81).
+  Epoch erasure_view_epoch() const { return erasure_view_epoch_; }
   // Returns once that number differs from `number`, or at `deadline`.
   Task<bool> WaitForErasureRequest(uint64_t number, TimePoint deadline) {
     return refreshed_.WaitUntil([this, number] { return erasure_request_number_ != number; },
@@ -50,9 +54,11 @@ class EpochTracker {
  private:
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
+  const bool is_server_;
   const Duration poll_interval_;
   RetentionClock& retention_;
   uint64_t erasure_request_number_ = 0;
+  Epoch erasure_view_epoch_ = 0;
   uint64_t finished_erasure_count_ = 0;
   Condition refreshed_;
   Epoch epoch_ = 0;

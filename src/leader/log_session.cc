@@ -116,10 +116,10 @@ void LogSession::AppendRetention(const Change& change) {
     addition.added = std::move(parts);
     writer_.AppendChange(addition, std::bind_front(&LogSession::ApplyChange, this));
   };
-  if (change.undo != nullptr && tuning_.undo_period > Duration::zero()) {
+  if (change.undo != nullptr && retention_.GetUndoPeriod() > 0ms) {
     pb::View view = CreateView(shard);
     view.set_id(change.undo->operation_id());
-    view.set_lease_ms(tuning_.undo_period / 1ms);
+    view.set_lease_ms(retention_.GetUndoPeriod() / 1ms);
     pb::View::Drop& drop = *view.mutable_drop();
     *drop.mutable_prefixes() = change.undo->prefixes();
     drop.set_position(change.header.last_index());
@@ -139,6 +139,7 @@ pb::View LogSession::CreateView(const ShardLeader& shard) const {
   pb::View view;
   *view.mutable_position() = shard.state().lineage().GetPosition(shard.state().last_index());
   view.set_time_ms(pool_.clocks.GetMaxTimeMs());
+  view.set_epoch(min_epoch_);
   view.set_first_shard(numbers.front());
   view.set_last_shard(numbers.back());
   return view;

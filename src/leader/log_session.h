@@ -118,6 +118,7 @@ class LogSession {
   const LeaderTuning& tuning() const { return tuning_; }
   LogId log() const { return writer_.log(); }
   LogWriter& writer() { return writer_; }
+  RetentionClock& retention() { return retention_; }
   ErasureProgress& erasure() { return erasure_; }
   HeadMonitor& head() { return head_; }
 

@@ -4,25 +4,33 @@
 #include <cstdint>
 #include <utility>
 
+#include "attempt/wall_clocks.h"
+#include "deed/options.h"
 #include "runtime/runtime.h"
 
 namespace deed {
 
-// A wall clock that follows a forward jump only after a delay, so that the jump does not age the
+// A leader's periods, and the clock that measures retention. That is the corrected wall clock
+// (S83), but it follows a forward jump only after a delay, so that the jump does not age the
 // timestamps from before it. It keeps the least offset from the monotonic clock in two windows.
 class RetentionClock {
  public:
-  RetentionClock(Runtime& runtime, std::chrono::milliseconds own_retention)
+  RetentionClock(Runtime& runtime, const WallClocks& clocks, NodeMode mode,
+                 const CollectorOptions& options)
       : runtime_(runtime),
-        own_retention_(own_retention),
+        clocks_(clocks),
+        own_retention_(options.retention),
+        undo_period_(options.undo_period),
+        follows_pool_undo_period_(mode != NodeMode::kServer &&
+                                  options.undo_period == CollectorOptions().undo_period),
         window_start_time_(runtime.GetTime()),
-        min_offset_ms_(GetOffsetMs(runtime.GetWallTimeMs())),
+        min_offset_ms_(GetOffsetMs(clocks.GetCorrectedTimeMs())),
         previous_min_offset_ms_(min_offset_ms_) {}
 
   // Returns the wall clock for the timestamp of a removal. The clock may jump forward again before
   // the next call of GetTimeMs, so this records its offset too.
   uint64_t CreateTimestampMs() {
-    const uint64_t wall_time_ms = runtime_.GetWallTimeMs();
+    const uint64_t wall_time_ms = clocks_.GetCorrectedTimeMs();
     min_offset_ms_ = std::min(min_offset_ms_, GetOffsetMs(wall_time_ms));
     return wall_time_ms;
   }
@@ -31,7 +39,7 @@ class RetentionClock {
   // from before its `adoption_time` have the times of other nodes' clocks, so they get an allowance
   // for skew until they are certainly older than the retention period.
   uint64_t GetMinRemovalTimeMs(TimePoint adoption_time) {
-    constexpr auto kMaxClockSkew = 30min;  // S3 accepts each node's clock within 15 minutes.
+    constexpr auto kMaxClockSkew = 30min;  // A leader of version 0.3.0 corrects no timestamp.
     auto max_age = std::max(own_retention_, pool_retention_);
     const uint64_t now_ms = GetTimeMs(max_age);
     if (runtime_.GetTime() - adoption_time < max_age) {
@@ -43,13 +51,20 @@ class RetentionClock {
   // `retention` is the greatest retention period of the pool's servers.
   void SetPoolRetention(std::chrono::milliseconds retention) { pool_retention_ = retention; }
 
+  // `period` is the greatest undo period of the pool's servers. It replaces the default of a node
+  // that is no server, because a command does not know their configuration.
+  void SetPoolUndoPeriod(std::chrono::milliseconds period) {
+    undo_period_ = follows_pool_undo_period_ ? period : undo_period_;
+  }
+
   std::chrono::milliseconds own_retention() const { return own_retention_; }
+  std::chrono::milliseconds GetUndoPeriod() const { return undo_period_; }
 
  private:
   // Ignores a forward jump for at least `delay`.
   uint64_t GetTimeMs(Duration delay) {
     const TimePoint now = runtime_.GetTime();
-    const int64_t offset_ms = GetOffsetMs(runtime_.GetWallTimeMs());
+    const int64_t offset_ms = GetOffsetMs(clocks_.GetCorrectedTimeMs());
     if (now - window_start_time_ >= delay) {
       window_start_time_ = now;
       previous_min_offset_ms_ = std::exchange(min_offset_ms_, offset_ms);
@@ -64,7 +79,10 @@ class RetentionClock {
   }
 
   Runtime& runtime_;
+  const WallClocks& clocks_;
   const std::chrono::milliseconds own_retention_;
+  std::chrono::milliseconds undo_period_;
+  const bool follows_pool_undo_period_;
   std::chrono::milliseconds pool_retention_{};
   TimePoint window_start_time_;
   int64_t min_offset_ms_;

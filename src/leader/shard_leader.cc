@@ -5,14 +5,9 @@
 
 #include "base/errors.h"
 #include "catalog/queries.h"
+#include "gc/pool_periods.h"
 
 namespace deed {
-namespace {
-
-// History outlasts the retention period by this time, so that a listing can finish without one.
-constexpr uint64_t kListingGraceMs = 10'000;
-
-}  // namespace
 
 ShardLeader::ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& retention,
                          TimePoint now)

@@ -27,7 +27,8 @@ std::vector<PartPointer> ShardViews::PlanRetention(const Change& change) const {
   return retained;
 }
 
-std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_request_number) {
+std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_request_number,
+                                                uint64_t erasure_view_epoch) {
   uint64_t min_index = 0;
   if (erasure_request_number > started_erasure_number_) {
     started_erasure_number_ = erasure_request_number;
@@ -37,7 +38,7 @@ std::vector<PartPointer> ShardViews::PlanExpiry(TimePoint now, uint64_t erasure_
       min_index = state_.last_index();
     }
   }
-  return table_.FindEndedViews(now, min_index);
+  return table_.FindEndedViews(now, min_index, erasure_view_epoch);
 }
 
 ShardViews::SweepStep ShardViews::PlanSweep(size_t max_part_count, size_t max_bytes) {

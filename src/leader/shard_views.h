@@ -28,9 +28,11 @@ class ShardViews {
 
   // The next three methods require that the state has all parts (S38).
 
-  // Returns the parts of the views that have expired, or that a new erasure request ends (S68). The
-  // caller must append their removal before the next call of PlanSweep.
-  std::vector<PartPointer> PlanExpiry(TimePoint now, uint64_t erasure_request_number);
+  // Returns the parts of the views that have expired, or that a new erasure request ends (S68). It
+  // ends none from `erasure_view_epoch` on (S81). The caller must append their removal before the
+  // next call of PlanSweep.
+  std::vector<PartPointer> PlanExpiry(TimePoint now, uint64_t erasure_request_number,
+                                      uint64_t erasure_view_epoch);
 
   // Continues the search for retained parts that no view contains. The caller removes them.
   SweepStep PlanSweep(size_t max_part_count, size_t max_bytes);

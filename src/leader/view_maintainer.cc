@@ -55,8 +55,8 @@ class ViewMaintainer {
       return false;
     }
     ShardViews& views = shard->views();
-    const std::vector<PartPointer> ended =
-        views.PlanExpiry(runtime_.GetTime(), epochs_.erasure_request_number());
+    const std::vector<PartPointer> ended = views.PlanExpiry(
+        runtime_.GetTime(), epochs_.erasure_request_number(), epochs_.erasure_view_epoch());
     runtime_.Count<"view.expired">(ended.size());
     AppendRemoval(*shard, ended);
     const ShardViews::SweepStep step =

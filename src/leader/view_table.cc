@@ -83,14 +83,16 @@ const ViewTable::Entry* ViewTable::FindLease(const std::string& id) const {
   return entry == leases_.end() ? nullptr : &entry->second;
 }
 
-std::vector<PartPointer> ViewTable::FindEndedViews(TimePoint now, uint64_t min_index) {
+std::vector<PartPointer> ViewTable::FindEndedViews(TimePoint now, uint64_t min_index,
+                                                   uint64_t min_epoch) {
   std::vector<PartPointer> parts;
   if (now < min_expiry_time_ && min_index == 0) {
     return parts;
   }
   min_expiry_time_ = kNoDeadline;
   const auto check = [&](const Entry& entry) {
-    if (entry.expiry_time <= now || entry.view.position().index() < min_index) {
+    if (entry.expiry_time <= now ||
+        (entry.view.position().index() < min_index && entry.view.epoch() < min_epoch)) {
       parts.push_back(entry.part);
     } else {
       min_expiry_time_ = std::min(min_expiry_time_, entry.expiry_time);

@@ -35,8 +35,8 @@ class ViewTable {
   const Entry* FindLease(const std::string& id) const;
 
   // Returns the parts of the views that have expired at `now`, or whose position is below
-  // `min_index`. The caller must append their removal.
-  std::vector<PartPointer> FindEndedViews(TimePoint now, uint64_t min_index);
+  // `min_index` and whose epoch is below `min_epoch`. The caller must append their removal.
+  std::vector<PartPointer> FindEndedViews(TimePoint now, uint64_t min_index, uint64_t min_epoch);
 
   // Returns true if a view has ended since the previous call.
   bool TakeHasEndedView() { return std::exchange(has_ended_view_, false); }

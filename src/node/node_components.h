@@ -53,7 +53,7 @@ struct NodeComponents {
   AdmissionController admission{pool, tuning.admission, options.buffer_limit_bytes,
                                 std::bind_front(&ShardMapCache::HasSeveralShards, &shard_maps)};
 
-  RetentionClock retention{runtime, options.collector.retention};
+  RetentionClock retention{runtime, pool.clocks, options.mode, options.collector};
   EpochTracker epochs{pool, options.mode, options.collector.interval, retention};
   HoldTable holds{runtime};
   OwnLog own_log{pool, settings, identity, tuning.leader, retention, epochs, holds, tails};

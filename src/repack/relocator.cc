@@ -76,7 +76,7 @@ std::optional<uint64_t> Relocator::AppendRelocation(std::span<const PartReferenc
     }
     if (record.changes.empty() || record.changes.back().header.namespace_name() != namespace_name) {
       pb::Change& change = record.changes.emplace_back(shard->CreateChange()).header;
-      change.set_time_ms(runtime_.GetWallTimeMs());
+      change.set_time_ms(session_.retention().CreateTimestampMs());
       change.set_is_relocation(true);
     }
     manifest_bytes += content->files().size();

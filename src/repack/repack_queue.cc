@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "attempt/wall_clocks.h"
 #include "format/zonal_keys.h"
 #include "runtime/combinators.h"
 
@@ -143,9 +144,10 @@ std::vector<std::string> RepackQueue::TakeDueErasures(TimePoint due_time, size_t
   return object_ids;
 }
 
-Task<> RepackQueue::SetErasureRequested(bool is_requested) {
-  request_time_ms_ = is_requested ? std::optional(runtime_.GetWallTimeMs()) : std::nullopt;
-  if (!is_requested) {
+Task<> RepackQueue::SetErasureRequested(std::optional<uint64_t> time_ms) {
+  // Write times are from other nodes, whose corrected clocks may be ahead.
+  request_time_ms_ = time_ms.transform([](uint64_t ms) { return ms + WallClocks::kMaxLagMs; });
+  if (!time_ms) {
     co_return;
   }
   size_t count = 0;

@@ -61,8 +61,8 @@ class RepackQueue {
   std::vector<std::string> TakeDueErasures(TimePoint due_time, size_t max_count);
 
   // Starts or ends a request. It makes the erasure of all current objects due, and of those that
-  // arrive from other leaders until it ends.
-  Task<> SetErasureRequested(bool is_requested);
+  // arrive from other leaders until it ends. `time_ms` is the corrected time (S83), or unset.
+  Task<> SetErasureRequested(std::optional<uint64_t> time_ms);
   bool HasRequestedErasures() const { return requested_count_ > 0; }
 
   // Returns this leader's share of the garbage of all reviewed objects.
@@ -104,7 +104,7 @@ class RepackQueue {
   absl::btree_set<std::pair<TimePoint, std::string>> reviews_;
   absl::btree_set<std::pair<double, std::string>> candidates_;  // By GetBenefit.
   absl::btree_set<std::pair<TimePoint, std::string>> erasures_;
-  std::optional<uint64_t> request_time_ms_;  // The wall clock at the start of the active request.
+  std::optional<uint64_t> request_time_ms_;  // No write from before the request has a later time.
   // Sums over `entries_`.
   uint64_t requested_count_ = 0;
   uint64_t unerased_bytes_ = 0;

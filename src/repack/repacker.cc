@@ -59,7 +59,9 @@ class LogRepacker {
                                              runtime_.GetTime() + runtime_.AddJitter(delay));
       if (request_number_ != epochs_.erasure_request_number()) {
         request_number_ = epochs_.erasure_request_number();
-        co_await queue_.SetErasureRequested(request_number_ != 0);
+        co_await queue_.SetErasureRequested(
+            request_number_ == 0 ? std::nullopt
+                                 : std::optional(session_.retention().CreateTimestampMs()));
       }
       co_await table_.SynchronizeNamespaces();
       if (!(co_await RunPass()).ok()) {

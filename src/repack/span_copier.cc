@@ -169,7 +169,7 @@ Task<Status> SpanCopier::WritePack(std::span<SpanCopy> copies, CopiedSpans& resu
     copy.move.destination.set_is_shared(copy.is_shared());
     copy.move.destination.set_offset(pack.payload.size());
     copy.move.destination.set_size(copy.bytes.size());
-    copy.move.destination.set_write_time_ms(reader_.runtime().GetWallTimeMs());
+    copy.move.destination.set_write_time_ms(clocks_.GetCorrectedTimeMs());
     pack.payload.Append(std::move(copy.bytes));
   }
   if (copies.front().is_shared()) {

@@ -21,7 +21,11 @@ struct CopiedSpans {
 class SpanCopier {
  public:
   SpanCopier(PoolAccess& pool, EpochTracker& epochs, ReferenceSource& references)
-      : epochs_(epochs), references_(references), reader_(pool), uploader_(pool, references) {}
+      : clocks_(pool.clocks),
+        epochs_(epochs),
+        references_(references),
+        reader_(pool),
+        uploader_(pool, references) {}
 
   // Verifies every extent's SHA-256, and omits the objects that it cannot read by `read_deadline`.
   // The caller bounds the used bytes, which are all in memory at once.
@@ -35,6 +39,7 @@ class SpanCopier {
   Task<> LoadCurrentIndex(TimePoint deadline);
   Task<Status> WritePack(std::span<SpanCopy> copies, CopiedSpans& result);
 
+  const WallClocks& clocks_;
   EpochTracker& epochs_;
   ReferenceSource& references_;
   ExtentReader reader_;

@@ -9,6 +9,7 @@
 #include "catalog/queries.h"
 #include "catalog/shard_control.h"
 #include "catalog/version.h"
+#include "format/shard_name.h"
 #include "log/segment_copy.h"
 #include "runtime/combinators.h"
 #include "sharding/resolution.h"
@@ -104,7 +105,7 @@ Task<Result<std::vector<PartPointer>>> NamespaceReader::ReadRemovedParts(std::st
   Result<SegmentPointer> segment = co_await ReadSegment(pool_, log, sequence, deadline, admit);
   if (segment.code() == StatusCode::kMissingObject) {
     co_return MakeError(StatusCode::kExpired, "the history of namespace {} is no longer retained",
-                        QuoteText(namespace_name));
+                        QuoteText(GetNamespaceOfShard(namespace_name)));
   }
   DEED_CO_RETURN_IF_ERROR(segment.status());
   // The worker also frees the segment.

@@ -41,6 +41,7 @@ class CommitTry {
   Change Decide(std::string operation_id = {});
 
   ShareMap& shares() { return shares_; }
+  const SessionPointer& session() const { return session_; }
   const ShardLeaderPointer& home() const { return home_; }
   // The greatest `min_epoch` with which a participant has rejected a pin.
   Epoch required_epoch() const { return required_epoch_; }

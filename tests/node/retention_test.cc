@@ -1,0 +1,168 @@
+// Undo periods and retention periods do not end early (S81 to S83), on virtual time.
+#include "format/collector.pb.h"
+#include "gc/erasure_summary.h"
+#include "gc/state_register.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class RetentionTest : public ::testing::Test {
+ protected:
+  RetentionTest() { GetOptions() = {.interval = 1s, .retention = 1s, .undo_period = 60min}; }
+
+  CollectorOptions& GetOptions() { return cluster_.default_config().options.collector; }
+  void RunFor(Duration duration) { cluster_.scheduler().RunFor(duration); }
+  TimePoint GetDeadline() { return cluster_.scheduler().GetTime() + 10min; }
+
+  pb::CollectorState ReadState(sim::SimNode& node) {
+    StateRegister state(node.pool());
+    EXPECT_TRUE(node.Run(state.Read(GetDeadline())).ok());
+    return state.value();
+  }
+
+  void PauseCollector(sim::SimNode& node) {
+    const auto pause = [](pb::CollectorState& state) {
+      state.set_is_paused(true);
+      return true;
+    };
+    ASSERT_TRUE(node.Run(StateRegister(node.pool()).Update(pause, GetDeadline())).ok());
+  }
+
+  static void DropNewNamespace(sim::SimNode& node, const std::string& name) {
+    ASSERT_THAT(Publish(node, name, "part"), IsCommitted());
+    ASSERT_THAT(Commit(node, {{Drop{name}}}), IsCommitted());
+  }
+
+  auto ListDrops(sim::SimNode& node, const std::string& name) {
+    return node.Run(node.core().ListViews(name, GetDeadline()))->drops;
+  }
+
+  // Returns a request for the removed version.
+  static PartRequest PublishAndRemove(sim::SimNode& node) {
+    const std::string version = Publish(node, "t", "part").parts.at(0).version;
+    EXPECT_THAT(Commit(node, {{Remove{"t", "part"}}}), IsCommitted());
+    return {"t", "part", version};
+  }
+
+  sim::Cluster cluster_;
+};
+
+Task<> RunErasure(sim::SimNode& node, TimePoint deadline) {
+  std::ignore = co_await node.core().EraseGarbage(std::nullopt, deadline);
+}
+
+TEST_F(RetentionTest, AKilledErasureEndsNoLaterDrop) {
+  sim::SimNode* server = &cluster_.StartNode("server");
+  DropNewNamespace(*server, "earlier");
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  command.tasks().Spawn(RunErasure(command, GetDeadline()));
+  while (GetActiveErasureRequest(ReadState(*server)) == 0) {
+    ASSERT_EQ(command.tasks().size(), 1);
+  }
+  cluster_.CrashNode(command);
+  // The server has not read the request yet, and its successor executes it again.
+  DropNewNamespace(*server, "later");
+  RunFor(3s);
+  cluster_.CrashNode(*server);
+  server = &cluster_.StartNode("server");
+  EXPECT_THAT(Publish(*server, "later", "other"), IsCommitted());
+  RunFor(10s);
+  EXPECT_NE(GetActiveErasureRequest(ReadState(*server)), 0);
+  EXPECT_THAT(ListDrops(*server, "earlier"), IsEmpty());
+  EXPECT_THAT(ListDrops(*server, "later"), SizeIs(1));
+}
+
+TEST_F(RetentionTest, ARejectedErasureWritesNoRequest) {
+  sim::SimNode& server = cluster_.StartNode("server");
+  DropNewNamespace(server, "t");
+  PauseCollector(server);
+  EXPECT_EQ(server.Run(server.core().EraseGarbage(std::nullopt, GetDeadline())).code(),
+            StatusCode::kUnavailable);
+  RunFor(3s);
+  EXPECT_EQ(ReadState(server).erasure_request_number(), 0);
+  EXPECT_THAT(ListDrops(server, "t"), SizeIs(1));
+}
+
+TEST_F(RetentionTest, ACommandAppliesTheUndoPeriodOfTheServers) {
+  constexpr std::chrono::milliseconds kUndoPeriod = std::chrono::days(7);
+  GetOptions() = {.is_enabled = false, .undo_period = kUndoPeriod};
+  cluster_.CloseNode(cluster_.StartNode("server"));
+  GetOptions() = {};
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  DropNewNamespace(command, "t");
+  const auto drop = ListDrops(command, "t").at(0);
+  EXPECT_NEAR(drop.expiry_time_ms - drop.time_ms, kUndoPeriod.count(), 5000);
+}
+
+TEST_F(RetentionTest, TheRetentionOfAServerLastsFromItsStartUntilAfterItsStop) {
+  sim::SimNode& writer = cluster_.StartNode("writer");
+  RunFor(5s);
+  GetOptions().retention = 5min;
+  sim::SimNode& reader = cluster_.StartNode("reader");
+  EXPECT_EQ(ReadState(writer).retention_ms(), 300'000);
+  RunFor(5s);
+  const PartRequest removed = PublishAndRemove(writer);
+  cluster_.CloseNode(reader);
+  RunFor(290s);
+  EXPECT_TRUE(writer.Run(writer.Fetch(removed)).ok());
+  RunFor(2min);
+  EXPECT_EQ(ReadState(writer).retention_ms(), 1000);
+  EXPECT_EQ(writer.Run(writer.Fetch(removed)).code(), StatusCode::kExpired);
+}
+
+TEST_F(RetentionTest, APausedCollectorDoesNotDelayAGreaterRetention) {
+  sim::SimNode& writer = cluster_.StartNode("writer");
+  RunFor(5s);
+  PauseCollector(writer);
+  GetOptions().retention = 60min;
+  sim::SimNode& reader = cluster_.StartNode("reader");
+  const PartRequest removed = PublishAndRemove(writer);
+  RunFor(1min);
+  EXPECT_TRUE(reader.Run(reader.Fetch(removed)).ok());
+}
+
+TEST_F(RetentionTest, ARevisionOutlastsTheRetentionByItsGracePeriod) {
+  GetOptions() = {.interval = 200ms, .retention = 10s};
+  sim::SimNode& server = cluster_.StartNode("server");
+  EXPECT_THAT(Publish(server, "t", "part"), IsCommitted());
+  const ListOptions options{
+      .revision = server.Run(server.core().ListParts("t", {}, GetDeadline()))->revision};
+  EXPECT_THAT(Commit(server, {{Remove{"t", "part"}}}), IsCommitted());
+  RunFor(5s);
+  const BackgroundLoad load(server, "t");  // It replaces the leader's cached removals.
+  RunFor(1s);
+  EXPECT_THAT(Publish(server, "t", "other"), IsCommitted());
+  EXPECT_THAT(Commit(server, {{Remove{"t", "other"}}}), IsCommitted());
+  RunFor(13s);
+  const Result<PartPage> page = server.Run(server.core().ListParts("t", options, GetDeadline()));
+  ASSERT_TRUE(page.ok()) << page.status().message();
+  EXPECT_THAT(page->parts, SizeIs(1));
+}
+
+// The parameter is the error of the first leader's clock.
+class ClockErrorTest : public RetentionTest, public ::testing::WithParamInterface<Duration> {};
+
+TEST_P(ClockErrorTest, TimestampsOfTwoLeadersAgree) {
+  GetOptions().retention = 8min;
+  sim::SimNode& first = cluster_.StartNode("first");
+  first.runtime().ShiftWallClock(GetParam());
+  RunFor(2s);
+  const PartRequest removed = PublishAndRemove(first);
+  const uint64_t first_time_ms = first.Run(first.core().Resolve(removed))->info.commit_time_ms;
+  cluster_.CloseNode(first);
+  RunFor(2s);
+  sim::SimNode& second = cluster_.StartNode("second");
+  EXPECT_THAT(Publish(second, "t", "part"), IsCommitted());
+  EXPECT_GT(second.Run(second.core().Resolve({"t", "part"}))->info.commit_time_ms, first_time_ms);
+  RunFor(2min);
+  EXPECT_TRUE(second.Run(second.Fetch(removed)).ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(, ClockErrorTest, ::testing::Values(1min, -60min));
+
+}  // namespace
+}  // namespace deed
