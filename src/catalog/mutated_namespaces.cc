@@ -19,4 +19,18 @@ std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation) {
   return names;
 }
 
+bool UsesSeveralNamespaces(const pb::Operation& operation) {
+  std::string_view first_name;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    for (const std::string_view name : {std::string_view(mutation.source_namespace()),
+                                        std::string_view(mutation.target_namespace())}) {
+      first_name = first_name.empty() ? name : first_name;
+      if (!name.empty() && name != first_name) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace deed

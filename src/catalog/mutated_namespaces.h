@@ -13,4 +13,7 @@ bool IsCopy(const pb::Mutation& mutation);
 // Returns the namespaces that `operation` changes. The first is its home.
 std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation);
 
+// Returns true if `operation` changes or reads more than one namespace.
+bool UsesSeveralNamespaces(const pb::Operation& operation);
+
 }  // namespace deed
