@@ -1,14 +1,18 @@
 #include "sim/damage/scenario.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
+#include <list>
 #include <tuple>
 
 #include "format/keys.h"
 #include "fsck/fsck.h"
 #include "gc/control.h"
 #include "pool/pool_setup.h"
-#include "repair/repair.h"
 #include "sim/damage/injector.h"
+#include "sim/damage/repair_process.h"
 #include "sim/damage/workload.h"
 #include "sim/world/store_client.h"
 
@@ -20,6 +24,19 @@ using enum StoredKind;
 constexpr Duration kOperatorTimeout = 8s;
 // Sufficient to seal a dead log, and to sweep, condemn and delete an object.
 constexpr Duration kCollectionDuration = 12s;
+
+constexpr int kMaxDisturbedRepairCount = 3;
+
+// Returns the names in the message of the loss of a transaction.
+std::vector<PartName> FindListedNames(const RepairLoss& loss) {
+  std::vector<PartName> names;
+  for (const absl::string_view word : absl::StrSplit(loss.message, '"')) {
+    if (absl::StartsWith(word, "part-")) {
+      names.emplace_back(loss.namespace_name, word);
+    }
+  }
+  return names;
+}
 
 class DamageScenario {
  public:
@@ -35,6 +52,7 @@ class DamageScenario {
     damage_ = injector_.InjectDamage();
     reporter_.Trace("DAMAGE: {}", damage_.Describe());
     const std::optional<ObjectId> id = ObjectId::ParseKey(damage_.key);
+    registration_keys_ = cluster_.server().objects().ListKeys(kRegistrationDirectory);
     is_held_by_leader_ =
         damage_.object_kind == kCheckpoint && id && workload_.IsLogOpen(id->GetLog());
     // fsck may stop the collector, which must also be safe without it.
@@ -67,23 +85,20 @@ class DamageScenario {
     return reporter_.Check(condition, "{} (after the {})", message, damage_.Describe());
   }
 
-  bool IsExpectedReceiptLoss(const FsckProblem& problem) const {
-    return problem.kind == FsckProblemKind::kLostReceipts && problem.object_key == damage_.key;
-  }
-
   void Observe(const AppliedChange& change) {
     reporter_.Trace("{} store {} {}", change.client, change.is_delete ? "deleted" : "wrote",
                     change.key);
     reporter_.AddToDigest(change.body);
     injector_.Observe(change);
-    if (change.client == "operator" && !change.is_delete && change.key.starts_with("probe/")) {
+    const bool is_operator = change.client.starts_with("operator");
+    if (is_operator && !change.is_delete && change.key.starts_with("probe/")) {
       operator_probe_keys_.insert(change.key);  // S28
     }
     const bool is_own_probe = operator_probe_keys_.contains(change.key);
     reporter_.Check(change.client != "dry-run" || change.key == kCollectorStateKey,
                     "S31: a dry run changed {}", change.key);
-    reporter_.Check(change.client != "operator" || !change.is_delete || is_own_probe,
-                    "S31: a repair deleted {}", change.key);
+    reporter_.Check(!is_operator || !change.is_delete || is_own_probe, "S31: a repair deleted {}",
+                    change.key);
   }
 
   // Runs the Task that `function(PoolAccess&)` returns in a new process.
@@ -119,9 +134,9 @@ class DamageScenario {
   }
 
   RepairReport RunRepair(const RepairOptions& options) {
-    const Result<RepairReport> report = RunCommand(
-        [&](PoolAccess& pool) { return RepairStoredObjects(pool, options, kOperatorTimeout); },
-        options.is_dry_run ? "dry-run" : "operator");
+    RepairProcess process(cluster_, options.is_dry_run ? "dry-run" : "operator", options,
+                          kOperatorTimeout);
+    const Result<RepairReport>& report = process.Finish();
     if (!Check(report.ok(), "S31: the repair failed: " + report.status().message())) {
       return {};
     }
@@ -192,54 +207,113 @@ class DamageScenario {
     }
   }
 
+  // Pauses repairs at random requests. Meanwhile clients write, servers restart, and the repairs
+  // crash or overlap. They may fail, but must not change what they have not listed as lost.
+  void RunDisturbedRepairs(const RepairOptions& options) {
+    const double write_probability = random_.DrawOneOf({0.03, 0.15});
+    const double read_probability = random_.DrawOneOf({0.0005, 0.004});
+    std::list<RepairProcess> processes;
+    int started_count = 0;
+    const auto start_process = [&] {
+      RepairProcess& process = processes.emplace_back(
+          cluster_, fmt::format("operator-{}", ++started_count), options, kOperatorTimeout);
+      process.PauseAt([&](const StoreEvent& event) {
+        const bool is_write = event.method == StoreMethod::kPut && !event.key.contains("probe/");
+        return random_.DrawBool(is_write ? write_probability : read_probability);
+      });
+    };
+    start_process();
+    while (!processes.empty()) {
+      const auto process = std::next(
+          processes.begin(), static_cast<int>(random_.DrawInteger(0, processes.size() - 1)));
+      const bool has_ended = process->RunUntilPaused();
+      if (has_ended || random_.DrawBool(0.04)) {
+        reporter_.Trace("a repair {}", has_ended ? "ends" : "crashes");
+        may_be_suspended_ = may_be_suspended_ || !has_ended || !process->Finish().ok();
+        processes.erase(process);
+      } else if (started_count < kMaxDisturbedRepairCount && random_.DrawBool(0.15)) {
+        start_process();
+      } else {
+        ++command_counters_["damage.paused_repairs"];
+        workload_.RunOperations(random_.DrawSize(1, 4), /*may_crash_nodes=*/!is_held_by_leader_);
+      }
+    }
+  }
+
   void CheckRepair() {
+    const bool is_disturbed = random_.DrawBool(0.6);
+    if (is_disturbed && random_.DrawBool(0.7)) {
+      RunDisturbedRepairs({.verify_data = true});
+    }
     const RepairReport plan = RunRepair({.is_dry_run = true, .verify_data = true});
     RepairReport report = RunRepair({.verify_data = true});
     Check(report.losses.empty() || !plan.losses.empty(), "S31: the dry run listed no loss");
     const std::set<PartName> unreadable_parts = workload_.ReadAllParts();
-    if (!report.losses.empty()) {
-      const RepairReport repeated = RunRepair({.verify_data = true, .discards_lost = true});
-      Check(!repeated.losses.empty(), "S31: a loss was discarded without the option");
-      report = repeated;
+    if (report.losses.empty() && report.remaining_problems.empty()) {
+      return;
     }
     for (const FsckProblem& problem : report.remaining_problems) {
-      Check(IsExpectedReceiptLoss(problem),
+      Check(!report.losses.empty() || (problem.kind == FsckProblemKind::kLostReceipts &&
+                                       problem.object_key == damage_.key),
             "S31: a problem remains after the repair: " + problem.message);
     }
-    CheckLosses(report.losses, unreadable_parts);
-    if (!report.losses.empty() && reporter_.violations().empty()) {
-      SimNode& node = cluster_.StartNode("remover", NodeMode::kTransient);
-      const Status status = node.Run(RemoveLostParts(node.core(), report.losses));
-      Check(status.ok(), "S31: " + status.message());
-      cluster_.CloseNode(node);
+    const RepairOptions discard{.verify_data = true, .discards_lost = true};
+    if (is_disturbed) {
+      CheckLosses(report.losses, unreadable_parts);
+      cluster_.scheduler().RunFor(2s);  // Every node reads the list of damaged blobs.
+      RunDisturbedRepairs(discard);
+    }
+    const RepairReport discarded = RunRepair(discard);
+    for (const FsckProblem& problem : discarded.remaining_problems) {
+      Check(false, "S31: a problem remains after the discard: " + problem.message);
+    }
+    if (!is_disturbed) {
+      Check(report.losses.empty() || !discarded.losses.empty(),
+            "S31: a loss was discarded without the option");
+      CheckLosses(discarded.losses, unreadable_parts);
     }
   }
 
-  void CheckLosses(std::vector<RepairLoss> losses, const std::set<PartName>& unreadable_parts) {
+  // Only a retired head proves that a term in its collected log was empty, until the collector has
+  // deleted the registration. A repair lists the collected slots then, but every part must remain.
+  bool IsUnprovenRetirement(const RepairLoss& loss) const {
+    const std::string log_id = loss.message.substr(loss.message.rfind(' ') + 1);
+    return loss.message.starts_with("any changes in slots ") && damage_.IsRetiredHeadOf(log_id) &&
+           std::ranges::count(registration_keys_, kRegistrationDirectory + log_id) > 0;
+  }
+
+  void CheckLosses(const std::vector<RepairLoss>& losses,
+                   const std::set<PartName>& unreadable_parts) {
     const bool has_leader_stopped =
         damage_.kind == DamageKind::kDeletion && workload_.HasServerStoppedFor(damage_.key);
     const bool is_in_memory = is_held_by_leader_ && !has_leader_stopped;
-    std::set<std::string> incomplete_namespaces;
-    // Only a retired head proves that a term in its collected log was empty. Without it, a repair
-    // lists the collected slots of that log, but every part must remain.
-    std::erase_if(losses, [&](const RepairLoss& loss) {
-      return loss.message.starts_with("any changes in slots ") &&
-             damage_.IsRetiredHeadOf(loss.message.substr(loss.message.rfind(' ') + 1));
-    });
+    const bool is_retirement_unproven = std::ranges::any_of(
+        losses, [this](const RepairLoss& loss) { return IsUnprovenRetirement(loss); });
+    std::vector<PartName> lost_names;
     for (const RepairLoss& loss : losses) {
       const PartName name(loss.namespace_name, loss.part_name);
-      if (loss.part_name.empty()) {
-        incomplete_namespaces.insert(loss.namespace_name);
+      if (loss.message.starts_with("the receipts of ")) {
+        Check(loss.object_key == damage_.key, "promise 4: the damage spread to " + loss.object_key);
+      } else if (loss.message.starts_with("a part of a transaction ")) {
+        if (!is_retirement_unproven) {
+          std::ranges::copy(FindListedNames(loss), std::back_inserter(lost_names));
+        }
+      } else if (IsUnprovenRetirement(loss)) {
+        continue;
+      } else if (loss.part_name.empty()) {
+        incomplete_namespaces_.insert(loss.namespace_name);
         Check(damage_.MayLoseRecords(loss.namespace_name) && !is_in_memory,
               fmt::format("S31: namespace {} lost {}", loss.namespace_name, loss.message));
-      } else if (!incomplete_namespaces.contains(loss.namespace_name)) {
+        lost_names.push_back(name);
+      } else if (!incomplete_namespaces_.contains(loss.namespace_name)) {
         Check(loss.object_key == damage_.key, "promise 4: the damage spread to " + loss.object_key);
         Check(!workload_.HasPart(name) || unreadable_parts.contains(name),
               "S31: the repair lists the readable part " + loss.part_name);
+        lost_names.push_back(name);
       }
     }
-    for (const RepairLoss& loss : losses) {
-      workload_.ForgetParts({loss.namespace_name, loss.part_name});
+    for (const PartName& name : lost_names) {
+      workload_.ForgetParts(name);
     }
   }
 
@@ -249,8 +323,9 @@ class DamageScenario {
     Check(workload_.StartNodes() && workload_.PublishToAllNamespaces(),
           "S31: the repaired pool accepts no writes");
     workload_.CheckListingsAndOutcomes();
-    if (damage_.object_kind == kCollectorState && damage_.kind == DamageKind::kRollback) {
-      // The older revision may have been paused.
+    // An older revision may have been paused.
+    if (may_be_suspended_ ||
+        (damage_.object_kind == kCollectorState && damage_.kind == DamageKind::kRollback)) {
       std::ignore = RunCommand([&](auto& pool) { return ResumeCollector(pool, GetDeadline()); });
     }
     const auto read_round = [&] {
@@ -265,8 +340,7 @@ class DamageScenario {
     const Result<FsckReport> report = RunFsck({.verify_data = true});
     if (Check(report.ok(), "S31: fsck failed after the repair: " + report.status().message())) {
       for (const FsckProblem& problem : report->problems) {
-        Check(IsExpectedReceiptLoss(problem),
-              fmt::format("S31: fsck reports {}: {}", problem.object_key, problem.message));
+        Check(false, fmt::format("S31: fsck reports {}: {}", problem.object_key, problem.message));
       }
     }
   }
@@ -279,8 +353,12 @@ class DamageScenario {
   Damage damage_;
   // The damaged object is a checkpoint whose writer runs, and exits only gracefully.
   bool is_held_by_leader_ = false;
+  // An interrupted rebuild may have left the collector suspended for a minute.
+  bool may_be_suspended_ = false;
   std::map<std::string, uint64_t> command_counters_;
   std::set<std::string> operator_probe_keys_;
+  std::vector<std::string> registration_keys_;   // At the time of the damage.
+  std::set<std::string> incomplete_namespaces_;  // Those that have lost records.
 };
 
 }  // namespace

@@ -168,7 +168,8 @@ Task<Result<std::vector<std::string>>> CheckUnderLease(FsckContext& context, Fsc
 }  // namespace
 
 Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count,
-                                   FsckOptions options, Duration timeout) {
+                                   FsckOptions options, Duration timeout,
+                                   RepairChecks repair_checks) {
   if (options.max_objects_per_pass == 0) {
     co_return MakeError(StatusCode::kInvalidArgument, "max_objects_per_pass must be positive");
   }
@@ -178,7 +179,7 @@ Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count
   if (options.rebuild_index) {
     DEED_CO_RETURN_IF_ERROR(pool.guard->CheckWritable(kCollectorStateKey));
   }
-  FsckContext context{pool, member_shard_count, options, timeout};
+  FsckContext context{pool, member_shard_count, options, timeout, std::move(repair_checks)};
   FsckLease lease(context);
   const Result<std::vector<std::string>> namespace_names = co_await CheckUnderLease(context, lease);
   if (IsTransient(namespace_names.code()) && lease.has_checkpoint()) {
@@ -187,7 +188,7 @@ Task<Result<FsckReport>> CheckPool(PoolAccess& pool, uint32_t member_shard_count
   }
   co_await lease.Release();
   DEED_CO_RETURN_IF_ERROR(namespace_names.status());
-  if (options.verify_data) {
+  if (options.verify_data || context.repair_checks.HasSuspects()) {
     DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context, *namespace_names));
   }
   DEED_CO_RETURN_IF_ERROR(IgnoreUnwritableState(co_await RecordDamagedBlobs(context)));

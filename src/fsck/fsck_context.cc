@@ -2,6 +2,7 @@
 
 #include "attempt/replacement.h"
 #include "format/keys.h"
+#include "log/log_evidence.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -46,8 +47,14 @@ void FsckContext::AddProblem(FsckProblem problem) {
   }
 }
 
+bool FsckContext::IsDamage(const Status& status) const {
+  return pool.guard->status().ok() &&
+         (deed::IsDamage(status.code()) ||
+          (repair_checks.treats_forks_as_damage && IsForkError(status)));
+}
+
 Status FsckContext::AddDamage(const Status& status, FsckProblem problem) {
-  if (!IsDamage(status.code()) || !pool.guard->status().ok()) {
+  if (!IsDamage(status)) {
     return status;
   }
   problem.message = status.message();

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -14,11 +16,30 @@
 
 namespace deed {
 
+// What a repair adds to a check.
+struct RepairChecks {
+  bool HasSuspects() const { return !suspect_keys.empty() || has_suspect_manifests; }
+
+  // A slot with two versions (S29) makes its log unreadable, instead of failing the check.
+  bool treats_forks_as_damage = false;
+  // The file bytes and the receipts in these objects are verified even without `verify_data`.
+  std::set<std::string> suspect_keys = {};
+  bool has_suspect_manifests = false;  // Likewise, all manifests are verified.
+};
+
 // What the phases of one consistency check share.
 struct FsckContext {
   TimePoint GetDeadline() const { return pool.runtime.GetTime() + timeout; }
 
+  // Returns true if the check reads the bytes that parts and receipt runs have in `object_key`.
+  bool IsVerified(const std::string& object_key) const {
+    return options.verify_data || repair_checks.suspect_keys.contains(object_key);
+  }
+
   void AddProblem(FsckProblem problem);
+
+  // Returns true if `status` describes a stored object, and not the store's availability.
+  bool IsDamage(const Status& status) const;
 
   // If `status` reports a damaged or missing object, adds `problem` with that message and returns
   // success. Returns any other `status`, since it says nothing about the pool.
@@ -34,6 +55,7 @@ struct FsckContext {
   const uint32_t member_shard_count;
   const FsckOptions& options;
   const Duration timeout;
+  const RepairChecks repair_checks = {};
   LogTailCache tails{pool};
   RunCache runs{pool, IndexTuning().cache_bytes};
   // The index may list a blob for a whole pass after its last reference was removed.

@@ -52,7 +52,9 @@ Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed) {
     } else if (head->exists()) {
       pb::LogCut& entry = committed[log];
       entry.set_log_id(log.value);
-      if (!entry.has_sealed() && head->value.checkpoint_number() > entry.checkpoint_number()) {
+      // The head of a sealed log advances only if a repair has undone its rollback.
+      if (head->value.checkpoint_number() > entry.checkpoint_number()) {
+        entry.clear_sealed();
         entry.set_checkpoint_number(head->value.checkpoint_number());
         entry.set_position(head->value.floor());
       }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "catalog/internal_parts.h"
@@ -64,7 +65,7 @@ class DataVerifier {
     for (const FsckProblem& problem : context.report.problems) {
       if (problem.kind == FsckProblemKind::kMissingObject ||
           problem.kind == FsckProblemKind::kCorruptData) {
-        reported_keys_.insert(problem.object_key);
+        reported_spans_.insert(GetSpanKey(problem));
       }
     }
   }
@@ -87,6 +88,19 @@ class DataVerifier {
   }
 
  private:
+  using SpanKey = std::tuple<std::string, std::string, std::string, std::string>;
+
+  static SpanKey GetSpanKey(const FsckProblem& problem) {
+    return {problem.namespace_name, problem.part_name, problem.part_version, problem.object_key};
+  }
+
+  bool IsSelected(const pb::Content& content) const {
+    return context_.options.verify_data || context_.repair_checks.has_suspect_manifests ||
+           std::ranges::any_of(content.spans(), [this](const pb::Span& span) {
+             return context_.IsVerified(GetObjectKey(span.object_id()));
+           });
+  }
+
   // Follows the part's name while its objects are collected.
   Task<Status> VerifyPart(ReplicaLoader& loader, const std::string& namespace_name,
                           PartPointer part) {
@@ -95,6 +109,9 @@ class DataVerifier {
                                  .part_name = std::string(part->name()),
                                  .part_version = FormatVersion(part->version())};
       const pb::Content content = part->DecodeContent();
+      if (!IsSelected(content)) {
+        break;
+      }
       DEED_CO_ASSIGN_OR_RETURN(const std::set<std::string> missing_ids,
                                co_await VerifyContent(content, location));
       if (missing_ids.empty()) {
@@ -146,7 +163,8 @@ class DataVerifier {
       FsckProblem problem = location;
       problem.kind = FsckProblemKind::kCorruptData;
       problem.object_key = GetObjectKey(object_id);
-      if (reported_keys_.contains(problem.object_key)) {
+      if (!context_.IsVerified(problem.object_key) ||
+          reported_spans_.contains(GetSpanKey(problem))) {
         co_return Status();
       }
       const Status status = co_await VerifyExtents(std::move((*spans)[index]));
@@ -195,7 +213,7 @@ class DataVerifier {
   ExtentReader reader_;
   Semaphore read_bytes_{kReadLimitBytes};
   Semaphore refresh_lock_{1};
-  std::set<std::string> reported_keys_;
+  std::set<SpanKey> reported_spans_;
   // Saves reading the bytes that parts share again.
   absl::btree_set<Sha256Digest> verified_spans_;
   std::set<Sha256Digest> pending_spans_;

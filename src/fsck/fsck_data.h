@@ -8,7 +8,8 @@
 
 namespace deed {
 
-// Reads and verifies every part of the namespaces. The collector may run meanwhile.
+// Reads and verifies every part of the namespaces or, without `verify_data`, the suspects of a
+// repair. The collector may run meanwhile.
 Task<Status> VerifyData(FsckContext& context, const std::vector<std::string>& namespace_names);
 
 }  // namespace deed

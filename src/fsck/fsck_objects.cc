@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "attempt/reader.h"
+#include "attempt/replacement.h"
 #include "catalog/version.h"
 #include "fsck/fsck_listing.h"
 #include "fsck/fsck_receipts.h"
@@ -22,11 +23,6 @@ constexpr size_t kMaxSuspectCount = size_t{1} << 20;
 
 bool IsDataProblem(FsckProblemKind kind) {
   return kind == FsckProblemKind::kMissingObject || kind == FsckProblemKind::kCorruptData;
-}
-
-bool IsNewerUpload(const ObjectId& object, Epoch max_generation) {
-  return (object.kind() == ObjectId::Kind::kBlob || object.kind() == ObjectId::Kind::kPack) &&
-         object.GetGeneration() > max_generation;
 }
 
 // For a segment whose slot is empty or sealed: returns the size of a copy that the collector keeps.
@@ -67,17 +63,7 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
                       Entry{{static_cast<FsckProblemKind>(problem.kind()), problem.message(),
                              GetObjectKey(problem.object_id())}});
   }
-  const auto search = [&](size_t index) -> Task<Status> {
-    ReplicaLoader loader(context_.pool, context_.tails, ShardId(namespace_names[index]));
-    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
-    for (const auto& [name, part] : loader.state().parts()) {
-      ReportPart(namespace_names[index], part->Decode());
-    }
-    for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
-      ReportReceiptRun(namespace_names[index], *run);
-    }
-    co_return Status();
-  };
+  const auto search = [&](size_t index) { return ReportNamespace(namespace_names[index]); };
   DEED_CO_RETURN_IF_ERROR(co_await context_.RunPhase("finding affected parts in namespaces",
                                                      found_.empty() ? 0 : namespace_names.size(),
                                                      kConcurrentNamespaceCount, search));
@@ -89,11 +75,45 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
   co_return Status();
 }
 
-void ObjectProblems::ReportPart(const std::string& namespace_name, const pb::Part& part) {
-  for (const pb::Span& span : part.content().spans()) {
+// The objects are read again after the load, because an upload may have restored a blob, and bound
+// a part to it, since the problem was found.
+Task<Status> ObjectProblems::ReportNamespace(std::string namespace_name) {
+  ReplicaLoader loader(context_.pool, context_.tails, ShardId(namespace_name));
+  DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
+  StoredSizes sizes;
+  const auto add_object = [&](const pb::Span& span) {
     for (auto [entry, end] = problems_.equal_range(span.object_id()); entry != end; ++entry) {
-      entry->second.has_part = true;
-      FsckProblem problem = entry->second.problem;
+      if (IsDataProblem(entry->second.problem.kind)) {
+        sizes.try_emplace(span.object_id());
+      }
+    }
+  };
+  for (const auto& [name, part] : loader.state().parts()) {
+    const pb::Content content = part->DecodeContent();
+    std::ranges::for_each(content.spans(), add_object);
+  }
+  const std::vector<ReceiptRunPointer>& runs = loader.state().receipts().runs().entries();
+  for (const ReceiptRunPointer& run : runs) {
+    add_object(run->span());
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await ReadStoredSizes(context_, sizes));
+  for (const auto& [name, part] : loader.state().parts()) {
+    ReportPart(namespace_name, part->Decode(), sizes);
+  }
+  for (const ReceiptRunPointer& run : runs) {
+    for (FsckProblem& problem : FindProblems(run->span(), sizes)) {
+      context_.AddProblem(IsDataProblem(problem.kind)
+                              ? DescribeLostReceipts(namespace_name, *run, problem.message)
+                              : std::move(problem));
+    }
+  }
+  co_return Status();
+}
+
+void ObjectProblems::ReportPart(const std::string& namespace_name, const pb::Part& part,
+                                const StoredSizes& sizes) {
+  for (const pb::Span& span : part.content().spans()) {
+    for (FsckProblem& problem : FindProblems(span, sizes)) {
       problem.namespace_name = namespace_name;
       problem.part_name = part.name();
       problem.part_version = FormatVersion(part.version());
@@ -102,16 +122,39 @@ void ObjectProblems::ReportPart(const std::string& namespace_name, const pb::Par
   }
 }
 
-void ObjectProblems::ReportReceiptRun(const std::string& namespace_name,
-                                      const pb::ReceiptRun& run) {
-  for (auto [entry, end] = problems_.equal_range(run.span().object_id()); entry != end; ++entry) {
+std::vector<FsckProblem> ObjectProblems::FindProblems(const pb::Span& span,
+                                                      const StoredSizes& sizes) {
+  std::vector<FsckProblem> problems;
+  for (auto [entry, end] = problems_.equal_range(span.object_id()); entry != end; ++entry) {
     entry->second.has_part = true;
-    FsckProblem problem = entry->second.problem;
-    if (IsDataProblem(problem.kind)) {
-      problem = DescribeLostReceipts(namespace_name, run, problem.message);
+    if (!IsDataProblem(entry->second.problem.kind) || !IsSpanStored(span, sizes)) {
+      problems.push_back(entry->second.problem);
     }
-    context_.AddProblem(std::move(problem));
   }
+  return problems;
+}
+
+Task<Status> ReadStoredSizes(FsckContext& context, StoredSizes& sizes) {
+  auto next_object = sizes.begin();
+  const auto read_size = [&](size_t /*index*/) -> Task<Status> {
+    auto& [object_id, size] = *next_object++;
+    uint64_t object_size = 0;
+    const Result<uint64_t> payload_size =
+        co_await ReadPayloadSize(context, object_id, &object_size);
+    if (payload_size.ok()) {
+      size = *payload_size;
+    } else if (payload_size.code() == StatusCode::kCorrupt) {
+      size = object_size;
+    }
+    co_return IsDamage(payload_size.code()) ? Status() : payload_size.status();
+  };
+  co_return co_await RunInParallel(context.pool.runtime, sizes.size(), kConcurrentTrailerCount,
+                                   read_size);
+}
+
+bool IsSpanStored(const pb::Span& span, const StoredSizes& sizes) {
+  const std::optional<uint64_t> size = sizes.at(span.object_id());
+  return size && *size >= span.offset() + span.size();
 }
 
 Task<Result<uint64_t>> ReadPayloadSize(FsckContext& context, const std::string& object_id,
@@ -159,15 +202,14 @@ Task<Status> ListObjects(FsckContext& context, TracedCounts& counts) {
 }
 
 Task<Status> CheckObjectsExist(FsckContext& context, const std::vector<MergedEntry>& entries,
-                               Epoch max_generation, ObjectProblems& problems) {
+                               ObjectProblems& problems) {
   const auto get_size = [](const MergedEntry& entry, TraceGroup group) {
     return static_cast<uint64_t>(entry.sums.at(group).value_or(IndexValue()).object_size);
   };
   std::vector<const MergedEntry*> unlisted;
   for (const MergedEntry& entry : entries) {
     if (IsReachable(entry) &&
-        get_size(entry, kListedGroup) < get_size(entry, kReachableGroup) + kTrailerBytes &&
-        !IsNewerUpload(DecodeValidId(entry.object_id), max_generation)) {
+        get_size(entry, kListedGroup) < get_size(entry, kReachableGroup) + kTrailerBytes) {
       unlisted.push_back(&entry);
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,16 @@ namespace deed {
 
 // Returns the key of an encoded object id, or a description of an invalid one.
 std::string GetObjectKey(const std::string& object_id);
+
+// By encoded object id: the size of the payload, or of an object whose trailer is corrupt. It is
+// unset for a missing object.
+using StoredSizes = std::map<std::string, std::optional<uint64_t>>;
+
+// Reads the size of each object that `sizes` has an entry for.
+Task<Status> ReadStoredSizes(FsckContext& context, StoredSizes& sizes);
+
+// Requires that `sizes` has the object of `span`.
+bool IsSpanStored(const pb::Span& span, const StoredSizes& sizes);
 
 // Problems whose parts are not known yet, by encoded object id.
 class ObjectProblems {
@@ -25,7 +36,7 @@ class ObjectProblems {
 
   // Adds each problem to the report: once for each part or receipt run of `namespace_names` that
   // has a span in its object, or once without any. An unreadable object without any is garbage by
-  // now (S18), and no problem.
+  // now (S18), and no problem. A truncated object affects only the spans that it lacks.
   Task<Status> ReportWithParts(const std::vector<std::string>& namespace_names);
 
  private:
@@ -34,8 +45,10 @@ class ObjectProblems {
     bool has_part = false;
   };
 
-  void ReportPart(const std::string& namespace_name, const pb::Part& part);
-  void ReportReceiptRun(const std::string& namespace_name, const pb::ReceiptRun& run);
+  Task<Status> ReportNamespace(std::string namespace_name);
+  void ReportPart(const std::string& namespace_name, const pb::Part& part,
+                  const StoredSizes& sizes);
+  std::vector<FsckProblem> FindProblems(const pb::Span& span, const StoredSizes& sizes);
 
   FsckContext& context_;
   StoredProblems& found_;
@@ -47,9 +60,9 @@ class ObjectProblems {
 Task<Status> ListObjects(FsckContext& context, TracedCounts& counts);
 
 // Checks that each reachable object of `entries` exists and is long enough for its spans. One that
-// LIST omitted is read, unless it is a pack or a blob after `max_generation`, and so a new upload.
+// LIST omitted, such as a later upload, is read.
 Task<Status> CheckObjectsExist(FsckContext& context, const std::vector<MergedEntry>& entries,
-                               Epoch max_generation, ObjectProblems& problems);
+                               ObjectProblems& problems);
 
 // Returns the payload size of an object, from its trailer. Sets `object_size`, unless it is null,
 // even if the trailer is corrupt.

@@ -1,7 +1,6 @@
 #include "fsck/fsck_pass.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 #include <tuple>
 #include <utility>
@@ -99,9 +98,10 @@ Task<Status> FsckPass::Replace() {
   DEED_CO_RETURN_IF_ERROR(co_await Trace(cut));
   if (!summary_.IsComplete() || summary_.has_unregistered_log ||
       context_.survey.PreventsRebuild()) {
+    const std::vector<FsckProblem>& problems = context_.report.problems;
     co_return MakeError(StatusCode::kCorrupt,
-                        "cannot rebuild the index of a damaged pool; run `deed repair`: {}",
-                        context_.report.problems.front().message);
+                        "cannot rebuild the index of a damaged pool; run `deed repair`{}",
+                        problems.empty() ? "" : ": " + problems.front().message);
   }
   IndexRebuild& rebuild =
       rebuild_.emplace(context_.pool, index_.state, progress_.listed_blob_count());
@@ -212,9 +212,7 @@ Task<Status> FsckPass::CheckBatch(std::vector<MergedEntry> batch, const Cut& cut
   }
   progress_.set_reachable_object_count(progress_.reachable_object_count() +
                                        std::ranges::count_if(batch, IsReachable));
-  const Epoch max_generation = context_.survey.is_state_damaged ? std::numeric_limits<Epoch>::max()
-                                                                : index_.state.announced_round();
-  co_return co_await CheckObjectsExist(context_, batch, max_generation, problems_);
+  co_return co_await CheckObjectsExist(context_, batch, problems_);
 }
 
 Task<Status> FsckPass::AddToCorrection(const std::vector<MergedEntry>& batch, const Cut& cut) {

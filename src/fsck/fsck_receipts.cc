@@ -26,6 +26,9 @@ Task<Status> VerifyReceiptRuns(FsckContext& context, const ReplicaLoader& loader
   const std::vector<ReceiptRunPointer> runs = loader.state().receipts().runs().entries();
   const auto verify_run = [&](size_t index) -> Task<Status> {
     const pb::ReceiptRun& run = *runs[index];
+    if (!context.IsVerified(GetRunKey(run))) {
+      co_return Status();
+    }
     const Status status =
         (co_await ReadReceiptRun(context.pool, run, context.GetDeadline())).status();
     if (status.code() == StatusCode::kMissingObject) {

@@ -80,6 +80,7 @@ class Surveyor {
         return;
       }
       log.last_slot = std::max(log.last_slot.value_or(0), id->GetNumber());
+      log.listed_slot_count += listed.size > kMaxSealBytes ? 1 : 0;
       if (listed.size == kTrailerBytes) {
         log.seal_position = std::max(log.seal_position.value_or(0), id->GetNumber());
       }
@@ -106,6 +107,7 @@ class Surveyor {
     if (!index.ok()) {
       co_return IsDamage(index.code()) ? Status() : index.status();
     }
+    survey_.is_cut_known = true;
     for (const pb::LogCut& cut : index->root->cut()) {
       survey_.logs[{cut.log_id()}].cut = cut;
     }
@@ -132,6 +134,7 @@ class Surveyor {
     log.member.set_log_id(id.value);
     const Result<pb::Registration> registration =
         co_await ReadRegistration(pool_, id, context_.GetDeadline());
+    log.has_registration = registration.code() != StatusCode::kMissingObject;
     if (registration.ok()) {
       log.member = registration->member();
     }

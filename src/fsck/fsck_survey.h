@@ -22,6 +22,7 @@ struct SurveyedLog {
   // From the listing.
   std::set<uint64_t> checkpoint_numbers;
   std::optional<uint64_t> last_slot;
+  uint64_t listed_slot_count = 0;         // Of those that are larger than a seal.
   std::optional<uint64_t> seal_position;  // The highest; the cut or a retired head replaces it.
 
   uint64_t min_end_position = 0;  // Every slot below it has held a segment.
@@ -29,6 +30,7 @@ struct SurveyedLog {
   pb::Member member;  // From its shard or its registration. Otherwise only `log_id` is set.
   pb::Head head;      // The default value if it is unreadable.
   bool is_registered = false;
+  bool has_registration = false;  // It may be damaged.
 
   bool is_registration_damaged = false;
   bool is_head_damaged = false;
@@ -44,6 +46,7 @@ struct PoolSurvey {
   std::map<LogId, SurveyedLog> logs;
   Epoch newest_round = 0;  // Of any head or collector object.
 
+  bool is_cut_known = false;  // The committed index is readable.
   bool is_secret_damaged = false;
   bool is_state_damaged = false;
   std::set<uint32_t> damaged_shard_indexes;

@@ -196,7 +196,9 @@ class Tracer {
         step.Complete();
       } else {
         summary_.unreadable_namespaces.insert(name);
-        summary_.has_lost_binding |= status.message().contains(GetBindingKey(name));
+        if (FindObjectKey(status.message()) == GetBindingKey(name)) {
+          summary_.namespaces_with_lost_binding.insert(name);
+        }
         for (const pb::Binding::Term& term : loader.binding().value.terms()) {
           summary_.logs_of_unreadable_namespaces.insert({term.log_id()});
         }
@@ -231,6 +233,9 @@ class Tracer {
       if (!IsInternalName(part->name())) {
         result.set_logical_bytes(result.logical_bytes() + part->GetFields().content.size);
         result.set_part_count(result.part_count() + 1);
+      } else if (part->name().starts_with(kIntentPrefix) ||
+                 part->name().starts_with(kDecisionPrefix)) {
+        summary_.transaction_parts.emplace(name, part);
       }
       DEED_CO_RETURN_IF_ERROR(co_await counts_.Flush());
     }

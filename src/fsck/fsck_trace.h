@@ -1,10 +1,12 @@
 // Computes reference counts from the bindings, without the index or the logs' summaries.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "format/serialized_part.h"
 #include "fsck/fsck_context.h"
 #include "fsck/fsck_counts.h"
 #include "fsck/fsck_cut.h"
@@ -20,8 +22,10 @@ struct TraceSummary {
   uint64_t logical_bytes = 0;
   std::set<std::string> unreadable_namespaces;
   std::set<LogId> unreadable_logs;
-  std::set<LogId> logs_of_unreadable_namespaces;  // As their readable bindings list them.
-  bool has_lost_binding = false;                  // One is missing, corrupt or outdated.
+  std::set<LogId> logs_of_unreadable_namespaces;       // As their readable bindings list them.
+  std::set<std::string> namespaces_with_lost_binding;  // It is missing, corrupt or outdated.
+  // The intents and the decisions of the readable namespaces, by namespace.
+  std::multimap<std::string, PartPointer> transaction_parts;
   bool has_unregistered_log = false;
 };
 

@@ -1,6 +1,6 @@
-#include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "deed/admin.h"
@@ -16,31 +16,33 @@ namespace {
 
 // No node opens a pool whose `pool` or `secret` is damaged, so this uses the store directly.
 Task<Result<RepairReport>> RepairOnLoop(EventLoop& loop, const NodeOptions& node_options,
-                                        const RepairOptions& options) {
+                                        const RepairOptions& options,
+                                        std::vector<FsckProblem>& lost_data) {
   DEED_CO_ASSIGN_OR_RETURN(const auto store, CreateS3Store(loop, node_options.store));
   PoolAccess pool{loop, *store};
   ZonalStore zonal(pool, CreateZonalClientFactory(loop, node_options.store));
-  co_return co_await RepairStoredObjects(pool, options, ClampTimeout(node_options.open_timeout));
+  co_return co_await RepairStoredObjects(pool, options, ClampTimeout(node_options.open_timeout),
+                                         &lost_data);
 }
 
 }  // namespace
 
 Result<RepairReport> RepairPool(const NodeOptions& node_options, const RepairOptions& options) {
   EventLoop loop;
+  std::vector<FsckProblem> lost_data;
   DEED_ASSIGN_OR_RETURN(RepairReport report, loop.RunBlocking([&] {
-    return RepairOnLoop(loop, node_options, options);
+    return RepairOnLoop(loop, node_options, options, lost_data);
   }));
-  const auto is_part = [](const RepairLoss& loss) { return !loss.part_name.empty(); };
-  if (!options.discards_lost || options.is_dry_run ||
-      std::ranges::none_of(report.losses, is_part)) {
+  if (!options.discards_lost || options.is_dry_run || lost_data.empty()) {
     return report;
   }
   NodeOptions remover_options = node_options;
   remover_options.mode = NodeMode::kTransient;
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Open(remover_options));
-  DEED_RETURN_IF_ERROR(static_cast<EmbeddedNode&>(*node).RunBlocking(
-      [&](LibraryComponents& remover) { return RemoveLostParts(*remover.core, report.losses); }));
-  return report;
+  return static_cast<EmbeddedNode&>(*node).RunBlocking([&](LibraryComponents& remover) {
+    return DiscardLostData(*remover.core, options, ClampTimeout(node_options.open_timeout),
+                           std::move(report), std::move(lost_data));
+  });
 }
 
 }  // namespace deed

@@ -1,6 +1,7 @@
 #include "repair/control_repair.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <ranges>
 #include <vector>
@@ -10,8 +11,10 @@
 #include "gc/control.h"
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
+#include "log/log_options.h"
 #include "log/members.h"
 #include "pool/pool_setup.h"
+#include "repair/partial_log.h"
 
 namespace deed {
 namespace {
@@ -19,7 +22,8 @@ namespace {
 constexpr const char* kStopReason = "`deed repair` has not finished";
 
 // A checkpoint that its writer never named may hold unproven records. Their outcomes are
-// unresolved, so they may take effect, unless a seal has ended the log before them.
+// unresolved, so they may take effect, unless a seal has ended the log before them. The cut of a
+// sealed log has its last named checkpoint, unless the collector has read an outdated head.
 Task<Result<pb::Head>> RebuildHead(RepairContext& context, LogId id, const SurveyedLog& log) {
   const pb::LogCut cut = log.cut.value_or(pb::LogCut());
   pb::Head head;
@@ -27,8 +31,12 @@ Task<Result<pb::Head>> RebuildHead(RepairContext& context, LogId id, const Surve
   head.set_has_writer(true);
   head.set_checkpoint_number(cut.checkpoint_number());
   head.set_floor(cut.position());
+  const bool is_cut_final =
+      cut.has_sealed() &&
+      log.checkpoint_numbers.upper_bound(cut.checkpoint_number() + kMaxUnnamedCheckpointCount) ==
+          log.checkpoint_numbers.end();
   for (const uint64_t number : std::views::reverse(log.checkpoint_numbers)) {
-    if (cut.has_sealed() || number <= cut.checkpoint_number()) {
+    if (is_cut_final || number <= cut.checkpoint_number()) {
       break;
     }
     const Result<pb::Checkpoint> checkpoint =
@@ -48,18 +56,54 @@ Task<Result<pb::Head>> RebuildHead(RepairContext& context, LogId id, const Surve
   co_return head;
 }
 
+// The head may have been restored since the survey, so neither its state nor its checkpoint goes
+// back.
+Task<Status> StoreHead(RepairContext& context, LogId id, pb::Head rebuilt) {
+  const auto replace = [&](pb::Head& head) {
+    const bool is_outdated = head.checkpoint_number() < rebuilt.checkpoint_number();
+    const bool has_earlier_state = head.state() < rebuilt.state();
+    if (is_outdated || !head.has_writer() || rebuilt.state() == pb::Head::RETIRED) {
+      head = rebuilt;
+    } else if (has_earlier_state) {
+      head.set_state(rebuilt.state());
+    }
+    return is_outdated || has_earlier_state;
+  };
+  co_return co_await RepairRegister<pb::Head>(context.pool, GetHeadKey(id), replace,
+                                              context.GetDeadline());
+}
+
 Task<Status> RepairHead(RepairContext& context, LogId id, SurveyedLog& log) {
   DEED_CO_ASSIGN_OR_RETURN(log.head, co_await RebuildHead(context, id, log));
-  const auto replace = [&](pb::Head& head) {
-    const bool is_outdated =
-        head.state() == pb::Head::OPEN || head.checkpoint_number() < log.head.checkpoint_number();
-    head = log.head;
-    return is_outdated;
-  };
   co_return co_await context.RunAction(
       GetHeadKey(id),
       fmt::format("rebuild the head as fenced at checkpoint {}", log.head.checkpoint_number()),
-      RepairRegister<pb::Head>(context.pool, GetHeadKey(id), replace, context.GetDeadline()));
+      StoreHead(context, id, log.head));
+}
+
+// Only a retirement removes a sealed log from its member shard and from the cut, and deletes its
+// registration. The collected slots of any other log would be lost.
+bool WasRetired(const PoolSurvey& survey, const SurveyedLog& log) {
+  return log.is_membership_lost && survey.damaged_shard_indexes.empty() && survey.is_cut_known &&
+         !survey.is_state_damaged && !log.cut && !log.has_registration && log.seal_position &&
+         log.listed_slot_count < *log.seal_position;
+}
+
+Task<Status> RestoreRetiredHead(RepairContext& context, LogId id, SurveyedLog& log) {
+  PartialLog contents(context.fsck, id, log);
+  DEED_CO_RETURN_IF_ERROR(co_await contents.Scan());
+  const pb::LogCut::Sealed end = contents.DescribeEnd();
+  log.head.Clear();
+  log.head.set_state(pb::Head::RETIRED);
+  log.head.set_has_writer(true);
+  log.head.set_floor(end.seal_position());
+  *log.head.mutable_extra_seals() = end.extra_seals();
+  if (!log.checkpoint_numbers.empty()) {
+    log.head.set_checkpoint_number(*log.checkpoint_numbers.rbegin());
+  }
+  log.is_membership_lost = false;
+  co_return co_await context.RunAction(GetHeadKey(id), "rebuild the head as retired",
+                                       StoreHead(context, id, log.head));
 }
 
 Task<Status> RepairMemberShard(RepairContext& context, uint32_t index,
@@ -112,11 +156,13 @@ Task<Result<std::optional<pb::Pool>>> FindSettingsCopy(PoolAccess& pool, Duratio
   co_return std::optional<pb::Pool>();
 }
 
+Task<Status> KeepCollectorStopped(RepairContext& context) {
+  return StopCollector(context.pool, kStopReason, context.GetDeadline());
+}
+
 Task<Status> StopCollectorForRepair(RepairContext& context) {
   if (!context.fsck.survey.is_state_damaged) {
-    co_return context.options.is_dry_run
-        ? Status()
-        : co_await StopCollector(context.pool, kStopReason, context.GetDeadline());
+    co_return context.options.is_dry_run ? Status() : co_await KeepCollectorStopped(context);
   }
   // The round after the newest stored one may have been announced.
   const Epoch round = context.fsck.survey.newest_round + 1;
@@ -131,6 +177,8 @@ Task<Status> StopCollectorForRepair(RepairContext& context) {
     state.clear_writer_actor_id();
     state.set_write_count(context.pool.runtime.GetWallTimeMs());
     state.set_stop_reason(kStopReason);
+    // The list of damaged blobs is lost, so uploads trust none until fsck has verified all data.
+    state.mutable_blob_damage()->set_min_trusting_pin(std::numeric_limits<Epoch>::max());
     return is_outdated;
   };
   co_return co_await context.RunAction(
@@ -175,7 +223,9 @@ Task<Status> RepairLogRegisters(RepairContext& context) {
     lost_members.try_emplace(index);
   }
   for (auto& [id, log] : context.fsck.survey.logs) {
-    if (log.is_head_damaged) {
+    if (WasRetired(context.fsck.survey, log)) {
+      DEED_CO_RETURN_IF_ERROR(co_await RestoreRetiredHead(context, id, log));
+    } else if (log.is_head_damaged) {
       DEED_CO_RETURN_IF_ERROR(co_await RepairHead(context, id, log));
     }
     // If the log was retired, and only its head was outdated, it is retired again.

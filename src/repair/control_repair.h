@@ -13,6 +13,9 @@ Task<Result<std::optional<pb::Pool>>> FindSettingsCopy(PoolAccess& pool, Duratio
 // Stops the collector until the index is rebuilt. Replaces `gc/state` if it is damaged.
 Task<Status> StopCollectorForRepair(RepairContext& context);
 
+// Precedes a change of the reference counts, since another repair may have restarted the collector.
+Task<Status> KeepCollectorStopped(RepairContext& context);
+
 // Repairs `secret`, the seals and the registrations. No reference count depends on them.
 Task<Status> RepairWriteOnceObjects(RepairContext& context);
 

@@ -1,64 +1,85 @@
 #include "repair/namespace_repair.h"
 
 #include <algorithm>
+#include <iterator>
+#include <map>
 #include <ranges>
+#include <set>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "attempt/replacement.h"
 #include "base/names.h"
-#include "catalog/receipt_run.h"
 #include "format/keys.h"
-#include "fsck/fsck_receipts.h"
 #include "fsck/fsck_trace.h"
 #include "gc/retirement.h"
-#include "node/node_components.h"
-#include "node/node_core.h"
 #include "pool/binding.h"
+#include "repair/control_repair.h"
 #include "repair/leader_rewrite.h"
+#include "repair/namespace_move.h"
 #include "repair/shard_map_repair.h"
+#include "repair/shared_transactions.h"
 #include "repair/term_directory.h"
+#include "replica/replica_loader.h"
 
 namespace deed {
 namespace {
 
+constexpr int kMaxTryCount = 8;
+
+// What one try leaves for the next.
+struct RepairProgress {
+  std::set<LogId> silent_logs;  // Their writers have not answered a request for a checkpoint.
+  std::vector<RepairLoss> discarded_losses;
+};
+
+// One try. It fails with kPreconditionFailed if a node or another repair has changed a binding
+// that it has planned with.
 class NamespaceRepair {
  public:
-  NamespaceRepair(RepairContext& context, const LostRunMap& lost_runs)
-      : context_(context), lost_runs_(lost_runs), directory_(context.fsck) {}
+  NamespaceRepair(RepairContext& context, RepairProgress& progress)
+      : context_(context), progress_(progress), directory_(context.fsck) {}
 
   Task<Result<bool>> Run() {
     DEED_CO_RETURN_IF_ERROR(co_await TracePool());
     if (!trace_.IsComplete()) {
       DEED_CO_RETURN_IF_ERROR(co_await AskLeaders());
     }
-    if (trace_.IsComplete() && lost_runs_.empty()) {
+    if (trace_.IsComplete()) {
       co_return true;
     }
     DEED_CO_RETURN_IF_ERROR(co_await directory_.ScanLogs());
-    for (const std::string& name : trace_.unreadable_namespaces) {
-      DEED_CO_RETURN_IF_ERROR(co_await PlanNamespace(name));
+    // S73: only a plan that follows the seals is executed, since a writer may append until then.
+    for (bool is_final = false; !is_final;) {
+      DEED_CO_RETURN_IF_ERROR(co_await PlanNamespaces());
+      DEED_CO_ASSIGN_OR_RETURN(is_final, co_await SealLogs());
     }
-    DEED_CO_RETURN_IF_ERROR(co_await PlanOtherNamespacesOfUnreadableLogs());
-    for (const auto& [name, keys] : lost_runs_) {
-      if (!moves_.contains(name)) {
-        DEED_CO_RETURN_IF_ERROR(co_await PlanNamespace(name));
-      }
-    }
-    const bool is_complete = context_.options.discards_lost || !SkipMovesWithLosses();
-    DEED_CO_RETURN_IF_ERROR(co_await MoveNamespaces());
-    for (const LogId id : is_complete ? trace_.unreadable_logs : std::set<LogId>()) {
+    DEED_CO_RETURN_IF_ERROR(co_await AddSharedTransactions());
+    DEED_CO_RETURN_IF_ERROR(co_await ExecutePlans());
+    for (const LogId id : is_complete_ ? trace_.unreadable_logs : std::set<LogId>()) {
       if (PartialLog* log = directory_.FindLog(id)) {
         DEED_CO_RETURN_IF_ERROR(co_await context_.RunAction(
-            GetHeadKey(id), "retire the unreadable log", SealAndRetire(*log)));
+            GetHeadKey(id), "retire the unreadable log", RetireLog(*log)));
       }
     }
-    co_return is_complete;
+    for (auto& [name, plan] : plans_) {
+      if (context_.options.is_dry_run || plan.action == Action::kSkip) {
+        std::ranges::move(plan.salvage.losses, std::back_inserter(context_.report.losses));
+        std::ranges::move(plan.lost_parts, std::back_inserter(context_.report.losses));
+      }
+    }
+    co_return is_complete_;
   }
 
  private:
-  struct Move {
-    TermLocations locations;
-    bool has_losses = false;
+  enum class Action { kRebind, kMove, kSkip };
+
+  struct Plan {
+    NamespaceDiagnosis diagnosis;
+    Salvage salvage;
+    Action action = Action::kMove;
+    std::vector<RepairLoss> lost_parts = {};  // Only in a dry run.
   };
 
   Task<Status> TracePool() {
@@ -75,13 +96,17 @@ class NamespaceRepair {
     logs.insert(trace_.logs_of_unreadable_namespaces.begin(),
                 trace_.logs_of_unreadable_namespaces.end());
     const std::set<LogId> damaged_logs = logs;
-    if (trace_.has_lost_binding) {
+    if (!trace_.namespaces_with_lost_binding.empty()) {
+      // The survey must include each log that was bound before the binding was lost.
+      DEED_CO_RETURN_IF_ERROR(co_await RepeatSurvey());
       const auto all_logs = std::views::keys(context_.fsck.survey.logs);
       logs.insert(all_logs.begin(), all_logs.end());
     }
+    std::erase_if(logs, [this](LogId id) { return progress_.silent_logs.contains(id); });
     DEED_CO_ASSIGN_OR_RETURN(const std::set<LogId> silent_logs,
                              co_await RequestRewrites(context_, logs));
     for (const LogId id : silent_logs) {
+      progress_.silent_logs.insert(id);
       if (!damaged_logs.contains(id)) {
         PartialLog log(context_.fsck, id, context_.fsck.survey.logs.at(id));
         DEED_CO_RETURN_IF_ERROR(co_await context_.RunAction(
@@ -91,67 +116,107 @@ class NamespaceRepair {
     if (context_.options.is_dry_run) {
       co_return Status();
     }
-    DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context_.fsck));
+    DEED_CO_RETURN_IF_ERROR(co_await RepeatSurvey());
     co_return co_await TracePool();
   }
 
-  Task<Status> PlanNamespace(const std::string& name) {
-    DEED_CO_ASSIGN_OR_RETURN(NamespaceDiagnosis diagnosis,
-                             co_await directory_.DiagnoseNamespace(name));
+  // In a dry run, only the first survey has the rebuilt heads.
+  Task<Status> RepeatSurvey() {
+    co_return context_.options.is_dry_run ? Status() : co_await SurveyPool(context_.fsck);
+  }
+
+  // Reads each binding before the logs that it lists, as a load does (S11).
+  Task<Status> PlanNamespaces() {
+    plans_.clear();
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<NamespaceDiagnosis> diagnoses,
+                             co_await DiagnoseNamespaces());
+    DEED_CO_RETURN_IF_ERROR(co_await directory_.RefreshLogs(diagnoses));
+    for (NamespaceDiagnosis& diagnosis : diagnoses) {
+      DEED_CO_RETURN_IF_ERROR(co_await PlanNamespace(std::move(diagnosis)));
+    }
+    is_complete_ = context_.options.discards_lost || !SkipMovesWithLosses();
+    co_return Status();
+  }
+
+  // A namespace can be readable although a log that its binding lists must be retired.
+  Task<Result<std::vector<NamespaceDiagnosis>>> DiagnoseNamespaces() {
+    std::map<std::string, NamespaceDiagnosis> diagnoses;
+    for (std::set<std::string> names = trace_.unreadable_namespaces; true; names.clear()) {
+      for (const LogId id : trace_.unreadable_logs) {
+        if (const PartialLog* log = directory_.FindLog(id)) {
+          std::ranges::copy(std::views::keys(log->terms()), std::inserter(names, names.end()));
+        }
+      }
+      std::erase_if(names, [&](const std::string& name) { return diagnoses.contains(name); });
+      if (names.empty()) {
+        break;
+      }
+      for (const std::string& name : names) {
+        DEED_CO_ASSIGN_OR_RETURN(diagnoses[name],
+                                 co_await directory_.DiagnoseNamespace(
+                                     name, trace_.namespaces_with_lost_binding.contains(name)));
+        std::ranges::copy(std::views::keys(diagnoses[name].duplicate_terms),
+                          std::inserter(trace_.unreadable_logs, trace_.unreadable_logs.end()));
+      }
+    }
+    std::vector<NamespaceDiagnosis> damaged;
+    for (auto& [name, diagnosis] : diagnoses) {
+      DEED_CO_ASSIGN_OR_RETURN(const bool needs_repair, co_await NeedsRepair(diagnosis));
+      if (needs_repair) {
+        damaged.push_back(std::move(diagnosis));
+      }
+    }
+    co_return damaged;
+  }
+
+  // A leader or another repair may have rebuilt the namespace since the trace.
+  Task<Result<bool>> NeedsRepair(const NamespaceDiagnosis& diagnosis) {
+    if (diagnosis.is_binding_lost || !diagnosis.duplicate_terms.empty() ||
+        std::ranges::any_of(diagnosis.binding.terms(), [this](const pb::Binding::Term& term) {
+          return trace_.unreadable_logs.contains({term.log_id()});
+        })) {
+      co_return true;
+    }
+    const std::string& name = diagnosis.locations.namespace_name;
+    if (!trace_.unreadable_namespaces.contains(name)) {
+      co_return false;
+    }
+    ReplicaLoader loader(context_.pool, context_.fsck.tails, ShardId(name));
+    const Status status = co_await loader.Refresh(context_.GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(context_.fsck.IsDamage(status) ? Status() : status);
+    co_return !status.ok();
+  }
+
+  Task<Status> PlanNamespace(NamespaceDiagnosis diagnosis) {
     TermLocations& locations = diagnosis.locations;
-    locations.are_unknown_terms_empty =
-        !diagnosis.is_binding_lost || trace_.unreadable_logs.empty();
+    const std::string name = locations.namespace_name;
+    if (trace_.unreadable_logs.empty()) {
+      locations.min_provably_empty_term = 0;
+    } else if (!diagnosis.is_binding_lost) {
+      locations.min_provably_empty_term = GetMinMarkerTerm(diagnosis.binding);
+    }
     DEED_CO_ASSIGN_OR_RETURN(Salvage salvage, co_await SalvageNamespace(context_.fsck, locations));
     for (const auto& [log, term] : diagnosis.duplicate_terms) {
-      trace_.unreadable_logs.insert(log);
       salvage.losses.push_back(
           {.namespace_name = name,
            .object_key = GetBindingKey(name),
            .message = fmt::format("the changes of log {} in term {}, which was bound twice",
                                   log.ToString(), term)});
     }
+    if (!salvage.losses.empty()) {  // S11: a log may forget a term that its binding has dropped.
+      DEED_CO_RETURN_IF_ERROR(co_await CheckBindingUnchanged(context_, diagnosis));
+    }
+    const bool needs_only_binding =
+        diagnosis.is_binding_lost && salvage.losses.empty() && salvage.is_from_named_checkpoint &&
+        !trace_.unreadable_logs.contains(locations.logs.at(locations.last_term)->id());
+    Plan plan{std::move(diagnosis), std::move(salvage),
+              needs_only_binding ? Action::kRebind : Action::kMove};
+    shard_maps_.AddMap(plan.salvage.replica);
     if (context_.options.is_dry_run) {  // Otherwise the final check can load the namespace.
-      DEED_CO_ASSIGN_OR_RETURN(std::vector<RepairLoss> lost_parts,
-                               co_await FindLostParts(context_.fsck, salvage.replica));
-      std::ranges::move(lost_parts, std::back_inserter(context_.report.losses));
+      DEED_CO_ASSIGN_OR_RETURN(plan.lost_parts,
+                               co_await FindLostParts(context_.fsck, plan.salvage.replica));
     }
-    const auto last_log = locations.logs.find(locations.last_term);
-    if (diagnosis.is_binding_lost && salvage.losses.empty() && salvage.is_from_named_checkpoint &&
-        !trace_.unreadable_logs.contains(last_log->second->id())) {
-      co_return co_await context_.RunAction(
-          GetBindingKey(name),
-          fmt::format("bind namespace {} to term {} in log {}", QuoteText(name),
-                      locations.last_term, last_log->second->id().ToString()),
-          Rebind(name, locations.last_term, last_log->second->member()));
-    }
-    shard_maps_.AddMap(salvage.replica);
-    moves_[name] = {std::move(locations), !salvage.losses.empty()};
-    for (const ReceiptRunPointer& run : FindLostRuns(salvage.replica)) {
-      FsckProblem problem = DescribeLostReceipts(name, *run, "their pack is damaged");
-      salvage.losses.push_back({.namespace_name = name,
-                                .object_key = std::move(problem.object_key),
-                                .message = std::move(problem.message)});
-    }
-    std::ranges::move(salvage.losses, std::back_inserter(context_.report.losses));
-    co_return Status();
-  }
-
-  // A namespace can be readable although a log that its binding lists must be retired.
-  Task<Status> PlanOtherNamespacesOfUnreadableLogs() {
-    for (const LogId id : std::set(trace_.unreadable_logs)) {
-      const PartialLog* log = directory_.FindLog(id);
-      for (const auto& [name, term] : log == nullptr ? std::set<TermKey>() : log->terms()) {
-        if (trace_.unreadable_namespaces.contains(name) || moves_.contains(name)) {
-          continue;
-        }
-        DEED_CO_ASSIGN_OR_RETURN(
-            const BindingRevision binding,
-            co_await ReadBinding(context_.pool, ShardId(name), context_.GetDeadline()));
-        if (GetOldestTermNumber(binding.value) <= term) {
-          DEED_CO_RETURN_IF_ERROR(co_await PlanNamespace(name));
-        }
-      }
-    }
+    plans_.emplace(name, std::move(plan));
     co_return Status();
   }
 
@@ -159,143 +224,147 @@ class NamespaceRepair {
   // Returns false if no move has losses.
   bool SkipMovesWithLosses() {
     std::set<const PartialLog*> kept_logs;
-    for (const auto& [name, move] : moves_) {
-      for (const auto& [term, log] : move.locations.logs) {
-        if (move.has_losses && log->head().state() == pb::Head::OPEN) {
+    bool has_losses = false;
+    for (const auto& [name, plan] : plans_) {
+      has_losses = has_losses || !plan.salvage.losses.empty();
+      for (const auto& [term, log] : plan.diagnosis.locations.logs) {
+        if (!plan.salvage.losses.empty() && log->head().state() == pb::Head::OPEN) {
           kept_logs.insert(log);
         }
       }
     }
-    return std::erase_if(moves_, [&](const auto& entry) {
-             return entry.second.has_losses ||
-                    std::ranges::any_of(entry.second.locations.logs, [&](const auto& term) {
-                      return kept_logs.contains(term.second);
-                    });
-           }) > 0;
+    const auto is_kept = [&](const auto& term) { return kept_logs.contains(term.second); };
+    for (auto& [name, plan] : plans_) {
+      if (plan.action == Action::kMove &&
+          (!plan.salvage.losses.empty() ||
+           std::ranges::any_of(plan.diagnosis.locations.logs, is_kept))) {
+        plan.action = Action::kSkip;
+      }
+    }
+    return has_losses;
   }
 
-  // Stores the salvaged states as new terms in the checkpoint of a new log, and then binds them. If
-  // the repair is interrupted between these steps, the next one finds their bindings outdated.
-  Task<Status> MoveNamespaces() {
-    for (const auto& [name, move] : moves_) {
-      context_.report.actions.push_back(
-          {GetBindingKey(name),
-           fmt::format("rebuild namespace {} from intact objects, as term {} in a new log",
-                       QuoteText(name), move.locations.last_term + 1)});
+  // Ends the last term of each moved namespace (S10), and the logs that are to be retired. Returns
+  // true if all of them had ended before the plans were made.
+  Task<Result<bool>> SealLogs() {
+    std::set<LogId> logs = is_complete_ ? trace_.unreadable_logs : std::set<LogId>();
+    for (const auto& [name, plan] : plans_) {
+      const TermLocations& locations = plan.diagnosis.locations;
+      // The release of a term that has a snapshot in the marker is in effect.
+      const uint64_t released_term =
+          locations.marker.snapshot().empty() ? 0 : locations.marker.term();
+      if (plan.action == Action::kMove && !plan.salvage.replica.is_released() &&
+          !locations.logs.empty() && locations.logs.rbegin()->first > released_term) {
+        logs.insert(locations.logs.rbegin()->second->id());
+      }
     }
-    if (moves_.empty() || context_.options.is_dry_run) {
+    bool is_final = true;
+    for (const LogId id : context_.options.is_dry_run ? std::set<LogId>() : logs) {
+      if (PartialLog* log = directory_.FindLog(id)) {
+        is_final = is_final && log->is_sealed();
+        DEED_CO_RETURN_IF_ERROR(co_await log->Seal());
+      }
+    }
+    co_return is_final;
+  }
+
+  Task<Status> AddSharedTransactions() {
+    SharedTransactions transactions;
+    for (const auto& [name, plan] : plans_) {
+      transactions.AddSalvage(plan.salvage);
+    }
+    if (!transactions.has_losses()) {
       co_return Status();
     }
-    NodeOptions options;
-    options.server_id = "repair";
-    options.mode = NodeMode::kTransient;
-    NodeCore node(context_.pool, /*transport=*/nullptr, context_.settings, options);
-    OwnLog& own_log = node.components().own_log;
-    DEED_CO_ASSIGN_OR_RETURN(const SessionPointer session,
-                             co_await own_log.WaitForSession(context_.GetDeadline()));
-    for (const auto& [name, move] : moves_) {
-      DEED_CO_ASSIGN_OR_RETURN(ShardReplica replica, co_await EndLastTerm(move));
-      session->Adopt(std::move(replica), move.locations.last_term + 1);
+    for (const auto& [name, part] : trace_.transaction_parts) {
+      transactions.AddPendingPart(name, *part);
     }
-    co_await own_log.Close(context_.GetDeadline());
-    pb::Member member;
-    member.set_log_id(session->log().value);
-    LogTail tail(context_.pool, session->log());
-    DEED_CO_ASSIGN_OR_RETURN(const auto view, co_await tail.Seal(context_.GetDeadline()));
-    for (const auto& [name, move] : moves_) {
-      const uint64_t term = move.locations.last_term + 1;
-      if (FindTerm(*view->checkpoint, {name, term}) == nullptr) {
-        co_return MakeError(StatusCode::kUnavailable,
-                            "timeout while writing the checkpoint of namespace {}",
-                            QuoteText(name));
-      }
-      DEED_CO_RETURN_IF_ERROR(co_await Rebind(name, term, member));
+    DEED_CO_RETURN_IF_ERROR(co_await directory_.VisitRecentSegments(
+        [&](const pb::Segment& segment) { transactions.AddSegment(segment); }));
+    for (auto& [name, loss] : transactions.ListLosses()) {
+      plans_.at(name).salvage.losses.push_back(std::move(loss));
     }
     co_return Status();
   }
 
-  // Returns the final state of the last term, after a release or a seal (S10).
-  Task<Result<ShardReplica>> EndLastTerm(const Move& move) {
-    const TermLocations& locations = move.locations;
-    // The release of a term that has a snapshot in the marker is in effect.
-    const uint64_t released_term =
-        locations.marker.snapshot().empty() ? 0 : locations.marker.term();
-    if (!locations.logs.empty() && locations.logs.rbegin()->first > released_term) {
-      DEED_CO_RETURN_IF_ERROR(co_await locations.logs.rbegin()->second->Seal());
+  Task<Status> ExecutePlans() {
+    std::vector<NamespaceMove> moves;
+    for (auto& [name, plan] : plans_) {
+      const TermLocations& locations = plan.diagnosis.locations;
+      if (plan.action == Action::kRebind) {
+        const PartialLog& log = *locations.logs.at(locations.last_term);
+        DEED_CO_RETURN_IF_ERROR(co_await context_.RunAction(
+            GetBindingKey(name),
+            fmt::format("bind namespace {} to term {} in log {}", QuoteText(name),
+                        locations.last_term, log.id().ToString()),
+            RestoreBinding(context_, plan.diagnosis, log.member())));
+      } else if (plan.action == Action::kMove && context_.options.is_dry_run) {
+        context_.report.actions.push_back(DescribeMove(plan.diagnosis));
+      } else if (plan.action == Action::kMove) {
+        if (!plan.salvage.losses.empty()) {
+          DEED_CO_RETURN_IF_ERROR(co_await shard_maps_.RestoreMap(
+              context_.fsck, trace_.namespace_names, plan.salvage.replica));
+        }
+        moves.push_back({plan.diagnosis, std::move(plan.salvage)});
+      }
     }
-    DEED_CO_ASSIGN_OR_RETURN(Salvage salvage, co_await SalvageNamespace(context_.fsck, locations));
-    if (!salvage.losses.empty() && !move.has_losses) {
-      co_return MakeError(StatusCode::kCorrupt, "{} was damaged during the repair",
-                          salvage.losses.front().object_key);
+    if (moves.empty()) {
+      co_return Status();
     }
-    if (!salvage.losses.empty()) {
-      // S14: any earlier operation may have lost its receipt, and must not be refused.
-      pb::SnapshotPiece piece;
-      pb::Horizon& horizon = *piece.mutable_horizon() = salvage.replica.state().horizon();
-      horizon.set_horizon_ms(std::max(horizon.horizon_ms(), context_.pool.clocks.GetMinTimeMs()));
-      DEED_CO_RETURN_IF_ERROR(salvage.replica.ApplyPiece(DecodedPiece(std::move(piece))));
-      DEED_CO_RETURN_IF_ERROR(
-          co_await shard_maps_.RestoreMap(context_.fsck, trace_.namespace_names, salvage.replica));
-    }
-    DEED_CO_RETURN_IF_ERROR(DiscardLostRuns(salvage.replica));
-    co_return std::move(salvage.replica);
+    DEED_CO_RETURN_IF_ERROR(co_await KeepCollectorStopped(context_));
+    co_return co_await MoveNamespaces(context_, std::move(moves), progress_.discarded_losses);
   }
 
-  std::vector<ReceiptRunPointer> FindLostRuns(const ShardReplica& replica) const {
-    const auto keys = lost_runs_.find(replica.id().namespace_name());
-    std::vector<ReceiptRunPointer> runs = replica.state().receipts().runs().entries();
-    std::erase_if(runs, [&](const ReceiptRunPointer& run) {
-      return keys == lost_runs_.end() || !keys->second.contains(GetRunKey(*run));
-    });
-    return runs;
-  }
-
-  // S14: an operation whose receipt such a run may have held stays unresolved.
-  Status DiscardLostRuns(ShardReplica& replica) const {
-    pb::SnapshotPiece piece;
-    pb::Horizon& horizon = *piece.mutable_horizon() = replica.state().horizon();
-    for (const ReceiptRunPointer& run : FindLostRuns(replica)) {
-      *piece.mutable_receipt_edit()->add_removed_runs() = *run;
-      horizon.set_horizon_ms(std::max(horizon.horizon_ms(), run->max_time_ms() + 1));
+  // S11: a loader takes a term in a retired log for empty.
+  Task<Status> RetireLog(PartialLog& log) {
+    DEED_CHECK(log.is_sealed());
+    for (const auto& [name, term] : log.terms()) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          const BindingRevision binding,
+          co_await ReadBinding(context_.pool, ShardId(name), context_.GetDeadline()));
+      if (GetOldestTermNumber(binding.value) <= term) {
+        co_return MakeError(StatusCode::kPreconditionFailed, "{} still lists term {} of log {}",
+                            GetBindingKey(name), term, log.id().ToString());
+      }
     }
-    return replica.ApplyPiece(DecodedPiece(std::move(piece)));
-  }
-
-  Task<Status> Rebind(std::string name, uint64_t term, pb::Member leader) {
-    const auto replace = [&](pb::Binding& binding) {
-      const bool is_outdated = GetCurrentTerm(binding).term() < term;
-      binding.Clear();
-      pb::Binding::Term& entry = *binding.add_terms();
-      entry.set_term(term);
-      entry.set_log_id(leader.log_id());
-      binding.set_peer_address(leader.peer_address());
-      return is_outdated;
-    };
-    DEED_CO_RETURN_IF_ERROR(co_await RepairRegister<pb::Binding>(context_.pool, GetBindingKey(name),
-                                                                 replace, context_.GetDeadline()));
-    co_return co_await RestoreBindingMarker(context_.pool, ShardId(name), context_.GetDeadline());
-  }
-
-  Task<Status> SealAndRetire(PartialLog& log) {
-    DEED_CO_RETURN_IF_ERROR(co_await log.Seal());
+    DEED_CO_RETURN_IF_ERROR(co_await KeepCollectorStopped(context_));
     co_return (
         co_await RetireHead(context_.pool, log.id(), log.DescribeEnd(), context_.GetDeadline()))
         .status();
   }
 
   RepairContext& context_;
-  const LostRunMap& lost_runs_;
+  RepairProgress& progress_;
   TermDirectory directory_;
   TraceSummary trace_;
-  std::map<std::string, Move> moves_;
+  std::map<std::string, Plan> plans_;
+  bool is_complete_ = false;  // No plan is skipped.
   ShardMapRepair shard_maps_;
 };
 
 }  // namespace
 
-Task<Result<bool>> RepairNamespaces(RepairContext& context, const LostRunMap& lost_runs) {
-  NamespaceRepair repair(context, lost_runs);
-  co_return co_await repair.Run();
+Task<Result<bool>> RepairNamespaces(RepairContext& context) {
+  RepairProgress progress;
+  Backoff backoff(context.pool.runtime, 1s, 8s);
+  for (int try_count = 1;; ++try_count) {
+    NamespaceRepair repair(context, progress);
+    const Result<bool> is_complete = co_await repair.Run();
+    if (is_complete.code() != StatusCode::kPreconditionFailed) {
+      std::ranges::move(progress.discarded_losses, std::back_inserter(context.report.losses));
+      co_return is_complete;
+    }
+    if (try_count == kMaxTryCount) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "a node or another repair interfered with each of {} tries: {}",
+                          kMaxTryCount, is_complete.status().message());
+    }
+    context.pool.runtime.Count<"repair.repeated_tries">();
+    co_await backoff.Wait();
+    if (!context.options.is_dry_run) {
+      DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context.fsck));
+    }
+  }
 }
 
 }  // namespace deed

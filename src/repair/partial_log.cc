@@ -8,6 +8,7 @@
 #include "attempt/listing.h"
 #include "attempt/replacement.h"
 #include "attempt/resolver.h"
+#include "log/log_evidence.h"
 #include "log/log_options.h"
 #include "log/log_tail.h"
 #include "log/segment_copy.h"
@@ -19,28 +20,43 @@ namespace {
 constexpr size_t kMaxReadsInFlight = 16;
 // Earlier slots are read only if they are listed, since the collector may have emptied millions.
 constexpr uint64_t kMaxUnlistedSlotCount = 1024;
+constexpr uint64_t kVisitedSlotsPerStep = 64;
 
 }  // namespace
 
 PartialLog::PartialLog(FsckContext& context, LogId id, SurveyedLog surveyed)
     : context_(context), id_(id), surveyed_(std::move(surveyed)) {}
 
+void PartialLog::ClearCaches() {
+  slots_.clear();
+  segments_.clear();
+  durable_positions_.clear();
+  checkpoints_.clear();
+  first_loaded_position_ = UINT64_MAX;
+}
+
 Task<Status> PartialLog::Scan() {
-  const auto clear_caches = [this] {
-    slots_.clear();
-    segments_.clear();
-    durable_positions_.clear();
-    checkpoints_.clear();
-    first_loaded_position_ = UINT64_MAX;
-  };
-  clear_caches();
+  ClearCaches();
+  fork_position_ = UINT64_MAX;
   if (head().checkpoint_number() > 0) {
     surveyed_.checkpoint_numbers.insert(head().checkpoint_number());
   }
   DEED_CO_RETURN_IF_ERROR(co_await FindEnd());
   DEED_CO_RETURN_IF_ERROR(co_await FindTerms());
-  clear_caches();
+  ClearCaches();
   co_return Status();
+}
+
+Task<Status> PartialLog::Refresh() {
+  const Result<Revision<pb::Head>> stored =
+      co_await FindHead(context_.pool, id_, context_.GetDeadline());
+  DEED_CO_RETURN_IF_ERROR(IsDamage(stored.code()) ? Status() : stored.status());
+  // In a dry run, only the survey has a rebuilt head.
+  if (stored.ok() && stored->exists() && stored->value.state() >= head().state() &&
+      stored->value.checkpoint_number() >= head().checkpoint_number()) {
+    surveyed_.head = stored->value;
+  }
+  co_return co_await Scan();
 }
 
 // The log ends at the first empty slot or seal that no later object shows to have held a segment.
@@ -104,6 +120,9 @@ Task<Result<uint32_t>> PartialLog::FindRepeatDistance(uint64_t slot) {
 }
 
 Task<Status> PartialLog::FindTerms() {
+  // This finds a fork, beyond which no checkpoint counts.
+  DEED_CO_RETURN_IF_ERROR((co_await ReadSegments(head().floor())).status());
+  checkpoints_.clear();
   uint64_t position = 0;
   for (const uint64_t number : std::views::reverse(checkpoint_numbers())) {
     DEED_CO_ASSIGN_OR_RETURN(const CheckpointPointer checkpoint, co_await FindCheckpoint(number));
@@ -150,9 +169,10 @@ Task<Result<PartialLog::CheckpointPointer>> PartialLog::FindCheckpoint(uint64_t 
     Result<pb::Checkpoint> checkpoint =
         co_await ReadCheckpoint(context_.pool, id_, number, context_.GetDeadline());
     DEED_CO_RETURN_IF_ERROR(IsDamage(checkpoint.code()) ? Status() : checkpoint.status());
-    checkpoints_[number] = checkpoint.ok() && checkpoint->position() <= end_position()
-                               ? std::make_shared<pb::Checkpoint>(*std::move(checkpoint))
-                               : nullptr;
+    checkpoints_[number] =
+        checkpoint.ok() && checkpoint->position() <= std::min(end_position(), fork_position_)
+            ? std::make_shared<pb::Checkpoint>(*std::move(checkpoint))
+            : nullptr;
   }
   co_return checkpoints_.at(number);
 }
@@ -177,7 +197,26 @@ Task<Result<PartialLog::SegmentMap>> PartialLog::ReadSegments(uint64_t position)
     DEED_CO_RETURN_IF_ERROR(co_await ReadSlots(std::move(listed_slots)));
     first_loaded_position_ = position;
   }
-  co_return SegmentMap(segments_.lower_bound(position), segments_.lower_bound(end_position()));
+  const uint64_t end = std::max(position, std::min(end_position(), fork_position_));
+  co_return SegmentMap(segments_.lower_bound(position), segments_.lower_bound(end));
+}
+
+Task<Status> PartialLog::VisitRecentSegments(std::function<void(const pb::Segment&)> visit) {
+  const uint64_t folded_position = surveyed_.cut           ? surveyed_.cut->position()
+                                   : surveyed_.IsRetired() ? end_position()
+                                                           : 0;
+  const uint64_t min_slot = folded_position - std::min(folded_position, kMaxUnlistedSlotCount);
+  for (uint64_t end = std::min(end_position(), fork_position_); end > min_slot;) {
+    const uint64_t first_slot = end - std::min(end - min_slot, kVisitedSlotsPerStep);
+    ClearCaches();
+    DEED_CO_RETURN_IF_ERROR(co_await ReadRange(first_slot, end));
+    for (const auto& [slot, segment] : segments_) {
+      visit(*segment);
+    }
+    end = segments_.empty() && end <= head().floor() ? min_slot : first_slot;
+  }
+  ClearCaches();
+  co_return Status();
 }
 
 Task<Status> PartialLog::ReadRange(uint64_t first_slot, uint64_t end_slot) {
@@ -207,7 +246,31 @@ Task<Status> PartialLog::ReadSlots(std::vector<uint64_t> slots) {
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(context_.pool.runtime, slots.size(), kMaxReadsInFlight, read));
-  co_return co_await ReadCopies();
+  DEED_CO_RETURN_IF_ERROR(co_await ReadCopies());
+  FindFork();
+  co_return Status();
+}
+
+// No object shows which run of a restored process has acknowledged its version of a slot (S29).
+void PartialLog::FindFork() {
+  const auto differs = [this](uint64_t slot, const std::string& attempt_id) {
+    const auto other = segments_.find(slot);
+    return other != segments_.end() && !attempt_id.empty() &&
+           other->second->slot().attempt_id() != attempt_id;
+  };
+  const auto add_fork = [this](uint64_t slot) {
+    fork_position_ = std::min(fork_position_, slot >= head().floor() ? slot : UINT64_MAX);
+  };
+  for (const auto& [slot, segment] : segments_) {
+    if (slot > 0 && differs(slot - 1, segment->previous_attempt_id())) {  // S6
+      add_fork(slot);
+    }
+    for (const pb::Segment::Copy& copy : segment->copies()) {
+      if (differs(copy.sequence(), copy.attempt_id())) {
+        add_fork(copy.sequence());
+      }
+    }
+  }
 }
 
 // Fills the empty and the sealed slots that a loaded segment repeats (S29).

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -24,14 +25,22 @@ class PartialLog {
   // checkpoint or segment in memory.
   Task<Status> Scan();
 
+  // Reads the head again, since the writer may have named a checkpoint, and scans.
+  Task<Status> Refresh();
+
   // Fences the head, creates a seal after the last segment unless one exists, and scans again.
   Task<Status> Seal();
 
   // Returns null if the checkpoint is damaged or missing, or lies beyond the end of the log.
   Task<Result<CheckpointPointer>> FindCheckpoint(uint64_t number);
 
-  // Returns the intact segments from `position` to the end of the log.
+  // Returns the intact segments from `position` to the end of the log, or to a slot of which a
+  // restored process has left two versions (S29).
   Task<Result<SegmentMap>> ReadSegments(uint64_t position);
+
+  // Visits the intact segments that the collector has not folded, and those just before them that
+  // it has not deleted yet, in any order.
+  Task<Status> VisitRecentSegments(std::function<void(const pb::Segment&)> visit);
 
   LogId id() const { return id_; }
   const pb::Head& head() const { return surveyed_.head; }
@@ -51,6 +60,8 @@ class PartialLog {
   Task<Status> FindTerms();
   Task<Status> ReadSlots(std::vector<uint64_t> slots);
   Task<Status> ReadCopies();
+  void FindFork();
+  void ClearCaches();
   Task<Status> ReadRange(uint64_t first_slot, uint64_t end_slot);
 
   FsckContext& context_;
@@ -65,6 +76,7 @@ class PartialLog {
   std::map<uint64_t, SlotState> slots_;
   SegmentMap segments_;
   std::map<uint64_t, CheckpointPointer> checkpoints_;
+  uint64_t fork_position_ = UINT64_MAX;
   uint64_t first_loaded_position_ = UINT64_MAX;  // `segments_` is complete from here on.
 };
 

@@ -1,42 +1,39 @@
 #include "repair/repair.h"
 
 #include <algorithm>
-#include <map>
+#include <iterator>
+#include <optional>
+#include <ranges>
+#include <set>
 #include <tuple>
 #include <utility>
 
 #include "attempt/reader.h"
 #include "attempt/replacement.h"
 #include "base/names.h"
-#include "catalog/internal_parts.h"
 #include "format/keys.h"
-#include "format/shard_name.h"
 #include "format/zonal_keys.h"
 #include "fsck/fsck.h"
+#include "node/node_components.h"
 #include "node/node_core.h"
 #include "pool/binding.h"
 #include "pool/pool_setup.h"
 #include "pool/store_safety.h"
 #include "pool/unloaded_directory.h"
 #include "repair/control_repair.h"
+#include "repair/lost_data.h"
 #include "repair/namespace_repair.h"
 
 namespace deed {
 namespace {
 
 constexpr size_t kMaxListedLossCount = 1'000'000;
-constexpr size_t kRemovalsPerTransaction = 256;
-
-bool IsLoss(const FsckProblem& problem) {
-  return problem.kind == FsckProblemKind::kMissingObject ||
-         problem.kind == FsckProblemKind::kCorruptData ||
-         problem.kind == FsckProblemKind::kCorruptManifest;
-}
+// A caller can rename or clone a lost part between a check and the removals.
+constexpr int kMaxDiscardRoundCount = 4;
 
 // Returns true for damage to the payload of a segment, a pack or a blob, or after it.
 bool IsDataProblem(const FsckProblem& problem) {
-  return IsLoss(problem) || problem.kind == FsckProblemKind::kDamagedTrailer ||
-         problem.kind == FsckProblemKind::kLostReceipts;
+  return IsLostData(problem) || problem.kind == FsckProblemKind::kDamagedTrailer;
 }
 
 bool AffectsIndex(const FsckProblem& problem) {
@@ -45,10 +42,17 @@ bool AffectsIndex(const FsckProblem& problem) {
 
 // Keeps every remaining byte as the payload. A segment becomes a pack, since its records are lost.
 Task<Status> AppendTrailer(PoolAccess& pool, std::string key, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(GetReply object,
-                           co_await ReadVerified(
-                               pool, {.key = key, .traffic_class = TrafficClass::kBulk},
-                               [](const GetReply&) { return Status(); }, deadline));
+  // No checksum covers all these bytes, so only two equal replies exclude damage in transit.
+  std::optional<Cord> previous_body;
+  const auto verify = [&](const GetReply& reply) {
+    return std::exchange(previous_body, reply.body) == reply.body
+               ? Status()
+               : MakeError(StatusCode::kUnavailable, "no two consecutive replies are equal");
+  };
+  DEED_CO_ASSIGN_OR_RETURN(
+      GetReply object,
+      co_await ReadVerified(pool, {.key = key, .traffic_class = TrafficClass::kBulk}, verify,
+                            deadline));
   if (DecodeTrailer(object.body).ok()) {
     co_return Status();  // It was restored meanwhile.
   }
@@ -57,10 +61,14 @@ Task<Status> AppendTrailer(PoolAccess& pool, std::string key, TimePoint deadline
                                    {.kind = kind, .payload = std::move(object.body)}, deadline);
 }
 
+// No object in the standard bucket may differ from the zonal content of its slot (S50).
+bool HasRepairableTrailer(const FsckProblem& problem) {
+  return problem.kind == FsckProblemKind::kDamagedTrailer && !IsZonalSlotKey(problem.object_key);
+}
+
 Task<Status> RepairTrailers(RepairContext& context, const FsckReport& check) {
   for (const FsckProblem& problem : check.problems) {
-    // No object in the standard bucket may differ from the zonal content of its slot (S50).
-    if (problem.kind == FsckProblemKind::kDamagedTrailer && !IsZonalSlotKey(problem.object_key)) {
+    if (HasRepairableTrailer(problem)) {
       DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
           problem.object_key, "append a new trailer",
           AppendTrailer(context.pool, problem.object_key, context.GetDeadline())));
@@ -119,19 +127,8 @@ Task<Status> RepairUnloadedEntry(RepairContext& context, ShardId shard) {
                                              context.GetDeadline());
 }
 
-LostRunMap FindDiscardedRuns(const FsckReport& check, const RepairOptions& options) {
-  LostRunMap runs;
-  for (const FsckProblem& problem : check.problems) {
-    if (problem.kind == FsckProblemKind::kLostReceipts && options.discards_lost) {
-      runs[problem.namespace_name].insert(problem.object_key);
-    }
-  }
-  return runs;
-}
-
 // Returns true if the index is to be rebuilt.
 Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& check) {
-  const LostRunMap lost_runs = FindDiscardedRuns(check, context.options);
   DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context.fsck));
   DEED_CO_RETURN_IF_ERROR(co_await RepairWriteOnceObjects(context));
   for (const FsckProblem& problem : check.problems) {
@@ -146,50 +143,67 @@ Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& chec
           RepairUnloadedEntry(context, ShardId(problem.namespace_name))));
     }
   }
-  if (!context.fsck.survey.PreventsRebuild() && lost_runs.empty() &&
+  if (!context.fsck.survey.PreventsRebuild() &&
       std::ranges::none_of(check.problems, AffectsIndex)) {
     co_return false;
   }
   // S31: the counts are invalid from the first of these changes until the rebuild.
   DEED_CO_RETURN_IF_ERROR(co_await StopCollectorForRepair(context));
   DEED_CO_RETURN_IF_ERROR(co_await RepairLogRegisters(context));
-  co_return co_await RepairNamespaces(context, lost_runs);
+  co_return co_await RepairNamespaces(context);
+}
+
+// Replaces the remaining problems of `report` by those of `check`.
+void SetRemainingProblems(FsckReport check, RepairReport& report) {
+  // RepairTrailers has repaired these.
+  const size_t unlisted_count = check.problem_count - check.problems.size();
+  std::erase_if(check.problems, HasRepairableTrailer);
+  report.is_collector_stopped = check.is_collector_stopped;
+  report.unlisted_problem_count = unlisted_count;
+  report.remaining_problems = std::move(check.problems);
+}
+
+void SortLosses(std::vector<RepairLoss>& losses) {
+  const auto get_key = [](const RepairLoss& loss) {
+    return std::tie(loss.namespace_name, loss.part_name, loss.part_version, loss.object_key,
+                    loss.message);
+  };
+  std::ranges::sort(losses, {}, get_key);
+  losses.erase(std::ranges::unique(losses, {}, get_key).begin(), losses.end());
 }
 
 void AddFinalCheck(FsckReport check, const RepairOptions& options, RepairReport& report) {
-  report.is_collector_stopped = check.is_collector_stopped;
-  report.unlisted_problem_count = check.problem_count - check.problems.size();
-  for (FsckProblem& problem : check.problems) {
-    if (IsLoss(problem)) {
-      report.losses.push_back({std::move(problem.namespace_name), std::move(problem.part_name),
-                               std::move(problem.part_version), std::move(problem.object_key),
-                               std::move(problem.message)});
-    } else if (problem.kind == FsckProblemKind::kLostReceipts ||
-               (!options.is_dry_run && problem.kind != FsckProblemKind::kDamagedTrailer)) {
-      report.remaining_problems.push_back(std::move(problem));
+  for (RepairLoss& loss : report.losses) {
+    loss = DescribeLoss(std::move(loss));
+  }
+  for (const FsckProblem& problem : check.problems) {
+    if (IsLostPart(problem)) {
+      report.losses.push_back(DescribeLoss(problem));
     }
   }
-  for (RepairLoss& loss : report.losses) {
-    loss.namespace_name.resize(GetNamespaceOfShard(loss.namespace_name).size());
-  }
-  std::ranges::sort(report.losses, {}, [](const RepairLoss& loss) {
-    return std::tie(loss.namespace_name, loss.part_name, loss.object_key, loss.message);
+  SortLosses(report.losses);
+  SetRemainingProblems(std::move(check), report);
+  std::erase_if(report.remaining_problems, [&](const FsckProblem& problem) {
+    return IsLostPart(problem) || (options.is_dry_run && !IsDataProblem(problem));
   });
 }
 
-Task<Status> CommitRemovals(NodeCore& node, Transaction transaction) {
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await node.Commit(std::move(transaction)));
-  co_return outcome.kind == OutcomeKind::kCommitted
-      ? Status()
-      : MakeError(StatusCode::kUnavailable,
-                  "the removal of lost parts is {}: {}; repeat the repair",
-                  GetOutcomeName(outcome.kind), outcome.message);
+// Returns the shards that have lost data, and adds the objects to `checks`.
+std::set<std::string> AddSuspects(const std::vector<FsckProblem>& problems, RepairChecks& checks) {
+  std::set<std::string> shards;
+  for (const FsckProblem& problem : problems | std::views::filter(IsLostData)) {
+    shards.insert(problem.namespace_name);
+    checks.suspect_keys.insert(problem.object_key);
+    checks.has_suspect_manifests |= problem.kind == FsckProblemKind::kCorruptManifest;
+  }
+  return shards;
 }
 
 }  // namespace
 
 Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions options,
-                                               Duration timeout) {
+                                               Duration timeout,
+                                               std::vector<FsckProblem>* lost_data) {
   RepairReport report;
   if (!options.is_dry_run) {  // S28
     DEED_CO_RETURN_IF_ERROR(co_await CheckStoreSafety(pool, pool.runtime.GetTime() + timeout));
@@ -199,10 +213,11 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
   const uint32_t shard_count = settings.member_shard_count();
   FsckOptions fsck_options{.on_progress = options.on_progress,
                            .max_listed_problem_count = kMaxListedLossCount};
+  const RepairChecks checks{.treats_forks_as_damage = true};
   DEED_CO_ASSIGN_OR_RETURN(FsckReport check,
-                           co_await CheckPool(pool, shard_count, fsck_options, timeout));
+                           co_await CheckPool(pool, shard_count, fsck_options, timeout, checks));
   const bool needs_repair = !std::ranges::all_of(check.problems, IsDataProblem);
-  FsckContext fsck{pool, shard_count, fsck_options, timeout};
+  FsckContext fsck{pool, shard_count, fsck_options, timeout, checks};
   RepairContext context{pool, settings, options, fsck, report};
   if (needs_repair) {
     DEED_CO_ASSIGN_OR_RETURN(const bool rebuilds_index, co_await RepairProblems(context, check));
@@ -213,38 +228,43 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
   }
   if (options.verify_data || (needs_repair && !options.is_dry_run)) {
     fsck_options.verify_data = options.verify_data;
-    DEED_CO_ASSIGN_OR_RETURN(check, co_await CheckPool(pool, shard_count, fsck_options, timeout));
+    DEED_CO_ASSIGN_OR_RETURN(check,
+                             co_await CheckPool(pool, shard_count, fsck_options, timeout, checks));
   }
   DEED_CO_RETURN_IF_ERROR(co_await RepairTrailers(context, check));
-  // Only the final check finds the runs that are corrupt, or whose namespace was unreadable.
-  if (!options.is_dry_run && !FindDiscardedRuns(check, options).empty()) {
-    DEED_CO_ASSIGN_OR_RETURN(fsck_options.rebuild_index, co_await RepairProblems(context, check));
-    DEED_CO_ASSIGN_OR_RETURN(check, co_await CheckPool(pool, shard_count, fsck_options, timeout));
+  if (lost_data != nullptr) {
+    std::ranges::copy_if(check.problems, std::back_inserter(*lost_data), IsLostData);
   }
   AddFinalCheck(std::move(check), options, report);
   co_return report;
 }
 
-Task<Status> RemoveLostParts(NodeCore& node, std::vector<RepairLoss> losses) {
-  std::map<std::string, std::map<std::string, std::string>> versions;  // By namespace and name.
-  for (const RepairLoss& loss : losses) {
-    // A staged part gets its name, or is dropped, when its intent is resolved.
-    if (!loss.part_name.empty() && !IsInternalName(loss.part_name)) {
-      versions[loss.namespace_name][loss.part_name] = loss.part_version;
+Task<Result<RepairReport>> DiscardLostData(NodeCore& node, RepairOptions options, Duration timeout,
+                                           RepairReport report,
+                                           std::vector<FsckProblem> lost_data) {
+  DEED_CHECK(options.discards_lost && !options.is_dry_run);
+  PoolAccess& pool = node.components().pool;
+  const pb::Pool& settings = node.components().settings;
+  const FsckOptions fsck_options{.on_progress = options.on_progress,
+                                 .max_listed_problem_count = kMaxListedLossCount};
+  std::erase_if(report.losses, [](const RepairLoss& loss) { return !loss.part_name.empty(); });
+  RepairChecks checks;
+  std::set<std::string> shards = AddSuspects(lost_data, checks);
+  for (int round = 0; round < kMaxDiscardRoundCount && !shards.empty(); ++round) {
+    FsckContext fsck{pool, settings.member_shard_count(), fsck_options, timeout, checks};
+    for (const std::string& shard : shards) {
+      DEED_CO_RETURN_IF_ERROR(co_await DiscardLostDataOfShard(fsck, node, shard, report.losses));
     }
+    DEED_CO_ASSIGN_OR_RETURN(
+        FsckReport check,
+        co_await CheckPool(pool, settings.member_shard_count(), fsck_options, timeout, checks));
+    RepairContext context{pool, settings, options, fsck, report};
+    DEED_CO_RETURN_IF_ERROR(co_await RepairTrailers(context, check));
+    shards = AddSuspects(check.problems, checks);
+    SetRemainingProblems(std::move(check), report);
   }
-  for (const auto& [namespace_name, parts] : versions) {
-    Transaction transaction;
-    for (const auto& [name, version] : parts) {
-      transaction.mutations.emplace_back(
-          Remove{namespace_name, name, version, /*ignore_missing=*/true});
-      if (transaction.mutations.size() == kRemovalsPerTransaction ||
-          name == parts.rbegin()->first) {
-        DEED_CO_RETURN_IF_ERROR(co_await CommitRemovals(node, std::exchange(transaction, {})));
-      }
-    }
-  }
-  co_return Status();
+  SortLosses(report.losses);
+  co_return report;
 }
 
 }  // namespace deed

@@ -1,4 +1,7 @@
+// The two phases of deed::RepairPool. `timeout` bounds each wait for the store, and for leaders.
 #pragma once
+
+#include <vector>
 
 #include "attempt/pool_access.h"
 #include "deed/admin.h"
@@ -8,12 +11,15 @@ namespace deed {
 
 class NodeCore;
 
-// Implements deed::RepairPool, except that it removes no part. `pool` must not be open yet.
-// `timeout` bounds each wait for the store, and the wait for leaders.
+// Makes the pool usable by a node. `pool` must not be open yet. It lists the lost parts and
+// receipts of readable namespaces, and removes none. `lost_data` receives them unless it is null.
 Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions options,
-                                               Duration timeout);
+                                               Duration timeout,
+                                               std::vector<FsckProblem>* lost_data = nullptr);
 
-// Removes the part versions that `losses` names.
-Task<Status> RemoveLostParts(NodeCore& node, std::vector<RepairLoss> losses);
+// Removes what is still lost in the objects of `lost_data`, and checks the pool again (S74).
+// Returns `report` with the parts and receipts that were removed, and the problems that remain.
+Task<Result<RepairReport>> DiscardLostData(NodeCore& node, RepairOptions options, Duration timeout,
+                                           RepairReport report, std::vector<FsckProblem> lost_data);
 
 }  // namespace deed

@@ -10,12 +10,9 @@
 #include "fsck/fsck_objects.h"
 #include "replica/marker_snapshot.h"
 #include "replica/replica_loading.h"
-#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
-
-constexpr size_t kMaxReadsInFlight = 64;
 
 using TermState = pb::Checkpoint::TermState;
 
@@ -103,8 +100,8 @@ class Salvager {
                  GetSnapshotTerm() < term ? GetSnapshotTerm() : 0);
     const bool has_lost_marker = locations_.unloaded_term > known_term + 1;
     const bool has_lost_snapshot = locations_.marker.term() > std::max<uint64_t>(known_term, 1);
-    const bool are_terms_empty = locations_.are_unknown_terms_empty && damaged_key_.empty() &&
-                                 !has_lost_snapshot && !has_lost_marker;
+    const bool are_terms_empty = known_term + 1 >= locations_.min_provably_empty_term &&
+                                 damaged_key_.empty() && !has_lost_snapshot && !has_lost_marker;
     if (has_lost_marker && damaged_key_.empty()) {
       damaged_key_ = GetBindingMarkerKey(name_);
     }
@@ -181,6 +178,9 @@ class Salvager {
         break;
       }
       if (slot > position) {
+        if (salvage.losses.empty()) {
+          salvage.exact_time_ms = salvage.replica.state().timeline().GetLastTimeMs();
+        }
         AddLoss(position < log.head().floor() && !damaged_key_.empty()
                     ? damaged_key_
                     : ObjectId::ForSegment(log.id(), position).ToKey(),
@@ -218,26 +218,19 @@ Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locat
 
 Task<Result<std::vector<RepairLoss>>> FindLostParts(FsckContext& context,
                                                     const ShardReplica& replica) {
-  std::map<std::string, uint64_t> object_sizes;  // 0 for a missing object.
+  StoredSizes sizes;
   for (const auto& [name, part] : replica.state().parts()) {
     const pb::Content content = part->DecodeContent();
     for (const pb::Span& span : content.spans()) {
-      object_sizes.try_emplace(span.object_id());
+      sizes.try_emplace(span.object_id());
     }
   }
-  auto next_object = object_sizes.begin();
-  const auto read_size = [&](size_t /*index*/) -> Task<Status> {
-    auto& [object_id, size] = *next_object++;
-    const Status status = (co_await ReadPayloadSize(context, object_id, &size)).status();
-    co_return IsDamage(status.code()) ? Status() : status;
-  };
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context.pool.runtime, object_sizes.size(),
-                                                 kMaxReadsInFlight, read_size));
+  DEED_CO_RETURN_IF_ERROR(co_await ReadStoredSizes(context, sizes));
   std::vector<RepairLoss> losses;
   for (const auto& [name, part] : replica.state().parts()) {
     const pb::Content content = part->DecodeContent();
     for (const pb::Span& span : content.spans()) {
-      if (object_sizes.at(span.object_id()) < span.offset() + span.size()) {
+      if (!IsSpanStored(span, sizes)) {
         losses.push_back({replica.id().namespace_name(), std::string(part->name()),
                           FormatVersion(part->version()), GetObjectKey(span.object_id()),
                           "the object is missing or truncated"});

@@ -16,9 +16,9 @@ struct TermLocations {
   std::string namespace_name;
   uint64_t last_term = 0;
   std::map<uint64_t, PartialLog*> logs = {};  // By term.
-  // The binding is intact, or every log is. So a term without an entry in `logs` has no record,
-  // unless it precedes a snapshot.
-  bool are_unknown_terms_empty = false;
+  // From this term on, an intact binding names the log, or every log is intact. So such a term
+  // without an entry in `logs` has no record, unless it precedes a snapshot.
+  uint64_t min_provably_empty_term = UINT64_MAX;
   pb::BindingMarker marker = {};
   uint64_t unloaded_term = 0;  // The one that an intact binding lists (S36), or 0.
 };
@@ -28,6 +28,7 @@ struct Salvage {
   std::vector<RepairLoss> losses = {};  // Empty if `replica` is exact.
   // The checkpoint that the head of the last term's log names was sufficient.
   bool is_from_named_checkpoint = false;
+  uint64_t exact_time_ms = 0;  // Of the last change before the first loss, or 0 if that is unknown.
 };
 
 // Prefers an exact state, from an older checkpoint or an earlier term if necessary. Otherwise

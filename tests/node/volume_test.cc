@@ -128,25 +128,6 @@ TEST_F(VolumeTest, LostMarkerOfAnUnloadedNamespaceIsALossAndNotAnEmptyTable) {
   EXPECT_THAT(ListNames(node, "table"), IsEmpty());
 }
 
-TEST_F(VolumeTest, RepairDiscardsALostReceiptRun) {
-  GetTuning().leader.receipts.archive_interval = 1s;
-  GetTuning().leader.receipts.min_bytes_per_run = 1;
-  sim::SimNode& node = cluster_.StartNode("first");
-  const Transaction removal{{Remove{"table", "part", {}, /*ignore_missing=*/true}},
-                            node.core().CreateOperationId()};
-  ASSERT_THAT(Commit(node, removal), IsCommitted());
-  RunFor(3s);
-  ASSERT_THAT(GetObjects().ListKeys("packs/"), SizeIs(1));
-  ASSERT_TRUE(GetObjects().Delete(GetObjects().ListKeys("packs/")[0]).ok());
-  EXPECT_THAT(Repair(/*discards_lost=*/false).remaining_problems, SizeIs(1));
-
-  EXPECT_THAT(Repair(/*discards_lost=*/true).losses, SizeIs(1));
-  EXPECT_THAT(FindProblems(), IsEmpty());
-  sim::SimNode& other = cluster_.StartNode("second");
-  EXPECT_EQ(Commit(other, removal).reason, Reason::kBelowHorizon);
-  EXPECT_THAT(Publish(other, "table", "part"), IsCommitted());
-}
-
 TEST_F(VolumeTest, DeferredDropKeepsRevisionsAndSurvivesATakeover) {
   GetTuning().leader.max_parts_per_change = 2;
   cluster_.default_config().options.collector.retention = 5min;

@@ -1,0 +1,247 @@
+#include "repair/lost_data.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <ranges>
+#include <utility>
+
+#include "catalog/internal_parts.h"
+#include "catalog/receipt_run.h"
+#include "catalog/view_parts.h"
+#include "format/shard_name.h"
+#include "fsck/fsck_data.h"
+#include "fsck/fsck_receipts.h"
+#include "node/node_components.h"
+#include "node/node_core.h"
+#include "replica/receipt_reader.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kRemovalsPerRecord = 256;
+constexpr Duration kPollInterval = 250ms;
+
+// The problems of one part version.
+using PartProblems = std::vector<FsckProblem>;
+
+class ShardDiscarder {
+ public:
+  ShardDiscarder(FsckContext& context, NodeCore& node, std::string shard,
+                 std::vector<RepairLoss>& discarded)
+      : context_(context), node_(node), shard_(std::move(shard)), discarded_(discarded) {}
+
+  Task<Status> Run() {
+    DEED_CO_ASSIGN_OR_RETURN(std::vector<PartProblems> parts, co_await FindLostParts());
+    const auto is_bound = [](const PartProblems& part) {
+      return !IsInternalName(part[0].part_name);
+    };
+    if (std::ranges::any_of(parts, is_bound)) {
+      std::erase_if(parts, std::not_fn(is_bound));
+      DEED_CO_RETURN_IF_ERROR(co_await RemoveBoundParts(std::move(parts)));
+      // A view retains the parts that were just removed (S65).
+      DEED_CO_ASSIGN_OR_RETURN(parts, co_await FindLostParts());
+      std::erase_if(parts, is_bound);
+    }
+    for (const PartProblems& part : parts) {
+      DEED_CO_RETURN_IF_ERROR(co_await RemoveInternalPart(part));
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await RemoveLostRuns());
+    co_return session_ == nullptr
+        ? Status()
+        : co_await session_->writer().WaitUntilEffective(position_, context_.GetDeadline());
+  }
+
+ private:
+  Task<Result<std::vector<PartProblems>>> FindLostParts() {
+    context_.report = {};
+    DEED_CO_RETURN_IF_ERROR(co_await VerifyData(context_, {shard_.namespace_name()}));
+    std::map<std::pair<std::string, std::string>, PartProblems> versions;
+    for (FsckProblem& problem : context_.report.problems) {
+      if (IsLostPart(problem)) {
+        PartProblems& part = versions[{problem.part_name, problem.part_version}];
+        part.push_back(std::move(problem));
+      }
+    }
+    const auto parts = std::views::values(versions);
+    co_return std::vector(parts.begin(), parts.end());
+  }
+
+  void ListDiscarded(const PartProblems& part) {
+    for (const FsckProblem& problem : part) {
+      discarded_.push_back(DescribeLoss(problem));
+    }
+  }
+
+  Task<Status> RemoveBoundParts(std::vector<PartProblems> parts) {
+    while (!parts.empty()) {
+      const auto first = parts.end() - std::ssize(parts | std::views::take(kRemovalsPerRecord));
+      Transaction transaction;
+      for (const PartProblems& part : std::ranges::subrange(first, parts.end())) {
+        transaction.mutations.emplace_back(
+            Remove{std::string(GetNamespaceOfShard(shard_.namespace_name())), part[0].part_name,
+                   part[0].part_version});
+      }
+      DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                               co_await node_.Commit(std::move(transaction)));
+      if (outcome.kind == OutcomeKind::kCommitted) {
+        std::for_each(first, parts.end(),
+                      [this](const PartProblems& part) { ListDiscarded(part); });
+        parts.erase(first, parts.end());
+      } else if (outcome.kind == OutcomeKind::kRefused && outcome.mutation_index) {
+        parts.erase(first + static_cast<ptrdiff_t>(*outcome.mutation_index));
+      } else {
+        co_return MakeError(StatusCode::kUnavailable,
+                            "the removal of lost parts is {}: {}; repeat the repair",
+                            GetOutcomeName(outcome.kind), outcome.message);
+      }
+    }
+    co_return Status();
+  }
+
+  // Returns once this node leads the shard, knows all its parts, and can append.
+  Task<Result<ShardLeaderPointer>> AcquireShard() {
+    NodeComponents& node = node_.components();
+    const TimePoint deadline = context_.GetDeadline();
+    while (true) {
+      const ShardLeaderPointer leader = node.own_log.Find(shard_);
+      if (leader == nullptr) {
+        DEED_CO_RETURN_IF_ERROR(co_await node.directory.Establish(
+            shard_, LeaderDirectory::Goal::kLocalLeader, deadline));
+        continue;
+      }
+      const SessionPointer session = node.own_log.GetSession();
+      if (session_ != nullptr && session_ != session) {
+        co_return MakeError(StatusCode::kUnavailable, "log {} was sealed; repeat the repair",
+                            session_->log().ToString());
+      }
+      session_ = session;
+      if (leader->is_partial()) {
+        DEED_CO_RETURN_IF_ERROR(
+            co_await session->part_loader().LoadNames(leader, std::nullopt, deadline));
+      } else if (!session->CanAppend(shard_)) {
+        DEED_CO_RETURN_IF_ERROR(co_await session->WaitUntilIdle(deadline));
+      } else {
+        co_return leader;
+      }
+    }
+  }
+
+  Task<Status> RemoveInternalPart(const PartProblems& problems) {
+    const std::string& name = problems[0].part_name;
+    DEED_CO_ASSIGN_OR_RETURN(const ShardLeaderPointer leader, co_await AcquireShard());
+    if (!IsRetainedName(name)) {
+      // The leader resolves the intent of a staged part, which the next check finds by its name.
+      const TimePoint deadline = context_.GetDeadline();
+      while (session_->Find(shard_) == leader && leader->state().FindPart(name) != nullptr &&
+             context_.pool.runtime.GetTime() < deadline) {
+        co_await Sleep(context_.pool.runtime, kPollInterval);
+      }
+      co_return Status();
+    }
+    const PartPointer part = leader->state().FindPart(name);
+    if (part == nullptr) {
+      co_return Status();
+    }
+    Change change = leader->CreateChange();
+    change.header.set_is_relocation(true);
+    // An open view must not list another state than before. The undo of a drop restores the rest.
+    VisitViews(leader->state().part_table(), [&](const PartPointer& stored, const pb::View& view) {
+      if (!view.has_drop() && view.position().index() >= part->GetFields().GetBoundIndex() &&
+          view.position().index() < RetainedName::Parse(name).removal_position) {
+        change.removed.push_back(stored);
+      }
+    });
+    change.removed.push_back(part);
+    position_ = session_->Append({.changes = {std::move(change)}});
+    ListDiscarded(problems);
+    co_return Status();
+  }
+
+  // S14: an operation whose receipt such a run may have held stays unresolved.
+  Task<Status> RemoveLostRuns() {
+    DEED_CO_ASSIGN_OR_RETURN(const std::vector<ReceiptRunPointer> lost_runs,
+                             co_await FindLostRuns());
+    for (const ReceiptRunPointer& run : lost_runs) {
+      DEED_CO_ASSIGN_OR_RETURN(const ShardLeaderPointer leader, co_await AcquireShard());
+      const auto is_same_run = [&](const ReceiptRunPointer& listed) {
+        return listed->span().object_id() == run->span().object_id() &&
+               listed->span().offset() == run->span().offset();
+      };
+      if (std::ranges::none_of(leader->state().receipts().runs().entries(), is_same_run)) {
+        continue;  // It has expired.
+      }
+      Change change = leader->CreateChange();
+      *change.header.mutable_receipt_edit()->add_removed_runs() = *run;
+      pb::Horizon& horizon = *change.header.mutable_horizon() = leader->state().horizon();
+      horizon.set_horizon_ms(std::max(horizon.horizon_ms(), run->max_time_ms() + 1));
+      position_ = session_->Append({.changes = {std::move(change)}});
+      discarded_.push_back(DescribeLoss(
+          DescribeLostReceipts(shard_.namespace_name(), *run, "their pack is damaged")));
+    }
+    co_return Status();
+  }
+
+  Task<Result<std::vector<ReceiptRunPointer>>> FindLostRuns() {
+    ReplicaLoader loader(context_.pool, context_.tails, shard_);
+    DEED_CO_RETURN_IF_ERROR(co_await loader.Refresh(context_.GetDeadline()));
+    std::vector<ReceiptRunPointer> lost_runs;
+    for (const ReceiptRunPointer& run : loader.state().receipts().runs().entries()) {
+      if (!context_.IsVerified(GetRunKey(*run))) {
+        continue;
+      }
+      const Status status =
+          (co_await ReadReceiptRun(context_.pool, *run, context_.GetDeadline())).status();
+      if (context_.IsDamage(status)) {
+        lost_runs.push_back(run);
+      } else {
+        DEED_CO_RETURN_IF_ERROR(status);
+      }
+    }
+    co_return lost_runs;
+  }
+
+  FsckContext& context_;
+  NodeCore& node_;
+  const ShardId shard_;
+  std::vector<RepairLoss>& discarded_;
+  SessionPointer session_;  // Null until this node has led the shard.
+  uint64_t position_ = 0;   // Of the last record that was appended to it.
+};
+
+}  // namespace
+
+bool IsLostPart(const FsckProblem& problem) {
+  return problem.kind == FsckProblemKind::kMissingObject ||
+         problem.kind == FsckProblemKind::kCorruptData ||
+         problem.kind == FsckProblemKind::kCorruptManifest;
+}
+
+bool IsLostData(const FsckProblem& problem) {
+  return IsLostPart(problem) || problem.kind == FsckProblemKind::kLostReceipts;
+}
+
+RepairLoss DescribeLoss(RepairLoss loss) {
+  loss.namespace_name.resize(GetNamespaceOfShard(loss.namespace_name).size());
+  if (IsRetainedName(loss.part_name)) {
+    loss.part_name = std::string(RetainedName::Parse(loss.part_name).name);
+    loss.message += "; a view or the undo of a drop retains this version";
+  } else if (loss.part_name.starts_with(kStagedPrefix)) {
+    loss.part_name.erase(0, GetTryPartName(kStagedPrefix, 0).size());
+    loss.message += "; an unresolved transaction has staged this part";
+  }
+  return loss;
+}
+
+RepairLoss DescribeLoss(const FsckProblem& problem) {
+  return DescribeLoss(RepairLoss{problem.namespace_name, problem.part_name, problem.part_version,
+                                 problem.object_key, problem.message});
+}
+
+Task<Status> DiscardLostDataOfShard(FsckContext& context, NodeCore& node, std::string shard,
+                                    std::vector<RepairLoss>& discarded) {
+  ShardDiscarder discarder(context, node, std::move(shard), discarded);
+  co_return co_await discarder.Run();
+}
+
+}  // namespace deed

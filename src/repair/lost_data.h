@@ -1,0 +1,28 @@
+// Removes lost parts and lost receipts from readable namespaces, by ordinary records (S74).
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "repair/repair_context.h"
+
+namespace deed {
+
+class NodeCore;
+
+// Returns true if `problem` is a part whose files cannot be read whole.
+bool IsLostPart(const FsckProblem& problem);
+
+// Returns true for such a part, and for unreadable receipts.
+bool IsLostData(const FsckProblem& problem);
+
+// Names the namespace instead of the shard, and gives an internal part the name that callers know.
+RepairLoss DescribeLoss(RepairLoss loss);
+RepairLoss DescribeLoss(const FsckProblem& problem);
+
+// Reads what `shard` now has in the suspect objects of `context`, removes whatever is unreadable,
+// and adds that to `discarded`. It leaves a part that a caller has changed meanwhile.
+Task<Status> DiscardLostDataOfShard(FsckContext& context, NodeCore& node, std::string shard,
+                                    std::vector<RepairLoss>& discarded);
+
+}  // namespace deed

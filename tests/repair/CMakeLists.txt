@@ -1,0 +1,1 @@
+deed_add_test(repair deed_sim_damage deed_service)

@@ -1,0 +1,233 @@
+// What a repair lists and invalidates after a loss of records, and what it must not list (S74).
+#include "attempt/replacement.h"
+#include "log/segment.h"
+#include "pool/binding.h"
+#include "sim/stored_message.h"
+#include "tests/repair/repair_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class LostRecordsTest : public ::testing::Test, public RepairCluster {
+ protected:
+  // The namespaces "source" and "target" get different leaders, which write no checkpoint.
+  void StartTwoLeaders() {
+    GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
+    source_ = &cluster_.StartNode("source");
+    target_ = &cluster_.StartNode("target");
+    ASSERT_THAT(Publish(*source_, "source", "part"), IsCommitted());
+    ASSERT_THAT(Publish(*target_, "target", "other"), IsCommitted());
+  }
+
+  Outcome RenamePart() { return Commit(*source_, {{Rename{"source", "part", "part", "target"}}}); }
+
+  // Crashes both leaders after a further segment, and deletes `keys`.
+  void LoseSegments(const std::vector<std::string>& keys) {
+    ASSERT_THAT(Publish(*source_, "source", "later"), IsCommitted());
+    ASSERT_THAT(Publish(*target_, "target", "later"), IsCommitted());
+    cluster_.CrashNode(*source_);
+    cluster_.CrashNode(*target_);
+    DeleteObjects(keys);
+  }
+
+  void ExpectBothNamespacesListed() {
+    EXPECT_THAT(GetLostNames(Repair({.is_dry_run = true})), ElementsAre("source/", "target/"));
+    const RepairReport report = Repair(kDiscard);
+    EXPECT_THAT(GetLostNames(report), ElementsAre("source/", "target/"));
+    EXPECT_THAT(report.losses, Contains(Field(&RepairLoss::message, HasSubstr("name \"part\""))));
+  }
+
+  void EnableCollector() {
+    GetConfig().options.collector = {.interval = 1s, .retention = 0s};
+    GetConfig().tuning.collector.max_idle_interval_factor = 1;
+  }
+
+  sim::SimNode* source_ = nullptr;
+  sim::SimNode* target_ = nullptr;
+};
+
+TEST_F(LostRecordsTest, ListsTheTargetOfARenameWhoseSourceHasLostItsRecords) {
+  StartTwoLeaders();
+  LoseSegments(RecordSegments(*source_, [&] { return RenamePart(); }));
+  ExpectBothNamespacesListed();
+}
+
+TEST_F(LostRecordsTest, ListsTheSourceOfARenameWhoseTargetHasLostItsRecords) {
+  StartTwoLeaders();
+  LoseSegments(RecordSegments(*target_, [&] { return RenamePart(); }));
+  ExpectBothNamespacesListed();
+}
+
+TEST_F(LostRecordsTest, ListsTheTargetThatStillHasItsIntentWhenTheDecisionIsLost) {
+  StartTwoLeaders();
+  const size_t segment_count = ListSegments(GetLog(*target_)).size();
+  const LogId target_log = GetLog(*target_);
+  std::vector<std::string> keys = RecordSegments(*source_, [&] { return RenamePart(); });
+  keys.erase(keys.begin());  // The intent of the home remains.
+  ASSERT_THAT(Publish(*source_, "source", "later"), IsCommitted());
+  cluster_.CrashNode(*source_);
+  cluster_.CrashNode(*target_);
+  DeleteObjects(keys);
+  // As if the target had crashed before its resolution.
+  const std::vector<std::string> target_keys = ListSegments(target_log);
+  DeleteObjects({target_keys.begin() + static_cast<int>(segment_count) + 1, target_keys.end()});
+  ExpectBothNamespacesListed();
+}
+
+TEST_F(LostRecordsTest, DoesNotListTheOtherNamespaceOfAWholeTransaction) {
+  StartTwoLeaders();
+  ASSERT_THAT(RenamePart(), IsCommitted());
+  RunFor(1s);
+  LoseSegments(RecordSegments(*source_, [&] { return Publish(*source_, "source", "lost"); }));
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("source/"));
+}
+
+TEST_F(LostRecordsTest, DiscardExpiresEarlierRevisionsAndViews) {
+  StartTwoLeaders();
+  const auto list = [](sim::SimNode& node, std::string revision) {
+    return node.Run(
+        node.core().ListParts("source", {.revision = std::move(revision)}, kNoDeadline));
+  };
+  std::vector<std::string> revisions = {list(*source_, "")->revision};
+  const auto keys = RecordSegments(*source_, [&] { return Publish(*source_, "source", "lost"); });
+  revisions.push_back(source_->Run(source_->core().OpenView({"source", 60min}))->revision);
+  ASSERT_THAT(Publish(*source_, "source", "last"), IsCommitted());
+  revisions.push_back(list(*source_, "")->revision);
+  cluster_.CrashNode(*source_);
+  DeleteObjects(keys);
+  Repair(kDiscard);
+
+  const std::string current = list(*target_, "")->revision;
+  ASSERT_THAT(Publish(*target_, "source", "new"), IsCommitted());
+  for (const std::string& revision : revisions) {
+    EXPECT_EQ(list(*target_, revision).code(), StatusCode::kExpired);
+    EXPECT_EQ(target_->Run(target_->core().ReadChanges({"source", revision})).code(),
+              StatusCode::kExpired);
+  }
+  EXPECT_TRUE(target_->Run(target_->core().ReadChanges({"source", current})).ok());
+}
+
+TEST_F(LostRecordsTest, RebuildsAHeadWhoseRollbackTheCollectorHasSealed) {
+  GetConfig().tuning.leader.log.checkpoint_segment_count = 1;
+  sim::SimNode& node = cluster_.StartNode("node");
+  const std::string key = GetHeadKey(GetLog(node));
+  const Cord first_head = GetObjects().Get(key)->body;
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_THAT(Publish(node, "table", std::to_string(index)), IsCommitted());
+    RunFor(1s);
+  }
+  cluster_.CrashNode(node);
+  ASSERT_TRUE(GetObjects().Overwrite(key, first_head).ok());
+  // The restart seals the log, and its adoption of the table fails.
+  cluster_.server().SetFaults({{.key_prefix = GetBindingKey("table"),
+                                .methods = {StoreMethod::kPut},
+                                .error_before_apply = 1}});
+  sim::SimNode& restarted = cluster_.StartNode("node");
+  RunFor(2s);
+  ASSERT_TRUE(
+      restarted.Run(restarted.core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
+  cluster_.CrashNode(restarted);
+  cluster_.server().SetFaults({});
+
+  const RepairReport report = Repair();
+  EXPECT_THAT(report.losses, IsEmpty());
+  EXPECT_THAT(report.remaining_problems, IsEmpty());
+  EnableCollector();
+  cluster_.StartNode("actor");
+  RunFor(1min);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  EXPECT_EQ(ListStoredNames("table").size(), 8);
+}
+
+TEST_F(LostRecordsTest, SnapshotInTheMarkerOfTheBoundTermIsNoLoss) {
+  GetConfig().options.collector.retention = 0s;
+  GetConfig().tuning.unload = {.idle_timeout = 5s, .min_led_time = 5s};
+  sim::SimNode& node = cluster_.StartNode("node");
+  ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
+  const LogId log = GetLog(node);
+  cluster_.server().SetFaults({{.key_prefix = GetBindingKey("table"),
+                                .methods = {StoreMethod::kPut},
+                                .error_before_apply = 1}});
+  const auto has_snapshot = [&] {
+    return GetObjects().Get(GetBindingMarkerKey("table"))->body.size() > 200;
+  };
+  ASSERT_TRUE(cluster_.scheduler().RunUntil(has_snapshot, 2min));
+  cluster_.CrashNode(node);
+  cluster_.server().SetFaults({});
+  const std::string key = GetObjects().ListKeys("logs/" + log.ToString() + "/checkpoints/").back();
+  ASSERT_TRUE(GetObjects().Overwrite(key, Cord("corrupt")).ok());
+
+  const RepairReport report = Repair();
+  EXPECT_THAT(report.losses, IsEmpty());
+  EXPECT_THAT(report.remaining_problems, IsEmpty());
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("part"));
+}
+
+TEST_F(LostRecordsTest, LostHeadOfARetiredLogWithAnEmptyTermIsNoLoss) {
+  EnableCollector();
+  cluster_.StartNode("actor");
+  GetConfig().options.collector.is_enabled = false;
+  sim::SimNode& writer = cluster_.StartNode("writer");
+  ASSERT_THAT(Publish(writer, "other", "part"), IsCommitted());
+  ASSERT_THAT(Commit(writer, {{Remove{"other", "part"}}}), IsCommitted());
+  const LogId log = GetLog(writer);
+  // The writer crashes after it has bound a term.
+  const auto bind = [&](pb::Binding& binding) {
+    binding.add_terms()->set_term(1);
+    binding.mutable_terms(0)->set_log_id(log.value);
+    return true;
+  };
+  ASSERT_TRUE(
+      writer
+          .Run(UpdateBinding(writer.pool(), ShardId("table"), bind, kNoDeadline, BindingRevision()))
+          .ok());
+  cluster_.CloseNode(writer);
+  ASSERT_TRUE(cluster_.scheduler().RunUntil(
+      [&] { return !GetObjects().Contains(GetRegistrationKey(log)); }, 5min));
+  RunFor(10s);
+  DeleteObjects({GetHeadKey(log)});
+
+  const RepairReport report = Repair();
+  EXPECT_THAT(report.losses, IsEmpty());
+  EXPECT_THAT(report.remaining_problems, IsEmpty());
+  RunFor(1min);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(LostRecordsTest, DiscardsBothVersionsOfASlotOfARestoredProcess) {
+  GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
+  GetConfig().tuning.leader.log.min_overlap_count = 0;
+  sim::SimNode& node = cluster_.StartNode("node");
+  ASSERT_THAT(Publish(node, "table", "first"), IsCommitted());
+  const LogId log = GetLog(node);
+  const std::string key =
+      RecordSegments(node, [&] { return Publish(node, "table", "forked"); }).at(0);
+  cluster_.CrashNode(node);
+  // The other run has left a segment that carries another version of that slot.
+  const auto forked = sim::DecodeOrAbort<pb::Segment>(GetObjects().Get(key)->body);
+  pb::Segment carrier;
+  *carrier.mutable_slot() = forked.slot();
+  carrier.mutable_slot()->set_sequence(forked.slot().sequence() + 1);
+  carrier.set_previous_attempt_id(std::string(16, 'x'));
+  carrier.add_copies()->set_sequence(forked.slot().sequence());
+  carrier.mutable_copies(0)->set_attempt_id(carrier.previous_attempt_id());
+  ASSERT_TRUE(GetObjects()
+                  .Overwrite(ObjectId::ForSegment(log, carrier.slot().sequence()).ToKey(),
+                             EncodeObject({ObjectKind::kSegment, carrier.SerializeAsString()}, {}))
+                  .ok());
+  ASSERT_THAT(FindProblems(), ElementsAre(HasSubstr("has two versions")));
+
+  EXPECT_THAT(Repair().losses, ElementsAre(Field(&RepairLoss::object_key, key)));
+  EXPECT_THAT(Repair(kDiscard).remaining_problems, IsEmpty());
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("first"));
+}
+
+}  // namespace
+}  // namespace deed
