@@ -144,9 +144,7 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
       return "the dropped parts of " + name;
     }
     for (const std::string& shard_name : context.catalog.ListShards(name)) {
-      // A clock that is behind delays the waking of an unloaded shard by its error.
-      if (HasViewParts(context.catalog.GetShard(shard_name)) &&
-          context.max_clock_error < kCollectionTimeout / 2) {
+      if (HasViewParts(context.catalog.GetShard(shard_name))) {
         return "the views or the retained parts of " + name;
       }
     }

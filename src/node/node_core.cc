@@ -13,7 +13,6 @@
 #include "placement/fleet.h"
 #include "pool/namespace_listing.h"
 #include "pool/pool_upgrade.h"
-#include "pool/unloaded_directory.h"
 #include "repack/repacker.h"
 #include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
@@ -134,7 +133,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     node.unloader.Spawn(RunUnloader({node.pool, node.settings, node.own_log, node.epochs,
                                      node.holds, node.references, node.receipt_maintainer},
                                     node.tuning.unload, tuning, options.collector.retention));
-    if (node.collector != nullptr) {
+    if (options.mode == NodeMode::kServer) {
       node.unloader.Spawn(
           RunWaker(node.pool, node.collector_host, node.settings.receipt_retention_ms()));
     }
@@ -302,7 +301,14 @@ Task<Result<CollectorRunReport>> NodeCore::RunCollector(CollectorRunOptions opti
     co_return MakeError(StatusCode::kPermissionDenied, "the node is read-only");
   }
   const std::unique_ptr<Collector> actor = components_->CreateCollector();
-  co_return co_await RunUntilClosed(actor->RunOnce(options, deadline));
+  const auto run = [&]() -> Task<Result<CollectorRunReport>> {
+    if (!options.is_dry_run) {  // The pool may have no server that wakes them.
+      co_await WakeDueRetainingShards(components_->pool, components_->collector_host,
+                                      components_->settings.receipt_retention_ms(), deadline);
+    }
+    co_return co_await actor->RunOnce(options, deadline);
+  };
+  co_return co_await RunUntilClosed(run());
 }
 
 Task<Result<CollectorRunReport>> NodeCore::EraseGarbage(std::optional<Duration> retention_override,

@@ -6,7 +6,6 @@
 #include "attempt/replacement.h"
 #include "catalog/view_parts.h"
 #include "format/keys.h"
-#include "runtime/combinators.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -51,23 +50,6 @@ std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t 
   });
   entry.set_has_retained_parts(HasRetainedParts(state.part_table()));
   return entry;
-}
-
-Task<Result<std::vector<ShardId>>> ListRetainingShards(PoolAccess& pool, TimePoint deadline) {
-  std::vector<ShardId> shards;
-  const auto read = [&](size_t index) -> Task<Status> {
-    DEED_CO_ASSIGN_OR_RETURN(const UnloadedEntryMap entries,
-                             co_await ReadUnloadedDirectory(pool, index, deadline));
-    for (const auto& [name, entry] : entries) {
-      if (entry.has_retained_parts()) {
-        shards.emplace_back(name);
-      }
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(pool.runtime, kUnloadedDirectoryCount, kUnloadedDirectoryCount, read));
-  co_return shards;
 }
 
 Task<Result<UnloadedEntryMap>> ReadUnloadedDirectory(PoolAccess& pool, uint32_t directory_index,

@@ -6,7 +6,6 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "attempt/pool_access.h"
 #include "catalog/namespace_state.h"
@@ -31,9 +30,6 @@ std::optional<UnloadedEntry> CreateUnloadedEntry(const ShardId& shard, uint64_t 
 // Returns no entries for an object that is missing or corrupt. fsck reports those that it lacks.
 Task<Result<UnloadedEntryMap>> ReadUnloadedDirectory(PoolAccess& pool, uint32_t directory_index,
                                                      TimePoint deadline);
-
-// Returns the shards that had retained parts when they were last unloaded.
-Task<Result<std::vector<ShardId>>> ListRetainingShards(PoolAccess& pool, TimePoint deadline);
 
 // Like UpdateRegister, but creates or replaces an object that is missing or corrupt.
 Task<Status> UpdateUnloadedDirectory(PoolAccess& pool, uint32_t directory_index,

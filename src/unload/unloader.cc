@@ -136,13 +136,16 @@ class LogUnloader {
         views.table().min_expiry_time() < now + pass_duration) {
       return true;
     }
-    // The next leader would restart the undo period of a view whose time is far in the future.
-    const uint64_t max_time_ms = node_.pool.clocks.GetMinTimeMs() + pass_duration / 1ms;
-    bool is_in_future = false;
+    // The next leader would restart the undo period of a view whose time is far in the future, or
+    // whose end only one clock shows. This leader's monotonic clock ends it.
+    const uint64_t pass_ms = pass_duration / 1ms;
+    const WallClocks& clocks = node_.pool.clocks;
+    bool is_time_doubtful = false;
     VisitViews(shard.state().part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
-      is_in_future = is_in_future || view.time_ms() > max_time_ms;
+      is_time_doubtful = is_time_doubtful || view.time_ms() > clocks.GetMinTimeMs() + pass_ms ||
+                         view.time_ms() + view.lease_ms() < clocks.GetMaxTimeMs() + pass_ms;
     });
-    return is_in_future;
+    return is_time_doubtful;
   }
 
   // A release that is deferred would follow further changes.
