@@ -12,6 +12,7 @@
 #include "log/members.h"
 #include "node/node_components.h"
 #include "pool/pool_setup.h"
+#include "pool/pool_upgrade.h"
 #include "zonal/zonal_config.h"
 
 namespace deed {
@@ -63,6 +64,7 @@ class PoolAdmin final : public Admin {
   }
 
   Result<FsckReport> CheckPool(const FsckOptions& options) override {
+    DEED_RETURN_IF_ERROR(RefreshFormatVersion());
     return reader_->RunBlocking([&](LibraryComponents& node) {
       return deed::CheckPool(node.pool, node.core->components().settings.member_shard_count(),
                              options, ClampTimeout(options_.open_timeout));
@@ -119,10 +121,17 @@ class PoolAdmin final : public Admin {
     return OpenNode(std::move(options), mode);
   }
 
+  Status RefreshFormatVersion() {
+    return reader_->RunBlocking([&](LibraryComponents& node) {
+      return DetectFinishedUpgrade(node.pool, GetDeadlineAfter(options_.open_timeout));
+    });
+  }
+
   // Runs the Task that `function(pool, deadline)` returns.
   template <typename Function>
   auto Call(Function function)
       -> decltype(function(std::declval<PoolAccess&>(), TimePoint()).await_resume()) {
+    DEED_RETURN_IF_ERROR(RefreshFormatVersion());
     return reader_->RunBlocking([&](LibraryComponents& node) {
       return function(node.pool, GetDeadlineAfter(options_.open_timeout));
     });

@@ -225,4 +225,16 @@ Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldLogQuery find_o
   co_return Status();
 }
 
+Task<Status> DetectFinishedUpgrade(PoolAccess& pool, TimePoint deadline) {
+  if (pool.guard->is_upgraded()) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Pool stored, co_await ReadMessage<pb::Pool>(
+                                                      pool, kPoolKey, ObjectKind::kPool, deadline));
+  if (stored.format_version() > 0 && stored.pool_id() == pool.guard->pool_id()) {
+    pool.guard->SetPool(stored.pool_id(), /*is_upgraded=*/true);
+  }
+  co_return Status();
+}
+
 }  // namespace deed

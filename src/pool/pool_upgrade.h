@@ -26,4 +26,7 @@ using OldLogQuery = std::function<Task<LogId>(std::string peer_address)>;
 Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldLogQuery find_old_log,
                          TimePoint deadline);
 
+// Lets a process that has opened the pool before its upgrade write to it afterwards.
+Task<Status> DetectFinishedUpgrade(PoolAccess& pool, TimePoint deadline);
+
 }  // namespace deed

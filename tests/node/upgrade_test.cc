@@ -1,5 +1,8 @@
 // The upgrade beside other processes, and processes of format 2 at a peer address (S25, S72).
+#include "attempt/replacement.h"
 #include "format/keys.h"
+#include "fsck/fsck.h"
+#include "gc/control.h"
 #include "node/node_components.h"
 #include "pool/binding.h"
 #include "pool/pool_upgrade.h"
@@ -35,6 +38,19 @@ class UpgradeTest : public ::testing::Test {
     return node;
   }
 
+  // Leaves a stopped pool whose settings are those from before the upgrade.
+  void CreateOldPool() {
+    sim::SimNode& node = cluster_.StartNode("first");
+    ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
+    pb::Pool settings = node.core().components().settings;
+    settings.clear_format_version();
+    ASSERT_TRUE(
+        node.Run(RestoreObject(node.pool(), kPoolKey,
+                               {ObjectKind::kPool, settings.SerializeAsString()}, kNoDeadline))
+            .ok());
+    cluster_.CloseNode(node);
+  }
+
   sim::Cluster cluster_{{.latency = kExpressLatency}};
 };
 
@@ -62,6 +78,35 @@ TEST_F(UpgradeTest, MarkerIsRaisedOnlyToATermThatTheBindingGivesToTheLog) {
         StatusCode::kCorrupt);
   }
   EXPECT_THAT(ListNames(cluster_.StartNode("second"), "table"), ElementsAre("part"));
+}
+
+TEST_F(UpgradeTest, NodeStartsAfterAnUpgradeThatOutlastsItsTimeout) {
+  CreateOldPool();
+  sim::NodeConfig config = cluster_.default_config();
+  config.options.server_id = config.address = "second";
+  config.options.open_timeout = 10s;
+  sim::SimNode& node = cluster_.AddNode(config);
+  node.store().SetInterceptor([&](const sim::StoreEvent& event) -> Duration {
+    return event.is_reply && !node.pool().guard->is_upgraded() ? 1s : 0s;
+  });
+  const TimePoint start_time = node.runtime().GetTime();
+  EXPECT_EQ(node.Run(node.Start()).message(), "");
+  EXPECT_GT(node.runtime().GetTime() - start_time, 10s);
+}
+
+TEST_F(UpgradeTest, ReaderWritesNothingToAPoolThatIsNotUpgraded) {
+  CreateOldPool();
+  sim::SimNode& node = cluster_.StartNode("reader", NodeMode::kReadOnly);
+  node.store().SetInterceptor([](const sim::StoreEvent& event) {
+    EXPECT_TRUE(event.method == StoreMethod::kGet || event.method == StoreMethod::kList)
+        << event.key;
+    return Duration::zero();
+  });
+  const Result<FsckReport> report = node.Run(
+      CheckPool(node.pool(), PoolSettings().member_shard_count, {.verify_data = true}, 30s));
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->problems, IsEmpty());
+  EXPECT_EQ(node.Run(PauseCollector(node.pool(), kNoDeadline)).code(), StatusCode::kMisconfigured);
 }
 
 // A process of format 2 executes every request that has a namespace, and ignores the process ids.
