@@ -212,6 +212,11 @@ void CheckedWriter::CheckHorizon(const PlannedOperation& operation, const Outcom
     return;
   }
   node_.runtime().Count<"sim.below_horizon_outcomes">();
+  for (const auto& [name, part] : context_.catalog.GetNamespace(outcome.home_namespace).parts) {
+    context_.reporter.Check(part.operation_id() != ViewBytes(outcome.operation_id.bytes),
+                            "S14: operation {} was reported below the horizon, and has part {}",
+                            outcome.operation_id.ToString(), name);
+  }
   const auto retention = context_.settings.GetCommonOptions().pool_settings.receipt_retention;
   const uint64_t min_try_time_ms =
       outcome.operation_id.GetMinTryTimeMs().value_or(operation.id.GetTimestampMs());

@@ -1,11 +1,19 @@
 #include "catalog/lock_table.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/errors.h"
 
 namespace deed {
+namespace {
+
+bool IsShared(const pb::Scope& scope, std::string_view name) {
+  return std::ranges::binary_search(scope.shared_names(), name, std::less<>());
+}
+
+}  // namespace
 
 LockTable::Lock& LockTable::Add(Lock lock) {
   const uint64_t try_id = lock.intent.try_id();
@@ -40,15 +48,29 @@ LockTable::Lock* LockTable::Find(uint64_t try_id) {
 }
 
 const LockTable::Lock* LockTable::FindOverlap(const pb::Scope& scope, Predicate predicate) const {
+  return FindInScope(scope, /*ignores_readers=*/false, predicate);
+}
+
+const LockTable::Lock* LockTable::FindWriter(const pb::Scope& scope, Predicate predicate) const {
+  return FindInScope(scope, /*ignores_readers=*/true, predicate);
+}
+
+const LockTable::Lock* LockTable::FindWriter(std::string_view name, Predicate predicate) const {
+  return FindAtName(name, /*ignores_readers=*/true, predicate);
+}
+
+const LockTable::Lock* LockTable::FindInScope(const pb::Scope& scope, bool ignores_readers,
+                                              Predicate predicate) const {
   for (const std::string& name : scope.names()) {
-    if (const Lock* lock = FindOverlap(name, predicate)) {
+    if (const Lock* lock = FindAtName(name, ignores_readers || IsShared(scope, name), predicate)) {
       return lock;
     }
   }
   for (const std::string& prefix : scope.prefixes()) {
     for (auto entry = names_.lower_bound(prefix);
          entry != names_.end() && entry->first.starts_with(prefix); ++entry) {
-      if (predicate(*entry->second)) {
+      if (!(ignores_readers && IsShared(entry->second->intent.scope(), entry->first)) &&
+          predicate(*entry->second)) {
         return entry->second;
       }
     }
@@ -64,9 +86,11 @@ const LockTable::Lock* LockTable::FindOverlap(const pb::Scope& scope, Predicate 
   return nullptr;
 }
 
-const LockTable::Lock* LockTable::FindOverlap(std::string_view name, Predicate predicate) const {
+const LockTable::Lock* LockTable::FindAtName(std::string_view name, bool ignores_readers,
+                                             Predicate predicate) const {
   for (auto [entry, end] = names_.equal_range(name); entry != end; ++entry) {
-    if (predicate(*entry->second)) {
+    if (!(ignores_readers && IsShared(entry->second->intent.scope(), name)) &&
+        predicate(*entry->second)) {
       return entry->second;
     }
   }

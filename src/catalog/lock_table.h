@@ -42,15 +42,21 @@ class LockTable {
   void Erase(uint64_t try_id);
   Lock* Find(uint64_t try_id);
 
-  // Returns a lock that overlaps `scope` and satisfies `predicate`, or null.
+  // Returns a lock that satisfies `predicate` and overlaps `scope`, or null. A name that both of
+  // them share is no overlap.
   const Lock* FindOverlap(const pb::Scope& scope, Predicate predicate) const;
-  const Lock* FindOverlap(std::string_view name, Predicate predicate) const;
+  // The same for the locks that may change `name` or a name of `scope`.
+  const Lock* FindWriter(const pb::Scope& scope, Predicate predicate) const;
+  const Lock* FindWriter(std::string_view name, Predicate predicate) const;
   // Returns a lock with a prefix that satisfies `predicate`, or null.
   const Lock* FindPrefixLock(Predicate predicate) const;
 
   const std::map<uint64_t, Lock>& locks() const { return locks_; }
 
  private:
+  const Lock* FindInScope(const pb::Scope& scope, bool ignores_readers, Predicate predicate) const;
+  const Lock* FindAtName(std::string_view name, bool ignores_readers, Predicate predicate) const;
+
   std::map<uint64_t, Lock> locks_;                             // By try id.
   absl::btree_multimap<std::string_view, const Lock*> names_;  // The keys point into `locks_`.
   std::vector<const Lock*> prefix_locks_;

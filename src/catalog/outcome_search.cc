@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "catalog/internal_parts.h"
 #include "catalog/queries.h"
 #include "catalog/receipt_run.h"
 #include "deed/limits.h"
@@ -38,23 +39,6 @@ class Targets {
   std::set<std::pair<std::string_view, std::string_view>> targets_;  // Names and manifest ids.
 };
 
-// Returns a receipt with the live parts that `operation` has bound under `id`, if there are any.
-std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
-                                         const pb::Operation& operation, const OperationId& id) {
-  const Targets targets(operation);
-  pb::Receipt receipt;
-  receipt.set_operation_id(std::string(ViewBytes(id.bytes)));
-  for (const SerializedPart* part :
-       state.operation_index().FindParts(ViewBytes(id.bytes), kMaxMutationsPerTransaction)) {
-    if (targets.Contains(part->GetFields())) {
-      pb::Receipt::BoundName& bound = *receipt.add_bound_names();
-      bound.set_name(std::string(part->name()));
-      *bound.mutable_version() = part->version();
-    }
-  }
-  return receipt.bound_names().empty() ? std::nullopt : std::optional(std::move(receipt));
-}
-
 pb::Reply MakeReceiptReply(pb::Receipt receipt) {
   pb::Reply reply = MakeReply(pb::Reply::OK);
   *reply.mutable_receipt() = std::move(receipt);
@@ -70,6 +54,34 @@ std::pair<std::string, uint64_t> GetLocation(const pb::ReceiptRun& run) {
 }
 
 }  // namespace
+
+pb::Operation SummarizeTargets(const pb::Operation& operation) {
+  pb::Operation summary;
+  summary.set_operation_id(operation.operation_id());
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    pb::Mutation& target = *summary.add_mutations();
+    target.set_type(mutation.type());
+    target.set_target_name(mutation.target_name());
+    target.mutable_content()->set_manifest_id(mutation.content().manifest_id());
+  }
+  return summary;
+}
+
+std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
+                                         const pb::Operation& operation, std::string_view id) {
+  const Targets targets(operation);
+  pb::Receipt receipt;
+  receipt.set_operation_id(std::string(id));
+  for (const SerializedPart* part :
+       state.operation_index().FindParts(id, kMaxMutationsPerTransaction)) {
+    if (targets.Contains(part->GetFields())) {
+      pb::Receipt::BoundName& bound = *receipt.add_bound_names();
+      bound.set_name(std::string(part->name()));
+      *bound.mutable_version() = part->version();
+    }
+  }
+  return receipt.bound_names().empty() ? std::nullopt : std::optional(std::move(receipt));
+}
 
 OutcomeSearch::OutcomeSearch(const pb::Operation& operation)
     : operation_(operation),
@@ -124,12 +136,17 @@ pb::Reply OutcomeSearch::AnswerWithoutReceipt(const NamespaceState& state) {
   const pb::Horizon& horizon = state.horizon();
   const uint64_t min_time_ms =
       std::min(id_.GetTimestampMs(), min_try_time_ms_.value_or(UINT64_MAX));
+  // Below a revoked horizon, only live parts prevent a second execution, and a split moves them.
+  const uint64_t horizon_ms = state.FindPart(kMapPartName) == nullptr
+                                  ? horizon.horizon_ms()
+                                  : std::max(horizon.horizon_ms(), horizon.revoked_horizon_ms());
   // A key run can outlive the receipt of one of its ids.
-  const bool is_below_horizon = is_id_from_key_run_ || min_time_ms < horizon.horizon_ms();
+  const bool is_below_horizon = is_id_from_key_run_ || min_time_ms < horizon_ms;
   if (is_below_horizon || min_time_ms < horizon.revoked_horizon_ms()) {
     // The receipt may have been dropped. A part that the operation bound still proves its commit.
     has_searched_parts_ = true;
-    if (std::optional<pb::Receipt> receipt = FindLiveParts(state, operation_, id_)) {
+    if (std::optional<pb::Receipt> receipt =
+            FindLiveParts(state, operation_, ViewBytes(id_.bytes))) {
       return MakeReceiptReply(*std::move(receipt));
     }
   }
@@ -137,7 +154,8 @@ pb::Reply OutcomeSearch::AnswerWithoutReceipt(const NamespaceState& state) {
     return MakeReply(pb::Reply::NO_RECEIPT);
   }
   pb::Reply reply = MakeReply(pb::Reply::BELOW_HORIZON);
-  reply.set_horizon_ms(horizon.horizon_ms());
+  reply.set_horizon_ms(horizon_ms);
+  reply.mutable_receipt()->set_operation_id(std::string(ViewBytes(id_.bytes)));
   return reply;
 }
 

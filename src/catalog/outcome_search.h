@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -11,6 +12,13 @@
 #include "format/peer.pb.h"
 
 namespace deed {
+
+// Returns what FindLiveParts needs of `operation`.
+pb::Operation SummarizeTargets(const pb::Operation& operation);
+
+// Returns a receipt with the live parts that `operation` has bound under `id`, if there are any.
+std::optional<pb::Receipt> FindLiveParts(const NamespaceState& state,
+                                         const pb::Operation& operation, std::string_view id);
 
 // The search for the outcome of one operation (S14, S32). It performs no I/O: the caller alternates
 // between FindOutcome and reading the runs that it asks for. The state may change in between, since

@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "catalog/internal_parts.h"
 #include "catalog/listing.h"
+#include "catalog/outcome_search.h"
 #include "catalog/version.h"
 #include "catalog/view_parts.h"
 #include "catalog/view_query.h"
@@ -97,6 +98,13 @@ pb::Reply AnswerQuery(const NamespaceState& state, const pb::Request& request,
         state.change_index().AnswerHistory(request.history(), state.lineage(), state.last_index());
     reply.mutable_history()->set_part_count(state.parts().size());
     reply.mutable_history()->set_has_pending_move(HasPendingMove(state));
+    return reply;
+  }
+  if (request.has_find_live_parts()) {
+    const pb::Operation& operation = request.find_live_parts();
+    pb::Reply reply = MakeReply(pb::Reply::OK);
+    *reply.mutable_receipt() =
+        FindLiveParts(state, operation, operation.operation_id()).value_or(pb::Receipt());
     return reply;
   }
   if (request.has_view_query()) {

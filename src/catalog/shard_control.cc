@@ -152,13 +152,22 @@ std::optional<pb::Reply> ShardControl::InterceptRead(const pb::Request& request,
   const Lock* lock = nullptr;  // S42
   bool is_right_shard = false;
   if (request.has_resolve()) {
-    lock = locks_.FindOverlap(request.resolve().name(), is_in_doubt);
+    lock = locks_.FindWriter(request.resolve().name(), is_in_doubt);
     is_right_shard = OwnsName(request.resolve().name());
   } else if (request.has_list()) {
     pb::Scope scope;
     scope.add_prefixes(request.list().prefix());
-    lock = locks_.FindOverlap(scope, is_in_doubt);
+    lock = locks_.FindWriter(scope, is_in_doubt);
     is_right_shard = OwnsScope(scope);
+  } else if (request.has_find_live_parts()) {
+    pb::Scope scope;
+    scope.add_prefixes("");
+    lock = locks_.FindOverlap(scope, [&](const Lock& other) {
+      return (other.intent.has_map() ||
+              other.intent.operation_id() == request.find_live_parts().operation_id()) &&
+             is_in_doubt(other);
+    });
+    is_right_shard = request.generation() == generation;
   } else {
     lock = locks_.FindPrefixLock(
         [&](const Lock& other) { return other.intent.has_map() && is_in_doubt(other); });

@@ -240,8 +240,8 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   if (request.view_query().announces_snapshot()) {
     shard->MarkPartsShared();
   }
-  if (request.has_cut()) {
-    co_await shard->gate().ServeCut(runtime_, request.cut(), deadline);
+  if (request.has_cut() && !co_await shard->gate().ServeCut(runtime_, request.cut(), deadline)) {
+    co_return MakeReply(pb::Reply::LOCK_CONFLICT);
   }
   if (large_append_phase_ == LargeAppendPhase::kAppending && frozen_shards_.contains(shard->id())) {
     const Status status = co_await WaitUntilIdle(deadline);

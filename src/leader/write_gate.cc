@@ -6,20 +6,25 @@ namespace deed {
 namespace {
 
 constexpr Duration kMaxWait = 100ms;
+// A longer silence would make the caller suspect this leader.
+constexpr Duration kMaxAdmissionWait = 1s;
 constexpr uint64_t kMaxLeaseMs = 5000;
 // The time between two drains in which the tries that the first one has refused take their locks.
 constexpr Duration kLockWindow = 30ms;
 
 }  // namespace
 
-Task<> WriteGate::ServeCut(Runtime& runtime, const pb::CutRequest& cut, TimePoint deadline) {
+Task<bool> WriteGate::ServeCut(Runtime& runtime, const pb::CutRequest& cut, TimePoint deadline) {
   const Duration lease = std::chrono::milliseconds(std::min(cut.lease_ms(), kMaxLeaseMs));
   if (cut.is_for_publication()) {
     last_publication_time_ = runtime.GetTime();
   }
+  if (cut.round() == pb::CutRequest::ADMIT) {
+    co_return co_await JoinNextBatch(runtime, cut.cut_id(), lease, deadline);
+  }
   if (cut.round() == pb::CutRequest::DRAIN) {
     co_await DrainLocks(runtime, lease, deadline);
-    co_return;
+    co_return true;
   }
   const TimePoint now = runtime.GetTime();
   pause_end_times_[cut.cut_id()] = cut.round() == pb::CutRequest::COLLECT ? now + lease : now;
@@ -31,7 +36,34 @@ Task<> WriteGate::ServeCut(Runtime& runtime, const pb::CutRequest& cut, TimePoin
   if (cut.round() == pb::CutRequest::VERIFY) {
     drain_end_time_ = std::min(drain_end_time_, now);
     NotifyChange();
+    if (batch_end_times_.erase(cut.cut_id()) > 0 && batch_end_times_.empty()) {
+      // A try needs an instant at which no shard drains, and only this one can provide that.
+      next_batch_time_ = now + (batch_changed_.HasWaiters() ? kLockWindow : Duration::zero());
+      batch_changed_.NotifyAll();
+    }
   }
+  co_return true;
+}
+
+Task<bool> WriteGate::JoinNextBatch(Runtime& runtime, uint64_t cut_id, Duration lease,
+                                    TimePoint deadline) {
+  deadline = std::min(deadline, runtime.GetTime() + kMaxAdmissionWait);
+  for (const uint64_t previous_number = batch_number_; batch_number_ == previous_number;) {
+    const TimePoint now = runtime.GetTime();
+    std::erase_if(batch_end_times_, [&](const auto& entry) { return entry.second <= now; });
+    if (batch_end_times_.empty() && now >= next_batch_time_) {
+      ++batch_number_;
+      batch_changed_.NotifyAll();
+    } else if (now >= deadline) {
+      co_return false;
+    } else {
+      co_await batch_changed_.Wait(std::min(deadline, batch_end_times_.empty()
+                                                          ? next_batch_time_
+                                                          : batch_end_times_.begin()->second));
+    }
+  }
+  batch_end_times_[cut_id] = runtime.GetTime() + lease;
+  co_return true;
 }
 
 Task<> WriteGate::DrainLocks(Runtime& runtime, Duration lease, TimePoint deadline) {

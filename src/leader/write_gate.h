@@ -15,8 +15,9 @@ class WriteGate {
  public:
   explicit WriteGate(const ShardControl& control) : control_(control) {}
 
-  // Starts or ends the leases of `cut`. For DRAIN, also waits until the shard has no lock.
-  Task<> ServeCut(Runtime& runtime, const pb::CutRequest& cut, TimePoint deadline);
+  // Starts or ends the leases of `cut`. For DRAIN, also waits until the shard has no lock. Returns
+  // false if an ADMIT must be repeated.
+  Task<bool> ServeCut(Runtime& runtime, const pb::CutRequest& cut, TimePoint deadline);
 
   // Returns true if no part should change now.
   bool IsPaused(TimePoint now) const { return now < pause_end_time_; }
@@ -32,11 +33,17 @@ class WriteGate {
   std::optional<TimePoint>& last_publication_time() { return last_publication_time_; }
 
  private:
+  // Cuts run in batches, since overlapping ones could pause the writes without a gap.
+  Task<bool> JoinNextBatch(Runtime& runtime, uint64_t cut_id, Duration lease, TimePoint deadline);
   Task<> DrainLocks(Runtime& runtime, Duration lease, TimePoint deadline);
 
   const ShardControl& control_;
   std::map<uint64_t, TimePoint> pause_end_times_;  // By cut id.
   TimePoint pause_end_time_ = TimePoint::min();    // The greatest of them.
+  std::map<uint64_t, TimePoint> batch_end_times_;  // Of the running batch, by cut id.
+  uint64_t batch_number_ = 0;
+  TimePoint next_batch_time_ = TimePoint::min();
+  Condition batch_changed_;
   TimePoint drain_end_time_ = TimePoint::min();
   bool has_refused_lock_ = false;  // During the latest drain.
   std::optional<TimePoint> last_publication_time_;

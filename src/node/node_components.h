@@ -80,7 +80,7 @@ struct NodeComponents {
   NamespaceReader reader{pool,  identity,  tuning.routing, own_log,
                          tails, directory, outcomes,       router};
   ShardedReader sharded_reader{runtime, tuning.sharding, shard_maps, reader};
-  CutPublisher cut_publisher{runtime, tuning.sharding, own_log, shard_maps, sharded_reader};
+  CutPublisher cut_publisher{pool, tuning.sharding, own_log, shard_maps, sharded_reader};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader, sharded_reader};
   ViewClient views{runtime, settings.pool_id(), shard_maps, shard_caller, sharded_reader};
@@ -91,8 +91,9 @@ struct NodeComponents {
   PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,
                            verifier, own_log,  epochs,      placement_service, executor,
                            admission};
-  Submitter submitter{pool,      settings, identity,   own_log,   epochs, holds,     peers,
-                      directory, executor, references, admission, router, shard_maps};
+  Submitter submitter{pool,      settings, identity,   own_log,       epochs,
+                      holds,     peers,    directory,  executor,      references,
+                      admission, router,   shard_maps, sharded_reader};
 
   HistoryReader history{pool, tuning.feed, tuning.routing, reader, lister};
   StreamTable streams{

@@ -38,6 +38,7 @@ std::optional<FlowKey> ClassifyRequest(const pb::Request& request) {
   }
   if (request.has_resolve() || request.has_lookup() || request.has_list() ||
       request.has_history() || request.has_view_query() || request.has_find_operation_id() ||
+      request.has_find_live_parts() ||
       (request.has_cut() && request.cut().round() == pb::CutRequest::DRAIN)) {
     return FlowKey{request.namespace_name(), RequestKind::kRead};
   }

@@ -1,5 +1,6 @@
 #include "routing/cut_publisher.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -12,6 +13,9 @@ namespace {
 
 constexpr int kChecksPerInterval = 24;
 constexpr Duration kPublicationTimeout = 5s;
+// A running transaction needs up to this many median write latencies to end.
+constexpr int kWritesPerLease = 5;
+constexpr int kMaxLeaseFactor = 12;
 
 // Returns once the record is in effect.
 Task<Status> StoreCut(LogSession& session, const ShardLeaderPointer& shard,
@@ -27,10 +31,9 @@ Task<Status> StoreCut(LogSession& session, const ShardLeaderPointer& shard,
   co_return co_await session.writer().WaitUntilEffective(position, deadline);
 }
 
-bool IsOneOfSeveral(const ShardLeader& shard) {
-  const uint32_t generation = GetCurrentGeneration(shard.control().map());
-  return GetShardNumbers(shard.control().map(), generation).size() > 1 &&
-         shard.control().IsInGeneration(generation);
+// A reader of the store finds an instant of a sole shard whenever that has no intent.
+bool NeedsPublication(const ShardControl& control) {
+  return !control.IsSoleShard() || !control.locks().locks().empty();
 }
 
 }  // namespace
@@ -47,15 +50,18 @@ Task<> CutPublisher::Run() {
     }
     const TimePoint now = runtime_.GetTime();
     for (const auto& [id, shard] : session->shards()) {
-      if (!IsOneOfSeveral(*shard) || shard->is_partial()) {
+      const ShardControl& control = shard->control();
+      std::optional<TimePoint>& last_time = shard->gate().last_publication_time();
+      if (!NeedsPublication(control) || shard->is_partial() ||
+          !control.IsInGeneration(GetCurrentGeneration(control.map()))) {
         continue;
       }
       const uint64_t index = indexes[id] = shard->state().last_index();
-      std::optional<TimePoint>& last_time = shard->gate().last_publication_time();
       const auto previous = previous_indexes.find(id);
-      if (!last_time || previous == previous_indexes.end()) {
+      const bool is_new = previous == previous_indexes.end();
+      if (!last_time || (is_new && !control.IsSoleShard())) {
         last_time = now;
-      } else if (index != previous->second && now - *last_time >= GetInterval(*shard) &&
+      } else if (!is_new && index != previous->second && now - *last_time >= GetInterval(*shard) &&
                  publishing_shards_.insert(id).second) {
         last_time = now;
         publications.Spawn(RunPublication(session, shard));
@@ -78,16 +84,21 @@ Task<> CutPublisher::RunPublication(SessionPointer session, ShardLeaderPointer s
   publishing_shards_.erase(shard->id());
 }
 
-// There is only one try: longer leases would let one slow shard stop the writes to all others.
+// There is only one try, with leases that fit this node's store latency. Longer ones would let one
+// slow shard stop the writes to all others.
 Task<Status> CutPublisher::PublishCut(LogSession& session, const ShardLeaderPointer& shard) {
-  const TimePoint deadline = runtime_.GetTime() + kPublicationTimeout;
+  const Duration needed_lease = kWritesPerLease * pool_.control_writes.latency.median();
+  const int lease_factor =
+      static_cast<int>(std::min<int64_t>(needed_lease / tuning_.pause_lease + 1, kMaxLeaseFactor));
+  const TimePoint deadline = runtime_.GetTime() + lease_factor * kPublicationTimeout;
   const std::string namespace_name(GetNamespaceOfShard(shard->namespace_name()));
   maps_.Update(namespace_name, shard->control().map());
   pb::PublishedCut cut;
   cut.set_id(ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1);
   DEED_CO_RETURN_IF_ERROR(co_await StoreCut(session, shard, cut, deadline));  // S46
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::RevisionToken> revision,
-                           co_await reader_.TryCutForPublication(namespace_name, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(
+      std::optional<pb::RevisionToken> revision,
+      co_await reader_.TryCutForPublication(namespace_name, lease_factor, deadline));
   if (!revision) {
     co_return Status(StatusCode::kUnavailable, "the shards changed during the search for a cut");
   }

@@ -6,13 +6,13 @@
 
 namespace deed {
 
-// Logs instants of the split namespaces that keep changing (S46). A node that reads only the store
-// cannot delay their writers, so it would never find one by itself.
+// Logs instants of the namespaces that are split or have intents, and keep changing (S46). A node
+// that reads only the store cannot delay their writers, so it would never find one by itself.
 class CutPublisher {
  public:
-  CutPublisher(Runtime& runtime, const ShardingTuning& tuning, OwnLog& own_log, ShardMapCache& maps,
+  CutPublisher(PoolAccess& pool, const ShardingTuning& tuning, OwnLog& own_log, ShardMapCache& maps,
                ShardedReader& reader)
-      : runtime_(runtime), tuning_(tuning), own_log_(own_log), maps_(maps), reader_(reader) {}
+      : pool_(pool), tuning_(tuning), own_log_(own_log), maps_(maps), reader_(reader) {}
 
   Task<> Run();
 
@@ -21,7 +21,8 @@ class CutPublisher {
   Task<> RunPublication(SessionPointer session, ShardLeaderPointer shard);
   Task<Status> PublishCut(LogSession& session, const ShardLeaderPointer& shard);
 
-  Runtime& runtime_;
+  PoolAccess& pool_;
+  Runtime& runtime_ = pool_.runtime;
   const ShardingTuning tuning_;
   OwnLog& own_log_;
   ShardMapCache& maps_;

@@ -154,7 +154,7 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
     co_return co_await ServeShardRequest(runtime_, retention_, session, shard, request, deadline);
   }
   if (message.has_resolve() || message.has_lookup() || message.has_list() || message.has_cut() ||
-      message.has_history() || message.has_view_query()) {
+      message.has_history() || message.has_view_query() || message.has_find_live_parts()) {
     co_return co_await session->Query(shard, message, deadline, resolved_part);
   }
   Status status;

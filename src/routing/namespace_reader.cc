@@ -242,6 +242,9 @@ Task<std::optional<pb::Reply>> NamespaceReader::AskLeader(Route route, PeerReque
 
 Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
                                                     TimePoint deadline) {
+  if (request.cut().round() == pb::CutRequest::ADMIT) {
+    co_return MakeReply(pb::Reply::OK);  // A reader of the store delays no writer.
+  }
   runtime_.Count<"node.reads_from_store">();
   const ShardId id(request.namespace_name());
   const std::shared_ptr<ReplicaLoader> loader = GetLoader(id);

@@ -99,7 +99,13 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
     if (!control.OwnsScope(lock.scope())) {
       return Need::kIntents;
     }
-    is_blocked = is_blocked || control.locks().FindOverlap(lock.scope(), IsGranted) != nullptr;
+    const bool is_locked = control.locks().FindOverlap(lock.scope(), IsGranted) != nullptr;
+    // Locks within a prefix, and shared ones, may overlap without end. Only a try can queue.
+    if (is_locked && (!lock.scope().prefixes().empty() ||
+                      control.locks().FindWriter(lock.scope(), IsGranted) == nullptr)) {
+      return Need::kIntents;
+    }
+    is_blocked = is_blocked || is_locked;
   }
   if (is_blocked) {
     blocking_shard = shard;

@@ -6,6 +6,8 @@
 
 #include "base/names.h"
 #include "catalog/internal_parts.h"
+#include "catalog/outcome_search.h"
+#include "catalog/queries.h"
 #include "format/shard_name.h"
 #include "routing/outcome_fanout.h"
 #include "runtime/combinators.h"
@@ -33,6 +35,17 @@ Status MakeTimeoutError(std::string_view namespace_name) {
 }
 
 bool IsOk(const pb::Reply& reply) { return reply.code() == pb::Reply::OK; }
+
+// Returns nullopt if no reply has a part.
+std::optional<pb::Reply> MergeLiveParts(const std::vector<pb::Reply>& replies) {
+  pb::Reply merged = MakeReply(pb::Reply::OK);
+  for (const pb::Reply& reply : replies) {
+    merged.mutable_receipt()->MergeFrom(reply.receipt());
+  }
+  auto& names = *merged.mutable_receipt()->mutable_bound_names();
+  std::ranges::sort(names, {}, &pb::Receipt::BoundName::name);
+  return names.empty() ? std::nullopt : std::optional(std::move(merged));
+}
 
 // S43: the shard has neither changed a part nor gained an intent.
 bool IsUnchanged(const pb::Reply& collected, const pb::Reply& verified) {
@@ -154,7 +167,37 @@ Task<Result<pb::Reply>> ShardedReader::FindOutcome(std::string namespace_name,
     DEED_CO_RETURN_IF_ERROR(
         co_await WaitForResolution(shard_name, reply.shard().decided_try_id(), deadline));
   }
-  co_return reply;
+  co_return co_await AddLiveParts(std::move(namespace_name), pb::Operation::default_instance(),
+                                  std::move(reply), deadline);
+}
+
+Task<Result<pb::Reply>> ShardedReader::AddLiveParts(std::string namespace_name,
+                                                    const pb::Operation& operation, pb::Reply reply,
+                                                    TimePoint deadline) {
+  if (reply.receipt().has_slot() || reply.receipt().operation_id().empty()) {
+    co_return reply;
+  }
+  pb::Request request;
+  *request.mutable_find_live_parts() = SummarizeTargets(operation);
+  request.mutable_find_live_parts()->set_operation_id(reply.receipt().operation_id());
+  Backoff backoff(runtime_, 1ms, 200ms);
+  do {
+    const pb::ShardMap& map = maps_.Get(namespace_name);
+    request.set_generation(GetCurrentGeneration(map));
+    const auto numbers = GetShardNumbers(map, request.generation());
+    Replies replies(numbers.size());
+    const auto query = [&](size_t index) -> Task<Status> {
+      request.set_namespace_name(GetShardName(namespace_name, numbers.front() + index));
+      DEED_CO_ASSIGN_OR_RETURN(replies[index], co_await QueryShard(request, deadline));
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(runtime_, replies.size(), replies.size(), query));
+    if (std::ranges::all_of(replies, IsOk)) {
+      co_return MergeLiveParts(replies).value_or(std::move(reply));
+    }
+  } while (co_await backoff.Wait(deadline));
+  co_return MakeTimeoutError(namespace_name);
 }
 
 Task<Status> ShardedReader::WaitForResolution(std::string shard_name, uint64_t try_id,
@@ -230,8 +273,9 @@ Task<Result<pb::RevisionToken>> ShardedReader::FindCut(std::string namespace_nam
 }
 
 Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCutForPublication(
-    std::string namespace_name, TimePoint deadline) {
+    std::string namespace_name, int lease_factor, TimePoint deadline) {
   CutSearch search{std::move(namespace_name), runtime_.GetTime()};
+  search.lease_factor = lease_factor;
   search.is_for_publication = true;
   co_return co_await TryCut(search, deadline);
 }
@@ -279,26 +323,45 @@ Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& 
     }
     return RunCutRound(requests, round, search.lease_factor * lease, deadline);
   };
+  if (!search.is_for_publication) {
+    DEED_CO_RETURN_IF_ERROR(co_await WaitForAdmission(
+        requests[0], search.lease_factor * (tuning_.drain_lease + tuning_.pause_lease), deadline));
+  }
   DEED_CO_RETURN_IF_ERROR(
       (co_await run_round(pb::CutRequest::DRAIN, tuning_.drain_lease)).status());
   DEED_CO_ASSIGN_OR_RETURN(const Replies collected,
                            co_await run_round(pb::CutRequest::COLLECT, tuning_.pause_lease));
   DEED_CO_ASSIGN_OR_RETURN(const bool are_undecided,
                            co_await AreUndecided(collected, search, deadline));
+  // S65: a published cut has no view.
+  const bool reads_published_cut = !search.collect && !search.is_for_publication;
   for (pb::Request& request : requests) {
-    request.mutable_cut()->set_reads_published_cut(search.lease_factor > 1);
+    request.mutable_cut()->set_reads_published_cut(reads_published_cut);
   }
   DEED_CO_ASSIGN_OR_RETURN(const Replies verified, co_await run_round(pb::CutRequest::VERIFY, {}));
-  if (!are_undecided || !std::ranges::equal(collected, verified, IsUnchanged)) {
-    // S65: a published cut has no view.
-    co_return search.lease_factor > 1 && !search.collect
-        ? FindPublishedCut(requests, verified, search)
-        : std::nullopt;
+  // One proven read of a sole shard without intents is an instant by itself.
+  const bool is_plain_read = !search.collect && verified.size() == 1 && IsOk(verified[0]) &&
+                             verified[0].shard().intents().empty();
+  if (!is_plain_read && (!are_undecided || !std::ranges::equal(collected, verified, IsUnchanged))) {
+    co_return reads_published_cut ? FindPublishedCut(requests, verified, search) : std::nullopt;
   }
   for (int index = 0; index < cut.shards_size(); ++index) {
-    *cut.mutable_shards(index)->mutable_position() = collected[index].shard().position();
+    *cut.mutable_shards(index)->mutable_position() = verified[index].shard().position();
   }
   co_return std::optional(std::move(cut));
+}
+
+Task<Status> ShardedReader::WaitForAdmission(pb::Request request, Duration lease,
+                                             TimePoint deadline) {
+  request.mutable_cut()->set_round(pb::CutRequest::ADMIT);
+  request.mutable_cut()->set_lease_ms(lease / 1ms);
+  do {
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await reader_.Query(request, deadline));
+    if (reply.code() != pb::Reply::LOCK_CONFLICT) {
+      co_return Status();
+    }
+  } while (runtime_.GetTime() < deadline);
+  co_return MakeTimeoutError(GetNamespaceOfShard(request.namespace_name()));
 }
 
 Task<Result<bool>> ShardedReader::AreUndecided(const Replies& replies, CutSearch& search,

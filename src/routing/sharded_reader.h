@@ -36,6 +36,11 @@ class ShardedReader {
   Task<Result<pb::Reply>> FindOutcome(std::string namespace_name, std::string operation_id,
                                       TimePoint deadline);
 
+  // S14. If `reply` answers `operation` without its receipt, returns the proof by the live parts of
+  // all shards, if there is one. Otherwise returns `reply`.
+  Task<Result<pb::Reply>> AddLiveParts(std::string namespace_name, const pb::Operation& operation,
+                                       pb::Reply reply, TimePoint deadline);
+
   // Returns the positions that all shards had at one instant during the call. `collect` replaces
   // the COLLECT round: it returns the replies of the leaders of a generation's shards.
   using CutCollector = std::function<Task<Result<std::vector<pb::Reply>>>(uint32_t generation,
@@ -43,8 +48,10 @@ class ShardedReader {
   Task<Result<pb::RevisionToken>> FindCut(std::string namespace_name, TimePoint deadline,
                                           CutCollector collect = nullptr);
 
-  // One try of FindCut, with the shortest leases. Returns nullopt if the shards have changed.
+  // One try of FindCut, with `lease_factor` times its first leases. Returns nullopt if the shards
+  // have changed.
   Task<Result<std::optional<pb::RevisionToken>>> TryCutForPublication(std::string namespace_name,
+                                                                      int lease_factor,
                                                                       TimePoint deadline);
 
   // Returns false if the namespace had several shards when this node last heard of it.
@@ -76,6 +83,7 @@ class ShardedReader {
                                                 TimePoint deadline);
   // Returns nullopt if the shards have changed meanwhile.
   Task<Result<std::optional<pb::RevisionToken>>> TryCut(CutSearch& search, TimePoint deadline);
+  Task<Status> WaitForAdmission(pb::Request request, Duration lease, TimePoint deadline);
   // Returns a cut that a leader has announced since `search` first read its shard.
   static std::optional<pb::RevisionToken> FindPublishedCut(const std::vector<pb::Request>& requests,
                                                            const Replies& replies,

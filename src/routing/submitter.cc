@@ -35,7 +35,8 @@ void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& pa
 Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
                      OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
                      LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
-                     AdmissionController& admission, Router& router, ShardMapCache& maps)
+                     AdmissionController& admission, Router& router, ShardMapCache& maps,
+                     ShardedReader& reader)
     : pool_(pool),
       settings_(settings),
       identity_(identity),
@@ -48,6 +49,7 @@ Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdent
       admission_(admission),
       router_(router),
       maps_(maps),
+      reader_(reader),
       packs_(pool, references) {}
 
 OperationId Submitter::CreateOperationId() {
@@ -86,6 +88,11 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
         HasSeveralHomes(maps_.Get(home), operation)) {
       reply = co_await AbortInAllHomes(home, operation, deadline);
     }
+    // Only an operation whose id may be known elsewhere can have earlier parts.
+    const bool is_only_copy = may_replace_id && submission.try_count == 1;
+    if (reply.ok() && !reply->receipt().has_slot() && !is_only_copy) {
+      reply = co_await reader_.AddLiveParts(home, operation, *std::move(reply), deadline);
+    }
     if (!reply.ok()) {
       const Status error = AddStoreError(reply.status(), submission.leader_store_error);
       co_return MakeUnresolvedOutcome(id, home, pool_.controller->AddRepeatedError(error));
@@ -98,7 +105,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
                                    std::min(reply->horizon_ms() + settings_.receipt_retention_ms(),
                                             pool_.clocks.GetMaxTimeMs()));
       // The only copy of the operation was not executed, and nobody else knows its id.
-      if (may_replace_id && submission.try_count == 1) {
+      if (is_only_copy) {
         id = CreateOperationId();
         id = OperationId::Create(std::max(id.GetTimestampMs(), reply->horizon_ms()), id.bytes);
         continue;

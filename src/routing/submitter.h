@@ -19,7 +19,8 @@ class Submitter {
   Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdentity& identity,
             OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
             LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
-            AdmissionController& admission, Router& router, ShardMapCache& maps);
+            AdmissionController& admission, Router& router, ShardMapCache& maps,
+            ShardedReader& reader);
 
   // Thread-safe if the Runtime's wall clock and random generator are.
   OperationId CreateOperationId();
@@ -73,6 +74,7 @@ class Submitter {
   AdmissionController& admission_;
   Router& router_;
   ShardMapCache& maps_;
+  ShardedReader& reader_;
   PackWriter packs_;
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;

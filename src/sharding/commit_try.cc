@@ -1,6 +1,7 @@
 #include "sharding/commit_try.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 #include <utility>
 
@@ -34,7 +35,10 @@ std::vector<std::span<const PartPointer>> DivideParts(std::span<const PartPointe
     size_t count = 0;
     for (size_t size_bytes = 0;
          count < std::min(parts.size(), max_part_count) && size_bytes < kMaxRequestPartBytes;) {
-      size_bytes += parts[count++]->bytes().size();
+      size_bytes += parts[count]->bytes().size();
+      for (const SpanFields& span : parts[count++]->GetSpans()) {
+        size_bytes += span.object_id.empty() ? span.size : 0;
+      }
     }
     batches.push_back(parts.first(count));
     parts = parts.subspan(count);
@@ -42,8 +46,24 @@ std::vector<std::span<const PartPointer>> DivideParts(std::span<const PartPointe
   return batches;
 }
 
-bool UsesPayload(const PartPointer& part) {
-  return std::ranges::any_of(part->GetSpans(), &std::string_view::empty, &SpanFields::object_id);
+// Returns the bytes of `payload` that the parts of `prepare` use, and points their spans at them.
+Cord ExtractPayload(const Cord& payload, pb::ShardRequest::Prepare& prepare) {
+  Cord extracted;
+  std::map<std::pair<uint64_t, uint64_t>, uint64_t> offsets;  // By the former offset and the size.
+  for (pb::Part& part : *prepare.mutable_parts()) {
+    for (int index = 0; index < part.content().spans_size(); ++index) {
+      if (pb::Span& span = *part.mutable_content()->mutable_spans(index);
+          span.object_id().empty()) {
+        const auto [entry, is_new] =
+            offsets.try_emplace({span.offset(), span.size()}, extracted.size());
+        if (is_new) {
+          extracted.Append(payload.Subcord(span.offset(), span.size()));
+        }
+        span.set_offset(entry->second);
+      }
+    }
+  }
+  return extracted;
 }
 
 }  // namespace
@@ -146,9 +166,7 @@ Task<Status> CommitTry::PrepareShare(const ShardId& shard, ShardShare& share, Ep
       *prepare.add_parts() = part->Decode();
       prepare.set_pin(pin);
     }
-    if (std::ranges::any_of(batches[index], UsesPayload)) {
-      request.payload = payload;
-    }
+    request.payload = ExtractPayload(payload, prepare);
     return SendPrepare(std::move(request), share, deadline);
   };
   co_return co_await RunInParallel(runtime_, batches.size(), kMaxPreparesPerShard, send);

@@ -117,8 +117,10 @@ class Participant {
     const auto excludes = [&](const Lock& other) {
       return lock.mode() == pb::ShardRequest::NAMES || other.mode != pb::ShardRequest::NAMES;
     };
+    // A try that may wait queues behind shared locks, so that new ones cannot starve it.
     while (!shard_->gate().AdmitLock(runtime_.GetTime()) ||
-           control_.locks().FindOverlap(lock.scope(), excludes) != nullptr) {
+           (lock.waits() ? control_.locks().FindWriter(lock.scope(), excludes)
+                         : control_.locks().FindOverlap(lock.scope(), excludes)) != nullptr) {
       if (!lock.waits()) {
         co_return 0;
       }
@@ -134,7 +136,10 @@ class Participant {
     queued.intent.set_home_shard(lock.home_shard());
     *queued.intent.mutable_scope() = lock.scope();
     const uint64_t token = control_.locks().Add(std::move(queued)).token;
-    const auto is_other = [&](const Lock& other) { return other.token != token; };
+    const auto is_other = [&](const Lock& other) {
+      return other.token != token &&
+             (lock.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued);
+    };
     while (control_.locks().FindOverlap(lock.scope(), is_other) != nullptr) {
       runtime_.Count<"shard.queued_lock_waits">();
       DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());

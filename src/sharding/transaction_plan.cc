@@ -1,6 +1,7 @@
 #include "sharding/transaction_plan.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -42,6 +43,32 @@ void AddSource(const pb::Mutation& mutation, Lock& lock) {
       break;
     default:
       lock.mutable_scope()->add_names(mutation.source_name());
+  }
+}
+
+// Marks the names that `operation` requires or clones, and does not change.
+void MarkSharedNames(const pb::Operation& operation, const std::string& namespace_name,
+                     pb::Scope& scope) {
+  std::set<std::string_view> shared_names;
+  Lock exclusive;
+  for (const pb::Mutation& mutation : operation.mutations()) {
+    if (mutation.target_namespace() == namespace_name) {
+      exclusive.mutable_scope()->add_names(mutation.target_name());
+    }
+    if (mutation.source_namespace() != namespace_name) {
+      continue;
+    }
+    if (mutation.type() == pb::Mutation::REQUIRE || mutation.type() == pb::Mutation::CLONE) {
+      shared_names.insert(mutation.source_name());
+    } else {
+      AddSource(mutation, exclusive);
+    }
+  }
+  for (const std::string& name : exclusive.scope().names()) {
+    shared_names.erase(name);
+  }
+  for (const std::string_view name : shared_names) {
+    scope.add_shared_names(std::string(name));
   }
 }
 
@@ -121,6 +148,9 @@ Lock GetNamespaceLock(const pb::Operation& operation, const std::string& namespa
   }
   SortNames(*lock.mutable_scope()->mutable_names());
   SortNames(*lock.mutable_content_names());
+  if (lock.scope().prefixes().empty()) {
+    MarkSharedNames(operation, namespace_name, *lock.mutable_scope());
+  }
   return lock;
 }
 
@@ -131,6 +161,9 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
     const Lock whole = GetNamespaceLock(operation, namespace_name);
     for (const std::string& name : whole.scope().names()) {
       shares[GetOwner(namespace_name, map, name)].lock.mutable_scope()->add_names(name);
+    }
+    for (const std::string& name : whole.scope().shared_names()) {
+      shares[GetOwner(namespace_name, map, name)].lock.mutable_scope()->add_shared_names(name);
     }
     for (const std::string& name : whole.content_names()) {
       shares[GetOwner(namespace_name, map, name)].lock.add_content_names(name);
@@ -149,6 +182,9 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
   for (auto& [shard, share] : shares) {
     share.generation = GetCurrentGeneration(maps.at(GetNamespace(shard)));
     share.lock.set_mode(is_bulk ? pb::ShardRequest::BULK : pb::ShardRequest::NAMES);
+    if (is_bulk) {  // It waits while it holds locks, so no try may queue behind them.
+      share.lock.mutable_scope()->clear_shared_names();
+    }
   }
   return shares;
 }

@@ -1,0 +1,18 @@
+# Views starved the writes to a split table
+
+**Found by** the model-run `shards` test of 2027-01-08, on commit 6958471.
+
+**How it showed.** With 100 views a second, a publish and a merge got 504 after 30 s.
+
+**Cause.** Each view pauses the writes during its cut, and the pauses overlapped without a gap.
+
+**Fix.** A cut starts with a request to the first shard, which admits cuts in batches. A cut waits there while it holds no lease,
+so cuts cannot wait for each other in different shards.
+
+**Failed attempt.** With batches that followed each other at once, publishes committed, but a merge still starved. It needs its
+locks in all shards at one instant, and only the shard that had refused it left a gap. So the first shard leaves that gap between
+batches if cuts wait.
+
+**Cost.** A cut takes one more peer round trip, and waits for the running batch.
+
+**Test.** `StarvationTest.ViewsDoNotStarveWrites`. The reproduction is `tests/reproductions/views_starve_writes.py`.

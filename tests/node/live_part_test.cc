@@ -1,0 +1,63 @@
+// Live parts prove an operation whose receipt has expired, whichever shards have them (S14).
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kNodeCount = 4;
+constexpr size_t kPartCount = 20;
+
+TEST(LivePartTest, RetriesWaitsAndAbortsFindThePartsOfAllShards) {
+  sim::Cluster cluster;
+  NodeOptions& options = cluster.default_config().options;
+  options.max_shard_count = kNodeCount;
+  options.split_load = 50;
+  options.pool_settings.receipt_retention = 20s;
+  std::vector<sim::SimNode*> nodes;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
+  }
+  sim::SimNode& node = *nodes[0];
+  const auto commit = [&](const std::string& prefix, OperationId id, const std::string& content) {
+    Transaction transaction{{}, id};
+    for (size_t index = 0; index < kPartCount; ++index) {
+      transaction.mutations.emplace_back(
+          CreatePut(node, "t", fmt::format("{}{:02}", prefix, index), content));
+    }
+    return Commit(node, std::move(transaction));
+  };
+  std::vector<std::pair<std::string, Outcome>> outcomes;
+  const OperationId derived_id = OperationId::Derive(node.runtime().GetWallTimeMs(), "key");
+  outcomes.emplace_back("derived", commit("derived", derived_id, "content"));
+  outcomes.emplace_back("before", commit("before", node.core().CreateOperationId(), "content"));
+  {
+    const BackgroundLoad load(*nodes[1], "t");
+    cluster.scheduler().RunFor(8s);
+  }
+  ASSERT_GT(cluster.GetCounters().at("shard.splits"), 0);
+  outcomes.emplace_back("after", commit("after", node.core().CreateOperationId(), "content"));
+  cluster.scheduler().RunFor(2min);
+
+  for (const auto& [prefix, outcome] : outcomes) {
+    const OperationRequest request{"t", outcome.operation_id};
+    for (const Outcome& repeated : {commit(prefix, outcome.operation_id, "content"),
+                                    ExpectOutcome(node.Run(node.core().WaitForOperation(request))),
+                                    ExpectOutcome(node.Run(node.core().AbortOperation(request)))}) {
+      ASSERT_THAT(repeated, IsCommitted()) << prefix;
+      EXPECT_FALSE(repeated.evidence);
+      EXPECT_TRUE(std::ranges::equal(repeated.parts, outcome.parts, {}, &BoundName::version,
+                                     &BoundName::version));
+    }
+    EXPECT_EQ(commit(prefix, outcome.operation_id, "other").reason, Reason::kBelowHorizon);
+  }
+}
+
+}  // namespace
+}  // namespace deed
