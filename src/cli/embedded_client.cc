@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <chrono>
 #include <future>
 #include <map>
 #include <ranges>
@@ -14,6 +16,9 @@
 namespace deed {
 namespace {
 
+// A read waits this long for the checks of the store, and then does without a leader.
+constexpr std::chrono::milliseconds kMaxWritableOpenTimeout{5000};
+
 template <typename T>
 Result<Json> Encode(const Result<T>& result) {
   DEED_RETURN_IF_ERROR(result.status());
@@ -22,8 +27,8 @@ Result<Json> Encode(const Result<T>& result) {
 
 class EmbeddedClient final : public Client {
  public:
-  EmbeddedClient(std::unique_ptr<Node> node, const NodeOptions& options)
-      : node_(std::move(node)), mode_(options.mode), timeout_(options.open_timeout) {}
+  EmbeddedClient(std::unique_ptr<Node> node, NodeMode mode, std::chrono::milliseconds timeout)
+      : node_(std::move(node)), mode_(mode), timeout_(timeout) {}
 
   Result<std::string> Stage(const std::string& /*namespace_name*/, const LocalPart& part) override {
     const std::unique_ptr<PartWriter> writer = node_->CreatePartWriter(timeout_);
@@ -146,16 +151,18 @@ class EmbeddedClient final : public Client {
   std::map<std::string, Upload> uploads_;
 };
 
-Result<std::unique_ptr<Client>> OpenClient(const NodeOptions& options) {
+Result<std::unique_ptr<Client>> OpenClient(const NodeOptions& options,
+                                           std::chrono::milliseconds timeout) {
   DEED_ASSIGN_OR_RETURN(std::unique_ptr<Node> node, Node::Open(options));
-  return std::unique_ptr<Client>(std::make_unique<EmbeddedClient>(std::move(node), options));
+  return std::unique_ptr<Client>(
+      std::make_unique<EmbeddedClient>(std::move(node), options.mode, timeout));
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Client>> CreateEmbeddedClient(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(const NodeOptions node, GetNodeOptions(options, NodeMode::kTransient));
-  return OpenClient(node);
+  return OpenClient(node, options.timeout);
 }
 
 // A leader answers from memory, whereas a node in kReadOnly mode loads the whole namespace.
@@ -163,14 +170,17 @@ Result<std::unique_ptr<Client>> CreateEmbeddedReadClient(const CommonOptions& op
   DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kTransient));
   node.upgrades_pool = false;
   node.peer_listen = "127.0.0.1:0";  // It leads nothing, so no node dials it.
-  Result<std::unique_ptr<Client>> client = OpenClient(node);
-  if (client.ok() || IsTransient(client.code())) {
+  const auto deadline = std::chrono::steady_clock::now() + options.timeout;
+  node.open_timeout = std::min(options.timeout - options.timeout / 2, kMaxWritableOpenTimeout);
+  if (Result<std::unique_ptr<Client>> client = OpenClient(node, options.timeout); client.ok()) {
     return client;
   }
-  // The bucket policy may hide the peer secret, or the format may be older. Any other cause fails
-  // this open too.
+  // The store may refuse the writes of its checks (S28), the bucket policy may hide the peer
+  // secret, or the format may be older. Any other cause fails this open too.
   node.mode = NodeMode::kReadOnly;
-  return OpenClient(node);
+  node.open_timeout = std::max(node.open_timeout, std::chrono::ceil<std::chrono::milliseconds>(
+                                                      deadline - std::chrono::steady_clock::now()));
+  return OpenClient(node, options.timeout);
 }
 
 }  // namespace deed

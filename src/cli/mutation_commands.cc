@@ -13,6 +13,7 @@
 #include "cli/signal_report.h"
 #include "cli/undo_report.h"
 #include "server/transaction_json.h"
+#include "store/store_config.h"
 
 namespace deed {
 namespace {
@@ -163,6 +164,20 @@ void AddTransactionCommand(Program& program) {
   AddOperationIdOption(command, arguments->operation_id);
 }
 
+// After an abort, the exit code of an error would claim that nothing has changed.
+Result<ExitCode> ReportFailedVerification(const CommonOptions& options, Json outcome,
+                                          const Status& cause, bool is_abort) {
+  const Status error = AddContext(
+      cause, fmt::format("cannot verify that the operation is {}", GetString(outcome, "outcome")));
+  if (!is_abort) {
+    return error;
+  }
+  outcome["evidence"]["verified"] = false;
+  PrintOutcome(options, outcome);
+  fmt::print(stderr, "deed: {}: {}\n", GetCodeName(error.code()), error.message());
+  return ExitCode::kUnresolved;
+}
+
 void AddOperationCommand(Program& program) {
   struct Arguments {
     std::string home_namespace;
@@ -174,6 +189,10 @@ void AddOperationCommand(Program& program) {
   const auto run = [arguments](const CommonOptions& options) -> Result<ExitCode> {
     DEED_ASSIGN_OR_RETURN(const OperationId id, OperationId::Parse(arguments->operation_id));
     const OperationRequest request{arguments->home_namespace, id, options.timeout};
+    if (arguments->is_verified) {
+      DEED_ASSIGN_OR_RETURN(const StoreOptions store, GetStoreOptions(options));
+      DEED_RETURN_IF_ERROR(ResolveStoreConfig(store).status());
+    }
     ReportUnresolvedOnSignal(request);
     DEED_ASSIGN_OR_RETURN(const auto client,
                           arguments->is_abort ? CreateClient(options) : CreateReadClient(options));
@@ -181,8 +200,7 @@ void AddOperationCommand(Program& program) {
                                                             : client->WaitForOperation(request));
     if (arguments->is_verified && GetString(outcome, "outcome") != "unresolved") {
       if (const Status status = CheckEvidence(options, request, outcome); !status.ok()) {
-        return AddContext(status, fmt::format("cannot verify that the operation is {}",
-                                              GetString(outcome, "outcome")));
+        return ReportFailedVerification(options, std::move(outcome), status, arguments->is_abort);
       }
       outcome["evidence"]["verified"] = true;
     }

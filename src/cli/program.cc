@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <cmath>
 #include <cstdio>
+#include <span>
+#include <string_view>
 #include <utility>
 
 #include "base/errors.h"
@@ -12,6 +14,22 @@
 #include "cli/file_io.h"
 
 namespace deed {
+
+namespace {
+
+// CLI11 would take the next argument as the value of `--name=`.
+void RejectEmptyValues(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument == "--") {
+      return;
+    }
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      throw CLI::ValidationError(std::string(argument), "the value must not be empty");
+    }
+  }
+}
+
+}  // namespace
 
 Program::Program()
     : app_("deedstore: content-addressed parts with proven ownership on an object store", "deed") {
@@ -37,6 +55,7 @@ CLI::App& Program::AddCommand(const std::string& name, const std::string& descri
 
 int Program::Run(int argc, char** argv) {
   try {
+    RejectEmptyValues({argv, static_cast<size_t>(argc)});
     app_.parse(argc, argv);
   } catch (const CLI::Success& request) {
     return app_.exit(request);

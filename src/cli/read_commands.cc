@@ -172,8 +172,8 @@ void AddListCommand(Program& program) {
       [arguments](const CommonOptions& options) { return PrintListing(options, *arguments); });
   CLI::Option* namespace_option =
       command.add_option("NAMESPACE", arguments->namespace_name, "Namespace");
-  command
-      .add_option("--revision", arguments->page.revision, "List the instant of an earlier listing")
+  AddTextOption(command, "--revision", arguments->page.revision, "REVISION",
+                "List the instant of an earlier listing")
       ->needs(namespace_option);
   command.add_option("--prefix", arguments->page.prefix, "Only names with this prefix");
   command.add_option("--start-after", arguments->page.start_after, "Only names after this one");

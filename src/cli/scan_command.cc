@@ -108,8 +108,8 @@ void AddScanCommand(Program& program) {
   command.add_option("NAMESPACE", arguments->namespace_name, "Namespace")->required();
   command.add_option("PATH", arguments->paths, "Files within each part")->required();
   command.add_option("--prefix", arguments->page.prefix, "Only parts with this prefix");
-  command.add_option("--revision", arguments->page.revision,
-                     "Read the instant of an earlier listing");
+  AddTextOption(command, "--revision", arguments->page.revision, "REVISION",
+                "Read the instant of an earlier listing");
   AddBytesOption(command, "--offset", arguments->range.offset, "First byte of each file");
   AddBytesOption(command, "--length", arguments->range.length, "Most bytes of each file",
                  /*min_bytes=*/1)

@@ -22,6 +22,10 @@ std::string QuoteForShell(const std::string& text) {
 
 std::string FormatUndoCommand(const CommonOptions& options, const Drop& drop,
                               const std::string& operation_id) {
+  const AddressingStyle style = options.store.addressing_style;
+  const std::string style_name = style == AddressingStyle::kPath          ? "path"
+                                 : style == AddressingStyle::kVirtualHost ? "virtual"
+                                                                          : "";
   std::string flags;
   for (const auto& [flag, value] : {std::pair("--before", &operation_id),
                                     {"--to", &drop.namespace_name},
@@ -30,6 +34,10 @@ std::string FormatUndoCommand(const CommonOptions& options, const Drop& drop,
                                     {"--pool", &options.store.pool_url},
                                     {"--endpoint", &options.store.endpoint},
                                     {"--region", &options.store.region},
+                                    {"--ca-file", &options.store.ca_file},
+                                    {"--addressing-style", &style_name},
+                                    {"--sse", &options.store.server_side_encryption},
+                                    {"--sse-kms-key-id", &options.store.kms_key_id},
                                     {"--node", &options.node_url},
                                     {"--node-ca-file", &options.node_ca_file},
                                     {"--token-file", &options.token_file}}) {

@@ -13,6 +13,11 @@ namespace {
 constexpr std::chrono::milliseconds kScrapeStoreTimeout = 2s;
 
 Result<ListOptions> ParseListOptions(const ApiRequest& request) {
+  for (const char* name : {"page_token", "revision"}) {
+    if (request.FindParameter(name) == "") {
+      return MakeError(StatusCode::kInvalidArgument, "parameter {} must not be empty", name);
+    }
+  }
   ListOptions options{.prefix = request.FindParameter("prefix").value_or(""),
                       .start_after = request.FindParameter("start_after").value_or(""),
                       .delimiter = request.FindParameter("delimiter").value_or(""),
