@@ -228,6 +228,10 @@ class Round {
         periods.retention_ms =
             std::max(periods.retention_ms.value_or(0), log.member.retention_ms());
       }
+      if (log.member.has_undo_period_ms()) {
+        periods.undo_period_ms =
+            std::max(periods.undo_period_ms.value_or(0), log.member.undo_period_ms());
+      }
     }
     return periods;
   }

@@ -170,6 +170,7 @@ Task<Status> OwnLog::OpenLog() {
   member.set_epoch_delay_ms(epochs_.GetMaxDelay() / 1ms);
   if (identity_.mode == NodeMode::kServer) {
     member.set_retention_ms(retention_.own_retention().count());
+    member.set_undo_period_ms(retention_.GetUndoPeriod().count());
   }
 
   TaskScope scope(runtime_);
