@@ -209,9 +209,9 @@ TEST_F(S3ResponseTest, DecodesListedKeysOnlyIfEncoded) {
       "<IsTruncated>false</IsTruncated><Contents><Key>pool/p+%2B&amp;</Key><Size>5000000000</"
       "Size></Contents>";
   EXPECT_THAT(GetValue(ListPage(page)).objects,
-              ElementsAre(FieldsAre("p+%2B&", 5'000'000'000, VersionToken{})));
+              ElementsAre(FieldsAre("p+%2B&", 5'000'000'000, VersionToken{}, "")));
   EXPECT_THAT(GetValue(ListPage(page + "<EncodingType>url</EncodingType>")).objects,
-              ElementsAre(FieldsAre("p +&", 5'000'000'000, VersionToken{})));
+              ElementsAre(FieldsAre("p +&", 5'000'000'000, VersionToken{}, "")));
 }
 
 TEST_F(S3ResponseTest, EmptyListPageCanContinue) {
