@@ -68,7 +68,10 @@ Task<Result<Outcome>> SimNode::Publish(Put put, FileMap files, std::chrono::mill
 Task<Result<std::vector<std::string>>> SimNode::ReadRanges(Part part, std::vector<FileRange> ranges,
                                                            Duration timeout) {
   return ReadFileRanges(
-      reader_, [this](PartRequest request) { return core_->Resolve(std::move(request)); },
+      reader_,
+      [this](PartRequest request, bool needs_reference) {
+        return core_->Resolve(std::move(request), needs_reference);
+      },
       PartVersion::Of(part), std::move(ranges), runtime_.GetTime() + timeout);
 }
 

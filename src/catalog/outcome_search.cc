@@ -115,7 +115,12 @@ Status OutcomeSearch::SelectPendingRuns(const ReceiptRunList& runs) {
   const uint64_t timestamp_ms = id_.GetTimestampMs();
   // Only a first try knows for certain when its operation began.
   const bool has_earlier_tries = digest && min_try_time_ms_.value_or(0) < timestamp_ms;
-  for (ReceiptRunPointer& run : runs.FindOverlapping(has_earlier_tries ? 0 : timestamp_ms,
+  // Its later tries have earlier timestamps if the client's clock was set back. The gateway accepts
+  // a clock that is 15 minutes ahead, and one that is 15 minutes behind.
+  constexpr uint64_t kMaxClockStepMs = uint64_t{30} * 60'000;
+  const uint64_t min_time_ms =
+      timestamp_ms - (digest ? std::min(timestamp_ms, kMaxClockStepMs) : 0);
+  for (ReceiptRunPointer& run : runs.FindOverlapping(has_earlier_tries ? 0 : min_time_ms,
                                                      digest ? UINT64_MAX : timestamp_ms)) {
     if (digest ? !HasDigest(*run, *digest) : run->has_keys()) {
       continue;

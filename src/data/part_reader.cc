@@ -161,42 +161,46 @@ std::shared_ptr<ReadState> CreateReadState(std::vector<VersionRanges> parts) {
 }
 
 Task<Result<Part>> ResolveAgain(Runtime& runtime, const PartResolver& resolve,
-                                const PartVersion& part, std::optional<std::string> version,
-                                TimePoint deadline) {
+                                const PartVersion& part, bool needs_reference, TimePoint deadline) {
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - runtime.GetTime());
   if (timeout <= 0ms) {
     co_return MakeError(StatusCode::kUnavailable, "timeout while locating {}", DescribePart(part));
   }
   co_return co_await resolve(
-      {part.namespace_name, part.name, std::move(version), std::min(timeout, kDefaultTimeout)});
+      {part.namespace_name, part.name, part.version, std::min(timeout, kDefaultTimeout)},
+      needs_reference);
 }
 
 // Replaces the locations of `part`, one of whose objects is missing with the error `absence`.
 Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, PartVersion& part,
                               const Status& absence, TimePoint deadline) {
-  Result<Part> resolved = co_await ResolveAgain(runtime, resolve, part, part.version, deadline);
-  if (resolved.ok()) {
-    // The versions of format versions 1 and 2 repeat in other pools and after a restore.
-    if (resolved->info.manifest_id != part.manifest_id) {
-      co_return MakeExpiredError(part);
-    }
-    if (!HasSpans(*resolved->locations, part.locations->spans)) {
-      runtime.Count<"data.relocated_reads">();
-      part.locations = std::move(resolved->locations);
-      co_return Status();
-    }
-    // A version that is current now was also current when its object was missing.
-    resolved = co_await ResolveAgain(runtime, resolve, part, std::nullopt, deadline);
+  // The history of a version can have older locations than the copy that a view retains.
+  Result<Part> resolved =
+      co_await ResolveAgain(runtime, resolve, part, /*needs_reference=*/true, deadline);
+  const bool is_referenced = resolved.ok();
+  if (resolved.code() == StatusCode::kNotFound) {
+    resolved = co_await ResolveAgain(runtime, resolve, part, /*needs_reference=*/false, deadline);
   }
-  if (resolved.ok() && resolved->info.version == part.version) {
-    runtime.Count<"data.missing_objects">();
-    co_return MakeError(StatusCode::kCorrupt, "an object of the current {} is missing: {}",
-                        DescribePart(part), absence.message());
+  if (!resolved.ok()) {
+    co_return resolved.code() == StatusCode::kNotFound ? MakeExpiredError(part) : resolved.status();
   }
-  if (resolved.ok() || resolved.code() == StatusCode::kNotFound) {
+  // The versions of format versions 1 and 2 repeat in other pools and after a restore.
+  if (resolved->info.manifest_id != part.manifest_id) {
     co_return MakeExpiredError(part);
   }
-  co_return resolved.status();
+  if (!HasSpans(*resolved->locations, part.locations->spans)) {
+    runtime.Count<"data.relocated_reads">();
+    part.locations = std::move(resolved->locations);
+    co_return Status();
+  }
+  if (!is_referenced) {
+    co_return MakeExpiredError(part);
+  }
+  // A version that has a reference now also had it when its object was missing.
+  runtime.Count<"data.missing_objects">();
+  co_return MakeError(StatusCode::kCorrupt,
+                      "an object of the current or retained {} is missing: {}", DescribePart(part),
+                      absence.message());
 }
 
 // Each pass after the first reads only the parts that have moved.

@@ -38,7 +38,7 @@ struct VersionRanges {
 inline constexpr size_t kMaxConcurrentResolveCount = 1024;
 
 // NodeCore::Resolve.
-using PartResolver = std::function<Task<Result<Part>>(PartRequest)>;
+using PartResolver = std::function<Task<Result<Part>>(PartRequest, bool needs_reference)>;
 
 // Fails with kNotFound if the part lacks the file.
 Result<uint64_t> FindFileSize(const PartVersion& part, const std::string& path);
@@ -48,8 +48,8 @@ Result<FileRange> ClampRange(const PartVersion& part, FileRange range);
 
 // Implements Node::ReadParts, and returns the ranges of all parts in one list. If `admit` is set,
 // it receives their total size first. When an object is missing, `resolve` supplies the present
-// locations of each version in it. If those are the same, the error is kExpired for a replaced
-// version and kCorrupt for the current one.
+// locations of each version in it. If those are the same, the error is kCorrupt for a version
+// that is current or that a view or a drop retains, and otherwise kExpired.
 Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, PartResolver resolve,
                                                       std::vector<VersionRanges> parts,
                                                       TimePoint deadline,

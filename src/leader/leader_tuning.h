@@ -44,9 +44,6 @@ struct LeaderTuning {
   int max_parts_per_change = 1000;
   // The manifests of one step of a purge, which shares its segment with commits.
   size_t purge_step_bytes = size_t{256} << 10;
-
-  // The node sets it to CollectorOptions::undo_period.
-  Duration undo_period = Duration::zero();
 };
 
 }  // namespace deed

@@ -26,11 +26,6 @@ namespace {
 constexpr uint64_t kMaxPendingOperationCount = 65'536;
 constexpr size_t kMaxWakesInFlight = 32;
 
-NodeTuning ApplyOptions(const NodeOptions& options, NodeTuning tuning) {
-  tuning.leader.undo_period = options.collector.undo_period;
-  return tuning;
-}
-
 Task<Result<size_t>> WakeRetainingShards(NodeComponents& node, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<ShardId> shards,
                            co_await ListRetainingShards(node.pool, deadline));
@@ -69,8 +64,7 @@ Task<LogId> FindOldLog(PeerClient& peers, TimePoint deadline, std::string addres
 
 NodeCore::NodeCore(PoolAccess& pool, PeerTransport* transport, pb::Pool settings,
                    const NodeOptions& options, NodeTuning tuning)
-    : components_(new NodeComponents{pool, transport, std::move(settings), options,
-                                     ApplyOptions(options, tuning)}) {
+    : components_(new NodeComponents{pool, transport, std::move(settings), options, tuning}) {
   components_->peer_service.SetFollowHandler(
       [this](const pb::Request& request, TimePoint deadline) {
         return request.has_follow() ? components_->streams.ServeFollow(request, deadline)
@@ -208,14 +202,17 @@ Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
   co_return co_await Submit(std::move(abort), request.operation_id, GetDeadline(request.timeout));
 }
 
-Task<Result<Part>> NodeCore::Resolve(PartRequest request) {
+Task<Result<Part>> NodeCore::Resolve(PartRequest request, bool needs_reference) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
   PartSelector selector{request.name, request.version};
   DEED_CO_RETURN_IF_ERROR(ValidateSelector(selector));
-  DEED_CO_ASSIGN_OR_RETURN(
-      const PartPointer part,
-      co_await RunUntilClosed(components_->resolver.Resolve(
-          request.namespace_name, std::move(selector), GetDeadline(request.timeout))));
+  const TimePoint deadline = GetDeadline(request.timeout);
+  Task<Result<PartPointer>> resolve =
+      needs_reference
+          ? components_->sharded_reader.ResolveReferenced(request.namespace_name, request.name,
+                                                          request.version, deadline)
+          : components_->resolver.Resolve(request.namespace_name, std::move(selector), deadline);
+  DEED_CO_ASSIGN_OR_RETURN(const PartPointer part, co_await RunUntilClosed(std::move(resolve)));
   if (part == nullptr) {
     co_return MakeError(StatusCode::kNotFound, "part {}{} does not exist in namespace {}",
                         QuoteText(request.name),

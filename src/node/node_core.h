@@ -48,7 +48,8 @@ class NodeCore {
   Task<Result<Outcome>> Commit(Transaction transaction);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
-  Task<Result<Part>> Resolve(PartRequest request);
+  // With `needs_reference`, a version is not found unless it is current, dropped or retained.
+  Task<Result<Part>> Resolve(PartRequest request, bool needs_reference = false);
   Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request);
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    TimePoint deadline);

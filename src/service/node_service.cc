@@ -244,7 +244,9 @@ Task<Status> NodeService::ReservePage(const ListOptions& options, MemoryReservat
 }
 
 PartResolver NodeService::CreateResolver() {
-  return [this](PartRequest request) { return core_.Resolve(std::move(request)); };
+  return [this](PartRequest request, bool needs_reference) {
+    return core_.Resolve(std::move(request), needs_reference);
+  };
 }
 
 // S35

@@ -28,7 +28,8 @@ class CachedReadTest : public DataFixture {
   }
 
   Task<Contents> ReadParts(std::vector<VersionRanges> parts, Duration timeout = 10min) {
-    const auto resolve = [this](PartRequest request) -> Task<Result<Part>> {
+    const auto resolve = [this](PartRequest request,
+                                bool /*needs_reference*/) -> Task<Result<Part>> {
       co_return resolve_(request);
     };
     return ReadPartRanges(reader_, resolve, std::move(parts), GetDeadline(timeout));

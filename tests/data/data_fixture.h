@@ -124,8 +124,9 @@ class DataFixture : public testing::Test {
   PartVersion Publish(const TestFiles& files) { return Commit(StartUpload(files)); }
 
   Result<std::vector<std::string>> Read(const PartVersion& part, std::vector<FileRange> ranges) {
-    const auto resolve = [this](PartRequest request) -> Task<Result<Part>> {
-      co_return resolve_(request);
+    const auto resolve = [this](PartRequest request, bool needs_reference) -> Task<Result<Part>> {
+      co_return needs_reference&& resolve_referenced_ ? resolve_referenced_(request)
+                                                      : resolve_(request);
     };
     return runtime_.Run(ReadFileRanges(reader_, resolve, part, std::move(ranges), GetDeadline()));
   }
@@ -160,6 +161,7 @@ class DataFixture : public testing::Test {
                           .max_inline_bytes = 200 * kKiB,
                           .pack_bytes = 500 * kKiB};
   std::function<Result<Part>(const PartRequest&)> resolve_;
+  std::function<Result<Part>(const PartRequest&)> resolve_referenced_;  // Default: `resolve_`.
   uint64_t next_sequence_ = 0;
 };
 

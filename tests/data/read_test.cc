@@ -139,18 +139,23 @@ TEST_F(ReadTest, IgnoresTheLocationsOfAnotherManifestWithTheSameVersion) {
 
 TEST_F(ReadTest, ClassifiesAMissingObject) {
   const PartVersion part = PublishAndDeleteObject();
-  const auto read = [&](const Result<Part>& by_version, const Result<Part>& current) {
-    resolve_ = [&](const PartRequest& request) { return request.version ? by_version : current; };
+  const auto read = [&](const Result<Part>& referenced, const Result<Part>& replaced) {
+    resolve_referenced_ = [&](const PartRequest&) { return referenced; };
+    resolve_ = [&](const PartRequest&) { return replaced; };
     return Read(part, {{"file-0"}}).code();
   };
   const Part same = MakePart(part, "v1");
+  const Status not_found(StatusCode::kNotFound, "");
   EXPECT_EQ(read(same, same), StatusCode::kCorrupt);
-  EXPECT_EQ(read(same, MakePart(part, "v2")), StatusCode::kExpired);
-  EXPECT_EQ(read(same, Status(StatusCode::kNotFound, "")), StatusCode::kExpired);
-  EXPECT_EQ(read(Status(StatusCode::kExpired, ""), same), StatusCode::kExpired);
-  EXPECT_EQ(read(Status(StatusCode::kNotFound, ""), same), StatusCode::kExpired);
+  EXPECT_EQ(read(not_found, same), StatusCode::kExpired);
+  EXPECT_EQ(read(not_found, not_found), StatusCode::kExpired);
+  EXPECT_EQ(read(not_found, Status(StatusCode::kExpired, "")), StatusCode::kExpired);
   EXPECT_EQ(read(Status(StatusCode::kUnavailable, ""), same), StatusCode::kUnavailable);
-  EXPECT_EQ(read(same, Status(StatusCode::kUnavailable, "")), StatusCode::kUnavailable);
+  EXPECT_EQ(read(not_found, Status(StatusCode::kUnavailable, "")), StatusCode::kUnavailable);
+  // The retained copy has been repacked, and the history of the version has not.
+  const Part moved = MakePart(Publish(small_files_), "v1");
+  EXPECT_EQ(read(moved, same), StatusCode::kOk);
+  EXPECT_EQ(read(not_found, moved), StatusCode::kOk);
 }
 
 TEST_F(ReadTest, ReadExtentsAlsoVerifiesTheHash) {

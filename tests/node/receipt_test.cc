@@ -130,6 +130,17 @@ TEST_F(ReceiptTest, RetryOfADerivedIdFindsATryBeforeItsWindowWithFewReads) {
   EXPECT_THAT(FindProblems(node), IsEmpty());
 }
 
+TEST_F(ReceiptTest, DelayedFirstTryFindsARetryWithAnEarlierTimestamp) {
+  sim::SimNode& node = cluster.StartNode("node");
+  const uint64_t first_time_ms = GetTimeMs() + 120'000;  // The clock is corrected before the retry.
+  const OperationId retry_id = OperationId::Derive(GetTimeMs(), "key", GetTimeMs() - 1);
+  ASSERT_THAT(Execute(node, retry_id), IsCommitted());
+  RunFor(5min);
+  ASSERT_GT(GetCounter("node.receipt_runs_written"), 0);
+  EXPECT_EQ(Execute(node, OperationId::Derive(first_time_ms, "key", first_time_ms)).operation_id,
+            retry_id);
+}
+
 TEST_F(ReceiptTest, AbortOfADerivedIdObeysTheWindowInItsText) {
   SetRetention(10s);
   sim::SimNode& node = cluster.StartNode("node");

@@ -143,6 +143,20 @@ TEST_F(RetentionTest, ARevisionOutlastsTheRetentionByItsGracePeriod) {
   EXPECT_THAT(page->parts, SizeIs(1));
 }
 
+TEST_F(RetentionTest, ALostObjectOfAViewIsCorrupt) {
+  sim::SimNode& server = cluster_.StartNode("server");
+  const std::string version =
+      Publish(server, "t", "part", std::string(size_t{2} << 20, 'x')).parts.at(0).version;
+  ASSERT_TRUE(server.Run(server.core().OpenView({"t", 10min})).ok());
+  EXPECT_THAT(Commit(server, {{Remove{"t", "part"}}}), IsCommitted());
+  for (const std::string& key : cluster_.server().objects().ListKeys()) {
+    if (key.starts_with("blobs/")) {
+      EXPECT_TRUE(cluster_.server().objects().Delete(key).ok());
+    }
+  }
+  EXPECT_EQ(server.Run(server.Fetch({"t", "part", version})).code(), StatusCode::kCorrupt);
+}
+
 // The parameter is the error of the first leader's clock.
 class ClockErrorTest : public RetentionTest, public ::testing::WithParamInterface<Duration> {};
 
