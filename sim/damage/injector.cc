@@ -132,10 +132,14 @@ bool DamageInjector::IsUndetectable(const Damage& damage) const {
   if (damage.object_kind == kBinding) {
     const Result<StoredObject> marker =
         objects_.Get(GetBindingMarkerKey(ParseBindingKey(damage.key).value_or("")));
-    return !marker.ok() ||
-           (damage.kind == DamageKind::kRollback &&
-            DecodeRegister<pb::BindingMarker>(marker->body).term() <
-                GetCurrentTerm(DecodeRegister<pb::Binding>(damage.original_body)).term());
+    if (!marker.ok()) {
+      return true;
+    }
+    // A term that no leader has served has no record, so its rollback loses nothing (S78).
+    const auto value = DecodeRegister<pb::BindingMarker>(marker->body);
+    return damage.kind == DamageKind::kRollback &&
+           std::max(value.term(), value.served_term()) <
+               GetCurrentTerm(DecodeRegister<pb::Binding>(damage.original_body)).term();
   }
   if (damage.object_kind != kSegment || damage.kind != DamageKind::kDeletion) {
     return false;

@@ -310,8 +310,9 @@ Task<Result<Takeover::State>> Takeover::RecoverOwnTerm(TimePoint deadline) {
   }
   // An earlier attempt of this log was unresolved. No other writer stores this log's id.
   runtime_.Count<"node.late_bindings_adopted">();
+  Result<MarkerRevision> marker = co_await ReadMarker(loaded_term_, deadline);
   co_return co_await PromoteReplica(loader_.TakeReplica(), std::exchange(loaded_term_, 0),
-                                    deadline);
+                                    std::move(marker), deadline);
 }
 
 Task<Result<bool>> Takeover::LoadReplica(TimePoint deadline) {
@@ -347,6 +348,8 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
     binding.set_peer_address(own_address_);
     return true;
   };
+  TaskScope scope(runtime_);
+  const auto marker = SpawnFuture(scope, ReadMarker(term, deadline));
   DEED_CO_ASSIGN_OR_RETURN(binding_,
                            co_await UpdateBinding(pool_, shard_, add_term, deadline, binding_));
   dependencies_.bindings.Add(shard_, binding_);
@@ -358,17 +361,27 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
            fmt::format("from {} to {}", previous_address, own_address_),
            "the leader had exited, stalled or stopped answering"});
     }
-    co_return co_await PromoteReplica(std::move(replica), term, deadline);
+    co_return co_await PromoteReplica(std::move(replica), term, co_await marker.Take(), deadline);
   }
   runtime_.Count<"node.binding_conflicts">();
   co_return State::kProbingLeader;
 }
 
-Task<Result<Takeover::State>> Takeover::PromoteReplica(ShardReplica replica, uint64_t term,
-                                                       TimePoint deadline) {
-  if (replica.state().last_index() == 0) {  // Otherwise an earlier leader created the marker.
-    DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarker(pool_, shard_, deadline));
+Task<Result<MarkerRevision>> Takeover::ReadMarker(uint64_t term, TimePoint deadline) {
+  if (term == 1) {  // The creation of the marker finds an existing one.
+    co_return MarkerRevision();
   }
+  co_return co_await FindRegister<pb::BindingMarker>(
+      pool_, GetBindingMarkerKey(shard_.namespace_name()), deadline);
+}
+
+Task<Result<Takeover::State>> Takeover::PromoteReplica(ShardReplica replica, uint64_t term,
+                                                       Result<MarkerRevision> marker,
+                                                       TimePoint deadline) {
+  // Otherwise an earlier leader created the marker.
+  const bool is_new_shard = replica.state().last_index() == 0;
+  DEED_CO_RETURN_IF_ERROR(co_await RecordServedTerm(pool_, shard_, term, session_->log(),
+                                                    std::move(marker), is_new_shard, deadline));
   session_->Adopt(std::move(replica), term);
   co_return State::kProbingLeader;
 }

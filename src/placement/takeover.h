@@ -89,7 +89,9 @@ class Takeover {
   Task<Result<State>> FollowRecovery(LogRecovery& recovery, TimePoint deadline);
   // Returns false if the binding has a later term.
   Task<Result<bool>> LoadReplica(TimePoint deadline);
-  Task<Result<State>> PromoteReplica(ShardReplica replica, uint64_t term, TimePoint deadline);
+  Task<Result<MarkerRevision>> ReadMarker(uint64_t term, TimePoint deadline);
+  Task<Result<State>> PromoteReplica(ShardReplica replica, uint64_t term,
+                                     Result<MarkerRevision> marker, TimePoint deadline);
   State ReplaceLeader();
   Route GetBoundRoute() const;
   bool IsBoundToOwnLog() const;

@@ -50,6 +50,45 @@ Task<Status> ReplaceEarlierMarker(PoolAccess& pool, const ShardId& shard, uint64
   co_return co_await UpdateMarker(pool, shard, raise, deadline);
 }
 
+MarkerSummary SummarizeMarker(const MarkerRevision& marker) {
+  const pb::BindingMarker& value = marker.value;
+  MarkerSummary summary{.token = marker.stored.token,
+                        .snapshot_term = value.snapshot().empty() ? 0 : value.term(),
+                        .last_term = std::max(value.term(), value.served_term())};
+  // A checkpoint of the term overrides `served_log_id`, whose write a repair may have overtaken.
+  if (value.served_term() > value.term()) {
+    summary.last_log = LogId{value.served_log_id()};
+  }
+  return summary;
+}
+
+Task<Status> UpdateSummary(PoolAccess& pool, const ShardId& shard, MarkerSummary& summary,
+                           TimePoint deadline) {
+  if (summary.snapshot_term > 0) {
+    GetRequest request{.key = GetBindingMarkerKey(shard.namespace_name()),
+                       .range = ByteRange{.length = 1}};
+    const Result<GetReply> reply = co_await ReadVerified(
+        pool, std::move(request), [](const GetReply&) { return Status(); }, deadline);
+    DEED_CO_RETURN_IF_ERROR(IsDamage(reply.code()) ? Status() : reply.status());
+    if (reply.ok() && reply->token == summary.token) {
+      co_return Status();
+    }
+  }
+  co_return (co_await FindMarker(pool, shard, summary, deadline)).status();
+}
+
+Status CheckBindingFollowsMarker(const pb::Binding& binding, const ShardId& shard,
+                                 const MarkerSummary& marker) {
+  if (const uint64_t term = GetCurrentTerm(binding).term(); term < marker.last_term) {
+    return MakeError(StatusCode::kCorrupt,
+                     "{} is outdated: it has term {}, but its marker has term {}",
+                     GetBindingKey(shard.namespace_name()), term, marker.last_term);
+  }
+  return marker.last_log
+             ? CheckBindingFollowsLog(binding, shard, marker.last_term, *marker.last_log)
+             : Status();
+}
+
 }  // namespace
 
 Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline) {
@@ -58,6 +97,33 @@ Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint dead
   co_return (
       co_await CreateRegister(pool, GetBindingMarkerKey(shard.namespace_name()), marker, deadline))
       .status();
+}
+
+Task<Status> RecordServedTerm(PoolAccess& pool, ShardId shard, uint64_t term, LogId log,
+                              Result<MarkerRevision> marker, bool is_new_shard,
+                              TimePoint deadline) {
+  if (marker.ok() && (marker->exists() || is_new_shard)) {
+    const auto record = [&](pb::BindingMarker& stored) {
+      if (stored.served_term() >= term) {
+        return false;
+      }
+      stored.set_term(std::max<uint64_t>(stored.term(), 1));
+      stored.set_served_term(term);
+      stored.set_served_log_id(log.value);
+      return true;
+    };
+    marker = co_await UpdateRegister<pb::BindingMarker>(
+        pool, GetBindingMarkerKey(shard.namespace_name()), record, deadline, *std::move(marker));
+  }
+  DEED_CO_RETURN_IF_ERROR(IsDamage(marker.code()) ? pool.guard->status() : marker.status());
+  if (!marker.ok() || !marker->exists() || marker->value.served_log_id() == log.value) {
+    co_return Status();
+  }
+  // A successor has bound a later term, unless the binding was rolled back.
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await ReadBinding(pool, shard, deadline));
+  co_return CheckBindingFollowsLog(binding.value, shard, marker->value.served_term(),
+                                   {marker->value.served_log_id()});
 }
 
 Task<Result<BindingRevision>> RaiseBindingMarker(PoolAccess& pool, ShardId shard, uint64_t term,
@@ -87,7 +153,8 @@ Task<Status> BindUnloadedTerm(PoolAccess& pool, ShardId shard, const pb::Binding
   const auto store_snapshot = [&](pb::BindingMarker& stored) {
     stored_term = stored.term() == 0 ? marker.term() : stored.term();
     const bool is_needed = stored_term == marker.term() && stored.snapshot().empty();
-    stored = marker;
+    stored.set_term(marker.term());
+    *stored.mutable_snapshot() = marker.snapshot();
     return is_needed;
   };
   DEED_CO_RETURN_IF_ERROR(co_await UpdateMarker(pool, shard, store_snapshot, deadline));
@@ -104,29 +171,29 @@ Task<Status> BindUnloadedTerm(PoolAccess& pool, ShardId shard, const pb::Binding
 }
 
 Task<Result<pb::BindingMarker>> FindMarker(PoolAccess& pool, ShardId shard, TimePoint deadline) {
+  MarkerSummary summary;
+  co_return co_await FindMarker(pool, std::move(shard), summary, deadline);
+}
+
+Task<Result<pb::BindingMarker>> FindMarker(PoolAccess& pool, ShardId shard, MarkerSummary& summary,
+                                           TimePoint deadline) {
   auto marker = co_await FindRegister<pb::BindingMarker>(
       pool, GetBindingMarkerKey(shard.namespace_name()), deadline);
   DEED_CO_RETURN_IF_ERROR(IsDamage(marker.code()) ? pool.guard->status() : marker.status());
+  summary = marker.ok() ? SummarizeMarker(*marker) : MarkerSummary();
   co_return marker.ok() ? std::move(marker->value) : pb::BindingMarker();
 }
 
 Task<Result<BindingRevision>> ReadVerifiedBinding(PoolAccess& pool, ShardId shard,
-                                                  uint64_t& snapshot_term, TimePoint deadline) {
+                                                  MarkerSummary& summary, TimePoint deadline) {
   TaskScope scope(pool.runtime);
-  const auto marker_read = SpawnFuture(scope, FindMarker(pool, shard, deadline));
+  const auto marker_read = SpawnFuture(scope, UpdateSummary(pool, shard, summary, deadline));
   DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding, co_await ReadBinding(pool, shard, deadline));
-  DEED_CO_ASSIGN_OR_RETURN(const pb::BindingMarker marker, co_await marker_read.Take());
-  const uint64_t marker_term = marker.term();
-  snapshot_term = marker.snapshot().empty() ? 0 : marker_term;
-  if (GetCurrentTerm(binding.value).term() >= marker_term) {
-    co_return binding;
-  }
-  // Only a read that follows the marker's contradicts it.
-  DEED_CO_ASSIGN_OR_RETURN(binding, co_await ReadBinding(pool, shard, deadline));
-  if (const uint64_t term = GetCurrentTerm(binding.value).term(); term < marker_term) {
-    co_return MakeError(StatusCode::kCorrupt,
-                        "{} is outdated: it has term {}, but its marker has term {}",
-                        GetBindingKey(shard.namespace_name()), term, marker_term);
+  DEED_CO_RETURN_IF_ERROR(co_await marker_read.Take());
+  if (!CheckBindingFollowsMarker(binding.value, shard, summary).ok()) {
+    // Only a read that follows the marker's contradicts it.
+    DEED_CO_ASSIGN_OR_RETURN(binding, co_await ReadBinding(pool, shard, deadline));
+    DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsMarker(binding.value, shard, summary));
   }
   co_return binding;
 }

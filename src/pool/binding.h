@@ -20,6 +20,14 @@ Task<Result<BindingRevision>> ReadBinding(PoolAccess& pool, ShardId shard, TimeP
 // Requires that the binding exists. No record of `shard` precedes its marker (S26).
 Task<Status> CreateBindingMarker(PoolAccess& pool, ShardId shard, TimePoint deadline);
 
+using MarkerRevision = Revision<pb::BindingMarker>;
+
+// Stores in the marker that `log` will serve `term`, which the binding has given it (S26, S78).
+// Fails with kCorrupt if the marker shows that the binding was rolled back. `marker` is an earlier
+// read. A missing marker is created only if `is_new_shard`; a damaged one is left to the repair.
+Task<Status> RecordServedTerm(PoolAccess& pool, ShardId shard, uint64_t term, LogId log,
+                              Result<MarkerRevision> marker, bool is_new_shard, TimePoint deadline);
+
 // Records that a named checkpoint of `log` has a snapshot of `term`. Only the writer of that
 // checkpoint may call it, because it removes the snapshot of an earlier term from the marker (S36).
 // It precedes the removal of earlier terms from the binding (S30), and replaces a damaged marker.
@@ -40,10 +48,22 @@ Task<Result<pb::BindingMarker>> FindMarker(PoolAccess& pool, ShardId shard, Time
 Task<Status> BindUnloadedTerm(PoolAccess& pool, ShardId shard, const pb::BindingMarker& marker,
                               TimePoint deadline);
 
+// What one version of a marker shows about the binding.
+struct MarkerSummary {
+  std::optional<VersionToken> token;
+  uint64_t snapshot_term = 0;  // 0 if it has no snapshot.
+  uint64_t last_term = 0;
+  std::optional<LogId> last_log;  // Of `last_term`.
+};
+
+// FindMarker, which also replaces `summary`.
+Task<Result<pb::BindingMarker>> FindMarker(PoolAccess& pool, ShardId shard, MarkerSummary& summary,
+                                           TimePoint deadline);
+
 // ReadBinding, which also fails with kCorrupt if the marker shows the binding to be outdated (S30).
-// `snapshot_term` receives the term of the marker's snapshot, or 0.
+// Updates `summary`, and does not read a snapshot again that it already describes.
 Task<Result<BindingRevision>> ReadVerifiedBinding(PoolAccess& pool, ShardId shard,
-                                                  uint64_t& snapshot_term, TimePoint deadline);
+                                                  MarkerSummary& summary, TimePoint deadline);
 
 // Fails with kCorrupt if `binding`, which was read after `log` stored `term`, is older than that
 // term or gives it to another log.

@@ -86,7 +86,7 @@ std::multimap<uint64_t, PartialLog*> TermDirectory::FindStoredTerms(const std::s
 Task<Result<NamespaceDiagnosis>> TermDirectory::DiagnoseNamespace(std::string name,
                                                                   bool has_failed_on_binding) {
   // S30: the evidence is read before the binding that it may contradict.
-  const std::multimap<uint64_t, PartialLog*> stored_terms = FindStoredTerms(name);
+  std::multimap<uint64_t, PartialLog*> stored_terms = FindStoredTerms(name);
   NamespaceDiagnosis diagnosis{.locations = {.namespace_name = name}};
   TermLocations& locations = diagnosis.locations;
   DEED_CO_ASSIGN_OR_RETURN(
@@ -100,14 +100,26 @@ Task<Result<NamespaceDiagnosis>> TermDirectory::DiagnoseNamespace(std::string na
   }
   const pb::Binding& binding = diagnosis.binding;
   const uint64_t bound_term = valid.ok() ? GetCurrentTerm(binding).term() : 0;
-  locations.last_term = std::max({uint64_t{1}, bound_term, locations.marker.term(),
+  const pb::BindingMarker& marker = locations.marker;
+  locations.last_term = std::max({uint64_t{1}, bound_term, marker.term(), marker.served_term(),
                                   stored_terms.empty() ? 0 : stored_terms.rbegin()->first});
   // S36: a leader may exit between the snapshot and the binding of the unloaded term.
   if (!locations.marker.snapshot().empty() &&
       (bound_term < locations.last_term || has_failed_on_binding)) {
     locations.last_term = std::max(locations.last_term, locations.marker.term() + 1);
   }
-  diagnosis.is_binding_lost = bound_term < locations.last_term;
+  // S78: the marker names the log of a term that may have no record.
+  const LogId served_log{marker.served_log_id()};
+  const bool lacks_served_term =
+      marker.served_term() > marker.term() &&
+      !CheckBindingFollowsLog(binding, ShardId(name), marker.served_term(), served_log).ok();
+  if (lacks_served_term && !stored_terms.contains(marker.served_term())) {
+    DEED_CO_RETURN_IF_ERROR(co_await IncludeBoundLog(served_log));
+    if (PartialLog* log = FindLog(served_log)) {
+      stored_terms.emplace(marker.served_term(), log);
+    }
+  }
+  diagnosis.is_binding_lost = bound_term < locations.last_term || lacks_served_term;
   if (!diagnosis.is_binding_lost) {
     locations.unloaded_term = binding.terms(0).log_id() == 0 ? GetOldestTermNumber(binding) : 0;
     for (const pb::Binding::Term& term : binding.terms()) {

@@ -58,7 +58,8 @@ Task<Status> ReplicaLoader::LoadUntilStable() {
     ShardReplica replica = TakeReplica();
     Status status = binding_.exists() ? co_await Load(replica, deadline) : Status();
     // S36: an unloaded term has one state, which was current when the binding was read.
-    if (status.ok() && is_binding_fresh && IsUnloaded(binding_.value)) {
+    if (status.ok() && is_binding_fresh && IsUnloaded(binding_.value) &&
+        marker_.last_term < GetCurrentTerm(binding_.value).term()) {
       replica_ = std::move(replica);
       co_return Status();
     }
@@ -98,23 +99,22 @@ Task<Result<BindingRevision>> ReplicaLoader::RereadBinding(const ShardReplica& r
                                                            Status& load_status,
                                                            TimePoint deadline) {
   if (!binding_.exists() ||
-      (load_status.ok() && (IsUnloaded(binding_.value) || IsTermInProgress(replica)))) {
+      (load_status.ok() && !IsUnloaded(binding_.value) && IsTermInProgress(replica))) {
     co_return co_await ReadBinding(pool_, shard_, deadline);
   }
-  uint64_t snapshot_term = 0;
-  Result<BindingRevision> binding =
-      co_await ReadVerifiedBinding(pool_, shard_, snapshot_term, deadline);
-  if (load_status.ok() && snapshot_term == replica.term() && !replica.is_released()) {
+  Result<BindingRevision> binding = co_await ReadVerifiedBinding(pool_, shard_, marker_, deadline);
+  if (load_status.ok() && marker_.snapshot_term == replica.term() && !replica.is_released()) {
     load_status = MakeError(StatusCode::kMissingObject,
                             "{} is outdated: no log has the release of its term {}",
-                            GetBindingKey(shard_.namespace_name()), snapshot_term);
+                            GetBindingKey(shard_.namespace_name()), marker_.snapshot_term);
   }
   co_return binding;
 }
 
 Task<Status> ReplicaLoader::LoadUnloadedTerm(ShardReplica& replica, TimePoint deadline) {
   const uint64_t term = GetOldestTermNumber(binding_.value);
-  DEED_CO_ASSIGN_OR_RETURN(pb::BindingMarker marker, co_await FindMarker(pool_, shard_, deadline));
+  DEED_CO_ASSIGN_OR_RETURN(pb::BindingMarker marker,
+                           co_await FindMarker(pool_, shard_, marker_, deadline));
   if (marker.term() + 1 != term || marker.snapshot().empty()) {
     co_return MakeError(StatusCode::kMissingObject, "{} has term {} and no snapshot of term {}",
                         GetBindingMarkerKey(shard_.namespace_name()), marker.term(), term - 1);
