@@ -143,12 +143,18 @@ Task<Status> FenceOldProcesses(PoolAccess& pool, uint32_t member_shard_count,
   co_return co_await RunInParallel(pool.runtime, logs.size(), 8, seal);
 }
 
+// S72: it replaces no marker, because another process may have finished the upgrade and unloaded
+// the shard since any read.
 Task<Status> CreateMarkerFromBinding(PoolAccess& pool, ShardId shard, TimePoint deadline) {
-  Status status = co_await RestoreBindingMarker(pool, shard, deadline);
-  if (status.code() == StatusCode::kCorrupt) {  // The binding is damaged.
-    status = co_await CreateBindingMarker(pool, shard, deadline);
+  const Result<BindingRevision> binding = co_await ReadBinding(pool, shard, deadline);
+  DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool, binding.status()));
+  if (binding.ok() && (!binding->exists() || StartsUnloaded(binding->value))) {
+    co_return Status();
   }
-  co_return IgnoreDamage(pool, status);
+  pb::BindingMarker marker;
+  marker.set_term(binding.ok() ? GetOldestTermNumber(binding->value) : 1);
+  const std::string key = GetBindingMarkerKey(shard.namespace_name());
+  co_return IgnoreDamage(pool, (co_await CreateRegister(pool, key, marker, deadline)).status());
 }
 
 Task<Status> CreateBindingMarkers(PoolAccess& pool, Duration step_timeout) {
