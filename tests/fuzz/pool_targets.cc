@@ -11,6 +11,7 @@
 #include "gc/index_root.h"
 #include "gc/run_format.h"
 #include "gc/tier_merger.h"
+#include "node/node_components.h"
 #include "replica/replica_loader.h"
 #include "sim/cluster/cluster.h"
 #include "sim/world/store_client.h"
@@ -191,10 +192,15 @@ Status FuzzPeerRequest(std::string_view input) {
     const TimePoint deadline = cluster.scheduler().GetTime() + kTimeout;
     return cluster.runtime().Run(peer.Call("leader", Cord(std::move(request)), deadline));
   };
+  // Concatenated messages parse as their union. The leader finds itself in its pool (S25).
+  pb::Request identities;
+  *identities.mutable_caller() = leader.core().components().verifier.DescribeCaller();
+  identities.set_callee_process_id(identities.caller().id());
+  const std::string message = fields[0] + identities.SerializeAsString();
   std::string size_field;
-  AppendBigEndian(fields[0].size(), 4, size_field);
+  AppendBigEndian(message.size(), 4, size_field);
   std::ignore = call(std::string(input));
-  DEED_ASSIGN_OR_RETURN(const Cord reply_bytes, call(size_field + fields[0] + fields[1]));
+  DEED_ASSIGN_OR_RETURN(const Cord reply_bytes, call(size_field + message + fields[1]));
 
   const Result<Outcome> outcome = leader.Run(leader.Publish({"t", "a", {}, {}, true}, {}));
   DEED_CHECK(outcome.ok() && outcome->kind == OutcomeKind::kCommitted);
@@ -203,7 +209,8 @@ Status FuzzPeerRequest(std::string_view input) {
   DEED_CHECK(leader.Run(loader.Refresh(kNoDeadline)).ok());
   pb::Reply reply;
   DEED_CHECK(reply.ParseFromString(std::string(reply_bytes)));
-  return GetReplyError(reply);
+  return reply.code() == pb::Reply::UNVERIFIED ? Status(StatusCode::kUnavailable, "unverified")
+                                               : GetReplyError(reply);
 }
 
 Seeds CreatePeerRequestSeeds() {
