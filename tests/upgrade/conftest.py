@@ -1,4 +1,4 @@
-"""The previous release, which "./run test-upgrade" extracts and builds."""
+"""Releases 0.2.0 and 0.3.0, which "./run test-upgrade" extracts and builds."""
 
 import contextlib
 import json
@@ -10,15 +10,26 @@ import pytest
 from harness import REPOSITORY_ROOT, Node, create_environment
 
 
-@pytest.fixture(scope="session")
-def previous_source_directory():
-    return REPOSITORY_ROOT / "build/previous-release"
+def find_deed(directory_name, variable_name):
+    default_directory = REPOSITORY_ROOT / "build" / directory_name / "build/release/bin"
+    return Path(os.environ.get(variable_name, default_directory)) / "deed"
+
+
+@pytest.fixture(scope="session", params=["previous-release", "format-3-release"])
+def previous_source_directory(request):
+    return REPOSITORY_ROOT / "build" / request.param
 
 
 @pytest.fixture(scope="session")
-def previous_deed(previous_source_directory):
-    default_directory = previous_source_directory / "build/release/bin"
-    return Path(os.environ.get("DEED_PREVIOUS_BIN_DIR", default_directory)) / "deed"
+def previous_deed():
+    """The program of 0.2.0, which writes format 2."""
+    return find_deed("previous-release", "DEED_PREVIOUS_BIN_DIR")
+
+
+@pytest.fixture(scope="session")
+def format_3_deed():
+    """The program of 0.3.0."""
+    return find_deed("format-3-release", "DEED_FORMAT_3_BIN_DIR")
 
 
 @pytest.fixture
@@ -35,12 +46,12 @@ def environment(store):
 
 @pytest.fixture
 def start_node(environment, tmp_path):
-    """Returns a function that starts a node of either release. It is killed after the test."""
+    """Returns a function that starts a node of any release. It is killed after the test."""
     with contextlib.ExitStack() as cleanup:
 
-        def start(executable, server_id, *arguments):
+        def start(executable, server_id, *arguments, peer_address="127.0.0.1:0"):
             command = [executable, "node", "--server-id", server_id, *arguments]
-            command += ["--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0"]
+            command += ["--listen", "127.0.0.1:0", "--peer-listen", peer_address]
             log_path = tmp_path / f"{server_id}.log"
             with log_path.open("ab") as log:
                 process = subprocess.Popen(
@@ -49,7 +60,11 @@ def start_node(environment, tmp_path):
             cleanup.enter_context(process)
             cleanup.callback(process.kill)
             if ready_line := process.stdout.readline():
-                return Node(json.loads(ready_line))
+                # Node.kill keeps the port of a `command` free for a restart.
+                description = json.loads(ready_line)
+                return Node(
+                    description | {"command": ["--peer-listen", description["peer_address"]]}
+                )
             raise ChildProcessError(log_path.read_text())
 
         yield start

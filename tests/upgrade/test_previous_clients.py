@@ -1,4 +1,4 @@
-"""The examples and the Python client of the previous release, unchanged, on this release."""
+"""The examples and the Python client of each earlier release, unchanged, on this release."""
 
 import shutil
 import sys

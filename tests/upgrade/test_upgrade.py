@@ -1,25 +1,27 @@
-"""The upgrade of docs/operations.md, with real processes of the previous release."""
+"""The upgrade of docs/operations.md, with real processes of release 0.2.0."""
 
+import contextlib
 import json
 import os
 import signal
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from xml.etree import ElementTree
 
 import pytest
-from harness import DEED, create_files, create_operation_id, format_path, run_deed, wait_until
-from signed_request import list_objects
+from harness import (
+    DEED,
+    create_files,
+    create_operation_id,
+    format_path,
+    run_deed,
+    send_request,
+    wait_until,
+)
+from pool_contents import assert_pool_has, list_parts, publish_parts
+from signed_request import list_objects, request_object, sign_request
 
 FAST_COLLECTOR = ("--gc-interval", "0.1", "--gc-retention", "0")
-
-
-def publish_parts(nodes, label):
-    """Returns the files of parts in segments, packs and blobs, by namespace and name."""
-    parts = {}
-    for index, file_bytes in enumerate([0, 1000, 300_000, 1 << 20] * 2):
-        key = f"table_{index % 3}", f"{label}_{index}"
-        parts[key] = create_files(file_bytes=file_bytes)
-        nodes[index % len(nodes)].publish(*key, parts[key]).expect(200)
-    return parts
 
 
 def create_garbage(node, environment):
@@ -29,21 +31,6 @@ def create_garbage(node, environment):
     [key] = (key for key in list_objects(environment) - earlier_keys.keys() if "blobs/" in key)
     node.commit({"type": "remove", "namespace": "table_0", "name": "garbage"}).expect(200)
     return key
-
-
-def list_parts(node):
-    namespaces = node.request("GET", "/v1/namespaces").expect(200).json["namespaces"]
-    return {
-        (namespace, part["name"]): (part["version"], part["owner"], part["manifest_id"])
-        for namespace in namespaces
-        for part in node.request("GET", format_path(namespace, "parts")).expect(200).json["parts"]
-    }
-
-
-def assert_pool_has(node, environment, parts):
-    run_deed("gc", "run", "--retention", 0, env=environment)
-    run_deed("fsck", "--verify-data", env=environment)
-    assert {key: node.read_part(*key) for key in list_parts(node)} == parts
 
 
 def test_pool_with_unsealed_logs_and_a_pending_marker_is_upgraded(
@@ -78,8 +65,9 @@ def test_pool_with_unsealed_logs_and_a_pending_marker_is_upgraded(
     assert list_parts(nodes[1]) == listing
     assert nodes[1].publish(*request, headers).get_version() == version
     parts |= publish_parts(nodes, "new")
-    wait_until(lambda: garbage_key not in list_objects(environment))
+    assert garbage_key in list_objects(environment)  # The old retention period still counts (S82).
     assert_pool_has(nodes[0], environment, parts)
+    wait_until(lambda: garbage_key not in list_objects(environment))
     with pytest.raises(ChildProcessError, match="format version"):
         start_node(previous_deed, "late")
 
@@ -118,3 +106,121 @@ def test_resumed_process_commits_and_deletes_nothing(
     parts["written_later", "part"] = create_files()
     node.publish("written_later", "part", parts["written_later", "part"]).expect(200)
     assert_pool_has(node, environment, parts)
+
+
+def test_resumed_process_gives_no_wrong_answer(start_node, previous_deed):
+    leader, survivor = (start_node(previous_deed, name) for name in "ab")
+    leader.publish("table", "part", create_files()).expect(200)
+    assert survivor.list_names("table") == ["part"]
+    survivor.send_signal(signal.SIGSTOP)
+    leader.kill(signal.SIGTERM)
+    node = start_node(DEED, "a", peer_address=leader.description["peer_address"])
+    node.publish("table", "later", create_files()).expect(200)
+
+    survivor.send_signal(signal.SIGCONT)
+    assert survivor.request("GET", format_path("table", "parts"), timeout_ms=2000).status == 503
+    assert survivor.resolve("table", "part", timeout_ms=2000).status == 503
+
+
+def test_copy_is_upgraded_and_used_beside_its_original(start_node, previous_deed, environment):
+    original = start_node(previous_deed, "a")
+    original.publish("table", "copied", create_files()).expect(200)
+    original.kill(signal.SIGTERM)
+    copy_environment = environment | {"DEED_POOL": "s3://deed/copy"}
+    for key in list_objects(environment):
+        request_object(copy_environment, "PUT", key, request_object(environment, "GET", key))
+    original = start_node(previous_deed, "a", peer_address=original.description["peer_address"])
+    original.publish("table", "later", create_files()).expect(200)
+
+    copy = start_node(DEED, "rehearsal", "--no-gc", "--pool", copy_environment["DEED_POOL"])
+    assert copy.list_names("table") == ["copied"]
+    copy.commit({"type": "drop", "namespace": "table"}).expect(200)
+    assert copy.list_names("table") == []
+    assert original.list_names("table") == ["copied", "later"]
+
+
+def test_commands_without_a_log_change_nothing(start_node, previous_deed, environment):
+    node = start_node(previous_deed, "a", "--gc-interval", "0.1")
+    publish_parts([node], "old")
+    wait_until(lambda: "gc/state" in list_objects(environment))
+    node.kill()
+
+    def read_objects():
+        return {key: request_object(environment, "GET", key) for key in list_objects(environment)}
+
+    objects = read_objects()
+    run_deed("fsck", "--verify-data", env=environment)
+    for command in [("gc", "pause"), ("fsck", "--rebuild-index"), ("repair",)]:
+        result = run_deed(*command, env=environment, exit_code=None)
+        assert result.returncode != 0
+        assert b"format version below 3" in result.stderr
+    assert read_objects() == objects
+
+
+@pytest.mark.parametrize("key_prefix", ["gc/state", "members/"])
+def test_pool_with_a_corrupt_object_is_upgraded_and_repaired(
+    key_prefix, start_node, previous_deed, environment
+):
+    old_node = start_node(previous_deed, "a", "--gc-interval", "0.1")
+    parts = publish_parts([old_node], "old")
+    wait_until(lambda: "gc/state" in list_objects(environment))
+    old_node.send_signal(signal.SIGSTOP)
+    [key] = (key for key in list_objects(environment) if key.startswith(key_prefix))
+    body = request_object(environment, "GET", key)
+    request_object(environment, "PUT", key, bytes([body[0] ^ 1]) + body[1:])
+
+    assert b"upgrade" in run_deed("repair", env=environment, exit_code=None).stderr
+    with contextlib.suppress(ChildProcessError):  # It may need the object to open its log.
+        start_node(DEED, "a", "--timeout", "3").kill(signal.SIGTERM)
+    old_node.send_signal(signal.SIGCONT)
+    assert old_node.publish("table_0", "late", {"a": b"late"}, timeout_ms=1000).status >= 500
+    old_node.kill()
+    run_deed("repair", env=environment)
+    assert_pool_has(start_node(DEED, "a"), environment, parts)
+
+
+def test_retries_of_multipart_calls_get_their_first_answers(start_node, previous_deed, environment):
+    credentials = {"AWS_ACCESS_KEY_ID": "gateway", "AWS_SECRET_ACCESS_KEY": "gateway-secret"}
+    environment["DEED_S3_ACCESS_KEY_ID"], environment["DEED_S3_SECRET_ACCESS_KEY"] = (
+        credentials.values()
+    )
+    node = start_node(previous_deed, "a", "--s3-listen", "127.0.0.1:0")
+    answers = {}
+
+    def send_call(invocation_id, method, target, body, try_number):
+        url = node.description["s3_url"]
+        headers = {
+            "amz-sdk-invocation-id": invocation_id,
+            "amz-sdk-request": f"attempt={try_number}",
+        }
+        client_environment = environment | credentials | {"AWS_ENDPOINT_URL": url}
+        headers = sign_request(client_environment, method, target, body, headers)
+        response = send_request(url, method, target, body, headers)
+        document = ElementTree.fromstring(response.body or "<Empty/>")
+        text = document.findtext("{*}UploadId") or document.findtext("{*}ETag")
+        return response.status, text or response.headers["ETag"]
+
+    def run_call(method, target, body=b""):
+        call = str(uuid.uuid4()), method, target, body
+        status, text = answers[call] = send_call(*call, try_number=1)
+        assert status in (200, 204)
+        return text
+
+    upload_ids = {key: run_call("POST", f"/bucket/{key}?uploads=") for key in ("a", "b", "c")}
+    etags = {
+        key: run_call("PUT", f"/bucket/{key}?partNumber=1&uploadId={upload_id}", b"data")
+        for key, upload_id in upload_ids.items()
+    }
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etags['a']}</ETag></Part>"
+    document = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"
+    run_call("POST", f"/bucket/a?uploadId={upload_ids['a']}", document.encode())
+    run_call("DELETE", f"/bucket/b?uploadId={upload_ids['b']}")
+    node.kill()
+
+    node = start_node(DEED, "a", "--s3-listen", "127.0.0.1:0")
+    listing = list_parts(node)
+    assert {call: send_call(*call, try_number=2) for call in answers} == answers
+    for invocation_id, method, target, _ in answers:
+        if method == "PUT":
+            assert send_call(invocation_id, method, target, b"other", try_number=2)[0] == 400
+    assert list_parts(node) == listing
