@@ -80,8 +80,10 @@ Task<Status> Checkpointer::RunCheckpoint() {
   holds_.LogHoldsBelow(epoch);
   session_.RaiseMinEpoch(epoch);
   CheckpointInput input = CaptureInput(std::move(scans));
+  // S35: a checkpoint without terms still names blobs by their hashes.
+  const bool is_erasing = session_.erasure().is_rewriting() && latest_.number() > 0;
   if (!input.segments.empty() || !input.snapshots.empty() || !input.dropped_terms.empty() ||
-      !input.continued_terms.empty() || !input.summaries.empty() || IsRewriteDue()) {
+      !input.continued_terms.empty() || !input.summaries.empty() || IsRewriteDue() || is_erasing) {
     input.unindexed_names = std::move(unindexed_names_);
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
