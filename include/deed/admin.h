@@ -94,22 +94,6 @@ struct FsckReport {
   bool is_resumed = false;            // The run continued from a checkpoint.
 };
 
-struct RepairOptions {
-  // Lists the actions and the losses, and writes only what Admin::CheckPool does. It asks no
-  // leader, so it may list a loss that a running leader will restore.
-  bool is_dry_run = false;
-  bool verify_data = false;  // As in FsckOptions.
-  // Removes the lost parts, and rebuilds namespaces without their lost changes. Otherwise both stay
-  // unreadable, and restoring the damaged objects restores them.
-  bool discards_lost = false;
-  std::function<void(const FsckProgress&)> on_progress = {};  // As in FsckOptions.
-};
-
-struct RepairAction {
-  std::string object_key;
-  std::string description;
-};
-
 // A part whose bytes are lost or, if `part_name` is empty, lost changes of a namespace.
 struct RepairLoss {
   std::string namespace_name;
@@ -119,10 +103,29 @@ struct RepairLoss {
   std::string message;
 };
 
+struct RepairOptions {
+  // Lists the actions and the losses, and writes only what Admin::CheckPool does. It asks no
+  // leader, so it may list a loss that a running leader will restore.
+  bool is_dry_run = false;
+  bool verify_data = false;  // As in FsckOptions.
+  // Removes the lost parts, and rebuilds namespaces without their lost changes. Otherwise both stay
+  // unreadable, and restoring the damaged objects restores them.
+  bool discards_lost = false;
+  std::function<void(const FsckProgress&)> on_progress = {};  // As in FsckOptions.
+  // Precedes each try to discard a loss. Record it here, since a repair that fails or is killed
+  // returns no report, and the next one cannot find a discarded loss. Runs on an internal thread.
+  std::function<void(const RepairLoss&)> on_discard = {};
+};
+
+struct RepairAction {
+  std::string object_key;
+  std::string description;
+};
+
 struct RepairReport {
   std::vector<RepairAction> actions;
   std::vector<RepairLoss> losses;  // Sorted by namespace and part.
-  // Without the lost parts. A dry run lists only lost receipts, which no repair restores.
+  // Without the parts in `losses`. A dry run lists only the problems that it plans no action for.
   std::vector<FsckProblem> remaining_problems;
   uint64_t unlisted_problem_count = 0;  // Beyond the first million. The next repair lists more.
   bool is_collector_stopped = false;

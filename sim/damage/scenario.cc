@@ -25,6 +25,9 @@ constexpr Duration kOperatorTimeout = 8s;
 // Sufficient to seal a dead log, and to sweep, condemn and delete an object.
 constexpr Duration kCollectionDuration = 12s;
 
+// An interrupted repair leaves its suspension of the collector for a minute. Its log then holds up
+// a round for the delay of a node with the default collector interval.
+constexpr Duration kInterruptionDelay = 150s;
 constexpr int kMaxDisturbedRepairCount = 3;
 
 // Returns the names in the message of the loss of a transaction.
@@ -229,7 +232,7 @@ class DamageScenario {
       const bool has_ended = process->RunUntilPaused();
       if (has_ended || random_.DrawBool(0.04)) {
         reporter_.Trace("a repair {}", has_ended ? "ends" : "crashes");
-        may_be_suspended_ = may_be_suspended_ || !has_ended || !process->Finish().ok();
+        has_interrupted_repair_ = has_interrupted_repair_ || !has_ended || !process->Finish().ok();
         processes.erase(process);
       } else if (started_count < kMaxDisturbedRepairCount && random_.DrawBool(0.15)) {
         start_process();
@@ -323,9 +326,11 @@ class DamageScenario {
     Check(workload_.StartNodes() && workload_.PublishToAllNamespaces(),
           "S31: the repaired pool accepts no writes");
     workload_.CheckListingsAndOutcomes();
-    // An older revision may have been paused.
-    if (may_be_suspended_ ||
-        (damage_.object_kind == kCollectorState && damage_.kind == DamageKind::kRollback)) {
+    if (has_interrupted_repair_) {
+      cluster_.scheduler().RunFor(kInterruptionDelay);
+    }
+    if (damage_.object_kind == kCollectorState && damage_.kind == DamageKind::kRollback) {
+      // The older revision may have been paused.
       std::ignore = RunCommand([&](auto& pool) { return ResumeCollector(pool, GetDeadline()); });
     }
     const auto read_round = [&] {
@@ -353,8 +358,7 @@ class DamageScenario {
   Damage damage_;
   // The damaged object is a checkpoint whose writer runs, and exits only gracefully.
   bool is_held_by_leader_ = false;
-  // An interrupted rebuild may have left the collector suspended for a minute.
-  bool may_be_suspended_ = false;
+  bool has_interrupted_repair_ = false;
   std::map<std::string, uint64_t> command_counters_;
   std::set<std::string> operator_probe_keys_;
   std::vector<std::string> registration_keys_;   // At the time of the damage.

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <cstdio>
 #include <memory>
 
 #include "base/errors.h"
@@ -31,6 +32,13 @@ Json EncodeReport(const RepairReport& report, const RepairOptions& options) {
           {"collector_stopped", report.is_collector_stopped}};
 }
 
+std::string FormatLoss(std::string_view label, const RepairLoss& loss) {
+  return fmt::format(
+      "{}: {}\n  object: {}\n  namespace: {}\n", label,
+      loss.part_name.empty() ? FormatValue(loss.message) : "part " + FormatValue(loss.part_name),
+      loss.object_key, FormatValue(loss.namespace_name));
+}
+
 std::string FormatReport(const RepairReport& report, const RepairOptions& options) {
   std::string text;
   for (const RepairAction& action : report.actions) {
@@ -38,10 +46,7 @@ std::string FormatReport(const RepairReport& report, const RepairOptions& option
                         FormatValue(action.description), action.object_key);
   }
   for (const RepairLoss& loss : report.losses) {
-    text += fmt::format(
-        "lost: {}\n  object: {}\n  namespace: {}\n",
-        loss.part_name.empty() ? FormatValue(loss.message) : "part " + FormatValue(loss.part_name),
-        loss.object_key, FormatValue(loss.namespace_name));
+    text += FormatLoss("lost", loss);
   }
   Json summary = {{"actions", report.actions.size()}, {"losses", report.losses.size()}};
   if (!report.losses.empty() && !options.is_dry_run) {
@@ -61,6 +66,10 @@ std::string FormatReport(const RepairReport& report, const RepairOptions& option
 Result<RepairReport> RepairWithProgress(const NodeOptions& node_options, RepairOptions options) {
   ProgressLine line;
   options.on_progress = CreateProgressCallback(line);
+  options.on_discard = [&line](const RepairLoss& loss) {
+    line.Erase();
+    std::fputs(FormatLoss("discarding as lost", loss).c_str(), stderr);
+  };
   return RepairPool(node_options, options);
 }
 

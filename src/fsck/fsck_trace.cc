@@ -215,6 +215,11 @@ class Tracer {
     traced.traced_term = GetCurrentTerm(loader.binding().value).term();
     DEED_CO_RETURN_IF_ERROR(CheckBindingFollowsLog(loader.binding().value, ShardId(name),
                                                    traced.logged_term, traced.log));
+    if (traced.traced_term < traced.unloaded_term) {
+      co_return MakeError(
+          StatusCode::kCorrupt, "{} is missing or outdated: {} lists term {}", GetBindingKey(name),
+          GetUnloadedDirectoryKey(GetUnloadedDirectoryIndex(ShardId(name))), traced.unloaded_term);
+    }
     if (!loader.binding().exists()) {
       co_return Status();
     }

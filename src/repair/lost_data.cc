@@ -27,9 +27,12 @@ using PartProblems = std::vector<FsckProblem>;
 
 class ShardDiscarder {
  public:
-  ShardDiscarder(FsckContext& context, NodeCore& node, std::string shard,
-                 std::vector<RepairLoss>& discarded)
-      : context_(context), node_(node), shard_(std::move(shard)), discarded_(discarded) {}
+  ShardDiscarder(RepairContext& context, NodeCore& node, std::string shard)
+      : context_(context.fsck),
+        options_(context.options),
+        node_(node),
+        shard_(std::move(shard)),
+        discarded_(context.report.losses) {}
 
   Task<Status> Run() {
     DEED_CO_ASSIGN_OR_RETURN(std::vector<PartProblems> parts, co_await FindLostParts());
@@ -67,6 +70,12 @@ class ShardDiscarder {
     co_return std::vector(parts.begin(), parts.end());
   }
 
+  void AnnouncePart(const PartProblems& part) const {
+    for (const FsckProblem& problem : part) {
+      AnnounceDiscard(options_, DescribeLoss(problem));
+    }
+  }
+
   void ListDiscarded(const PartProblems& part) {
     for (const FsckProblem& problem : part) {
       discarded_.push_back(DescribeLoss(problem));
@@ -74,6 +83,7 @@ class ShardDiscarder {
   }
 
   Task<Status> RemoveBoundParts(std::vector<PartProblems> parts) {
+    std::ranges::for_each(parts, [this](const PartProblems& part) { AnnouncePart(part); });
     while (!parts.empty()) {
       const auto first = parts.end() - std::ssize(parts | std::views::take(kRemovalsPerRecord));
       Transaction transaction;
@@ -153,6 +163,7 @@ class ShardDiscarder {
       }
     });
     change.removed.push_back(part);
+    AnnouncePart(problems);
     position_ = session_->Append({.changes = {std::move(change)}});
     ListDiscarded(problems);
     co_return Status();
@@ -175,9 +186,10 @@ class ShardDiscarder {
       *change.header.mutable_receipt_edit()->add_removed_runs() = *run;
       pb::Horizon& horizon = *change.header.mutable_horizon() = leader->state().horizon();
       horizon.set_horizon_ms(std::max(horizon.horizon_ms(), run->max_time_ms() + 1));
-      position_ = session_->Append({.changes = {std::move(change)}});
       discarded_.push_back(DescribeLoss(
           DescribeLostReceipts(shard_.namespace_name(), *run, "their pack is damaged")));
+      AnnounceDiscard(options_, discarded_.back());
+      position_ = session_->Append({.changes = {std::move(change)}});
     }
     co_return Status();
   }
@@ -202,6 +214,7 @@ class ShardDiscarder {
   }
 
   FsckContext& context_;
+  const RepairOptions& options_;
   NodeCore& node_;
   const ShardId shard_;
   std::vector<RepairLoss>& discarded_;
@@ -238,9 +251,14 @@ RepairLoss DescribeLoss(const FsckProblem& problem) {
                                  problem.object_key, problem.message});
 }
 
-Task<Status> DiscardLostDataOfShard(FsckContext& context, NodeCore& node, std::string shard,
-                                    std::vector<RepairLoss>& discarded) {
-  ShardDiscarder discarder(context, node, std::move(shard), discarded);
+void AnnounceDiscard(const RepairOptions& options, const RepairLoss& loss) {
+  if (options.on_discard) {
+    options.on_discard(DescribeLoss(loss));
+  }
+}
+
+Task<Status> DiscardLostDataOfShard(RepairContext& context, NodeCore& node, std::string shard) {
+  ShardDiscarder discarder(context, node, std::move(shard));
   co_return co_await discarder.Run();
 }
 

@@ -20,9 +20,11 @@ bool IsLostData(const FsckProblem& problem);
 RepairLoss DescribeLoss(RepairLoss loss);
 RepairLoss DescribeLoss(const FsckProblem& problem);
 
-// Reads what `shard` now has in the suspect objects of `context`, removes whatever is unreadable,
-// and adds that to `discarded`. It leaves a part that a caller has changed meanwhile.
-Task<Status> DiscardLostDataOfShard(FsckContext& context, NodeCore& node, std::string shard,
-                                    std::vector<RepairLoss>& discarded);
+// Tells the caller of the repair that `loss` is about to be discarded.
+void AnnounceDiscard(const RepairOptions& options, const RepairLoss& loss);
+
+// Reads what `shard` now has in the suspect objects, removes whatever is unreadable,
+// and adds that to the losses of the report. It leaves a part that a caller has changed meanwhile.
+Task<Status> DiscardLostDataOfShard(RepairContext& context, NodeCore& node, std::string shard);
 
 }  // namespace deed

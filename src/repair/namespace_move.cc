@@ -13,6 +13,7 @@
 #include "node/node_components.h"
 #include "node/node_core.h"
 #include "pool/binding.h"
+#include "repair/lost_data.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -164,6 +165,9 @@ Task<Status> MoveNamespaces(RepairContext& context, std::vector<NamespaceMove> m
                            co_await own_log.WaitForSession(context.GetDeadline()));
   const auto adopt = [&](NamespaceMove& move) -> Task<Status> {
     auto& [diagnosis, salvage] = move;
+    for (const RepairLoss& loss : salvage.losses) {
+      AnnounceDiscard(context.options, loss);
+    }
     if (!salvage.losses.empty()) {
       DEED_CO_RETURN_IF_ERROR(InvalidateHistory(context.pool, session->log(), salvage.replica));
     }

@@ -21,6 +21,7 @@
 #include "repair/shard_map_repair.h"
 #include "repair/shared_transactions.h"
 #include "repair/term_directory.h"
+#include "repair/unloaded_evidence.h"
 #include "replica/replica_loader.h"
 
 namespace deed {
@@ -161,6 +162,9 @@ class NamespaceRepair {
     }
     std::vector<NamespaceDiagnosis> damaged;
     for (auto& [name, diagnosis] : diagnoses) {
+      if (trace_.unreadable_namespaces.contains(name)) {
+        DEED_CO_RETURN_IF_ERROR(co_await AddUnloadedEvidence(context_.fsck, diagnosis));
+      }
       DEED_CO_ASSIGN_OR_RETURN(const bool needs_repair, co_await NeedsRepair(diagnosis));
       if (needs_repair) {
         damaged.push_back(std::move(diagnosis));
@@ -211,7 +215,7 @@ class NamespaceRepair {
         !trace_.unreadable_logs.contains(locations.logs.at(locations.last_term)->id());
     Plan plan{std::move(diagnosis), std::move(salvage),
               needs_only_binding ? Action::kRebind : Action::kMove};
-    shard_maps_.AddMap(plan.salvage.replica);
+    shard_maps_.AddSalvage(plan.salvage);
     if (context_.options.is_dry_run) {  // Otherwise the final check can load the namespace.
       DEED_CO_ASSIGN_OR_RETURN(plan.lost_parts,
                                co_await FindLostParts(context_.fsck, plan.salvage.replica));

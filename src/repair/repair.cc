@@ -252,13 +252,13 @@ Task<Result<RepairReport>> DiscardLostData(NodeCore& node, RepairOptions options
   std::set<std::string> shards = AddSuspects(lost_data, checks);
   for (int round = 0; round < kMaxDiscardRoundCount && !shards.empty(); ++round) {
     FsckContext fsck{pool, settings.member_shard_count(), fsck_options, timeout, checks};
+    RepairContext context{pool, settings, options, fsck, report};
     for (const std::string& shard : shards) {
-      DEED_CO_RETURN_IF_ERROR(co_await DiscardLostDataOfShard(fsck, node, shard, report.losses));
+      DEED_CO_RETURN_IF_ERROR(co_await DiscardLostDataOfShard(context, node, shard));
     }
     DEED_CO_ASSIGN_OR_RETURN(
         FsckReport check,
         co_await CheckPool(pool, settings.member_shard_count(), fsck_options, timeout, checks));
-    RepairContext context{pool, settings, options, fsck, report};
     DEED_CO_RETURN_IF_ERROR(co_await RepairTrailers(context, check));
     shards = AddSuspects(check.problems, checks);
     SetRemainingProblems(std::move(check), report);

@@ -1,5 +1,6 @@
 #include "repair/shard_map_repair.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "catalog/internal_parts.h"
@@ -10,7 +11,42 @@
 
 namespace deed {
 
-void ShardMapRepair::AddMap(const ShardReplica& replica) { AddMap(replica.id(), replica.state()); }
+namespace {
+
+constexpr int kSkippedGenerationCount = 1024;
+
+// S44: the root and all shards of `map` take part in the next generation.
+bool MayHaveLostGenerations(const pb::ShardMap& map, const std::set<uint32_t>& damaged_numbers) {
+  return damaged_numbers.contains(0) && damaged_numbers.size() > 1 &&
+         std::ranges::all_of(GetShardNumbers(map, GetCurrentGeneration(map)),
+                             [&](uint32_t number) { return damaged_numbers.contains(number); });
+}
+
+// Running nodes may have cached the lost generations, and accept only a later one. The division of
+// the names stays the same.
+void SkipGenerations(pb::ShardMap& map) {
+  const uint32_t generation = GetCurrentGeneration(map);
+  pb::ShardMap::Generation current;
+  if (generation > 0) {
+    current = *map.generations().rbegin();
+  }
+  current.set_shard_count(GetShardCount(map, generation));
+  for (int count = 1; count < kSkippedGenerationCount; ++count) {
+    map.add_generations()->set_shard_count(current.shard_count());
+  }
+  *map.add_generations() = std::move(current);
+}
+
+}  // namespace
+
+void ShardMapRepair::AddSalvage(const Salvage& salvage) {
+  const ShardId& shard = salvage.replica.id();
+  AddMap(shard, salvage.replica.state());
+  if (!salvage.losses.empty()) {
+    damaged_shard_numbers_[std::string(GetNamespaceOfShard(shard.namespace_name()))].insert(
+        GetShardNumber(shard.namespace_name()));
+  }
+}
 
 void ShardMapRepair::AddMap(const ShardId& shard, const NamespaceState& state) {
   const ShardControl control(shard.namespace_name(), state);
@@ -31,8 +67,10 @@ Task<Status> ShardMapRepair::RestoreMap(FsckContext& context,
       AddMap(ShardId(name), loader.state());
     }
   }
-  AddMap(replica);
-  const pb::ShardMap& map = maps_.at(namespace_name);
+  pb::ShardMap& map = maps_.at(namespace_name);
+  if (MayHaveLostGenerations(map, std::exchange(damaged_shard_numbers_[namespace_name], {}))) {
+    SkipGenerations(map);
+  }
   if (map.generations().empty()) {
     co_return Status();
   }

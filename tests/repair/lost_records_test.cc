@@ -113,6 +113,75 @@ TEST_F(LostRecordsTest, DiscardExpiresEarlierRevisionsAndViews) {
   EXPECT_TRUE(target_->Run(target_->core().ReadChanges({"source", current})).ok());
 }
 
+TEST_F(LostRecordsTest, InterruptedDiscardHasAnnouncedWhatItsRepetitionDoesNotList) {
+  StartTwoLeaders();
+  LoseSegments(RecordSegments(*source_, [&] { return Publish(*source_, "source", "lost"); }));
+  std::vector<std::string> namespace_names;
+  const auto record = [&](const RepairLoss& loss) {
+    namespace_names.push_back(loss.namespace_name);
+  };
+  const auto repair = StartRepair({.discards_lost = true, .on_discard = record});
+  repair->PauseAt([](const sim::StoreEvent& event) {
+    return event.method == StoreMethod::kPut && event.key == GetBindingKey("source");
+  });
+  ASSERT_FALSE(repair->RunUntilPaused());
+  EXPECT_THAT(namespace_names, ElementsAre("source"));
+}
+
+TEST_F(LostRecordsTest, RunningNodeServesATableWhoseShardsHaveAllLostTheirMap) {
+  GetConfig().options.collector.retention = 0s;
+  GetConfig().options.max_shard_count = 2;
+  GetConfig().options.split_load = 10;
+  GetConfig().options.join_delay = 60min;
+  GetConfig().tuning.unload = {.idle_timeout = 5s, .min_led_time = 5s};
+  sim::SimNode& first = cluster_.StartNode("first");
+  sim::SimNode& second = cluster_.StartNode("second");
+  {
+    const BackgroundLoad load(first, "table");
+    RunFor(8s);
+  }
+  ASSERT_FALSE(ListNames(second, "table").empty());
+  RunFor(2min);
+  for (int count = 0; count < 3; ++count) {  // This deletes the older checkpoints.
+    ASSERT_TRUE(first.Run(first.core().EraseGarbage(0s, kNoDeadline)).ok());
+  }
+  const std::vector<std::string> keys = GetObjects().ListKeys(std::string(kBindingMarkerPrefix));
+  ASSERT_EQ(keys.size(), 3);
+  DeleteObjects(keys);
+
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("table/"));
+  EXPECT_THAT(Publish(first, "table", "new"), IsCommitted());
+  EXPECT_THAT(ListNames(second, "table"), ElementsAre("new"));
+}
+
+TEST(LostMarkerTest, LostBindingAndMarkerOfAnUnloadedTableAreALoss) {
+  for (const bool is_deleted : {false, true}) {
+    RepairCluster test;
+    test.GetConfig().options.collector.retention = 0s;
+    test.GetConfig().tuning.unload = {.idle_timeout = 1s, .min_led_time = 1s};
+    sim::SimNode& node = test.cluster_.StartNode("node");
+    ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
+    test.RunFor(1min);
+    for (int count = 0; count < 3; ++count) {  // This deletes the older checkpoints.
+      ASSERT_TRUE(node.Run(node.core().EraseGarbage(0s, kNoDeadline)).ok());
+    }
+    test.cluster_.CloseNode(node);
+    ObjectTable& objects = test.GetObjects();
+    const std::string marker_key = GetBindingMarkerKey("table");
+    const Cord marker = objects.Get(marker_key)->body;
+    for (const std::string& key : {marker_key, GetBindingKey("table")}) {
+      ASSERT_TRUE(is_deleted ? objects.Delete(key).ok() : objects.Corrupt(key, 0).ok());
+    }
+    const RepairReport report = test.Repair();
+    EXPECT_THAT(GetLostNames(report), ElementsAre("table/"));
+    EXPECT_TRUE(report.is_collector_stopped);
+
+    ASSERT_TRUE(objects.Overwrite(marker_key, marker).ok());
+    EXPECT_THAT(test.Repair().losses, IsEmpty());
+    EXPECT_THAT(test.ListStoredNames("table"), ElementsAre("part"));
+  }
+}
+
 TEST_F(LostRecordsTest, RebuildsAHeadWhoseRollbackTheCollectorHasSealed) {
   GetConfig().tuning.leader.log.checkpoint_segment_count = 1;
   sim::SimNode& node = cluster_.StartNode("node");
