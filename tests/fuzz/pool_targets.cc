@@ -218,7 +218,7 @@ Seeds CreatePeerRequestSeeds() {
   const std::string target = R"( target_namespace: "t" target_name: "b" )";
   const std::string upload = R"( has_upload: true content { size: 1 spans { size: 5 }
                                  files: "\n\7\n\1g\22\2\20\1" } )";
-  std::vector<std::string> bodies = {R"(resolve { name: "a" version: "1-1" })", "release_term: 1",
+  std::vector<std::string> bodies = {R"(resolve { name: "a" })", "release_term: 1",
                                      R"(list { prefix: "a" limit: 2 delimiter: "/" })",
                                      R"(find_operation_id: "0123456789abcdef")"};
   for (const std::string& mutation :
