@@ -23,9 +23,8 @@ A claim in the destination fences the switches, and precedes the views. So of tw
 ## No common instant
 
 A view belongs to one namespace, so a transaction across namespaces can fall between two views. A common instant would need a cut
-like S43 over all shards of the pool, which delays every writer and needs every leader. The feed could detect a divided transaction, but
-reopening those views need not converge under a steady stream of them. The backup opens its views concurrently, reports the window, and
-lists the namespaces a second time, so that a table that was moved to a new name before its view was opened is not missed.
+like S43 over all shards of the pool, which delays every writer. Version 0.3.0 only reported the window, and so could lose a renamed part.
+[The fix](bugs/known_10_backup_loses_moved_part.md) delays only the transactions across namespaces.
 
 ## What failed
 

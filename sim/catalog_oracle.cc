@@ -69,6 +69,7 @@ void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& 
   std::vector<pb::Change> visible_changes = intents_.ObserveChange(change);
   ApplyToShard(change, slot);
   feed_.ApplyShardChange(change);
+  pool_views_.ApplyShardChange(change);
   views_.CheckShard(change.namespace_name(), shards_[change.namespace_name()]);
   // S45: an abort leaves a refusal in each home, also if another one has executed the operation.
   if (change.receipt().refusal() == pb::Receipt::ABORTED &&

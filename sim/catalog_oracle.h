@@ -16,6 +16,7 @@
 #include "history/event.h"
 #include "sim/feed_oracle.h"
 #include "sim/intent_oracle.h"
+#include "sim/pool_view_oracle.h"
 #include "sim/reporter.h"
 #include "sim/transaction_oracle.h"
 #include "sim/view_oracle.h"
@@ -41,6 +42,7 @@ class CatalogOracle {
   // Returns the root and the children that have a record.
   std::vector<std::string> ListShards(const std::string& namespace_name) const;
   IntentOracle& intents() { return intents_; }
+  PoolViewOracle& pool_views() { return pool_views_; }
   const FeedOracle& feed() const { return feed_; }
 
   // Returns the operation's receipt, or null if none has taken effect.
@@ -71,6 +73,7 @@ class CatalogOracle {
   IntentOracle intents_{reporter_, shards_};
   FeedOracle feed_;
   ViewOracle views_{reporter_};
+  PoolViewOracle pool_views_{reporter_};
   // By encoded ObjectId.
   std::map<std::string, int64_t> reference_counts_;
   std::map<std::string, int64_t> last_removals_ns_;

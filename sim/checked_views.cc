@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/version.h"
+#include "node/pool_views.h"
 #include "runtime/combinators.h"
 #include "service/restore.h"
 #include "sim/checked_reader.h"
@@ -53,6 +54,8 @@ Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::mill
     co_await RunKilledErasure();
   } else if (context_.catalog.ListShards(namespace_name).size() > 1 && random_.DrawBool(0.3)) {
     co_await ListAtTime(std::move(namespace_name), timeout);
+  } else if (may_write && random_.DrawBool(0.15)) {
+    co_await OpenAllViews(timeout);
   } else if (may_restore && random_.DrawBool(0.2)) {
     co_await (random_.DrawBool(0.7) ? UndoDrop(timeout)
                                     : RestoreListing(std::move(namespace_name), timeout));
@@ -90,6 +93,33 @@ Task<> CheckedViews::OpenView(std::string namespace_name, std::chrono::milliseco
                               view->id)) {
     context_.views.push_back({*view, *std::move(versions), start_time + lease, start_time});
   }
+}
+
+Task<> CheckedViews::OpenAllViews(std::chrono::milliseconds timeout) {
+  const int64_t start_ns = context_.reporter.TakeTimestamp();
+  const PoolViewsRequest request{
+      .lease = random_.DrawMilliseconds(1ms, context_.settings.duration / 10),
+      .concurrency = random_.DrawSize(1, 3),
+      .timeout = timeout};
+  const Result<std::vector<View>> views = co_await OpenPoolViews(node_.core(), request);
+  if (!views.ok()) {
+    CheckFailure("opening in all namespaces", views.status(), kNoDeadline);
+    co_return;
+  }
+  node_.runtime().Count<"sim.pool_views">();
+  PoolViewOracle::Revisions revisions;
+  for (const View& view : *views) {
+    context_.reporter.Trace("{} has view {} of {} among those of all namespaces", node_.address(),
+                            view.id, view.namespace_name);
+    const pb::RevisionToken& revision = revisions[view.namespace_name] =
+        DecodeRevision(view.revision);
+    context_.reporter.Check(
+        context_.catalog.intents()
+            .FindCut(view.namespace_name, revision, {start_ns, context_.reporter.TakeTimestamp()})
+            .has_value(),
+        "promise 5: view {} shows no instant of the call that opened it", view.id);
+  }
+  context_.catalog.pool_views().CheckRevisions(std::move(revisions));
 }
 
 Task<> CheckedViews::RenewView(ViewModel& model, std::chrono::milliseconds timeout) {

@@ -18,6 +18,8 @@ class CheckedViews {
 
  private:
   Task<> OpenView(std::string namespace_name, std::chrono::milliseconds timeout);
+  // Opens the views of a backup.
+  Task<> OpenAllViews(std::chrono::milliseconds timeout);
   Task<> RenewView(ViewModel& model, std::chrono::milliseconds timeout);
   Task<> ReleaseView(ViewModel& model, std::chrono::milliseconds timeout);
   Task<> ReadView(const ViewModel& model, std::chrono::milliseconds timeout);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "catalog/shard_control.h"
+#include "leader/namespace_fence.h"
 #include "runtime/condition.h"
 
 namespace deed {
@@ -32,6 +33,8 @@ class WriteGate {
   // The time of the latest search for a cut that some leader publishes (S46).
   std::optional<TimePoint>& last_publication_time() { return last_publication_time_; }
 
+  NamespaceFence& fence() { return fence_; }
+
  private:
   // Cuts run in batches, since overlapping ones could pause the writes without a gap.
   Task<bool> JoinNextBatch(Runtime& runtime, uint64_t cut_id, Duration lease, TimePoint deadline);
@@ -47,6 +50,7 @@ class WriteGate {
   TimePoint drain_end_time_ = TimePoint::min();
   bool has_refused_lock_ = false;  // During the latest drain.
   std::optional<TimePoint> last_publication_time_;
+  NamespaceFence fence_;
   Condition changed_;
 };
 

@@ -93,7 +93,9 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
   if (shard == nullptr) {
     return Need::kIntents;
   }
-  bool is_blocked = shard->gate().IsPaused(now);
+  const bool is_across_namespaces = UsesSeveralNamespaces(operation);
+  NamespaceFence& fence = shard->gate().fence();
+  bool is_blocked = shard->gate().IsPaused(now) || (is_across_namespaces && fence.IsActive(now));
   if (const ShardControl& control = shard->control(); !control.IsPlain()) {
     const pb::ShardRequest::Lock lock = GetNamespaceLock(operation, name);
     if (!control.OwnsScope(lock.scope())) {
@@ -110,6 +112,9 @@ Preparation::Need Preparation::CollectLockedNamespace(const std::string& name, T
   if (is_blocked) {
     blocking_shard = shard;
     return Need::kUnlock;
+  }
+  if (is_across_namespaces) {  // S85
+    fence.RecordTransaction();
   }
   return AddView(name, shard);
 }

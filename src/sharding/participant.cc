@@ -1,7 +1,9 @@
 #include "sharding/participant.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+#include <vector>
 
 #include "base/names.h"
 #include "catalog/internal_parts.h"
@@ -18,6 +20,7 @@ using Lock = LockTable::Lock;
 using State = LockTable::State;
 
 constexpr size_t kMaxReplyPartBytes = size_t{2} << 20;
+constexpr uint64_t kMaxFenceLeaseMs = 60'000;
 
 uint64_t GetMaxIdTimeMs(const NamespaceState& state) {
   return std::max({state.horizon().horizon_ms(), state.horizon().revoked_horizon_ms(),
@@ -45,7 +48,7 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(
           co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline_));
     }
-    if (shard_->is_partial() && !step_.has_view()) {
+    if (shard_->is_partial() && !step_.has_view() && !step_.has_fence()) {
       DEED_CO_RETURN_IF_ERROR(co_await LoadLockedNames());
     }
     DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(session_, shard_, deadline_));
@@ -58,6 +61,8 @@ class Participant {
         co_return co_await ServeResolve();
       case pb::ShardRequest::kView:
         co_return co_await ServeViewRequest(session_, shard_, request_.message, deadline_);
+      case pb::ShardRequest::kFence:
+        co_return co_await ServeFence();
       default:
         co_return co_await ServeDecisionQuery();
     }
@@ -118,7 +123,9 @@ class Participant {
       return lock.mode() == pb::ShardRequest::NAMES || other.mode != pb::ShardRequest::NAMES;
     };
     // A try that may wait queues behind shared locks, so that new ones cannot starve it.
-    while (!shard_->gate().AdmitLock(runtime_.GetTime()) ||
+    NamespaceFence& fence = shard_->gate().fence();
+    while ((!lock.is_within_namespace() && fence.IsActive(runtime_.GetTime())) ||
+           !shard_->gate().AdmitLock(runtime_.GetTime()) ||
            (lock.waits() ? control_.locks().FindWriter(lock.scope(), excludes)
                          : control_.locks().FindOverlap(lock.scope(), excludes)) != nullptr) {
       if (!lock.waits()) {
@@ -128,6 +135,9 @@ class Participant {
     }
     if (control_.locks().Find(step_.try_id()) != nullptr) {
       co_return 0;
+    }
+    if (!lock.is_within_namespace()) {
+      fence.RecordTransaction();
     }
     Lock queued{.mode = lock.mode(),
                 .token = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1,
@@ -284,6 +294,38 @@ class Participant {
                                              : pb::ShardReply::ABORTED);
     DEED_CO_RETURN_IF_ERROR(co_await ProveState());
     co_return reply;
+  }
+
+  // S85. The proof of a VERIFY also covers the START that has returned the same token.
+  Task<Result<pb::Reply>> ServeFence() {
+    const pb::FenceStep& step = step_.fence();
+    NamespaceFence& fence = shard_->gate().fence();
+    pb::Reply reply = MakeReply(pb::Reply::OK);
+    if (step.action() == pb::FenceStep::END) {
+      fence.SetLease(step.caller_id(), runtime_.GetTime(), Duration::zero());
+      shard_->gate().NotifyChange();
+      co_return reply;
+    }
+    fence.SetLease(step.caller_id(), runtime_.GetTime(),
+                   std::chrono::milliseconds(std::min(step.lease_ms(), kMaxFenceLeaseMs)));
+    const uint32_t generation = request_.message.generation();
+    reply.mutable_shard()->set_fence_token(fence.GetToken(runtime_));
+    reply.mutable_shard()->set_is_isolated(shard_->term() == 1 && generation == 0 &&
+                                           !fence.has_recorded_transaction());
+    DEED_CO_RETURN_IF_ERROR(
+        co_await (step.action() == pb::FenceStep::START ? WaitForExistingLocks() : ProveState()));
+    co_return generation == GetCurrentGeneration(control_.map()) ? reply
+                                                                 : control_.MakeWrongShardReply();
+  }
+
+  Task<Status> WaitForExistingLocks() {
+    const auto keys = std::views::keys(control_.locks().locks());
+    for (const uint64_t try_id : std::vector<uint64_t>(keys.begin(), keys.end())) {
+      while (control_.locks().Find(try_id) != nullptr) {
+        DEED_CO_RETURN_IF_ERROR(co_await WaitForChange());
+      }
+    }
+    co_return Status();
   }
 
   Result<const Lock*> FindOwnLock(uint64_t token) {

@@ -179,7 +179,9 @@ ShareMap DivideLocks(const pb::Operation& operation, const NamespaceMaps& maps) 
       lock.set_reads_all_contents(whole.reads_all_contents());
     }
   }
+  const bool is_within_namespace = !UsesSeveralNamespaces(operation);
   for (auto& [shard, share] : shares) {
+    share.lock.set_is_within_namespace(is_within_namespace);
     share.generation = GetCurrentGeneration(maps.at(GetNamespace(shard)));
     share.lock.set_mode(is_bulk ? pb::ShardRequest::BULK : pb::ShardRequest::NAMES);
     if (is_bulk) {  // It waits while it holds locks, so no try may queue behind them.

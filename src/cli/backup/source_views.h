@@ -21,20 +21,19 @@ class SourceViews {
   SourceViews& operator=(const SourceViews&) = delete;
   ~SourceViews();
 
-  // Opens the views of the namespaces with `prefix`, except those of an earlier backup's own
-  // state. Call it once.
+  // Opens the views of the namespaces with `prefix`, except those with the state of backups and
+  // imports. They divide no transaction (S85). Call it once.
   Status OpenViews(const std::string& prefix);
 
   const std::vector<View>& views() const { return views_; }
 
  private:
-  Status OpenMissingViews(const std::string& prefix);
   void RenewViews(const std::future<void>& stop_signal) const;
 
   const PoolReader source_;
   const std::chrono::milliseconds lease_;
   const size_t thread_count_;
-  std::vector<View> views_;  // The id of one that failed to open is empty.
+  std::vector<View> views_;
   std::promise<void> stop_signal_;
   std::jthread renewal_thread_;
 };

@@ -1,0 +1,223 @@
+#include "node/pool_views.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <tuple>
+#include <utility>
+
+#include "base/names.h"
+#include "catalog/shard_map.h"
+#include "deed/limits.h"
+#include "format/shard_name.h"
+#include "node/node_components.h"
+#include "runtime/backoff.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr int kMaxRoundCount = 10;
+// It doubles with each round, in case the previous one has outlasted it.
+constexpr Duration kInitialFenceLease = 3s;
+
+class PoolViewOpener {
+ public:
+  PoolViewOpener(NodeCore& node, PoolViewsRequest request)
+      : node_(node), request_(std::move(request)) {}
+
+  Task<Result<std::vector<View>>> OpenViews() {
+    const Status status = co_await RunRounds();
+    std::ignore = co_await VisitEntries(&PoolViewOpener::EndFence);
+    if (!status.ok()) {  // After a further error, the leases end the remaining views.
+      std::ignore = co_await VisitEntries(&PoolViewOpener::ReleaseView);
+      co_return status;
+    }
+    std::vector<View> views;
+    for (Entry& entry : std::views::values(entries_)) {
+      views.push_back(std::move(entry.view));
+    }
+    co_return views;
+  }
+
+ private:
+  using Replies = std::vector<pb::ShardReply>;
+
+  struct Entry {
+    View view = {};                     // Its id is empty until it is open.
+    std::vector<uint64_t> tokens = {};  // Of its shards, from before the view was opened.
+    bool needs_view = true;
+    // A transaction in its view may involve a namespace that the latest listing lacks.
+    bool needs_listing = false;
+  };
+
+  Task<Status> RunRounds() {
+    DEED_CO_RETURN_IF_ERROR(co_await AddNamespaces());
+    for (int round = 0; round < kMaxRoundCount; ++round, fence_lease_ *= 2) {
+      DEED_CO_RETURN_IF_ERROR(co_await VisitEntries(&PoolViewOpener::OpenView));
+      DEED_CO_RETURN_IF_ERROR(co_await VisitEntries(&PoolViewOpener::VerifyView));
+      if (round == 0 || std::ranges::any_of(std::views::values(entries_), &Entry::needs_listing)) {
+        DEED_CO_RETURN_IF_ERROR(co_await AddNamespaces());
+      }
+      if (std::ranges::none_of(std::views::values(entries_), &Entry::needs_view)) {
+        co_return Status();
+      }
+      runtime_.Count<"view.repeated_pool_rounds">();
+    }
+    const auto entry =
+        std::ranges::find_if(entries_, [](const auto& each) { return each.second.needs_view; });
+    co_return MakeError(
+        StatusCode::kUnavailable,
+        "the view of namespace {} may divide a transaction after {} rounds; parts keep moving to "
+        "new namespaces, or its leader keeps changing or has version 0.3",
+        QuoteText(entry->first), kMaxRoundCount);
+  }
+
+  Task<Status> AddNamespaces() {
+    for (Entry& entry : std::views::values(entries_)) {
+      entry.needs_listing = false;
+    }
+    ListOptions options{.prefix = request_.prefix, .limit = kMaxListLimit};
+    for (bool is_truncated = true; is_truncated;) {
+      DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
+                               co_await node_.ListNamespaces(options, GetDeadline()));
+      for (const std::string& name : page.namespace_names) {
+        options.start_after = name;
+        if (!request_.is_excluded || !request_.is_excluded(name)) {
+          entries_[name].view.namespace_name = name;
+        }
+      }
+      is_truncated = page.is_truncated;
+    }
+    co_return Status();
+  }
+
+  Task<Status> VisitEntries(Task<Status> (PoolViewOpener::*visit)(Entry&)) {
+    auto next = entries_.begin();
+    const auto visit_entry = [&](size_t /*index*/) -> Task<Status> {
+      auto& [name, entry] = *next++;
+      const Status status = co_await (this->*visit)(entry);
+      co_return status.ok() ? status : AddContext(status, "namespace " + QuoteText(name));
+    };
+    co_return co_await RunInParallel(runtime_, entries_.size(), request_.concurrency, visit_entry);
+  }
+
+  // A single view divides no transaction.
+  bool NeedsFences() const { return entries_.size() > 1; }
+
+  Task<Status> OpenView(Entry& entry) {
+    if (!entry.needs_view) {
+      co_return Status();
+    }
+    if (NeedsFences()) {
+      DEED_CO_ASSIGN_OR_RETURN(const Replies replies,
+                               co_await CallUntilAnswered(entry, pb::FenceStep::START));
+      entry.tokens = GetTokens(replies);
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await ReleaseView(entry));
+    DEED_CO_ASSIGN_OR_RETURN(
+        entry.view,
+        co_await node_.OpenView({entry.view.namespace_name, request_.lease, request_.timeout}));
+    entry.needs_listing = true;
+    co_return Status();
+  }
+
+  // S85: no transaction across namespaces has changed it since its view.
+  Task<Status> VerifyView(Entry& entry) {
+    entry.needs_view = false;
+    if (!NeedsFences()) {
+      co_return Status();
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const Replies replies,
+                             co_await CallUntilAnswered(entry, pb::FenceStep::VERIFY));
+    if (std::ranges::all_of(replies, &pb::ShardReply::is_isolated)) {
+      entry.needs_listing = false;
+    }
+    if (GetTokens(replies) == entry.tokens && std::ranges::count(entry.tokens, 0) == 0) {
+      co_return Status();
+    }
+    DEED_CO_ASSIGN_OR_RETURN(
+        const PartPage page,
+        co_await node_.ListParts(entry.view.namespace_name, {.limit = 1}, GetDeadline()));
+    entry.needs_view = page.revision != entry.view.revision;
+    co_return Status();
+  }
+
+  Task<Status> EndFence(Entry& entry) {
+    if (NeedsFences()) {
+      const TimePoint deadline = std::min(GetDeadline(), runtime_.GetTime() + kInitialFenceLease);
+      co_return (co_await CallShards(entry, pb::FenceStep::END, deadline)).status();
+    }
+    co_return Status();
+  }
+
+  Task<Status> ReleaseView(Entry& entry) {
+    if (const std::string id = std::exchange(entry.view.id, {}); !id.empty()) {
+      co_return (co_await node_.ReleaseView({entry.view.namespace_name, id, request_.timeout}))
+          .status();
+    }
+    co_return Status();
+  }
+
+  // A leader of version 0.3 answers without a token.
+  static std::vector<uint64_t> GetTokens(const Replies& replies) {
+    std::vector<uint64_t> tokens(replies.size());
+    std::ranges::transform(replies, tokens.begin(), &pb::ShardReply::fence_token);
+    return tokens;
+  }
+
+  Task<Result<Replies>> CallUntilAnswered(const Entry& entry, pb::FenceStep::Action action) {
+    const TimePoint deadline = GetDeadline();
+    for (Backoff backoff(runtime_, 10ms, 250ms);;) {
+      Result<Replies> replies = co_await CallShards(entry, action, deadline);
+      if (!IsTransient(replies.code()) || !co_await backoff.Wait(deadline)) {
+        co_return replies;
+      }
+    }
+  }
+
+  Task<Result<Replies>> CallShards(const Entry& entry, pb::FenceStep::Action action,
+                                   TimePoint deadline) {
+    const std::string& name = entry.view.namespace_name;
+    ShardMapCache& maps = node_.components().shard_maps;
+    const uint32_t generation = GetCurrentGeneration(maps.Get(name));
+    const auto numbers = GetShardNumbers(maps.Get(name), generation);
+    Replies replies(numbers.size());
+    const auto call = [&](size_t index) -> Task<Status> {
+      PeerRequest request = CreateShardRequest(ShardId(GetShardName(name, numbers[index])), 0);
+      request.message.set_generation(generation);
+      pb::FenceStep& step = *request.message.mutable_shard()->mutable_fence();
+      step.set_action(action);
+      step.set_caller_id(caller_id_);
+      step.set_lease_ms(fence_lease_ / 1ms);
+      DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                               co_await node_.components().shard_caller.Call(request, deadline));
+      if (reply.code() != pb::Reply::OK) {
+        maps.Update(name, reply.shard().map());
+        co_return Status(StatusCode::kUnavailable, "its shards have changed");
+      }
+      replies[index] = reply.shard();
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, replies.size(), replies.size(), call));
+    co_return replies;
+  }
+
+  TimePoint GetDeadline() const { return runtime_.GetTime() + request_.timeout; }
+
+  NodeCore& node_;
+  const PoolViewsRequest request_;
+  Runtime& runtime_ = node_.components().runtime;
+  const uint64_t caller_id_ = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>()));
+  Duration fence_lease_ = kInitialFenceLease;
+  std::map<std::string, Entry> entries_;  // By namespace.
+};
+
+}  // namespace
+
+Task<Result<std::vector<View>>> OpenPoolViews(NodeCore& node, PoolViewsRequest request) {
+  PoolViewOpener opener(node, std::move(request));
+  co_return co_await opener.OpenViews();
+}
+
+}  // namespace deed

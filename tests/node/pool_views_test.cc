@@ -1,0 +1,136 @@
+// The views of all namespaces (S85), on virtual time.
+#include "node/pool_views.h"
+
+#include <fmt/core.h>
+
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kPartCount = 6;
+
+// The parameter is true if the tables have different leaders.
+class PoolViewsTest : public ::testing::TestWithParam<bool> {
+ protected:
+  PoolViewsTest() {
+    for (const char* server_id : {"n0", "n1", "n2"}) {
+      nodes_.push_back(&cluster_.StartNode(server_id));
+    }
+    for (size_t index = 0; index < kPartCount; ++index) {
+      EXPECT_THAT(Publish(*nodes_[0], "a", fmt::format("p{}", index)), IsCommitted());
+    }
+    EXPECT_THAT(Publish(*nodes_[GetParam() ? 1 : 0], "z", "fixed"), IsCommitted());
+  }
+
+  // Moves a part from `source` to each further namespace that `get_target` returns.
+  Task<> MovePart(std::string name, std::function<std::string(size_t)> get_target, bool is_atomic) {
+    std::string source = "a";
+    for (size_t count = 0;; ++count, ++move_count_) {
+      const std::string target = get_target(count);
+      if (is_atomic) {
+        co_await CommitMutation(Rename{source, name, name, target});
+      } else {
+        co_await CommitMutation(Clone{source, name, name, target});
+        co_await CommitMutation(Remove{source, name});
+      }
+      source = target;
+    }
+  }
+
+  Task<> CommitMutation(Mutation mutation) {
+    Transaction transaction{{std::move(mutation)}, {}, 5min};
+    EXPECT_THAT(ExpectOutcome(co_await GetNode().core().Commit(std::move(transaction))),
+                IsCommitted());
+  }
+
+  void StartMoves(bool is_atomic = true) {
+    for (size_t index = 0; index < kPartCount; ++index) {
+      const auto get_target = [](size_t count) { return count % 2 == 0 ? "z" : "a"; };
+      GetNode().tasks().Spawn(MovePart(fmt::format("p{}", index), get_target, is_atomic));
+    }
+  }
+
+  // Returns the number of the views that have each moved part.
+  std::map<std::string, size_t> CountPartsInViews() {
+    cluster_.scheduler().RunFor(GetNode().runtime().AddJitter(500ms));
+    const Result<std::vector<View>> views =
+        GetNode().Run(OpenPoolViews(GetNode().core(), {.lease = 10min, .concurrency = 1}));
+    EXPECT_TRUE(views.ok()) << views.status().message();
+    std::map<std::string, size_t> counts;
+    for (const View& view : views.ok() ? *views : std::vector<View>()) {
+      const Result<PartPage> page = GetNode().Run(GetNode().core().ListParts(
+          view.namespace_name, {.prefix = "p", .revision = view.revision},
+          GetNode().runtime().GetTime() + 30s));
+      for (const PartInfo& part : page->parts) {
+        ++counts[part.name];
+      }
+    }
+    return counts;
+  }
+
+  void ExpectEachPartOnce() {
+    EXPECT_THAT(CountPartsInViews(),
+                ::testing::AllOf(::testing::SizeIs(kPartCount),
+                                 ::testing::Each(::testing::Pair(::testing::_, 1))));
+  }
+
+  sim::SimNode& GetNode() { return *nodes_.back(); }
+  uint64_t GetRepeatedRoundCount() { return cluster_.GetCounters()["view.repeated_pool_rounds"]; }
+
+  size_t move_count_ = 0;
+  sim::Cluster cluster_{{.latency = kExpressLatency}};
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_P(PoolViewsTest, RenamedPartIsInExactlyOneView) {
+  StartMoves();
+  for (int run = 0; run < 10; ++run) {
+    const size_t initial_count = move_count_;
+    ExpectEachPartOnce();
+    EXPECT_GT(move_count_, initial_count);  // The previous fences have ended.
+  }
+  EXPECT_EQ(GetRepeatedRoundCount(), 0);
+}
+
+TEST_P(PoolViewsTest, PartThatIsClonedAndThenRemovedIsInSomeView) {
+  StartMoves(/*is_atomic=*/false);
+  for (int run = 0; run < 10; ++run) {
+    EXPECT_THAT(CountPartsInViews(), ::testing::SizeIs(kPartCount));
+  }
+}
+
+TEST_P(PoolViewsTest, PartThatMovesToNewNamespacesIsInExactlyOneView) {
+  const auto get_target = [](size_t count) {
+    return count % 4 == 3 ? "a" : fmt::format("new{}", count);
+  };
+  GetNode().tasks().Spawn(MovePart("p0", get_target, /*is_atomic=*/true));
+  for (int run = 0; run < 3; ++run) {
+    ExpectEachPartOnce();
+  }
+}
+
+TEST_P(PoolViewsTest, ViewIsOpenedAgainAfterItsFenceHasExpired) {
+  for (int index = 0; index < 600; ++index) {
+    ASSERT_THAT(Publish(*nodes_[0], fmt::format("m{}", index), "fixed"), IsCommitted());
+  }
+  StartMoves();
+  ExpectEachPartOnce();
+  EXPECT_GT(GetRepeatedRoundCount(), 0);
+}
+
+TEST_P(PoolViewsTest, SteadyCreationOfNamespacesDoesNotPreventTheViews) {
+  const auto create_namespaces = [](sim::SimNode& node) -> Task<> {
+    for (int index = 0;; ++index) {
+      std::ignore = co_await node.Publish({fmt::format("new{}", index), "fixed", {}},
+                                          {{"data.bin", "x"}}, 1min);
+    }
+  };
+  nodes_[1]->tasks().Spawn(create_namespaces(*nodes_[1]));
+  ExpectEachPartOnce();
+}
+
+INSTANTIATE_TEST_SUITE_P(Leaders, PoolViewsTest, ::testing::Bool());
+
+}  // namespace
+}  // namespace deed
