@@ -9,6 +9,7 @@
 #include "cli/file_io.h"
 #include "cli/progress.h"
 #include "deed/limits.h"
+#include "runtime/hash.h"
 
 namespace deed {
 
@@ -52,6 +53,19 @@ Status CheckUnchanged(const LocalPart& part) {
                    QuoteText((part.directory / differences.begin()->first).native()));
 }
 
+// A write through a memory map need not change the modification time.
+Status CheckContent(const fs::path& path, uint32_t expected_checksum) {
+  uint32_t checksum = 0;
+  DEED_RETURN_IF_ERROR(ReadFilePieces(path, [&](std::string_view piece) {
+    checksum = ComputeCrc32c(piece, checksum);
+    return Status();
+  }));
+  return checksum == expected_checksum
+             ? Status()
+             : MakeError(StatusCode::kInvalidArgument, "{} changed during the upload",
+                         QuoteText(path.native()));
+}
+
 }  // namespace
 
 Result<LocalPart> ScanDirectory(const fs::path& directory) {
@@ -69,7 +83,9 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
     total_bytes += file.size;
   }
   TransferDisplay progress("uploading", total_bytes);
+  std::vector<uint32_t> checksums;
   for (const FileInfo& file : part.files) {
+    uint32_t& checksum = checksums.emplace_back(0);
     const fs::path path = part.directory / file.path;
     const auto describe_change = [&] {
       return MakeError(StatusCode::kInvalidArgument, "the size of {} changed during the upload",
@@ -79,6 +95,7 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
     uint64_t size = 0;
     DEED_RETURN_IF_ERROR(ReadFilePieces(path, [&](std::string_view piece) {
       size += piece.size();
+      checksum = ComputeCrc32c(piece, checksum);
       progress.AddBytes(piece.size());
       return size <= file.size ? sink.Append(piece) : describe_change();
     }));
@@ -86,7 +103,11 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
       return describe_change();
     }
   }
-  return CheckUnchanged(part);
+  DEED_RETURN_IF_ERROR(CheckUnchanged(part));
+  for (size_t index = 0; index < checksums.size(); ++index) {
+    DEED_RETURN_IF_ERROR(CheckContent(part.directory / part.files[index].path, checksums[index]));
+  }
+  return {};
 }
 
 }  // namespace deed

@@ -51,3 +51,28 @@ def test_changed_directory_is_an_error(start_cluster, tmp_path, change):
         message = process.communicate(timeout=TIMEOUT_S)[1]
     assert process.returncode == 2 and changed_name in message, message
     assert node.list_names("table") == []
+
+
+def get_read_offset(pid, path):
+    with contextlib.suppress(FileNotFoundError):
+        for link in Path(f"/proc/{pid}/fd").iterdir():
+            if link.readlink() == path:
+                return int((link.parent.parent / "fdinfo" / link.name).read_text().split()[1])
+    return 0
+
+
+def test_write_that_keeps_the_modification_time_is_an_error(start_cluster, tmp_path):
+    (node,) = start_cluster(1, "--in-memory").nodes
+    path = write_directory(tmp_path.resolve() / "part", {"large": b""}) / "large"
+    os.truncate(path, 64 << 20)
+    status = path.stat()
+    node.send_signal(signal.SIGSTOP)
+    command = [DEED, "publish", "table", "part", path.parent, "--node", node.url]
+    with subprocess.Popen(command, env=create_environment(), stderr=subprocess.PIPE) as process:
+        wait_until(lambda: get_read_offset(process.pid, path) > 0)
+        rewrite_file(path.parent)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # As through a memory map.
+        node.send_signal(signal.SIGCONT)
+        message = process.communicate(timeout=TIMEOUT_S)[1]
+    assert process.returncode == 2 and b"changed during the upload" in message, message
+    assert node.list_names("table") == []

@@ -34,7 +34,8 @@ def test_lost_transaction_response_is_committed_once(cluster, namespace, damaged
         client = create_client(lossy.url, cluster.nodes[1].url)
         merge = [deed.Remove(namespace, "source"), deed.Put(namespace, "merged", FILES)]
         expect_committed(client.commit(merge))
-    assert damaged_text in lossy.requests[-1][1]
+    # Only the release of the upload may follow the damaged request.
+    assert damaged_text in [path for _, path, _ in lossy.requests if "/uploads/" not in path][-1]
     assert list_names(client, namespace) == ["merged"]
 
 

@@ -3,6 +3,7 @@
 import os
 import stat
 import tarfile
+import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
@@ -94,6 +95,16 @@ def _read_file(local_path: os.PathLike[str], size: int) -> Iterator[bytes]:
             raise create_error("invalid_argument", message)
 
 
+def _check_content(local_path: os.PathLike[str], size: int, expected_checksum: int) -> None:
+    """A write through a memory map need not change the modification time."""
+    checksum = 0
+    for piece in _read_file(local_path, size):
+        checksum = zlib.crc32(piece, checksum)
+    if checksum != expected_checksum:
+        message = f"{os.fspath(local_path)!r} changed during the upload"
+        raise create_error("invalid_argument", message)
+
+
 def _get_modification_times(contents: Iterable[tuple[str, Content]]) -> set[tuple[str, int]]:
     """Returns the path within the part, and the time in nanoseconds, of each local file."""
     return {
@@ -124,20 +135,29 @@ class Archive:
 
     def __iter__(self) -> Iterator[bytes | memoryview]:
         pending = bytearray()  # Joins small pieces, to save system calls.
+        checksums = []
         for header, content, size in self._entries:
             pending += header
+            checksum = 0
             for piece in _read_content(content, size):
+                if isinstance(content, os.PathLike):
+                    checksum = zlib.crc32(piece, checksum)
                 if len(piece) < _PIECE_BYTES:
                     pending += piece
                     continue
                 yield bytes(pending)
                 yield piece
                 pending.clear()
+            if isinstance(content, os.PathLike):
+                checksums.append((content, size, checksum))
             pending += bytes(-size % tarfile.BLOCKSIZE)
             if len(pending) >= _PIECE_BYTES:
                 yield bytes(pending)
                 pending.clear()
-        self._check_unchanged()  # The node commits nothing without the end marker.
+        # The node commits nothing without the end marker.
+        self._check_unchanged()
+        for local_path, size, checksum in checksums:
+            _check_content(local_path, size, checksum)
         yield bytes(pending) + _END_MARKER
 
     def _list_contents(self) -> list[tuple[str, Content]]:

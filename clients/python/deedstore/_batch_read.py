@@ -1,22 +1,23 @@
-"""Reads of ranges of many parts, in as few requests as the limits of a node allow."""
+"""Reads of ranges of many parts, in requests that a node can answer within its timeout."""
 
 import itertools
 import json
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Self
 
-from ._connection import Request, Response, format_path
+from ._connection import ConnectError, NodeError, Request, Response, format_path
 from ._failover import Try
 from ._replies import ReplyMismatchError, read_error
+from .errors import DeedError, UnavailableError
 from .parts import FileRange, Part, PartInfo
 
 Ranges = Sequence[str | FileRange]
 
-# These stay within the limits in docs/http-api.md.
-_MAX_CONTENT_BYTES = 256 << 20
+# These stay within the limits in docs/http-api.md. A node is silent until it has read a batch.
+_MAX_CONTENT_BYTES = 64 << 20
 _MAX_RANGE_COUNT = 160_000
-_MAX_PART_COUNT = 60_000
+_MAX_PART_COUNT = 10_000
 _MAX_JSON_BYTES = 15 << 20
 
 
@@ -49,21 +50,20 @@ class BatchRead:
     range_count: int = 0
 
     @classmethod
-    def split_reads(cls, reads: Iterable[tuple[PartInfo, Ranges]]) -> Iterator[Self]:
+    def take_reads(cls, reads: Iterable[tuple[PartInfo, Ranges]]) -> Self:
+        """Returns the batch of the first of `reads`, which must not be empty."""
         batch, previous_ranges = None, None
         ranges: list[FileRange] = []
         text = ""
         for part, given_ranges in reads:
             if given_ranges != previous_ranges:
-                previous_ranges, ranges = given_ranges[:], _convert_ranges(given_ranges)
+                previous_ranges, ranges = given_ranges, _convert_ranges(given_ranges)
                 text = json.dumps([vars(file_range) for file_range in ranges])
-            if batch is None or not batch._try_append(part, ranges, text):
-                if batch is not None:
-                    yield batch
-                batch = cls(part.namespace, text, json_bytes=len(text))
-                batch._try_append(part, ranges, text)
-        if batch is not None:
-            yield batch
+            batch = batch or cls(part.namespace, text, json_bytes=len(text))
+            if not batch._try_append(part, ranges, text):
+                break
+        assert batch is not None
+        return batch
 
     def run_try(self, current: Try) -> list[list[bytes]]:
         body = f'{{"ranges":{self.default_ranges},"parts":[{",".join(self.entries)}]}}'
@@ -80,7 +80,6 @@ class BatchRead:
         range_count = self.range_count + len(ranges)
         if self.reads and (
             part.namespace != self.namespace
-            or len(self.reads) == _MAX_PART_COUNT
             or content_bytes > _MAX_CONTENT_BYTES
             or json_bytes > _MAX_JSON_BYTES
             or range_count > _MAX_RANGE_COUNT
@@ -113,3 +112,29 @@ class BatchRead:
             if identity != (part.name, part.version, len(ranges)):
                 raise ValueError(f"the entry of part {part.name!r} is {entry!r}")
         return [entry["sizes"] for entry in index["parts"]]
+
+
+class BatchSequence:
+    """The requests of one call. A try continues after the last answered one, with smaller ones."""
+
+    def __init__(self, reads: Iterable[tuple[PartInfo, Ranges]]) -> None:
+        self._reads = [(part, ranges[:]) for part, ranges in reads]
+        self._contents: list[list[bytes]] = []
+        self._max_part_count = _MAX_PART_COUNT
+
+    def run_try(self, current: Try) -> list[list[bytes]]:
+        while (start := len(self._contents)) < len(self._reads):
+            batch = BatchRead.take_reads(self._reads[start : start + self._max_part_count])
+            try:
+                self._contents += batch.run_try(current)
+                current.record_progress()
+            except ConnectError:
+                raise
+            except (NodeError, UnavailableError):
+                self._max_part_count = max(1, len(batch.reads) // 4)
+                raise
+            except DeedError as error:
+                if error.code != "too_large" or len(batch.reads) == 1:
+                    raise
+                self._max_part_count = len(batch.reads) // 2
+        return self._contents

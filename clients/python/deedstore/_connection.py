@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import os
 import select
+import socket
 import ssl
 import threading
 import urllib.parse
@@ -16,6 +17,8 @@ from .errors import create_error
 _MAX_IDLE_CONNECTION_COUNT = 64
 # The node answers when its own timeout ends. A node that is silent for this much longer has failed.
 _RESPONSE_MARGIN_S = 2.0
+# The wait for a response starts when the kernel has the last byte, so it must hold few unsent ones.
+_MAX_UNSENT_BYTES = 1 << 17
 
 
 class NodeError(Exception):
@@ -99,6 +102,7 @@ class NodeConnections:
         self._lock = threading.Lock()
 
     def close(self) -> None:
+        self._reset_after_fork()
         with self._lock:
             while self._idle:
                 self._idle.pop().close()
@@ -112,6 +116,8 @@ class NodeConnections:
                 connection.timeout = timeout_s
                 with _convert_socket_errors(ConnectError):
                     connection.connect()
+                    if option := getattr(socket, "TCP_NOTSENT_LOWAT", None):  # Not on Windows.
+                        connection.sock.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
             connection.sock.settimeout(timeout_s + _RESPONSE_MARGIN_S)
             is_sent = self._write_request(connection, request, timeout_s)
             with _convert_socket_errors():
@@ -120,8 +126,10 @@ class NodeConnections:
             with response:
                 yield Response(response)
                 is_reusable = is_sent and response.isclosed() and not response.will_close
-        except BaseException:
+        except BaseException as error:
             connection.close()
+            if isinstance(error.__cause__, TimeoutError):
+                self.close()  # A NAT gateway may have dropped the idle connections silently too.
             raise
         with self._lock:
             if is_reusable and len(self._idle) < _MAX_IDLE_CONNECTION_COUNT:
@@ -129,9 +137,13 @@ class NodeConnections:
             else:
                 connection.close()
 
-    def _take_connection(self) -> http.client.HTTPConnection:
-        if self._process_id != os.getpid():  # A forked child must not use its parent's sockets.
+    def _reset_after_fork(self) -> None:
+        """A child must use neither its parent's sockets, nor a lock that another thread held."""
+        if self._process_id != os.getpid():
             self._idle, self._lock, self._process_id = [], threading.Lock(), os.getpid()
+
+    def _take_connection(self) -> http.client.HTTPConnection:
+        self._reset_after_fork()
         with self._lock:
             while self._idle:
                 connection = self._idle.pop()
@@ -161,8 +173,10 @@ class NodeConnections:
         for piece in [request.body] if isinstance(request.body, bytes) else request.body:
             with _convert_socket_errors():
                 try:
-                    if piece:
-                        connection.send(piece)
+                    # The timeout of sendall would bound the whole piece instead of each wait.
+                    unsent = memoryview(piece)
+                    while unsent:
+                        unsent = unsent[connection.sock.send(unsent) :]
                 except (ConnectionError, ssl.SSLEOFError):
                     return False
         return True

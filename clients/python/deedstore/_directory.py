@@ -36,6 +36,11 @@ def create_directory_atomically(directory: Path) -> Iterator[Path]:
     """Yields a hidden directory beside `directory`, then syncs it and renames it."""
     if directory.exists() and any(directory.iterdir()):
         raise FileExistsError(f"output directory {str(directory)!r} is not empty")
+    if directory.exists() and directory.samefile("."):
+        raise OSError(
+            f"output directory {str(directory)!r} is the working directory, which cannot be "
+            "replaced; use a subdirectory"
+        )
     incomplete = directory.parent / f".deed-incomplete-{uuid.uuid4().hex}"
     incomplete.mkdir(parents=True)
     try:
@@ -51,5 +56,6 @@ def create_directory_atomically(directory: Path) -> Iterator[Path]:
 
 
 def create_file(directory: Path, path: str) -> IO[bytes]:
+    """Fails if the file system takes `path` for that of an earlier file."""
     (directory / path).parent.mkdir(parents=True, exist_ok=True)
-    return open(directory / path, "wb")
+    return open(directory / path, "xb")

@@ -3,7 +3,8 @@
 import contextlib
 import json
 import operator
-from collections.abc import Sequence
+import threading
+from collections.abc import Iterable, Sequence
 
 from ._archive import Archive
 from ._connection import NodeError, Request, format_path
@@ -12,20 +13,20 @@ from .errors import DeedError
 from .mutations import Mutation, Upload, encode_mutation, get_home_namespace, get_upload
 from .outcomes import Outcome, Unresolved
 
-# The node ignores the namespace in the path of an upload: a transaction may commit it into any.
-_UPLOADS_PATH = format_path("_", "uploads")
 
-
-def stage_archive(current: Try, archive: Archive) -> str:
-    """Returns the upload id."""
-    request = Request("POST", _UPLOADS_PATH, body=archive)
+def stage_archive(current: Try, namespace: str, archive: Archive) -> str:
+    """Returns the upload id. The token must write `namespace`; the commit may be into any."""
+    request = Request("POST", format_path(namespace, "uploads"), body=archive)
     return current.request_result(request, operator.itemgetter("upload_id"))
 
 
-def release_upload(current: Try, upload_id: str) -> None:
+def release_uploads(current: Try, namespace: str, upload_ids: Iterable[str]) -> None:
     """Ignores failures, because the node also releases an upload that stays idle."""
-    with contextlib.suppress(NodeError, DeedError):
-        current.request_result(Request("DELETE", f"{_UPLOADS_PATH}/{upload_id}"), dict)
+    with contextlib.suppress(NodeError):
+        for upload_id in upload_ids:
+            with contextlib.suppress(DeedError):
+                request = Request("DELETE", format_path(namespace, "uploads", upload_id))
+                current.request_result(request, dict)
 
 
 class Transaction:
@@ -34,26 +35,54 @@ class Transaction:
         self._operation_id = operation_id
         self._mutations = [(mutation, get_upload(mutation)) for mutation in mutations]
         self._uploads = list(dict.fromkeys(upload for _, upload in self._mutations if upload))
+        self._abandoned_uploads: list[tuple[Try, list[str]]] = []
 
     def get_staging_url(self) -> str | None:
         """Returns the node that already has an upload."""
         return next((upload.node_url for upload in self._uploads if upload.upload_id), None)
 
     def run_try(self, current: Try) -> Outcome:
+        upload_ids = self._stage_uploads(current)
+        try:
+            outcome = self._send_mutations(current, upload_ids)
+        except NodeError:
+            # The request may still arrive, and an unknown upload would refuse the operation id.
+            self._abandoned_uploads.append((current, list(upload_ids.values())))
+            raise
+        except DeedError:
+            release_uploads(current, self.home_namespace, upload_ids.values())
+            raise
+        if isinstance(outcome, Unresolved):
+            release_uploads(current, self.home_namespace, upload_ids.values())
+        else:
+            while self._abandoned_uploads:
+                self._start_release(*self._abandoned_uploads.pop())
+        return outcome
+
+    def _stage_uploads(self, current: Try) -> dict[Upload, str]:
         upload_ids: dict[Upload, str] = {}  # No other try or thread uses these.
         try:
             for upload in self._uploads:
-                staged_id = upload.take_upload_id(current.node.url)
-                upload_ids[upload] = staged_id or stage_archive(current, upload.archive)
-            outcome = self._send_mutations(current, upload_ids)
-        except (DeedError, OSError):
-            # After a NodeError, the request may still arrive, so nothing is released: an unknown
-            # upload would refuse the operation id for good.
-            _release_uploads(current, upload_ids)
+                upload_ids[upload] = upload.take_upload_id(current.node.url) or stage_archive(
+                    current, self.home_namespace, upload.archive
+                )
+        except NodeError:
+            self._start_release(current, list(upload_ids.values()))
             raise
-        if isinstance(outcome, Unresolved):
-            _release_uploads(current, upload_ids)
-        return outcome
+        except (DeedError, OSError):
+            # The uploads of an earlier try may be what fills the node.
+            unused_ids = list(upload_ids.values())
+            for earlier, earlier_ids in self._abandoned_uploads:
+                unused_ids += earlier_ids if earlier.node is current.node else []
+            release_uploads(current, self.home_namespace, unused_ids)
+            raise
+        return upload_ids
+
+    def _start_release(self, failed: Try, upload_ids: list[str]) -> None:
+        """The caller does not wait for a node that has failed."""
+        if upload_ids:
+            arguments = (failed, self.home_namespace, upload_ids)
+            threading.Thread(target=release_uploads, args=arguments, daemon=True).start()
 
     def _send_mutations(self, current: Try, upload_ids: dict[Upload, str]) -> Outcome:
         mutations = [
@@ -64,8 +93,3 @@ class Transaction:
         headers = {"Idempotency-Key": self._operation_id}
         request = Request("POST", "/v1/transactions", {}, headers, body)
         return current.request_outcome(request, self._operation_id, self.home_namespace)
-
-
-def _release_uploads(current: Try, upload_ids: dict[Upload, str]) -> None:
-    for upload_id in upload_ids.values():
-        release_upload(current, upload_id)

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import IO, Any, BinaryIO, Self
 
 from ._archive import Archive, Files
-from ._batch_read import BatchRead
+from ._batch_read import BatchSequence
 from ._connection import NodeConnections, NodeError, Request, format_path
 from ._directory import create_directory_atomically, create_file
 from ._download import FileDownload, OutputOpener, PartDownload, PartVersion
@@ -19,7 +19,7 @@ from ._failover import Failover, Try
 from ._part_file import PartFile
 from ._queries import ListQuery, resolve_part, resolve_parts
 from ._replies import T, read_metrics
-from ._transaction import Transaction, release_upload, stage_archive
+from ._transaction import Transaction, release_uploads, stage_archive
 from ._view_calls import ViewCalls
 from .changes import ChangePage, request_changes
 from .errors import DeedError, create_error
@@ -105,17 +105,23 @@ class Client(ViewCalls):
             transaction.get_staging_url(),
         )
 
-    def stage(self, files: Files) -> Upload:
-        """Sends the files of a Put or a Clone ahead of its commit. Nothing is saved yet."""
+    def stage(self, files: Files, *, namespace: str = "_") -> Upload:
+        """Sends the files of a Put or a Clone ahead of its commit. Nothing is saved yet.
+
+        A scoped token needs a `namespace` that it can write. The commit may be into any.
+        """
         archive = Archive(files)
-        return self._failover.call(
-            lambda current: Upload(archive, current.node.url, stage_archive(current, archive))
-        )
+
+        def run_try(current: Try) -> Upload:
+            upload_id = stage_archive(current, namespace, archive)
+            return Upload(archive, current.node.url, upload_id, namespace)
+
+        return self._failover.call(run_try)
 
     def release(self, upload: Upload) -> None:
         """Frees an upload that will not be committed."""
         if upload.node_url and (upload_id := upload.take_upload_id(upload.node_url)):
-            release_upload(self._create_try(upload.node_url), upload_id)
+            release_uploads(self._create_try(upload.node_url), upload.namespace, [upload_id])
 
     def wait_for_operation(self, home_namespace: str, operation_id: str) -> Outcome:
         request = Request("GET", format_path(home_namespace, "operations", operation_id))
@@ -145,7 +151,7 @@ class Client(ViewCalls):
             query.start_after = names[-1]
 
     def resolve_parts(self, namespace: str, parts: Iterable[str | PartInfo]) -> list[Part | None]:
-        """Resolves names, or the versions of listed parts, 5,000 in each request.
+        """Resolves names, or the versions of listed parts, up to 5,000 in each request.
 
         None is proven absence. The current versions of several names need not be of one instant.
         """
@@ -155,10 +161,15 @@ class Client(ViewCalls):
             (part, None) if isinstance(part, str) else (part.name, part.version) for part in parts
         ]
         resolved: list[Part | None] = []
-        for start in range(0, len(selectors), 5000):
-            batch = selectors[start : start + 5000]
+        batch_size = 5000
+        while batch := selectors[len(resolved) : len(resolved) + batch_size]:
             run_try = functools.partial(resolve_parts, namespace=namespace, selectors=batch)
-            resolved += self._failover.call(run_try)
+            try:
+                resolved += self._failover.call(run_try)
+            except DeedError as error:
+                if error.code != "too_large" or len(batch) == 1:
+                    raise
+                batch_size = len(batch) // 2  # Only the node knows the sizes of the manifests.
         return resolved
 
     def get_revision(self, namespace: str) -> str:
@@ -258,10 +269,7 @@ class Client(ViewCalls):
         self, reads: Iterable[tuple[PartInfo, Sequence[str | FileRange]]]
     ) -> list[list[bytes]]:
         """Like `read_parts`, with other ranges for each part."""
-        contents: list[list[bytes]] = []
-        for batch in BatchRead.split_reads(reads):
-            contents += self._failover.call(batch.run_try)
-        return contents
+        return self._failover.call(BatchSequence(reads).run_try)
 
     def open_file(self, part: Part, path: str, *, buffer_bytes: int = 1 << 18) -> BinaryIO:
         """Returns a seekable file of that version. A request reads at least `buffer_bytes`."""

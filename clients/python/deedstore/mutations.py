@@ -1,5 +1,6 @@
 """The mutations of a transaction. docs/http-api.md describes their fields."""
 
+import os
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from typing import Any
@@ -15,20 +16,29 @@ class Upload:
     """
 
     def __init__(
-        self, archive: Archive, node_url: str | None = None, upload_id: str | None = None
+        self,
+        archive: Archive,
+        node_url: str | None = None,
+        upload_id: str | None = None,
+        namespace: str = "_",
     ) -> None:
         self.archive = archive
         self.node_url = node_url
-        self._staged_ids = {node_url: upload_id}  # Unlike a lock, an atomic pop is safe in a fork.
+        self.namespace = namespace
+        # By process id, since a fork copies this. Unlike a lock, an atomic pop is safe in a fork.
+        self._staged_ids = {os.getpid(): upload_id}
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_staged_ids": {}}  # Only the original may use the staged copy.
 
     @property
     def upload_id(self) -> str | None:
-        """None unless the files are staged on `node_url`, and no try has taken them."""
-        return self._staged_ids.get(self.node_url)
+        """None unless this process has staged the files on `node_url`, and no try took them."""
+        return self._staged_ids.get(os.getpid())
 
     def take_upload_id(self, node_url: str) -> str | None:
         """Returns the id of the copy on `node_url`, to at most one caller."""
-        upload_id = self._staged_ids.pop(self.node_url, None)
+        upload_id = self._staged_ids.pop(os.getpid(), None)
         return upload_id if node_url == self.node_url else None
 
 
