@@ -29,5 +29,8 @@ multipart completions, imports and splits wait while the views are opened, or fo
 round and at most 60 s. A busy namespace on a leader of 0.3.0 fails the backup of several namespaces. A kill between two switches
 of a large update still leaves some namespaces old and some new; that run does not exit with 0.
 
+In one run on a loaded machine, with 302 namespaces on three nodes and the `s3` model, the window was 0.7 to 0.8 s instead of 0.5 s.
+The slowest of eight clients' renames took 0.64 s, and the median 0.08 s.
+
 **Test.** `tests/node/pool_views_test.cc`. The simulator opens such views beside all its faults, and `PoolViewOracle` checks every
 transaction against them; `sim/mutants/pool_views.toml` has the mutants.

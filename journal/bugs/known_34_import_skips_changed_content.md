@@ -19,5 +19,8 @@ before them, it needs their receipts, which expire, and memory for all names.
 until `.deed-import` is dropped. Parts that 0.3.0 imported are compared by content in each repetition, as are those whose `ctime`
 has changed. A change within the resolution of those times, directly after the listing, still needs `--verify`.
 
+In one run on a loaded machine, with three nodes and the `s3` model, 3,000 parts of ten files of 1 KiB took 5.0 s instead of 3.8 s, and
+their repetition 3.3 s instead of 2.2 s.
+
 **Test.** `test_change_with_the_same_size_and_modification_time_needs_overwrite`, `test_change_of_only_the_metadata_is_imported`
 and `test_merged_parts_return_only_on_request` in `tests/e2e/test_import.py`.
