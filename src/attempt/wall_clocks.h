@@ -22,10 +22,7 @@ class WallClocks {
     store_reading_ = {time_ms, runtime_.GetTime()};
     const OffsetRange range{static_cast<int64_t>(time_ms) - ToMs(runtime_.GetTime()) - 1,
                             static_cast<int64_t>(time_ms) - ToMs(request_time) + kMaxLagMs};
-    const OffsetRange known = store_offset_.value_or(range);
-    const OffsetRange common{std::max(known.min_ms, range.min_ms),
-                             std::min(known.max_ms, range.max_ms)};
-    store_offset_ = common.min_ms <= common.max_ms ? common : range;
+    UpdateStoreOffset(range);
   }
 
   // S83: returns the time nearest to this node's clock that the store's clock can have now. So the
@@ -48,12 +45,35 @@ class WallClocks {
     TimePoint arrival_time;
   };
 
-  // Bounds of the store's clock minus the monotonic clock. Each reply narrows them, unless it
-  // contradicts them.
+  // Bounds of the store's clock minus the monotonic clock.
   struct OffsetRange {
+    bool IsNear(const OffsetRange& other) const {
+      constexpr int64_t kMaxDriftMs = 500;
+      return min_ms <= other.max_ms + kMaxDriftMs && other.min_ms <= max_ms + kMaxDriftMs;
+    }
+
     int64_t min_ms;
     int64_t max_ms;
   };
+
+  // Each reply narrows the bounds, or moves them after a drift. One that is far from them shows a
+  // step of the store's clock, a store machine with another clock, or a suspension of this machine.
+  void UpdateStoreOffset(const OffsetRange& reply) {
+    const TimePoint now = runtime_.GetTime();
+    const OffsetRange known = store_offset_.value_or(reply);
+    if (!known.IsNear(reply)) {
+      // This node's clock decides. If it agrees with neither, the reply must persist.
+      const int64_t own_ms = static_cast<int64_t>(runtime_.GetWallTimeMs()) - ToMs(now);
+      const OffsetRange own{own_ms, own_ms};
+      if (own.IsNear(known) || (!own.IsNear(reply) && now - confirmation_time_ < 1min)) {
+        return;
+      }
+    }
+    const OffsetRange common{std::max(known.min_ms, reply.min_ms),
+                             std::min(known.max_ms, reply.max_ms)};
+    store_offset_ = common.min_ms <= common.max_ms ? common : reply;
+    confirmation_time_ = now;
+  }
 
   static int64_t ToMs(TimePoint time) { return time.time_since_epoch() / 1ms; }
 
@@ -66,6 +86,7 @@ class WallClocks {
   Runtime& runtime_;
   std::optional<Reading> store_reading_;
   std::optional<OffsetRange> store_offset_;
+  TimePoint confirmation_time_;  // Of the latest reply that `store_offset_` includes.
 };
 
 }  // namespace deed

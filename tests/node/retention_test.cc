@@ -157,6 +157,29 @@ TEST_F(RetentionTest, ALostObjectOfAViewIsCorrupt) {
   EXPECT_EQ(server.Run(server.Fetch({"t", "part", version})).code(), StatusCode::kCorrupt);
 }
 
+TEST(WallClocksTest, TheClockThatStepsIsIgnored) {
+  sim::Scheduler scheduler(/*seed=*/1);
+  sim::SimRuntime runtime(scheduler);
+  sim::SimRuntime reference(scheduler);
+  WallClocks clocks(runtime);
+  const auto record_reply = [&](Duration store_error) {
+    scheduler.RunFor(5100ms);
+    clocks.RecordStoreTime((reference.GetWallTimeMs() + store_error / 1ms) / 1000 * 1000,
+                           runtime.GetTime());
+    return static_cast<int64_t>(clocks.GetCorrectedTimeMs() - reference.GetWallTimeMs());
+  };
+  record_reply(-1min);  // Without an earlier reply, the store is trusted.
+  EXPECT_EQ(record_reply(0s), 0);
+  for (int count = 0; count < 100; ++count) {
+    EXPECT_EQ(record_reply(count < 50 ? -1min : 1min), 0);
+  }
+  runtime.ShiftWallClock(10min);
+  EXPECT_NEAR(record_reply(0s), 0, WallClocks::kMaxLagMs);
+  EXPECT_NEAR(record_reply(-1min), 0, WallClocks::kMaxLagMs);
+  // Both clocks are ahead of the monotonic one after a suspension of the machine.
+  EXPECT_EQ(record_reply(10min), 600'000);
+}
+
 // The parameter is the error of the first leader's clock.
 class ClockErrorTest : public RetentionTest, public ::testing::WithParamInterface<Duration> {};
 
