@@ -1,5 +1,6 @@
 #include "sim/identity_scenarios.h"
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <string>
@@ -8,10 +9,13 @@
 #include <vector>
 
 #include "format/keys.h"
+#include "log/members.h"
 #include "node/node_components.h"
+#include "repair/repair.h"
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/reporter.h"
+#include "zonal/zonal_config.h"
 
 namespace deed::sim {
 namespace {
@@ -90,10 +94,21 @@ class Scenario {
     TraceChanges(cluster_, "store");
   }
 
-  SeedResult Run() {
+  SeedResult RunProcessScenario() {
     static constexpr std::array kScenarios = {&Scenario::RestoreMemory, &Scenario::RestoreMemory,
                                               &Scenario::CopyPool, &Scenario::ReplacePool};
-    (this->*kScenarios.at(seed_ / kSeedPeriod % kScenarios.size()))();
+    return Run(kScenarios.at(seed_ / kSeedPeriod % kScenarios.size()));
+  }
+
+  SeedResult RunBucketScenario() {
+    static constexpr std::array kScenarios = {
+        &Scenario::OverwritePool, &Scenario::DeleteZonalBuckets, &Scenario::LoseZonalQuorum};
+    return Run(kScenarios.at(seed_ / kSeedPeriod % kScenarios.size()));
+  }
+
+ private:
+  SeedResult Run(void (Scenario::*scenario)()) {
+    (this->*scenario)();
     for (const auto& [key, object] : deployment_.CopyObjects()) {
       reporter_.AddToDigest(object.body);
     }
@@ -104,7 +119,6 @@ class Scenario {
             .counters = cluster_.GetCounters()};
   }
 
- private:
   void TraceChanges(Cluster& cluster, const char* store_name) {
     cluster.server().SetObserver([this, store_name](const AppliedChange& change) {
       reporter_.Trace("{} {} {} ({} bytes)", store_name, change.is_delete ? "deleted" : "wrote",
@@ -222,6 +236,107 @@ class Scenario {
     CheckAfterRestart(node);
   }
 
+  // A copy of the stopped pool is written over the running one, and nothing is deleted (S27).
+  void OverwritePool() {
+    SimNode& first = cluster_.StartNode("node");
+    std::ignore = deployment_.PublishParts(first, "-first");
+    cluster_.CloseNode(first);
+    const ObjectMap copy = deployment_.CopyObjects();
+    SimNode& node = cluster_.StartNode("node");
+    std::ignore = deployment_.PublishParts(node, "-second");
+    cluster_.scheduler().RunFor(500ms);
+    deployment_.RunForAtMost(10s);
+    for (const auto& [key, object] : copy) {
+      cluster_.server().objects().Restore(key, object);
+    }
+    cluster_.scheduler().RunFor(1s);
+    reporter_.Check(deployment_.PublishParts(node, "-late").empty(),
+                    "S27: a node commits after its pool was overwritten");
+  }
+
+  SimNode& StartZonalNode() {
+    NodeConfig& config = cluster_.default_config();
+    config.options.collector.is_enabled = true;
+    config.tuning.repack.zonal_residence = deployment_.DrawBelow(2) == 0 ? 1s : 20s;
+    cluster_.EnableZonalLogs();
+    SimNode& node = cluster_.StartNode("node");
+    Acknowledge(deployment_.PublishParts(node, "-first"));
+    cluster_.scheduler().RunFor(Duration(deployment_.DrawBelow(Duration(30s).count())));
+    return node;
+  }
+
+  // The zonal buckets are deleted as soon as the status permits it (S76).
+  void DeleteZonalBuckets() {
+    SimNode& node = StartZonalNode();
+    SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+    DEED_CHECK(admin.Run(DisableZonalLogs(admin.pool(), kNoDeadline)).ok());
+    const auto read_members = [&] {
+      return ReadMembers(admin.pool(), admin.core().components().settings.member_shard_count(),
+                         kNoDeadline);
+    };
+    const TimePoint deadline = cluster_.scheduler().GetTime() + 10min;
+    while (std::ranges::any_of(
+        admin.Run(ReadZonalStatus(admin.pool(), read_members, kNoDeadline))->buckets,
+        &ZonalBucketStatus::holds_segments)) {
+      if (!reporter_.Check(cluster_.scheduler().GetTime() < deadline,
+                           "liveness: the zonal buckets stay in use")) {
+        return;
+      }
+      cluster_.scheduler().RunFor(1s);
+    }
+    DropZonalBuckets(kZonalBucketCount);
+    Acknowledge(deployment_.PublishParts(node, "-later"));
+    CheckAfterRestart(node);
+  }
+
+  // Two zonal buckets are lost, and the third may lack the last segments (S77).
+  void LoseZonalQuorum() {
+    SimNode& node = StartZonalNode();
+    const bool lacks_segments = deployment_.DrawBelow(2) == 0;
+    if (lacks_segments) {
+      cluster_.zonal_buckets().server(kZonalQuorum).SetFaults({{.error_before_apply = 1}});
+    }
+    Acknowledge(deployment_.PublishParts(node, "-recent"));
+    cluster_.scheduler().RunFor(lacks_segments ? 0ms : 200ms);
+    if (deployment_.DrawBelow(2) == 0) {
+      cluster_.CrashNode(node);
+    }
+    DropZonalBuckets(kZonalQuorum);
+    cluster_.scheduler().RunFor(2 * kMaxCheckAge);
+    cluster_.zonal_buckets().SetFaults({});
+
+    SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+    DEED_CHECK(admin.Run(DisableZonalLogs(admin.pool(), kNoDeadline)).ok());
+    for (size_t index = 0; index < kZonalQuorum; ++index) {
+      const std::string name = ZonalBuckets::GetNames()[index];
+      DEED_CHECK(admin.Run(ForgetZonalBucket(admin.pool(), name, kNoDeadline)).ok());
+    }
+    const Result<RepairReport> report =
+        admin.Run(RepairStoredObjects(admin.pool(), {.discards_lost = true}, 30s));
+    if (!reporter_.Check(report.ok() && report->remaining_problems.empty(),
+                         "S77: the repair fails: {}", report.status().message())) {
+      return;
+    }
+    if (lacks_segments &&
+        std::ranges::count(report->losses, "table", &RepairLoss::namespace_name) > 0) {
+      std::erase_if(acknowledged_,
+                    [](const auto& part) { return part.second.ends_with("-recent"); });
+    }
+    SimNode& successor = cluster_.StartNode("successor");
+    const Result<Outcome> outcome =
+        successor.Run(successor.Publish({"table", "new", {}}, {{"data", ""}}));
+    reporter_.Check(outcome.ok() && outcome->kind == OutcomeKind::kCommitted,
+                    "S77: the repaired pool accepts no writes");
+    CheckParts(successor);
+  }
+
+  void DropZonalBuckets(size_t count) {
+    reporter_.Trace("{} zonal buckets lose their objects", count);
+    for (size_t index = 0; index < count; ++index) {
+      cluster_.zonal_buckets().server(index).DropObjects();
+    }
+  }
+
   void Acknowledge(const ContentMap& parts) {
     for (const auto& [name, content] : parts) {
       reporter_.Trace("{} is acknowledged", content);
@@ -258,7 +373,16 @@ class Scenario {
 bool IsIdentitySeed(uint64_t seed) { return seed % kSeedPeriod == kSeedPeriod - 1; }
 
 SeedResult RunIdentityScenario(uint64_t seed, bool is_tracing) {
-  return Scenario(seed, is_tracing).Run();
+  SeedResult result = Scenario(seed, is_tracing).RunProcessScenario();
+  const SeedResult second = Scenario(seed, is_tracing).RunBucketScenario();
+  result.violations.insert(result.violations.end(), second.violations.begin(),
+                           second.violations.end());
+  result.digest ^= second.digest;
+  result.virtual_seconds += second.virtual_seconds;
+  for (const auto& [name, count] : second.counters) {
+    result.counters[name] += count;
+  }
+  return result;
 }
 
 }  // namespace deed::sim

@@ -94,11 +94,12 @@ class DamageScenario {
     reporter_.AddToDigest(change.body);
     injector_.Observe(change);
     const bool is_operator = change.client.starts_with("operator");
-    if (is_operator && !change.is_delete && change.key.starts_with("probe/")) {
+    const bool is_dry_run = change.client == "dry-run";
+    if ((is_operator || is_dry_run) && !change.is_delete && change.key.starts_with("probe/")) {
       operator_probe_keys_.insert(change.key);  // S28
     }
     const bool is_own_probe = operator_probe_keys_.contains(change.key);
-    reporter_.Check(change.client != "dry-run" || change.key == kCollectorStateKey,
+    reporter_.Check(!is_dry_run || change.key == kCollectorStateKey || is_own_probe,
                     "S31: a dry run changed {}", change.key);
     reporter_.Check(!is_operator || !change.is_delete || is_own_probe, "S31: a repair deleted {}",
                     change.key);

@@ -2,12 +2,15 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
 
 #include "deed/status.h"
 #include "format/ids.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
 
 namespace deed {
 
@@ -36,6 +39,16 @@ class PoolGuard {
   // earlier release may read `key`, since it cannot decode what this one writes (S72).
   Status CheckWritable(std::string_view key) const;
 
+  // For a process that has not checked the store at its start. `check` then precedes each write
+  // outside `probe/`, which fails with its error (S28).
+  void SetStoreCheck(std::function<Task<Status>(TimePoint)> check) {
+    store_check_ = std::move(check);
+  }
+  bool NeedsStoreCheck(std::string_view key) const {
+    return store_check_ != nullptr && !key.starts_with("probe/") && CheckWritable(key).ok();
+  }
+  Task<Status> CheckStore(TimePoint deadline) const { return store_check_(deadline); }
+
   Watermark GetWatermark(const std::string& key) const;
 
   // Records that a request, sent when `key` had `watermark`, showed the revision `stored`. Stops
@@ -60,6 +73,7 @@ class PoolGuard {
   bool is_upgraded_ = true;
   bool is_upgrading_ = false;
   std::map<std::string, Watermark> watermarks_;
+  std::function<Task<Status>(TimePoint)> store_check_;
   Status status_;
   std::atomic<bool> is_stopped_ = false;
 };

@@ -291,6 +291,11 @@ Task<AttemptOutcome> ResolveAttempt(PoolAccess& pool, Attempt attempt, RequestCo
   if (pool.slot_router != nullptr && IsZonalSlotKey(attempt.request.key)) {
     co_return co_await pool.slot_router->ResolveAttempt(std::move(attempt), context.deadline);
   }
+  if (pool.guard->NeedsStoreCheck(attempt.request.key)) {
+    if (const Status status = co_await pool.guard->CheckStore(context.deadline); !status.ok()) {
+      co_return Unresolved{status};
+    }
+  }
   Resolution resolution(pool, std::move(attempt), std::move(context));
   co_return co_await resolution.Run();
 }
@@ -332,6 +337,9 @@ Task<AttemptOutcome> ResolveAttemptToEnd(PoolAccess& pool, Attempt attempt,
 
 Task<Result<VersionToken>> TransmitAttempt(PoolAccess& pool, const Attempt& attempt,
                                            RequestContext context) {
+  if (pool.guard->NeedsStoreCheck(attempt.request.key)) {
+    DEED_CO_RETURN_IF_ERROR(co_await pool.guard->CheckStore(context.deadline));
+  }
   DEED_CO_ASSIGN_OR_RETURN(Permit permit,
                            co_await AcquirePermit(pool, pool.controller->writes(), context,
                                                   attempt.request.traffic_class));

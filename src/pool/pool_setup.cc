@@ -224,7 +224,9 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
   UpgradeSettings(*settings);
   WarnAboutIgnoredSettings(*settings, options.pool_settings);
   OpenedPool opened{.settings = *std::move(settings)};
-  if (!is_read_only) {
+  if (is_read_only) {
+    CheckStoreBeforeWrites(pool);
+  } else {
     DEED_CO_ASSIGN_OR_RETURN(opened.peer_secret, co_await ReadSecret(pool, deadline));
   }
   co_return opened;

@@ -1,6 +1,8 @@
 #include "pool/store_safety.h"
 
 #include <algorithm>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -212,6 +214,16 @@ Task<Status> FindDefect(PoolAccess& pool, Duration timeout, bool checks_lifecycl
   co_return Status();
 }
 
+// A failure is not remembered, so that a process recovers with its store.
+Task<Status> CheckStoreIfDue(PoolAccess& pool, std::shared_ptr<TimePoint> due_time,
+                             TimePoint deadline) {
+  if (pool.runtime.GetTime() >= *due_time) {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckStoreSafety(pool, deadline));
+    *due_time = pool.runtime.GetTime() + StoreMonitorTuning().interval;
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
@@ -255,6 +267,11 @@ Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline) {
   const Future<Result<bool>> lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
   DEED_CO_RETURN_IF_ERROR(co_await CheckConsistency(pool, deadline));
   co_return (co_await lifecycle.Take()).status();
+}
+
+void CheckStoreBeforeWrites(PoolAccess& pool) {
+  pool.guard->SetStoreCheck(std::bind_front(CheckStoreIfDue, std::ref(pool),
+                                            std::make_shared<TimePoint>(TimePoint::min())));
 }
 
 Task<> MonitorStoreSafety(PoolAccess& pool, StoreMonitorTuning tuning) {

@@ -34,6 +34,10 @@ Task<Result<bool>> CheckLifecycleRules(PoolAccess& pool);
 // Runs both checks concurrently.
 Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline);
 
+// For a read-only process, which runs no monitor, but writes for an operator's command or to decide
+// a zonal slot. Each such write then follows a CheckStoreSafety from the last minute.
+void CheckStoreBeforeWrites(PoolAccess& pool);
+
 struct StoreMonitorTuning {
   Duration interval = 60s;  // The mean.
   // Below the collector's probe_lifetime, after which the key of a check may disappear.

@@ -23,6 +23,7 @@
 #include "repair/control_repair.h"
 #include "repair/lost_data.h"
 #include "repair/namespace_repair.h"
+#include "repair/zonal_repair.h"
 
 namespace deed {
 namespace {
@@ -214,11 +215,15 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
   FsckOptions fsck_options{.on_progress = options.on_progress,
                            .max_listed_problem_count = kMaxListedLossCount};
   const RepairChecks checks{.treats_forks_as_damage = true};
+  FsckContext fsck{pool, shard_count, fsck_options, timeout, checks};
+  RepairContext context{pool, settings, options, fsck, report};
+  DEED_CO_ASSIGN_OR_RETURN(const bool are_logs_readable, co_await AbandonLostZonalSets(context));
+  if (!are_logs_readable) {
+    co_return report;
+  }
   DEED_CO_ASSIGN_OR_RETURN(FsckReport check,
                            co_await CheckPool(pool, shard_count, fsck_options, timeout, checks));
   const bool needs_repair = !std::ranges::all_of(check.problems, IsDataProblem);
-  FsckContext fsck{pool, shard_count, fsck_options, timeout, checks};
-  RepairContext context{pool, settings, options, fsck, report};
   if (needs_repair) {
     DEED_CO_ASSIGN_OR_RETURN(const bool rebuilds_index, co_await RepairProblems(context, check));
     if (rebuilds_index) {

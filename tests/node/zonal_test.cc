@@ -189,6 +189,88 @@ TEST_F(ZonalTest, OutdatedConfigurationOpensNoZonalLog) {
   EXPECT_THAT(Publish(node, "table", "b"), IsCommitted());
 }
 
+// The parameter is true if the lost buckets return empty, and false if they stop answering.
+class LostQuorumTest : public ZonalTest, public testing::WithParamInterface<bool> {
+ protected:
+  void LoseTwoBuckets(sim::SimNode& node) {
+    for (size_t index = 0; index < kZonalQuorum; ++index) {
+      GetParam() ? GetBucket(index).DropObjects() : CutOff(index);
+    }
+    ASSERT_TRUE(node.Run(DisableZonalLogs(node.pool(), GetDeadline())).ok());
+  }
+
+  void ForgetTwoBuckets(sim::SimNode& node) {
+    for (size_t index = 0; index < kZonalQuorum; ++index) {
+      const std::string name = sim::ZonalBuckets::GetNames()[index];
+      ASSERT_TRUE(node.Run(ForgetZonalBucket(node.pool(), name, GetDeadline())).ok());
+    }
+  }
+
+  static Result<RepairReport> Repair(sim::SimNode& node, bool discards_lost) {
+    return node.Run(RepairStoredObjects(node.pool(), {.discards_lost = discards_lost}, 30s));
+  }
+};
+
+TEST_P(LostQuorumTest, RepairKeepsWhatTheThirdBucketHoldsAndListsTheLoss) {
+  sim::SimNode& first = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(first, "table", "a", "in three buckets"), IsCommitted());
+  RunFor(10s);
+  EXPECT_THAT(Publish(first, "table", "b", "after the checkpoint"), IsCommitted());
+  RunFor(100ms);
+  CutOff(2, {kPut});
+  EXPECT_THAT(Publish(first, "table", "c", "in the lost buckets"), IsCommitted());
+  cluster_.CrashNode(first);
+  GetBucket(2).SetFaults({});
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  LoseTwoBuckets(admin);
+  EXPECT_FALSE(Repair(admin, /*discards_lost=*/true).ok());
+  ForgetTwoBuckets(admin);
+  sim::SimNode& second = cluster_.StartNode("second");
+  EXPECT_THAT(Repair(admin, /*discards_lost=*/false)->losses,
+              ElementsAre(testing::Field(&RepairLoss::object_key, GetZonalSetKey(1))));
+  EXPECT_THAT(Fetch(second, "c"), testing::Not(HasSubstr("does not exist")));
+
+  const Result<RepairReport> report = Repair(admin, /*discards_lost=*/true);
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->losses,
+              testing::Contains(testing::Field(&RepairLoss::namespace_name, "table")));
+  EXPECT_THAT(report->remaining_problems, testing::IsEmpty());
+  EXPECT_FALSE(report->is_collector_stopped);
+  RunFor(1min);
+  EXPECT_THAT(ListNames(second, "table"), ElementsAre("a", "b"));
+  EXPECT_EQ(Fetch(second, "a"), "in three buckets");
+  EXPECT_EQ(Fetch(second, "b"), "after the checkpoint");
+  EXPECT_THAT(Publish(second, "table", "d"), IsCommitted());
+  EXPECT_EQ(second.Run(second.core().EraseGarbage(0s, GetDeadline())).status().message(), "");
+  EXPECT_EQ(Check(second).problem_count, 0);
+}
+
+TEST_P(LostQuorumTest, RepairBesideTheLeaderKeepsItsLaterParts) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a", "zonal"), IsCommitted());
+  RunFor(100ms);
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  LoseTwoBuckets(admin);
+  ForgetTwoBuckets(admin);
+  EXPECT_THAT(Publish(node, "table", "b", "standard"), IsCommitted());
+  const Result<RepairReport> report = Repair(admin, /*discards_lost=*/true);
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->remaining_problems, testing::IsEmpty());
+  RunFor(1min);
+  EXPECT_EQ(Fetch(node, "a"), "zonal");
+  EXPECT_EQ(Fetch(node, "b"), "standard");
+  EXPECT_THAT(Publish(node, "table", "c"), IsCommitted());
+
+  cluster_.zonal_buckets().SetFaults({});
+  ASSERT_TRUE(
+      admin.Run(EnableZonalLogs(admin.pool(), sim::ZonalBuckets::GetNames(), GetDeadline())).ok());
+  RunFor(20s);
+  EXPECT_EQ(GetSetNumber(node), 2);
+  EXPECT_EQ(Check(node).problem_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Zonal, LostQuorumTest, testing::Bool());
+
 TEST_F(ZonalTest, ErasureWaitsForABucketThatHasMissedDeletions) {
   sim::SimNode& node = cluster_.StartNode("first");
   const auto erase = [&] { return node.Run(node.core().EraseGarbage(0s, GetDeadline())).status(); };
