@@ -9,8 +9,8 @@ CLI's retry then replaced the later write.
 archived receipts.
 
 **Fix.** A `User-Agent` with `CRTS3NativeClient` has no try number, so each of its tries is treated as a retry. For any other
-client that is not known to number its tries, `attempt=1` also searches all receipts and the live object. Giving those
-clients the whole retry window of 10 minutes was rejected: with a shorter `receipt-retention`, none of their writes would execute.
+client that is not known to number its tries, `attempt=1` also searches all receipts and the live object. The first
+version also gave CRT the retry window of 10 minutes. With a shorter `receipt-retention`, none of its writes then executed.
 
 **Cost.** Each write of these clients needs one more resolve, and reads the archived key runs.
 

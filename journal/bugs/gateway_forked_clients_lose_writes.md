@@ -11,7 +11,7 @@ an equal id for a retry, and answered from the other call's receipt.
 **Fix.** S80, in `src/gateway/colliding_invocations.cc`, for a `User-Agent` of the SDKs for C++ and Rust. The Rust SDK
 was not tested; it is listed as a precaution. The operation's key includes the mutations and the content. Each try
 adds a mutation without effect that has a random name, so the receipt of any other try has another digest, and a try
-knows whether it has executed the operation. A first try that finds a commit is a new call. A retry that finds one is
+knows whether it has executed the operation. A first try that finds the commit of another second is a new call. A retry that finds one is
 never executed, and succeeds only if the object has the requested state.
 
 | Rejected option | Reason |
@@ -25,8 +25,8 @@ ClickHouse 26.7 sends `User-Agent: ClickHouse 26.7.2.1`, so it keeps the earlier
 
 **Cost.** If pyarrow loses the reply to a write, and another client changes the object before the retry, the call ends with 503
 although it has committed. The gateway receives the same requests when a forked process repeats the call and loses its first try, so no
-answer is right for both. Conditional writes and CreateMultipartUpload of these SDKs have no id. The second of two identical calls
-has none either, so its first try can take effect after its retry was answered. Each write searches the archived receipts. A
-retry whose first try reached a node of 0.3.0 executes again.
+answer is right for both. Conditional writes and CreateMultipartUpload of these SDKs have no id. The first try of the second of two identical calls
+can take effect after its retry was answered. Each write searches the archived receipts. A
+call executes twice if one try reaches a node of 0.3.0 and another a newer one, because their keys differ.
 
 **Test.** `tests/e2e/test_gateway_invocation_ids.py`, and the pyarrow case of `test_the_retry_of_an_sdk_does_not_overwrite_a_later_write`.

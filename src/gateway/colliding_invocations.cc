@@ -2,7 +2,7 @@
 //
 // The receipt of such an id may be that of another call. So a try is acknowledged only if it has
 // executed the operation itself, or if the pool already has the state that it would produce. A
-// retry that finds a committed receipt is never executed, because that receipt may be its own.
+// try is never executed if a committed receipt may be that of its own call.
 #include <algorithm>
 #include <utility>
 
@@ -10,14 +10,17 @@
 #include "base/errors.h"
 #include "gateway/pool_client.h"
 #include "routing/operation_encoding.h"
+#include "s3_server/authentication.h"
 
 namespace deed {
 namespace {
 
-// Returns true if a retry of `first_try`, which has then overtaken it, can have derived `id`.
+// Returns true if a retry that has overtaken `first_try` can have derived `id`, also with a clock
+// that was corrected meanwhile.
 bool MayBeLaterTry(const OperationId& id, const Invocation& first_try) {
-  return id.GetTimestampMs() >= first_try.signing_time_ms &&
-         id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs();
+  constexpr uint64_t kMaxClockStepMs = uint64_t{2} * kMaxClockSkewMinutes * 60'000;
+  return id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs() &&
+         id.GetTimestampMs() + kMaxClockStepMs >= first_try.signing_time_ms;
 }
 
 Status MakeAmbiguousRetryError() {
@@ -51,36 +54,55 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
       Remove{.namespace_name = encoded.home,
              .name = EncodeHex(ViewBytes(GetRuntime().GenerateBytes<16>())),
              .ignore_missing = true});
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
+                           co_await CommitUnlessIdIsUsed(invocation, transaction));
+  if (!outcome && invocation.try_number == 1) {
+    // Other calls have used the id. Only a resend of this try has its signing time too.
+    invocation.key += fmt::format(" {}", invocation.signing_time_ms);
+    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await CommitUnlessIdIsUsed(invocation, transaction));
+  }
+  if (!outcome) {
+    co_return co_await ConfirmEffect(mutations);
+  }
+  co_return *std::move(outcome);
+}
+
+// Returns nullopt if other calls have used the id. The last mutation of `transaction` is random.
+Task<Result<std::optional<Outcome>>> PoolClient::CommitUnlessIdIsUsed(
+    const Invocation& invocation, Transaction transaction) const {
+  const std::vector<Mutation> mutations(transaction.mutations.begin(),
+                                        transaction.mutations.end() - 1);
   for (uint32_t generation = 0; generation < kMaxGenerationCount; ++generation) {
     transaction.operation_id = invocation.DeriveOperationId(generation);
     Result<Outcome> result = co_await service_.Commit(transaction);
-    if (result.code() != StatusCode::kOperationIdReused) {
-      DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, RequireFinalOutcome(std::move(result)));
-      if (IsRetryableRefusal(outcome)) {
-        continue;
-      }
-      // An outcome without evidence is from live parts, which have no digest.
-      if (outcome.kind == OutcomeKind::kCommitted && !outcome.evidence) {
-        co_return co_await ConfirmEffect(mutations);
-      }
-      co_return outcome;
+    const bool is_of_other_try = result.code() == StatusCode::kOperationIdReused;
+    if (is_of_other_try) {  // The operation has a receipt, so the abort only returns that.
+      result = co_await Abort({GetHomeNamespace(mutations), *transaction.operation_id});
     }
-    // The operation has a receipt, so the abort only returns that.
-    DEED_CO_ASSIGN_OR_RETURN(const Outcome other,
-                             co_await Abort({encoded.home, *transaction.operation_id}));
-    const bool is_committed = other.kind == OutcomeKind::kCommitted;
-    if (invocation.MayBeRetry() ? is_committed : MayBeLaterTry(other.operation_id, invocation)) {
-      co_return co_await ConfirmEffect(mutations);
+    DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, RequireFinalOutcome(std::move(result)));
+    const bool is_committed = outcome.kind == OutcomeKind::kCommitted;
+    if (!is_of_other_try && outcome.reason == Reason::kUploadLost) {
+      co_return MakeRetryError();
     }
-    if (is_committed) {
+    // A commit without evidence is proven by live parts, which have no digest.
+    if (!is_of_other_try &&
+        (is_committed ? outcome.evidence.has_value() : !IsRetryableRefusal(outcome))) {
+      co_return std::optional(std::move(outcome));
+    }
+    const bool is_first_try = invocation.try_number == 1;
+    const bool is_overtaken = is_first_try && MayBeLaterTry(outcome.operation_id, invocation);
+    if (!is_committed && (!is_overtaken || IsRetryableRefusal(outcome))) {
+      continue;
+    }
+    // libcurl and proxies resend a first try with its signing time.
+    if (is_first_try && !is_overtaken &&
+        outcome.operation_id.GetTimestampMs() != invocation.signing_time_ms) {
       break;
     }
+    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await ConfirmEffect(mutations));
+    co_return std::optional(std::move(outcome));
   }
-  // Other calls have used the id, so only a first try is certain not to have been executed.
-  if (invocation.MayBeRetry()) {
-    co_return co_await ConfirmEffect(mutations);
-  }
-  co_return co_await CommitWithoutId(mutations);
+  co_return std::optional<Outcome>();
 }
 
 // Returns a commit if `mutations` would change no content or attribute, and otherwise a transient

@@ -54,7 +54,9 @@ std::optional<Invocation> Invocation::Find(const S3Request& request) {
       .has_verified_try_number = std::ranges::any_of(kAgentsWithTryNumbers, has_agent),
       // Each call that creates an upload gets its own upload id, which is then part of the key.
       .may_collide =
-          std::ranges::any_of(kAgentsWithCollidingIds, has_agent) && !query.contains("uploadId=")};
+          std::ranges::any_of(kAgentsWithCollidingIds, has_agent) && !query.contains("uploadId="),
+      // With the usual window, a short receipt retention would fail all of its first tries too.
+      .retry_window_ms = has_agent(kCrtAgent) ? 1 : kRetryWindowMs};
 }
 
 // The times are the client's, so that a try that was delayed on its way or in a paused node is
@@ -68,7 +70,7 @@ uint64_t Invocation::GetMinTryTimeMs() const {
   // Any time before the id's own makes the leader search all receipts.
   const uint64_t first_try_window_ms = MayBeRetry() || may_collide ? 1 : 0;
   return start_time_ms.value_or(signing_time_ms -
-                                (try_number == 1 ? first_try_window_ms : kRetryWindowMs));
+                                (try_number == 1 ? first_try_window_ms : retry_window_ms));
 }
 
 bool Invocation::HasOperationId(const OperationId& id) const {

@@ -48,6 +48,7 @@ struct Invocation {
   // True if calls of other processes may have the same `key`, because the SDK draws its ids from a
   // generator that fork() copies. A receipt then does not prove that this call was executed.
   bool may_collide = false;
+  uint64_t retry_window_ms = kRetryWindowMs;  // Applies unless `try_number` is 1.
 };
 
 // When the calls that have needed a retry began. A request does not state that, and a client may

@@ -69,6 +69,8 @@ class PoolClient {
   // These are in colliding_invocations.cc.
   Task<Result<Outcome>> CommitWithCollidingId(Invocation invocation,
                                               const std::vector<Mutation>& mutations) const;
+  Task<Result<std::optional<Outcome>>> CommitUnlessIdIsUsed(const Invocation& invocation,
+                                                            Transaction transaction) const;
   Task<Result<Outcome>> ConfirmEffect(const std::vector<Mutation>& mutations) const;
   Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
 

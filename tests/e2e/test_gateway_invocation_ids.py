@@ -1,5 +1,6 @@
 """SDKs whose invocation ids or try numbers do not identify a try."""
 
+import itertools
 import time
 
 import pytest
@@ -20,20 +21,46 @@ def tries():
 
 
 def test_first_tries_with_colliding_ids_all_take_effect(client, tries):
-    first_try = tries[0]
+    signing_times_s = itertools.count(time.time() - 100)
+
+    def send_first_try(method, key, body=b"", headers=None):
+        return client.request(method, key, body, tries[0] | (headers or {}), next(signing_times_s))
+
     for index in range(3):
         content = b"%d" % index
         client.put("source", content)
-        client.copy(f"{client.bucket}/source", "copy", first_try).expect(200)
+        send_first_try("PUT", "copy", b"", {"x-amz-copy-source": f"{client.bucket}/source"}).expect(
+            200
+        )
         assert client.get("copy") == content
-        client.request("DELETE", "source", headers=first_try).expect(204)
+        send_first_try("DELETE", "source").expect(204)
         client.request("GET", "source").expect(404)
         for body in (b"equal", content):
             client.put("key", b"other")
-            etag = client.put("key", body, first_try)
+            etag = send_first_try("PUT", "key", body).expect(200).headers["ETag"]
             response = client.request("GET", "key")
             assert (response.body, response.headers["ETag"]) == (body, etag)
-    assert client.create_upload("key", first_try) != client.create_upload("key", first_try)
+    assert client.create_upload("key", tries[0]) != client.create_upload("key", tries[0])
+
+
+def test_a_resent_first_try_executes_once(client, tries):
+    start_time_s = time.time()
+    # The second call collides with the first.
+    for signing_time_s in (start_time_s - 10, start_time_s):
+        client.put("key", b"earlier")
+        for _ in range(2):
+            client.request("DELETE", "key", b"", tries[0], signing_time_s).expect(204)
+            client.request("GET", "key").expect(404)
+        client.put("key", b"later")
+        client.request("DELETE", "key", b"", tries[0], signing_time_s).expect(503)
+        assert client.get("key") == b"later"
+
+
+@pytest.mark.xfail(strict=True, reason="it equals the retry of a forked process's lost first try")
+def test_a_retry_with_a_colliding_id_gets_the_first_answer_after_a_later_write(client, tries):
+    etag = client.put("key", b"1", tries[0])
+    client.put("key", b"later")
+    assert client.put("key", b"1", tries[1]) == etag
 
 
 def test_the_refusal_of_a_colliding_call_is_not_repeated(client, tries):
@@ -74,6 +101,13 @@ def test_a_first_try_does_not_execute_after_its_retry(client, tries):
     client.put("key", b"later")
     assert client.request("PUT", "key", b"1", tries[0], start_time_s).status == 503
     assert client.get("key") == b"later"
+
+
+def test_a_first_try_does_not_execute_after_its_retry_was_refused(client, tries):
+    client.copy(f"{client.bucket}/source", "copy", tries[1]).expect(404)
+    client.put("source", b"1")
+    client.copy(f"{client.bucket}/source", "copy", tries[0]).expect(503)
+    client.request("GET", "copy").expect(404)
 
 
 def test_colliding_contenders_do_not_both_win(client, tries):

@@ -102,3 +102,12 @@ def test_a_late_retry_of_an_unresolved_try_spares_a_later_write(cluster):
     late = BucketClient(cluster, cluster.nodes[0], "bucket")
     assert get_error(late.request("DELETE", "key", headers=retry)) == "503 ServiceUnavailable"
     assert late.get("key") == b"later"
+
+
+def test_a_crt_client_writes_although_recent_receipts_are_dropped(cluster):
+    client = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    client.put("key", b"1")
+    client.wait_until_receipts_are_dropped()
+    client.time_s += 60
+    client.put("key", b"2", {"User-Agent": "aws-cli/2.36.47 CRTS3NativeClient/0.1.x"})
+    assert client.get("key") == b"2"
