@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstdlib>
 #include <optional>
 
+#include "base/errors.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -34,6 +36,20 @@ class WallClocks {
                ? std::clamp(static_cast<int64_t>(wall_time_ms), now_ms + store_offset_->min_ms,
                             now_ms + store_offset_->max_ms)
                : wall_time_ms;
+  }
+
+  // Fails if this node's clock needs a correction. A time from a caller may then be by either
+  // clock.
+  Status CheckAgreement() const {
+    const uint64_t own_time_ms = runtime_.GetWallTimeMs();
+    const uint64_t corrected_time_ms = GetCorrectedTimeMs();
+    if (std::abs(static_cast<int64_t>(own_time_ms - corrected_time_ms)) <= kMaxLagMs / 2) {
+      return {};
+    }
+    return MakeError(StatusCode::kInvalidArgument,
+                     "time_ms is ambiguous, because this node's clock shows {} and the store's {}; "
+                     "use a node whose clock agrees, an operation id or a revision",
+                     own_time_ms, corrected_time_ms);
   }
 
   uint64_t GetMinTimeMs() const { return std::min(runtime_.GetWallTimeMs(), GetStoreTimeMs()); }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "attempt/wall_clocks.h"
 #include "format/zonal_keys.h"
 #include "runtime/combinators.h"
 
@@ -24,9 +23,10 @@ bool IsZonalSegment(std::string_view encoded_id) {
 
 }  // namespace
 
-RepackQueue::RepackQueue(Runtime& runtime, Duration settle_delay, Duration erasure_period,
-                         const RepackTuning& tuning)
+RepackQueue::RepackQueue(Runtime& runtime, const WallClocks& clocks, Duration settle_delay,
+                         Duration erasure_period, const RepackTuning& tuning)
     : runtime_(runtime),
+      clocks_(clocks),
       settle_delay_(settle_delay),
       erasure_period_(erasure_period),
       tuning_(tuning) {}
@@ -168,7 +168,7 @@ Task<> RepackQueue::SetErasureRequested(std::optional<uint64_t> time_ms) {
 void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
                                   const SpanChange& change, bool is_new) {
   const uint64_t write_time_ms = change.span.write_time_ms;
-  const uint64_t now_ms = runtime_.GetWallTimeMs();
+  const uint64_t now_ms = clocks_.GetCorrectedTimeMs();
   const Duration period = IsZonalSegment(object_id)
                               ? std::min(erasure_period_, tuning_.zonal_residence)
                               : erasure_period_;

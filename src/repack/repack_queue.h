@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "attempt/wall_clocks.h"
 #include "repack/location_table.h"
 #include "repack/repack_tuning.h"
 #include "runtime/runtime.h"
@@ -36,8 +37,8 @@ class RepackQueue {
  public:
   // An object is reviewed once its references have not changed for `settle_delay`. Its erasure
   // is due `erasure_period` after it was written, unless a review finds it full (S35).
-  RepackQueue(Runtime& runtime, Duration settle_delay, Duration erasure_period,
-              const RepackTuning& tuning);
+  RepackQueue(Runtime& runtime, const WallClocks& clocks, Duration settle_delay,
+              Duration erasure_period, const RepackTuning& tuning);
 
   // Returns true if the change adds an object that predates the active erasure request.
   bool MarkChanged(const SpanChange& change);
@@ -97,6 +98,7 @@ class RepackQueue {
   void RemoveCandidate(const std::string& object_id, Entry& entry);
 
   Runtime& runtime_;
+  const WallClocks& clocks_;
   const Duration settle_delay_;
   const Duration erasure_period_;
   const RepackTuning tuning_;

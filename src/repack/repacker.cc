@@ -43,7 +43,7 @@ class LogRepacker {
         settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
         store_(runtime_, pool.store),
         pool_(pool.CreateBackgroundAccess(store_)),
-        queue_(runtime_, settle_delay_, options.erasure_period, tuning_),
+        queue_(runtime_, pool.clocks, settle_delay_, options.erasure_period, tuning_),
         table_(runtime_, session, std::bind_front(&LogRepacker::RecordChange, this)),
         index_cache_(pool_, kIndexCacheBytes),
         relocator_(pool_, tuning, session, epochs, holds, references) {
@@ -223,7 +223,7 @@ class LogRepacker {
         std::max<int64_t>(0, indexed.referenced_bytes - usage.referenced_bytes);
     const int64_t garbage_bytes = std::max<int64_t>(
         0, indexed.object_size - static_cast<int64_t>(usage.used_bytes) - foreign_bytes);
-    const uint64_t now_ms = runtime_.GetWallTimeMs();
+    const uint64_t now_ms = pool_.clocks.GetCorrectedTimeMs();
     return {.used_bytes = usage.used_bytes,
             .garbage_bytes = static_cast<uint64_t>(garbage_bytes),
             .foreign_bytes = static_cast<uint64_t>(foreign_bytes),

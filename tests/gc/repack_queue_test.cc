@@ -16,7 +16,8 @@ class RepackQueueTest : public CollectorFixture {
                         {.used_bytes = used_bytes, .garbage_bytes = 9000 - used_bytes});
   }
 
-  RepackQueue queue_{operator_.runtime, 1s, 10min, {}};
+  WallClocks clocks_{operator_.runtime};
+  RepackQueue queue_{operator_.runtime, clocks_, 1s, 10min, {}};
 };
 
 TEST_F(RepackQueueTest, PayloadThatNoPartUsedWaitsForTheErasure) {
