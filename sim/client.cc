@@ -61,10 +61,12 @@ Task<> Client::RunAction(Action action) {
           planner_.DrawNamespace(),
           std::chrono::ceil<std::chrono::milliseconds>(context_.settings.duration));
     case Action::kRunCollector:
+      if (context_.random.DrawBool(0.1)) {
+        node_.tasks().Spawn(RepeatUpgrade(context_, node_));
+      }
       return RunCompetingCollector(context_, node_);
     case Action::kInterruptCollector:
-      return context_.random.DrawBool(0.4) ? RepeatUpgrade(context_, node_)
-                                           : InterruptCollector(context_, node_);
+      return InterruptCollector(context_, node_);
     case Action::kCheckPool:
       return RunFsck(context_, node_, /*must_succeed=*/false);
     case Action::kResolve:

@@ -7,11 +7,11 @@
 
 **Cause.** The upgrade skipped damaged seals and bindings, but not damaged registers.
 
-**Fix.** It skips them too, since 0.2 cannot read them either. If a member shard is corrupt, it finds the logs to seal by
+**Fix.** It skips them too, since 0.2 cannot read them either. It finds the logs to seal by
 listing the heads. The repair then works as on any pool. An upgrade by `deed repair` itself was rejected: a command that
 users run beside their nodes should not take a step that has no downgrade.
 
 **Cost.** The upgrade cannot ask the servers of a corrupt member shard whether they run, so it seals their logs without a
 refusal.
 
-**Test.** `test_pool_with_a_corrupt_object_is_upgraded_and_repaired` in tests/upgrade.
+**Test.** `test_damaged_pool_is_upgraded_and_repaired` in tests/upgrade.

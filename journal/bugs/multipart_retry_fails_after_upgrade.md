@@ -10,6 +10,7 @@ gateway of 0.2 had committed the first try.
 **Fix.** After a mismatch, the gateway repeats the call with the mutations of 0.2, which the receipt answers. Returning the
 receipt's outcome without a comparison was rejected: it would acknowledge another request that reuses the id.
 
-**Cost.** A request that really reuses an id is submitted twice before it gets its 400.
+**Cost.** A request that really reuses an id is submitted twice before it gets its 400. If the try at 0.2 was refused with `upload_lost`,
+the retry executes once with the old mutations, whose parts this release still reads.
 
 **Test.** `test_retries_of_multipart_calls_get_their_first_answers` in tests/upgrade.

@@ -46,7 +46,8 @@ Task<Result<bool>> HasRecord(const PoolClient& client, const UploadNames& names)
 }
 
 // A gateway of format 2 built `old_mutations` for the same call. If it has executed an earlier try,
-// only those match the receipt, which then answers them without an execution (S13).
+// only those match the receipt, which then answers them (S13). If that try has lost its upload,
+// they execute as the next generation, as they would have at that gateway.
 Task<Result<Outcome>> CommitOrRepeatOldTry(PoolClient client, std::vector<Mutation> mutations,
                                            std::vector<Mutation> old_mutations) {
   Result<Outcome> outcome = co_await client.Commit(std::move(mutations));

@@ -1,18 +1,15 @@
 #include "pool/pool_upgrade.h"
 
-#include <map>
-#include <optional>
+#include <algorithm>
 #include <utility>
-#include <vector>
 
-#include "attempt/listing.h"
 #include "attempt/reader.h"
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/collector.pb.h"
-#include "log/log_tail.h"
 #include "pool/binding.h"
 #include "pool/namespace_listing.h"
+#include "pool/old_logs.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -20,46 +17,13 @@ namespace {
 
 constexpr size_t kMaxRequestsInFlight = 64;
 
-// Damage must not prevent the upgrade, which a repair needs.
-Status IgnoreDamage(const PoolAccess& pool, const Status& status) {
-  return status.code() == StatusCode::kCorrupt ? pool.guard->status() : status;
-}
-
-struct OldMembers {
-  std::map<LogId, pb::Member> by_log;
-  bool is_complete = true;  // False if a member shard is corrupt.
-};
-
-// Reads the members that processes of an earlier version have registered.
-Task<Result<OldMembers>> ReadOldMembers(PoolAccess& pool, uint32_t member_shard_count,
-                                        TimePoint deadline) {
-  OldMembers members;
-  const auto read = [&](size_t index) -> Task<Status> {
-    const auto shard =
-        co_await ReadRegister<pb::MemberShard>(pool, GetMemberShardKey(index), deadline);
-    if (!shard.ok()) {
-      members.is_complete = false;
-      co_return IgnoreDamage(pool, shard.status());
-    }
-    for (const pb::Member& member : shard->value.members()) {
-      if (member.process_id() == 0) {
-        members.by_log[{member.log_id()}] = member;
-      }
-    }
-    co_return Status();
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(pool.runtime, member_shard_count, kMaxRequestsInFlight, read));
-  co_return members;
-}
-
 // A process on a copy of the pool has the same secret and may have the same address, but another
 // log.
 Task<Status> CheckNoOldProcess(PoolAccess& pool, uint32_t member_shard_count,
                                const OldLogQuery& find_old_log, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const OldMembers members,
+  DEED_CO_ASSIGN_OR_RETURN(const MemberMap members,
                            co_await ReadOldMembers(pool, member_shard_count, deadline));
-  auto next = members.by_log.begin();
+  auto next = members.begin();
   const auto check = [&](size_t /*index*/) -> Task<Status> {
     const auto& [log, member] = *next++;
     if (co_await find_old_log(member.peer_address()) == log) {
@@ -70,35 +34,7 @@ Task<Status> CheckNoOldProcess(PoolAccess& pool, uint32_t member_shard_count,
     }
     co_return Status();
   };
-  co_return co_await RunInParallel(pool.runtime, members.by_log.size(), kMaxRequestsInFlight,
-                                   check);
-}
-
-// Finds the logs of an earlier version by their heads. An open head that states the pool's id has
-// a writer of this version, and a fenced one may be from an interrupted upgrade.
-Task<Result<std::vector<LogId>>> ListOldLogs(PoolAccess& pool, Duration step_timeout) {
-  std::vector<LogId> logs;
-  const auto add_head = [&](const ListedObject& object) {
-    if (const std::optional<LogId> log = ParseHeadKey(object.key)) {
-      logs.push_back(*log);
-    }
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await ListAllObjects(pool, {.prefix = "logs/"}, add_head, step_timeout));
-  std::vector<LogId> old_logs;
-  const auto read = [&](size_t index) -> Task<Status> {
-    const auto head = co_await ReadRegister<pb::Head>(pool, GetHeadKey(logs[index]),
-                                                      pool.runtime.GetTime() + step_timeout);
-    if (head.ok() &&
-        (head->value.state() == pb::Head::FENCED ||
-         (head->value.state() == pb::Head::OPEN && head->stored.contents.pool_id().empty()))) {
-      old_logs.push_back(logs[index]);
-    }
-    co_return IgnoreDamage(pool, head.status());
-  };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(pool.runtime, logs.size(), kMaxRequestsInFlight, read));
-  co_return old_logs;
+  co_return co_await RunInParallel(pool.runtime, members.size(), kMaxRequestsInFlight, check);
 }
 
 template <typename Message>
@@ -113,66 +49,51 @@ Task<Status> RewriteRegister(PoolAccess& pool, std::string key, TimePoint deadli
 }
 
 // A process of an earlier version may be paused or cut off. It can read neither a rewritten
-// register nor a corrupt one, so it neither collects nor opens a log, and the log that it has is
-// sealed.
-Task<Status> FenceOldProcesses(PoolAccess& pool, uint32_t member_shard_count,
-                               Duration step_timeout) {
-  const TimePoint deadline = pool.runtime.GetTime() + step_timeout;
+// register nor a corrupt one, so it neither collects nor opens a log.
+Task<Status> FenceOldProcesses(PoolAccess& pool, uint32_t member_shard_count, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(IgnoreDamage(
       pool, co_await RewriteRegister<pb::CollectorState>(pool, kCollectorStateKey, deadline)));
   const auto rewrite = [&](size_t index) -> Task<Status> {
     co_return IgnoreDamage(
         pool, co_await RewriteRegister<pb::MemberShard>(pool, GetMemberShardKey(index), deadline));
   };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(pool.runtime, member_shard_count, kMaxRequestsInFlight, rewrite));
-  DEED_CO_ASSIGN_OR_RETURN(const OldMembers members,
-                           co_await ReadOldMembers(pool, member_shard_count, deadline));
-  std::vector<LogId> logs;
-  if (!members.is_complete) {
-    DEED_CO_ASSIGN_OR_RETURN(logs, co_await ListOldLogs(pool, step_timeout));
-  }
-  for (const auto& [log, member] : members.by_log) {
-    logs.push_back(log);
-  }
-  const auto seal = [&](size_t index) -> Task<Status> {
-    LogTail tail(pool, logs[index]);
-    co_return IgnoreDamage(pool,
-                           (co_await tail.Seal(pool.runtime.GetTime() + step_timeout)).status());
-  };
-  co_return co_await RunInParallel(pool.runtime, logs.size(), 8, seal);
+  co_return co_await RunInParallel(pool.runtime, member_shard_count, kMaxRequestsInFlight, rewrite);
 }
 
 // S72: it replaces no marker, because another process may have finished the upgrade and unloaded
-// the shard since any read.
-Task<Status> CreateMarkerFromBinding(PoolAccess& pool, ShardId shard, TimePoint deadline) {
+// the shard since any read. `marker` has what the logs show of the shard.
+Task<Status> CreateMarker(PoolAccess& pool, ShardId shard, pb::BindingMarker marker,
+                          TimePoint deadline) {
   const Result<BindingRevision> binding = co_await ReadBinding(pool, shard, deadline);
   DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool, binding.status()));
-  if (binding.ok() && (!binding->exists() || StartsUnloaded(binding->value))) {
+  if (binding.ok() && StartsUnloaded(binding->value)) {
     co_return Status();
   }
-  pb::BindingMarker marker;
-  marker.set_term(binding.ok() ? GetOldestTermNumber(binding->value) : 1);
+  marker.set_term(std::max<uint64_t>(1, binding.ok() ? GetOldestTermNumber(binding->value) : 0));
   const std::string key = GetBindingMarkerKey(shard.namespace_name());
   co_return IgnoreDamage(pool, (co_await CreateRegister(pool, key, marker, deadline)).status());
 }
 
-Task<Status> CreateBindingMarkers(PoolAccess& pool, Duration step_timeout) {
-  ListOptions options;
-  while (true) {
-    const TimePoint deadline = pool.runtime.GetTime() + step_timeout;
+// A namespace that only `markers` names has lost its binding, and must not look new (S26).
+Task<Status> CreateBindingMarkers(PoolAccess& pool, MarkerMap markers, Duration step_timeout) {
+  const auto get_deadline = [&] { return pool.runtime.GetTime() + step_timeout; };
+  for (ListOptions options;;) {
     DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
-                             co_await ListBoundNamespaces(pool, options, deadline));
-    const std::vector<std::string>& names = page.namespace_names;
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(pool.runtime, names.size(), kMaxRequestsInFlight, [&](size_t index) {
-          return CreateMarkerFromBinding(pool, ShardId(names[index]), deadline);
-        }));
-    if (!page.is_truncated) {
-      co_return Status();
+                             co_await ListBoundNamespaces(pool, options, get_deadline()));
+    for (const std::string& name : page.namespace_names) {
+      markers.try_emplace(name);
     }
-    options.start_after = names.back();
+    if (!page.is_truncated) {
+      break;
+    }
+    options.start_after = page.namespace_names.back();
   }
+  auto next = markers.begin();
+  const auto create = [&](size_t /*index*/) {
+    const auto& [name, marker] = *next++;
+    return CreateMarker(pool, ShardId(name), marker, get_deadline());
+  };
+  co_return co_await RunInParallel(pool.runtime, markers.size(), kMaxRequestsInFlight, create);
 }
 
 // A read-back that shows the earlier object counts as a conflict, so only a read ends the loop.
@@ -224,8 +145,9 @@ Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldLogQuery find_o
   pool.guard->BeginUpgrade();
   GetLogger().warn("upgrading the pool to format version {}", kFormatVersion);
   DEED_CO_RETURN_IF_ERROR(co_await CreatePoolRegisters(pool, shard_count, get_deadline()));
-  DEED_CO_RETURN_IF_ERROR(co_await FenceOldProcesses(pool, shard_count, step_timeout));
-  DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarkers(pool, step_timeout));
+  DEED_CO_RETURN_IF_ERROR(co_await FenceOldProcesses(pool, shard_count, get_deadline()));
+  DEED_CO_ASSIGN_OR_RETURN(MarkerMap markers, co_await SealOldLogs(pool, settings, step_timeout));
+  DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarkers(pool, std::move(markers), step_timeout));
   DEED_CO_RETURN_IF_ERROR(co_await StoreSettings(pool, settings, get_deadline()));
   pool.guard->SetPool(settings.pool_id(), /*is_upgraded=*/true);
   co_return Status();

@@ -127,6 +127,8 @@ Task<Status> RepairMemberShard(RepairContext& context, uint32_t index,
       RepairRegister<pb::MemberShard>(context.pool, key, add_members, context.GetDeadline()));
 }
 
+}  // namespace
+
 // Two repairs must not leave the nodes with two secrets.
 Task<Status> ReplaceSecret(PoolAccess& pool, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const std::optional<VersionToken> token,
@@ -139,8 +141,6 @@ Task<Status> ReplaceSecret(PoolAccess& pool, TimePoint deadline) {
       pool, kPeerSecretKey, token,
       {ObjectKind::kPeerSecret, GenerateSecret(pool.runtime).SerializeAsString()}, deadline);
 }
-
-}  // namespace
 
 Task<Result<std::optional<pb::Pool>>> FindSettingsCopy(PoolAccess& pool, Duration timeout) {
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<LogId> logs,

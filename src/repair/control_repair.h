@@ -10,6 +10,9 @@ namespace deed {
 // Returns the copy of `pool` in any registration, or nullopt if there is none.
 Task<Result<std::optional<pb::Pool>>> FindSettingsCopy(PoolAccess& pool, Duration timeout);
 
+// Creates a new `secret` if the stored one is damaged.
+Task<Status> ReplaceSecret(PoolAccess& pool, TimePoint deadline);
+
 // Stops the collector until the index is rebuilt. Replaces `gc/state` if it is damaged.
 Task<Status> StopCollectorForRepair(RepairContext& context);
 

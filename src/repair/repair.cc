@@ -85,8 +85,13 @@ Task<Result<pb::Pool>> OpenOrRestorePool(PoolAccess& pool, const RepairOptions& 
   Result<OpenedPool> opened =
       co_await OpenPool(pool, node_options, pool.runtime.GetTime() + timeout);
   if (opened.ok() && !pool.guard->is_upgraded()) {
+    if (!options.is_dry_run) {  // The upgrade needs it, and no release can read a damaged one.
+      pool.guard->BeginUpgrade();
+      DEED_CO_RETURN_IF_ERROR(co_await ReplaceSecret(pool, pool.runtime.GetTime() + timeout));
+    }
     co_return MakeError(StatusCode::kMisconfigured,
-                        "the pool has a format version below {}; upgrade it before a repair",
+                        "the pool has a format version below {}; stop the earlier release, start "
+                        "`deed node` once to upgrade the pool, and repeat the repair",
                         kFormatVersion);
   }
   if (opened.code() != StatusCode::kCorrupt) {

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -157,26 +158,51 @@ def test_commands_without_a_log_change_nothing(start_node, previous_deed, enviro
     assert read_objects() == objects
 
 
-@pytest.mark.parametrize("key_prefix", ["gc/state", "members/"])
-def test_pool_with_a_corrupt_object_is_upgraded_and_repaired(
-    key_prefix, start_node, previous_deed, environment
+def flip_bit(environment, key):
+    body = bytearray(request_object(environment, "GET", key))
+    body[-40] ^= 1  # In the metadata, before the trailer.
+    request_object(environment, "PUT", key, bytes(body))
+
+
+def delete_object(environment, key):
+    request_object(environment, "DELETE", key)
+
+
+@pytest.mark.parametrize(
+    ("key_pattern", "damage"),
+    [
+        ("gc/state", flip_bit),
+        ("secret", flip_bit),
+        ("members/.*", flip_bit),
+        ("members/.*", delete_object),
+        ("logs/.*/head", flip_bit),
+        ("logs/.*/head", delete_object),
+        (f"namespaces/{b'table_0'.hex()}.ns", delete_object),
+    ],
+)
+def test_damaged_pool_is_upgraded_and_repaired(
+    key_pattern, damage, start_node, previous_deed, environment
 ):
-    old_node = start_node(previous_deed, "a", "--gc-interval", "0.1")
+    old_node = start_node(previous_deed, "old", "--gc-interval", "0.1")
     parts = publish_parts([old_node], "old")
     wait_until(lambda: "gc/state" in list_objects(environment))
     old_node.send_signal(signal.SIGSTOP)
-    [key] = (key for key in list_objects(environment) if key.startswith(key_prefix))
-    body = request_object(environment, "GET", key)
-    request_object(environment, "PUT", key, bytes([body[0] ^ 1]) + body[1:])
+    [key] = (key for key in list_objects(environment) if re.fullmatch(key_pattern, key))
+    damage(environment, key)
 
-    assert b"upgrade" in run_deed("repair", env=environment, exit_code=None).stderr
+    assert b"deed node" in run_deed("repair", env=environment, exit_code=None).stderr
     with contextlib.suppress(ChildProcessError):  # It may need the object to open its log.
-        start_node(DEED, "a", "--timeout", "3").kill(signal.SIGTERM)
+        node = start_node(DEED, "a", "--timeout", "3", *FAST_COLLECTOR)
+        assert node.resolve("table_0", "old_0", timeout_ms=1000).status != 404
+        run_deed(
+            "gc", "run", "--retention", 0, "--max-duration", 2, env=environment, exit_code=None
+        )
+        node.kill()
     old_node.send_signal(signal.SIGCONT)
     assert old_node.publish("table_0", "late", {"a": b"late"}, timeout_ms=1000).status >= 500
     old_node.kill()
     run_deed("repair", env=environment)
-    assert_pool_has(start_node(DEED, "a"), environment, parts)
+    assert_pool_has(start_node(DEED, "a", *FAST_COLLECTOR), environment, parts)
 
 
 def test_retries_of_multipart_calls_get_their_first_answers(start_node, previous_deed, environment):

@@ -1,0 +1,202 @@
+#include "pool/old_logs.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "attempt/listing.h"
+#include "attempt/replacement.h"
+#include "format/keys.h"
+#include "log/checkpoint.h"
+#include "log/log_evidence.h"
+#include "log/log_tail.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxReadsInFlight = 64;
+constexpr size_t kMaxSealsInFlight = 8;
+
+class OldLogSealer {
+ public:
+  OldLogSealer(PoolAccess& pool, const pb::Pool& settings, Duration step_timeout)
+      : pool_(pool), settings_(settings), step_timeout_(step_timeout) {}
+
+  Task<Result<MarkerMap>> Run() {
+    DEED_CO_ASSIGN_OR_RETURN(
+        members_, co_await ReadOldMembers(pool_, settings_.member_shard_count(), GetDeadline()));
+    // A lost member shard looks like one that was never created, so the heads count too.
+    std::set<LogId> log_set;
+    const auto add_head = [&](const ListedObject& object) {
+      if (const std::optional<LogId> log = ParseHeadKey(object.key)) {
+        log_set.insert(*log);
+      }
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await ListAllObjects(pool_, {.prefix = "logs/"}, add_head, step_timeout_));
+    for (const auto& [log, member] : members_) {
+      log_set.insert(log);
+    }
+    // S72: no process of this format opens a log before the pool is upgraded.
+    DEED_CO_ASSIGN_OR_RETURN(
+        const pb::Pool stored,
+        co_await ReadMessage<pb::Pool>(pool_, kPoolKey, ObjectKind::kPool, GetDeadline()));
+    if (stored.format_version() > 0) {
+      co_return MarkerMap();
+    }
+    const std::vector<LogId> logs(log_set.begin(), log_set.end());
+    std::vector<LogId> unretired_logs;
+    const auto inspect = [&](size_t index) { return InspectHead(logs[index], unretired_logs); };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(pool_.runtime, logs.size(), kMaxReadsInFlight, inspect));
+    const auto seal = [&](size_t index) { return SealLog(unretired_logs[index]); };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(pool_.runtime, unretired_logs.size(), kMaxSealsInFlight, seal));
+    co_return std::move(markers_);
+  }
+
+ private:
+  TimePoint GetDeadline() const { return pool_.runtime.GetTime() + step_timeout_; }
+
+  Task<Status> InspectHead(LogId log, std::vector<LogId>& unretired_logs) {
+    const auto head = co_await ReadRegister<pb::Head>(pool_, GetHeadKey(log), GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, head.status()));
+    if (head.ok() && head->value.state() == pb::Head::RETIRED) {
+      co_return Status();
+    }
+    unretired_logs.push_back(log);
+    if (!head.ok() || members_.contains(log)) {
+      co_return Status();
+    }
+    // S30: with this evidence, no round commits without the references of the log.
+    pb::Member member;
+    member.set_log_id(log.value);
+    co_return IgnoreDamage(pool_,
+                           co_await CreateRegistration(pool_, member, settings_, GetDeadline()));
+  }
+
+  Task<Status> SealLog(LogId log) {
+    LogTail tail(pool_, log);
+    const Result<std::shared_ptr<const LogView>> view = co_await tail.Seal(GetDeadline());
+    DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, view.status()));
+    if (view.ok()) {
+      AddCheckpointTerms(*(*view)->checkpoint);
+      for (const SegmentPointer& segment : (*view)->segments) {
+        AddSegmentTerms(*segment);
+      }
+      co_return Status();
+    }
+    for (bool is_sealed = false; !is_sealed;) {
+      DEED_CO_ASSIGN_OR_RETURN(is_sealed, co_await SealAfterListedSlots(log));
+    }
+    co_return Status();
+  }
+
+  // The writer of a damaged log needs none of its objects to continue. The seal follows them all,
+  // so it hides none from a repair. Returns false if another object has taken its slot.
+  Task<Result<bool>> SealAfterListedSlots(LogId log) {
+    uint64_t end_position = 0;
+    uint64_t checkpoint_number = 0;
+    std::optional<uint64_t> seal_position;
+    const auto add_object = [&](const ListedObject& object) {
+      const std::optional<ObjectId> id = ObjectId::ParseKey(object.key);
+      if (id && id->kind() == ObjectId::Kind::kCheckpoint) {
+        checkpoint_number = std::max(checkpoint_number, id->GetNumber());
+      } else if (id && object.size == kTrailerBytes) {
+        seal_position = std::max(seal_position.value_or(0), id->GetNumber());
+      } else if (id) {
+        end_position = std::max(end_position, id->GetNumber() + 1);
+      }
+    };
+    DEED_CO_RETURN_IF_ERROR(co_await ListAllObjects(
+        pool_, {.prefix = fmt::format("logs/{}/", log.ToString())}, add_object, step_timeout_));
+    uint64_t floor = 0;  // The slots below it may be deleted.
+    if (checkpoint_number > 0) {
+      const Result<pb::Checkpoint> checkpoint =
+          co_await ReadCheckpoint(pool_, log, checkpoint_number, GetDeadline());
+      DEED_CO_RETURN_IF_ERROR(IsDamage(checkpoint.code()) ? pool_.guard->status()
+                                                          : checkpoint.status());
+      if (checkpoint.ok()) {
+        AddCheckpointTerms(*checkpoint);
+        floor = checkpoint->position();
+      }
+    }
+    if (const auto head = co_await ReadRegister<pb::Head>(pool_, GetHeadKey(log), GetDeadline());
+        head.ok()) {
+      floor = std::max(floor, head->value.floor());
+    } else {
+      DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, head.status()));
+    }
+    if (seal_position && *seal_position >= floor) {
+      co_return true;
+    }
+    const uint64_t slot = std::max(end_position, floor);
+    const AttemptOutcome outcome = co_await CreateObject(
+        pool_, ObjectId::ForSegment(log, slot).ToKey(), EncodeSeal(slot, slot), GetDeadline());
+    if (const auto* unresolved = std::get_if<Unresolved>(&outcome)) {
+      co_return unresolved->cause;
+    }
+    co_return std::holds_alternative<Committed>(outcome);
+  }
+
+  void AddCheckpointTerms(const pb::Checkpoint& checkpoint) {
+    for (const pb::Checkpoint::TermState& term : checkpoint.terms()) {
+      AddTerm(term.namespace_name(), term.term(), checkpoint.log_id());
+    }
+  }
+
+  void AddSegmentTerms(const pb::Segment& segment) {
+    for (const pb::Change& change : segment.changes()) {
+      AddTerm(change.namespace_name(), change.term(), segment.slot().log_id());
+    }
+  }
+
+  // S78: a load then notices a binding that lacks the term.
+  void AddTerm(const std::string& namespace_name, uint64_t term, uint64_t log_id) {
+    pb::BindingMarker& marker = markers_[namespace_name];
+    if (term > marker.served_term()) {
+      marker.set_served_term(term);
+      marker.set_served_log_id(log_id);
+    }
+  }
+
+  PoolAccess& pool_;
+  const pb::Pool& settings_;
+  const Duration step_timeout_;
+  MemberMap members_;
+  MarkerMap markers_;
+};
+
+}  // namespace
+
+Task<Result<MemberMap>> ReadOldMembers(PoolAccess& pool, uint32_t member_shard_count,
+                                       TimePoint deadline) {
+  MemberMap members;
+  const auto read = [&](size_t index) -> Task<Status> {
+    const auto shard =
+        co_await ReadRegister<pb::MemberShard>(pool, GetMemberShardKey(index), deadline);
+    if (!shard.ok()) {
+      co_return IgnoreDamage(pool, shard.status());
+    }
+    for (const pb::Member& member : shard->value.members()) {
+      if (member.process_id() == 0) {
+        members[{member.log_id()}] = member;
+      }
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunInParallel(pool.runtime, member_shard_count, kMaxReadsInFlight, read));
+  co_return members;
+}
+
+Task<Result<MarkerMap>> SealOldLogs(PoolAccess& pool, pb::Pool settings, Duration step_timeout) {
+  OldLogSealer sealer(pool, settings, step_timeout);
+  co_return co_await sealer.Run();
+}
+
+}  // namespace deed
