@@ -24,13 +24,18 @@ share whose versions no view retains.
 One workload defeats it, and then fails the run: a part that moves to yet another new namespace, without a pause and for ever.
 Each round finds only namespaces that it has left.
 
+A kill between two transactions of a large switch divided a rename in the destination in the same way. Those transactions are now
+stored there first, as input for `deed transaction`. The next run commits the remaining ones, and so does the manual's recovery, which
+needs no source. They carry no record of versions, so the next run may copy an assembled namespace again. Ordering the switches
+was rejected, since parts can move in a cycle, and adding before removing would show both the sources and the output of a merge.
+
 **Cost.** Three more requests to each shard, one of them with a store read. Renames, clones and snapshots across namespaces,
 multipart completions, imports and splits wait while the views are opened, or for the lease of a killed run: 3 s in the first
-round and at most 60 s. A busy namespace on a leader of 0.3.0 fails the backup of several namespaces. A kill between two switches
-of a large update still leaves some namespaces old and some new; that run does not exit with 0.
+round and at most 60 s. A busy namespace on a leader of 0.3.0 fails the backup of several namespaces.
 
 In one run on a loaded machine, with 302 namespaces on three nodes and the `s3` model, the window was 0.7 to 0.8 s instead of 0.5 s.
 The slowest of eight clients' renames took 0.64 s, and the median 0.08 s.
 
 **Test.** `tests/node/pool_views_test.cc`. The simulator opens such views beside all its faults, and `PoolViewOracle` checks every
 transaction against them; `sim/mutants/pool_views.toml` has the mutants.
+`test_interrupted_switch_is_completed` in `tests/e2e/test_backup.py` covers the destination.

@@ -313,6 +313,42 @@ def test_part_that_another_writer_adds_during_the_run_stays(start_cluster, backu
     assert backup.read_namespaces("t") == [{"part_000059": {"f": b"foreign"}}]
 
 
+@pytest.mark.parametrize("is_recovery", [True, False])
+def test_interrupted_switch_is_completed(start_cluster, backup, tmp_path, is_recovery):
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    node, namespaces = source.nodes[0], [f"t{index:02}" for index in range(16)]
+    publish_parts(node, "t00", {"moved": {"f": b"1"}})
+    run_json(source, *backup.command)
+    rename = {"type": "rename", "namespace": "t00", "name": "moved", "to_name": "moved"}
+    node.commit(rename | {"to_namespace": "t15"}).expect(200)
+    for name in namespaces:
+        publish_parts(node, name, create_parts(2, file_count=1))
+    # A foreign part in the last namespace ends the run after its first transaction.
+    with start_slow_backup(source, backup) as process:
+        with pause_process(process):
+            backup.run_deed("publish", "t15", "foreign", write_directory(tmp_path / "part", {}))
+            source.set_faults()
+        assert b"has written the part" in process.communicate(timeout=TIMEOUT_S)[1]
+    backup.run_deed("rm", "t15", "foreign")
+    assert not any("moved" in list_manifest_ids(backup, name) for name in ("t00", "t15"))
+    if is_recovery:
+        placeholders = {
+            "s3://backups/pool": backup.url,
+            "https://store.example": backup.store.endpoint,
+        }
+        script = replace_placeholders(
+            find_code_block("docs/backup.md", "sh", "pending/"), placeholders
+        )
+        env = backup.store.env | {"PATH": f"{os.path.dirname(DEED)}:{os.environ['PATH']}"}
+        subprocess.run(["sh", "-ec", script], env=create_environment(env), check=True)
+    else:
+        run_json(source, *backup.command, "--prefix", "other")
+    for name in ("t00", "t15"):
+        assert list_manifest_ids(backup, name) == list_manifest_ids(source, name)
+    run_json(source, *backup.command)
+    assert run_json(backup, "ls", ".deed-backup", "--prefix", "pending")["parts"] == []
+
+
 def test_superseded_run_stops_copying(start_cluster, backup):
     source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
     run_json(source, *backup.command)

@@ -15,6 +15,7 @@
 #include "cli/backup/namespace_plan.h"
 #include "cli/backup/namespace_switch.h"
 #include "cli/backup/parallel_jobs.h"
+#include "cli/backup/pending_switches.h"
 #include "cli/backup/source_views.h"
 #include "cli/commands.h"
 #include "cli/migration/migration_command.h"
@@ -104,6 +105,7 @@ class BackupRun {
 
   // Returns the report.
   Result<Json> WriteBackup() {
+    DEED_RETURN_IF_ERROR(CompletePendingSwitches(destination_));
     DEED_RETURN_IF_ERROR(CopySource());
     DEED_RETURN_IF_ERROR(SwitchNamespaces(destination_, plans_, arguments_.pipeline.concurrency));
     DEED_RETURN_IF_ERROR(destination_.CompleteRun(FormatJson(report_)));

@@ -9,7 +9,6 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
-#include "cli/migration/retries.h"
 #include "runtime/hash.h"
 
 namespace deed {
@@ -39,21 +38,6 @@ std::string ComputeVersionDigest(const std::string& namespace_name, const PartIn
 // An entry also identifies the copy, since a repair may roll back a namespace without its record.
 std::string ComputeRecordEntry(const std::string& version_digest, const OperationId& operation_id) {
   return ComputeDigest(version_digest + std::string(ViewBytes(operation_id.bytes)));
-}
-
-Result<std::string> ReadVersionRecord(const PoolReader& destination,
-                                      const std::string& namespace_name) {
-  DEED_ASSIGN_OR_RETURN(const std::optional<Part> record,
-                        destination.FindPart(kBackupNamespace, kRecordPrefix + namespace_name));
-  std::string digests;
-  const auto append_bytes = [&](std::string_view bytes) {
-    digests += bytes;
-    return Status();
-  };
-  DEED_RETURN_IF_ERROR(record ? destination.node.ReadStream(*record, {kRecordPath}, append_bytes,
-                                                            destination.timeout)
-                              : Status());
-  return digests;
 }
 
 std::vector<std::string_view> SortDigests(std::string_view digests) {
@@ -94,8 +78,7 @@ Result<NamespacePlan> PlanNamespace(const PoolReader& source, const View& view,
   plan.stored_part_count = stored_parts.size();
   DEED_ASSIGN_OR_RETURN(
       const std::string record,
-      RunWithRetries([&] { return ReadVersionRecord(destination, namespace_name); },
-                     destination.timeout));
+      destination.ReadFileOrEmpty(kBackupNamespace, kRecordPrefix + namespace_name, kRecordPath));
   const std::vector<std::string_view> entries = SortDigests(record);
   const auto has_entry = [&](std::string_view entry) {
     return std::ranges::binary_search(entries, entry);

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "cli/backup/parallel_jobs.h"
+#include "cli/backup/pending_switches.h"
 #include "deed/limits.h"
 
 namespace deed {
@@ -135,9 +136,17 @@ Status SwitchNamespaces(const Destination& destination, const std::vector<Namesp
   for (Batch& next : switches) {
     AddToBatches(std::move(next), batches);
   }
-  return RunParallelJobs(batches.size(), thread_count, [&](size_t index) {
+  const bool is_atomic = batches.size() <= 1;
+  if (!is_atomic) {
+    DEED_RETURN_IF_ERROR(RunParallelJobs(batches.size(), thread_count, [&](size_t index) {
+      return StorePendingSwitch(destination, index, batches[index].mutations);
+    }));
+    DEED_RETURN_IF_ERROR(EnablePendingSwitches(destination));
+  }
+  DEED_RETURN_IF_ERROR(RunParallelJobs(batches.size(), thread_count, [&](size_t index) {
     return CommitSwitch(destination, std::move(batches[index]));
-  });
+  }));
+  return is_atomic ? Status() : CompletePendingSwitches(destination);
 }
 
 }  // namespace deed

@@ -50,4 +50,20 @@ Result<std::optional<Part>> PoolReader::FindPart(const std::string& namespace_na
   return std::optional(*std::move(part));
 }
 
+Result<std::string> PoolReader::ReadFileOrEmpty(const std::string& namespace_name,
+                                                const std::string& name,
+                                                const std::string& path) const {
+  DEED_ASSIGN_OR_RETURN(const std::optional<Part> part, FindPart(namespace_name, name));
+  const auto read_file = [&]() -> Result<std::string> {
+    std::string content;
+    const auto append_bytes = [&](std::string_view bytes) {
+      content += bytes;
+      return Status();
+    };
+    DEED_RETURN_IF_ERROR(part ? node.ReadStream(*part, {path}, append_bytes, timeout) : Status());
+    return content;
+  };
+  return RunWithRetries(read_file, timeout);
+}
+
 }  // namespace deed

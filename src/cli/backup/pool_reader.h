@@ -20,6 +20,9 @@ struct PoolReader {
   // Returns nullopt if the name is absent.
   Result<std::optional<Part>> FindPart(const std::string& namespace_name,
                                        const std::string& name) const;
+  // Returns no bytes if the name is absent.
+  Result<std::string> ReadFileOrEmpty(const std::string& namespace_name, const std::string& name,
+                                      const std::string& path) const;
 
   Node& node;
   std::chrono::milliseconds timeout;  // Of each call.

@@ -1,0 +1,98 @@
+#include "cli/backup/pending_switches.h"
+
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "base/errors.h"
+#include "server/transaction_json.h"
+
+namespace deed {
+namespace {
+
+constexpr const char* kCommonPrefix = "pending";
+constexpr const char* kTransactionPrefix = "pending/";
+constexpr const char* kEnablingName = "pending-enabled";
+constexpr const char* kTransactionPath = "transaction.json";
+
+Json EncodeMutation(const Mutation& mutation) {
+  if (const auto* remove = std::get_if<Remove>(&mutation)) {
+    return {{"type", "remove"},
+            {"namespace", remove->namespace_name},
+            {"name", remove->name},
+            {"if_version", remove->if_version ? Json(*remove->if_version) : Json()}};
+  }
+  if (const auto* clone = std::get_if<Clone>(&mutation)) {
+    return {{"type", "clone"},
+            {"namespace", clone->namespace_name},
+            {"name", clone->name},
+            {"to_namespace", clone->to_namespace},
+            {"to_name", clone->to_name}};
+  }
+  if (const auto* drop = std::get_if<Drop>(&mutation)) {
+    return {{"type", "drop"},
+            {"namespace", drop->namespace_name},
+            {"prefix", drop->prefix},
+            {"permanent", drop->is_permanent}};
+  }
+  const auto& snapshot = std::get<Snapshot>(mutation);
+  return {{"type", "snapshot"},
+          {"namespace", snapshot.namespace_name},
+          {"to_namespace", snapshot.to_namespace}};
+}
+
+Status CommitPendingSwitch(const Destination& destination, const std::string& name) {
+  const PoolReader& pool = destination.pool();
+  DEED_ASSIGN_OR_RETURN(const std::string text,
+                        pool.ReadFileOrEmpty(kBackupNamespace, name, kTransactionPath));
+  DEED_ASSIGN_OR_RETURN(const Json transaction, ParseJsonObject(text));
+  DEED_ASSIGN_OR_RETURN(std::vector<Mutation> mutations,
+                        DecodeMutations(transaction, [](const std::string&) { return nullptr; }));
+  for (const Mutation& mutation : mutations) {
+    if (const auto* drop = std::get_if<Drop>(&mutation)) {
+      DEED_RETURN_IF_ERROR(pool.VisitParts(drop->namespace_name, {}, CheckBackupOwner));
+    }
+  }
+  // After a refusal, this run's own plan corrects those namespaces, or reports the cause.
+  const Status status = destination.CommitFenced(std::move(mutations));
+  return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
+}
+
+}  // namespace
+
+Status StorePendingSwitch(const Destination& destination, size_t index,
+                          std::vector<Mutation>& mutations) {
+  const std::string name = kTransactionPrefix + std::to_string(index);
+  mutations.emplace_back(Remove{kBackupNamespace, name});
+  Json entries = Json::array();
+  entries.push_back(
+      {{"type", "require"}, {"namespace", kBackupNamespace}, {"name", kEnablingName}});
+  for (const Mutation& mutation : mutations) {
+    entries.push_back(EncodeMutation(mutation));
+  }
+  DEED_ASSIGN_OR_RETURN(Put put, destination.CreateRecord(name, kTransactionPath,
+                                                          FormatJson({{"mutations", entries}})));
+  return destination.CommitFenced({std::move(put)});
+}
+
+Status EnablePendingSwitches(const Destination& destination) {
+  DEED_ASSIGN_OR_RETURN(Put put, destination.CreateRecord(kEnablingName, "empty", ""));
+  return destination.CommitFenced({std::move(put)});
+}
+
+Status CompletePendingSwitches(const Destination& destination) {
+  std::vector<std::string> names;
+  DEED_RETURN_IF_ERROR(destination.pool().VisitParts(kBackupNamespace, {.prefix = kCommonPrefix},
+                                                     [&](PartInfo info) {
+                                                       names.push_back(std::move(info.name));
+                                                       return Status();
+                                                     }));
+  for (const std::string& name : names) {
+    DEED_RETURN_IF_ERROR(name == kEnablingName ? Status() : CommitPendingSwitch(destination, name));
+  }
+  return names.empty() ? Status()
+                       : destination.CommitFenced(
+                             {Drop{kBackupNamespace, kCommonPrefix, /*is_permanent=*/true}});
+}
+
+}  // namespace deed

@@ -1,0 +1,23 @@
+// The transactions of an update that needs several. They are stored in the destination before the
+// first commits, so that an interrupted update can be completed without its source.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "cli/backup/destination.h"
+
+namespace deed {
+
+// Stores `mutations` as the input of `deed transaction`, and appends the removal of that copy to
+// them. They may only remove, clone, drop and snapshot.
+Status StorePendingSwitch(const Destination& destination, size_t index,
+                          std::vector<Mutation>& mutations);
+
+// The stored transactions are refused until this call, so that none applies without the others.
+Status EnablePendingSwitches(const Destination& destination);
+
+// Commits the stored transactions that are not refused, and removes the others.
+Status CompletePendingSwitches(const Destination& destination);
+
+}  // namespace deed
