@@ -82,6 +82,9 @@ Task<Result<std::unique_ptr<FsckPass>>> StartPass(FsckContext& context, FsckLeas
     DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context));
     if (!context.survey.is_state_damaged) {
       context.pool.runtime.Count<"fsck.resumed_passes">();
+      // The collector may have stopped since the checkpoint.
+      DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorState state, co_await ReadState(context));
+      checkpoint->mutable_state()->set_stop_reason(state.stop_reason());
       co_return std::make_unique<FsckPass>(context, lease, *std::move(checkpoint), true);
     }
     context.report = {};

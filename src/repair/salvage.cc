@@ -1,10 +1,13 @@
 #include "repair/salvage.h"
 
+#include <algorithm>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "attempt/replacement.h"
+#include "catalog/internal_parts.h"
 #include "catalog/version.h"
 #include "format/keys.h"
 #include "fsck/fsck_objects.h"
@@ -208,12 +211,57 @@ class Salvager {
   std::string damaged_key_;  // Of the first checkpoint that made older objects necessary.
 };
 
+// S40: no name of an intent is bound before its resolution. So the resolution is lost.
+bool HasLaterPart(const NamespaceState& state, const pb::Intent& intent) {
+  const auto is_later = [&](const PartPointer& part) {
+    return part != nullptr && part->GetFields().GetBoundIndex() >= intent.first_version().index();
+  };
+  for (const std::string& prefix : intent.scope().prefixes()) {
+    for (auto entry = state.parts().lower_bound(GetFirstVisibleName(prefix));
+         entry != state.parts().end() && entry->second->name().starts_with(prefix); ++entry) {
+      if (is_later(entry->second)) {
+        return true;
+      }
+    }
+  }
+  return std::ranges::any_of(intent.scope().names(), [&](const std::string& name) {
+    return is_later(state.FindPart(name));
+  });
+}
+
+// Resolving such an intent a second time would remove or replace intact, later parts.
+Status RemoveOutdatedIntents(ShardReplica& replica) {
+  const NamespaceState& state = replica.state();
+  pb::SnapshotPiece piece;
+  std::set<uint64_t> try_ids;
+  for (const auto& [key, part] : state.parts()) {  // The intents precede their staged parts.
+    const std::string_view name = part->name();
+    if (!IsInternalName(name)) {
+      break;
+    }
+    if (pb::Intent intent; name.starts_with(kIntentPrefix)) {
+      ParseControlPart(*part, intent);
+      if (!intent.has_map() && HasLaterPart(state, intent)) {
+        try_ids.insert(intent.try_id());
+        piece.add_removed_names(std::string(name));
+      }
+    } else if (name.starts_with(kStagedPrefix) && try_ids.contains(ParseTryId(name))) {
+      piece.add_removed_names(std::string(name));
+    }
+  }
+  return replica.ApplyPiece(DecodedPiece(std::move(piece)));
+}
+
 }  // namespace
 
 Task<Result<Salvage>> SalvageNamespace(FsckContext& context, TermLocations locations) {
   const uint64_t term = locations.last_term;
   Salvager salvager(context, std::move(locations));
-  co_return co_await salvager.SalvageTerm(term);
+  DEED_CO_ASSIGN_OR_RETURN(Salvage salvage, co_await salvager.SalvageTerm(term));
+  if (!salvage.losses.empty()) {
+    DEED_CO_RETURN_IF_ERROR(RemoveOutdatedIntents(salvage.replica));
+  }
+  co_return salvage;
 }
 
 Task<Result<std::vector<RepairLoss>>> FindLostParts(FsckContext& context,

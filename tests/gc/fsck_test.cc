@@ -4,6 +4,7 @@
 #include "data/part_locations.h"
 #include "format/keys.h"
 #include "fsck/fsck_listing.h"
+#include "gc/control.h"
 #include "gc/index_rebuild.h"
 #include "node/node_components.h"
 #include "runtime/combinators.h"
@@ -313,6 +314,17 @@ TEST_F(FsckTest, ResumesACheckWhilePartsChangeAndRoundsCommit) {
   EXPECT_EQ(report.object_count, 5);
   EXPECT_EQ(operator_.GetCounter("fsck.repeated_tries"), 0);
   EXPECT_THAT(ReadIndex().state.pins(), IsEmpty());
+}
+
+TEST_F(FsckTest, ResumedCheckReportsACollectorThatHasStoppedSinceItsCheckpoint) {
+  EnlargePool();
+  int interruption_count = 0;
+  const FsckReport report = CheckWithInterruptions({}, [&] {
+    if (++interruption_count == 3) {
+      ASSERT_TRUE(node_->Run(StopCollector(node_->pool(), "a test", kNoDeadline)).ok());
+    }
+  });
+  EXPECT_TRUE(report.is_collector_stopped);
 }
 
 TEST_F(FsckTest, ResumesARebuildWithAllItsGarbage) {

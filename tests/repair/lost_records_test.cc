@@ -80,6 +80,19 @@ TEST_F(LostRecordsTest, ListsTheTargetThatStillHasItsIntentWhenTheDecisionIsLost
   ExpectBothNamespacesListed();
 }
 
+TEST_F(LostRecordsTest, IntentWhoseResolutionIsLostDoesNotRemoveALaterPart) {
+  StartTwoLeaders();
+  std::vector<std::string> keys = RecordSegments(*source_, [&] { return RenamePart(); });
+  keys.erase(keys.begin(), keys.begin() + 2);  // The intent and the decision remain.
+  ASSERT_THAT(Publish(*source_, "source", "part", "new content"), IsCommitted());
+  LoseSegments(keys);
+  Repair(kDiscard);
+  sim::SimNode& node = cluster_.StartNode("node");
+  ASSERT_THAT(Publish(node, "source", "other"), IsCommitted());
+  RunFor(10s);
+  EXPECT_THAT(ListNames(node, "source"), ElementsAre("later", "other", "part"));
+}
+
 TEST_F(LostRecordsTest, DoesNotListTheOtherNamespaceOfAWholeTransaction) {
   StartTwoLeaders();
   ASSERT_THAT(RenamePart(), IsCommitted());
