@@ -95,7 +95,11 @@ void DamageWorkload::RunOperations(uint64_t count, bool may_crash_nodes) {
 
 void DamageWorkload::RunOperation(SimNode& node) {
   const PartName target = CreateName();
-  if (parts_.empty() || random_.DrawBool(0.45)) {
+  if (random_.DrawBool(0.1)) {
+    PublishSmallParts(node, target.first);
+    return;
+  }
+  if (parts_.empty() || random_.DrawBool(0.4)) {
     Publish(node, target, DrawFiles());
     return;
   }
@@ -140,6 +144,22 @@ bool DamageWorkload::Publish(SimNode& node, const PartName& name, FileMap files)
   }
   committed_publishes_[name] = outcome->operation_id;
   return true;
+}
+
+void DamageWorkload::PublishSmallParts(SimNode& node, const std::string& namespace_name) {
+  Transaction transaction{.timeout = kCallTimeout};
+  std::map<PartName, std::optional<FileMap>> changes;
+  for (int count = 0; count < 3; ++count) {
+    const std::string name = CreateName().second;
+    const FileMap files = {{"small", std::string(400, 'x') + name}};
+    Result<Upload> upload = node.Run(node.StageFiles(files));
+    if (!upload.ok()) {
+      return;
+    }
+    transaction.mutations.emplace_back(Put{namespace_name, name, *std::move(upload)});
+    changes[{namespace_name, name}] = files;
+  }
+  ApplyOutcome(node.Run(node.core().Commit(std::move(transaction))), changes);
 }
 
 void DamageWorkload::AbortCommittedOperation(SimNode& node, const PartName& name) {

@@ -56,6 +56,8 @@ class DamageWorkload {
   FileMap DrawFiles();
   void RunOperation(SimNode& node);
   bool Publish(SimNode& node, const PartName& name, FileMap files);
+  // Their files share an object.
+  void PublishSmallParts(SimNode& node, const std::string& namespace_name);
   bool ReadPart(SimNode& node, const PartName& name);
   void AbortCommittedOperation(SimNode& node, const PartName& name);
 

@@ -33,16 +33,18 @@ sim::SimNode& StartNodeWithLostReceipts(RepairCluster& test) {
   return node;
 }
 
-// Leaves the parts "first" and "last", and a lost segment between them.
-void CreateTableWithLostSegment(RepairCluster& test) {
+// Leaves the parts "first" and "last", and a lost segment between them. Returns their log.
+LogId CreateTableWithLostSegment(RepairCluster& test) {
   test.GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
   sim::SimNode& node = test.cluster_.StartNode("crashed");
   EXPECT_THAT(Publish(node, "table", "first"), IsCommitted());
   const auto keys = test.RecordSegments(node, [&] { return Publish(node, "table", "lost"); });
   EXPECT_THAT(Publish(node, "table", "last"), IsCommitted());
+  const LogId log = test.GetLog(node);
   test.cluster_.CrashNode(node);
   test.DeleteObjects(keys);
   test.GetConfig().tuning.leader.adoption_checkpoint_delay = 3s;
+  return log;
 }
 
 TEST(RepairConcurrencyTest, KeepsWhatAResumedLeaderOfADamagedLogAcknowledges) {
@@ -100,17 +102,15 @@ TEST(RepairConcurrencyTest, DiscardsReceiptsBesideAWriter) {
 
 TEST(RepairConcurrencyTest, WriterDoesNotSealTheRepairBeforeItsSlowCheckpoint) {
   RepairCluster test;
-  CreateTableWithLostSegment(test);
+  const LogId log = CreateTableWithLostSegment(test);
   const BackgroundLoad load(test.cluster_.StartNode("writer"), "table");
   // The writer's loads outlast the time after which a takeover seals a log that stands still.
-  test.cluster_.server().SetFaults({{.key_prefix = "logs/",
-                                     .methods = {StoreMethod::kGet},
-                                     .client = "writer",
-                                     .latency_multiplier = 4},
-                                    {.key_prefix = "logs/",
-                                     .methods = {StoreMethod::kPut},
-                                     .client = "repair-1",
-                                     .latency_multiplier = 40}});
+  test.cluster_.server().SetFaults(
+      {{.key_prefix = "logs/" + log.ToString(), .client = "writer", .latency_multiplier = 30},
+       {.key_prefix = "logs/",
+        .methods = {StoreMethod::kPut},
+        .client = "repair-1",
+        .latency_multiplier = 60}});
   EXPECT_THAT(test.Repair(kDiscard).remaining_problems, IsEmpty());
   EXPECT_EQ(test.cluster_.GetCounters().at("repair.repeated_tries"), 0);
   EXPECT_THAT(test.ListStoredNames("table"), IsSupersetOf({"first", "last"}));

@@ -161,9 +161,10 @@ TEST_F(LostDataTest, DiscardsALostReceiptRun) {
   RunFor(3s);
   ASSERT_THAT(GetObjects().ListKeys("packs/"), SizeIs(1));
   DeleteObjects(GetObjects().ListKeys("packs/"));
+  EXPECT_THAT(Repair().remaining_problems, SizeIs(1));
   EXPECT_THAT(Repair({.verify_data = true}).remaining_problems, SizeIs(1));
 
-  EXPECT_THAT(Repair({.verify_data = true, .discards_lost = true}).losses, SizeIs(1));
+  EXPECT_THAT(Repair(kDiscard).losses, SizeIs(1));
   EXPECT_THAT(FindProblems(), IsEmpty());
   sim::SimNode& other = cluster_.StartNode("second");
   EXPECT_EQ(Commit(other, removal).reason, Reason::kBelowHorizon);
