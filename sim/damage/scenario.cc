@@ -216,11 +216,13 @@ class DamageScenario {
   void RunDisturbedRepairs(const RepairOptions& options) {
     const double write_probability = random_.DrawOneOf({0.03, 0.15});
     const double read_probability = random_.DrawOneOf({0.0005, 0.004});
+    // A pause rarely outlasts the longer timeout.
+    const Duration timeout = random_.DrawOneOf({kOperatorTimeout, 5 * kOperatorTimeout});
     std::list<RepairProcess> processes;
     int started_count = 0;
     const auto start_process = [&] {
       RepairProcess& process = processes.emplace_back(
-          cluster_, fmt::format("operator-{}", ++started_count), options, kOperatorTimeout);
+          cluster_, fmt::format("operator-{}", ++started_count), options, timeout);
       process.PauseAt([&](const StoreEvent& event) {
         const bool is_write = event.method == StoreMethod::kPut && !event.key.contains("probe/");
         return random_.DrawBool(is_write ? write_probability : read_probability);
@@ -235,8 +237,12 @@ class DamageScenario {
         reporter_.Trace("a repair {}", has_ended ? "ends" : "crashes");
         has_interrupted_repair_ = has_interrupted_repair_ || !has_ended || !process->Finish().ok();
         processes.erase(process);
-      } else if (started_count < kMaxDisturbedRepairCount && random_.DrawBool(0.15)) {
+      } else if (started_count < kMaxDisturbedRepairCount && random_.DrawBool(0.25)) {
         start_process();
+        if (random_.DrawBool(0.6)) {  // It overtakes the others.
+          std::ignore = processes.back().Finish();
+          workload_.RunOperations(random_.DrawSize(2, 8), /*may_crash_nodes=*/!is_held_by_leader_);
+        }
       } else {
         ++command_counters_["damage.paused_repairs"];
         workload_.RunOperations(random_.DrawSize(1, 4), /*may_crash_nodes=*/!is_held_by_leader_);

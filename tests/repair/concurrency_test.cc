@@ -106,12 +106,14 @@ TEST(RepairConcurrencyTest, WriterDoesNotSealTheRepairBeforeItsSlowCheckpoint) {
   const BackgroundLoad load(test.cluster_.StartNode("writer"), "table");
   // The writer's loads outlast the time after which a takeover seals a log that stands still.
   test.cluster_.server().SetFaults(
-      {{.key_prefix = "logs/" + log.ToString(), .client = "writer", .latency_multiplier = 30},
-       {.key_prefix = "logs/",
-        .methods = {StoreMethod::kPut},
-        .client = "repair-1",
-        .latency_multiplier = 60}});
-  EXPECT_THAT(test.Repair(kDiscard).remaining_problems, IsEmpty());
+      {{.key_prefix = "logs/" + log.ToString(), .client = "writer", .latency_multiplier = 30}});
+  const auto repair = test.StartRepair(kDiscard);
+  repair->PauseAt([](const sim::StoreEvent& event) {
+    return event.method == StoreMethod::kPut && event.key.contains("/checkpoints/");
+  });
+  ASSERT_FALSE(repair->RunUntilPaused());
+  test.RunFor(kRepairTimeout / 2);
+  EXPECT_THAT(test.FinishRepair(*repair).remaining_problems, IsEmpty());
   EXPECT_EQ(test.cluster_.GetCounters().at("repair.repeated_tries"), 0);
   EXPECT_THAT(test.ListStoredNames("table"), IsSupersetOf({"first", "last"}));
 }
