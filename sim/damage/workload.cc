@@ -95,7 +95,7 @@ void DamageWorkload::RunOperations(uint64_t count, bool may_crash_nodes) {
 
 void DamageWorkload::RunOperation(SimNode& node) {
   const PartName target = CreateName();
-  if (random_.DrawBool(0.1)) {
+  if (!committed_publishes_.empty() && random_.DrawBool(0.1)) {
     PublishSmallParts(node, target.first);
     return;
   }
