@@ -155,11 +155,11 @@ class ShardDiscarder {
     }
     Change change = leader->CreateChange();
     change.header.set_is_relocation(true);
-    // An open view must not list another state than before. The undo of a drop restores the rest.
     VisitViews(leader->state().part_table(), [&](const PartPointer& stored, const pb::View& view) {
       if (!view.has_drop() && view.position().index() >= part->GetFields().GetBoundIndex() &&
           view.position().index() < RetainedName::Parse(name).removal_position) {
         change.removed.push_back(stored);
+        change.added.push_back(ReplaceViewRevision(view, session_->log()));
       }
     });
     change.removed.push_back(part);
@@ -249,6 +249,11 @@ RepairLoss DescribeLoss(RepairLoss loss) {
 RepairLoss DescribeLoss(const FsckProblem& problem) {
   return DescribeLoss(RepairLoss{problem.namespace_name, problem.part_name, problem.part_version,
                                  problem.object_key, problem.message});
+}
+
+PartPointer ReplaceViewRevision(pb::View view, LogId log) {
+  view.mutable_position()->set_log_id(log.value);
+  return CreateViewPart(view);
 }
 
 void AnnounceDiscard(const RepairOptions& options, const RepairLoss& loss) {

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "format/serialized_part.h"
+#include "format/shards.pb.h"
 #include "repair/repair_context.h"
 
 namespace deed {
@@ -19,6 +21,10 @@ bool IsLostData(const FsckProblem& problem);
 // Names the namespace instead of the shard, and gives an internal part the name that callers know.
 RepairLoss DescribeLoss(RepairLoss loss);
 RepairLoss DescribeLoss(const FsckProblem& problem);
+
+// Returns `view` with a position in `log`, the log of the repair. It retains the same parts, but no
+// longer serves the listings of its former revision, which would lack what is lost.
+PartPointer ReplaceViewRevision(pb::View view, LogId log);
 
 // Tells the caller of the repair that `loss` is about to be discarded.
 void AnnounceDiscard(const RepairOptions& options, const RepairLoss& loss);

@@ -108,10 +108,11 @@ Status InvalidateHistory(PoolAccess& pool, LogId log, ShardReplica& replica) {
   piece.mutable_timeline()->add_indexes(index);
   piece.mutable_timeline()->add_times_ms(pool.runtime.GetWallTimeMs());
 
-  // A view needs no history. That of a drop stays, since it has the only copy of intact parts.
+  // S65: a view serves its revision without the history.
   VisitViews(state.part_table(), [&](const PartPointer& part, const pb::View& view) {
     if (!view.has_drop()) {
       piece.add_removed_names(std::string(part->name()));
+      *piece.add_parts() = ReplaceViewRevision(view, log)->Decode();
     }
   });
   return replica.ApplyPiece(DecodedPiece(std::move(piece)));

@@ -142,13 +142,27 @@ TEST_F(LostDataTest, RemovesALostDroppedPartAndKeepsTheUndoOfTheOthers) {
   EXPECT_EQ(page->parts[0].name, "intact");
 }
 
-TEST_F(LostDataTest, EndsAnOpenViewThatContainsALostPart) {
+TEST_F(LostDataTest, ViewOfALostPartKeepsItsIntactPartsUnderAnotherRevision) {
+  GetConfig().options.collector.retention = 1s;
   sim::SimNode& node = StartNodeWithLostBlob();
-  const Result<View> view = node.Run(node.core().OpenView({"table", 10min}));
+  const Result<View> view = node.Run(node.core().OpenView({"table", 60min}));
   ASSERT_TRUE(view.ok());
-  EXPECT_THAT(Repair(kDiscard).remaining_problems, IsEmpty());
+  ASSERT_THAT(Commit(node, {{Remove{"table", "intact"}}}), IsCommitted());
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("table/lost"));
   EXPECT_THAT(FindProblems(), IsEmpty());
-  EXPECT_EQ(node.Run(node.core().RenewView({"table", view->id})).code(), StatusCode::kExpired);
+  ASSERT_THAT(Publish(node, "table", "later"), IsCommitted());
+  RunFor(10min);
+
+  const auto list = [&](const std::string& revision) {
+    return node.Run(node.core().ListParts("table", {.revision = revision}, kNoDeadline));
+  };
+  EXPECT_EQ(list(view->revision).code(), StatusCode::kExpired);
+  const Result<View> renewed = node.Run(node.core().RenewView({"table", view->id}));
+  ASSERT_TRUE(renewed.ok()) << renewed.status().message();
+  const Result<PartPage> page = list(renewed->revision);
+  ASSERT_TRUE(page.ok()) << page.status().message();
+  ASSERT_THAT(page->parts, SizeIs(1));
+  EXPECT_TRUE(node.Run(node.Fetch({"table", "intact", page->parts[0].version})).ok());
 }
 
 TEST_F(LostDataTest, DiscardsALostReceiptRun) {

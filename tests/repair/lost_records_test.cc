@@ -101,7 +101,7 @@ TEST_F(LostRecordsTest, DoesNotListTheOtherNamespaceOfAWholeTransaction) {
   EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("source/"));
 }
 
-TEST_F(LostRecordsTest, DiscardExpiresEarlierRevisionsAndViews) {
+TEST_F(LostRecordsTest, DiscardExpiresEarlierRevisionsAndKeepsViews) {
   StartTwoLeaders();
   const auto list = [](sim::SimNode& node, std::string revision) {
     return node.Run(
@@ -124,6 +124,9 @@ TEST_F(LostRecordsTest, DiscardExpiresEarlierRevisionsAndViews) {
               StatusCode::kExpired);
   }
   EXPECT_TRUE(target_->Run(target_->core().ReadChanges({"source", current})).ok());
+  const Result<ViewList> views = target_->Run(target_->core().ListViews("source", kNoDeadline));
+  ASSERT_TRUE(views.ok() && views->views.size() == 1);
+  EXPECT_TRUE(list(*target_, views->views[0].revision).ok());
 }
 
 TEST_F(LostRecordsTest, InterruptedDiscardHasAnnouncedWhatItsRepetitionDoesNotList) {
