@@ -235,6 +235,15 @@ bool DamageWorkload::ReadPart(SimNode& node, const PartName& name) {
       GetCodeName(files.code()));
 }
 
+void DamageWorkload::CheckNamespaceListing(SimNode& node) {
+  const Result<NamespacePage> page =
+      node.Run(node.core().ListNamespaces({}, node.runtime().GetTime() + kCallTimeout));
+  for (const PartName& name : std::views::keys(parts_)) {
+    reporter_.Check(!page.ok() || std::ranges::binary_search(page->namespace_names, name.first),
+                    "S30: the listing of namespaces omits {}", name.first);
+  }
+}
+
 std::set<PartName> DamageWorkload::ReadAllParts(bool uses_server) {
   std::set<PartName> names = removed_names_;
   std::ranges::copy(std::views::keys(parts_), std::inserter(names, names.end()));
@@ -244,6 +253,7 @@ std::set<PartName> DamageWorkload::ReadAllParts(bool uses_server) {
   SimNode* node = uses_server ? DrawNode() : &cluster_.AddNode(std::move(config));
   if (node != nullptr && (uses_server || node->Run(node->Start()).ok())) {
     std::erase_if(names, [&](const PartName& name) { return ReadPart(*node, name); });
+    CheckNamespaceListing(*node);
   }
   if (!uses_server) {
     cluster_.CrashNode(*node);

@@ -59,6 +59,7 @@ class DamageWorkload {
   // Their files share an object.
   void PublishSmallParts(SimNode& node, const std::string& namespace_name);
   bool ReadPart(SimNode& node, const PartName& name);
+  void CheckNamespaceListing(SimNode& node);
   void AbortCommittedOperation(SimNode& node, const PartName& name);
 
   // Checks `outcome` of an operation that must commit, and applies `changes` to the model.
