@@ -1,6 +1,8 @@
 #include "pool/pool_setup.h"
 
+#include <algorithm>
 #include <array>
+#include <ranges>
 #include <string_view>
 #include <utility>
 #include <variant>
@@ -11,9 +13,11 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/keys.h"
+#include "format/zonal_keys.h"
 #include "pool/pool_upgrade.h"
 #include "pool/store_probe.h"
 #include "pool/store_safety.h"
+#include "pool/unloaded_directory.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -92,10 +96,16 @@ Task<Result<Message>> CreateOrAdopt(PoolAccess& pool, std::string key, ObjectKin
   co_return co_await ReadMessage<Message>(pool, key, kind, deadline);
 }
 
+bool IsUnloadedDirectoryKey(const std::string& key) {
+  return std::ranges::any_of(std::views::iota(0U, kUnloadedDirectoryCount),
+                             [&](uint32_t index) { return key == GetUnloadedDirectoryKey(index); });
+}
+
 // Returns a key that only a pool that was in use has. An unfinished creation leaves none.
 Task<Result<std::optional<std::string>>> FindUsedKey(PoolAccess& pool, TimePoint deadline) {
-  static constexpr std::array kDirectories = {"blobs/", "created/namespaces/", "logs/",
-                                              "namespaces/", "packs/"};
+  static constexpr std::array kDirectories = {
+      "blobs/", "created/namespaces/", "logs/",     "namespaces/",
+      "packs/", "registrations/",      "unloaded/", "zonal/"};
   std::optional<std::string> used_key;
   const auto search = [&](size_t index) -> Task<Status> {
     ListRequest request{.prefix = kDirectories.at(index)};
@@ -103,7 +113,8 @@ Task<Result<std::optional<std::string>>> FindUsedKey(PoolAccess& pool, TimePoint
       DEED_CO_ASSIGN_OR_RETURN(ListReply page, co_await ListPage(pool, request, deadline));
       for (const ListedObject& object : page.objects) {
         if (ObjectId::ParseKey(object.key) || object.key.ends_with(".ns") ||
-            object.key.ends_with("/head")) {
+            object.key.ends_with("/head") || ParseRegistrationKey(object.key) ||
+            IsUnloadedDirectoryKey(object.key) || object.key == kZonalConfigKey) {
           used_key = object.key;
         }
       }
