@@ -26,6 +26,8 @@ struct Put {
   std::optional<std::string> if_version = {};
   bool overwrite = false;
   Attributes attributes = {};
+  // For create-if-absent: a present name causes no refusal, and keeps its part.
+  bool ignore_existing = false;
 };
 
 struct Remove {
@@ -70,7 +72,8 @@ struct Clone {
   // Selects this version of the source. It is missing unless it is current, or a view or a drop
   // retains it. It must be committed before this transaction.
   std::optional<std::string> version = {};
-  bool ignore_missing = false;  // A missing source causes no refusal, and binds no name.
+  bool ignore_missing = false;   // A missing source causes no refusal, and binds no name.
+  bool ignore_existing = false;  // See Put::ignore_existing.
 };
 
 // Replaces the sources with one part, and copies no bytes. Files with equal paths are joined in the

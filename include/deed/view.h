@@ -54,7 +54,7 @@ struct ViewList {
 
 // Binds the names that `namespace_name` had in an earlier state to the same content in
 // `to_namespace`, which may be the same namespace. It commits up to 1,000 parts per transaction.
-// After an error, repeat the request: it skips the parts that it has restored.
+// After an error, repeat the request: it continues after the last name that it has processed.
 struct RestoreRequest {
   std::string namespace_name;
   std::string to_namespace;
@@ -70,13 +70,19 @@ struct RestoreRequest {
   bool keeps_existing = false;
   bool is_dry_run = false;  // Only counts the parts of the state, and ignores `to_namespace`.
   std::chrono::milliseconds timeout = kDefaultTimeout;  // For each page and each transaction.
+  // If true, forgets the progress of earlier requests, and so binds the names again that were
+  // removed or merged since those restored them. An empty `to_namespace` has the same effect.
+  bool restarts = false;
+  // For a caller that may send a request twice: any new id. Once a request with this id has
+  // committed a transaction, the others only continue the restore, and never restart it.
+  std::optional<OperationId> call_id = {};
 };
 
 struct RestoreReport {
   std::string revision;  // Of the state.
   uint64_t part_count = 0;
   uint64_t size_bytes = 0;
-  // The parts whose names `to_namespace` already had.
+  // The parts whose names `to_namespace` already had, or that another request has processed.
   uint64_t skipped_part_count = 0;
   // The replaced parts that neither a drop nor a view retained. Only their bytes are copied.
   uint64_t copied_part_count = 0;

@@ -163,8 +163,9 @@ HttpRequestHead CreateListViewsRequest(std::string_view namespace_name) {
   return {"GET", FormatPath(namespace_name, "views"), {}};
 }
 
-HttpRequestHead CreateRestoreRequest(std::string_view namespace_name) {
-  return {"POST", FormatPath(namespace_name, "restores"), {}};
+HttpRequestHead CreateRestoreRequest(std::string_view namespace_name, const OperationId& call_id) {
+  return {
+      "POST", FormatPath(namespace_name, "restores"), {{"Idempotency-Key", call_id.ToString()}}};
 }
 
 void AddTimeout(std::chrono::milliseconds timeout, HttpRequestHead& head) {

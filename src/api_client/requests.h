@@ -36,7 +36,7 @@ HttpRequestHead CreateRenewViewRequest(const ViewRequest& view);
 HttpRequestHead CreateReleaseViewRequest(const ViewRequest& view);
 HttpRequestHead CreateListViewsRequest(std::string_view namespace_name);
 // The body is from EncodeRestoreBody.
-HttpRequestHead CreateRestoreRequest(std::string_view namespace_name);
+HttpRequestHead CreateRestoreRequest(std::string_view namespace_name, const OperationId& call_id);
 
 inline HttpRequestHead CreateStatusRequest() { return {"GET", "/v1/status", {}}; }
 inline HttpRequestHead CreateFleetRequest() { return {"GET", "/v1/fleet", {}}; }

@@ -103,7 +103,9 @@ class Planner {
     }
     work_.SpendOnParts(operation_.mutations_size());
     for (int index = 0; index < operation_.mutations_size() && !work_.IsExceeded(); ++index) {
-      if (MaybeRefusal refusal = ApplyMutation(index)) {
+      MaybeRefusal refusal = ApplyMutation(index);
+      if (refusal && (refusal->reason != pb::Receipt::ALREADY_EXISTS ||
+                      !operation_.mutations(index).ignore_existing())) {
         receipt_.set_mutation_index(index);
         return refusal;
       }

@@ -121,6 +121,8 @@ void AddRestoreCommand(Program& program) {
   AddTextOption(command, "--prefix", request.prefix, "PREFIX", "Only names with this prefix");
   command.add_flag("--keep-existing", request.keeps_existing,
                    "Accept a target with other parts, which keep their names");
+  command.add_flag("--restart", request.restarts,
+                   "Bind the parts again that were removed or merged after an earlier restore");
   command.add_flag("--dry-run", request.is_dry_run, "Only count the parts of the state");
 }
 

@@ -47,6 +47,10 @@ Status PartEncoder::Append(std::string_view bytes) {
   return {};
 }
 
+Status PartEncoder::CutExtent() {
+  return extent_.size() == 0 ? Status() : EndExtent(extent_.size() < options_.pack_threshold_bytes);
+}
+
 Result<FinishedPart> PartEncoder::Finish() {
   DEED_RETURN_IF_ERROR(EndFile());
   // A part that waits for one blob loses no round trip by a second, which can be deduplicated.

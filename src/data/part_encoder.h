@@ -55,6 +55,9 @@ class PartEncoder {
   Status Append(std::string_view bytes);
   Result<FinishedPart> Finish();
 
+  // Starts a new extent within the open file, as where a Concatenate has joined two files.
+  Status CutExtent();
+
   // Returns the objects that were completed since the previous call.
   std::vector<UnhashedObject> TakeObjects() { return std::exchange(objects_, {}); }
 

@@ -145,6 +145,14 @@ Task<> NodeCore::HandOverNamespaces(TimePoint deadline) {
   }
 }
 
+Task<Result<bool>> NodeCore::HasReference(PartRequest request) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const PartPointer part,
+      co_await RunUntilClosed(components_->sharded_reader.ResolveReferenced(
+          request.namespace_name, request.name, request.version, GetDeadline(request.timeout))));
+  co_return part != nullptr;
+}
+
 Task<Result<std::vector<MemberStatus>>> NodeCore::ListMembers(TimePoint deadline) {
   co_return co_await RunUntilClosed(components_->fleet.DescribeMembers(deadline));
 }

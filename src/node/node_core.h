@@ -62,6 +62,8 @@ class NodeCore {
   Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);
   // See RevisionFinder.
   Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request);
+  // Returns true if a Clone can select this version: it is bound, dropped or retained (S67).
+  Task<Result<bool>> HasReference(PartRequest request);
 
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
 

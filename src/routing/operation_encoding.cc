@@ -29,6 +29,7 @@ struct MutationEncoder {
     mutation.set_target_namespace(put.namespace_name);
     mutation.set_target_name(put.name);
     mutation.set_overwrite(put.overwrite);
+    mutation.set_ignore_existing(put.ignore_existing);
     mutation.set_has_upload(true);
     AddAttributes(put.attributes, mutation);
     encoded.uploads.back() = put.upload;
@@ -48,6 +49,7 @@ struct MutationEncoder {
     mutation.set_has_upload(clone.upload.has_value());
     mutation.set_overwrite(clone.overwrite);
     mutation.set_ignore_missing(clone.ignore_missing);
+    mutation.set_ignore_existing(clone.ignore_existing);
     if (clone.version) {
       mutation.set_source_version(*clone.version);
     }

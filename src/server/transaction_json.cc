@@ -148,7 +148,8 @@ Result<RestoreRequest> DecodeRestore(const std::string& namespace_name, const Js
                          .prefix = fields.ReadOptional("prefix").value_or(""),
                          .start_after = fields.ReadOptional("start_after").value_or(""),
                          .keeps_existing = fields.ReadFlag("keep_existing"),
-                         .is_dry_run = fields.ReadFlag("dry_run")};
+                         .is_dry_run = fields.ReadFlag("dry_run"),
+                         .restarts = fields.ReadFlag("restart")};
   if (const Json* time_ms = fields.Find("time_ms", Json::value_t::number_unsigned)) {
     request.time_ms = time_ms->get<uint64_t>();
   }

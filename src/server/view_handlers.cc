@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "deed/limits.h"
+#include "s3_server/object_headers.h"
 #include "server/handlers.h"
 #include "server/request_body.h"
 #include "server/transaction_json.h"
@@ -50,6 +51,13 @@ Task<Status> HandleRestore(ApiRequest& request) {
     DEED_CO_RETURN_IF_ERROR(request.scope->Check(Permission::kWrite, restore.to_namespace));
   }
   restore.timeout = request.timeout;
+  if (const std::optional<std::string_view> key = request.FindHeader("Idempotency-Key")) {
+    const Result<OperationId> id = OperationId::Parse(UnquoteEtag(*key));
+    if (!id.ok()) {
+      co_return AddContext(id.status(), "Idempotency-Key");
+    }
+    restore.call_id = *id;
+  }
   DEED_CO_ASSIGN_OR_RETURN(
       const RestoreProgress progress,
       co_await service.Restore(std::move(restore), service.GetDeadline(request.timeout / 4)));

@@ -57,6 +57,9 @@ Json EncodeRestoreBody(const RestoreRequest& request) {
       json[key] = *value;
     }
   }
+  if (request.restarts) {  // A node of version 0.3.0 rejects the field.
+    json["restart"] = true;
+  }
   if (request.time_ms) {
     json["time_ms"] = *request.time_ms;
   }

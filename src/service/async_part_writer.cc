@@ -112,6 +112,13 @@ Task<Status> AsyncPartWriter::Append(std::string_view bytes, Duration timeout) {
   }
 }
 
+Status AsyncPartWriter::CutExtent() {
+  DEED_RETURN_IF_ERROR(CheckState());
+  DEED_RETURN_IF_ERROR(RecordError(encoder_->CutExtent()));
+  SendObjects();
+  return {};
+}
+
 Result<Upload> AsyncPartWriter::Finish() {
   DEED_RETURN_IF_ERROR(CheckState());
   Result<FinishedPart> part = encoder_->Finish();

@@ -39,6 +39,9 @@ class AsyncPartWriter {
   // Appends all of `bytes` on the node's thread. `timeout` bounds each wait for memory.
   Task<Status> Append(std::string_view bytes, Duration timeout);
 
+  // See PartEncoder.
+  Status CutExtent();
+
   Result<Upload> Finish();
 
   // Ends the writer, and frees its buffers, unless `status` is ok. Returns `status`.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "data/part_locations.h"
 #include "deed/limits.h"
 #include "gc/control.h"
 #include "node/node_core.h"
@@ -17,6 +18,24 @@ namespace {
 constexpr uint64_t kListEntryBytes = 1536;
 // A decoded part with about ten files.
 constexpr uint64_t kResolvedPartBytes = 6144;
+
+// Appends `bytes`, which start at `offset` of `file`. It keeps the boundaries of the file's
+// extents, on which the manifest id depends.
+Task<Status> AppendRange(const pb::File& file, uint64_t offset, std::string_view bytes,
+                         AsyncPartWriter& writer, Duration timeout) {
+  if (offset == 0) {
+    DEED_CO_RETURN_IF_ERROR(writer.BeginFile(file.path()));
+  }
+  const uint64_t end_offset = offset + bytes.size();
+  for (auto next = std::ranges::upper_bound(file.extents(), offset, {}, &pb::Extent::file_offset);
+       next != file.extents().end() && next->file_offset() <= end_offset; ++next) {
+    const uint64_t size = next->file_offset() - std::exchange(offset, next->file_offset());
+    DEED_CO_RETURN_IF_ERROR(co_await writer.Append(bytes.substr(0, size), timeout));
+    DEED_CO_RETURN_IF_ERROR(writer.CutExtent());
+    bytes.remove_prefix(size);
+  }
+  co_return co_await writer.Append(bytes, timeout);
+}
 
 }  // namespace
 
@@ -159,13 +178,14 @@ Task<Result<Upload>> NodeService::StageCopy(const Part& part, std::chrono::milli
   const std::unique_ptr<ReadStream> stream =
       OpenReadStream(PartVersion::Of(part), ReadPlan(part.files), account_, timeout);
   while (!stream->IsDone()) {
-    DEED_CO_ASSIGN_OR_RETURN(const ReadResult result, co_await stream->ReadNext());
+    DEED_CO_ASSIGN_OR_RETURN(ReadResult result, co_await stream->ReadNext());
+    // A copy that kept it while it waits for the writer's memory could deadlock with the others.
+    result.memory.SetSize(0);
     for (size_t index = 0; index < result.contents.size(); ++index) {
-      if (const FileRange& range = result.batch.ranges[index]; range.offset == 0) {
-        DEED_CO_RETURN_IF_ERROR(writer.BeginFile(range.path));
-      }
-      DEED_CO_RETURN_IF_ERROR(
-          co_await writer.Append(result.contents[index], ClampTimeout(timeout)));
+      const FileRange& range = result.batch.ranges[index];
+      DEED_CO_RETURN_IF_ERROR(co_await AppendRange(*FindFile(*part.locations, range.path),
+                                                   range.offset, result.contents[index], writer,
+                                                   ClampTimeout(timeout)));
     }
   }
   co_return writer.Finish();

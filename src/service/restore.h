@@ -1,4 +1,4 @@
-// Restores an earlier state of a namespace with ordinary transactions (S67).
+// Restores an earlier state of a namespace with ordinary transactions (S67, S90).
 #pragma once
 
 #include <functional>
@@ -22,7 +22,7 @@ struct RestoreProgress {
   std::string next_start_after = {};  // Not empty if the restore stopped at `stop_time`.
 };
 
-// Implements Node::Restore. Starts no further transaction after `stop_time`, except the first.
+// Implements Node::Restore. After `stop_time`, it returns as soon as it has processed a part.
 Task<Result<RestoreProgress>> RestoreParts(Runtime& runtime, NodeCore& core, PartStager stage_part,
                                            RestoreRequest request, TimePoint stop_time);
 

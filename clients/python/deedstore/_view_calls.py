@@ -14,6 +14,7 @@ from ._connection import Request, format_path
 from ._failover import Failover, Try
 from ._replies import T
 from .errors import DeedError
+from .outcomes import create_operation_id
 from .views import RestorableDrop, RestoreReport, View, ViewList
 
 _RENEWALS_PER_LEASE = 3
@@ -24,13 +25,20 @@ def _decode_fields(result_type: type[T], body: Any) -> T:
     return result_type(**{name: body[name] for name in result_type.__annotations__})
 
 
-def _restore_page(namespace: str, fields: dict[str, Any], current: Try) -> dict[str, Any]:
+def _restore_page(
+    namespace: str, call_id: str, fields: dict[str, Any], current: Try
+) -> dict[str, Any]:
     def decode_reply(body: Any) -> dict[str, Any] | None:
         _decode_fields(RestoreReport, body)
         is_later = not body["truncated"] or body["next_start_after"] > fields.get("start_after", "")
         return body if is_later and fields.get("revision") in (None, body["revision"]) else None
 
-    request = Request("POST", format_path(namespace, "restores"), body=json.dumps(fields).encode())
+    request = Request(
+        "POST",
+        format_path(namespace, "restores"),
+        headers={"Idempotency-Key": call_id},
+        body=json.dumps(fields).encode(),
+    )
     return current.request_result(request, decode_reply)
 
 
@@ -107,10 +115,12 @@ class ViewCalls:
         prefix: str = "",
         keep_existing: bool = False,
         dry_run: bool = False,
+        restart: bool = False,
     ) -> RestoreReport:
         """Restores the state before an operation id, at a time, or of a revision.
 
-        An exception may leave some parts restored. Repeat the call to continue.
+        An exception may leave some parts restored. Repeat the call to continue. Only with
+        `restart`, or into an empty namespace, does a repetition bind a restored name again.
         """
         fields: dict[str, Any] = {
             "to_namespace": to_namespace,
@@ -119,11 +129,15 @@ class ViewCalls:
             "dry_run": dry_run,
         }
         time_ms = None if at is None else int(1000 * at.timestamp())
-        position = {"before": before, "time_ms": time_ms, "revision": revision}
+        position: dict[str, Any] = {"before": before, "time_ms": time_ms, "revision": revision}
+        if restart:
+            position["restart"] = True
+        # With this id, a request that a failover has abandoned binds no name twice.
+        call_id = create_operation_id()
         counts: Counter[str] = Counter()
         while True:
             page = self._failover.call(
-                functools.partial(_restore_page, namespace, fields | position)
+                functools.partial(_restore_page, namespace, call_id, fields | position)
             )
             counts.update({name: page[name] for name in _COUNT_NAMES})
             if not page["truncated"]:
