@@ -8,7 +8,7 @@ namespace {
 using Block = pb::ChangeIndex::Block;
 
 constexpr int kMaxEntriesPerBlock = 256;
-constexpr int kMaxBlockCount = 1024;
+constexpr int kMaxBlockCount = Lineage::kMaxLogCount;  // Each log starts a block.
 
 uint64_t GetLastIndex(const Block& block) { return *block.indexes().rbegin(); }
 

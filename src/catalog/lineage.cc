@@ -5,6 +5,16 @@
 #include "base/errors.h"
 
 namespace deed {
+namespace {
+
+// Returns the number of logs that start at or before `index`.
+int CountUntil(const pb::Lineage& lineage, uint64_t index) {
+  const auto& starts = lineage.log_starts();
+  return static_cast<int>(std::ranges::upper_bound(starts, index, {}, &pb::ShardPosition::index) -
+                          starts.begin());
+}
+
+}  // namespace
 
 void Lineage::Advance(uint64_t index, uint64_t log_id) {
   auto& starts = *message_.mutable_log_starts();
@@ -31,8 +41,13 @@ void Lineage::Merge(const pb::Lineage& later) {
 void Lineage::Trim(uint64_t min_index) {
   message_.set_min_index(std::max(message_.min_index(), min_index));
   auto& starts = *message_.mutable_log_starts();
-  while (starts.size() > 1 && starts[1].index() <= message_.min_index()) {
-    starts.erase(starts.begin());
+  starts.DeleteSubrange(0, std::max(CountUntil(message_, message_.min_index()) - 1, 0));
+}
+
+void Lineage::TrimOldLogs(uint64_t min_index) {
+  if (HasOldLogs()) {
+    const auto& starts = message_.log_starts();
+    Trim(std::min(min_index, starts[starts.size() - kMinLogCount].index()));
   }
 }
 
@@ -40,10 +55,8 @@ pb::ShardPosition Lineage::GetPosition(uint64_t index) const {
   DEED_CHECK(index >= min_index());
   pb::ShardPosition position;
   position.set_index(index);
-  for (const pb::ShardPosition& start : message_.log_starts()) {
-    if (start.index() <= index) {
-      position.set_log_id(start.log_id());
-    }
+  if (const int count = CountUntil(message_, index); count > 0) {
+    position.set_log_id(message_.log_starts(count - 1).log_id());
   }
   return position;
 }

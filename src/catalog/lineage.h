@@ -10,7 +10,10 @@ namespace deed {
 // reaches the same version indexes again, but in another log, so they are other positions.
 class Lineage {
  public:
-  static constexpr int kMaxLogCount = 256;
+  // TrimOldLogs keeps this many logs, whatever their age.
+  static constexpr int kMinLogCount = 256;
+  // Each takeover needs several store writes, so a retention period holds fewer.
+  static constexpr int kMaxLogCount = 1 << 16;
 
   // Records that a transaction in `log_id` raised the version index to `index`. Repeating earlier
   // calls has no effect.
@@ -19,6 +22,9 @@ class Lineage {
 
   // Forgets the positions below `min_index`.
   void Trim(uint64_t min_index);
+  // Forgets the logs beyond the latest kMinLogCount, but no position from `min_index` on.
+  void TrimOldLogs(uint64_t min_index);
+  bool HasOldLogs() const { return message_.log_starts_size() > kMinLogCount; }
 
   // Requires that `index` is at least min_index().
   pb::ShardPosition GetPosition(uint64_t index) const;

@@ -178,8 +178,14 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
   }
   if (header.last_index() > last_index_ && !header.is_purge()) {
     lineage_.Advance(header.last_index(), slot.log_id());
-    timeline_.Advance(header.last_index(), std::max(header.time_ms(), header.transaction_time_ms()),
+    // The shards resolve a move at different times, and none changes the moved names meanwhile.
+    const bool has_move_time = header.is_move() && header.transaction_time_ms() > 0;
+    timeline_.Advance(header.last_index(),
+                      has_move_time ? header.transaction_time_ms() : header.time_ms(),
                       header.is_move());
+    if (header.transaction_time_ms() > header.time_ms()) {
+      timeline_.RecordFutureTime(header.transaction_time_ms());
+    }
   }
   if (IsVisibleChange(header)) {
     change_index_.AddChange(header.last_index(), header.time_ms(), slot.log_id(), slot.sequence());

@@ -92,6 +92,7 @@ class NamespaceState {
     change_index_.DropBefore(min_time_ms);
     lineage_.Trim(std::min(replaced_versions_.DropBefore(min_time_ms), last_index_));
     timeline_.DropBefore(min_time_ms);
+    lineage_.TrimOldLogs(timeline_.FindIndexBefore(min_time_ms).value_or(0));
   }
 
   // The reference is valid until the next change.

@@ -22,12 +22,20 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
   if (is_move) {
     message_.set_move_index(std::max(message_.move_index(), index));
   }
-  const int last = message_.indexes_size() - 1;
-  if (last >= 0 && message_.indexes(last) >= index) {
+  if (!message_.indexes().empty() && *message_.indexes().rbegin() >= index) {
     return;
   }
+  // The entries of a fast clock would otherwise absorb the changes until this clock reaches them.
+  if (time_ms + kResolutionMs < GetLastTimeMs()) {
+    RecordFutureTime(GetLastTimeMs());
+    const int count = CountUntil(message_, time_ms);
+    message_.mutable_indexes()->Truncate(count);
+    message_.mutable_times_ms()->Truncate(count);
+  }
   time_ms = std::max(time_ms, GetLastTimeMs());
-  if (last >= 0 && time_ms / kResolutionMs == GetLastTimeMs() / kResolutionMs) {
+  const int last = message_.indexes_size() - 1;
+  if (last >= 0 && time_ms / kResolutionMs == GetLastTimeMs() / kResolutionMs && !is_move &&
+      message_.indexes(last) != message_.move_index()) {
     message_.set_indexes(last, index);
     message_.set_times_ms(last, time_ms);
     return;
@@ -39,9 +47,14 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
   }
 }
 
+void Timeline::RecordFutureTime(uint64_t time_ms) {
+  max_future_time_ms_ = std::max(max_future_time_ms_, time_ms);
+}
+
 void Timeline::Merge(const pb::Timeline& later) {
   for (int entry = 0; entry < std::min(later.indexes_size(), later.times_ms_size()); ++entry) {
-    Advance(later.indexes(entry), later.times_ms(entry), /*is_move=*/false);
+    Advance(later.indexes(entry), later.times_ms(entry),
+            later.indexes(entry) == later.move_index());
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
 }
@@ -57,10 +70,31 @@ void Timeline::DropFirst(int count) {
 }
 
 std::optional<uint64_t> Timeline::FindIndex(uint64_t time_ms) const {
+  const std::optional<uint64_t> index = FindIndexBefore(time_ms);
+  return index >= message_.move_index() ? index : std::nullopt;
+}
+
+std::optional<uint64_t> Timeline::FindIndexBefore(uint64_t time_ms) const {
   const int count = CountUntil(message_, time_ms);
-  return count == 0 || message_.indexes(count - 1) < message_.move_index()
-             ? std::nullopt
-             : std::optional(message_.indexes(count - 1));
+  return count == 0 ? std::nullopt : std::optional(message_.indexes(count - 1));
+}
+
+bool Timeline::IsQuietAt(uint64_t time_ms) const {
+  for (int entry = CountUntil(message_, time_ms - std::min(time_ms, kMaxSkewMs));
+       entry < message_.times_ms_size(); ++entry) {
+    if (message_.indexes(entry) != message_.move_index()) {
+      // The entry may stand for changes since the start of its second.
+      const uint64_t first_time_ms = message_.times_ms(entry) / kResolutionMs * kResolutionMs;
+      return first_time_ms - std::min(first_time_ms, kMaxSkewMs) > time_ms;
+    }
+  }
+  return true;
+}
+
+uint64_t Timeline::GetLastTransactionTimeMs() const {
+  int count = message_.indexes_size();
+  count -= count > 0 && message_.indexes(count - 1) == message_.move_index() ? 1 : 0;
+  return count == 0 ? 0 : message_.times_ms(count - 1);
 }
 
 uint64_t Timeline::GetLastTimeMs() const {

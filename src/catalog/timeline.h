@@ -8,11 +8,17 @@
 namespace deed {
 
 // The last position of a shard in each second of its leaders' wall clocks in which it changed.
+// A split or a join has an entry of its own.
 class Timeline {
  public:
+  // S83: a bound of the difference between the timestamps of two leaders at one instant.
+  static constexpr uint64_t kMaxSkewMs = 4000;
+
   // Records that a transaction raised the version index to `index`. `is_move` marks a split or a
   // join. Repeating earlier calls has no effect.
   void Advance(uint64_t index, uint64_t time_ms, bool is_move);
+  // Notes that a transaction has the timestamp `time_ms`, which was ahead of the leader's clock.
+  void RecordFutureTime(uint64_t time_ms);
   void Merge(const pb::Timeline& later);
 
   // Keeps the positions that the shard has had from `min_time_ms` on.
@@ -21,6 +27,15 @@ class Timeline {
   // Returns a position that the shard had at `time_ms` or at most a second earlier, unless it is
   // forgotten or precedes a split or a join.
   std::optional<uint64_t> FindIndex(uint64_t time_ms) const;
+  // The same, whatever the splits and joins.
+  std::optional<uint64_t> FindIndexBefore(uint64_t time_ms) const;
+
+  // Returns true if no transaction, apart from the latest move, is within kMaxSkewMs of `time_ms`.
+  bool IsQuietAt(uint64_t time_ms) const;
+  // Returns the time of the latest transaction apart from the latest move, or 0.
+  uint64_t GetLastTransactionTimeMs() const;
+  // Returns the greatest timestamp that was ahead of a later one, or 0. It is not stored.
+  uint64_t max_future_time_ms() const { return max_future_time_ms_; }
 
   // Returns the time of the latest change, or 0.
   uint64_t GetLastTimeMs() const;
@@ -31,6 +46,7 @@ class Timeline {
   void DropFirst(int count);
 
   pb::Timeline message_;
+  uint64_t max_future_time_ms_ = 0;
 };
 
 }  // namespace deed

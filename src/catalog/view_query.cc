@@ -23,6 +23,10 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
   if (index && *index >= state.lineage().min_index() && *index <= state.last_index()) {
     *fields.mutable_position() = state.lineage().GetPosition(*index);
   }
+  if (query.has_evidence_time_ms()) {
+    fields.mutable_clock_evidence()->set_is_quiet(
+        state.timeline().IsQuietAt(query.evidence_time_ms()));
+  }
   VisitViews(state.part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
     // The position before a drop outlasts the timeline and the lineage.
     const bool is_at_time = query.has_time_ms() && view.has_drop() &&

@@ -202,6 +202,9 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
   if (change.header.has_drop_list()) {
     purged_shards_.insert(shard.id());
   }
+  if (!shard.control().IsPlain() && !shard.control().IsSoleShard()) {  // S91
+    writer_.DelayEffect(slot.sequence() + 1, runtime_.GetTime() + kCommitWait);
+  }
   shard.Apply(change, slot, writer_.effective_position());
   if (change.header.is_relocation()) {
     shard.views().table().Apply(change, runtime_.GetTime());

@@ -13,6 +13,9 @@ ShardLeader::ShardLeader(ShardReplica replica, uint64_t term, RetentionClock& re
                          TimePoint now)
     : replica_(std::move(replica)), retention_(retention), adoption_time_(now) {
   replica_.Promote(term);
+  if (state().lineage().HasOldLogs()) {  // A command ends before its periodic call.
+    ExpireRemovals();
+  }
 }
 
 Change ShardLeader::CreateChange() const {
@@ -106,6 +109,13 @@ void ShardLeader::RecordProof(const pb::Reply& reply) {
   proven_index_ = std::max(
       {proven_index_, reply.listing().position().index(), reply.shard().position().index()});
   DEED_CHECK(proven_index_ <= state().last_index());
+}
+
+bool ShardLeader::HasSteadyClockAt(uint64_t time_ms) const {
+  return std::max({adopted_time_ms_, state().timeline().max_future_time_ms(),
+                   retention_.step_time_ms()}) +
+             Timeline::kMaxSkewMs <
+         time_ms;
 }
 
 uint64_t ShardLeader::GetMinHistoryTimeMs() const {

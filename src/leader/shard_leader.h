@@ -82,6 +82,9 @@ class ShardLeader {
     return control_.IsSoleShard() ? std::optional(state().last_index()) : std::nullopt;
   }
 
+  // See ClockEvidence.is_steady.
+  bool HasSteadyClockAt(uint64_t time_ms) const;
+
   // Notes that a snapshot copies the current parts. Only the repacker uses this hint, so it is not
   // logged.
   void MarkPartsShared() { snapshot_index_ = state().last_index(); }
@@ -125,6 +128,8 @@ class ShardLeader {
   ShardReplica replica_;
   RetentionClock& retention_;
   const TimePoint adoption_time_;
+  // Of the last transaction of the earlier terms.
+  const uint64_t adopted_time_ms_ = state().timeline().GetLastTransactionTimeMs();
   ShardControl control_{namespace_name(), state()};
   WriteGate gate_{control_};
   ShardViews views_{state()};

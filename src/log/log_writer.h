@@ -62,7 +62,12 @@ class LogWriter {
   // them (S9).
   Task<Status> WaitUntilEffective(uint64_t position, TimePoint deadline);
 
-  // The same, and also waits until none of their segments exists only as a copy (S8).
+  // Makes WaitUntilEffective return no sooner than `time` for `position` and above. Neither may be
+  // less than in an earlier call.
+  void DelayEffect(uint64_t position, TimePoint time);
+
+  // The same as WaitUntilEffective, and also waits until none of their segments exists only as a
+  // copy (S8).
   Task<Status> WaitUntilProven(uint64_t position);
 
   // `observer` gets the slot of each batch that is closed, with its attempt id.
@@ -99,7 +104,7 @@ class LogWriter {
   // Returns null for a standard log.
   ZonalLog* zonal() { return zonal_.get(); }
   bool is_ended() const { return is_ended_; }
-  // Returns the greatest position for which WaitUntilEffective returns at once.
+  // Returns the greatest position for which WaitUntilEffective needs no further proof.
   uint64_t effective_position() const { return slots_.effective_position(); }
   // Excludes the segments that have a proven copy.
   size_t unproven_bytes() const { return unproven_bytes_; }
@@ -168,6 +173,7 @@ class LogWriter {
   SlotTracker slots_;
   std::deque<ClosedBatch> closed_batches_;  // From the proven position on.
   std::map<uint64_t, std::string> unanswered_ids_;
+  std::map<uint64_t, TimePoint> min_effect_times_;  // By position.
   uint64_t repeatable_position_ = 0;  // After the last sent segment that may be repeated.
   size_t mean_batch_bytes_ = 0;
   int overlap_count_ = 0;

@@ -10,6 +10,7 @@
 #include "catalog/token_codec.h"
 #include "catalog/view_parts.h"
 #include "format/shard_name.h"
+#include "routing/timestamp_order.h"
 #include "routing/view_client.h"
 #include "runtime/combinators.h"
 
@@ -139,7 +140,9 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
     }
   }
   pb::RevisionToken revision;
-  if (time_ms && !shards_.MayHaveOneShard(name)) {
+  // The map and the position are from one state of the root.
+  const pb::ShardMap& map = history.root.map();
+  if (time_ms && GetShardNumbers(map, GetCurrentGeneration(map)).size() > 1) {
     DEED_CO_ASSIGN_OR_RETURN(revision, co_await shards_.FindCut(name, deadline));
     revision.set_max_time_ms(*time_ms);
   } else if (history.root.has_position()) {
@@ -148,6 +151,10 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
   // A sole shard defers drops, whose purges lack the time of their transaction.
   if (revision.shards_size() < (revision.has_max_time_ms() ? 2 : 1)) {
     co_return MakeNotRetainedError(request);
+  }
+  if (revision.has_max_time_ms()) {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckTimestampOrder(
+        runtime_, reader_, name, GetMaxShardNumber(map), revision.max_time_ms(), deadline));
   }
   co_return RestoreReport{codec.EncodeRevision(revision)};
 }

@@ -146,6 +146,14 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share,
   }
 }
 
+uint64_t CommitTry::CreateTimestampMs() const {
+  uint64_t time_ms = session_->retention().CreateTimestampMs();
+  for (const auto& [shard, share] : shares_) {
+    time_ms = std::max(time_ms, share.locked.lock_time_ms() + 1);
+  }
+  return time_ms;
+}
+
 Task<Status> CommitTry::PrepareShares(std::optional<Epoch> pin, const Cord& payload,
                                       TimePoint deadline) {
   const Epoch least_pin = std::min(read_pin_, pin.value_or(read_pin_));

@@ -31,6 +31,9 @@ class CommitTry {
   // has updated the cache.
   Task<Status> LockShares(TimePoint deadline);
 
+  // S69: returns a time after those of the transactions that the locked shards have applied.
+  uint64_t CreateTimestampMs() const;
+
   // Stores the intents and the staged parts. `pin` covers the references that do not come from the
   // locked parts. `payload` holds the spans without an object id.
   Task<Status> PrepareShares(std::optional<Epoch> pin, const Cord& payload, TimePoint deadline);

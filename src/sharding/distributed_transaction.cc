@@ -41,7 +41,7 @@ Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
   try_.shares() = DivideLocks(operation, maps);
   DEED_CO_RETURN_IF_ERROR(co_await try_.LockShares(deadline));
   // S69: later than the transactions that it has waited for.
-  input.time_ms = std::max(input.time_ms, try_.session()->retention().CreateTimestampMs());
+  input.time_ms = std::max(input.time_ms, try_.CreateTimestampMs());
   co_await PlanOperation(operation, std::move(input), maps);
   std::optional<Epoch> pin = copy_pin;
   if (operation.has_pin()) {

@@ -108,13 +108,14 @@ Status SetMinIndexes(const pb::ShardMap& map, bool is_first_step, ShareMap& shar
   return {};
 }
 
-void PlanMoves(const pb::ShardMap& map, ShareMap& shares) {
+void PlanMoves(const pb::ShardMap& map, uint64_t time_ms, ShareMap& shares) {
   std::map<uint32_t, ShardShare*> shares_by_number;
   for (auto& [shard, share] : shares) {
     shares_by_number[GetShardNumber(shard.namespace_name())] = &share;
   }
   for (auto& [shard, share] : shares) {
     *share.intent.mutable_map() = map;
+    share.intent.set_time_ms(time_ms);
     for (PartPointer& part : std::exchange(share.read_parts, {})) {
       ShardShare* owner =
           shares_by_number.at(GetShardOfName(map, GetCurrentGeneration(map), part->name()));
@@ -141,7 +142,7 @@ Task<Status> RunReshardStep(const CommitTry::Dependencies& dependencies, Session
   SetLastMovedName(shares, *map.mutable_generations()->rbegin());
   DEED_CO_RETURN_IF_ERROR(SetMinIdTime(shares, dependencies.runtime.GetWallTimeMs(), map));
   DEED_CO_RETURN_IF_ERROR(SetMinIndexes(map, is_first_step, shares));
-  PlanMoves(map, shares);
+  PlanMoves(map, commit_try.CreateTimestampMs(), shares);
   dependencies.runtime.Count<"shard.planned_steps">();
   DEED_CO_RETURN_IF_ERROR(co_await commit_try.PrepareShares(std::nullopt, {}, deadline));
   DEED_CO_RETURN_IF_ERROR(co_await WaitUntilAppendable(*session, home, deadline));

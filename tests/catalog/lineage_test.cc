@@ -7,8 +7,9 @@ namespace deed {
 namespace {
 
 // Returns the new position.
-pb::ShardPosition Advance(NamespaceState& state, uint64_t log_id) {
+pb::ShardPosition Advance(NamespaceState& state, uint64_t log_id, uint64_t time_ms = 0) {
   pb::Change change;
+  change.set_time_ms(time_ms);
   change.set_last_index(state.last_index() + 1);
   pb::Slot slot;
   slot.set_log_id(log_id);
@@ -44,6 +45,19 @@ TEST(LineageTest, RetainsABoundedNumberOfLogs) {
   EXPECT_EQ(ListAt(state, positions[0]), StatusCode::kExpired);
   EXPECT_EQ(ListAt(state, positions[1]), StatusCode::kOk);
   EXPECT_EQ(state.lineage().message().log_starts_size(), Lineage::kMaxLogCount);
+}
+
+TEST(LineageTest, ForgetsALogOnlyAfterTheRetentionPeriod) {
+  NamespaceState state;
+  std::vector<pb::ShardPosition> positions;
+  for (uint64_t log_id = 1; log_id <= 2000; ++log_id) {
+    positions.push_back(Advance(state, log_id, /*time_ms=*/1000 * log_id));
+  }
+  state.DropRemovalsBefore(/*min_time_ms=*/10'000);
+  EXPECT_EQ(ListAt(state, positions[8]), StatusCode::kExpired);
+  EXPECT_EQ(ListAt(state, positions[9]), StatusCode::kOk);
+  state.DropRemovalsBefore(/*min_time_ms=*/3'000'000);
+  EXPECT_EQ(state.lineage().message().log_starts_size(), Lineage::kMinLogCount);
 }
 
 }  // namespace
