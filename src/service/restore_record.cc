@@ -38,10 +38,10 @@ Task<Result<std::optional<RestoreReport>>> RestoreRecord::FindEarlierPoint() {
   DEED_CO_ASSIGN_OR_RETURN(std::optional<Part> part, co_await ResolveRecord(ComputePointName()));
   RestoreReport point;
   if (!part || !absl::SimpleAtoi(part->attributes["expiry_time_ms"], &point.expiry_time_ms)) {
-    co_return std::nullopt;
+    co_return std::optional<RestoreReport>();
   }
   point.revision = part->attributes["revision"];
-  co_return point;
+  co_return std::optional(std::move(point));
 }
 
 Task<Status> RestoreRecord::Open(RestoreReport point) {

@@ -1,0 +1,268 @@
+// The progress of restores (S90), and the order of a split namespace (S91), on virtual time.
+#include "service/restore.h"
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <vector>
+
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::SizeIs;
+
+Task<Result<RestoreProgress>> StartRestore(sim::SimNode& node, RestoreRequest request,
+                                           TimePoint stop_time = kNoDeadline) {
+  const auto stage_part = [&node](const Part& part) -> Task<Result<Upload>> {
+    DEED_CO_ASSIGN_OR_RETURN(sim::FileMap files, co_await node.ReadFiles(part));
+    co_return co_await node.StageFiles(std::move(files));
+  };
+  return RestoreParts(node.runtime(), node.core(), stage_part, std::move(request), stop_time);
+}
+
+class RestoreTest : public ::testing::Test {
+ protected:
+  explicit RestoreTest(uint32_t max_shard_count = 1,
+                       const StoreModelOptions& store = {.latency = kExpressLatency})
+      : cluster_(store) {
+    cluster_.default_config().options.max_shard_count = max_shard_count;
+    cluster_.default_config().options.split_load = 50;
+    for (const char* server_id : {"n0", "n1", "n2"}) {
+      nodes_.push_back(&cluster_.StartNode(server_id));
+    }
+  }
+
+  sim::SimNode& GetNode() { return *nodes_[0]; }
+  void RunFor(Duration duration) { cluster_.scheduler().RunFor(duration); }
+  static std::string GetName(int index) { return fmt::format("p{:04}", index); }
+
+  OperationId CommitMutations(std::vector<Mutation> mutations) {
+    const Outcome outcome = Commit(GetNode(), {std::move(mutations)});
+    EXPECT_THAT(outcome, IsCommitted());
+    return outcome.operation_id;
+  }
+
+  // Returns the undo of the drop of `part_count` new parts of "t".
+  RestoreRequest FillAndDrop(int part_count, bool is_permanent = false) {
+    CommitMutations({CreatePut(GetNode(), "template", "part")});
+    std::vector<Mutation> clones;
+    clones.reserve(part_count);
+    for (int index = 0; index < part_count; ++index) {
+      clones.emplace_back(Clone{"template", "part", GetName(index), "t"});
+    }
+    CommitMutations(std::move(clones));
+    return {.namespace_name = "t",
+            .to_namespace = "t",
+            .before = CommitMutations({Drop{"t", "", is_permanent}}),
+            .keeps_existing = true};
+  }
+
+  void MergeFirstParts() {
+    CommitMutations(
+        {Remove{"t", GetName(0)}, Remove{"t", GetName(1)}, CreatePut(GetNode(), "t", "merged")});
+  }
+
+  Result<RestoreProgress> Restore(RestoreRequest request, TimePoint stop_time = kNoDeadline) {
+    return GetNode().Run(StartRestore(GetNode(), std::move(request), stop_time));
+  }
+
+  // Returns the names of the state, or nullopt if that is expired.
+  std::optional<std::vector<std::string>> ListState(RestoreRequest request) {
+    sim::SimNode& node = GetNode();
+    const Result<RestoreReport> point = node.Run(node.core().FindRestorePoint(request));
+    const Result<PartPage> page =
+        point.ok()
+            ? node.Run(node.core().ListParts("t", {.prefix = "p", .revision = point->revision},
+                                             node.runtime().GetTime() + 30s))
+            : point.status();
+    if (!page.ok()) {
+      EXPECT_EQ(page.code(), StatusCode::kExpired) << page.status().message();
+      return std::nullopt;
+    }
+    std::vector<std::string> names;
+    for (const PartInfo& part : page->parts) {
+      names.push_back(part.name);
+    }
+    return names;
+  }
+
+  sim::Cluster cluster_;
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_F(RestoreTest, RepetitionContinuesAfterTheMergedParts) {
+  const RestoreRequest request = FillAndDrop(1500);
+  ASSERT_EQ(Restore(request, TimePoint())->next_start_after, GetName(999));
+  MergeFirstParts();
+  const Result<RestoreProgress> progress = Restore(request);
+  ASSERT_TRUE(progress.ok()) << progress.status().message();
+  EXPECT_EQ(progress->report.part_count, 1500);
+  EXPECT_EQ(progress->report.skipped_part_count, 1000);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1499));
+}
+
+TEST_F(RestoreTest, FinishedRestoreBindsNamesAgainOnlyOnRequest) {
+  RestoreRequest request = FillAndDrop(3);
+  ASSERT_TRUE(Restore(request).ok());
+  MergeFirstParts();
+  const Status error = Restore(request).status();
+  EXPECT_EQ(error.code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(error.message(), HasSubstr(GetName(0)));
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("merged", GetName(2)));
+
+  request.restarts = true;
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(4));
+
+  CommitMutations({Drop{"t"}});
+  request.restarts = false;
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(3));
+}
+
+TEST_F(RestoreTest, AbandonedRequestOfAFinishedCallBindsNothing) {
+  RestoreRequest request = FillAndDrop(3);
+  request.call_id = GetNode().core().CreateOperationId();
+  request.restarts = true;
+  ASSERT_TRUE(Restore(request).ok());
+  CommitMutations({Drop{"t"}});
+  EXPECT_EQ(Restore(request)->report.skipped_part_count, 3);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
+}
+
+TEST_F(RestoreTest, ConcurrentRequestsBindEachNameOnce) {
+  RestoreRequest request = FillAndDrop(1100, /*is_permanent=*/true);
+  request.keeps_existing = false;
+  auto other = SpawnFuture(nodes_[1]->tasks(), StartRestore(*nodes_[1], request));
+  const Result<RestoreProgress> first = Restore(request);
+  RunFor(1min);
+  ASSERT_TRUE(first.ok()) << first.status().message();
+  ASSERT_TRUE(other.Get().ok()) << other.Get().status().message();
+  EXPECT_EQ(first->report.skipped_part_count + other.Get()->report.skipped_part_count, 1100);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1100));
+}
+
+TEST_F(RestoreTest, StartsOnlyOneCopyAfterItsStopTime) {
+  RestoreRequest request = FillAndDrop(40, /*is_permanent=*/true);
+  const Result<RestoreProgress> progress = Restore(request, TimePoint());
+  ASSERT_TRUE(progress.ok()) << progress.status().message();
+  EXPECT_EQ(progress->next_start_after, GetName(0));
+  request.before = std::nullopt;
+  request.revision = progress->report.revision;
+  request.start_after = progress->next_start_after;
+  EXPECT_EQ(Restore(request)->report.part_count, 39);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(40));
+}
+
+Task<> OverwriteParts(sim::SimNode& node, int part_count) {
+  for (int index = 0; index < part_count; ++index) {
+    Put put{"t", fmt::format("p{:04}", index), *co_await node.StageFiles({{"data.bin", "new"}})};
+    put.overwrite = true;
+    EXPECT_THAT(ExpectOutcome(co_await node.core().Commit({{std::move(put)}})), IsCommitted());
+  }
+}
+
+TEST_F(RestoreTest, UndoSkipsTheNamesThatAWriterBindsMeanwhile) {
+  const RestoreRequest request = FillAndDrop(1000);
+  nodes_[1]->tasks().Spawn(OverwriteParts(*nodes_[1], 1000));
+  const Result<RestoreProgress> progress = Restore(request);
+  ASSERT_TRUE(progress.ok()) << progress.status().message();
+  EXPECT_LT(progress->report.skipped_part_count, 100);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1000));
+}
+
+TEST_F(RestoreTest, RefusesATargetWithOtherAttributes) {
+  CommitMutations({CreatePut(GetNode(), "t", "part")});
+  Put put = CreatePut(GetNode(), "t", "part");
+  put.overwrite = true;
+  put.attributes = {{"key", "value"}};
+  EXPECT_EQ(Restore({"t", "t", CommitMutations({put})}).code(), StatusCode::kPreconditionFailed);
+  EXPECT_TRUE(Restore({"t", "t", CommitMutations({put})}).ok());
+}
+
+TEST_F(RestoreTest, FastClockOfAnotherLeaderHidesNoLaterChange) {
+  CommitMutations({CreatePut(GetNode(), "t", "first")});
+  nodes_[1]->runtime().ShiftWallClock(2min);
+  ASSERT_THAT(Publish(*nodes_[1], "incoming", "part"), IsCommitted());
+  ASSERT_THAT(Commit(*nodes_[1], {{Rename{"incoming", "part", "p0", "t"}}}), IsCommitted());
+  CommitMutations({CreatePut(GetNode(), "t", "p1")});
+  RunFor(1100ms);
+  EXPECT_THAT(ListState({"t", "", {}, GetNode().runtime().GetWallTimeMs()}),
+              testing::Optional(ElementsAre("p0", "p1")));
+}
+
+// The store has no latency, so that successive transactions would share a millisecond.
+class SplitRestoreTest : public RestoreTest {
+ protected:
+  SplitRestoreTest() : RestoreTest(3, {.latency = {}}) {}
+
+  void Split() {
+    const BackgroundLoad load(*nodes_[1], "t");
+    for (int count = 0; count < 10'000 && cluster_.GetCounters()["shard.splits"] == 0; ++count) {
+      RunFor(5ms);
+    }
+    ASSERT_GT(cluster_.GetCounters()["shard.splits"], 0);
+  }
+
+  // Publishes parts in sequence, and returns how many of the states before them are available.
+  int CountExactStates(int part_count) {
+    std::vector<OperationId> ids;
+    ids.reserve(part_count);
+    for (int index = 0; index < part_count; ++index) {
+      ids.push_back(CommitMutations({CreatePut(GetNode(), "t", GetName(index))}));
+    }
+    int count = 0;
+    std::vector<std::string> expected;
+    for (int index = 0; index < part_count; expected.push_back(GetName(index++))) {
+      if (const auto names = ListState({"t", "", ids[index]})) {
+        EXPECT_EQ(*names, expected);
+        ++count;
+      }
+    }
+    return count;
+  }
+};
+
+TEST_F(SplitRestoreTest, HasTheExactStateBeforeEachOperationWithEqualClocks) {
+  Split();
+  RunFor(20s);
+  EXPECT_EQ(CountExactStates(20), 20);
+}
+
+TEST_F(SplitRestoreTest, HasTheExactStateWithSlightlyDifferentClocks) {
+  nodes_[1]->runtime().ShiftWallClock(2ms);
+  Split();
+  RunFor(20s);
+  EXPECT_EQ(CountExactStates(20), 20);
+}
+
+TEST_F(SplitRestoreTest, RefusesWhereDifferentClocksHideTheOrder) {
+  nodes_[1]->runtime().ShiftWallClock(300ms);
+  nodes_[2]->runtime().ShiftWallClock(600ms);
+  Split();
+  RunFor(20s);
+  EXPECT_EQ(CountExactStates(20), 0);
+  RunFor(6s);
+  EXPECT_THAT(ListState({"t", "", {}, GetNode().runtime().GetWallTimeMs()}),
+              testing::Optional(SizeIs(20)));
+}
+
+TEST_F(SplitRestoreTest, RefusesTheTimesOfAClockThatWasCorrectedSince) {
+  nodes_[1]->runtime().ShiftWallClock(300ms);
+  Split();
+  RunFor(20s);
+  for (int index = 0; index < 20; ++index) {
+    CommitMutations({CreatePut(GetNode(), "t", GetName(index))});
+  }
+  const uint64_t time_ms = GetNode().runtime().GetWallTimeMs();
+  RunFor(10s);
+  nodes_[1]->runtime().ShiftWallClock(-300ms);
+  EXPECT_EQ(ListState({"t", "", {}, time_ms}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace deed
