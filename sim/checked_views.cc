@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/version.h"
+#include "leader/clock_offset.h"
 #include "node/pool_views.h"
 #include "runtime/combinators.h"
 #include "service/restore.h"
@@ -35,6 +36,22 @@ size_t CountUnreferenced(CatalogOracle& catalog, const std::string& namespace_na
     return catalog.GetNamespace(namespace_name).removal_times_ms.contains(version) &&
            !referenced.contains(version);
   });
+}
+
+// Returns false if a commit up to `time_ms` was created after a later one could be acknowledged.
+bool IsPrefixOfCommitOrder(const std::vector<TransactionOracle::Commit>& commits,
+                           uint64_t time_ms) {
+  int64_t max_creation_ns = 0;
+  int64_t min_acknowledgement_ns = INT64_MAX;
+  for (const TransactionOracle::Commit& commit : commits) {
+    if (commit.time_ms <= time_ms) {
+      max_creation_ns = std::max(max_creation_ns, commit.creation_ns);
+    } else {
+      min_acknowledgement_ns =
+          std::min(min_acknowledgement_ns, commit.logged_ns + kCommitWait.count());
+    }
+  }
+  return max_creation_ns <= min_acknowledgement_ns;
 }
 
 }  // namespace
@@ -208,15 +225,18 @@ Task<> CheckedViews::RestoreView(const ViewModel& model, std::chrono::millisecon
 Task<> CheckedViews::ListAtTime(std::string namespace_name, std::chrono::milliseconds timeout) {
   const NamespaceModel& model = context_.catalog.GetNamespace(namespace_name);
   const auto earlier_lifetimes_ms = model.lifetimes_ms;
-  const uint64_t time_ms = node_.runtime().GetWallTimeMs() - random_.DrawSize(1, 2000);
-  const Result<RestoreReport> point =
-      co_await node_.core().FindRestorePoint({.namespace_name = namespace_name,
-                                              .to_namespace = {},
-                                              .time_ms = time_ms,
-                                              .timeout = timeout});
+  const auto commits = context_.catalog.transactions().ListCommits(namespace_name);
+  RestoreRequest request{.namespace_name = namespace_name, .to_namespace = {}, .timeout = timeout};
+  if (!commits.empty() && random_.DrawBool(0.5)) {
+    request.before = random_.DrawElement(commits).operation_id;
+  } else {
+    request.time_ms = node_.runtime().GetWallTimeMs() - random_.DrawSize(1, 2000);
+  }
+  const Result<RestoreReport> point = co_await node_.core().FindRestorePoint(request);
   if (!point.ok() || !DecodeRevision(point->revision).has_max_time_ms()) {
     co_return;
   }
+  const uint64_t time_ms = DecodeRevision(point->revision).max_time_ms();
   const Result<VersionMap> listed =
       co_await ListRevision({namespace_name, "at a time", point->revision}, timeout);
   if (!listed.ok()) {
@@ -224,6 +244,10 @@ Task<> CheckedViews::ListAtTime(std::string namespace_name, std::chrono::millise
     co_return;
   }
   node_.runtime().Count<"sim.listings_at_a_time">();
+  context_.reporter.Check(
+      IsPrefixOfCommitOrder(commits, time_ms),
+      "S91: the state of {} at time_ms {} has a transaction without an earlier one", namespace_name,
+      time_ms);
   // A transaction that took effect after the start of the call may be omitted, whatever its time.
   for (const auto& [version, lifetime_ms] : model.lifetimes_ms) {
     const auto earlier = earlier_lifetimes_ms.find(version);
@@ -234,7 +258,7 @@ Task<> CheckedViews::ListAtTime(std::string namespace_name, std::chrono::millise
         lifetime_ms.first > time_ms || (was_bound && earlier->second.second <= time_ms);
     const bool is_listed = std::ranges::count(std::views::values(*listed), version) > 0;
     context_.reporter.Check(
-        (is_listed ? !is_excluded : !is_required) || context_.max_clock_error != Duration::zero(),
+        is_listed ? !is_excluded : !is_required,
         "S69: the state of {} at time_ms {} {} version {}, which was bound from {} to {}",
         namespace_name, time_ms, is_listed ? "has" : "lacks", version, lifetime_ms.first,
         lifetime_ms.second);
@@ -272,11 +296,6 @@ Task<> CheckedViews::UndoDrop(std::chrono::milliseconds timeout) {
   view_start_time_ = context_.GetTime() - age;
   const TimePoint end_time =
       view_start_time_ + context_.settings.GetCommonOptions().collector.undo_period;
-  // Without the view of the drop, clocks order the transactions of a split namespace (S69).
-  if (MayHaveEnded(end_time - timeout) &&
-      context_.catalog.ListShards(drop.namespace_name).size() > 1) {
-    co_return;
-  }
   co_await Restore({.namespace_name = drop.namespace_name,
                     .to_namespace = {},
                     .before = drop.operation_id,
@@ -311,12 +330,33 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
   request.to_namespace = fmt::format("{}{}", kRestoredNamespacePrefix, context_.restore_count++);
   context_.reporter.Trace("{} restores {} to {}", node_.address(), request.namespace_name,
                           request.to_namespace);
-  const size_t unreferenced_count =
-      CountUnreferenced(context_.catalog, request.namespace_name, expected);
-  const Result<RestoreProgress> progress = co_await RestoreParts(
-      node_.runtime(), node_.core(),
-      [&](const Part& part) { return StageCopy(node_, part, request.timeout); }, request,
-      kNoDeadline);
+  size_t unreferenced_count = CountUnreferenced(context_.catalog, request.namespace_name, expected);
+  const auto restore = [&] {
+    return RestoreParts(
+        node_.runtime(), node_.core(),
+        [&](const Part& part) { return StageCopy(node_, part, request.timeout); }, request,
+        kNoDeadline);
+  };
+  // An abandoned request races its repetition, which must not bind a removed name again (S90).
+  const bool is_repeated = random_.DrawBool(0.4);
+  if (is_repeated) {
+    request.call_id = node_.core().CreateOperationId();
+    unreferenced_count = 0;
+    co_await RunWithDeadline(node_.runtime(), restore(),
+                             context_.GetTime() + random_.DrawDuration(10ms, 5s));
+    if (const auto& parts = context_.catalog.GetNamespace(request.to_namespace).parts;
+        !parts.empty()) {
+      const std::string name = parts.begin()->first;
+      const Result<Outcome> outcome = co_await node_.core().Commit(
+          {.mutations = {Remove{request.to_namespace, name}}, .timeout = request.timeout});
+      if (!outcome.ok() || outcome->kind != OutcomeKind::kCommitted) {
+        co_return;
+      }
+      node_.runtime().Count<"sim.removals_during_restores">();
+      expected.erase(name);
+    }
+  }
+  const Result<RestoreProgress> progress = co_await restore();
   if (!progress.ok()) {
     // After the undo period, only the home of the operation knows its id.
     if (progress.code() != StatusCode::kNotFound || !MayHaveEnded(end_time)) {
@@ -331,10 +371,10 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
                           "S67: the restore to {} has cloned a version without a reference",
                           request.to_namespace);
   const NamespaceModel& source = context_.catalog.GetNamespace(request.namespace_name);
-  // A concatenated file gets another manifest id when it is uploaded again.
+  // SimNode::StageFiles gives a concatenated file another manifest id.
   const auto is_copy = [&](const auto& original, const auto& restored) {
     return original.first == restored.first &&
-           (progress->report.copied_part_count > 0 ||
+           (progress->report.copied_part_count > 0 || is_repeated ||
             source.manifest_ids.at(original.second) == restored.second.content().manifest_id());
   };
   context_.reporter.Check(

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "catalog/version.h"
+#include "service/restore_record.h"
 
 namespace deed::sim {
 namespace {
@@ -186,6 +187,7 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
     first_writes_ns_.try_emplace(name, reporter_.TakeTimestamp());
   }
   if (!change.is_relocation() && change.removed_size() + change.added_size() > 0) {
+    edit_time_ms_ = change.time_ms();
     PartMap& parts = edited_namespaces_.try_emplace(name, namespaces_[name]).first->second;
     for (const pb::Part& part : change.removed()) {
       parts.erase(part.name());
@@ -201,7 +203,7 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
     }
   }
   if (change.has_receipt()) {
-    if (!name.starts_with(kRestoredNamespacePrefix)) {
+    if (!name.starts_with(kRestoredNamespacePrefix) && name != kRestoreNamespace) {
       CheckRecord(change.receipt());
     }
     const OperationId id = GetCanonicalId({CopyBytes<16>(change.receipt().operation_id())});
@@ -210,6 +212,10 @@ void TransactionOracle::ApplyChange(const pb::Change& change) {
     }
     for (auto& [edited_name, parts] : std::exchange(edited_namespaces_, {})) {
       namespaces_[edited_name] = std::move(parts);
+      commits_[edited_name].push_back({{CopyBytes<16>(change.receipt().operation_id())},
+                                       edit_time_ms_,
+                                       creation_times_ns_[id],
+                                       reporter_.TakeTimestamp()});
     }
   }
 }

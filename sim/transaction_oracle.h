@@ -46,6 +46,14 @@ class TransactionOracle {
     VersionMap versions = {};  // With the prefix, before the operation. Not empty.
   };
 
+  // A transaction that has changed the parts of one namespace.
+  struct Commit {
+    OperationId operation_id;
+    uint64_t time_ms = 0;     // Its timestamp.
+    int64_t creation_ns = 0;  // Of the operation.
+    int64_t logged_ns = 0;
+  };
+
   explicit TransactionOracle(Reporter& reporter) : reporter_(reporter) {}
 
   void AddOperation(const OperationId& id, std::vector<Mutation> mutations);
@@ -61,6 +69,9 @@ class TransactionOracle {
                                                const std::string& version) const;
 
   const std::vector<CommittedDrop>& drops() const { return drops_; }
+  std::vector<Commit> ListCommits(const std::string& namespace_name) const {
+    return commits_.contains(namespace_name) ? commits_.at(namespace_name) : std::vector<Commit>();
+  }
 
  private:
   using VersionKey = std::pair<std::string, std::string>;  // A namespace and a version.
@@ -80,6 +91,8 @@ class TransactionOracle {
   std::map<VersionKey, Attributes> committed_attributes_;
   std::map<VersionKey, int64_t> earliest_removals_ns_;
   std::vector<CommittedDrop> drops_;
+  uint64_t edit_time_ms_ = 0;                           // Of the unfinished record.
+  std::map<std::string, std::vector<Commit>> commits_;  // By namespace.
 };
 
 }  // namespace deed::sim

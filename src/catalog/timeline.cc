@@ -48,7 +48,7 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
 }
 
 void Timeline::RecordFutureTime(uint64_t time_ms) {
-  max_future_time_ms_ = std::max(max_future_time_ms_, time_ms);
+  message_.set_max_future_time_ms(std::max(max_future_time_ms(), time_ms));
 }
 
 void Timeline::Merge(const pb::Timeline& later) {
@@ -57,6 +57,7 @@ void Timeline::Merge(const pb::Timeline& later) {
             later.indexes(entry) == later.move_index());
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
+  RecordFutureTime(later.max_future_time_ms());
 }
 
 void Timeline::DropBefore(uint64_t min_time_ms) {

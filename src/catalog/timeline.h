@@ -34,8 +34,8 @@ class Timeline {
   bool IsQuietAt(uint64_t time_ms) const;
   // Returns the time of the latest transaction apart from the latest move, or 0.
   uint64_t GetLastTransactionTimeMs() const;
-  // Returns the greatest timestamp that was ahead of a later one, or 0. It is not stored.
-  uint64_t max_future_time_ms() const { return max_future_time_ms_; }
+  // Returns the greatest timestamp that was ahead of a later one, or 0.
+  uint64_t max_future_time_ms() const { return message_.max_future_time_ms(); }
 
   // Returns the time of the latest change, or 0.
   uint64_t GetLastTimeMs() const;
@@ -46,7 +46,6 @@ class Timeline {
   void DropFirst(int count);
 
   pb::Timeline message_;
-  uint64_t max_future_time_ms_ = 0;
 };
 
 }  // namespace deed

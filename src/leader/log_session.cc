@@ -229,6 +229,7 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
                                   TimePoint deadline, PartPointer* shared_part) {
   shard->RecordUse(runtime_.GetTime());
   shard->control().RecordDecisions(request);
+  const uint64_t receive_time_ms = request.has_view_query() ? retention().CreateTimestampMs() : 0;
   if (shard->is_partial() && !request.has_history()) {
     Status status = co_await part_loader_.LoadNames(shard, GetResolvedNames(request), deadline);
     if (status.ok() && request.resolve().has_version() && !shard->views().table().empty() &&
@@ -279,6 +280,12 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
   }
   if (status.ok()) {
     shard->RecordProof(reply);
+  }
+  if (reply.shard().has_clock_evidence()) {  // S91
+    pb::ClockEvidence& evidence = *reply.mutable_shard()->mutable_clock_evidence();
+    evidence.set_receive_time_ms(receive_time_ms);
+    evidence.set_send_time_ms(retention().CreateTimestampMs());
+    evidence.set_is_steady(shard->HasSteadyClockAt(request.view_query().evidence_time_ms()));
   }
   if (status.ok() && shared_part != nullptr) {
     *shared_part = std::move(part);

@@ -111,10 +111,13 @@ void ShardLeader::RecordProof(const pb::Reply& reply) {
   DEED_CHECK(proven_index_ <= state().last_index());
 }
 
+// The transactions with timestamps of other clocks precede `time_ms` by those and by this one.
 bool ShardLeader::HasSteadyClockAt(uint64_t time_ms) const {
-  return std::max({adopted_time_ms_, state().timeline().max_future_time_ms(),
+  const uint64_t earlier_terms_ms = std::min(adopted_time_ms_ + Timeline::kMaxSkewMs,
+                                             std::max(adopted_time_ms_, adoption_timestamp_ms_));
+  return std::max({earlier_terms_ms, state().timeline().max_future_time_ms(),
                    retention_.step_time_ms()}) +
-             Timeline::kMaxSkewMs <
+             kCommitWait / 1ms <
          time_ms;
 }
 

@@ -130,6 +130,7 @@ class ShardLeader {
   const TimePoint adoption_time_;
   // Of the last transaction of the earlier terms.
   const uint64_t adopted_time_ms_ = state().timeline().GetLastTransactionTimeMs();
+  const uint64_t adoption_timestamp_ms_ = retention_.CreateTimestampMs();
   ShardControl control_{namespace_name(), state()};
   WriteGate gate_{control_};
   ShardViews views_{state()};

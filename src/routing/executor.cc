@@ -59,20 +59,6 @@ pb::Reply MakeStalePinReply(Epoch min_epoch) {
   return reply;
 }
 
-// Adds the leader's part of a ClockEvidence (S91) to the answer of a ViewQuery.
-Task<pb::Reply> QueryClock(RetentionClock& clock, LogSession& session, ShardLeaderPointer shard,
-                           const pb::Request& request, TimePoint deadline) {
-  const uint64_t receive_time_ms = clock.CreateTimestampMs();
-  pb::Reply reply = co_await session.Query(shard, request, deadline, nullptr);
-  if (reply.code() == pb::Reply::OK) {
-    pb::ClockEvidence& evidence = *reply.mutable_shard()->mutable_clock_evidence();
-    evidence.set_receive_time_ms(receive_time_ms);
-    evidence.set_send_time_ms(clock.CreateTimestampMs());
-    evidence.set_is_steady(shard->HasSteadyClockAt(request.view_query().evidence_time_ms()));
-  }
-  co_return reply;
-}
-
 }  // namespace
 
 // The receipts of derived ids stay in the root, so a split would not relieve it of those.
@@ -171,9 +157,6 @@ Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint de
       reply.mutable_shard()->set_lock_time_ms(retention_.CreateTimestampMs());
     }
     co_return reply;
-  }
-  if (message.view_query().has_evidence_time_ms()) {
-    co_return co_await QueryClock(retention_, *session, shard, message, deadline);
   }
   if (message.has_resolve() || message.has_lookup() || message.has_list() || message.has_cut() ||
       message.has_history() || message.has_view_query() || message.has_find_live_parts()) {

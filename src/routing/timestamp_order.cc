@@ -52,6 +52,8 @@ Task<Status> CheckTimestampOrder(Runtime& runtime, NamespaceReader& reader,
   };
   // Unset for a quiet shard, which later rounds omit.
   std::vector<std::optional<ClockOffset>> offsets(max_shard_number + 1, ClockOffset());
+  // Also of the quiet shards that have a leader. A shard only seems quiet if its clock is far off.
+  std::vector<std::optional<ClockOffset>> latest_offsets(offsets.size());
   const auto measure = [&](size_t number) -> Task<Status> {
     std::optional<ClockOffset>& offset = offsets[number];
     if (!offset) {
@@ -63,11 +65,14 @@ Task<Status> CheckTimestampOrder(Runtime& runtime, NamespaceReader& reader,
     const TimePoint start_time = runtime.GetTime();
     DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await reader.Query(request, deadline));
     const pb::ClockEvidence& evidence = reply.shard().clock_evidence();
+    if (evidence.send_time_ms() > 0) {
+      latest_offsets[number] = ClockOffset::Measure(evidence.receive_time_ms(), start_time,
+                                                    evidence.send_time_ms(), runtime.GetTime());
+    }
     if (evidence.is_quiet()) {
       offset.reset();
     } else if (!evidence.is_steady() ||
-               !offset->Narrow(ClockOffset::Measure(evidence.receive_time_ms(), start_time,
-                                                    evidence.send_time_ms(), runtime.GetTime()))) {
+               !offset->Narrow(latest_offsets[number].value_or(ClockOffset()))) {
       co_return make_error(fmt::format("the leader of shard {} or its clock has changed", number));
     }
     co_return Status();
@@ -76,6 +81,10 @@ Task<Status> CheckTimestampOrder(Runtime& runtime, NamespaceReader& reader,
   for (int round = 0; round < kMaxRoundCount && skew.min <= kMaxOrderingSkew; ++round) {
     DEED_CO_RETURN_IF_ERROR(
         co_await RunInParallel(runtime, offsets.size(), kMaxShardsInFlight, measure));
+    skew = ComputeSkew(latest_offsets);
+    if (skew.min > std::chrono::milliseconds(Timeline::kMaxSkewMs)) {
+      break;
+    }
     skew = ComputeSkew(offsets);
     if (skew.max <= kMaxOrderingSkew) {
       co_return Status();
