@@ -296,6 +296,9 @@ Task<Result<ViewList>> NodeCore::ListViews(std::string namespace_name, TimePoint
 
 Task<Result<RestoreReport>> NodeCore::FindRestorePoint(RestoreRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
+  if (request.time_ms) {
+    DEED_CO_RETURN_IF_ERROR(components_->pool.clocks.CheckAgreement());
+  }
   co_return co_await RunUntilClosed(
       components_->revisions.FindRestorePoint(request, GetDeadline(request.timeout)));
 }

@@ -43,7 +43,6 @@ Task<Status> CheckTimestampOrder(Runtime& runtime, NamespaceReader& reader,
                                  std::string namespace_name, uint32_t max_shard_number,
                                  uint64_t time_ms, TimePoint deadline) {
   const auto make_error = [&](std::string_view cause) {
-    runtime.Count<"restore.unordered_times">();
     return MakeError(StatusCode::kExpired,
                      "the order of the transactions of split namespace {} at time_ms {} is "
                      "unknown, because {}; restore a revision, or a time that is {} s from any "
