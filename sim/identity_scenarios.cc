@@ -101,8 +101,9 @@ class Scenario {
   }
 
   SeedResult RunBucketScenario() {
-    static constexpr std::array kScenarios = {
-        &Scenario::OverwritePool, &Scenario::DeleteZonalBuckets, &Scenario::LoseZonalQuorum};
+    static constexpr std::array kScenarios = {&Scenario::OverwritePool, &Scenario::RollBackBinding,
+                                              &Scenario::DeleteZonalBuckets,
+                                              &Scenario::LoseZonalQuorum};
     return Run(kScenarios.at(seed_ / kSeedPeriod % kScenarios.size()));
   }
 
@@ -252,6 +253,31 @@ class Scenario {
     cluster_.scheduler().RunFor(1s);
     reporter_.Check(deployment_.PublishParts(node, "-late").empty(),
                     "S27: a node commits after its pool was overwritten");
+  }
+
+  // The binding is rolled back at any time after a takeover, and the leader crashes (S78).
+  void RollBackBinding() {
+    SimNode& first = cluster_.StartNode("first");
+    Acknowledge(deployment_.PublishParts(first, "-first"));
+    cluster_.CloseNode(first);
+    ObjectTable& objects = cluster_.server().objects();
+    const StoredObject old_binding = *objects.Get(GetBindingKey("table"));
+    SimNode& second = cluster_.StartNode("second");
+    Acknowledge(deployment_.PublishParts(second, "-second"));
+    deployment_.RunForAtMost(5s);
+    cluster_.CrashNode(second);
+    cluster_.scheduler().RunFor(1s);
+    objects.Restore(GetBindingKey("table"), old_binding);
+
+    SimNode& third = cluster_.StartNode("third");
+    Acknowledge(deployment_.PublishParts(third, "-third"));
+    const Result<PartPage> page = third.Run(third.core().ListParts("table", {}, kNoDeadline));
+    reporter_.Check(page.code() == StatusCode::kCorrupt, "S78: an outdated binding is served");
+    SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+    const Result<RepairReport> report = admin.Run(RepairStoredObjects(admin.pool(), {}, 30s));
+    reporter_.Check(report.ok() && report->losses.empty() && report->remaining_problems.empty(),
+                    "S78: the repair fails or lists a loss: {}", report.status().message());
+    CheckAfterRestart(third);
   }
 
   SimNode& StartZonalNode() {

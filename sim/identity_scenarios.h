@@ -1,4 +1,5 @@
-// Scenarios in which a whole pool, or the memory of a node, is copied or restored (S25, S27).
+// Scenarios in which a whole pool, or the memory of a node, is copied or restored (S25, S27), and
+// in which a binding is rolled back or zonal buckets are lost (S76-S78).
 #pragma once
 
 #include <cstdint>

@@ -7,14 +7,15 @@ Acknowledged parts were `not_found`, although later segments proved the loss.
 
 **Cause.** A walk inspected only the slots that it had read ahead. A follower, which reads two ahead, missed even a gap of three.
 
-**Fix.** `LogTail` lists the slots beyond its position beside its first walk, and again beside its first walk of the fenced log. It
+**Fix.** `LogTail` lists the slots beyond its position beside each walk. It
 reads the last four, whose durable positions show the loss. Listing only before a seal, as first proposed, would have left the
-wrong answers of loads that seal nothing. Probing at doubling distances was rejected, because one segment may follow any gap.
+wrong answers of loads that seal nothing. The first fix listed only for the first view and the first fenced one, and
+[a follower](follower_misses_short_gap.md) still missed a gap. Probing at doubling distances was rejected, because one segment may follow any gap.
 
-The listing is evidence, so a load continues without it after 2 s: failing would let an outage of LIST alone stop all takeovers.
+The listing is evidence, so a load continues without it after 2 s, and for the next 10 s: failing would let an outage of LIST alone stop all takeovers.
 Zonal buckets are not listed. They cannot start a listing at a key, and a log has tens of thousands of segments there.
 
-**Cost.** One LIST for each load of a log and each seal, beside two round trips that the walk needs anyway.
+**Cost.** One LIST for each refresh of a log's tail, beside two round trips that the walk needs anyway.
 
 **Tests.** `LongRunOfLostSegmentsIsReportedAndNotSealedOver`, `FollowerReportsALongRunOfLostSegmentsOnceTheLogIsFenced` and
 `LogIsSealedAlthoughListingsFail` in `tests/log/log_test.cc`.

@@ -30,6 +30,7 @@ constexpr size_t kMaxInspectedSlotCount = 15;
 constexpr size_t kMaxInspectedListedSlotCount = 4;
 // The listing is only evidence of damage, so a log can be read and sealed without it.
 constexpr Duration kListingTimeout = 2s;
+constexpr Duration kListingRetryDelay = 10s;
 // Reading too much of a suffix costs less than a second round trip.
 constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
 constexpr size_t kMaxExpectedSegmentBytes = size_t{512} << 10;
@@ -92,7 +93,6 @@ Task<Status> LogTail::CreateSeal() {
   }
   const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
   DEED_CO_RETURN_IF_ERROR((co_await FenceHead(pool_, log_, deadline)).status());
-  is_fenced_ = true;
   if (!view_) {
     DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
   }
@@ -139,17 +139,8 @@ Task<Status> LogTail::ReadView() {
     cut.Set(pb::LogCut());
   }
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
-  // The slots are listed for the first view, and again for the first one of the fenced log, which
-  // decides what its successors start with.
-  std::optional<Future<std::set<uint64_t>>> listing;
-  const auto start_listing = [&] {
-    is_fenced_ = is_fenced_ || head_.state() != pb::Head::OPEN;
-    if (!listing && (!view_ || (is_fenced_ && !has_listed_after_fence_))) {
-      listing = SpawnFuture(scope, ListLastSlots());
-    }
-  };
+  const Future<std::set<uint64_t>> listing = SpawnFuture(scope, ListLastSlots());
   while (head_.state() != pb::Head::RETIRED) {
-    start_listing();
     const uint64_t required_position = reported_position_;
     const uint64_t walked_floor = head_.floor();
     DEED_CO_ASSIGN_OR_RETURN(SlotReads later_reads, co_await Walk(scope, deadline));
@@ -168,12 +159,9 @@ Task<Status> LogTail::ReadView() {
     if (end_.has_foreign_segment && head_.floor() != walked_floor) {
       continue;  // The predecessor of this segment may have been the foreign one (S6).
     }
-    start_listing();
     co_await InspectSlotsAfterEnd(std::move(later_reads));
-    if (listing) {
-      co_await listing->Wait(kNoDeadline);
-      co_await InspectListedSlots(listing->Get(), deadline);
-    }
+    co_await listing.Wait(kNoDeadline);
+    co_await InspectListedSlots(listing.Get(), deadline);
     reported_position_ = std::max(reported_position_, cut.Get()->sealed().seal_position());
     if (end_position < head_.floor()) {
       pool_.runtime.Count<"log.walks_below_floor">();
@@ -183,7 +171,6 @@ Task<Status> LogTail::ReadView() {
       break;
     }
   }
-  has_listed_after_fence_ = has_listed_after_fence_ || (listing && is_fenced_);
   PublishView();
   co_return Status();
 }
@@ -328,6 +315,9 @@ Task<> LogTail::InspectSlotsAfterEnd(SlotReads reads) {
 // Lists only the standard bucket. A directory bucket cannot start a listing at the floor.
 Task<std::set<uint64_t>> LogTail::ListLastSlots() {
   std::set<uint64_t> slots;
+  if (head_.state() == pb::Head::RETIRED || pool_.runtime.GetTime() < min_listing_time_) {
+    co_return slots;
+  }
   const auto add_slot = [&](const ListedObject& object) {
     if (const std::optional<ObjectId> id = ObjectId::ParseKey(object.key);
         id && id->kind() == ObjectId::Kind::kSegment) {
@@ -341,8 +331,11 @@ Task<std::set<uint64_t>> LogTail::ListLastSlots() {
   // The digit excludes the head and the checkpoints.
   ListRequest request{.prefix = fmt::format("logs/{}/0", log_.ToString()),
                       .start_after = ObjectId::ForSegment(log_, GetEndPosition()).ToKey()};
-  std::ignore = co_await ListAllObjects(zonal != nullptr ? zonal->standard() : pool_,
-                                        std::move(request), add_slot, kListingTimeout);
+  const Status status = co_await ListAllObjects(zonal != nullptr ? zonal->standard() : pool_,
+                                                std::move(request), add_slot, kListingTimeout);
+  if (!status.ok()) {
+    min_listing_time_ = pool_.runtime.GetTime() + kListingRetryDelay;
+  }
   co_return slots;
 }
 

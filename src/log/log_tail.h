@@ -94,8 +94,7 @@ class LogTail {
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
-  bool is_fenced_ = false;
-  bool has_listed_after_fence_ = false;
+  TimePoint min_listing_time_ = TimePoint::min();
   std::set<uint64_t> copied_slots_;
   End end_;
   // The greatest position that any segment reports as durable.

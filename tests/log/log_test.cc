@@ -389,6 +389,17 @@ TEST_F(LogTest, FollowerReportsALongRunOfLostSegmentsOnceTheLogIsFenced) {
   EXPECT_EQ(second_.runtime.Run(follower.Refresh(GetDeadline())).code(), StatusCode::kCorrupt);
 }
 
+TEST_F(LogTest, FollowerReportsAGapInAnOpenLog) {
+  OpenLog();
+  CommitSegments(1);
+  EXPECT_EQ(Refresh().end_position, 1);
+  CommitSegments(4);
+  for (uint64_t sequence = 1; sequence < 4; ++sequence) {
+    ASSERT_TRUE(server_.objects().Delete(GetSlotKey(sequence)).ok());
+  }
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+}
+
 TEST_F(LogTest, LogIsSealedAlthoughListingsFail) {
   OpenLog();
   CommitSegments(3);

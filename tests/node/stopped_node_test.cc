@@ -56,7 +56,8 @@ TEST_F(OverwritingRestoreTest, WritingNodeStopsWithinASecond) {
 TEST_F(OverwritingRestoreTest, IdleNodeAcknowledgesNoLaterWrite) {
   RunFor(1min);
   RestoreCopy();
-  RunFor(10s);
+  RunFor(1s);
+  ASSERT_EQ(node_->core().GetStatus().stop_reason, "");
   // The segment and the head read finish long before the read of the member shard.
   cluster_.server().SetFaults({{.key_prefix = "members/", .latency_multiplier = 20}});
   EXPECT_EQ(Publish(*node_, "table", "later").kind, OutcomeKind::kUnresolved);
