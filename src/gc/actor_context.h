@@ -60,6 +60,9 @@ struct ActorContext {
   uint64_t max_log_growth = 0;
   // The next round enters them as garbage again.
   std::vector<IndexEntry> undeleted_objects = {};
+  // The markers up to this round are deleted, apart from `undeleted_objects`. They are finished
+  // once a committed root has those, so that the end of this process loses none.
+  Epoch attempted_round = 0;
   TaskScope adoptions{pool.runtime};
 };
 

@@ -68,7 +68,12 @@ class MarkerDeleter {
         rest = rest.subspan(count);
       }
     }
-    actor_.state.SetDeletedRound(marker.round());
+    std::ranges::move(std::exchange(refused_objects_, {}),
+                      std::back_inserter(actor_.undeleted_objects));
+    actor_.attempted_round = marker.round();
+    if (actor_.undeleted_objects.empty()) {
+      actor_.state.SetDeletedRound(marker.round());
+    }
     co_return Status();
   }
 
@@ -154,13 +159,14 @@ class MarkerDeleter {
     if (!failures.empty()) {
       const Status error = AddContext(failures.front().error,
                                       fmt::format("failed to delete {}", failures.front().key));
-      if (actor_.undeleted_objects.size() + failures.size() > kMaxUndeletedObjectCount) {
+      if (actor_.undeleted_objects.size() + refused_objects_.size() + failures.size() >
+          kMaxUndeletedObjectCount) {
         co_return error;
       }
       DEED_CO_RETURN_IF_ERROR(co_await actor_.RecordError(error, deadline_));
     }
     for (size_t index = 0; index < entries.size(); ++index) {
-      refused_keys.contains(keys[index]) ? actor_.undeleted_objects.push_back(entries[index])
+      refused_keys.contains(keys[index]) ? refused_objects_.push_back(entries[index])
                                          : CountDeletion(entries[index].value);
     }
     co_return co_await UnlistDamagedBlobs(entries);
@@ -182,6 +188,7 @@ class MarkerDeleter {
   const uint64_t rebuild_count_;
   GarbageTotals& deleted_;
   const TimePoint deadline_;
+  std::vector<IndexEntry> refused_objects_;  // Of the current marker.
 };
 
 }  // namespace
@@ -203,7 +210,7 @@ Task<Result<std::optional<Duration>>> DeleteDueObjects(ActorContext& actor,
     actor.marker_times.try_emplace(marker.round(), actor.GetTime());
   }
   for (const pb::Marker& marker : root->markers()) {
-    if (marker.round() <= actor.state.GetDeletedRound()) {
+    if (marker.round() <= std::max(actor.state.GetDeletedRound(), actor.attempted_round)) {
       continue;
     }
     // Both are lower bounds. The pool clock outlasts actors, but loses time when they alternate.

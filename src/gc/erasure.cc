@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "gc/erasure_summary.h"
 #include "gc/index_root.h"
 #include "gc/state_register.h"
 #include "runtime/combinators.h"
@@ -13,6 +14,7 @@ namespace {
 
 // After the leaders have released an object, S18 delays its condemnation by at most these rounds.
 constexpr int kCondemnationRoundCount = 3;
+constexpr uint64_t kMaxRequestsPerRound = 1000;
 constexpr Duration kRoundSpacing = 100ms;
 constexpr Duration kWithdrawalTimeout = 5s;
 
@@ -24,12 +26,16 @@ class Erasure {
   Task<Result<CollectorRunReport>> Run(ShardWaker wake_shards,
                                        std::optional<Duration> retention_override) {
     DEED_CO_RETURN_IF_ERROR(co_await AdvanceEpoch());
-    DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
     const Status status = co_await WaitForAllShards(std::move(wake_shards));
     co_await WithdrawRequest();
     DEED_CO_RETURN_IF_ERROR(status);
-    DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
-    DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
+    // A rebuild voids the markers, and makes their objects candidates again.
+    uint64_t rebuild_count = 0;
+    do {
+      rebuild_count = rebuild_count_;
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForCondemnation());
+      DEED_CO_RETURN_IF_ERROR(co_await DeleteCondemned(retention_override));
+    } while (rebuild_count != rebuild_count_);
     DEED_CO_RETURN_IF_ERROR(co_await ApplyPendingCleanups(pool_, deadline_));
     DEED_CO_RETURN_IF_ERROR(co_await AnnounceEnd());
     co_return report_;
@@ -69,7 +75,9 @@ class Erasure {
       if (!refusal.ok()) {
         return false;
       }
-      request_number_ = state.erasure_request_number() + 1;
+      // Leaders remember the numbers. A repair of the state resets them, but not the round.
+      request_number_ = std::max(state.erasure_request_number() + 1,
+                                 state.announced_round() * kMaxRequestsPerRound);
       state.set_erasure_request_number(request_number_);
       state.set_bounded_erasure_number(request_number_);
       // The request replaces those of concurrent erasures.
@@ -86,38 +94,43 @@ class Erasure {
   Task<> WithdrawRequest() {
     const auto withdraw = [&](pb::CollectorState& state) {
       state.clear_erase_until_clock_ms();
-      return state.erasure_request_number() == request_number_;
+      return request_number_ != 0 && state.erasure_request_number() == request_number_;
     };
     std::ignore = co_await state_.Update(withdraw, pool_.runtime.GetTime() + kWithdrawalTimeout);
   }
 
   // S68. Leaders that have executed a request unload nothing while it is active, so the list of
-  // unloaded shards is complete only then. A second request covers those that are woken.
+  // unloaded shards is complete only then. The second request covers those that are woken. It also
+  // erases the records and checkpoints in which the first has stored removed manifests again.
   Task<Status> WaitForAllShards(ShardWaker wake_shards) {
-    DEED_CO_RETURN_IF_ERROR(co_await WaitForLeaders());
-    DEED_CO_ASSIGN_OR_RETURN(const size_t woken_count, co_await wake_shards());
-    if (woken_count == 0) {
-      co_return Status();
+    for (bool is_executed = false; !is_executed;) {
+      DEED_CO_ASSIGN_OR_RETURN(is_executed, co_await ExecuteRequest());
+      if (is_executed) {
+        DEED_CO_RETURN_IF_ERROR((co_await wake_shards()).status());
+        DEED_CO_ASSIGN_OR_RETURN(is_executed, co_await ExecuteRequest());
+      }
     }
-    DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
-    co_return co_await WaitForLeaders();
+    co_return Status();
   }
 
   // It follows the deletions, so that no cache can read the erased bytes again.
   Task<Status> AnnounceEnd() {
-    const auto announce = [](pb::CollectorState& state) {
-      state.set_finished_erasure_count(state.finished_erasure_count() + 1);
+    const auto announce = [this](pb::CollectorState& state) {
+      state.set_finished_erasure_count(
+          std::max(state.finished_erasure_count() + 1, request_number_));
       return true;
     };
     co_return (co_await state_.Update(announce, deadline_)).status();
   }
 
-  Task<Status> WaitForLeaders() {
+  // Makes a request. Returns false if another erasure has withdrawn it before its execution.
+  Task<Result<bool>> ExecuteRequest() {
+    DEED_CO_RETURN_IF_ERROR(co_await WriteRequest());
     std::string blocker = "no round has committed";
     while (true) {
       const Result<CommittedIndex> index = co_await RunStep({});
       if (index.ok() && index->root->erasure().erased_request_number() >= request_number_) {
-        co_return Status();
+        co_return true;
       }
       if (index.ok() && !index->root->erasure().blocker().empty()) {
         blocker = index->root->erasure().blocker();
@@ -126,6 +139,9 @@ class Erasure {
         co_return MakeError(StatusCode::kUnavailable, "timeout while erasing: {}", blocker);
       }
       DEED_CO_RETURN_IF_ERROR(index.status());
+      if (GetActiveErasureRequest(index->state) == 0) {
+        co_return false;
+      }
       co_await Sleep(pool_.runtime, kRoundSpacing);
     }
   }
@@ -187,7 +203,9 @@ class Erasure {
     report.deleted_object_count += report_.deleted_object_count;
     report.deleted_bytes += report_.deleted_bytes;
     report_ = report;
-    co_return co_await ReadCommittedIndex(pool_, deadline_);
+    DEED_CO_ASSIGN_OR_RETURN(CommittedIndex index, co_await ReadCommittedIndex(pool_, deadline_));
+    rebuild_count_ = index.state.rebuild_count();
+    co_return index;
   }
 
   PoolAccess& pool_;
@@ -196,6 +214,7 @@ class Erasure {
   StateRegister state_{pool_};
   uint64_t request_number_ = 0;
   Epoch view_epoch_ = 0;
+  uint64_t rebuild_count_ = 0;  // After the latest step.
   CollectorRunReport report_;
 };
 

@@ -96,9 +96,11 @@ class Round {
     for (const ObjectId& object : sweep.objects) {
       changes_.Add({object.encoded(), kUnrecordedChange});
     }
-    for (IndexEntry& entry : std::exchange(actor_.undeleted_objects, {})) {
-      changes_.Add({std::move(entry.object_id), ToZeroChange(entry.value)});
+    for (const IndexEntry& entry : actor_.undeleted_objects) {
+      changes_.Add({entry.object_id, ToZeroChange(entry.value)});
     }
+    undeleted_count_ = actor_.undeleted_objects.size();
+    attempted_round_ = actor_.attempted_round;
     RoundRules rules{.parent = parent_, .is_complete = fold.is_complete};
     DEED_CO_ASSIGN_OR_RETURN(rules.pinned,
                              co_await ReadPinnedRoot(actor_.pool, announced_, deadline_));
@@ -210,6 +212,7 @@ class Round {
       actor_.root_name = name;
       actor_.root = root_;
       actor_.cache.RetainRuns(*root_);
+      FinishAttemptedMarkers();
     } else if (IsSameObject(state.index(), announced_.index())) {
       co_return MakeError(StatusCode::kUnavailable, "the collector was paused during round {}",
                           round_);
@@ -219,6 +222,15 @@ class Round {
       runtime_.Count<"gc.contested_markers">(has_marker_ ? 1 : 0);
     }
     co_return Status();
+  }
+
+  // The committed root has the objects that the store had refused to delete.
+  void FinishAttemptedMarkers() {
+    std::vector<IndexEntry>& objects = actor_.undeleted_objects;
+    if (undeleted_count_ > 0) {
+      objects.erase(objects.begin(), objects.begin() + static_cast<ptrdiff_t>(undeleted_count_));
+      actor_.state.SetDeletedRound(objects.empty() ? actor_.attempted_round : attempted_round_);
+    }
   }
 
   static ServerPeriods GetGreatestPeriods(const std::vector<LogStatus>& logs) {
@@ -260,6 +272,8 @@ class Round {
   std::vector<std::string> unused_registration_keys_;
   EntrySorter changes_ = CreateChangeSorter(actor_);
   std::vector<pb::Tier> stored_changes_;  // The corrections and the spills.
+  size_t undeleted_count_ = 0;            // Of the actor's objects that this round adds.
+  Epoch attempted_round_ = 0;
   bool has_marker_ = false;
   RoundOutcome outcome_;
   TaskScope tasks_;
