@@ -6,7 +6,7 @@
 
 **Cause.** They compared only modification times, which a write to a dirty page does not change.
 
-**Fix.** Both read the files again before the end of the upload, and compare checksums.
+**Fix.** Both compute checksums before the upload, and compare those of the bytes that they send.
 
 **Cost.** Local files are read twice.
 

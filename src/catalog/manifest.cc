@@ -81,6 +81,15 @@ uint64_t GetFileSize(const pb::File& file) {
   return size;
 }
 
+// BuildContent must not check this: fsck calls it, and format 3 has clones above the limit.
+Status CheckExtentCount(size_t extent_count) {
+  return extent_count <= kMaxExtentsPerPart
+             ? Status()
+             : MakeError(StatusCode::kTooLarge,
+                         "the part exceeds the limit of {} small files and chunks",
+                         kMaxExtentsPerPart);
+}
+
 Result<pb::Content> BuildContent(pb::FileList files, const std::vector<pb::Span>& spans) {
   if (static_cast<size_t>(files.files_size()) > kMaxFilesPerPart) {
     return MakeError(StatusCode::kTooLarge, "the part has {} files; the limit is {}",
@@ -157,6 +166,11 @@ Result<pb::Content> DeriveContent(const pb::Content& source, const pb::Content& 
     return MakeError(StatusCode::kNotFound, "the source has no file {}",
                      QuoteText(*unmatched_paths.begin()));
   }
+  size_t extent_count = 0;
+  for (const pb::File& file : files.files()) {
+    extent_count += file.extents().size();
+  }
+  DEED_RETURN_IF_ERROR(CheckExtentCount(extent_count));
   return BuildContent(std::move(files), spans);
 }
 
@@ -179,11 +193,7 @@ Result<pb::Content> ConcatenateContents(const std::vector<pb::Content>& sources)
         *joined->add_extents() = std::move(extent);
       }
     }
-    if (extent_count > kMaxExtentsPerPart) {
-      return MakeError(StatusCode::kTooLarge,
-                       "the part exceeds the limit of {} small files and chunks",
-                       kMaxExtentsPerPart);
-    }
+    DEED_RETURN_IF_ERROR(CheckExtentCount(extent_count));
     spans.insert(spans.end(), source.spans().begin(), source.spans().end());
   }
   return BuildContent(std::move(files), spans);

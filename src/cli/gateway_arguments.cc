@@ -93,8 +93,7 @@ void GatewayArguments::AddOptions(CLI::App& command) {
                    "Idle time after which a multipart upload is aborted; 0 for never");
 }
 
-Status GatewayArguments::AddKeys(const CommonOptions& options,
-                                 const std::optional<GatewayCredentials>& fallback,
+Status GatewayArguments::AddKeys(const std::optional<GatewayCredentials>& fallback,
                                  AccessPolicy& policy) const {
   DEED_ASSIGN_OR_RETURN(const auto given, ReadCredentials(credentials_file));
   DEED_ASSIGN_OR_RETURN(const bool is_loopback, IsLoopbackAddress(listen_address));
@@ -109,6 +108,10 @@ Status GatewayArguments::AddKeys(const CommonOptions& options,
         policy.AddGatewayKey(credentials->secret_access_key,
                              AccessScope::CreateUnrestricted(credentials->access_key_id)));
   }
+  return {};
+}
+
+Status CheckGatewayKeys(const CommonOptions& options, const AccessPolicy& policy) {
   DEED_ASSIGN_OR_RETURN(const StoreOptions store, GetStoreOptions(options));
   DEED_ASSIGN_OR_RETURN(const StoreConfig store_config, ResolveStoreConfig(store));
   const std::string store_secret = GetLongTermSecret(store_config.credentials);

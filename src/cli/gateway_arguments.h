@@ -25,8 +25,7 @@ struct GatewayArguments {
 
   // Adds the key of the file or the environment to `policy`. Without one, adds `fallback` if it is
   // set. Requires a `listen_address`.
-  Status AddKeys(const CommonOptions& options, const std::optional<GatewayCredentials>& fallback,
-                 AccessPolicy& policy) const;
+  Status AddKeys(const std::optional<GatewayCredentials>& fallback, AccessPolicy& policy) const;
   // Returns true if neither a file nor the environment has a key.
   bool LacksKey() const;
 
@@ -35,5 +34,8 @@ struct GatewayArguments {
   std::string domain = S3ServerOptions().domain;
   std::chrono::milliseconds upload_expiry = GatewayOptions().upload_expiry;
 };
+
+// Fails if a gateway key of `policy` has the secret of the store's credentials.
+Status CheckGatewayKeys(const CommonOptions& options, const AccessPolicy& policy);
 
 }  // namespace deed

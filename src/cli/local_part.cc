@@ -41,40 +41,43 @@ Result<LocalPart> ListFiles(const fs::path& directory) {
   return part;
 }
 
-Status CheckUnchanged(const LocalPart& part) {
-  DEED_ASSIGN_OR_RETURN(const LocalPart current, ScanDirectory(part.directory));
-  decltype(LocalPart::modification_times) differences;
-  std::ranges::set_symmetric_difference(part.modification_times, current.modification_times,
-                                        std::inserter(differences, differences.end()));
-  if (differences.empty()) {
-    return {};
-  }
-  return MakeError(StatusCode::kInvalidArgument, "{} changed during the upload",
-                   QuoteText((part.directory / differences.begin()->first).native()));
-}
-
-// A write through a memory map need not change the modification time.
-Status CheckContent(const fs::path& path, uint32_t expected_checksum) {
-  uint32_t checksum = 0;
-  DEED_RETURN_IF_ERROR(ReadFilePieces(path, [&](std::string_view piece) {
-    checksum = ComputeCrc32c(piece, checksum);
-    return Status();
-  }));
-  return checksum == expected_checksum
-             ? Status()
-             : MakeError(StatusCode::kInvalidArgument, "{} changed during the upload",
-                         QuoteText(path.native()));
-}
-
-}  // namespace
-
-Result<LocalPart> ScanDirectory(const fs::path& directory) {
+Result<LocalPart> ListDirectory(const fs::path& directory) {
   try {
     return ListFiles(directory);
   } catch (const fs::filesystem_error& error) {
     return MakeFileError("read", error.path1().empty() ? directory : error.path1(),
                          error.code().value());
   }
+}
+
+Status MakeChangeError(const fs::path& path) {
+  return MakeError(StatusCode::kInvalidArgument, "{} changed during the upload",
+                   QuoteText(path.native()));
+}
+
+Status CheckUnchanged(const LocalPart& part) {
+  DEED_ASSIGN_OR_RETURN(const LocalPart current, ListDirectory(part.directory));
+  decltype(LocalPart::modification_times) differences;
+  std::ranges::set_symmetric_difference(part.modification_times, current.modification_times,
+                                        std::inserter(differences, differences.end()));
+  if (differences.empty()) {
+    return {};
+  }
+  return MakeChangeError(part.directory / differences.begin()->first);
+}
+
+}  // namespace
+
+Result<LocalPart> ScanDirectory(const fs::path& directory) {
+  DEED_ASSIGN_OR_RETURN(LocalPart part, ListDirectory(directory));
+  for (const FileInfo& file : part.files) {
+    uint32_t& checksum = part.checksums.emplace_back(0);
+    DEED_RETURN_IF_ERROR(ReadFilePieces(directory / file.path, [&](std::string_view piece) {
+      checksum = ComputeCrc32c(piece, checksum);
+      return Status();
+    }));
+  }
+  return part;
 }
 
 Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
@@ -105,7 +108,9 @@ Status ReadLocalPart(const LocalPart& part, FileSink& sink) {
   }
   DEED_RETURN_IF_ERROR(CheckUnchanged(part));
   for (size_t index = 0; index < checksums.size(); ++index) {
-    DEED_RETURN_IF_ERROR(CheckContent(part.directory / part.files[index].path, checksums[index]));
+    if (checksums[index] != part.checksums[index]) {
+      return MakeChangeError(part.directory / part.files[index].path);
+    }
   }
   return {};
 }

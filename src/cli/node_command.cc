@@ -75,20 +75,24 @@ Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayArguments
                          .upload_expiry = arguments.upload_expiry});
 }
 
-// Changes nothing unless all files are valid. `gateway` may be null.
-void ApplyCredentials(const Result<NodeCredentials>& credentials, EventLoop& loop,
-                      ApiServer& server, Gateway* gateway) {
-  if (!credentials.ok()) {
-    GetLogger().error("cannot reload, so the previous credentials stay in use: {}",
-                      credentials.status().message());
-    loop.Invoke([&] { loop.Count<"api.failed_reloads">(); });
+// Replaces `credentials` unless `reloaded` is an error. `gateway` may be null.
+void ApplyCredentials(Result<NodeCredentials> reloaded, NodeCredentials& credentials,
+                      EventLoop& loop, ApiServer& server, Gateway* gateway) {
+  const Status error = reloaded.ok() ? reloaded->reload_error : reloaded.status();
+  if (reloaded.ok()) {
+    credentials = *std::move(reloaded);
+    server.SetCredentials(credentials.access, credentials.certificate);
+    if (gateway != nullptr) {
+      gateway->SetCredentials(credentials.access, credentials.certificate);
+    }
+  }
+  if (error.ok()) {
+    loop.Invoke([&] { loop.Count<"api.reloads">(); });
     return;
   }
-  server.SetCredentials(credentials->access, credentials->certificate);
-  if (gateway != nullptr) {
-    gateway->SetCredentials(credentials->access, credentials->certificate);
-  }
-  loop.Invoke([&] { loop.Count<"api.reloads">(); });
+  GetLogger().error("cannot reload a file, so the previous credentials stay in use for it: {}",
+                    error.message());
+  loop.Invoke([&] { loop.Count<"api.failed_reloads">(); });
 }
 
 // `gateway` may be null.
@@ -117,10 +121,10 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
   if (has_gateway && arguments.gateway.LacksKey() && arguments.credentials.access_file.empty()) {
     generated_key = GatewayCredentials::Generate();
   }
-  const auto load_credentials = [&] {
-    return arguments.credentials.Load(options, arguments.gateway, generated_key);
+  const auto load_credentials = [&](const NodeCredentials* previous) {
+    return arguments.credentials.Load(options, arguments.gateway, generated_key, previous);
   };
-  DEED_ASSIGN_OR_RETURN(const NodeCredentials credentials, load_credentials());
+  DEED_ASSIGN_OR_RETURN(NodeCredentials credentials, load_credentials(nullptr));
   DEED_ASSIGN_OR_RETURN(const auto server_options, GetServerOptions(arguments, credentials));
   DEED_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, OpenNode(options, arguments, signals));
   EventLoop& loop = GetServerHost(*node).loop;
@@ -144,7 +148,7 @@ Result<ExitCode> RunNode(const CommonOptions& options, const NodeArguments& argu
   PrintResult(options, ready, FormatJson(ready));
 
   while (signals.WaitForReload()) {
-    ApplyCredentials(load_credentials(), loop, *server, gateway.get());
+    ApplyCredentials(load_credentials(&credentials), credentials, loop, *server, gateway.get());
   }
   signals.Unblock();
   DrainServers(*server, gateway.get(), arguments.settings.shutdown_delay);

@@ -1,5 +1,6 @@
 #include "cli/node_credentials.h"
 
+#include <functional>
 #include <memory>
 
 #include "base/errors.h"
@@ -20,32 +21,58 @@ void CredentialArguments::AddOptions(CLI::App& command) {
 
 Result<NodeCredentials> CredentialArguments::Load(
     const CommonOptions& options, const GatewayArguments& gateway,
-    const std::optional<GatewayCredentials>& generated_key) const {
-  const auto policy = std::make_shared<AccessPolicy>();
-  DEED_ASSIGN_OR_RETURN(const std::string token, GetToken(options));
-  if (!token.empty()) {
-    DEED_RETURN_IF_ERROR(policy->AddToken(token, AccessScope::CreateUnrestricted("token-file")));
-  }
-  if (!read_token_file.empty()) {
-    DEED_ASSIGN_OR_RETURN(const std::string read_token, ReadTokenFile(read_token_file));
-    DEED_RETURN_IF_ERROR(
-        policy->AddToken(read_token, {.name = "read-token-file", .read_prefixes = {""}}));
-  }
-  if (!access_file.empty()) {
-    DEED_RETURN_IF_ERROR(ReadAccessFile(access_file, *policy));
-  }
-  if (!gateway.listen_address.empty()) {
-    DEED_RETURN_IF_ERROR(gateway.AddKeys(options, generated_key, *policy));
-  } else if (!gateway.credentials_file.empty()) {
+    const std::optional<GatewayCredentials>& generated_key, const NodeCredentials* previous) const {
+  const bool has_gateway = !gateway.listen_address.empty();
+  if (!has_gateway && !gateway.credentials_file.empty()) {
     return MakeError(StatusCode::kInvalidArgument, "--s3-credentials-file requires --s3-listen");
   }
   if (tls.certificate_file.empty() != tls.key_file.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
                      "--tls-certificate-file and --tls-key-file require each other");
   }
+  const std::vector<std::function<Status(AccessPolicy&)>> readers = {
+      [&](AccessPolicy& source) -> Status {
+        DEED_ASSIGN_OR_RETURN(const std::string token, GetToken(options));
+        return token.empty()
+                   ? Status()
+                   : source.AddToken(token, AccessScope::CreateUnrestricted("token-file"));
+      },
+      [&](AccessPolicy& source) -> Status {
+        if (read_token_file.empty()) {
+          return {};
+        }
+        DEED_ASSIGN_OR_RETURN(const std::string token, ReadTokenFile(read_token_file));
+        return source.AddToken(token, {.name = "read-token-file", .read_prefixes = {""}});
+      },
+      [&](AccessPolicy& source) {
+        return access_file.empty() ? Status() : ReadAccessFile(access_file, source);
+      },
+      [&](AccessPolicy& source) {
+        return has_gateway ? gateway.AddKeys(generated_key, source) : Status();
+      }};
+  const auto policy = std::make_shared<AccessPolicy>();
   NodeCredentials credentials{.access = policy};
+  for (size_t index = 0; index < readers.size(); ++index) {
+    AccessPolicy& source = credentials.sources.emplace_back();
+    if (const Status status = readers[index](source); !status.ok()) {
+      if (previous == nullptr) {
+        return status;
+      }
+      credentials.reload_error = status;
+      source = previous->sources[index];
+    }
+    DEED_RETURN_IF_ERROR(policy->AddAll(source));
+  }
+  if (has_gateway) {
+    DEED_RETURN_IF_ERROR(CheckGatewayKeys(options, *policy));
+  }
   if (!tls.key_file.empty()) {
-    DEED_ASSIGN_OR_RETURN(credentials.certificate, LoadServerCertificate(tls));
+    const Result<ServerCertificate> certificate = LoadServerCertificate(tls);
+    if (!certificate.ok() && previous == nullptr) {
+      return certificate.status();
+    }
+    credentials.certificate = certificate.ok() ? *certificate : previous->certificate;
+    credentials.reload_error = certificate.ok() ? credentials.reload_error : certificate.status();
   }
   return credentials;
 }

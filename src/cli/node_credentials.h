@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/common_options.h"
 #include "cli/gateway_arguments.h"
@@ -14,14 +15,18 @@ namespace deed {
 struct NodeCredentials {
   PolicyPointer access;
   std::optional<ServerCertificate> certificate;
+  std::vector<AccessPolicy> sources = {};  // What each file has added to `access`.
+  Status reload_error = {};                // Of a file that has kept its previous credentials.
 };
 
 struct CredentialArguments {
   void AddOptions(CLI::App& command);
 
-  // Reads all files. `generated_key` serves a gateway that has no other key.
+  // Reads all files. `generated_key` serves a gateway that has no other key. With `previous`, an
+  // invalid file keeps its credentials, so that it prevents no revocation in another.
   Result<NodeCredentials> Load(const CommonOptions& options, const GatewayArguments& gateway,
-                               const std::optional<GatewayCredentials>& generated_key) const;
+                               const std::optional<GatewayCredentials>& generated_key,
+                               const NodeCredentials* previous = nullptr) const;
 
   TlsFiles tls;
   std::string read_token_file;

@@ -12,6 +12,12 @@
 #include "runtime/combinators.h"
 
 namespace deed {
+namespace {
+
+// An estimate of a decoded part and its JSON, relative to the stored manifest.
+constexpr uint64_t kDecodedBytesFactor = 8;
+
+}  // namespace
 
 Task<Result<PartPointer>> BatchResolver::Resolve(std::string namespace_name, PartSelector selector,
                                                  TimePoint deadline) {
@@ -24,10 +30,27 @@ Task<Result<PartPointer>> BatchResolver::Resolve(std::string namespace_name, Par
       std::move(namespace_name), std::move(selector.name), std::move(selector.version), deadline);
 }
 
-Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request,
-                                                        TimePoint deadline) {
+Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request, TimePoint deadline,
+                                                        MemoryReservation* memory) {
+  while (true) {
+    uint64_t needed_bytes = 0;
+    Result<ResolvedParts> parts = co_await TryResolveParts(request, deadline, memory, needed_bytes);
+    if (needed_bytes == 0) {
+      co_return parts;
+    }
+    memory->SetSize(0);  // A request must not wait in a class in which it has a reservation.
+    DEED_CO_RETURN_IF_ERROR(
+        co_await memory->Resize(runtime_, MemoryClass::kMessage, needed_bytes, deadline));
+  }
+}
+
+Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest& request,
+                                                           TimePoint deadline,
+                                                           MemoryReservation* memory,
+                                                           uint64_t& needed_bytes) {
   ResolvedParts parts(request.parts.size());
   size_t size_bytes = 0;
+  size_t resolved_count = 0;
   const auto resolve = [&](size_t index) -> Task<Status> {
     DEED_CO_ASSIGN_OR_RETURN(
         const PartPointer part,
@@ -40,6 +63,15 @@ Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request,
       co_return MakeError(StatusCode::kTooLarge,
                           "the manifests exceed the limit of {} bytes; resolve fewer names at once",
                           kMaxResolvedManifestBytes);
+    }
+    ++resolved_count;
+    if (memory != nullptr && kDecodedBytesFactor * size_bytes > memory->size() &&
+        !memory->TryResize(MemoryClass::kMessage, kDecodedBytesFactor * size_bytes)) {
+      // The margin makes each repetition reserve a quarter more, at least.
+      const uint64_t expected_bytes = size_bytes * parts.size() / resolved_count * 5 / 4;
+      needed_bytes =
+          kDecodedBytesFactor * std::min<uint64_t>(expected_bytes, kMaxResolvedManifestBytes);
+      co_return MakeError(StatusCode::kOverloaded, "the parts need {} bytes", needed_bytes);
     }
     DEED_CO_ASSIGN_OR_RETURN(parts[index],
                              dependencies_.decoder.Decode(request.namespace_name, *part));

@@ -9,6 +9,7 @@
 #include "deed/resolves.h"
 #include "feed/follower_table.h"
 #include "routing/part_decoder.h"
+#include "runtime/memory_budget.h"
 
 namespace deed {
 
@@ -33,8 +34,10 @@ class BatchResolver {
   Task<Result<PartPointer>> Resolve(std::string namespace_name, PartSelector selector,
                                     TimePoint deadline);
 
-  // See Node::ResolveParts.
-  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, TimePoint deadline);
+  // See Node::ResolveParts. `memory`, unless it is null, grows to the size of the result. If that
+  // needs a wait, the call frees its parts, and resolves them again afterwards.
+  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, TimePoint deadline,
+                                           MemoryReservation* memory = nullptr);
 
   // Cancels the requests. Requires that no call follows.
   void Stop() { tasks_.CancelAll(); }
@@ -46,6 +49,9 @@ class BatchResolver {
     Future<Result<pb::Reply>> reply;
   };
 
+  // Fails with kOverloaded, and sets `needed_bytes`, if `memory` cannot grow at once.
+  Task<Result<ResolvedParts>> TryResolveParts(const ResolveRequest& request, TimePoint deadline,
+                                              MemoryReservation* memory, uint64_t& needed_bytes);
   Task<Result<PartPointer>> ResolveInBatch(const std::string& namespace_name,
                                            const PartSelector& selector, TimePoint deadline);
   // Returns nullopt if the shard leaves the name to another request.

@@ -1,6 +1,7 @@
 #include "feed/change_reader.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/names.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr Duration kReadMargin = 2s;
 constexpr size_t kMaxShardsInFlight = 16;
 constexpr size_t kMinOffloadedBytes = size_t{256} << 10;
+// Estimates for the memory budget. The second covers the entries and their JSON.
+constexpr size_t kEventBytesPerSegment = size_t{1} << 20;
+constexpr size_t kDecodedBytesFactor = 12;
 // Bounds the events that wait for the other shares of their transactions.
 constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
 
@@ -39,8 +43,9 @@ bool StartsWithMove(const EventList& events) {
 // The state of one call. `revision_`, `streams_` and `queues_` have one entry for each shard.
 class ChangeReader::Call {
  public:
-  Call(ChangeReader& reader, const std::string& namespace_name, TimePoint deadline)
-      : reader_(reader), namespace_name_(namespace_name), deadline_(deadline) {}
+  Call(ChangeReader& reader, const std::string& namespace_name, TimePoint deadline,
+       MemoryReservation* memory)
+      : reader_(reader), namespace_name_(namespace_name), deadline_(deadline), memory_(memory) {}
 
   // Returns the first changes after `revision`, and advances it.
   Task<Result<std::vector<ChangeEntry>>> Run(pb::RevisionToken& revision) {
@@ -49,6 +54,10 @@ class ChangeReader::Call {
       const bool is_overdue = runtime_.GetTime() >= deadline_;
       DEED_CO_ASSIGN_OR_RETURN(const bool has_loaded, co_await LoadEvents(is_overdue));
       DEED_CO_ASSIGN_OR_RETURN(std::vector<ChangeEntry> entries, co_await TakeEntries());
+      if (entries.empty() && memory_ != nullptr) {  // A long wait holds no memory.
+        memory_->SetSize(0);
+        history_memory_.reset();
+      }
       const bool is_exhausted =
           is_overdue && !has_loaded && !std::ranges::all_of(queues_, StartsWithMove);
       if (!entries.empty() || (is_exhausted && !MayWithholdChanges())) {
@@ -146,9 +155,7 @@ class ChangeReader::Call {
     if (has_loaded && history_indexes.empty()) {
       co_return true;
     }
-    const auto load = [&](size_t index) { return LoadHistory(history_indexes[index], is_overdue); };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(runtime_, history_indexes.size(), kMaxShardsInFlight, load));
+    DEED_CO_RETURN_IF_ERROR(co_await LoadHistory(history_indexes, is_overdue));
     co_return has_loaded || !history_indexes.empty();
   }
 
@@ -159,18 +166,39 @@ class ChangeReader::Call {
            IsSamePosition(GetLoadedPosition(index), stream->buffer().end());
   }
 
-  Task<Status> LoadHistory(size_t index, bool is_overdue) {
-    const ShardId& shard = streams_[index]->id();
-    const pb::ShardPosition after = GetLoadedPosition(index);
+  Task<Status> LoadHistory(const std::vector<size_t>& indexes, bool is_overdue) {
     const TimePoint deadline = deadline_ + kReadMargin;
-    DEED_CO_ASSIGN_OR_RETURN(const pb::HistoryReply history,
-                             co_await reader_.history_.FindSegments(shard, after, deadline));
-    DEED_CO_ASSIGN_OR_RETURN(const EventList events,
-                             co_await reader_.history_.ReadEvents(shard, after, history, deadline));
-    queues_[index].insert(queues_[index].end(), events.begin(), events.end());
-    is_checked_[index] = is_overdue && history.end_index() == history.position().index();
-    has_pending_move_ = has_pending_move_ || (is_overdue && history.has_pending_move());
-    co_return Status();
+    std::vector<pb::HistoryReply> histories(queues_.size());
+    uint64_t size_bytes = 0;
+    const auto find = [&](size_t position) -> Task<Status> {
+      const size_t index = indexes[position];
+      DEED_CO_ASSIGN_OR_RETURN(histories[index],
+                               co_await reader_.history_.FindSegments(
+                                   streams_[index]->id(), GetLoadedPosition(index), deadline));
+      size_bytes += std::min<uint64_t>(histories[index].slots_size() * kEventBytesPerSegment,
+                                       reader_.tuning_.max_event_bytes);
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(runtime_, indexes.size(), kMaxShardsInFlight, find));
+    // Unlike the events of a stream, these are the call's own.
+    if (memory_ != nullptr && size_bytes > 0 && !history_memory_) {
+      DEED_CO_RETURN_IF_ERROR(co_await history_memory_.emplace(memory_->account())
+                                  .Resize(runtime_, MemoryClass::kRead, size_bytes, deadline));
+    }
+    const auto read = [&](size_t position) -> Task<Status> {
+      const size_t index = indexes[position];
+      const pb::HistoryReply& history = histories[index];
+      DEED_CO_ASSIGN_OR_RETURN(
+          const EventList events,
+          co_await reader_.history_.ReadEvents(streams_[index]->id(), GetLoadedPosition(index),
+                                               history, deadline));
+      queues_[index].insert(queues_[index].end(), events.begin(), events.end());
+      is_checked_[index] = is_overdue && history.end_index() == history.position().index();
+      has_pending_move_ = has_pending_move_ || (is_overdue && history.has_pending_move());
+      co_return Status();
+    };
+    co_return co_await RunInParallel(runtime_, indexes.size(), kMaxShardsInFlight, read);
   }
 
   Task<Result<std::vector<ChangeEntry>>> TakeEntries() {
@@ -186,7 +214,13 @@ class ChangeReader::Call {
             prefixes[index].back()->position();
       }
     }
-    const bool is_large = CountBytes(prefixes) >= kMinOffloadedBytes;
+    const size_t size_bytes = CountBytes(prefixes);
+    if (memory_ != nullptr && size_bytes > 0) {
+      DEED_CO_RETURN_IF_ERROR(co_await memory_->Resize(runtime_, MemoryClass::kMessage,
+                                                       kDecodedBytesFactor * size_bytes,
+                                                       deadline_ + kReadMargin));
+    }
+    const bool is_large = size_bytes >= kMinOffloadedBytes;
     auto merge = [prefixes = std::move(prefixes)] { return MergeEvents(prefixes); };
     co_return co_await RunOnWorkerIf(is_large, runtime_, std::move(merge));
   }
@@ -228,6 +262,8 @@ class ChangeReader::Call {
   const std::string& namespace_name_;
   const TimePoint start_time_ = runtime_.GetTime();
   const TimePoint deadline_;
+  MemoryReservation* const memory_;
+  std::optional<MemoryReservation> history_memory_;
   pb::RevisionToken revision_;  // Before the queued events.
   std::vector<Subscription> streams_;
   std::vector<EventList> queues_;
@@ -236,7 +272,7 @@ class ChangeReader::Call {
 };
 
 Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, std::string after,
-                                                   TimePoint deadline) {
+                                                   TimePoint deadline, MemoryReservation* memory) {
   if (after.empty()) {
     DEED_CO_ASSIGN_OR_RETURN(
         const PartPage page,
@@ -249,7 +285,7 @@ Task<Result<ChangePage>> ChangeReader::ReadChanges(std::string namespace_name, s
     co_return MakeError(StatusCode::kInvalidArgument,
                         "after is the revision of a restore, which has no position in the feed");
   }
-  Call call(*this, namespace_name, deadline);
+  Call call(*this, namespace_name, deadline, memory);
   ChangePage page;
   DEED_CO_ASSIGN_OR_RETURN(page.changes, co_await call.Run(revision));
   runtime_.Count<"feed.changes_delivered">(page.changes.size());

@@ -4,6 +4,7 @@
 
 #include "deed/changes.h"
 #include "feed/stream_table.h"
+#include "runtime/memory_budget.h"
 
 namespace deed {
 
@@ -20,9 +21,10 @@ class ChangeReader {
         history_(history),
         streams_(streams) {}
 
-  // See Node::ReadChanges. The wait for the first change ends at `deadline`.
+  // See Node::ReadChanges. The wait for the first change ends at `deadline`. `memory`, unless it is
+  // null, is empty, and is resized to the result before that is decoded.
   Task<Result<ChangePage>> ReadChanges(std::string namespace_name, std::string after,
-                                       TimePoint deadline);
+                                       TimePoint deadline, MemoryReservation* memory = nullptr);
 
  private:
   class Call;

@@ -193,9 +193,11 @@ void EmbeddedNode::ResolvePartsAsync(ResolveRequest request, Callback<ResolvedPa
 }
 
 void EmbeddedNode::ReadChangesAsync(ChangeRequest request, Callback<ChangePage> callback) {
-  calls_->StartCall(std::move(callback), [this, request = std::move(request)]() mutable {
-    return service().ReadChanges(std::move(request));
-  });
+  calls_->StartCall(std::move(callback),
+                    [this, request = std::move(request)]() mutable -> Task<Result<ChangePage>> {
+                      MemoryReservation memory(service().account());
+                      co_return co_await service().ReadChanges(std::move(request), memory);
+                    });
 }
 
 void EmbeddedNode::ListNamespacesAsync(ListOptions options, std::chrono::milliseconds timeout,

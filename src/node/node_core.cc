@@ -230,7 +230,8 @@ Task<Result<Part>> NodeCore::Resolve(PartRequest request, bool needs_reference) 
   co_return components_->part_decoder.Decode(request.namespace_name, *part);
 }
 
-Task<Result<ResolvedParts>> NodeCore::ResolveParts(ResolveRequest request) {
+Task<Result<ResolvedParts>> NodeCore::ResolveParts(ResolveRequest request,
+                                                   MemoryReservation* memory) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
   if (request.parts.size() > kMaxResolvedPartCount) {
     co_return MakeError(StatusCode::kTooLarge, "the resolve has {} parts; the limit is {}",
@@ -243,7 +244,7 @@ Task<Result<ResolvedParts>> NodeCore::ResolveParts(ResolveRequest request) {
   }
   const TimePoint deadline = GetDeadline(request.timeout);
   co_return co_await RunUntilClosed(
-      components_->resolver.ResolveParts(std::move(request), deadline));
+      components_->resolver.ResolveParts(std::move(request), deadline, memory));
 }
 
 Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptions options,
@@ -254,10 +255,11 @@ Task<Result<PartPage>> NodeCore::ListParts(std::string namespace_name, ListOptio
       std::move(namespace_name), std::move(options), deadline));
 }
 
-Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request) {
+Task<Result<ChangePage>> NodeCore::ReadChanges(ChangeRequest request, MemoryReservation* memory) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
   co_return co_await RunUntilClosed(components_->change_reader.ReadChanges(
-      std::move(request.namespace_name), std::move(request.after), GetDeadline(request.timeout)));
+      std::move(request.namespace_name), std::move(request.after), GetDeadline(request.timeout),
+      memory));
 }
 
 Task<Result<NamespacePage>> NodeCore::ListNamespaces(ListOptions options, TimePoint deadline) {

@@ -17,6 +17,7 @@
 
 namespace deed {
 
+class MemoryReservation;
 struct EncodedTransaction;
 struct NodeComponents;
 
@@ -50,10 +51,13 @@ class NodeCore {
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // With `needs_reference`, a version is not found unless it is current, dropped or retained.
   Task<Result<Part>> Resolve(PartRequest request, bool needs_reference = false);
-  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request);
+  // For `memory`, see BatchResolver::ResolveParts.
+  Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request,
+                                           MemoryReservation* memory = nullptr);
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,
                                    TimePoint deadline);
-  Task<Result<ChangePage>> ReadChanges(ChangeRequest request);
+  // For `memory`, see ChangeReader::ReadChanges.
+  Task<Result<ChangePage>> ReadChanges(ChangeRequest request, MemoryReservation* memory = nullptr);
   Task<Result<NamespacePage>> ListNamespaces(ListOptions options, TimePoint deadline);
 
   Task<Result<View>> OpenView(OpenViewRequest request);

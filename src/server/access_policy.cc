@@ -75,11 +75,26 @@ std::vector<std::string> AccessScope::GetReadablePrefixes(std::string_view prefi
 
 Status AccessPolicy::AddToken(std::string_view token, AccessScope scope) {
   DEED_RETURN_IF_ERROR(ValidateSecret("the secret of token " + QuoteText(scope.name), token));
-  const auto shared_scope = std::make_shared<const AccessScope>(std::move(scope));
-  const auto [entry, is_new] = scopes_by_digest_.emplace(ComputeSha256(token), shared_scope);
+  return AddTokenDigest(ComputeSha256(token),
+                        std::make_shared<const AccessScope>(std::move(scope)));
+}
+
+Status AccessPolicy::AddAll(const AccessPolicy& other) {
+  requires_token_ = requires_token_ || other.requires_token_;
+  for (const auto& [digest, scope] : other.scopes_by_digest_) {
+    DEED_RETURN_IF_ERROR(AddTokenDigest(digest, scope));
+  }
+  for (const auto& [id, key] : other.gateway_keys_) {
+    DEED_RETURN_IF_ERROR(AddGatewayKey(key.secret, *key.scope));
+  }
+  return {};
+}
+
+Status AccessPolicy::AddTokenDigest(const Sha256Digest& digest, const ScopePointer& scope) {
+  const auto [entry, is_new] = scopes_by_digest_.emplace(digest, scope);
   if (!is_new) {
     return MakeError(StatusCode::kInvalidArgument, "token {} must differ from token {}",
-                     QuoteText(shared_scope->name), QuoteText(entry->second->name));
+                     QuoteText(scope->name), QuoteText(entry->second->name));
   }
   RequireToken();
   return {};

@@ -54,6 +54,7 @@ class AccessPolicy {
   // Each fails for a duplicate or malformed credential. No message contains a secret.
   Status AddToken(std::string_view token, AccessScope scope);
   Status AddGatewayKey(std::string secret, AccessScope scope);
+  Status AddAll(const AccessPolicy& other);
   // Closes the API even if the policy has no token.
   void RequireToken() { requires_token_ = true; }
 
@@ -66,6 +67,8 @@ class AccessPolicy {
   const auto& gateway_keys() const { return gateway_keys_; }
 
  private:
+  Status AddTokenDigest(const Sha256Digest& digest, const ScopePointer& scope);
+
   bool requires_token_ = false;
   std::map<Sha256Digest, ScopePointer> scopes_by_digest_;
   std::map<std::string, GatewayKey, std::less<>> gateway_keys_;

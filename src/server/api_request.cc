@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/numbers.h"
+#include "server/access_control.h"
 #include "server/error_encoding.h"
 
 namespace deed {
@@ -28,6 +29,23 @@ Result<uint64_t> ApiRequest::GetIntegerParameter(std::string_view parameter_name
                      value.status().message());
   }
   return value;
+}
+
+ScopePointer ApiRequest::GetCurrentScope() const {
+  if (!context.access->requires_token()) {
+    return scope;
+  }
+  ScopePointer current = context.access->FindToken(GetBearerToken(exchange.GetRequest().headers));
+  return current != nullptr ? std::move(current) : std::make_shared<AccessScope>(scope->name);
+}
+
+Task<Status> ApiRequest::WaitForInterruption() const {
+  constexpr Duration kCheckInterval = 250ms;
+  while (!context.requests.IsDraining()) {
+    DEED_CO_RETURN_IF_ERROR(GetCurrentScope()->Check(Permission::kRead, namespace_name));
+    co_await Sleep(GetLoop(), kCheckInterval);
+  }
+  co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
 }
 
 Task<Status> ApiRequest::Respond(HttpResponse response) {

@@ -13,6 +13,7 @@
 #include "library/server_host.h"
 #include "net/http_server.h"
 #include "net/url.h"
+#include "runtime/combinators.h"
 #include "runtime/offload.h"
 #include "server/access_policy.h"
 #include "server/json.h"
@@ -48,6 +49,24 @@ struct ApiRequest {
   EventLoop& GetLoop() const { return exchange.GetLoop(); }
   Duration GetElapsedTime() const { return GetLoop().GetTime() - start_time; }
   TimePoint GetDeadline() const { return context.service.GetDeadline(timeout); }
+
+  // Returns what the request's token permits by the newest reload. A handler uses it after it has
+  // waited for the client, who could otherwise delay a body until after a revocation.
+  ScopePointer GetCurrentScope() const;
+  // Returns an error once the node drains, or the token can no longer read the namespace. A wait
+  // can last an hour, which must neither delay a shutdown nor outlive its token.
+  Task<Status> WaitForInterruption() const;
+
+  // Returns the result of `wait`, or the error of WaitForInterruption.
+  template <typename T>
+  Task<Result<T>> RunInterruptibly(Task<Result<T>> wait) const {
+    const auto interrupt = [this]() -> Task<Result<T>> {
+      co_return co_await WaitForInterruption();
+    };
+    Result<T> result = co_await Race(GetLoop(), std::move(wait), interrupt());
+    DEED_CO_RETURN_IF_ERROR(GetCurrentScope()->Check(Permission::kRead, namespace_name));
+    co_return result;
+  }
 
   Task<Status> Respond(HttpResponse response);
   Task<Status> RespondWithJson(const Json& body, int status = 200, HttpHeaders headers = {});

@@ -97,6 +97,8 @@ Task<Result<std::vector<VersionRanges>>> ResolveParts(ApiRequest& request, Batch
 
 Task<Status> HandleBatchRead(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(std::shared_ptr<BatchRead> read, co_await ReceiveBatchRead(request));
+  DEED_CO_RETURN_IF_ERROR(
+      request.GetCurrentScope()->Check(Permission::kRead, request.namespace_name));
   DEED_CO_ASSIGN_OR_RETURN(std::vector<VersionRanges> parts, co_await ResolveParts(request, *read));
   MemoryReservation content_memory(request.memory.account());
   DEED_CO_ASSIGN_OR_RETURN(std::vector<std::string> contents,

@@ -20,7 +20,7 @@ Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
 }
 
 Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations) {
-  DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.scope, mutations));
+  DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.GetCurrentScope(), mutations));
   // Without an id, the library can replace one that turns out to be below the horizon.
   const auto operation_id =
       request.FindHeader("Idempotency-Key") ? request.operation_id : std::nullopt;
@@ -84,8 +84,12 @@ using OperationMethod = Task<Result<Outcome>> (NodeService::*)(OperationRequest)
 Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
   DEED_CO_ASSIGN_OR_RETURN(request.operation_id, OperationId::Parse(request.name));
   const OperationRequest operation{request.namespace_name, *request.operation_id, request.timeout};
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await (request.context.service.*method)(operation));
-  RedactOutcome(*request.scope, outcome);
+  Task<Result<Outcome>> call = (request.context.service.*method)(operation);
+  DEED_CO_ASSIGN_OR_RETURN(
+      Outcome outcome,
+      co_await (method == &NodeService::WaitForOperation ? request.RunInterruptibly(std::move(call))
+                                                         : std::move(call)));
+  RedactOutcome(*request.GetCurrentScope(), outcome);
   co_return co_await RespondWithOutcome(request, outcome);
 }
 

@@ -37,6 +37,8 @@ Result<std::vector<PartSelector>> DecodeSelectors(const Json& body) {
 Task<Status> HandleResolveParts(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(
       Json body, co_await ReadJsonRequest(request.exchange, request.memory, request.timeout));
+  DEED_CO_RETURN_IF_ERROR(
+      request.GetCurrentScope()->Check(Permission::kRead, request.namespace_name));
   ResolveRequest query{.namespace_name = request.namespace_name, .timeout = request.timeout};
   DEED_CO_ASSIGN_OR_RETURN(query.parts, DecodeSelectors(std::exchange(body, {})));
   request.memory.SetSize(0);  // A request must not wait in a class in which it has a reservation.

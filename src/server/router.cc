@@ -16,6 +16,7 @@ namespace deed {
 namespace {
 
 constexpr uint64_t kMaxTimeoutMs = 3'600'000;
+constexpr Duration kDepartureCheckInterval = 1s;
 
 using Names = std::vector<std::string_view>;
 
@@ -224,6 +225,17 @@ Task<Status> AdmitRequest(const Route& route, ApiRequest& request) {
   co_return status;
 }
 
+// Frees the connection and the memory of a request whose client has closed its side. Some clients
+// do that and still read, so a mutation keeps the default timeout, and a started response
+// continues.
+Task<Status> WaitForDeparture(const Route& route, ApiRequest& request) {
+  co_await Sleep(request.GetLoop(), route.is_read ? kDepartureCheckInterval : kDefaultTimeout);
+  while (request.is_response_started || !request.exchange.HasClientLeft()) {
+    co_await Sleep(request.GetLoop(), kDepartureCheckInterval);
+  }
+  co_return MakeError(StatusCode::kOverloaded, "the client has closed its side of the connection");
+}
+
 }  // namespace
 
 Task<Status> RouteRequest(ApiRequest& request) {
@@ -240,7 +252,8 @@ Task<Status> RouteRequest(ApiRequest& request) {
       DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
       DEED_CO_RETURN_IF_ERROR(co_await AdmitRequest(route, request));
-      co_return co_await route.handler(request);
+      co_return co_await Race(request.GetLoop(), route.handler(request),
+                              WaitForDeparture(route, request));
     }
     allowed_methods.push_back(route.method);
   }

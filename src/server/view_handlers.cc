@@ -47,8 +47,10 @@ Task<Status> HandleRestore(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(
       const Json body, co_await ReadJsonRequest(request.exchange, request.memory, request.timeout));
   DEED_CO_ASSIGN_OR_RETURN(RestoreRequest restore, DecodeRestore(request.namespace_name, body));
+  const ScopePointer scope = request.GetCurrentScope();
+  DEED_CO_RETURN_IF_ERROR(scope->Check(Permission::kRead, request.namespace_name));
   if (!restore.is_dry_run) {
-    DEED_CO_RETURN_IF_ERROR(request.scope->Check(Permission::kWrite, restore.to_namespace));
+    DEED_CO_RETURN_IF_ERROR(scope->Check(Permission::kWrite, restore.to_namespace));
   }
   restore.timeout = request.timeout;
   if (const std::optional<std::string_view> key = request.FindHeader("Idempotency-Key")) {

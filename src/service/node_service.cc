@@ -125,11 +125,12 @@ Task<Result<ResolvedParts>> NodeService::ResolveParts(ResolveRequest request,
       runtime(), MemoryClass::kMessage,
       std::min(request.parts.size(), kMaxResolvedPartCount) * kResolvedPartBytes, deadline));
   request.timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - runtime().GetTime());
-  co_return co_await core_.ResolveParts(std::move(request));
+  co_return co_await core_.ResolveParts(std::move(request), &memory);
 }
 
-Task<Result<ChangePage>> NodeService::ReadChanges(ChangeRequest request) {
-  return core_.ReadChanges(std::move(request));
+Task<Result<ChangePage>> NodeService::ReadChanges(ChangeRequest request,
+                                                  MemoryReservation& memory) {
+  return core_.ReadChanges(std::move(request), &memory);
 }
 
 SharedPart NodeService::GuessCurrentPart(const std::string& namespace_name,

@@ -70,9 +70,9 @@ class NodeService {
   // The same for the version that a name probably has; see PartCache::FindOnlyVersion.
   SharedPart GuessCurrentPart(const std::string& namespace_name, const std::string& name);
 
-  // It first resizes `memory` to the result's size with typical manifests.
+  // These resize `memory` to the result's size before they decode it.
   Task<Result<ResolvedParts>> ResolveParts(ResolveRequest request, MemoryReservation& memory);
-  Task<Result<ChangePage>> ReadChanges(ChangeRequest request);
+  Task<Result<ChangePage>> ReadChanges(ChangeRequest request, MemoryReservation& memory);
 
   // These first resize `memory` to the largest possible page.
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options,

@@ -77,6 +77,13 @@ Task<Status> CommitTry::LockShares(TimePoint deadline) {
       co_return Status();
     }
     Abort();
+    // Shared locks may overlap without end, so the try queues behind them in all its shards.
+    for (auto& [shard, share] : shares_) {
+      if (has_met_shared_lock_ && share.lock.mode() == pb::ShardRequest::NAMES) {
+        share.lock.set_mode(pb::ShardRequest::BULK);
+        share.lock.mutable_scope()->clear_shared_names();
+      }
+    }
   } while (co_await backoff.Wait(deadline));
   co_return MakeError(StatusCode::kUnavailable, "timeout while waiting for a lock in {}",
                       QuoteText(FormatShardName(conflict->namespace_name())));
@@ -122,6 +129,7 @@ Task<Result<bool>> CommitTry::LockShare(const ShardId& shard, ShardShare& share,
     DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
                              co_await dependencies_.caller.Call(request, deadline));
     if (reply.code() == pb::Reply::LOCK_CONFLICT) {
+      has_met_shared_lock_ = has_met_shared_lock_ || !reply.shard().intents().empty();
       co_return false;
     }
     if (reply.code() != pb::Reply::OK) {

@@ -67,6 +67,7 @@ class CommitTry {
   ShareMap shares_;
   uint64_t id_ = 0;  // 0 unless the try is active.
   std::vector<ShardId> contacted_shards_;
+  bool has_met_shared_lock_ = false;
   Epoch read_pin_ = 0;
   Epoch required_epoch_ = 0;
 };

@@ -87,7 +87,7 @@ class Participant {
     }
     if (token == 0) {
       runtime_.Count<"shard.lock_conflicts">();
-      co_return MakeReply(pb::Reply::LOCK_CONFLICT);
+      co_return MakeConflictReply();
     }
     DEED_CO_RETURN_IF_ERROR(FindOwnLock(token).status());
     // S44. A child that a split activates has an older map, or none.
@@ -113,6 +113,22 @@ class Participant {
       DEED_CO_RETURN_IF_ERROR(co_await ProveState());
     }
     co_return reply;
+  }
+
+  // It has an intent if the lock conflicts with a name that another try shares.
+  pb::Reply MakeConflictReply() const {
+    pb::Reply reply = MakeReply(pb::Reply::LOCK_CONFLICT);
+    const pb::Scope& scope = step_.lock().scope();
+    const auto is_reader = [&](const Lock& other) {
+      return std::ranges::any_of(other.intent.scope().shared_names(), [&](const std::string& name) {
+        return std::ranges::binary_search(scope.names(), name) &&
+               !std::ranges::binary_search(scope.shared_names(), name);
+      });
+    };
+    if (const Lock* reader = control_.locks().FindOverlap(scope, is_reader)) {
+      reply.mutable_shard()->add_intents()->set_try_id(reader->intent.try_id());
+    }
+    return reply;
   }
 
   // Returns the token of the granted lock, or 0 for a conflict. A try waits while it holds other

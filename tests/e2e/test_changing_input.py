@@ -53,12 +53,13 @@ def test_changed_directory_is_an_error(start_cluster, tmp_path, change):
     assert node.list_names("table") == []
 
 
-def get_read_offset(pid, path):
+def has_socket(pid):
     with contextlib.suppress(FileNotFoundError):
-        for link in Path(f"/proc/{pid}/fd").iterdir():
-            if link.readlink() == path:
-                return int((link.parent.parent / "fdinfo" / link.name).read_text().split()[1])
-    return 0
+        links = list(Path(f"/proc/{pid}/fd").iterdir())
+        return any(
+            int(link.name) > 2 and str(link.readlink()).startswith("socket:") for link in links
+        )
+    return False
 
 
 def test_write_that_keeps_the_modification_time_is_an_error(start_cluster, tmp_path):
@@ -69,8 +70,11 @@ def test_write_that_keeps_the_modification_time_is_an_error(start_cluster, tmp_p
     node.send_signal(signal.SIGSTOP)
     command = [DEED, "publish", "table", "part", path.parent, "--node", node.url]
     with subprocess.Popen(command, env=create_environment(), stderr=subprocess.PIPE) as process:
-        wait_until(lambda: get_read_offset(process.pid, path) > 0)
-        rewrite_file(path.parent)
+        # The command has scanned the file before it connects, and then blocks before its end.
+        wait_until(lambda: has_socket(process.pid))
+        with path.open("r+b") as file:
+            file.seek(-3, os.SEEK_END)
+            file.write(b"new")
         os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # As through a memory map.
         node.send_signal(signal.SIGCONT)
         message = process.communicate(timeout=TIMEOUT_S)[1]

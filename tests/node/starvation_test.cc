@@ -137,6 +137,24 @@ TEST_F(StarvationTest, InsertsThatRequireOnePartNeitherWaitForEachOtherNorStarve
   ExpectSuccess(*nodes[3], CommitMutations(*nodes[3], {std::move(put)}), 2s);
 }
 
+TEST_F(StarvationTest, RequiresDoNotStarveAWriterOfSeveralRequiredParts) {
+  Split();
+  ASSERT_TRUE(nodes[2]->Run(CloneIntoShards(*nodes[2], "schema")).ok());
+  std::vector<Mutation> replacements;
+  for (size_t index = 0; index < kSourceCount; ++index) {
+    const std::string required_name = fmt::format("schema_{}", index);
+    StartTraffic(*nodes[index % kNodeCount], 40ms, [=](sim::SimNode& node, std::string name) {
+      return CommitMutations(node, {Clone{"staging", "schema", name}, Require{"t", required_name}});
+    });
+    replacements.emplace_back(Clone{.namespace_name = "staging",
+                                    .name = "schema",
+                                    .to_name = required_name,
+                                    .to_namespace = "t",
+                                    .overwrite = true});
+  }
+  ExpectSuccess(*nodes[3], CommitMutations(*nodes[3], std::move(replacements)), 2s);
+}
+
 TEST_F(UnsplitStarvationTest, ReadOnlyNodeListsATableThatAlwaysHasIntents) {
   StartTraffic(*nodes[1], 25ms, RenameIntoTable);
   ExpectReadOnlyListing(30s);

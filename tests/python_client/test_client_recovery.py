@@ -13,7 +13,7 @@ import deedstore as deed
 import pytest
 from access_fixtures import run_extra_node, write_access_file
 from client_fixtures import create_client, expect_committed, run_altering_proxy, run_proxy
-from deedstore import _connection
+from deedstore import _connection, _view_calls
 from deedstore._archive import Archive
 from deedstore._directory import create_file
 from harness import TIMEOUT_S, wait_until
@@ -75,6 +75,7 @@ def test_write_that_keeps_the_modification_time_fails_the_upload(tmp_path):
     pieces = iter(Archive(tmp_path))
     next(pieces)
     with path.open("r+b") as file:
+        file.seek(-3, os.SEEK_END)
         file.write(b"new")
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # As through a memory map.
     with pytest.raises(deed.InvalidRequestError, match="changed during the upload"):
@@ -185,3 +186,47 @@ def test_timeout_closes_the_idle_connections(cluster, monkeypatch):
             response.read_all()
         node.close()
     assert len(old_addresses) == 3 and proxy.requests[-1][0] not in old_addresses
+
+
+def test_held_view_is_renewed_at_once_after_a_failure(cluster, namespace, parts, monkeypatch):
+    waits_s, is_renewed = [], threading.Event()
+
+    class ImmediateEvent(threading.Event):
+        def wait(self, timeout=None):
+            if timeout is None:
+                return super().wait()
+            waits_s.append(timeout)
+            return super().wait(TIMEOUT_S if is_renewed.is_set() else 0)
+
+    def renew_view(self, view):
+        if len(waits_s) == 1:
+            raise deed.UnavailableError("unavailable", "outage")
+        is_renewed.set()
+
+    monkeypatch.setattr(_view_calls.ViewCalls, "renew_view", renew_view)
+    monkeypatch.setattr(_view_calls.threading, "Event", ImmediateEvent)
+    with create_client(cluster.nodes[0].url).hold_view(namespace, lease_s=3000):
+        wait_until(lambda: len(waits_s) == 3)
+    assert waits_s[0] > 900 and waits_s[1] <= 0 and waits_s[2] > 900
+
+
+def test_upload_reads_nothing_after_its_last_file(tmp_path, monkeypatch):
+    (tmp_path / "file").write_bytes(bytes(1 << 20))
+    archive = Archive(tmp_path)
+    pieces = iter(archive)
+    next(pieces), next(pieces)  # The header and the content.
+    monkeypatch.setattr("deedstore._archive._read_file", None)
+    assert list(pieces) == [bytes(1024)]
+
+
+def test_batches_grow_again_after_failures(cluster, parts):
+    statuses = []
+
+    def alter_response(response):
+        if len(statuses) < 2:
+            response.status = 502
+        statuses.append(response.status)
+
+    with run_altering_proxy(cluster.nodes[0], alter_response=alter_response) as proxy:
+        assert len(create_client(proxy.url).read_parts(parts, ["a"])) == len(parts)
+    assert statuses == [502] * 2 + [200] * 5  # Of 1, 2, 4, 8 and 5 parts.

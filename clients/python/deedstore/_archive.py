@@ -1,5 +1,6 @@
 """The files of a part as a tar stream."""
 
+import functools
 import os
 import stat
 import tarfile
@@ -95,14 +96,11 @@ def _read_file(local_path: os.PathLike[str], size: int) -> Iterator[bytes]:
             raise create_error("invalid_argument", message)
 
 
-def _check_content(local_path: os.PathLike[str], size: int, expected_checksum: int) -> None:
-    """A write through a memory map need not change the modification time."""
-    checksum = 0
-    for piece in _read_file(local_path, size):
-        checksum = zlib.crc32(piece, checksum)
-    if checksum != expected_checksum:
-        message = f"{os.fspath(local_path)!r} changed during the upload"
-        raise create_error("invalid_argument", message)
+def _compute_checksum(content: Content, size: int) -> int | None:
+    """A write to a local file through a memory map need not change its modification time."""
+    if not isinstance(content, os.PathLike):
+        return None
+    return functools.reduce(lambda crc, piece: zlib.crc32(piece, crc), _read_file(content, size), 0)
 
 
 def _get_modification_times(contents: Iterable[tuple[str, Content]]) -> set[tuple[str, int]]:
@@ -120,6 +118,7 @@ class Archive:
     def __init__(self, files: Files) -> None:
         self._files = dict(files) if isinstance(files, Mapping) else files
         self._entries: list[tuple[bytes, Content, int]] = []
+        self._checksums: list[tuple[str, int | None]] = []
         self._size = len(_END_MARKER)
         contents = self._list_contents()
         self._modification_times = _get_modification_times(contents)
@@ -128,6 +127,7 @@ class Archive:
             size = _get_size(path, content)
             header = encode_header(path, size)
             self._entries.append((header, content, size))
+            self._checksums.append((path, _compute_checksum(content, size)))
             self._size += len(header) + size + -size % tarfile.BLOCKSIZE
 
     def __len__(self) -> int:
@@ -148,16 +148,16 @@ class Archive:
                 yield bytes(pending)
                 yield piece
                 pending.clear()
-            if isinstance(content, os.PathLike):
-                checksums.append((content, size, checksum))
+            checksums.append(checksum)
             pending += bytes(-size % tarfile.BLOCKSIZE)
             if len(pending) >= _PIECE_BYTES:
                 yield bytes(pending)
                 pending.clear()
         # The node commits nothing without the end marker.
         self._check_unchanged()
-        for local_path, size, checksum in checksums:
-            _check_content(local_path, size, checksum)
+        for (path, expected_checksum), checksum in zip(self._checksums, checksums, strict=True):
+            if expected_checksum not in (None, checksum):
+                raise create_error("invalid_argument", f"{path!r} changed during the upload")
         yield bytes(pending) + _END_MARKER
 
     def _list_contents(self) -> list[tuple[str, Content]]:

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Self
@@ -115,7 +116,10 @@ class BatchRead:
 
 
 class BatchSequence:
-    """The requests of one call. A try continues after the last answered one, with smaller ones."""
+    """The requests of one call. A try continues after the last answered one, with smaller ones.
+
+    They grow again while the node answers quickly.
+    """
 
     def __init__(self, reads: Iterable[tuple[PartInfo, Ranges]]) -> None:
         self._reads = [(part, ranges[:]) for part, ranges in reads]
@@ -125,9 +129,12 @@ class BatchSequence:
     def run_try(self, current: Try) -> list[list[bytes]]:
         while (start := len(self._contents)) < len(self._reads):
             batch = BatchRead.take_reads(self._reads[start : start + self._max_part_count])
+            start_time = time.monotonic()
             try:
                 self._contents += batch.run_try(current)
                 current.record_progress()
+                if time.monotonic() - start_time < current.timeout_s / 4:
+                    self._max_part_count = min(2 * self._max_part_count, _MAX_PART_COUNT)
             except ConnectError:
                 raise
             except (NodeError, UnavailableError):

@@ -1,5 +1,6 @@
 """Retries across the nodes of a pool."""
 
+import copy
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -52,6 +53,13 @@ class Failover:
         self.try_timeout_s = try_timeout_s
         self._timeout_s = timeout_s
         self._preferred_url = nodes[0].url
+
+    def limit_timeouts(self, timeout_s: float) -> "Failover":
+        """Returns a Failover for the same nodes, with no timeout above `timeout_s`."""
+        limited = copy.copy(self)
+        limited._timeout_s = min(self._timeout_s, timeout_s)
+        limited.try_timeout_s = min(self.try_timeout_s, timeout_s)
+        return limited
 
     def call(self, run_try: Callable[[Try], T]) -> T:
         """Retries a call that changes nothing."""

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import json
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterator
 from datetime import datetime
@@ -13,11 +14,12 @@ from typing import Any
 from ._connection import Request, format_path
 from ._failover import Failover, Try
 from ._replies import T
-from .errors import DeedError
+from .errors import DeedError, UnavailableError
 from .outcomes import create_operation_id
 from .views import RestorableDrop, RestoreReport, View, ViewList
 
 _RENEWALS_PER_LEASE = 3
+_MIN_RENEWAL_S = 1.0  # The least timeout of a renewal, which takes a store write.
 _COUNT_NAMES = [field.name for field in dataclasses.fields(RestoreReport)][1:]
 
 
@@ -72,15 +74,25 @@ class ViewCalls:
     def hold_view(self, namespace: str, *, lease_s: float = 60) -> Iterator[View]:
         """Opens a view, renews it on a thread, and releases it at the end of the block.
 
-        It ignores failed renewals and releases. If the view expires, reads raise ExpiredError.
+        It repeats a renewal until a node answers. If the view expires, reads raise ExpiredError.
         """
+        interval_s = lease_s / _RENEWALS_PER_LEASE
+        first_renewal_time = time.monotonic() + interval_s
         view = self.open_view(namespace, lease_s=lease_s)
         block_ended = threading.Event()
+        renewals = ViewCalls()
+        renewals._failover = self._failover.limit_timeouts(max(interval_s / 2, _MIN_RENEWAL_S))
 
         def renew_periodically() -> None:
-            while not block_ended.wait(lease_s / _RENEWALS_PER_LEASE):
-                with contextlib.suppress(DeedError):
-                    self.renew_view(view)
+            renewal_time = first_renewal_time
+            while not block_ended.wait(renewal_time - time.monotonic()):
+                renewal_time = time.monotonic() + interval_s  # A lease counts from the call.
+                try:
+                    renewals.renew_view(view)
+                except UnavailableError:
+                    renewal_time = time.monotonic()
+                except DeedError:
+                    continue
 
         renewer = threading.Thread(target=renew_periodically, daemon=True)
         renewer.start()
