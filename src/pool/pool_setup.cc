@@ -13,7 +13,6 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/keys.h"
-#include "format/zonal_keys.h"
 #include "pool/pool_upgrade.h"
 #include "pool/store_probe.h"
 #include "pool/store_safety.h"
@@ -104,8 +103,8 @@ bool IsUnloadedDirectoryKey(const std::string& key) {
 // Returns a key that only a pool that was in use has. An unfinished creation leaves none.
 Task<Result<std::optional<std::string>>> FindUsedKey(PoolAccess& pool, TimePoint deadline) {
   static constexpr std::array kDirectories = {
-      "blobs/", "created/namespaces/", "logs/",     "namespaces/",
-      "packs/", "registrations/",      "unloaded/", "zonal/"};
+      "blobs/", "created/namespaces/", "logs/",    "namespaces/",
+      "packs/", "registrations/",      "unloaded/"};
   std::optional<std::string> used_key;
   const auto search = [&](size_t index) -> Task<Status> {
     ListRequest request{.prefix = kDirectories.at(index)};
@@ -114,7 +113,7 @@ Task<Result<std::optional<std::string>>> FindUsedKey(PoolAccess& pool, TimePoint
       for (const ListedObject& object : page.objects) {
         if (ObjectId::ParseKey(object.key) || object.key.ends_with(".ns") ||
             object.key.ends_with("/head") || ParseRegistrationKey(object.key) ||
-            IsUnloadedDirectoryKey(object.key) || object.key == kZonalConfigKey) {
+            IsUnloadedDirectoryKey(object.key)) {
           used_key = object.key;
         }
       }

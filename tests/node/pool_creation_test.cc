@@ -12,7 +12,6 @@ TEST_P(PoolCreationTest, FailsBesideAnObjectOfADeletedPool) {
   sim::SimNode& node = cluster.StartNode("first");
   ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
   cluster.scheduler().RunFor(30s);
-  cluster.EnableZonalLogs();
   cluster.CrashNode(node);
   ObjectTable& objects = cluster.server().objects();
   for (const std::string& key : objects.ListKeys()) {
@@ -27,7 +26,7 @@ TEST_P(PoolCreationTest, FailsBesideAnObjectOfADeletedPool) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Prefixes, PoolCreationTest,
-                         ::testing::Values("registrations/", "unloaded/", "zonal/"));
+                         ::testing::Values("registrations/", "unloaded/"));
 
 }  // namespace
 }  // namespace deed
