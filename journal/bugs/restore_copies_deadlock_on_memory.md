@@ -6,7 +6,7 @@
 
 **Cause.** Each copy kept its read reservation while it waited for a writer's memory, and the copies that had a writer's memory waited for a read.
 
-**Fix.** `NodeService::StageCopy` releases the read reservation first. A restore runs 16 copies at a time instead of 128.
+**Fix.** `NodeService::StageCopy` releases the read reservation first. A restore runs 16 large copies at a time instead of 128.
 
 **Cost.** A waiting copy holds up to 4 MiB outside the budget, so 64 MiB for each running restore.
 

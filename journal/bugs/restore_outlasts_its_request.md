@@ -6,10 +6,10 @@
 
 **Cause.** The stop time was checked only between pages of 1,000 parts, and each copy committed by itself. The retry raced the first request.
 
-**Fix.** No copy but the first starts after the stop time. The finished prefix commits with the [record](repeated_restore_binds_names_twice.md), and the reply names its
+**Fix.** Only the first 16 copies, or 64 small ones, start after the stop time. An earlier attempt allowed one, and 400 parts then took over 140 s on a slow store. The finished prefix commits with the [record](repeated_restore_binds_names_twice.md), and the reply names its
 last part. A request that loses the race for the record continues after the winner's last name. One part whose copy outlasts the client's timeout still
 fails that call, but the node commits it, and the repetition continues.
 
 **Cost.** A page with replaced parts takes one refused transaction, and a read of each later part's reference. A transaction holds at most 32 MiB of small copies.
 
-**Tests.** `RestoreTest.StartsOnlyOneCopyAfterItsStopTime` and `RestoreTest.ConcurrentRequestsBindEachNameOnce`.
+**Tests.** `RestoreTest.StartsOnlyItsFirstCopiesAfterItsStopTime` and `RestoreTest.ConcurrentRequestsBindEachNameOnce`.

@@ -21,7 +21,9 @@ namespace {
 // The most parts that a leader plans on its own thread.
 constexpr size_t kPartsPerTransaction = 1000;
 constexpr size_t kMaxCopiesInFlight = 16;
-constexpr size_t kMaxReadsInFlight = 64;
+constexpr size_t kMaxSmallCopiesInFlight = 64;
+constexpr uint64_t kMaxSmallCopyBytes = uint64_t{256} << 10;
+constexpr size_t kMaxReadsInFlight = 256;
 // A small copy stays in memory until its commit.
 constexpr uint64_t kMaxInlineBytesPerTransaction = uint64_t{32} << 20;
 
@@ -321,29 +323,42 @@ class Restorer {
       }
     }
     DEED_CO_RETURN_IF_ERROR(co_await CompareParts(pairs));
+    // A request that follows a truncated one usually starts with a copy. This saves its refusal.
+    if (!parts.empty() && report_.part_count == 0) {
+      DEED_CO_RETURN_IF_ERROR(co_await CheckReferences(std::span(parts).first(1)));
+      if (parts.front().needs_copy) {
+        DEED_CO_RETURN_IF_ERROR(co_await CheckReferences(parts));
+      }
+    }
     co_return parts;
   }
 
   // Returns the number of leading `parts` that are ready for a transaction, which is at least one
-  // unless there is none. Starts only the first part's copy after `stop_time_` or a failure.
+  // unless there is none. The first copies start even after `stop_time_`, so that each request
+  // makes progress on a slow store.
   Task<Result<size_t>> StageCopies(std::span<AbsentPart> parts) {
     parts = parts.first(std::min(parts.size(), max_part_count_));
+    const auto is_small = [](const AbsentPart& part) {
+      return !part.needs_copy || part.info.size <= kMaxSmallCopyBytes;
+    };
+    const size_t concurrency =
+        std::ranges::all_of(parts, is_small) ? kMaxSmallCopiesInFlight : kMaxCopiesInFlight;
     Status error;
     uint64_t inline_bytes = 0;
+    size_t start_count = 0;
     const auto stage = [&](size_t index) -> Task<Status> {
       AbsentPart& part = parts[index];
       inline_bytes +=
           part.needs_copy ? std::min(part.info.size, EncoderOptions().max_inline_bytes) : 0;
-      const bool may_start = error.ok() && inline_bytes <= kMaxInlineBytesPerTransaction &&
-                             runtime_.GetTime() < stop_time_;
-      if (part.needs_copy && part.upload == nullptr && (index == 0 || may_start)) {
+      if (part.needs_copy && part.upload == nullptr && error.ok() &&
+          inline_bytes <= kMaxInlineBytesPerTransaction &&
+          (start_count++ < concurrency || runtime_.GetTime() < stop_time_)) {
         const Status status = co_await StageCopy(part);
         error = error.ok() ? status : error;
       }
       co_return Status();
     };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(runtime_, parts.size(), kMaxCopiesInFlight, stage));
+    DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, parts.size(), concurrency, stage));
     const auto lacks_copy = [](const AbsentPart& part) {
       return part.needs_copy && part.upload == nullptr;
     };
@@ -462,16 +477,20 @@ class Restorer {
     }
     // The refusal names only the first version without a reference.
     parts[index].needs_copy = true;
-    const auto check_reference = [&](size_t offset) -> Task<Status> {
-      if (AbsentPart& part = parts[index + offset]; !part.needs_copy) {
+    co_return co_await CheckReferences(std::span(parts).subspan(index));
+  }
+
+  // Sets `needs_copy` for the versions without a reference.
+  Task<Status> CheckReferences(std::span<AbsentPart> parts) {
+    const auto check = [&](size_t index) -> Task<Status> {
+      if (AbsentPart& part = parts[index]; !part.needs_copy) {
         DEED_CO_ASSIGN_OR_RETURN(const bool has_reference,
                                  co_await core_.HasReference(SelectSource(part.info)));
         part.needs_copy = !has_reference;
       }
       co_return Status();
     };
-    co_return co_await RunInParallel(runtime_, parts.size() - index, kMaxReadsInFlight,
-                                     check_reference);
+    co_return co_await RunInParallel(runtime_, parts.size(), kMaxReadsInFlight, check);
   }
 
   Runtime& runtime_;

@@ -146,16 +146,16 @@ TEST_F(RestoreTest, ConcurrentRequestsBindEachNameOnce) {
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1100));
 }
 
-TEST_F(RestoreTest, StartsOnlyOneCopyAfterItsStopTime) {
-  RestoreRequest request = FillAndDrop(40, /*is_permanent=*/true);
+TEST_F(RestoreTest, StartsOnlyItsFirstCopiesAfterItsStopTime) {
+  RestoreRequest request = FillAndDrop(100, /*is_permanent=*/true);
   const Result<RestoreProgress> progress = Restore(request, TimePoint());
   ASSERT_TRUE(progress.ok()) << progress.status().message();
-  EXPECT_EQ(progress->next_start_after, GetName(0));
+  EXPECT_EQ(progress->next_start_after, GetName(63));
   request.before = std::nullopt;
   request.revision = progress->report.revision;
   request.start_after = progress->next_start_after;
-  EXPECT_EQ(Restore(request)->report.part_count, 39);
-  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(40));
+  EXPECT_EQ(Restore(request)->report.part_count, 36);
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(100));
 }
 
 Task<> OverwriteParts(sim::SimNode& node, int part_count) {

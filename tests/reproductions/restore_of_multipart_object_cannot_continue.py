@@ -19,7 +19,7 @@ from _backup import (
 )
 from _deployment import GATEWAY_CREDENTIALS, report_findings, send_s3_request, wait_until
 
-PART_COUNT = 900
+PART_COUNT = 1600  # Two transactions.
 
 
 def upload_object(node, path, pieces):
