@@ -10,10 +10,12 @@
 #include "format/keys.h"
 #include "fsck/fsck.h"
 #include "gc/control.h"
+#include "pool/binding.h"
 #include "pool/pool_setup.h"
 #include "sim/damage/injector.h"
 #include "sim/damage/repair_process.h"
 #include "sim/damage/workload.h"
+#include "sim/stored_message.h"
 #include "sim/world/store_client.h"
 
 namespace deed::sim {
@@ -29,6 +31,23 @@ constexpr Duration kCollectionDuration = 12s;
 // a round for the delay of a node with the default collector interval.
 constexpr Duration kInterruptionDelay = 150s;
 constexpr int kMaxDisturbedRepairCount = 3;
+
+// A probe (S28), or the checkpoint of a long check with its sorted runs (S70).
+bool IsTemporaryObject(const AppliedChange& change) {
+  if (change.key.starts_with("probe/")) {
+    return true;
+  }
+  const ObjectKind kind = DecodeTrailer(change.body)->kind;
+  return kind == ObjectKind::kFsckCheckpoint || kind == ObjectKind::kRun;
+}
+
+bool KeepsCurrentTerm(const pb::Binding& previous, const pb::Binding& next) {
+  const pb::Binding::Term& current = GetCurrentTerm(previous);
+  return previous.terms().empty() ||
+         std::ranges::any_of(next.terms(), [&](const pb::Binding::Term& term) {
+           return term.term() == current.term() && term.log_id() == current.log_id();
+         });
+}
 
 // Returns the names in the message of the loss of a transaction.
 std::vector<PartName> FindListedNames(const RepairLoss& loss) {
@@ -53,6 +72,7 @@ class DamageScenario {
   SeedResult Run() {
     BuildPool();
     damage_ = injector_.InjectDamage();
+    bindings_.erase(damage_.key);
     reporter_.Trace("DAMAGE: {}", damage_.Describe());
     const std::optional<ObjectId> id = ObjectId::ParseKey(damage_.key);
     registration_keys_ = cluster_.server().objects().ListKeys(kRegistrationDirectory);
@@ -95,14 +115,22 @@ class DamageScenario {
     injector_.Observe(change);
     const bool is_operator = change.client.starts_with("operator");
     const bool is_dry_run = change.client == "dry-run";
-    if ((is_operator || is_dry_run) && !change.is_delete && change.key.starts_with("probe/")) {
-      operator_probe_keys_.insert(change.key);  // S28
+    if ((is_operator || is_dry_run) && !change.is_delete && IsTemporaryObject(change)) {
+      temporary_keys_.insert(change.key);
     }
-    const bool is_own_probe = operator_probe_keys_.contains(change.key);
-    reporter_.Check(!is_dry_run || change.key == kCollectorStateKey || is_own_probe,
+    const bool is_temporary = temporary_keys_.contains(change.key);
+    reporter_.Check(!is_dry_run || change.key == kCollectorStateKey || is_temporary,
                     "S31: a dry run changed {}", change.key);
-    reporter_.Check(!is_operator || !change.is_delete || is_own_probe, "S31: a repair deleted {}",
+    reporter_.Check(!is_operator || !change.is_delete || is_temporary, "S31: a repair deleted {}",
                     change.key);
+    if (ParseBindingKey(change.key) && !change.is_delete) {
+      const auto binding =
+          ParseOrAbort<pb::Binding>(DecodeOrAbort<pb::Register>(change.body).value());
+      const pb::Binding previous = std::exchange(bindings_[change.key], binding);
+      reporter_.Check(!is_operator || KeepsCurrentTerm(previous, binding),
+                      "S73: a repair replaced term {} in {}", GetCurrentTerm(previous).term(),
+                      change.key);
+    }
   }
 
   // Runs the Task that `function(PoolAccess&)` returns in a new process.
@@ -367,7 +395,8 @@ class DamageScenario {
   bool is_held_by_leader_ = false;
   bool has_interrupted_repair_ = false;
   std::map<std::string, uint64_t> command_counters_;
-  std::set<std::string> operator_probe_keys_;
+  std::set<std::string> temporary_keys_;         // Those that a command has written for itself.
+  std::map<std::string, pb::Binding> bindings_;  // The intact ones, by key.
   std::vector<std::string> registration_keys_;   // At the time of the damage.
   std::set<std::string> incomplete_namespaces_;  // Those that have lost records.
 };
