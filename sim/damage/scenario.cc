@@ -31,6 +31,7 @@ constexpr Duration kCollectionDuration = 12s;
 // a round for the delay of a node with the default collector interval.
 constexpr Duration kInterruptionDelay = 150s;
 constexpr int kMaxDisturbedRepairCount = 3;
+constexpr std::string_view kTransactionLossPrefix = "a part of a transaction ";
 
 // A probe (S28), or the checkpoint of a long check with its sorted runs (S70).
 bool IsTemporaryObject(const AppliedChange& change) {
@@ -43,7 +44,10 @@ bool IsTemporaryObject(const AppliedChange& change) {
 
 bool KeepsCurrentTerm(const pb::Binding& previous, const pb::Binding& next) {
   const pb::Binding::Term& current = GetCurrentTerm(previous);
-  return previous.terms().empty() ||
+  // The node of a discard leads like any other, and may unload a namespace (S36).
+  const bool is_unloading = IsUnloaded(next) && GetCurrentTerm(next).term() == current.term() + 1 &&
+                            current.log_id() != 0;
+  return previous.terms().empty() || is_unloading ||
          std::ranges::any_of(next.terms(), [&](const pb::Binding::Term& term) {
            return term.term() == current.term() && term.log_id() == current.log_id();
          });
@@ -295,9 +299,13 @@ class DamageScenario {
                                        problem.object_key == damage_.key),
             "S31: a problem remains after the repair: " + problem.message);
     }
-    const RepairOptions discard{.verify_data = true, .discards_lost = true};
+    std::vector<RepairLoss> announced;
+    const RepairOptions discard{
+        .verify_data = true, .discards_lost = true, .on_discard = [&](const RepairLoss& loss) {
+          announced.push_back(loss);
+        }};
     if (is_disturbed) {
-      CheckLosses(report.losses, unreadable_parts);
+      workload_.ForgetParts(CheckLosses(report.losses, unreadable_parts));
       cluster_.scheduler().RunFor(2s);  // Every node reads the list of damaged blobs.
       RunDisturbedRepairs(discard);
     }
@@ -305,10 +313,27 @@ class DamageScenario {
     for (const FsckProblem& problem : discarded.remaining_problems) {
       Check(false, "S31: a problem remains after the discard: " + problem.message);
     }
-    if (!is_disturbed) {
-      Check(report.losses.empty() || !discarded.losses.empty(),
-            "S31: a loss was discarded without the option");
-      CheckLosses(discarded.losses, unreadable_parts);
+    Check(report.losses.empty() || !(is_disturbed ? announced : discarded.losses).empty(),
+          "S31: a loss was discarded without the option");
+    CheckLosses(announced, unreadable_parts);
+    const std::vector<PartName> lost_names = CheckLosses(discarded.losses, unreadable_parts);
+    if (!is_disturbed) {  // Otherwise the writes since the first report must survive.
+      workload_.ForgetParts(lost_names);
+    }
+  }
+
+  // Requires that another of `losses` is the cause, and that each name had such a transaction.
+  void CheckTransactionLoss(const RepairLoss& loss, const std::vector<RepairLoss>& losses) {
+    const std::vector<std::string> words = absl::StrSplit(loss.message, '"');
+    const std::string& damaged_namespace = words.at(1);
+    const auto is_cause = [&](const RepairLoss& other) {
+      return other.namespace_name == damaged_namespace && other.object_key == loss.object_key &&
+             other.part_name.empty() && !other.message.starts_with(kTransactionLossPrefix);
+    };
+    Check(std::ranges::any_of(losses, is_cause), "S74: no lost record explains " + loss.message);
+    for (const PartName& name : FindListedNames(loss)) {
+      Check(workload_.HasSharedTransaction(name, damaged_namespace),
+            fmt::format("S74: {}/{} is not in {}", name.first, name.second, loss.message));
     }
   }
 
@@ -320,8 +345,9 @@ class DamageScenario {
            std::ranges::count(registration_keys_, kRegistrationDirectory + log_id) > 0;
   }
 
-  void CheckLosses(const std::vector<RepairLoss>& losses,
-                   const std::set<PartName>& unreadable_parts) {
+  // Returns the names that the losses may have changed.
+  std::vector<PartName> CheckLosses(const std::vector<RepairLoss>& losses,
+                                    const std::set<PartName>& unreadable_parts) {
     const bool has_leader_stopped =
         damage_.kind == DamageKind::kDeletion && workload_.HasServerStoppedFor(damage_.key);
     const bool is_in_memory = is_held_by_leader_ && !has_leader_stopped;
@@ -332,7 +358,8 @@ class DamageScenario {
       const PartName name(loss.namespace_name, loss.part_name);
       if (loss.message.starts_with("the receipts of ")) {
         Check(loss.object_key == damage_.key, "promise 4: the damage spread to " + loss.object_key);
-      } else if (loss.message.starts_with("a part of a transaction ")) {
+      } else if (loss.message.starts_with(kTransactionLossPrefix)) {
+        CheckTransactionLoss(loss, losses);
         if (!is_retirement_unproven) {
           std::ranges::copy(FindListedNames(loss), std::back_inserter(lost_names));
         }
@@ -350,9 +377,7 @@ class DamageScenario {
         lost_names.push_back(name);
       }
     }
-    for (const PartName& name : lost_names) {
-      workload_.ForgetParts(name);
-    }
+    return lost_names;
   }
 
   // A process that has seen a rollback stays stopped (S27), so all are restarted.

@@ -117,6 +117,7 @@ void DamageWorkload::RunOperation(SimNode& node) {
                    {{target, files}});
       break;
     case 2:
+      renamed_names_.insert({{source, target.first}, {target, source.first}});
       ApplyOutcome(commit(Rename{source.first, source.second, target.second, target.first}),
                    {{source, std::nullopt}, {target, files}});
       break;
@@ -290,9 +291,11 @@ bool DamageWorkload::HasServerStoppedFor(const std::string& key) const {
   });
 }
 
-void DamageWorkload::ForgetParts(const PartName& name) {
+void DamageWorkload::ForgetParts(const std::vector<PartName>& names) {
   const auto matches = [&](const PartName& other) {
-    return name.second.empty() ? other.first == name.first : other == name;
+    return std::ranges::any_of(names, [&](const PartName& name) {
+      return name.second.empty() ? other.first == name.first : other == name;
+    });
   };
   std::erase_if(parts_, [&](const auto& entry) { return matches(entry.first); });
   std::erase_if(removed_names_, matches);

@@ -45,8 +45,13 @@ class DamageWorkload {
   bool HasServerStoppedFor(const std::string& key) const;
   bool HasPart(const PartName& name) const { return parts_.contains(name); }
 
-  // Stops checking `name`, or the whole namespace if the name in it is empty.
-  void ForgetParts(const PartName& name);
+  // Returns true if a rename has tried to move a part between `name` and `other_namespace`.
+  bool HasSharedTransaction(const PartName& name, const std::string& other_namespace) const {
+    return renamed_names_.contains({name, other_namespace});
+  }
+
+  // Stops checking `names`. An empty name stands for its whole namespace.
+  void ForgetParts(const std::vector<PartName>& names);
 
  private:
   bool StartNode(size_t index);
@@ -73,6 +78,7 @@ class DamageWorkload {
   // A name whose last operation is unresolved is in neither.
   std::map<PartName, FileMap> parts_;
   std::set<PartName> removed_names_;
+  std::set<std::pair<PartName, std::string>> renamed_names_;  // With the other namespace.
   std::map<PartName, OperationId> committed_publishes_;
   std::vector<std::string> stop_reasons_;  // Of the servers that have exited.
   uint64_t name_count_ = 0;

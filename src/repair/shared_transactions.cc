@@ -117,7 +117,7 @@ std::optional<std::string> SharedTransactions::FindCause(const Try& transaction)
            (damaged->second.exact_time_ms < kMaxClockErrorMs ||
             transaction.time_ms >= damaged->second.exact_time_ms - kMaxClockErrorMs);
   };
-  const std::optional<std::string> home =
+  std::optional<std::string> home =
       may_have_lost_it(transaction.home) ? std::optional(transaction.home) : std::nullopt;
   if (!transaction.is_committed) {
     // A resolution without a commit is an abort. Otherwise the decision itself may be lost.
