@@ -188,6 +188,9 @@ Task<Status> MoveNamespaces(RepairContext& context, std::vector<NamespaceMove> m
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context.pool.runtime, moves.size(),
                                                  kMaxRequestsInFlight, try_adoption));
   co_await own_log.Close(context.GetDeadline());
+  // Close ignores a timeout. The collector would then wait for this log, which has no address.
+  LogTail tail(context.pool, session->log());
+  DEED_CO_RETURN_IF_ERROR((co_await tail.Seal(context.GetDeadline())).status());
   DEED_CO_RETURN_IF_ERROR(first_error);
   co_return co_await RunInParallel(
       context.pool.runtime, moves.size(), kMaxRequestsInFlight,

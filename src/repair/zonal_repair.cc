@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "attempt/listing.h"
 #include "attempt/reader.h"
 #include "attempt/resolver.h"
 #include "log/log_tail.h"
@@ -63,12 +64,24 @@ Task<Status> CopySegments(RepairContext& context, ZonalBucket& bucket) {
   co_return Status();
 }
 
-// The lost buckets may have held an acknowledged segment in the first empty slot. A seal in the
-// next empty one states that, so the log counts as damaged (S30) instead of ending silently.
+// The lost buckets may have held an acknowledged segment after the last stored one. A seal in the
+// next empty slot states that, so the log counts as damaged (S30) instead of ending silently.
 Task<Status> RecordLostEnd(RepairContext& context, LogId log) {
   PoolAccess& standard = GetZonalStore(context.pool)->standard();
   DEED_CO_ASSIGN_OR_RETURN(const pb::Head head,
                            co_await FenceHead(context.pool, log, context.GetDeadline()));
+  uint64_t listed_end = 0;  // The third bucket may also lack earlier slots.
+  const auto add_slot = [&](const ListedObject& object) {
+    const std::optional<ObjectId> id = ObjectId::ParseKey(object.key);
+    if (id && id->kind() == ObjectId::Kind::kSegment) {
+      listed_end = std::max(listed_end, id->GetNumber() + 1);
+    }
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await ListAllObjects(standard,
+                              {.prefix = "logs/" + log.ToString(),
+                               .start_after = ObjectId::ForSegment(log, head.floor()).ToKey()},
+                              add_slot, context.fsck.timeout));
   bool has_empty_slot = false;
   for (uint64_t sequence = head.floor(); head.state() != pb::Head::RETIRED; ++sequence) {
     const std::string key = ObjectId::ForSegment(log, sequence).ToKey();
@@ -80,7 +93,7 @@ Task<Status> RecordLostEnd(RepairContext& context, LogId log) {
     if (!slot.ok() || slot->object) {
       co_return slot.status();
     }
-    if (std::exchange(has_empty_slot, true)) {
+    if (sequence >= listed_end && std::exchange(has_empty_slot, true)) {
       co_return co_await EnsureObject(standard, key, EncodeSeal(sequence, sequence),
                                       context.GetDeadline());
     }

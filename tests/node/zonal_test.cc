@@ -245,6 +245,28 @@ TEST_P(LostQuorumTest, RepairKeepsWhatTheThirdBucketHoldsAndListsTheLoss) {
   EXPECT_EQ(Check(second).problem_count, 0);
 }
 
+TEST_P(LostQuorumTest, RepairListsTheLostEndAfterAnEarlierGap) {
+  cluster_.default_config().tuning.leader.adoption_checkpoint_delay = 60min;
+  sim::SimNode& node = cluster_.StartNode("first");
+  for (const char* name : {"a", "gap", "b"}) {
+    EXPECT_THAT(Publish(node, "table", name), IsCommitted());
+    RunFor(100ms);
+  }
+  cluster_.CrashNode(node);
+  std::vector<std::string> keys = GetBucket(2).objects().ListKeys();
+  std::erase_if(keys, [](const std::string& key) { return !key.ends_with("/000000000001"); });
+  ASSERT_EQ(keys.size(), 1);
+  ASSERT_TRUE(GetBucket(2).objects().Delete(keys[0]).ok());
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  LoseTwoBuckets(admin);
+  ForgetTwoBuckets(admin);
+  const Result<RepairReport> report = Repair(admin, /*discards_lost=*/true);
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->losses,
+              ElementsAre(testing::Field(&RepairLoss::message, HasSubstr("slots 1 to 1")),
+                          testing::Field(&RepairLoss::message, HasSubstr("slots 3 to 3"))));
+}
+
 TEST_P(LostQuorumTest, RepairBesideTheLeaderKeepsItsLaterParts) {
   sim::SimNode& node = cluster_.StartNode("first");
   EXPECT_THAT(Publish(node, "table", "a", "zonal"), IsCommitted());

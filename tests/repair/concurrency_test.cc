@@ -139,6 +139,24 @@ TEST(RepairConcurrencyTest, PausedRepairKeepsWhatFollowsASecondRepair) {
   }
 }
 
+TEST(RepairConcurrencyTest, RepairThatSucceedsAfterATimeoutLeavesNoOpenLog) {
+  RepairCluster test;
+  CreateTableWithLostSegment(test);
+  const auto repair = test.StartRepair(kDiscard);
+  std::optional<LogId> log;
+  repair->PauseAt([&](const sim::StoreEvent& event) {
+    const std::optional<ObjectId> id = ObjectId::ParseKey(event.key);
+    if (event.method == StoreMethod::kPut && id && id->kind() == ObjectId::Kind::kCheckpoint) {
+      log = id->GetLog();
+    }
+    return log && event.method == StoreMethod::kPut && event.key == GetBindingKey("table");
+  });
+  ASSERT_FALSE(repair->RunUntilPaused());
+  test.RunFor(2 * kRepairTimeout);
+  test.FinishRepair(*repair);
+  EXPECT_THAT(test.ListSegments(log.value_or(LogId())), SizeIs(1));  // Its seal.
+}
+
 TEST(RepairConcurrencyTest, InterruptedRepairCanBeRepeated) {
   RunForEachWrite([](RepairCluster& test, int index) {
     CreateTableWithLostSegment(test);
