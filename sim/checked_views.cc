@@ -322,7 +322,8 @@ Task<> CheckedViews::RunKilledErasure() {
 
 bool CheckedViews::MayHaveEnded(TimePoint end_time) const {
   return context_.GetTime() >= end_time ||
-         (view_start_time_ != kNoDeadline && view_start_time_ <= context_.erasure_end_time);
+         (context_.store_oracle.collector_state().erasure_request_number() != 0 &&
+          view_start_time_ != kNoDeadline && view_start_time_ <= context_.erasure_end_time);
 }
 
 Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,

@@ -31,7 +31,10 @@ void LogFailure(const Status& status) {
 
 UploadExpirer::UploadExpirer(NodeService& service, std::chrono::milliseconds expiry,
                              std::chrono::milliseconds timeout)
-    : expiry_(expiry), runtime_(service.runtime()), client_(service, timeout) {
+    : expiry_(expiry),
+      runtime_(service.runtime()),
+      clocks_(service.clocks()),
+      client_(service, timeout) {
   tasks_.Spawn(RunMarkerSweeps());
   if (expiry_ > 0ms) {
     tasks_.Spawn(RunSweeps());
@@ -129,7 +132,7 @@ Task<Status> UploadExpirer::AddIfIdle(IdleUpload upload, std::vector<IdleUpload>
 }
 
 bool UploadExpirer::IsExpired(uint64_t write_time_ms) {
-  return write_time_ms + expiry_.count() <= runtime_.GetWallTimeMs();
+  return write_time_ms + expiry_.count() <= clocks_.GetCorrectedTimeMs();
 }
 
 }  // namespace deed

@@ -38,6 +38,7 @@ class UploadExpirer {
 
   const std::chrono::milliseconds expiry_;
   Runtime& runtime_;
+  const WallClocks& clocks_;
   PoolClient client_;
   TaskScope tasks_{runtime_};
 };

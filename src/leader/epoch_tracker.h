@@ -39,6 +39,7 @@ class EpochTracker {
                                 deadline);
   }
 
+  uint64_t finished_erasure_count() const { return finished_erasure_count_; }
   // Returns once a refresh shows that an erasure has finished since the previous refresh.
   Task<> WaitForFinishedErasure();
 

@@ -225,12 +225,19 @@ Task<> OwnLog::Maintain() {
   const auto expiry_interval =
       std::clamp<std::chrono::milliseconds>(retention_.own_retention() / 8, 1s, 1min);
   TimePoint expiry_time = runtime_.GetTime();
+  uint64_t finished_erasure_count = epochs_.finished_erasure_count();
   while (true) {
     co_await Sleep(runtime_, tuning_.maintenance_interval);
     if (runtime_.GetTime() >= expiry_time && !session_->is_busy()) {
       expiry_time = runtime_.GetTime() + expiry_interval;
       for (const auto& [id, shard] : session_->shards()) {
         shard->ExpireRemovals();
+      }
+    }
+    if (finished_erasure_count != epochs_.finished_erasure_count() && !session_->is_busy()) {
+      finished_erasure_count = epochs_.finished_erasure_count();
+      for (const auto& [id, shard] : session_->shards()) {
+        shard->ClearRecentRemovals();
       }
     }
     if (checkpointer_->IsCheckpointDue()) {

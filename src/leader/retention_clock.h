@@ -48,7 +48,8 @@ class RetentionClock {
   // from before its `adoption_time` have the times of other nodes' clocks, so they get an allowance
   // for skew until they are certainly older than the retention period.
   uint64_t GetMinRemovalTimeMs(TimePoint adoption_time) {
-    constexpr auto kMaxClockSkew = 30min;  // A leader of version 0.3.0 corrects no timestamp.
+    // The store's clock, or that of a leader of version 0.3.0, may have had a wrong time zone.
+    constexpr std::chrono::hours kMaxClockSkew(27);
     auto max_age = std::max(own_retention_, pool_retention_);
     const uint64_t now_ms = GetTimeMs(max_age);
     if (runtime_.GetTime() - adoption_time < max_age) {

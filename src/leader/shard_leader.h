@@ -56,6 +56,8 @@ class ShardLeader {
 
   // Forgets the replaced versions whose retention period has ended.
   void ExpireRemovals();
+  // Forgets the cached manifests of removed parts, which an erasure has deleted from the store.
+  void ClearRecentRemovals() { recent_removals_.DropBefore(UINT64_MAX); }
 
   // The first request determines the successor.
   void RequestRelease(std::string successor_address) {

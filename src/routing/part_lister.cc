@@ -184,6 +184,7 @@ Task<Status> PartLister::AddRemovedParts(const std::string& namespace_name,
 
 Task<Status> PartLister::AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline) {
   const auto add = [&](const PartPointer& part) { entries.Add(part); };
+  EvictCacheEntries();
   if (const auto cached = cache_.find(key); cached != cache_.end()) {
     std::ranges::for_each(cached->second.parts, add);
     co_return Status();
@@ -211,12 +212,21 @@ void PartLister::AddToCache(CacheKey key, std::vector<PartPointer> parts) {
   for (const PartPointer& part : parts) {
     size_bytes += kBytesPerCachedPart + part->bytes().size();
   }
-  if (const auto [entry, is_new] = cache_.try_emplace(std::move(key), std::move(parts), size_bytes);
+  if (const auto [entry, is_new] =
+          cache_.try_emplace(std::move(key), std::move(parts), size_bytes, runtime_.GetTime());
       is_new) {
     insertion_order_.push_back(entry);
     cache_bytes_ += size_bytes;
   }
-  for (; cache_bytes_ > tuning_.listing_cache_bytes; insertion_order_.pop_front()) {
+  EvictCacheEntries();
+}
+
+void PartLister::EvictCacheEntries() {
+  constexpr Duration kMaxAge = 5s;  // S35: an erasure may have deleted the segment.
+  for (; !insertion_order_.empty() &&
+         (cache_bytes_ > tuning_.listing_cache_bytes ||
+          runtime_.GetTime() - insertion_order_.front()->second.read_time > kMaxAge);
+       insertion_order_.pop_front()) {
     cache_bytes_ -= insertion_order_.front()->second.size_bytes;
     cache_.erase(insertion_order_.front());
   }

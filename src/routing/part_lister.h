@@ -39,6 +39,7 @@ class PartLister {
   struct CacheEntry {
     std::vector<PartPointer> parts;
     uint64_t size_bytes = 0;
+    TimePoint read_time;
   };
   using Cache = std::map<CacheKey, CacheEntry>;
 
@@ -51,6 +52,7 @@ class PartLister {
                                TimePoint deadline);
   Task<Status> AddSegment(CacheKey key, RemovedEntries& entries, TimePoint deadline);
   void AddToCache(CacheKey key, std::vector<PartPointer> parts);
+  void EvictCacheEntries();
 
   Runtime& runtime_;
   const std::string pool_id_;

@@ -41,6 +41,7 @@ class NodeService {
   ~NodeService();
 
   Runtime& runtime() const { return pool_.runtime; }
+  const WallClocks& clocks() const { return pool_.clocks; }
   TimePoint GetDeadline(std::chrono::milliseconds timeout) const;
   // For memory that depends on no remote client. Thread-safe.
   const std::shared_ptr<MemoryAccount>& account() const { return account_; }

@@ -157,6 +157,44 @@ TEST_F(RetentionTest, ALostObjectOfAViewIsCorrupt) {
   EXPECT_EQ(server.Run(server.Fetch({"t", "part", version})).code(), StatusCode::kCorrupt);
 }
 
+TEST_F(RetentionTest, ALeaderForgetsAnErasedManifest) {
+  GetOptions().retention = 8min;
+  sim::SimNode& server = cluster_.StartNode("server");
+  const PartRequest removed = PublishAndRemove(server);
+  ASSERT_TRUE(server.Run(server.core().EraseGarbage(0s, GetDeadline())).ok());
+  RunFor(10s);
+  EXPECT_EQ(server.Run(server.core().Resolve(removed)).code(), StatusCode::kExpired);
+}
+
+TEST_F(RetentionTest, ARestoreToATimeNeedsClocksThatAgree) {
+  GetOptions().retention = 8min;
+  sim::SimNode& server = cluster_.StartNode("server");
+  EXPECT_THAT(Publish(server, "t", "part"), IsCommitted());
+  RunFor(10s);
+  const RestoreRequest request{.namespace_name = "t",
+                               .to_namespace = "copy",
+                               .time_ms = server.runtime().GetWallTimeMs() - 3000};
+  EXPECT_TRUE(server.Run(server.core().FindRestorePoint(request)).ok());
+  server.runtime().ShiftWallClock(1min);
+  EXPECT_EQ(server.Run(server.core().FindRestorePoint(request)).code(),
+            StatusCode::kInvalidArgument);
+}
+
+TEST_F(RetentionTest, ACorrectionOfBothClocksExpiresNoVersion) {
+  GetOptions().retention = 8min;
+  sim::SimNode& first = cluster_.StartNode("first");
+  first.runtime().ShiftWallClock(-60min);
+  first.pool().clocks.RecordStoreTime(first.runtime().GetWallTimeMs(), first.runtime().GetTime());
+  const PartRequest removed = PublishAndRemove(first);
+  ASSERT_LT(first.Run(first.core().Resolve(removed))->info.commit_time_ms,
+            cluster_.runtime().GetWallTimeMs() - 59min / 1ms);
+  cluster_.CloseNode(first);
+  sim::SimNode& second = cluster_.StartNode("second");
+  EXPECT_THAT(Publish(second, "t", "other"), IsCommitted());
+  RunFor(2min);
+  EXPECT_TRUE(second.Run(second.Fetch(removed)).ok());
+}
+
 TEST(WallClocksTest, TheClockThatStepsIsIgnored) {
   sim::Scheduler scheduler(/*seed=*/1);
   sim::SimRuntime runtime(scheduler);
