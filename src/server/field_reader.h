@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "deed/part.h"
+#include "server/attribute_json.h"
 #include "server/json.h"
 
 namespace deed {
@@ -89,11 +90,11 @@ class FieldReader {
     if (field == nullptr) {
       return std::nullopt;
     }
-    if (!std::ranges::all_of(*field, &Json::is_string)) {
-      Fail("attributes", "must have only strings as values");
-      return std::nullopt;
+    std::optional<Attributes> attributes = DecodeAttributes(*field);
+    if (!attributes) {
+      Fail("attributes", R"(must have only strings or {"hex": "..."} as values)");
     }
-    return field->get<Attributes>();
+    return attributes;
   }
 
   void Fail(std::string_view key, std::string_view problem) {

@@ -5,6 +5,8 @@
 #include <span>
 #include <utility>
 
+#include "server/attribute_json.h"
+
 namespace deed {
 namespace {
 
@@ -104,7 +106,7 @@ Json EncodeResult(const Part& part) {
   Json json = EncodePartInfo(part.info);
   json["namespace"] = part.namespace_name;
   if (!part.attributes.empty()) {
-    json["attributes"] = part.attributes;
+    json["attributes"] = EncodeAttributes(part.attributes);
   }
   Json& files = json["files"] = Json::array();
   for (const FileInfo& info : part.files) {

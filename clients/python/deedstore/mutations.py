@@ -52,7 +52,7 @@ class Put:
     _: KW_ONLY
     if_version: str | None = None
     overwrite: bool = False
-    attributes: Mapping[str, str] | None = None
+    attributes: Mapping[str, str | bytes] | None = None
 
 
 @dataclass(frozen=True)
@@ -97,7 +97,7 @@ class Clone:
     files: Files | Upload | None = None
     remove_paths: Sequence[str] | None = None
     overwrite: bool = False
-    attributes: Mapping[str, str] | None = None
+    attributes: Mapping[str, str | bytes] | None = None
 
 
 @dataclass(frozen=True)
@@ -165,5 +165,8 @@ def encode_mutation(mutation: Mutation, upload_id: str | None) -> dict[str, Any]
     if isinstance(mutation, Concatenate):
         encoded["sources"] = [vars(source) for source in mutation.sources]
     if isinstance(mutation, Put | Clone) and mutation.attributes is not None:
-        encoded["attributes"] = dict(mutation.attributes)
+        encoded["attributes"] = {
+            key: {"hex": value.hex()} if isinstance(value, bytes) else value
+            for key, value in mutation.attributes.items()
+        }
     return {name: value for name, value in encoded.items() if value is not None}

@@ -23,7 +23,8 @@ class PartInfo:
 class Part(PartInfo):
     files: Mapping[str, int]
     """The size of each file, by path."""
-    attributes: Mapping[str, str]
+    attributes: Mapping[str, str | bytes]
+    """A value is `bytes` only if it is not UTF-8."""
 
 
 @dataclass(frozen=True)
@@ -53,5 +54,8 @@ def decode_part(namespace: str, body: dict[str, Any]) -> Part:
     return Part(
         **vars(decode_part_info(namespace, body)),
         files={file["path"]: file["size"] for file in body["files"]},
-        attributes=body.get("attributes", {}),
+        attributes={
+            key: value if isinstance(value, str) else bytes.fromhex(value["hex"])
+            for key, value in body.get("attributes", {}).items()
+        },
     )

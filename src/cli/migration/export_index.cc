@@ -12,6 +12,7 @@
 #include "base/names.h"
 #include "deed/limits.h"
 #include "runtime/hash.h"
+#include "server/attribute_json.h"
 #include "server/json.h"
 
 namespace deed {
@@ -19,14 +20,6 @@ namespace {
 
 // Exceeds the line of the largest part.
 constexpr size_t kMaxLineBytes = size_t{1} << 30;
-
-Json EncodeAttributes(const Attributes& attributes) {
-  Json object = Json::object();
-  for (const auto& [key, value] : attributes) {
-    object[key] = IsValidUtf8(value) ? Json(value) : Json{{"hex", EncodeHex(value)}};
-  }
-  return object;
-}
 
 // These throw Json::exception or std::bad_optional_access for a malformed field.
 std::string DecodeHexField(const Json& field) {
@@ -44,10 +37,8 @@ Result<PlainPart> DecodePart(const Json& line, const std::string& export_id) {
                  .has_chunks = true,
                  .version = line.at("version")};
   DEED_RETURN_IF_ERROR(ValidateFilePath(part.location));
-  for (const auto& [key, value] : line.at("attributes").items()) {
-    part.attributes[key] =
-        value.is_string() ? value.get<std::string>() : DecodeHexField(value.at("hex"));
-  }
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+  part.attributes = DecodeAttributes(line.at("attributes")).value();
   uint64_t part_size = 0;
   for (const Json& entry : line.at("files")) {
     PlainFile& file = part.files.emplace_back(entry.at("path").get<std::string>());
