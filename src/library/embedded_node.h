@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <new>
 #include <optional>
 #include <span>
 #include <utility>
@@ -40,6 +41,12 @@ class EmbeddedNode final : public Node {
  public:
   explicit EmbeddedNode(std::unique_ptr<EventLoop> loop);
   ~EmbeddedNode() override;
+
+  // The destructor waits for the node's thread, and running calls use the whole object. So on the
+  // thread of a node, this hands both the destructor and the deallocation to a detached thread.
+  static void operator delete(EmbeddedNode* node, std::destroying_delete_t tag);
+  // NOLINTNEXTLINE(misc-new-delete-overloads): the counterpart is the global operator new.
+  static void operator delete(void* memory) { ::operator delete(memory); }
 
   // Called once, before any other method.
   Status Start(const NodeOptions& options);

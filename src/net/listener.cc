@@ -70,12 +70,11 @@ Task<Socket> Listener::Accept() {
     co_await SleepUntil(TimePoint::min());
   }
   while (true) {
-    const int descriptor =
-        accept4(socket_.descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-    if (descriptor >= 0) {
-      co_return Socket(descriptor);
+    std::expected<Socket, int> connection = socket_.AcceptConnection();
+    if (connection) {
+      co_return *std::move(connection);
     }
-    if (const int error_number = errno; error_number == EAGAIN) {
+    if (const int error_number = connection.error(); error_number == EAGAIN) {
       co_await watch_->readable().condition.Wait();
     } else if (error_number != ECONNABORTED) {
       loop_->Count<"net.accept_failed">();

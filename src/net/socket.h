@@ -3,6 +3,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <cstdint>
+#include <expected>
 #include <utility>
 #include <vector>
 
@@ -19,7 +20,8 @@ Result<std::vector<Endpoint>> ResolveAddress(const HostPort& address);
 // Returns kUnavailable with the text of an errno value.
 Status MakeSocketError(int error_number);
 
-// Owns a descriptor. Its const methods are thread-safe.
+// Owns a descriptor. Its const methods are thread-safe. In the child, fork() closes the descriptors
+// of Open and AcceptConnection, so the child must neither use nor destroy those objects.
 class Socket {
  public:
   // Returns a socket that is non-blocking and closed on exec.
@@ -34,6 +36,9 @@ class Socket {
   ~Socket();
 
   int descriptor() const { return descriptor_; }
+
+  // Returns the next connection of a listening socket, or an errno value.
+  std::expected<Socket, int> AcceptConnection() const;
 
   // These ignore errors, because a broken socket fails its next transfer.
   void SetOption(int level, int name, int value) const;

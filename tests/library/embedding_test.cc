@@ -1,10 +1,12 @@
 // What a host program may do to its process without a crash or a hang.
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstdlib>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -122,6 +124,52 @@ TEST_F(EmbeddingTest, EndlessChainOfCallbacksDoesNotBlockTheDestructor) {
   chain.StartNextCall();
   node.reset();
   EXPECT_GT(chain.error_count, 0);
+}
+
+TEST_F(EmbeddingTest, CallbackDestroysItsNode) {
+  auto node = OpenNode();
+  Publish(*node, "part", GenerateFiles({10}));
+  std::promise<void> thread_exit;
+  const std::future<void> thread_exit_future = thread_exit.get_future();
+  std::promise<void> pending_call_end;
+  node->GetStatusAsync([&](const Result<NodeStatus>& /*status*/) {
+    thread_exit.set_value_at_thread_exit();
+    node->ResolveAsync({kNamespace, "part"},
+                       [&](const Result<Part>& /*part*/) { pending_call_end.set_value(); });
+    node.reset();
+  });
+  ASSERT_EQ(thread_exit_future.wait_for(60s), std::future_status::ready);
+  EXPECT_EQ(pending_call_end.get_future().wait_for(0s), std::future_status::ready);
+  EXPECT_TRUE(OpenNode()->Resolve({kNamespace, "part"}).ok());
+}
+
+int CountSockets() {
+  int socket_count = 0;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    struct stat status{};
+    socket_count += fstat(descriptor, &status) == 0 && S_ISSOCK(status.st_mode) ? 1 : 0;
+  }
+  return socket_count;
+}
+
+// Returns the result of CountSockets in a forked child.
+int CountInheritedSockets() {
+  const pid_t child_pid = fork();
+  if (child_pid == 0) {
+    std::_Exit(CountSockets());
+  }
+  int wait_status = -1;
+  waitpid(child_pid, &wait_status, 0);
+  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : -1;
+}
+
+TEST_F(EmbeddingTest, ForkedChildHasNoSocketOfTheNode) {
+  const int initial_socket_count = CountInheritedSockets();
+  ASSERT_GE(initial_socket_count, 0);
+  const auto node = OpenNode();
+  Publish(*node, "first", GenerateFiles({10}));
+  EXPECT_EQ(CountInheritedSockets(), initial_socket_count);
+  Publish(*node, "second", GenerateFiles({10}));
 }
 
 TEST_F(EmbeddingTest, ForkedChildGetsErrorsAndLeavesTheParentIntact) {
