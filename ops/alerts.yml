@@ -113,14 +113,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The collector found its index inconsistent, and deletes nothing"
+      - alert: DeedCollectorStateUnreadable
+        expr: >-
+          max by (job) (deed_collector_state_readable) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can read the collector's state"
+      # Only a committed round updates the backlog, so the operations count too.
       - alert: DeedCollectorStalled
         expr: >-
           max by (job) (changes(deed_collector_committed_round[30m])) == 0
           and max by (job) (deed_collector_backlog_objects) > 0
+          or max by (job) (changes(deed_collector_committed_round[1h])) == 0
+          and sum by (job) (increase(deed_operations_total{outcome="committed"}[1h])) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The collector has a backlog and commits no round"
+          summary: "The collector commits no round despite a backlog or new operations"
       - alert: DeedCollectorBacklogHigh
         expr: >-
           max by (job) (deed_collector_backlog_bytes) > 1e9

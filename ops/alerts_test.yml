@@ -31,3 +31,33 @@ tests:
           - {labels: '{alertname="DeedStoreErrors"}', value: 1}
           - {labels: '{alertname="DeedCollectorStalled"}', value: 1}
           - {labels: '{alertname="DeedCollectorBacklogHigh"}', value: 1}
+  - name: No node has ever run the collector of job "no-gc", and job "idle" became idle.
+    interval: 1m
+    input_series:
+      - series: 'deed_operations_total{job="no-gc", instance="a", outcome="committed"}'
+        values: 0+0x10 100+0x140
+      - series: 'deed_collector_committed_round{job="no-gc", instance="a"}'
+        values: 0+0x150
+      - series: 'deed_collector_backlog_objects{job="no-gc", instance="a"}'
+        values: 0+0x150
+      - series: 'deed_operations_total{job="idle", instance="b", outcome="committed"}'
+        values: 0+0x10 100+0x140
+      - series: 'deed_collector_committed_round{job="idle", instance="b"}'
+        values: 0+0x11 1+0x139
+      - series: 'deed_collector_backlog_objects{job="idle", instance="b"}'
+        values: 0+0x150
+    promql_expr_test:
+      - expr: count by (alertname, job) (count_over_time(ALERTS{alertstate="firing"}[150m]))
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="DeedCollectorStalled", job="no-gc"}', value: 1}
+  - name: The store has lost gc/state.
+    interval: 1m
+    input_series:
+      - series: 'deed_collector_state_readable{job="deed", instance="a"}'
+        values: 1+0x10 0+0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="DeedCollectorStateUnreadable"}', value: 1}

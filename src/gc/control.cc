@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "deed/options.h"
 #include "gc/index_root.h"
 #include "gc/pool_periods.h"
 #include "gc/state_register.h"
@@ -21,6 +22,12 @@ Task<Status> EditState(PoolAccess& pool, std::function<void(pb::CollectorState&)
   co_return (co_await state.Update(apply, deadline)).status();
 }
 
+// A pool that no server has opened stores no retention period, so commands apply the default.
+uint64_t GetEffectiveRetentionMs(const pb::CollectorState& state) {
+  return state.has_retention_ms() ? state.retention_ms()
+                                  : ToMilliseconds(CollectorOptions().retention);
+}
+
 std::string DescribeBlocker(const pb::CollectorState& state, const pb::IndexRoot& root) {
   if (const Status status = CheckRunnable(state, state.clock_ms()); !status.ok()) {
     return status.message();
@@ -30,7 +37,7 @@ std::string DescribeBlocker(const pb::CollectorState& state, const pb::IndexRoot
   }
   for (const pb::Marker& marker : root.markers()) {
     const uint64_t due_clock_ms =
-        GetCommitClockMs(marker, state) + GetDeletionDelayMs(state.retention_ms());
+        GetCommitClockMs(marker, state) + GetDeletionDelayMs(GetEffectiveRetentionMs(state));
     if (marker.round() > state.deleted_round() && due_clock_ms > state.clock_ms()) {
       return fmt::format("the retention period of round {} ends in {} ms", marker.round(),
                          due_clock_ms - state.clock_ms());
@@ -59,7 +66,7 @@ Task<Result<CollectorStatus>> ReadCollectorStatus(PoolAccess& pool, TimePoint de
       .announced_round = state.announced_round(),
       .committed_round = state.committed_round(),
       .round_duration_ms = state.round_duration_ms(),
-      .retention_ms = state.retention_ms(),
+      .retention_ms = GetEffectiveRetentionMs(state),
       .is_paused = state.is_paused(),
       .is_stopped = !state.stop_reason().empty(),
       .live_object_count = ClampToZero(root.totals().object_count()),
