@@ -7,6 +7,11 @@
 
 namespace deed {
 
+bool IsLogOpen(const LogStatus& log) {
+  return log.head.state() == pb::Head::OPEN &&
+         (log.parent_cut == nullptr || !log.parent_cut->has_sealed());
+}
+
 pb::ErasureSummary SummarizeErasure(const pb::CollectorState& announced,
                                     const pb::ErasureSummary& parent,
                                     const std::vector<LogStatus>& logs) {
@@ -14,8 +19,7 @@ pb::ErasureSummary SummarizeErasure(const pb::CollectorState& announced,
   uint64_t reported_number = announced.erasure_request_number();
   for (const LogStatus& log : logs) {
     // A sealed log keeps its tail and its checkpoints until it is retired.
-    const bool is_open = log.head.state() == pb::Head::OPEN &&
-                         (log.parent_cut == nullptr || !log.parent_cut->has_sealed());
+    const bool is_open = IsLogOpen(log);
     const pb::ErasureReport report = is_open ? log.head.erasure() : pb::ErasureReport();
     summary.set_unerased_bytes(summary.unerased_bytes() + report.unerased_bytes());
     reported_number = std::min(reported_number, report.request_number());

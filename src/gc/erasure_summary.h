@@ -22,6 +22,8 @@ inline uint64_t GetErasureViewEpoch(const pb::CollectorState& state) {
              : UINT64_MAX;
 }
 
+bool IsLogOpen(const LogStatus& log);
+
 // `logs` has the heads that the round read after `announced`.
 pb::ErasureSummary SummarizeErasure(const pb::CollectorState& announced,
                                     const pb::ErasureSummary& parent,

@@ -14,6 +14,7 @@
 #include "gc/pool_periods.h"
 #include "gc/round_evidence.h"
 #include "gc/sweep.h"
+#include "gc/unerased_bytes.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -180,9 +181,24 @@ class Round {
     }
   }
 
+  // Only a running server reports these bytes. A failure of the estimate must not fail the round.
+  Task<> EstimateUnerasedBytesWithoutServers(const std::vector<LogStatus>& logs) {
+    if (std::ranges::any_of(logs, [](const LogStatus& log) {
+          return log.member.has_retention_ms() && IsLogOpen(log);
+        })) {
+      co_return;
+    }
+    const TimePoint now = runtime_.GetTime();
+    const Result<uint64_t> byte_count =
+        co_await MeasureUnerasedBytes(actor_, *root_, now + (deadline_ - now) / 2);
+    root_->mutable_erasure()->set_unerased_bytes(
+        byte_count.ok() ? *byte_count : parent_->erasure().unerased_bytes());
+  }
+
   Task<Status> Commit(const std::vector<LogStatus>& logs) {
     root_->set_is_behind(outcome_.is_behind || !announced_.pins().empty());
     *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs);
+    co_await EstimateUnerasedBytesWithoutServers(logs);
     DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorObject name,
                              co_await WriteIndexRoot(actor_.pool, round_, *root_, deadline_));
     const ServerPeriods periods = GetGreatestPeriods(logs);
