@@ -102,6 +102,7 @@ groups:
         expr: >-
           increase(deed_data_missing_objects_total[15m]) > 0
           or increase(deed_attempt_corrupt_reads_total[15m]) > 0
+          or increase(deed_node_corrupt_errors_total[15m]) > 0
         for: 0m
         labels: {severity: critical}
         annotations:

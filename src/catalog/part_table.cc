@@ -23,7 +23,8 @@ bool HasPrefix(const PartTable::Map::value_type& entry, std::string_view prefix)
 }
 
 uint64_t GetContentBytes(const SerializedPart& part) {
-  return IsInternalName(part.name()) ? 0 : part.GetFields().content.size;
+  const std::string_view name = part.name();
+  return IsInternalName(name) && !IsRetainedName(name) ? 0 : part.GetFields().content.size;
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ class PartTable {
   }
   bool has_drops() const { return drop_list_ != nullptr; }
   size_t serialized_bytes() const { return serialized_bytes_; }
-  // These two exclude the internal parts. The bytes are those of the bound and the dropped parts.
+  // The count excludes the internal parts. The bytes are those of bound, dropped and retained ones.
   size_t GetVisibleCount() const { return map().size() - internal_count_; }
   uint64_t content_bytes() const { return content_bytes_; }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/names.h"
+#include "catalog/internal_parts.h"
 #include "catalog/queries.h"
 #include "deed/limits.h"
 #include "format/shard_name.h"
@@ -33,6 +34,11 @@ Task<Result<size_t>> WakeRetainingShards(NodeComponents& node, TimePoint deadlin
       node.runtime, shards.size(), kMaxWakesInFlight,
       [&](size_t index) { return node.views.WakeShard(shards[index], deadline); }));
   co_return shards.size();
+}
+
+size_t CountRetainedParts(const PartTable& parts) {
+  return std::distance(parts.map().lower_bound(kRetainedPrefix),
+                       parts.map().lower_bound(GetFirstVisibleName("")));
 }
 
 Status ValidateNamespace(const std::string& name) {
@@ -360,7 +366,7 @@ NodeStatus NodeCore::GetStatus() const {
         NamespaceUsage& usage =
             status.usage_by_namespace[std::string(GetNamespaceOfShard(id.namespace_name()))];
         usage.part_count += parts.GetVisibleCount();
-        usage.dropped_part_count += parts.dropped_map().size();
+        usage.dropped_part_count += parts.dropped_map().size() + CountRetainedParts(parts);
         usage.size_bytes += parts.content_bytes();
       }
     }
@@ -381,6 +387,9 @@ Task<Result<T>> NodeCore::RunUntilClosed(Task<Result<T>> task) {
   if (!is_closed_.IsReady()) {
     if (std::optional<Result<T>> result = co_await is_closed_.RunUntilReady(std::move(task))) {
       DEED_CO_RETURN_IF_ERROR(guard.status());
+      if (result->code() == StatusCode::kMissingObject || result->code() == StatusCode::kCorrupt) {
+        components_->runtime.Count<"node.corrupt_errors">();
+      }
       if (result->code() == StatusCode::kMissingObject) {
         co_return Status(StatusCode::kCorrupt, result->status().message());
       }

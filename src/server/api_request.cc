@@ -48,6 +48,11 @@ Task<Status> ApiRequest::WaitForInterruption() const {
   co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
 }
 
+void ApiRequest::RecordResolveLatency() const {
+  context.metrics.RecordResolve(GetElapsedTime());
+  GetLoop().RecordStage<"resolve.total">(GetElapsedTime());
+}
+
 Task<Status> ApiRequest::Respond(HttpResponse response) {
   is_response_started = true;
   if (response.status == 503) {
@@ -78,6 +83,7 @@ Task<Status> ApiRequest::RespondWithError(const Status& error, int status, HttpH
   Json body = EncodeError(error);
   // This try changed nothing, but an earlier one with the same id may have committed.
   if (status == 503 && (operation_id || error.code() == StatusCode::kOverloaded)) {
+    GetLoop().Count<"node.operations_unresolved">();
     body["outcome"] = GetOutcomeName(OutcomeKind::kUnresolved);
     body["reason"] = GetCodeName(error.code());
     if (operation_id) {

@@ -68,6 +68,9 @@ struct ApiRequest {
     co_return result;
   }
 
+  // Adds the elapsed time to the histograms of resolves.
+  void RecordResolveLatency() const;
+
   Task<Status> Respond(HttpResponse response);
   Task<Status> RespondWithJson(const Json& body, int status = 200, HttpHeaders headers = {});
   Task<Status> RespondWithJsonText(std::string text, int status, HttpHeaders headers);

@@ -88,8 +88,10 @@ Task<Result<std::vector<VersionRanges>>> ResolveParts(ApiRequest& request, Batch
     metadata_bytes += EstimateMetadataBytes(parts[index]);
     co_return ReserveMetadata(metadata_bytes, request.memory);
   };
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(request.GetLoop(), parts.size(),
-                                                 kMaxConcurrentResolveCount, resolve_part));
+  const Status status = co_await RunInParallel(request.GetLoop(), parts.size(),
+                                               kMaxConcurrentResolveCount, resolve_part);
+  request.RecordResolveLatency();
+  DEED_CO_RETURN_IF_ERROR(status);
   co_return parts;
 }
 

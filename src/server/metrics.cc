@@ -124,7 +124,7 @@ void AppendNamespaceGauges(const std::map<std::string, NamespaceUsage>& usage_by
   };
   append("deed_namespace_parts", "Parts in the shards that the node leads",
          &NamespaceUsage::part_count);
-  append("deed_namespace_dropped_parts", "Dropped parts that those shards still retain",
+  append("deed_namespace_dropped_parts", "Dropped or removed parts that those shards still retain",
          &NamespaceUsage::dropped_part_count);
   append("deed_namespace_bytes", "File bytes of both kinds of parts", &NamespaceUsage::size_bytes);
 }
@@ -204,11 +204,11 @@ std::string Metrics::Format(const NodeStatus& status, const ServerGauges& gauges
       MakeGauge("deed_http_body_bytes", "Memory reserved for transfers with clients",
                 gauges.body_bytes),
       {"deed_publish_duration_seconds",
-       "Time from the head of a part's PUT to its outcome",
+       "Time from the head of a publish or of a transaction with a put to its outcome",
        MetricType::Histogram,
        {publish_seconds_.Collect()}},
       {"deed_resolve_duration_seconds",
-       "Time to resolve a name, also before a read",
+       "Time to resolve a name or a batch of names, also before a read",
        MetricType::Histogram,
        {resolve_seconds_.Collect()}},
   };

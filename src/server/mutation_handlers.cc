@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "base/names.h"
@@ -24,8 +26,15 @@ Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutation
   // Without an id, the library can replace one that turns out to be below the horizon.
   const auto operation_id =
       request.FindHeader("Idempotency-Key") ? request.operation_id : std::nullopt;
-  co_return co_await request.context.service.Commit(
+  const bool has_put = std::ranges::any_of(
+      mutations, [](const Mutation& mutation) { return std::holds_alternative<Put>(mutation); });
+  Result<Outcome> outcome = co_await request.context.service.Commit(
       {std::move(mutations), operation_id, request.timeout});
+  if (has_put && outcome.ok()) {
+    request.context.metrics.RecordPublish(request.GetElapsedTime());
+    request.GetLoop().RecordStage<"publish.total">(request.GetElapsedTime());
+  }
+  co_return outcome;
 }
 
 Task<Status> CommitAndRespond(ApiRequest& request, Mutation mutation) {
@@ -100,10 +109,7 @@ Task<Status> HandlePublish(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await StageArchive(request));
   request.GetLoop().RecordStage<"publish.receive">(request.GetElapsedTime());
   put.upload = std::move(part.upload);
-  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, {std::move(put)}));
-  request.context.metrics.RecordPublish(request.GetElapsedTime());
-  request.GetLoop().RecordStage<"publish.total">(request.GetElapsedTime());
-  co_return co_await RespondWithOutcome(request, outcome);
+  co_return co_await CommitAndRespond(request, std::move(put));
 }
 
 Task<Status> HandleRemove(ApiRequest& request) {

@@ -63,8 +63,7 @@ Task<Result<SharedPart>> ResolvePart(ApiRequest& request, bool may_use_cache = t
   if (part == nullptr) {
     Result<SharedPart> resolved = co_await service.ResolveShared(
         {request.namespace_name, request.name, version, request.timeout}, request.memory.account());
-    request.context.metrics.RecordResolve(request.GetElapsedTime());
-    request.GetLoop().RecordStage<"resolve.total">(request.GetElapsedTime());
+    request.RecordResolveLatency();
     DEED_CO_ASSIGN_OR_RETURN(part, std::move(resolved));
   }
   const std::optional<std::string_view> if_match = request.FindHeader("If-Match");

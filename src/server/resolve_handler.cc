@@ -42,8 +42,10 @@ Task<Status> HandleResolveParts(ApiRequest& request) {
   ResolveRequest query{.namespace_name = request.namespace_name, .timeout = request.timeout};
   DEED_CO_ASSIGN_OR_RETURN(query.parts, DecodeSelectors(std::exchange(body, {})));
   request.memory.SetSize(0);  // A request must not wait in a class in which it has a reservation.
-  DEED_CO_ASSIGN_OR_RETURN(ResolvedParts parts, co_await request.context.service.ResolveParts(
-                                                    std::move(query), request.memory));
+  Result<ResolvedParts> resolved =
+      co_await request.context.service.ResolveParts(std::move(query), request.memory);
+  request.RecordResolveLatency();
+  DEED_CO_ASSIGN_OR_RETURN(ResolvedParts parts, std::move(resolved));
   size_t entry_count = parts.size();
   for (const std::optional<Part>& part : parts) {
     entry_count += part ? part->files.size() : 0;

@@ -10,10 +10,12 @@ from harness import (
     REPOSITORY_ROOT,
     create_certificate,
     create_files,
+    create_tar,
     format_path,
     run_node,
     wait_until,
 )
+from pool_objects import PoolObjects
 
 PROMTOOL = REPOSITORY_ROOT / ".tools/bin/promtool"
 ALERT_RULES = REPOSITORY_ROOT / "ops/alerts.yml"
@@ -71,6 +73,55 @@ def test_metrics_show_proofs_and_unresolved_writes(start_cluster):
     assert samples["deed_collector_state_readable"] == 0
     cluster.set_faults()
     wait_until(lambda: scrape_metrics(node)["deed_unresolved_segments"] == 0)
+
+
+def test_histograms_include_transactions_and_batches(start_cluster):
+    node = start_cluster(1, "--in-memory").nodes[0]
+    mutation = {"namespace": "t", "name": "part"}
+    node.commit(mutation | {"type": "put", "upload_id": node.stage("t", {"f": b"1"})}).expect(200)
+    node.request("POST", format_path("t", "resolves"), {"parts": [{"name": "part"}]}).expect(200)
+    read = {"parts": [{"name": "part", "ranges": [{"path": "f"}]}]}
+    node.request("POST", format_path("t", "reads"), read).expect(200)
+    node.commit(mutation | {"type": "remove"}).expect(200)
+    samples = scrape_metrics(node)
+    assert samples["deed_publish_duration_seconds_count"] == 1
+    assert samples["deed_resolve_duration_seconds_count"] == 2
+
+
+def test_unresolved_answer_before_the_submission_is_counted(start_cluster):
+    node = start_cluster(1, "--in-memory", "--buffer-limit", "64MiB").nodes[0]
+    for _ in range(16):  # These reach the limit of staged bytes.
+        node.stage("t", create_files(8, 2**18))
+    response = node.request("POST", format_path("t", "uploads"), create_tar({"f": b"1"}))
+    assert response.expect(503).json["outcome"] == "unresolved"
+    assert scrape_metrics(node)['deed_operations_total{outcome="unresolved"}'] == 1
+
+
+def test_namespace_gauges_include_the_parts_that_a_drop_retains(start_cluster):
+    node = start_cluster(1, "--in-memory").nodes[0]
+    for name in ["a", "b"]:
+        node.publish("t", name, {"f": bytes(100)}).expect(200)
+    node.commit({"type": "drop", "namespace": "t"}).expect(200)
+    node.publish("t", "a", {"f": bytes(10)}).expect(200)
+    samples = scrape_metrics(node)
+    names = ["parts", "dropped_parts", "bytes"]
+    values = [samples[f'deed_namespace_{name}{{deed_namespace="t"}}'] for name in names]
+    assert values == [1, 2, 210]
+
+
+def test_lost_binding_is_counted_as_corruption(start_cluster):
+    cluster = start_cluster(1, "--no-gc")
+    cluster.nodes[0].publish("t", "part", {"f": b"1"}).expect(200)
+    cluster.nodes[0].kill()
+    pool = PoolObjects(cluster)
+    for key in pool.list_keys():
+        if key.startswith("namespaces/"):
+            pool.delete(key)
+    cluster.restart_node(cluster.nodes[0])
+    node = cluster.nodes[0]
+    assert scrape_metrics(node)["deed_node_corrupt_errors_total"] == 0
+    assert b"corrupt" in node.resolve("t", "part").expect(503).body
+    assert scrape_metrics(node)["deed_node_corrupt_errors_total"] == 1
 
 
 def test_metrics_show_the_collector_backlog(start_cluster):
