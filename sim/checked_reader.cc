@@ -90,6 +90,13 @@ void CheckedReader::CheckResolve(const std::string& namespace_name, const std::s
   if (part != nullptr) {
     event.part = ConvertPart(part->info);
     context_.catalog.transactions().CheckAttributes(*part);
+    // A node knows the store's clock to within the latency of a reply, which the run's time bounds.
+    const uint64_t max_time_ms = context_.cluster.runtime().GetWallTimeMs() +
+                                 WallClocks::kMaxLagMs +
+                                 Duration(context_.reporter.TakeTimestamp()) / 1ms;
+    context_.reporter.Check(part->info.commit_time_ms <= max_time_ms,
+                            "S83: {}/{} has commit_time_ms {}, which is in the future",
+                            namespace_name, name, part->info.commit_time_ms);
     context_.resolved_parts.push_back(*part);
   }
   context_.Record(node_, event);

@@ -119,6 +119,13 @@ Task<> Host::RunProcess() {
     co_return;
   }
   has_started_ = true;
+  if (const NodeOptions& options = node_->config().options; options.mode == NodeMode::kServer) {
+    const pb::CollectorState& state = context_.store_oracle.collector_state();
+    context_.reporter.Check(
+        std::cmp_greater_equal(state.retention_ms(), options.collector.retention.count()) &&
+            std::cmp_greater_equal(state.undo_period_ms(), options.collector.undo_period.count()),
+        "S82: {} serves, and gc/state has a shorter period than its own", address_);
+  }
   node_->tasks().Spawn(RunClients());
   node_->tasks().Spawn(ResolveChangedNames());
   co_await changed_.WaitUntil([this] { return is_close_requested_; });
