@@ -25,4 +25,5 @@ after each write instead of beside it. It would leave the stale reads above.
 
 `deed probe` through a new proxy, before the nodes use it, remains the protection.
 
-**Test.** `sim/unsafe_store_check.cc` requires that all nodes stop after the store has turned unsafe.
+**Tests.** `LogTest.KnownBugSealReplacesASegmentOnceTheStoreIgnoresConditions` in `tests/log/log_test.cc` is expected to
+fail. `sim/unsafe_store_check.cc` requires that all nodes stop after the store has turned unsafe.

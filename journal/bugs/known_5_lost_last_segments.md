@@ -32,3 +32,5 @@ The loss of exactly one last segment is not of that kind. A second object for ea
 doubles the log's PUTs and makes each publish wait for the slower of two. It restores no byte, and fails when a loss takes
 both objects, as a lifecycle rule or a rollback does. So it is not built. The case needs a crash too: a running writer checks its
 recent segments, and a checkpoint follows every collector round.
+
+`LogTest.KnownBugLostLastSegmentIsTakenForTheEnd` in `tests/log/log_test.cc` is expected to fail.

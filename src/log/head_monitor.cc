@@ -78,9 +78,11 @@ Task<Status> HeadMonitor::NameCheckpoint(uint64_t checkpoint_number, uint64_t po
       return false;
     }
     auto& requests = *head.mutable_release_requests();
-    requests.erase(
-        std::remove_if(requests.begin(), requests.end(), std::not_fn(on_release_request_)),
-        requests.end());
+    const auto is_obsolete = [this](const pb::NamespaceTerm& request) {
+      return !on_release_request_(request) &&
+             !retained_terms_.contains({request.namespace_name(), request.term()});
+    };
+    requests.erase(std::remove_if(requests.begin(), requests.end(), is_obsolete), requests.end());
     *head.mutable_erasure() = erasure_report_;
     head.set_checkpoint_number(checkpoint_number);
     head.set_floor(position);

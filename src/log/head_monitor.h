@@ -1,9 +1,13 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 
 #include "attempt/register.h"
 #include "log/log_writer.h"
@@ -37,6 +41,13 @@ class HeadMonitor {
   // before the log may be written over the pool and leave the log's own objects intact (S27).
   void WatchMemberShard(std::string key) { member_shard_key_ = std::move(key); }
 
+  // Keeps release requests for `term` in the head while the result exists. Others see the binding
+  // of a term before this log serves it, and they request its release only once.
+  [[nodiscard]] auto RetainRequests(std::string namespace_name, uint64_t term) {
+    const auto entry = retained_terms_.emplace(std::move(namespace_name), term);
+    return absl::Cleanup([this, entry] { retained_terms_.erase(entry); });
+  }
+
   // Returns the time for which head reads have been outstanding without a reply.
   Duration GetStallDuration() const;
 
@@ -66,6 +77,7 @@ class HeadMonitor {
   const LogOptions options_;
   Revision<pb::Head> head_;
   ReleaseHandler on_release_request_;
+  std::multiset<std::pair<std::string, uint64_t>> retained_terms_;
   pb::ErasureReport erasure_report_;
 
   TimePoint last_read_time_;

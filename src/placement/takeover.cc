@@ -348,6 +348,7 @@ Task<Result<Takeover::State>> Takeover::BindNextTerm(TimePoint deadline) {
     binding.set_peer_address(own_address_);
     return true;
   };
+  const auto retention = session_->head().RetainRequests(shard_.namespace_name(), term);
   TaskScope scope(runtime_);
   const auto marker = SpawnFuture(scope, ReadMarker(term, deadline));
   DEED_CO_ASSIGN_OR_RETURN(binding_,

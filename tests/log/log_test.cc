@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "format/keys.h"
@@ -398,6 +399,49 @@ TEST_F(LogTest, FollowerReportsAGapInAnOpenLog) {
     ASSERT_TRUE(server_.objects().Delete(GetSlotKey(sequence)).ok());
   }
   EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+}
+
+// Expected to fail: see journal/bugs/known_5_lost_last_segments.md.
+TEST_F(LogTest, KnownBugLostLastSegmentIsTakenForTheEnd) {
+  OpenLog();
+  CommitSegments(3);
+  ASSERT_TRUE(server_.objects().Delete(GetSlotKey(2)).ok());
+  const StatusCode code = TryRefresh().code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kCorrupt), "kCorrupt");
+}
+
+// Expected to fail: see journal/bugs/known_4_store_turns_unsafe.md.
+TEST_F(LogTest, KnownBugSealReplacesASegmentOnceTheStoreIgnoresConditions) {
+  OpenLog();
+  CommitSegments(1);
+  EXPECT_EQ(Refresh().end_position, 1);
+  CommitSegments(1);
+  server_.SetDefects({.ignores_conditions = true});
+  const uint64_t end_position = Seal().end_position;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end_position, 2), "end_position");
+}
+
+TEST_F(LogTest, CheckpointKeepsTheReleaseRequestForATermThatIsBeingBound) {
+  OpenLog();
+  const auto add_request = [](pb::Head& head) {
+    pb::NamespaceTerm& request = *head.add_release_requests();
+    request.set_namespace_name("table");
+    request.set_term(5);
+    return true;
+  };
+  ASSERT_TRUE(
+      second_.runtime
+          .Run(UpdateRegister<pb::Head>(second_.pool, GetHeadKey(kLog), add_request, GetDeadline()))
+          .ok());
+  CommitSegments(1);
+  {
+    const auto retention = monitor_->RetainRequests("table", 5);
+    CheckpointAndTrim();
+    EXPECT_EQ(Refresh().head.release_requests_size(), 1);
+  }
+  CommitSegments(1);
+  CheckpointAndTrim();
+  EXPECT_EQ(Refresh().head.release_requests_size(), 0);
 }
 
 TEST_F(LogTest, LogIsSealedAlthoughListingsFail) {
