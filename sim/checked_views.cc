@@ -227,7 +227,12 @@ Task<> CheckedViews::ListAtTime(std::string namespace_name, std::chrono::millise
   const auto earlier_lifetimes_ms = model.lifetimes_ms;
   const auto commits = context_.catalog.transactions().ListCommits(namespace_name);
   RestoreRequest request{.namespace_name = namespace_name, .to_namespace = {}, .timeout = timeout};
-  if (!commits.empty() && random_.DrawBool(0.5)) {
+  const auto unordered = std::ranges::find_if(
+      commits | std::views::reverse,
+      [&](const auto& commit) { return !IsPrefixOfCommitOrder(commits, commit.time_ms); });
+  if (unordered != commits.rend() && random_.DrawBool(0.5)) {
+    request.time_ms = unordered->time_ms;
+  } else if (!commits.empty() && random_.DrawBool(0.5)) {
     request.before = random_.DrawElement(commits).operation_id;
   } else {
     request.time_ms = node_.runtime().GetWallTimeMs() - random_.DrawSize(1, 2000);

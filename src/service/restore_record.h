@@ -1,4 +1,5 @@
-// The durable progress of a restore (S90). See journal/bugs/repeated_restore_binds_names_twice.md.
+// The durable progress of a restore (S90). See
+// journal/bugs/repeated_restore_brings_back_merged_parts.md.
 #pragma once
 
 #include <cstdint>

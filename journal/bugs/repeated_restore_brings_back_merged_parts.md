@@ -22,7 +22,8 @@ request never starts again, so an abandoned one does not refill a table that was
 - A first request that only returns a run id. Programs that send one request for a small restore would get no parts, and clients of 0.3.0 would have no protection.
 - Operation ids that derive from the page. The mutations differ between tries, and a deliberate second restore would silently do nothing.
 
-**Cost.** The transactions are sequential instead of eight at a time, and span two namespaces. A deliberate second restore of the same state into a
+**Cost.** The transactions are sequential instead of eight at a time, and span two namespaces. `bench/operations/measure_views.py table 100000` gave 43 s for the undo
+in one run, against 6.5 s in the manual of 0.3.0. A deliberate second restore of the same state into a
 target that is not empty needs `restart`. Each restore leaves one or two records. A node of 0.3.0 that serves a restore keeps no record.
 
 **Tests.** `RestoreTest` in tests/node/restore_test.cc, tests/e2e/test_restore_progress.py, and `CheckedViews::Restore` in the simulator.

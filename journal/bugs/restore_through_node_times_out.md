@@ -6,7 +6,7 @@
 
 **Cause.** The stop time was checked only between pages of 1,000 parts, and each copy committed by itself. The retry raced the first request.
 
-**Fix.** Only the first 16 copies, or 64 small ones, start after the stop time. An earlier attempt allowed one, and 400 parts then took over 140 s on a slow store. The finished prefix commits with the [record](repeated_restore_binds_names_twice.md), and the reply names its
+**Fix.** Only the first 16 copies, or 64 small ones, start after the stop time. An earlier attempt allowed one, and 400 parts then took over 140 s on a slow store. The finished prefix commits with the [record](repeated_restore_brings_back_merged_parts.md), and the reply names its
 last part. A request that loses the race for the record continues after the winner's last name. One part whose copy outlasts the client's timeout still
 fails that call, but the node commits it, and the repetition continues.
 
