@@ -21,4 +21,4 @@ complete answer would then be to list every namespace.
 
 **Cost.** After a loss of records, the repair reads those segments of every log.
 
-**Test.** The first five tests in `tests/repair/lost_records_test.cc`.
+**Test.** The first five tests in `tests/repair/lost_records_test.cc`. Two of its `KnownBug` tests show what remains.

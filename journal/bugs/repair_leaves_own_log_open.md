@@ -1,14 +1,17 @@
 # A successful repair left its own log unsealed
 
-**Found by** damage seed 2109 of the scenario with paused repairs. The first fix of `repair_binds_term_twice.md` had caused it.
+**Found by** damage seeds 2109, 1752, 3086 and 4158 of the scenario with paused repairs.
 
 **Symptom.** No collector round committed for about 90 s after the repair.
 
-**Cause.** Closing a log ignores a timeout. The repair's log has no address, so the collector cannot see that its writer has
+**Cause.** Closing a log ignores a timeout. And if another process has sealed the repair's log, its node opens the next one, and
+closing abandons that after its registration. The repair's logs have no address, so the collector cannot see that their writer has
 exited.
 
-**Fix.** The repair seals its log with a new deadline, and fails if it cannot.
+**Fix.** The repair waits until its node has an open log, closes it, and seals both logs with new deadlines. It fails if it
+cannot. A first fix sealed only the first log, and 3 of 5,000 seeds still failed.
 
 **Cost.** None. The log of a killed repair still holds up one round.
 
-**Test.** `RepairThatSucceedsAfterATimeoutLeavesNoOpenLog` in `tests/repair/concurrency_test.cc`.
+**Test.** `RepairThatSucceedsAfterATimeoutLeavesNoOpenLog` and `RepairWhoseLogIsSealedLeavesNoOpenLog` in
+`tests/repair/concurrency_test.cc`.

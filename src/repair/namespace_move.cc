@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 #include <utility>
 
 #include "attempt/replacement.h"
@@ -118,6 +119,19 @@ Status InvalidateHistory(PoolAccess& pool, LogId log, ShardReplica& replica) {
   return replica.ApplyPiece(DecodedPiece(std::move(piece)));
 }
 
+// The collector would wait long for an unsealed log, since the repair's logs have no address.
+Task<Status> CloseLogs(RepairContext& context, OwnLog& own_log, LogId first_log) {
+  // If another process has sealed the first log, Close would abandon the opening of the next.
+  DEED_CO_ASSIGN_OR_RETURN(const SessionPointer last,
+                           co_await own_log.WaitForSession(context.GetDeadline()));
+  co_await own_log.Close(context.GetDeadline());
+  for (const LogId log : std::set{first_log, last->log()}) {  // Close ignores a timeout.
+    LogTail tail(context.pool, log);
+    DEED_CO_RETURN_IF_ERROR((co_await tail.Seal(context.GetDeadline())).status());
+  }
+  co_return Status();
+}
+
 Task<Status> CheckMoveFinished(RepairContext& context, const TermLocations& locations) {
   DEED_CO_ASSIGN_OR_RETURN(
       const BindingRevision binding,
@@ -187,10 +201,7 @@ Task<Status> MoveNamespaces(RepairContext& context, std::vector<NamespaceMove> m
   };
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(context.pool.runtime, moves.size(),
                                                  kMaxRequestsInFlight, try_adoption));
-  co_await own_log.Close(context.GetDeadline());
-  // Close ignores a timeout. The collector would then wait for this log, which has no address.
-  LogTail tail(context.pool, session->log());
-  DEED_CO_RETURN_IF_ERROR((co_await tail.Seal(context.GetDeadline())).status());
+  DEED_CO_RETURN_IF_ERROR(co_await CloseLogs(context, own_log, session->log()));
   DEED_CO_RETURN_IF_ERROR(first_error);
   co_return co_await RunInParallel(
       context.pool.runtime, moves.size(), kMaxRequestsInFlight,

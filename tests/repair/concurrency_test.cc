@@ -157,6 +157,33 @@ TEST(RepairConcurrencyTest, RepairThatSucceedsAfterATimeoutLeavesNoOpenLog) {
   EXPECT_THAT(test.ListSegments(log.value_or(LogId())), SizeIs(1));  // Its seal.
 }
 
+TEST(RepairConcurrencyTest, RepairWhoseLogIsSealedLeavesNoOpenLog) {
+  RepairCluster test;
+  CreateTableWithLostSegment(test);
+  const auto repair = test.StartRepair(kDiscard);
+  repair->PauseAt([](const sim::StoreEvent& event) {
+    return event.method == StoreMethod::kPut && event.key == GetBindingKey("table");
+  });
+  ASSERT_FALSE(repair->RunUntilPaused());
+  sim::SimNode& node = test.cluster_.StartNode("node", NodeMode::kReadOnly);
+  const auto read_logs = [&] {
+    return *node.Run(ReadMembers(node.pool(), PoolSettings().member_shard_count, kNoDeadline));
+  };
+  for (const pb::Member& member : read_logs()) {
+    LogTail tail(node.pool(), {member.log_id()});
+    ASSERT_TRUE(member.server_id() != "repair" || node.Run(tail.Seal(kNoDeadline)).ok());
+  }
+  // The repair notices the seal, and its next log is still opening when it has bound the term.
+  test.cluster_.server().SetFaults({{.key_prefix = kRegistrationDirectory,
+                                     .methods = {StoreMethod::kPut},
+                                     .latency_multiplier = 100}});
+  test.RunFor(5s);
+  test.FinishRepair(*repair);
+  for (const pb::Member& member : read_logs()) {
+    EXPECT_FALSE(test.ListSegments({member.log_id()}).empty()) << member.server_id();
+  }
+}
+
 TEST(RepairConcurrencyTest, InterruptedRepairCanBeRepeated) {
   RunForEachWrite([](RepairCluster& test, int index) {
     CreateTableWithLostSegment(test);

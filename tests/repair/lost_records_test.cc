@@ -1,4 +1,6 @@
 // What a repair lists and invalidates after a loss of records, and what it must not list (S74).
+#include <gtest/gtest-spi.h>
+
 #include "attempt/replacement.h"
 #include "log/segment.h"
 #include "pool/binding.h"
@@ -46,6 +48,29 @@ class LostRecordsTest : public ::testing::Test, public RepairCluster {
   void EnableCollector() {
     GetConfig().options.collector = {.interval = 1s, .retention = 0s};
     GetConfig().tuning.collector.max_idle_interval_factor = 1;
+  }
+
+  // Returns a sealed log, which the collector retires although the binding of "table" lists it.
+  LogId CloseLogWithEmptyTerm() {
+    EnableCollector();
+    cluster_.StartNode("actor");
+    GetConfig().options.collector.is_enabled = false;
+    sim::SimNode& writer = cluster_.StartNode("writer");
+    EXPECT_THAT(Publish(writer, "other", "part"), IsCommitted());
+    EXPECT_THAT(Commit(writer, {{Remove{"other", "part"}}}), IsCommitted());
+    const LogId log = GetLog(writer);
+    // The writer crashes after it has bound a term.
+    const auto bind = [&](pb::Binding& binding) {
+      binding.add_terms()->set_term(1);
+      binding.mutable_terms(0)->set_log_id(log.value);
+      return true;
+    };
+    EXPECT_TRUE(writer
+                    .Run(UpdateBinding(writer.pool(), ShardId("table"), bind, kNoDeadline,
+                                       BindingRevision()))
+                    .ok());
+    cluster_.CloseNode(writer);
+    return log;
   }
 
   sim::SimNode* source_ = nullptr;
@@ -255,24 +280,7 @@ TEST_F(LostRecordsTest, SnapshotInTheMarkerOfTheBoundTermIsNoLoss) {
 }
 
 TEST_F(LostRecordsTest, LostHeadOfARetiredLogWithAnEmptyTermIsNoLoss) {
-  EnableCollector();
-  cluster_.StartNode("actor");
-  GetConfig().options.collector.is_enabled = false;
-  sim::SimNode& writer = cluster_.StartNode("writer");
-  ASSERT_THAT(Publish(writer, "other", "part"), IsCommitted());
-  ASSERT_THAT(Commit(writer, {{Remove{"other", "part"}}}), IsCommitted());
-  const LogId log = GetLog(writer);
-  // The writer crashes after it has bound a term.
-  const auto bind = [&](pb::Binding& binding) {
-    binding.add_terms()->set_term(1);
-    binding.mutable_terms(0)->set_log_id(log.value);
-    return true;
-  };
-  ASSERT_TRUE(
-      writer
-          .Run(UpdateBinding(writer.pool(), ShardId("table"), bind, kNoDeadline, BindingRevision()))
-          .ok());
-  cluster_.CloseNode(writer);
+  const LogId log = CloseLogWithEmptyTerm();
   ASSERT_TRUE(cluster_.scheduler().RunUntil(
       [&] { return !GetObjects().Contains(GetRegistrationKey(log)); }, 5min));
   RunFor(10s);
@@ -283,6 +291,54 @@ TEST_F(LostRecordsTest, LostHeadOfARetiredLogWithAnEmptyTermIsNoLoss) {
   EXPECT_THAT(report.remaining_problems, IsEmpty());
   RunFor(1min);
   EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+// Expected to fail: see journal/bugs/known_23_false_losses.md.
+TEST_F(LostRecordsTest, KnownBugLostHeadOfARetiredLogWithItsRegistrationIsALoss) {
+  const LogId log = CloseLogWithEmptyTerm();
+  const std::string key = GetRegistrationKey(log);
+  const Cord registration = GetObjects().Get(key)->body;
+  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return !GetObjects().Contains(key); }, 5min));
+  RunFor(10s);
+  DeleteObjects({GetHeadKey(log)});
+  // As if the collector had deleted the segments first.
+  ASSERT_TRUE(GetObjects().Overwrite(key, registration).ok());
+  const RepairReport report = Repair();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(report.losses, IsEmpty()), "is empty");
+}
+
+// Expected to fail: see journal/bugs/known_01_half_undone_rename.md.
+TEST_F(LostRecordsTest, KnownBugDiscardLeavesARenamedPartInNeitherNamespace) {
+  StartTwoLeaders();
+  LoseSegments(RecordSegments(*target_, [&] { return RenamePart(); }));
+  Repair(kDiscard);
+  const auto owner_count = std::ranges::count(ListStoredNames("source"), "part") +
+                           std::ranges::count(ListStoredNames("target"), "part");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(owner_count, 1), "owner_count");
+}
+
+// Expected to fail: see journal/bugs/known_01_half_undone_rename.md.
+TEST_F(LostRecordsTest, KnownBugOmitsTheNamespaceWhoseRecordsAreCollected) {
+  StartTwoLeaders();
+  std::vector<std::string> source_keys;
+  const auto target_keys = RecordSegments(*target_, [&] {
+    Outcome outcome;
+    source_keys = RecordSegments(*source_, [&] { return outcome = RenamePart(); });
+    return outcome;
+  });
+  ASSERT_THAT(Publish(*target_, "target", "later"), IsCommitted());
+  cluster_.CrashNode(*target_);
+  // The round seals the log of the target, and cannot adopt its namespace.
+  cluster_.server().SetFaults({{.key_prefix = GetBindingKey("target"),
+                                .methods = {StoreMethod::kPut},
+                                .error_before_apply = 1}});
+  ASSERT_TRUE(source_->Run(source_->core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
+  cluster_.CloseNode(*source_);
+  DeleteObjects(source_keys);  // They are below the cut, so the collector may do this.
+  DeleteObjects(target_keys);
+  const std::set<std::string> names = GetLostNames(Repair({.is_dry_run = true}));
+  EXPECT_THAT(names, Contains("target/"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(names, Contains("source/")), "source/");
 }
 
 TEST_F(LostRecordsTest, DiscardsBothVersionsOfASlotOfARestoredProcess) {
