@@ -7,8 +7,8 @@ pools.
 
 **Cause.** The claim had only the pool id, which a copy keeps. Namespaces that the source lacked were never visited.
 
-**Fix.** The claim also has the source's URL and endpoint, and the modification time of its object `pool`. The URL must match, and
-one of the other two, so a second endpoint of one store passes. `--adopt` accepts a pool that has moved. A run also fails if the
+**Fix.** The claim also has the source's URL and endpoint, which must match; see
+[backup_accepts_disk_copy_of_its_pool](backup_accepts_disk_copy_of_its_pool.md). `--adopt` accepts a pool that has moved. A run also fails if the
 backup has parts in a namespace that the source does not list. Removing them was rejected: a damaged source would then destroy the
 only copy.
 

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shlex
+import shutil
 import signal
 import subprocess
 import threading
@@ -286,8 +287,15 @@ def test_copy_of_the_source_is_refused(start_cluster, backup):
     source.restart_node(source.nodes[0])
     publish_parts(source.nodes[0], "u", create_parts(1))
     run_json(source, *backup.command)
-    alias = source.endpoint.replace("127.0.0.1", "localhost")
-    run_deed(*backup.command, "--endpoint", alias, env=source.env)
+    # A copy of the store's disk differs from the original only in its endpoint, like this alias.
+    alias_command = (
+        *backup.command,
+        "--endpoint",
+        source.endpoint.replace("127.0.0.1", "localhost"),
+    )
+    assert b"a copy of that pool" in run_deed(*alias_command, env=source.env, exit_code=1).stderr
+    run_deed(*alias_command, "--adopt", env=source.env)
+    run_deed(*alias_command, env=source.env)
 
     def back_up_copy(*options, exit_code=1):
         command = (*backup.command, "--pool", "s3://deed/copy", *options)
@@ -297,6 +305,17 @@ def test_copy_of_the_source_is_refused(start_cluster, backup):
     assert b'"u", which the source does not list' in back_up_copy("--adopt")
     backup.run_deed("drop", "u")
     back_up_copy("--adopt", exit_code=0)
+
+
+def test_cluster_directory_identifies_the_source(start_cluster, backup, tmp_path):
+    source = start_cluster(1)
+    publish_parts(source.nodes[0], "t", create_parts(1))
+    run_json(source, *backup.command)
+    run_deed("cluster", "down", "--dir", source.directory)
+    shutil.copytree(source.directory / "store", tmp_path / "copy" / "store")
+    copy = start_cluster(1, directory=tmp_path / "copy")
+    assert b"a copy of that pool" in copy.run_deed(*backup.command, exit_code=1).stderr
+    assert run_json(start_cluster(1, directory=source.directory), *backup.command)["parts"] == 1
 
 
 def test_part_that_another_writer_adds_during_the_run_stays(start_cluster, backup, tmp_path):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
 #include <memory>
 #include <set>
 #include <utility>
@@ -19,7 +20,6 @@
 #include "cli/backup/source_views.h"
 #include "cli/commands.h"
 #include "cli/migration/migration_command.h"
-#include "cli/migration/source.h"
 #include "store/store_config.h"
 
 namespace deed {
@@ -51,16 +51,14 @@ Result<PoolSettings> ReadPoolSettings(const NodeOptions& options) {
                       std::chrono::milliseconds(pool.value("receipt_retention_ms", int64_t{0}))};
 }
 
-Result<SourceIdentity> ReadSourceIdentity(const NodeOptions& options, std::string pool_id) {
+Result<SourceIdentity> GetSourceIdentity(const CommonOptions& common, const NodeOptions& options,
+                                         std::string pool_id) {
   DEED_ASSIGN_OR_RETURN(const StoreConfig store, ResolveStoreConfig(options.store));
   SourceIdentity identity{std::move(pool_id), store.GetPoolUrl(), store.endpoint, ""};
-  DEED_ASSIGN_OR_RETURN(const auto objects, OpenS3Source(options.store, options.open_timeout));
-  DEED_RETURN_IF_ERROR(objects->ListFiles("pool", [&](const SourceEntry& entry) {
-    if (entry.key == "pool") {
-      identity.modification_time = entry.change_time;
-    }
-    return Status();
-  }));
+  if (!common.cluster_directory.empty() && common.store.endpoint.empty()) {
+    std::error_code error;  // The path is then empty, and only the endpoint identifies the store.
+    identity.cluster_directory = std::filesystem::canonical(common.cluster_directory, error);
+  }
   return identity;
 }
 
@@ -243,7 +241,7 @@ Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& 
   }
   Destination destination({*destination_node, options.timeout});
   DEED_ASSIGN_OR_RETURN(const SourceIdentity source,
-                        ReadSourceIdentity(source_options, source_status.pool_id));
+                        GetSourceIdentity(options, source_options, source_status.pool_id));
   DEED_RETURN_IF_ERROR(destination.Claim(source, arguments.adopts,
                                          [&] { return CheckChunkSize(destination_options); }));
   const Result<Json> report =

@@ -22,7 +22,7 @@ constexpr const char* kClaimName = "claim";
 constexpr const char* kSourceAttribute = "source_pool_id";
 constexpr const char* kUrlAttribute = "source_url";
 constexpr const char* kEndpointAttribute = "source_endpoint";
-constexpr const char* kTimeAttribute = "source_modification_time";
+constexpr const char* kDirectoryAttribute = "source_directory";
 constexpr const char* kStagedPrefix = "staged/";
 
 Status MakeLostClaimError() {
@@ -30,7 +30,8 @@ Status MakeLostClaimError() {
           "a later backup has claimed the destination, or it is no longer a backup"};
 }
 
-// A claim of version 0.3 has only the pool id.
+// Only the address identifies the original, since a copy of a disk keeps all stored data and
+// metadata. A claim of version 0.3 has only the pool id.
 Status CheckSource(Attributes claim, const SourceIdentity& source, bool adopts) {
   if (claim[kSourceAttribute] != source.pool_id) {
     return MakeError(StatusCode::kPreconditionFailed,
@@ -39,15 +40,15 @@ Status CheckSource(Attributes claim, const SourceIdentity& source, bool adopts) 
   }
   const bool is_same_store =
       claim[kEndpointAttribute] == source.endpoint ||
-      (!source.modification_time.empty() && claim[kTimeAttribute] == source.modification_time);
+      (!source.cluster_directory.empty() && claim[kDirectoryAttribute] == source.cluster_directory);
   if (adopts || claim[kUrlAttribute].empty() ||
       (claim[kUrlAttribute] == source.url && is_same_store)) {
     return {};
   }
   return MakeError(
       StatusCode::kPreconditionFailed,
-      "the destination is a backup of {} at {}, and the source is a copy of that pool; "
-      "if the pool has moved, pass --adopt",
+      "the destination is a backup of {} at {}, and the source may be a copy of that pool; "
+      "if it is the original with another URL or endpoint, pass --adopt",
       QuoteText(claim[kUrlAttribute]), QuoteText(claim[kEndpointAttribute]));
 }
 
@@ -115,7 +116,7 @@ Status Destination::Claim(const SourceIdentity& source, bool adopts,
             .attributes = {{kSourceAttribute, source.pool_id},
                            {kUrlAttribute, source.url},
                            {kEndpointAttribute, source.endpoint},
-                           {kTimeAttribute, source.modification_time}}};
+                           {kDirectoryAttribute, source.cluster_directory}}};
     DEED_ASSIGN_OR_RETURN(put.upload, pool_.node.CreatePartWriter(pool_.timeout)->Finish());
     DEED_ASSIGN_OR_RETURN(claim_version_,
                           GetBoundVersion(TryCommit({{std::move(put)}, {}, pool_.timeout})));

@@ -29,8 +29,9 @@ struct SourceIdentity {
   std::string pool_id;
   std::string url;
   std::string endpoint;
-  // Of the object `pool`. It recognizes the store behind another endpoint.
-  std::string modification_time;
+  // The canonical path of --dir, if that supplied `endpoint`. Each start of its cluster changes the
+  // endpoint.
+  std::string cluster_directory;
 };
 
 struct StagedCopy {
