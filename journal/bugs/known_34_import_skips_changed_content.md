@@ -8,7 +8,7 @@ merge left both the sources and the output in the table.
 **Cause.** The digest of a part's listing had only fields that a user can set, and the pool had no record of imported names.
 
 **Fix.** The digest also has each file's `ctime`, or an object's `LastModified`, which a change of its metadata updates. Each
-imported name gets a marker in `.deed-import`, in the part's own transaction. A name with a marker and no part fails, unless
+imported name gets a marker in `~deed-import`, in the part's own transaction. A name with a marker and no part fails, unless
 `--if-removed` says `skip` or `import`. Nothing in the pool tells a merge from a mistaken removal, so either silent default would
 be wrong for one of them. An import into an empty namespace removes its markers, so a dropped table imports as before.
 
@@ -16,7 +16,7 @@ A record for each batch of parts would be smaller. Written after the commits, it
 before them, it needs their receipts, which expire, and memory for all names.
 
 **Cost.** Each new part is a transaction across namespaces, with one more resolve, and the pool has one more small manifest for it
-until `.deed-import` is dropped. Parts that 0.3.0 imported are compared by content in each repetition, as are those whose `ctime`
+until `~deed-import` is dropped. Parts that 0.3.0 imported are compared by content in each repetition, as are those whose `ctime`
 has changed. A change within the resolution of those times, directly after the listing, still needs `--verify`.
 
 In one run on a loaded machine, with three nodes and the `s3` model, 3,000 parts of ten files of 1 KiB took 5.0 s instead of 3.8 s, and

@@ -46,6 +46,15 @@ def test_directory_tree_is_imported_once(cluster, namespace, tmp_path):
     assert cluster.nodes[0].list_names(namespace) == ["2024/p", "2024/p-1"]
 
 
+@pytest.mark.parametrize("prefix", ["", "é"])
+def test_namespace_of_the_part_is_the_home_of_its_operation(cluster, namespace, tmp_path, prefix):
+    namespace = prefix + namespace
+    run_json(cluster, "import", namespace, write_directory(tmp_path / "tree", {"p/f": b"1"}))
+    operation_id = run_json(cluster, "resolve", namespace, "p")["operation_id"]
+    outcome = run_json(cluster, "operation", namespace, operation_id, "--abort")
+    assert outcome["outcome"] == "committed"
+
+
 def test_other_content_is_replaced_only_with_overwrite(cluster, namespace, tmp_path):
     tree = write_directory(tmp_path / "tree", {"p/f": b"new", "q/f": b"same", "r/f": b"1"})
     node = cluster.nodes[0]

@@ -27,7 +27,7 @@ Status SourceViews::OpenViews(const std::string& prefix) {
   const PoolViewsRequest request{.prefix = prefix,
                                  .is_excluded =
                                      [](const std::string& name) {
-                                       return IsBackupNamespace(name) || name == kImportNamespace;
+                                       return IsBackupNamespace(name) || IsMarkerNamespace(name);
                                      },
                                  .lease = lease_,
                                  .concurrency = thread_count_,

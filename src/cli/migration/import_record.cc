@@ -10,6 +10,11 @@
 namespace deed {
 namespace {
 
+// The markers' namespace sorts after that of the parts, which so is the home of each import (S13).
+// The second one starts with the greatest code point, for names that are not ASCII.
+constexpr std::string_view kMarkerNamespace = "~deed-import";
+constexpr std::string_view kLastMarkerNamespace = "\U0010FFFF~deed-import";
+
 // A marker outlasts the erasure of its part, so it does not contain the name.
 std::string ComputeShortDigest(std::string_view text) {
   constexpr size_t kDigestBytes = 16;
@@ -18,10 +23,16 @@ std::string ComputeShortDigest(std::string_view text) {
 
 }  // namespace
 
+bool IsMarkerNamespace(std::string_view namespace_name) {
+  return namespace_name == kMarkerNamespace || namespace_name == kLastMarkerNamespace;
+}
+
 ImportRecord::ImportRecord(Node& node, std::string namespace_name,
                            std::chrono::milliseconds timeout)
     : node_(node),
       namespace_name_(std::move(namespace_name)),
+      marker_namespace_(namespace_name_ < kMarkerNamespace ? kMarkerNamespace
+                                                           : kLastMarkerNamespace),
       marker_prefix_(ComputeShortDigest(namespace_name_) + '/'),
       timeout_(timeout) {}
 
@@ -29,7 +40,7 @@ ImportRecord::ImportRecord(Node& node, std::string namespace_name,
 Status ImportRecord::ClearIfNamespaceIsEmpty() const {
   DEED_ASSIGN_OR_RETURN(
       const PartPage markers,
-      node_.ListParts(kImportNamespace, {.prefix = marker_prefix_, .limit = 1}, timeout_));
+      node_.ListParts(marker_namespace_, {.prefix = marker_prefix_, .limit = 1}, timeout_));
   if (markers.parts.empty()) {
     return {};
   }
@@ -42,26 +53,26 @@ Status ImportRecord::ClearIfNamespaceIsEmpty() const {
   const PartInfo& marker = markers.parts.front();
   DEED_ASSIGN_OR_RETURN(
       const Outcome outcome,
-      node_.Commit({{Require{kImportNamespace, marker.name, marker.version},
-                     Drop{kImportNamespace, marker_prefix_, /*is_permanent=*/true}},
+      node_.Commit({{Require{marker_namespace_, marker.name, marker.version},
+                     Drop{marker_namespace_, marker_prefix_, /*is_permanent=*/true}},
                     std::nullopt,
                     timeout_}));
   return outcome.kind == OutcomeKind::kUnresolved
              ? MakeError(StatusCode::kUnavailable, "the drop in {} is unresolved: {}",
-                         kImportNamespace, outcome.message)
+                         marker_namespace_, outcome.message)
              : Status();
 }
 
 Result<bool> ImportRecord::HasMarker(std::string_view name) const {
   const Result<Part> marker =
-      node_.Resolve({kImportNamespace, GetMarkerName(name), std::nullopt, timeout_});
+      node_.Resolve({marker_namespace_, GetMarkerName(name), std::nullopt, timeout_});
   DEED_RETURN_IF_ERROR(marker.code() == StatusCode::kNotFound ? Status() : marker.status());
   return marker.ok();
 }
 
 Result<Put> ImportRecord::CreateMarker(std::string_view name) const {
   DEED_ASSIGN_OR_RETURN(Upload upload, node_.CreatePartWriter(timeout_)->Finish());
-  return Put{kImportNamespace, GetMarkerName(name), std::move(upload)};
+  return Put{marker_namespace_, GetMarkerName(name), std::move(upload)};
 }
 
 std::string ImportRecord::GetMarkerName(std::string_view name) const {

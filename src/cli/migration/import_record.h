@@ -8,10 +8,10 @@
 
 namespace deed {
 
-inline constexpr const char* kImportNamespace = ".deed-import";
+bool IsMarkerNamespace(std::string_view namespace_name);
 
 // The names that imports have brought into one namespace. Each has a marker: a part without files
-// in kImportNamespace. It tells a part that a merge has replaced from one that is still to be
+// in a namespace of markers. It tells a part that a merge has replaced from one that is still to be
 // imported. Thread-safe.
 class ImportRecord {
  public:
@@ -29,6 +29,7 @@ class ImportRecord {
 
   Node& node_;
   const std::string namespace_name_;
+  const std::string marker_namespace_;
   const std::string marker_prefix_;
   const std::chrono::milliseconds timeout_;
 };
