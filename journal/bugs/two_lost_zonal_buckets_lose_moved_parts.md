@@ -21,6 +21,9 @@ namespace `corrupt` instead of truncated. The loss of two buckets is now `miscon
 | Abandon a set whose buckets look empty, without `forget` | Rejected. A wrong endpoint or bucket alias looks the same. |
 | Seal at the first empty slot, and list the loss from memory | Rejected. After a crash, the next repair would find a healthy log. |
 
+The first version reported only that one slot as lost, while the model-run `review_c` test lost 22 parts. The report now says that
+the number of later lost slots is unknown.
+
 **Cost.** The repair lists a loss even if there is none, so older operation ids without a receipt stay unresolved. A process that
 reads zonal slots also reads `zonal/config`, at most every 30 s. Nodes of 0.3.0 ignore the mark, and cannot read an abandoned set's
 empty slots.

@@ -13,6 +13,7 @@
 #include "fsck/fsck_objects.h"
 #include "replica/marker_snapshot.h"
 #include "replica/replica_loading.h"
+#include "zonal/zonal_store.h"
 
 namespace deed {
 namespace {
@@ -169,6 +170,19 @@ class Salvager {
     co_return salvage;
   }
 
+  // S77: no object shows how many further segments the lost buckets of an abandoned set held.
+  std::string DescribeLostSlots(LogId log, uint64_t first_slot, uint64_t last_slot) const {
+    const ZonalStore* const store = GetZonalStore(context_.pool);
+    if (store != nullptr && store->IsAbandoned(GetZonalSetNumber(log))) {
+      return fmt::format(
+          "any changes in slot {} of log {}, and in an unknown number of later slots that only the "
+          "lost zonal buckets held",
+          first_slot, log.ToString());
+    }
+    return fmt::format("any changes in slots {} to {} of log {}", first_slot, last_slot,
+                       log.ToString());
+  }
+
   // Applies the changes of the replica's term from `position` to its release or the end of `log`.
   Task<Status> ReplayLog(PartialLog& log, uint64_t position, Salvage& salvage) {
     DEED_CO_ASSIGN_OR_RETURN(PartialLog::SegmentMap segments, co_await log.ReadSegments(position));
@@ -187,9 +201,7 @@ class Salvager {
         AddLoss(position < log.head().floor() && !damaged_key_.empty()
                     ? damaged_key_
                     : ObjectId::ForSegment(log.id(), position).ToKey(),
-                fmt::format("any changes in slots {} to {} of log {}", position - record.size(),
-                            slot - 1, log.id().ToString()),
-                salvage);
+                DescribeLostSlots(log.id(), position - record.size(), slot - 1), salvage);
         record.clear();
       }
       position = slot + 1;

@@ -232,8 +232,11 @@ TEST_P(LostQuorumTest, RepairKeepsWhatTheThirdBucketHoldsAndListsTheLoss) {
 
   const Result<RepairReport> report = Repair(admin, /*discards_lost=*/true);
   ASSERT_TRUE(report.ok()) << report.status().message();
-  EXPECT_THAT(report->losses,
-              testing::Contains(testing::Field(&RepairLoss::namespace_name, "table")));
+  EXPECT_THAT(
+      report->losses,
+      testing::Contains(testing::AllOf(
+          testing::Field(&RepairLoss::namespace_name, "table"),
+          testing::Field(&RepairLoss::message, HasSubstr("an unknown number of later slots")))));
   EXPECT_THAT(report->remaining_problems, testing::IsEmpty());
   EXPECT_FALSE(report->is_collector_stopped);
   RunFor(1min);
