@@ -54,6 +54,16 @@ bool IsPrefixOfCommitOrder(const std::vector<TransactionOracle::Commit>& commits
   return max_creation_ns <= min_acknowledgement_ns;
 }
 
+// Returns a recent time whose state a restore must refuse, if there is one.
+std::optional<uint64_t> FindUnorderedTimeMs(const std::vector<TransactionOracle::Commit>& commits) {
+  for (const auto& commit : commits | std::views::reverse | std::views::take(30)) {
+    if (!IsPrefixOfCommitOrder(commits, commit.time_ms)) {
+      return commit.time_ms;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::milliseconds timeout) {
@@ -66,6 +76,12 @@ Task<> CheckedViews::RunRandomCall(std::string namespace_name, std::chrono::mill
   const bool may_write = node_.config().options.mode != NodeMode::kReadOnly;
   const bool may_restore = may_write && context_.restore_count < kMaxRestoreCount;
   view_start_time_ = kNoDeadline;
+  for (const std::string& name : context_.settings.workload.namespace_names) {
+    if (context_.catalog.ListShards(name).size() > 1 &&
+        FindUnorderedTimeMs(context_.catalog.transactions().ListCommits(name))) {
+      co_await ListAtTime(name, timeout);
+    }
+  }
   if (may_write && context_.settings.workload.has_killed_erasures &&
       context_.erasure_end_time == TimePoint::min() && random_.DrawBool(0.3)) {
     co_await RunKilledErasure();
@@ -227,11 +243,9 @@ Task<> CheckedViews::ListAtTime(std::string namespace_name, std::chrono::millise
   const auto earlier_lifetimes_ms = model.lifetimes_ms;
   const auto commits = context_.catalog.transactions().ListCommits(namespace_name);
   RestoreRequest request{.namespace_name = namespace_name, .to_namespace = {}, .timeout = timeout};
-  const auto unordered = std::ranges::find_if(
-      commits | std::views::reverse,
-      [&](const auto& commit) { return !IsPrefixOfCommitOrder(commits, commit.time_ms); });
-  if (unordered != commits.rend() && random_.DrawBool(0.5)) {
-    request.time_ms = unordered->time_ms;
+  if (const auto unordered_ms = FindUnorderedTimeMs(commits);
+      unordered_ms && random_.DrawBool(0.8)) {
+    request.time_ms = unordered_ms;
   } else if (!commits.empty() && random_.DrawBool(0.5)) {
     request.before = random_.DrawElement(commits).operation_id;
   } else {
