@@ -138,10 +138,30 @@ Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
     EraseReleasedTerms(*view, terms_);  // Their takeovers may still be loading.
     co_return !terms_.empty();
   }
+  // The writer removes a request for a term that it has bound but not adopted yet. The repetition
+  // restarts no timeout, since it may never adopt that term.
+  if (detector_->has_advanced() && HasLostRequest(*view)) {
+    runtime_.Count<"node.release_requests_repeated">();
+    DEED_CO_RETURN_IF_ERROR(co_await RequestReleases(deadline));
+  }
   // An observation that starts just before the seal time would only delay the next.
   const TimePoint seal_time = detector_->GetSealTime(latency);
   co_await SleepUntil(seal_time < now + 2 * kPollInterval ? seal_time : now + kPollInterval);
   co_return false;
+}
+
+bool LogRecovery::HasLostRequest(const LogView& view) const {
+  if (!std::ranges::includes(requested_terms_, terms_)) {
+    return false;  // The next observation writes all requests.
+  }
+  std::set<TermKey> terms = terms_;
+  for (const pb::NamespaceTerm& request : view.head.release_requests()) {
+    terms.erase({request.namespace_name(), request.term()});
+  }
+  if (!terms.empty()) {
+    EraseReleasedTerms(view, terms);
+  }
+  return !terms.empty();
 }
 
 Task<Status> LogRecovery::RequestReleases(TimePoint deadline) {

@@ -58,6 +58,8 @@ class LogRecovery {
   Task<Status> DetectAndSeal();
   Task<Result<bool>> ObserveStalledWriter(TimePoint deadline);
   Task<Result<bool>> ObserveSilentWriter(TimePoint deadline);
+  // Returns true if a requested term has neither a release nor its request in `view`.
+  bool HasLostRequest(const LogView& view) const;
   Task<Status> RequestReleases(TimePoint deadline);
 
   const Dependencies dependencies_;
