@@ -173,14 +173,12 @@ class Salvager {
   // S77: no object shows how many further segments the lost buckets of an abandoned set held.
   std::string DescribeLostSlots(LogId log, uint64_t first_slot, uint64_t last_slot) const {
     const ZonalStore* const store = GetZonalStore(context_.pool);
-    if (store != nullptr && store->IsAbandoned(GetZonalSetNumber(log))) {
-      return fmt::format(
-          "any changes in slot {} of log {}, and in an unknown number of later slots that only the "
-          "lost zonal buckets held",
-          first_slot, log.ToString());
-    }
-    return fmt::format("any changes in slots {} to {} of log {}", first_slot, last_slot,
-                       log.ToString());
+    const bool is_abandoned = store != nullptr && store->IsAbandoned(GetZonalSetNumber(log));
+    return fmt::format(
+        "any changes in slots {} to {} of log {}{}", first_slot, last_slot, log.ToString(),
+        is_abandoned
+            ? ", and in an unknown number of later slots that only the lost zonal buckets held"
+            : "");
   }
 
   // Applies the changes of the replica's term from `position` to its release or the end of `log`.
