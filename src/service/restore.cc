@@ -202,7 +202,8 @@ class Restorer {
     DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
                              co_await core_.ListParts(request_.to_namespace, {.limit = 1},
                                                       runtime_.GetTime() + timeout_));
-    co_return page.parts.empty();
+    const bool is_target_empty = page.parts.empty();
+    co_return is_target_empty;
   }
 
   // Without `keeps_existing`, the target must have all processed parts, and only parts of the
