@@ -50,6 +50,7 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
     parts_.SetDropList(piece.drop_list(), last_index_);
   }
   last_index_ = std::max(last_index_, piece.last_index());
+  isolated_index_ = std::max(isolated_index_, piece.isolated_index());
   if (piece.has_horizon()) {
     SetHorizon(piece.horizon());
   }
@@ -111,7 +112,8 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .lineage = lineage_.message(),
           .change_index = change_index_.message(),
           .timeline = timeline_.message(),
-          .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt};
+          .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt,
+          .isolated_index = isolated_index_};
 }
 
 NamespaceSnapshot NamespaceState::TakeSummary() const {
@@ -199,6 +201,9 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
 
 Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slot) {
   last_index_ = std::max(last_index_, header.last_index());
+  if (header.is_isolated()) {
+    isolated_index_ = std::max(isolated_index_, header.last_index());
+  }
   if (header.has_receipt()) {
     DEED_RETURN_IF_ERROR(receipts_.Insert(header.receipt(), slot));
   }

@@ -36,6 +36,7 @@ struct NamespaceSnapshot {
   pb::ChangeIndex change_index;
   pb::Timeline timeline;
   std::optional<pb::DropList> drop_list;
+  uint64_t isolated_index = 0;
 };
 
 // A piece whose parts are in their in-memory form, so that pieces can be decoded in parallel.
@@ -107,6 +108,8 @@ class NamespaceState {
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
   uint64_t last_index() const { return last_index_; }
+  // No transaction across namespaces has changed the shard up to this version index.
+  uint64_t isolated_index() const { return isolated_index_; }
 
  private:
   Status BindPart(PartPointer part);
@@ -126,6 +129,7 @@ class NamespaceState {
   Timeline timeline_;
   pb::Horizon horizon_;
   uint64_t last_index_ = 0;
+  uint64_t isolated_index_ = 0;
 };
 
 }  // namespace deed

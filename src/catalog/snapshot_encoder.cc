@@ -45,6 +45,7 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
   if (entry_index_ == 0) {
     Piece header;
     header.set_last_index(snapshot_.last_index);
+    header.set_isolated_index(snapshot_.isolated_index);
     if (snapshot_.horizon) {
       *header.mutable_horizon() = *snapshot_.horizon;
     }

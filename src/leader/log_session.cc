@@ -104,6 +104,11 @@ void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
   if (!change.removed.empty() || change.undo != nullptr) {
     AppendRetention(change);
   }
+  // S85. The lock of a try may be from an earlier term.
+  if (change.header.last_index() > 0 && change.header.try_id() == 0) {
+    ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
+    change.header.set_is_isolated(shard.gate().fence().IsIsolated(shard.state()));
+  }
   writer_.AppendChange(change, visit);
 }
 

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/bytes.h"
+#include "catalog/namespace_state.h"
 #include "runtime/runtime.h"
 
 namespace deed {
@@ -40,7 +41,11 @@ class NamespaceFence {
     return token_;
   }
 
-  bool has_recorded_transaction() const { return has_recorded_transaction_; }
+  // Returns true if no transaction across namespaces has changed `state`, in any term, or has
+  // locked it in this term.
+  bool IsIsolated(const NamespaceState& state) const {
+    return state.isolated_index() == state.last_index() && !has_recorded_transaction_;
+  }
 
  private:
   std::map<uint64_t, TimePoint> end_times_;  // By caller id.

@@ -64,13 +64,32 @@ class PoolViewOpener {
       }
       runtime_.Count<"view.repeated_pool_rounds">();
     }
-    const auto entry =
-        std::ranges::find_if(entries_, [](const auto& each) { return each.second.needs_view; });
-    co_return MakeError(
+    co_return MakeRoundLimitError();
+  }
+
+  Status MakeRoundLimitError() const {
+    std::string_view last_name;
+    for (const auto& [name, entry] : entries_) {
+      if (entry.needs_view && HasLeaderWithoutFence(entry)) {
+        return MakeError(
+            StatusCode::kUnavailable,
+            "namespace {} keeps changing, and its leader has version 0.3, which cannot "
+            "delay transactions for a backup; upgrade all nodes, or run the backup "
+            "with version 0.3 until then",
+            QuoteText(name));
+      }
+      last_name = entry.needs_view ? std::string_view(name) : last_name;
+    }
+    return MakeError(
         StatusCode::kUnavailable,
-        "the view of namespace {} may divide a transaction after {} rounds; parts keep moving to "
-        "new namespaces, or its leader keeps changing or has version 0.3",
-        QuoteText(entry->first), kMaxRoundCount);
+        "the view of namespace {} may divide a transaction after {} rounds; its leader keeps "
+        "changing, or new namespaces keep being created by transactions across namespaces or by "
+        "nodes of version 0.3",
+        QuoteText(last_name), kMaxRoundCount);
+  }
+
+  static bool HasLeaderWithoutFence(const Entry& entry) {
+    return std::ranges::count(entry.tokens, 0) > 0;
   }
 
   Task<Status> AddNamespaces() {
@@ -133,7 +152,7 @@ class PoolViewOpener {
     if (std::ranges::all_of(replies, &pb::ShardReply::is_isolated)) {
       entry.needs_listing = false;
     }
-    if (GetTokens(replies) == entry.tokens && std::ranges::count(entry.tokens, 0) == 0) {
+    if (GetTokens(replies) == entry.tokens && !HasLeaderWithoutFence(entry)) {
       co_return Status();
     }
     DEED_CO_ASSIGN_OR_RETURN(

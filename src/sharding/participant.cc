@@ -326,8 +326,8 @@ class Participant {
                    std::chrono::milliseconds(std::min(step.lease_ms(), kMaxFenceLeaseMs)));
     const uint32_t generation = request_.message.generation();
     reply.mutable_shard()->set_fence_token(fence.GetToken(runtime_));
-    reply.mutable_shard()->set_is_isolated(shard_->term() == 1 && generation == 0 &&
-                                           !fence.has_recorded_transaction());
+    reply.mutable_shard()->set_is_isolated(generation == 0 && fence.IsIsolated(shard_->state()) &&
+                                           control_.locks().locks().empty());
     DEED_CO_RETURN_IF_ERROR(
         co_await (step.action() == pb::FenceStep::START ? WaitForExistingLocks() : ProveState()));
     co_return generation == GetCurrentGeneration(control_.map()) ? reply

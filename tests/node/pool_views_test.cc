@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "node/node_components.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -75,6 +76,13 @@ class PoolViewsTest : public ::testing::TestWithParam<bool> {
                                  ::testing::Each(::testing::Pair(::testing::_, 1))));
   }
 
+  sim::SimNode& AddCommandNode(std::string server_id) {
+    sim::NodeConfig config = cluster_.default_config();
+    config.options.server_id = std::move(server_id);
+    config.options.mode = NodeMode::kTransient;
+    return cluster_.AddNode(std::move(config));
+  }
+
   sim::SimNode& GetNode() { return *nodes_.back(); }
   uint64_t GetRepeatedRoundCount() { return cluster_.GetCounters()["view.repeated_pool_rounds"]; }
 
@@ -128,6 +136,47 @@ TEST_P(PoolViewsTest, SteadyCreationOfNamespacesDoesNotPreventTheViews) {
   };
   nodes_[1]->tasks().Spawn(create_namespaces(*nodes_[1]));
   ExpectEachPartOnce();
+}
+
+// A command leads the namespace that it creates, and seals its log when it exits.
+TEST_P(PoolViewsTest, NamespacesThatCommandsCreateNeedNoFurtherListing) {
+  const auto run_command = [](sim::SimNode& node) -> Task<> {
+    EXPECT_TRUE((co_await node.Start()).ok());
+    const Put put{node.config().options.server_id, "fixed", {}};
+    EXPECT_THAT(ExpectOutcome(co_await node.Publish(put, {{"data.bin", "x"}}, 1min)),
+                IsCommitted());
+    co_await node.core().Close(node.runtime().GetTime() + 1min);
+  };
+  const auto start_commands = [&]() -> Task<> {
+    for (int index = 0; index < 200; ++index) {
+      sim::SimNode& node = AddCommandNode(fmt::format("new{}", index));
+      node.tasks().Spawn(run_command(node));
+      co_await Sleep(GetNode().runtime(), 30ms);
+    }
+  };
+  GetNode().tasks().Spawn(start_commands());
+  cluster_.scheduler().RunFor(1s);
+  ExpectEachPartOnce();
+  EXPECT_EQ(GetRepeatedRoundCount(), 1);
+}
+
+TEST_P(PoolViewsTest, LaterTermKnowsOfTransactionAcrossNamespaces) {
+  sim::SimNode& command = cluster_.StartNode("command", NodeMode::kTransient);
+  for (const char* name : {"isolated", "source", "target"}) {
+    ASSERT_THAT(Publish(command, name, "first"), IsCommitted());
+  }
+  const Transaction rename{{Rename{"source", "first", "moved", "target"}}, {}, 1min};
+  ASSERT_THAT(ExpectOutcome(command.Run(command.core().Commit(rename))), IsCommitted());
+  cluster_.CloseNode(command);
+  for (const std::string name : {"isolated", "source", "target"}) {
+    ASSERT_THAT(Publish(GetNode(), name, "second"), IsCommitted());
+    PeerRequest request = CreateShardRequest(ShardId(name), 0);
+    request.message.mutable_shard()->mutable_fence()->set_action(pb::FenceStep::VERIFY);
+    const Result<pb::Reply> reply = GetNode().Run(GetNode().core().components().shard_caller.Call(
+        request, GetNode().runtime().GetTime() + 1min));
+    ASSERT_TRUE(reply.ok());
+    EXPECT_EQ(reply->shard().is_isolated(), name == "isolated") << name;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Leaders, PoolViewsTest, ::testing::Bool());
