@@ -25,7 +25,7 @@ void RunForEachWrite(const std::function<bool(RepairCluster&, int)>& test) {
 sim::SimNode& StartNodeWithLostReceipts(RepairCluster& test) {
   test.GetConfig().tuning.leader.receipts.archive_interval = 1s;
   test.GetConfig().tuning.leader.receipts.min_bytes_per_run = 1;
-  sim::SimNode& node = test.cluster_.StartNode("node");
+  sim::SimNode& node = test.cluster.StartNode("node");
   EXPECT_THAT(Publish(node, "table", "old"), IsCommitted());
   test.RunFor(3s);
   test.DeleteObjects(test.GetObjects().ListKeys("packs/"));
@@ -36,12 +36,12 @@ sim::SimNode& StartNodeWithLostReceipts(RepairCluster& test) {
 // Leaves the parts "first" and "last", and a lost segment between them. Returns their log.
 LogId CreateTableWithLostSegment(RepairCluster& test) {
   test.GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
-  sim::SimNode& node = test.cluster_.StartNode("crashed");
+  sim::SimNode& node = test.cluster.StartNode("crashed");
   EXPECT_THAT(Publish(node, "table", "first"), IsCommitted());
   const auto keys = test.RecordSegments(node, [&] { return Publish(node, "table", "lost"); });
   EXPECT_THAT(Publish(node, "table", "last"), IsCommitted());
   const LogId log = test.GetLog(node);
-  test.cluster_.CrashNode(node);
+  test.cluster.CrashNode(node);
   test.DeleteObjects(keys);
   test.GetConfig().tuning.leader.adoption_checkpoint_delay = 3s;
   return log;
@@ -50,7 +50,7 @@ LogId CreateTableWithLostSegment(RepairCluster& test) {
 TEST(RepairConcurrencyTest, KeepsWhatAResumedLeaderOfADamagedLogAcknowledges) {
   int committed_count = 0;
   RunForEachWrite([&](RepairCluster& test, int index) {
-    sim::SimNode& node = test.cluster_.StartNode("node");
+    sim::SimNode& node = test.cluster.StartNode("node");
     EXPECT_THAT(Publish(node, "table", "part"), IsCommitted());
     test.RunFor(5s);
     const std::string key = ObjectId::ForCheckpoint(test.GetLog(node), 1).ToKey();
@@ -63,7 +63,7 @@ TEST(RepairConcurrencyTest, KeepsWhatAResumedLeaderOfADamagedLogAcknowledges) {
     const bool is_committed = Publish(node, "new_table", "part").kind == OutcomeKind::kCommitted;
     committed_count += is_committed ? 1 : 0;
     EXPECT_THAT(test.FinishRepair(*repair).losses, IsEmpty());
-    test.cluster_.CrashNode(node);
+    test.cluster.CrashNode(node);
     EXPECT_THAT(test.ListStoredNames("table"), ElementsAre("part"));
     EXPECT_GE(test.ListStoredNames("new_table").size(), is_committed ? 1 : 0);
     return has_paused;
@@ -76,8 +76,8 @@ TEST(RepairConcurrencyTest, DiscardOfReceiptsKeepsWhatARestartedNodeAcknowledges
     sim::SimNode& node = StartNodeWithLostReceipts(test);
     const auto repair = test.StartRepair(kDiscard);
     const bool has_paused = RunUntilWrite(*repair, index);
-    test.cluster_.CloseNode(node);
-    EXPECT_THAT(Publish(test.cluster_.StartNode("node"), "table", "new"), IsCommitted());
+    test.cluster.CloseNode(node);
+    EXPECT_THAT(Publish(test.cluster.StartNode("node"), "table", "new"), IsCommitted());
     if (!repair->Finish().ok()) {  // The node has sealed the log of the paused repair.
       test.Repair(kDiscard);
     }
@@ -103,9 +103,9 @@ TEST(RepairConcurrencyTest, DiscardsReceiptsBesideAWriter) {
 TEST(RepairConcurrencyTest, WriterDoesNotSealTheRepairBeforeItsSlowCheckpoint) {
   RepairCluster test;
   const LogId log = CreateTableWithLostSegment(test);
-  const BackgroundLoad load(test.cluster_.StartNode("writer"), "table");
+  const BackgroundLoad load(test.cluster.StartNode("writer"), "table");
   // The writer's loads outlast the time after which a takeover seals a log that stands still.
-  test.cluster_.server().SetFaults(
+  test.cluster.server().SetFaults(
       {{.key_prefix = "logs/" + log.ToString(), .client = "writer", .latency_multiplier = 30}});
   const auto repair = test.StartRepair(kDiscard);
   repair->PauseAt([](const sim::StoreEvent& event) {
@@ -114,7 +114,7 @@ TEST(RepairConcurrencyTest, WriterDoesNotSealTheRepairBeforeItsSlowCheckpoint) {
   ASSERT_FALSE(repair->RunUntilPaused());
   test.RunFor(kRepairTimeout / 2);
   EXPECT_THAT(test.FinishRepair(*repair).remaining_problems, IsEmpty());
-  EXPECT_EQ(test.cluster_.GetCounters().at("repair.repeated_tries"), 0);
+  EXPECT_EQ(test.cluster.GetCounters().at("repair.repeated_tries"), 0);
   EXPECT_THAT(test.ListStoredNames("table"), IsSupersetOf({"first", "last"}));
 }
 
@@ -128,7 +128,7 @@ TEST(RepairConcurrencyTest, PausedRepairKeepsWhatFollowsASecondRepair) {
       const auto first = test.StartRepair(kDiscard);
       const bool has_paused = RunUntilWrite(*first, index);
       test.Repair(kDiscard);
-      EXPECT_THAT(Publish(test.cluster_.StartNode("node"), "table", "new"), IsCommitted());
+      EXPECT_THAT(Publish(test.cluster.StartNode("node"), "table", "new"), IsCommitted());
       if (!first->Finish().ok()) {  // The pause has exceeded its timeout.
         EXPECT_THAT(test.Repair().losses, IsEmpty());
       }
@@ -165,7 +165,7 @@ TEST(RepairConcurrencyTest, RepairWhoseLogIsSealedLeavesNoOpenLog) {
     return event.method == StoreMethod::kPut && event.key == GetBindingKey("table");
   });
   ASSERT_FALSE(repair->RunUntilPaused());
-  sim::SimNode& node = test.cluster_.StartNode("node", NodeMode::kReadOnly);
+  sim::SimNode& node = test.cluster.StartNode("node", NodeMode::kReadOnly);
   const auto read_logs = [&] {
     return *node.Run(ReadMembers(node.pool(), PoolSettings().member_shard_count, kNoDeadline));
   };
@@ -174,9 +174,9 @@ TEST(RepairConcurrencyTest, RepairWhoseLogIsSealedLeavesNoOpenLog) {
     ASSERT_TRUE(member.server_id() != "repair" || node.Run(tail.Seal(kNoDeadline)).ok());
   }
   // The repair notices the seal, and its next log is still opening when it has bound the term.
-  test.cluster_.server().SetFaults({{.key_prefix = kRegistrationDirectory,
-                                     .methods = {StoreMethod::kPut},
-                                     .latency_multiplier = 100}});
+  test.cluster.server().SetFaults({{.key_prefix = kRegistrationDirectory,
+                                    .methods = {StoreMethod::kPut},
+                                    .latency_multiplier = 100}});
   test.RunFor(5s);
   test.FinishRepair(*repair);
   for (const pb::Member& member : read_logs()) {
@@ -196,7 +196,7 @@ TEST(RepairConcurrencyTest, InterruptedRepairCanBeRepeated) {
 
 TEST(RepairConcurrencyTest, RebuiltHeadDoesNotUndoTheCheckpointsOfARestoredHead) {
   RepairCluster test;
-  sim::SimNode& node = test.cluster_.StartNode("node");
+  sim::SimNode& node = test.cluster.StartNode("node");
   EXPECT_THAT(Publish(node, "table", "part"), IsCommitted());
   test.RunFor(5s);
   const std::string key = GetHeadKey(test.GetLog(node));
@@ -210,13 +210,13 @@ TEST(RepairConcurrencyTest, RebuiltHeadDoesNotUndoTheCheckpointsOfARestoredHead)
   ASSERT_FALSE(repair->RunUntilPaused());
   ASSERT_TRUE(test.GetObjects().Overwrite(key, head).ok());
   node.runtime().Resume();
-  sim::SimNode& other = test.cluster_.StartNode("other");
+  sim::SimNode& other = test.cluster.StartNode("other");
   EXPECT_THAT(Publish(other, "moved", "part"), IsCommitted());
-  test.cluster_.CloseNode(other);
+  test.cluster.CloseNode(other);
   EXPECT_THAT(Publish(node, "moved", "later"), IsCommitted());
   test.RunFor(5s);
   const auto read_head = [&] {
-    sim::StoreClient client(test.cluster_.scheduler(), test.cluster_.server(), "test");
+    sim::StoreClient client(test.cluster.scheduler(), test.cluster.server(), "test");
     return client.runtime.Run(ReadRegister<pb::Head>(client.pool, key, kNoDeadline))->value;
   };
   const uint64_t number = read_head().checkpoint_number();

@@ -12,7 +12,7 @@ class LostDataTest : public ::testing::Test, public RepairCluster {
  protected:
   // Publishes "lost" and "intact" in "table", and deletes the blob of the former.
   sim::SimNode& StartNodeWithLostBlob() {
-    sim::SimNode& node = cluster_.StartNode("node");
+    sim::SimNode& node = cluster.StartNode("node");
     EXPECT_THAT(Publish(node, "table", "lost", blob_content_), IsCommitted());
     EXPECT_THAT(Publish(node, "table", "intact"), IsCommitted());
     DeleteObjects(GetObjects().ListKeys("blobs/"));
@@ -43,16 +43,16 @@ class LostDataTest : public ::testing::Test, public RepairCluster {
 
   // Stores the parts "a", "b" and "c" in one segment below the floor. Returns its key.
   std::string StoreThreePartsInOneObject() {
-    sim::SimNode& node = cluster_.StartNode("node");
+    sim::SimNode& node = cluster.StartNode("node");
     Transaction transaction;
     for (const char* name : {"a", "b", "c"}) {
       transaction.mutations.emplace_back(CreatePut(node, "table", name, std::string(500, *name)));
     }
     const auto keys = RecordSegments(node, [&] { return Commit(node, std::move(transaction)); });
-    cluster_.CloseNode(node);
-    sim::SimNode& actor = cluster_.StartNode("actor");
+    cluster.CloseNode(node);
+    sim::SimNode& actor = cluster.StartNode("actor");
     EXPECT_TRUE(actor.Run(actor.core().RunCollector({}, kNoDeadline)).ok());
-    cluster_.CloseNode(actor);
+    cluster.CloseNode(actor);
     return keys.at(0);
   }
 
@@ -72,7 +72,7 @@ TEST_F(LostDataTest, TruncatedObjectLosesOnlyThePartsThatItLacks) {
 }
 
 TEST_F(LostDataTest, TrailerIsNotAppendedToAReplyThatWasDamagedInTransit) {
-  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& node = cluster.StartNode("node");
   ASSERT_THAT(Publish(node, "table", "part", blob_content_), IsCommitted());
   const std::string key = GetObjects().ListKeys("blobs/").at(0);
   Truncate(key, GetObjects().Get(key)->body.size() - kTrailerBytes);
@@ -82,9 +82,9 @@ TEST_F(LostDataTest, TrailerIsNotAppendedToAReplyThatWasDamagedInTransit) {
   repair->PauseAt([&](const sim::StoreEvent& event) {
     if (event.key == key && event.is_bulk_read && !event.is_reply &&
         !std::exchange(has_injected, true)) {
-      cluster_.server().SetFaults({{.key_prefix = key, .corrupt_read = 1}});
+      cluster.server().SetFaults({{.key_prefix = key, .corrupt_read = 1}});
     } else if (event.key == key && event.is_reply) {
-      cluster_.server().SetFaults({});
+      cluster.server().SetFaults({});
     }
     return false;
   });
@@ -104,7 +104,7 @@ TEST_F(LostDataTest, KeepsAPartWhoseUploadHasRestoredTheBlobDuringTheCheck) {
 }
 
 TEST_F(LostDataTest, KeepsAPartWhoseBlobIsRestoredAfterTheCheck) {
-  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& node = cluster.StartNode("node");
   ASSERT_THAT(Publish(node, "table", "part", blob_content_), IsCommitted());
   const std::string key = GetObjects().ListKeys("blobs/").at(0);
   const Cord body = GetObjects().Get(key)->body;
@@ -168,7 +168,7 @@ TEST_F(LostDataTest, ViewOfALostPartKeepsItsIntactPartsUnderAnotherRevision) {
 TEST_F(LostDataTest, DiscardsALostReceiptRun) {
   GetConfig().tuning.leader.receipts.archive_interval = 1s;
   GetConfig().tuning.leader.receipts.min_bytes_per_run = 1;
-  sim::SimNode& node = cluster_.StartNode("first");
+  sim::SimNode& node = cluster.StartNode("first");
   const Transaction removal{{Remove{"table", "part", {}, /*ignore_missing=*/true}},
                             node.core().CreateOperationId()};
   ASSERT_THAT(Commit(node, removal), IsCommitted());
@@ -180,14 +180,14 @@ TEST_F(LostDataTest, DiscardsALostReceiptRun) {
 
   EXPECT_THAT(Repair(kDiscard).losses, SizeIs(1));
   EXPECT_THAT(FindProblems(), IsEmpty());
-  sim::SimNode& other = cluster_.StartNode("second");
+  sim::SimNode& other = cluster.StartNode("second");
   EXPECT_EQ(Commit(other, removal).reason, Reason::kBelowHorizon);
   EXPECT_THAT(Publish(other, "table", "part"), IsCommitted());
 }
 
 TEST_F(LostDataTest, FindsALostBlobOfARoundAfterThePin) {
   GetConfig().options.collector = {.interval = 1s};
-  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& node = cluster.StartNode("node");
   ASSERT_THAT(Publish(node, "table", "first"), IsCommitted());
   const auto repair = StartRepair({.is_dry_run = true});
   repair->PauseAt([](const sim::StoreEvent& event) {

@@ -21,8 +21,8 @@ class LostRecordsTest : public ::testing::Test, public RepairCluster {
   // The namespaces "source" and "target" get different leaders, which write no checkpoint.
   void StartTwoLeaders() {
     GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
-    source_ = &cluster_.StartNode("source");
-    target_ = &cluster_.StartNode("target");
+    source_ = &cluster.StartNode("source");
+    target_ = &cluster.StartNode("target");
     ASSERT_THAT(Publish(*source_, "source", "part"), IsCommitted());
     ASSERT_THAT(Publish(*target_, "target", "other"), IsCommitted());
   }
@@ -33,8 +33,8 @@ class LostRecordsTest : public ::testing::Test, public RepairCluster {
   void LoseSegments(const std::vector<std::string>& keys) {
     ASSERT_THAT(Publish(*source_, "source", "later"), IsCommitted());
     ASSERT_THAT(Publish(*target_, "target", "later"), IsCommitted());
-    cluster_.CrashNode(*source_);
-    cluster_.CrashNode(*target_);
+    cluster.CrashNode(*source_);
+    cluster.CrashNode(*target_);
     DeleteObjects(keys);
   }
 
@@ -53,9 +53,9 @@ class LostRecordsTest : public ::testing::Test, public RepairCluster {
   // Returns a sealed log, which the collector retires although the binding of "table" lists it.
   LogId CloseLogWithEmptyTerm() {
     EnableCollector();
-    cluster_.StartNode("actor");
+    cluster.StartNode("actor");
     GetConfig().options.collector.is_enabled = false;
-    sim::SimNode& writer = cluster_.StartNode("writer");
+    sim::SimNode& writer = cluster.StartNode("writer");
     EXPECT_THAT(Publish(writer, "other", "part"), IsCommitted());
     EXPECT_THAT(Commit(writer, {{Remove{"other", "part"}}}), IsCommitted());
     const LogId log = GetLog(writer);
@@ -69,7 +69,7 @@ class LostRecordsTest : public ::testing::Test, public RepairCluster {
                     .Run(UpdateBinding(writer.pool(), ShardId("table"), bind, kNoDeadline,
                                        BindingRevision()))
                     .ok());
-    cluster_.CloseNode(writer);
+    cluster.CloseNode(writer);
     return log;
   }
 
@@ -96,8 +96,8 @@ TEST_F(LostRecordsTest, ListsTheTargetThatStillHasItsIntentWhenTheDecisionIsLost
   std::vector<std::string> keys = RecordSegments(*source_, [&] { return RenamePart(); });
   keys.erase(keys.begin());  // The intent of the home remains.
   ASSERT_THAT(Publish(*source_, "source", "later"), IsCommitted());
-  cluster_.CrashNode(*source_);
-  cluster_.CrashNode(*target_);
+  cluster.CrashNode(*source_);
+  cluster.CrashNode(*target_);
   DeleteObjects(keys);
   // As if the target had crashed before its resolution.
   const std::vector<std::string> target_keys = ListSegments(target_log);
@@ -112,7 +112,7 @@ TEST_F(LostRecordsTest, IntentWhoseResolutionIsLostDoesNotRemoveALaterPart) {
   ASSERT_THAT(Publish(*source_, "source", "part", "new content"), IsCommitted());
   LoseSegments(keys);
   Repair(kDiscard);
-  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& node = cluster.StartNode("node");
   ASSERT_THAT(Publish(node, "source", "other"), IsCommitted());
   RunFor(10s);
   EXPECT_THAT(ListNames(node, "source"), ElementsAre("later", "other", "part"));
@@ -137,7 +137,7 @@ TEST_F(LostRecordsTest, DiscardExpiresEarlierRevisionsAndKeepsViews) {
   revisions.push_back(source_->Run(source_->core().OpenView({"source", 60min}))->revision);
   ASSERT_THAT(Publish(*source_, "source", "last"), IsCommitted());
   revisions.push_back(list(*source_, "")->revision);
-  cluster_.CrashNode(*source_);
+  cluster.CrashNode(*source_);
   DeleteObjects(keys);
   Repair(kDiscard);
 
@@ -175,8 +175,8 @@ TEST_F(LostRecordsTest, RunningNodeServesATableWhoseShardsHaveAllLostTheirMap) {
   GetConfig().options.split_load = 10;
   GetConfig().options.join_delay = 60min;
   GetConfig().tuning.unload = {.idle_timeout = 5s, .min_led_time = 5s};
-  sim::SimNode& first = cluster_.StartNode("first");
-  sim::SimNode& second = cluster_.StartNode("second");
+  sim::SimNode& first = cluster.StartNode("first");
+  sim::SimNode& second = cluster.StartNode("second");
   {
     const BackgroundLoad load(first, "table");
     RunFor(8s);
@@ -200,13 +200,13 @@ TEST(LostMarkerTest, LostBindingAndMarkerOfAnUnloadedTableAreALoss) {
     RepairCluster test;
     test.GetConfig().options.collector.retention = 0s;
     test.GetConfig().tuning.unload = {.idle_timeout = 1s, .min_led_time = 1s};
-    sim::SimNode& node = test.cluster_.StartNode("node");
+    sim::SimNode& node = test.cluster.StartNode("node");
     ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
     test.RunFor(1min);
     for (int count = 0; count < 3; ++count) {  // This deletes the older checkpoints.
       ASSERT_TRUE(node.Run(node.core().EraseGarbage(0s, kNoDeadline)).ok());
     }
-    test.cluster_.CloseNode(node);
+    test.cluster.CloseNode(node);
     ObjectTable& objects = test.GetObjects();
     const std::string marker_key = GetBindingMarkerKey("table");
     const Cord marker = objects.Get(marker_key)->body;
@@ -225,31 +225,31 @@ TEST(LostMarkerTest, LostBindingAndMarkerOfAnUnloadedTableAreALoss) {
 
 TEST_F(LostRecordsTest, RebuildsAHeadWhoseRollbackTheCollectorHasSealed) {
   GetConfig().tuning.leader.log.checkpoint_segment_count = 1;
-  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& node = cluster.StartNode("node");
   const std::string key = GetHeadKey(GetLog(node));
   const Cord first_head = GetObjects().Get(key)->body;
   for (int index = 0; index < 8; ++index) {
     ASSERT_THAT(Publish(node, "table", std::to_string(index)), IsCommitted());
     RunFor(1s);
   }
-  cluster_.CrashNode(node);
+  cluster.CrashNode(node);
   ASSERT_TRUE(GetObjects().Overwrite(key, first_head).ok());
   // The restart seals the log, and its adoption of the table fails.
-  cluster_.server().SetFaults({{.key_prefix = GetBindingKey("table"),
-                                .methods = {StoreMethod::kPut},
-                                .error_before_apply = 1}});
-  sim::SimNode& restarted = cluster_.StartNode("node");
+  cluster.server().SetFaults({{.key_prefix = GetBindingKey("table"),
+                               .methods = {StoreMethod::kPut},
+                               .error_before_apply = 1}});
+  sim::SimNode& restarted = cluster.StartNode("node");
   RunFor(2s);
   ASSERT_TRUE(
       restarted.Run(restarted.core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
-  cluster_.CrashNode(restarted);
-  cluster_.server().SetFaults({});
+  cluster.CrashNode(restarted);
+  cluster.server().SetFaults({});
 
   const RepairReport report = Repair();
   EXPECT_THAT(report.losses, IsEmpty());
   EXPECT_THAT(report.remaining_problems, IsEmpty());
   EnableCollector();
-  cluster_.StartNode("actor");
+  cluster.StartNode("actor");
   RunFor(1min);
   EXPECT_THAT(FindProblems(), IsEmpty());
   EXPECT_EQ(ListStoredNames("table").size(), 8);
@@ -258,18 +258,18 @@ TEST_F(LostRecordsTest, RebuildsAHeadWhoseRollbackTheCollectorHasSealed) {
 TEST_F(LostRecordsTest, SnapshotInTheMarkerOfTheBoundTermIsNoLoss) {
   GetConfig().options.collector.retention = 0s;
   GetConfig().tuning.unload = {.idle_timeout = 5s, .min_led_time = 5s};
-  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& node = cluster.StartNode("node");
   ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
   const LogId log = GetLog(node);
-  cluster_.server().SetFaults({{.key_prefix = GetBindingKey("table"),
-                                .methods = {StoreMethod::kPut},
-                                .error_before_apply = 1}});
+  cluster.server().SetFaults({{.key_prefix = GetBindingKey("table"),
+                               .methods = {StoreMethod::kPut},
+                               .error_before_apply = 1}});
   const auto has_snapshot = [&] {
     return GetObjects().Get(GetBindingMarkerKey("table"))->body.size() > 200;
   };
-  ASSERT_TRUE(cluster_.scheduler().RunUntil(has_snapshot, 2min));
-  cluster_.CrashNode(node);
-  cluster_.server().SetFaults({});
+  ASSERT_TRUE(cluster.scheduler().RunUntil(has_snapshot, 2min));
+  cluster.CrashNode(node);
+  cluster.server().SetFaults({});
   const std::string key = GetObjects().ListKeys("logs/" + log.ToString() + "/checkpoints/").back();
   ASSERT_TRUE(GetObjects().Overwrite(key, Cord("corrupt")).ok());
 
@@ -281,7 +281,7 @@ TEST_F(LostRecordsTest, SnapshotInTheMarkerOfTheBoundTermIsNoLoss) {
 
 TEST_F(LostRecordsTest, LostHeadOfARetiredLogWithAnEmptyTermIsNoLoss) {
   const LogId log = CloseLogWithEmptyTerm();
-  ASSERT_TRUE(cluster_.scheduler().RunUntil(
+  ASSERT_TRUE(cluster.scheduler().RunUntil(
       [&] { return !GetObjects().Contains(GetRegistrationKey(log)); }, 5min));
   RunFor(10s);
   DeleteObjects({GetHeadKey(log)});
@@ -298,7 +298,7 @@ TEST_F(LostRecordsTest, KnownBugLostHeadOfARetiredLogWithItsRegistrationIsALoss)
   const LogId log = CloseLogWithEmptyTerm();
   const std::string key = GetRegistrationKey(log);
   const Cord registration = GetObjects().Get(key)->body;
-  ASSERT_TRUE(cluster_.scheduler().RunUntil([&] { return !GetObjects().Contains(key); }, 5min));
+  ASSERT_TRUE(cluster.scheduler().RunUntil([&] { return !GetObjects().Contains(key); }, 5min));
   RunFor(10s);
   DeleteObjects({GetHeadKey(log)});
   // As if the collector had deleted the segments first.
@@ -327,13 +327,13 @@ TEST_F(LostRecordsTest, KnownBugOmitsTheNamespaceWhoseRecordsAreCollected) {
     return outcome;
   });
   ASSERT_THAT(Publish(*target_, "target", "later"), IsCommitted());
-  cluster_.CrashNode(*target_);
+  cluster.CrashNode(*target_);
   // The round seals the log of the target, and cannot adopt its namespace.
-  cluster_.server().SetFaults({{.key_prefix = GetBindingKey("target"),
-                                .methods = {StoreMethod::kPut},
-                                .error_before_apply = 1}});
+  cluster.server().SetFaults({{.key_prefix = GetBindingKey("target"),
+                               .methods = {StoreMethod::kPut},
+                               .error_before_apply = 1}});
   ASSERT_TRUE(source_->Run(source_->core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
-  cluster_.CloseNode(*source_);
+  cluster.CloseNode(*source_);
   DeleteObjects(source_keys);  // They are below the cut, so the collector may do this.
   DeleteObjects(target_keys);
   const std::set<std::string> names = GetLostNames(Repair({.is_dry_run = true}));
@@ -344,12 +344,12 @@ TEST_F(LostRecordsTest, KnownBugOmitsTheNamespaceWhoseRecordsAreCollected) {
 TEST_F(LostRecordsTest, DiscardsBothVersionsOfASlotOfARestoredProcess) {
   GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
   GetConfig().tuning.leader.log.min_overlap_count = 0;
-  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& node = cluster.StartNode("node");
   ASSERT_THAT(Publish(node, "table", "first"), IsCommitted());
   const LogId log = GetLog(node);
   const std::string key =
       RecordSegments(node, [&] { return Publish(node, "table", "forked"); }).at(0);
-  cluster_.CrashNode(node);
+  cluster.CrashNode(node);
   // The other run has left a segment that carries another version of that slot.
   const auto forked = sim::DecodeOrAbort<pb::Segment>(GetObjects().Get(key)->body);
   pb::Segment carrier;

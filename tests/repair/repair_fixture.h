@@ -26,9 +26,9 @@ class RepairCluster {
     GetConfig().options.pool_settings.pack_threshold_bytes = 1024;
   }
 
-  sim::NodeConfig& GetConfig() { return cluster_.default_config(); }
-  ObjectTable& GetObjects() { return cluster_.server().objects(); }
-  void RunFor(Duration duration) { cluster_.scheduler().RunFor(duration); }
+  sim::NodeConfig& GetConfig() { return cluster.default_config(); }
+  ObjectTable& GetObjects() { return cluster.server().objects(); }
+  void RunFor(Duration duration) { cluster.scheduler().RunFor(duration); }
 
   static LogId GetLog(sim::SimNode& node) {
     return node.core().components().own_log.GetSession()->log();
@@ -57,7 +57,7 @@ class RepairCluster {
   }
 
   std::unique_ptr<sim::RepairProcess> StartRepair(const RepairOptions& options = {}) {
-    return std::make_unique<sim::RepairProcess>(cluster_, fmt::format("repair-{}", ++repair_count_),
+    return std::make_unique<sim::RepairProcess>(cluster, fmt::format("repair-{}", ++repair_count_),
                                                 options, kRepairTimeout);
   }
 
@@ -72,7 +72,7 @@ class RepairCluster {
   }
 
   std::vector<std::string> FindProblems() {
-    sim::StoreClient client(cluster_.scheduler(), cluster_.server(), "fsck");
+    sim::StoreClient client(cluster.scheduler(), cluster.server(), "fsck");
     const Result<FsckReport> report = client.runtime.Run(
         CheckPool(client.pool, PoolSettings().member_shard_count, {.verify_data = true}, 30s));
     if (!report.ok()) {
@@ -87,13 +87,13 @@ class RepairCluster {
 
   // Returns the names that a reader of the store lists.
   std::vector<std::string> ListStoredNames(const std::string& namespace_name) {
-    sim::SimNode& reader = cluster_.StartNode("reader", NodeMode::kReadOnly);
+    sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
     std::vector<std::string> names = ListNames(reader, namespace_name);
-    cluster_.CrashNode(reader);
+    cluster.CrashNode(reader);
     return names;
   }
 
-  sim::Cluster cluster_;
+  sim::Cluster cluster;
 
  private:
   int repair_count_ = 0;
