@@ -10,8 +10,8 @@ removes each request for a term that the log does not serve, which includes one 
 existed before, and S78 lengthened it by a write.
 
 **Fix.** `Takeover::BindNextTerm` tells the `HeadMonitor` to retain requests for its term until it returns. The test then passed 300
-of 300 seeds. Repeating the request was rejected: it restarts the requester's timeout, so a leader that never releases could postpone
-its seal for ever.
+of 300 seeds. The requester also [repeats a lost request](lost_release_request_seals_leader.md). It does not restart its timeout, or a
+leader that never releases could postpone its seal for ever.
 
 **Cost.** None.
 

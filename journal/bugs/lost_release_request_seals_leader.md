@@ -9,8 +9,9 @@ that it has bound but not adopted yet, and S78 put a write of the marker between
 request again. My first guess, that the log stood still during that write, was wrong in both seeds.
 
 **Fix.** The requester repeats a request if the log advances and has neither that request nor the release. It restarts no
-timeout, so a writer that never adopts the term is still sealed. Keeping such requests at the writer was rejected, since it
-cannot tell them from outdated ones without reading the binding. Both tests of a partition then passed 200 seeds each.
+timeout, so a writer that never adopts the term is still sealed. With this fix alone, both tests of a partition passed
+200 seeds each. [The writer keeps such requests too](checkpoint_drops_release_request.md), but not for a binding that is
+applied late, and not if it runs 0.3.0.
 
 **Cost.** One more write of the head for each lost request.
 

@@ -138,8 +138,8 @@ Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
     EraseReleasedTerms(*view, terms_);  // Their takeovers may still be loading.
     co_return !terms_.empty();
   }
-  // The writer removes a request for a term that it has bound but not adopted yet. The repetition
-  // restarts no timeout, since it may never adopt that term.
+  // A writer may remove the request for a term that it has not adopted yet, such as after a late
+  // binding. The repetition restarts no timeout, since it may never adopt that term.
   if (detector_->has_advanced() && HasLostRequest(*view)) {
     runtime_.Count<"node.release_requests_repeated">();
     DEED_CO_RETURN_IF_ERROR(co_await RequestReleases(deadline));
