@@ -127,6 +127,10 @@ class DamageScenario {
                     "S31: a dry run changed {}", change.key);
     reporter_.Check(!is_operator || !change.is_delete || is_temporary, "S31: a repair deleted {}",
                     change.key);
+    if (damage_.object_kind == kBlob && change.key == damage_.key && !is_operator &&
+        !change.is_delete) {
+      ++blob_restore_count_;
+    }
     if (ParseBindingKey(change.key) && !change.is_delete) {
       const auto binding =
           ParseOrAbort<pb::Binding>(DecodeOrAbort<pb::Register>(change.body).value());
@@ -300,6 +304,7 @@ class DamageScenario {
             "S31: a problem remains after the repair: " + problem.message);
     }
     std::vector<RepairLoss> announced;
+    const int old_restore_count = blob_restore_count_;
     const RepairOptions discard{
         .verify_data = true, .discards_lost = true, .on_discard = [&](const RepairLoss& loss) {
           announced.push_back(loss);
@@ -313,7 +318,10 @@ class DamageScenario {
     for (const FsckProblem& problem : discarded.remaining_problems) {
       Check(false, "S31: a problem remains after the discard: " + problem.message);
     }
-    Check(report.losses.empty() || !(is_disturbed ? announced : discarded.losses).empty(),
+    // A later upload of the same bytes leaves nothing to discard.
+    const bool is_restored = is_disturbed && blob_restore_count_ > old_restore_count;
+    Check(report.losses.empty() || is_restored ||
+              !(is_disturbed ? announced : discarded.losses).empty(),
           "S31: a loss was discarded without the option");
     CheckLosses(announced, unreadable_parts);
     const std::vector<PartName> lost_names = CheckLosses(discarded.losses, unreadable_parts);
@@ -419,6 +427,7 @@ class DamageScenario {
   // The damaged object is a checkpoint whose writer runs, and exits only gracefully.
   bool is_held_by_leader_ = false;
   bool has_interrupted_repair_ = false;
+  int blob_restore_count_ = 0;
   std::map<std::string, uint64_t> command_counters_;
   std::set<std::string> temporary_keys_;         // Those that a command has written for itself.
   std::map<std::string, pb::Binding> bindings_;  // The intact ones, by key.
