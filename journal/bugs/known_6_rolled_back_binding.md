@@ -26,4 +26,7 @@ that had bound the same term. So the log counts only until a checkpoint has that
 rewrites its snapshot. A read of one takes a second GET, of one byte, beside that of the binding. Nodes of 0.3.0 neither write nor
 check the fields, so their own takeovers keep the window.
 
+`killed_leader_300_nodes` then read one binding six times in a second, with hedges. A load of several terms had read the binding both
+after its views and at its end. It now verifies the first of these reads, and reuses it.
+
 **Tests.** `BindingRollbackTest` in `tests/node/binding_rollback_test.cc`.

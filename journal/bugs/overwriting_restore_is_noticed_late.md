@@ -20,6 +20,10 @@ for this check, so an idle node does not acknowledge one last write.
 | Let every round wait for the shard | Rejected. It doubles the head reads, and a restore is not atomic anyway. |
 | Poll while idle | Rejected. An idle node has a budget of one request a second, and answers nothing without a round. |
 
+At first these reads had the log's priority, which discounts them under a rate limit. They raised `settled_read_limit_ratio` of
+`throttled_bucket_settled` from 1.06-1.11 to 1.08-1.13 (seeds 1 to 5). They now count in full, and are 900 ms apart under a limit,
+which gives 1.07-1.10. A throttled node therefore notices a restore later.
+
 **Cost.** About two GETs a second for each busy node. A rollback of only a member shard now stops the busy nodes that it lists,
 as a rollback of `gc/state` does. Writes that are acknowledged before the restore reaches the shard are still lost, like all
 others since the copy.

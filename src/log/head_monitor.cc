@@ -21,8 +21,9 @@ constexpr Duration kLimitedProofInterval = 500ms;
 // A writer counts as busy for this long after it sent a segment.
 constexpr Duration kBusyPeriod = 5s;
 constexpr Duration kMembershipCheckInterval = 400ms;
-// A round that follows an idle period of this length waits for its check of the member shard.
-constexpr Duration kMaxMembershipAge = 1s;
+constexpr Duration kLimitedMembershipCheckInterval = 900ms;  // While the store limits reads.
+// After an idle period, rounds wait for a check that is overdue by more than this.
+constexpr Duration kMaxMembershipCheckDelay = 600ms;
 
 }  // namespace
 
@@ -209,9 +210,11 @@ Task<Result<GetReply>> HeadMonitor::ReadTrailer(const ObjectId& object,
 
 void HeadMonitor::StartMembershipCheck() {
   const Duration age = pool_.runtime.GetTime() - last_membership_time_;
-  if (!member_shard_key_.empty() && IsWriterBusy() && age >= kMembershipCheckInterval &&
+  const Duration interval = pool_.controller->reads().IsLimited() ? kLimitedMembershipCheckInterval
+                                                                  : kMembershipCheckInterval;
+  if (!member_shard_key_.empty() && IsWriterBusy() && age >= interval &&
       membership_check_.size() == 0) {
-    is_membership_outdated_ = age > kMaxMembershipAge;
+    is_membership_outdated_ = age > interval + kMaxMembershipCheckDelay;
     membership_check_.Spawn(CheckMembership());
   }
 }
@@ -220,7 +223,7 @@ void HeadMonitor::StartMembershipCheck() {
 // or corrupt is no sign of a restore, and the repair rebuilds it.
 Task<> HeadMonitor::CheckMembership() {
   const Result<Revision<pb::MemberShard>> shard = co_await ReadRegister<pb::MemberShard>(
-      pool_, member_shard_key_, {pool_.runtime.GetTime() + kReadTimeout, Priority::kLog});
+      pool_, member_shard_key_, {pool_.runtime.GetTime() + kReadTimeout, Priority::kControl});
   // A log leaves the shard only after its head is retired.
   if (shard.ok() &&
       std::ranges::count(shard->value.members(), writer_.log().value, &pb::Member::log_id) == 0 &&

@@ -56,6 +56,7 @@ Task<Status> ReplicaLoader::LoadUntilStable() {
   std::string missed_section_error;
   for (bool is_binding_fresh = false;; is_binding_fresh = true) {
     ShardReplica replica = TakeReplica();
+    verified_binding_.reset();
     Status status = binding_.exists() ? co_await Load(replica, deadline) : Status();
     // S36: an unloaded term has one state, which was current when the binding was read.
     if (status.ok() && is_binding_fresh && IsUnloaded(binding_.value) &&
@@ -98,11 +99,18 @@ Task<Status> ReplicaLoader::LoadUntilStable() {
 Task<Result<BindingRevision>> ReplicaLoader::RereadBinding(const ShardReplica& replica,
                                                            Status& load_status,
                                                            TimePoint deadline) {
-  if (!binding_.exists() ||
-      (load_status.ok() && !IsUnloaded(binding_.value) && IsTermInProgress(replica))) {
+  // What a successful load reads after its views is immutable, so a read after them suffices.
+  const bool is_verified = load_status.ok() && verified_binding_.has_value();
+  if (!is_verified && (!binding_.exists() || (load_status.ok() && !IsUnloaded(binding_.value) &&
+                                              IsTermInProgress(replica)))) {
     co_return co_await ReadBinding(pool_, shard_, deadline);
   }
-  Result<BindingRevision> binding = co_await ReadVerifiedBinding(pool_, shard_, marker_, deadline);
+  Result<BindingRevision> binding = BindingRevision();
+  if (is_verified) {
+    binding = *std::move(verified_binding_);
+  } else {
+    binding = co_await ReadVerifiedBinding(pool_, shard_, marker_, deadline);
+  }
   if (load_status.ok() && marker_.snapshot_term == replica.term() && !replica.is_released()) {
     load_status = MakeError(StatusCode::kMissingObject,
                             "{} is outdated: no log has the release of its term {}",
@@ -143,11 +151,12 @@ Task<Status> ReplicaLoader::Load(ShardReplica& replica, TimePoint deadline) {
   // A log forgets a term once the binding drops it. The changes of later terms must not be applied
   // to a state that lacks it.
   if (views.size() > 1) {
-    DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
-                             co_await ReadBinding(pool_, shard_, deadline));
+    DEED_CO_ASSIGN_OR_RETURN(BindingRevision binding,
+                             co_await ReadVerifiedBinding(pool_, shard_, marker_, deadline));
     if (GetOldestTermNumber(binding.value) != GetOldestTermNumber(binding_.value)) {
       co_return MakeError(StatusCode::kUnavailable, "the binding changed during the load");
     }
+    verified_binding_ = std::move(binding);
   }
   // The newest snapshot makes all earlier terms unnecessary.
   const auto newest = std::ranges::find_if(views | std::views::reverse, [this](const auto& entry) {

@@ -74,6 +74,7 @@ class ReplicaLoader {
   bool allows_partial_ = false;
   std::optional<uint64_t> last_term_;
   BindingRevision binding_;
+  std::optional<BindingRevision> verified_binding_;  // Read after the views of the current load.
   MarkerSummary marker_;
   std::map<LogId, std::shared_ptr<LogTail>> tails_;
   std::shared_ptr<const LogView> current_view_;
