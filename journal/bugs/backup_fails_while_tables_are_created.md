@@ -13,10 +13,13 @@ transaction across namespaces, and the state keeps the greatest such index. A sh
 Any change without the field, also one of 0.3.0, ends that for good, so absence is safe. The first attempt set the field only on the
 release of a term. It failed because a command seals its log without a release.
 
+Imports that created 8 tables a second failed the backup too: each commits with its marker, so its table is not isolated. The
+markers' namespace now gets a fence, although it is not copied, and that pauses those imports.
+
 The error of a busy namespace with a leader of 0.3.0 now names only that cause, and the remedy.
 
-**Cost.** Three bytes in each change of an isolated shard. Tables that transactions across namespaces or nodes of 0.3.0 create
-without a pause can still fail a run.
+**Cost.** Three bytes in each change of an isolated shard. Tables that are created without a pause can still fail a run: by
+clones or snapshots, by nodes of 0.3.0, or by imports if `--prefix` excludes the markers.
 
 **Test.** `NamespacesThatCommandsCreateNeedNoFurtherListing` and `LaterTermKnowsOfTransactionAcrossNamespaces` in
-`tests/node/pool_views_test.cc`.
+`tests/node/pool_views_test.cc`. `test_backup_completes_while_imports_create_tables` in `tests/e2e/test_backup.py`.

@@ -307,6 +307,29 @@ def test_copy_of_the_source_is_refused(start_cluster, backup):
     back_up_copy("--adopt", exit_code=0)
 
 
+def test_backup_completes_while_imports_create_tables(start_cluster, backup, tmp_path):
+    source = start_cluster(1, "--in-memory", "--latency", "s3")
+    directory = write_directory(tmp_path / "tree", {"p/f": b"1"})
+    writer_count, imported_names, is_stopped = 24, [], threading.Event()
+
+    def import_tables(writer_index):
+        for index in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count()):
+            source.run_deed("import", f"t{writer_index}_{index}", directory)
+            imported_names.append(f"t{writer_index}_{index}")
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        results = executor.map(import_tables, range(writer_count))
+        try:
+            wait_until(lambda: len(imported_names) >= writer_count, "the first imports")
+            expected_names = set(imported_names)
+            run_json(source, *backup.command)
+        finally:
+            is_stopped.set()
+        list(results)
+    names = set(backup.run_deed("ls").stdout.decode().split())
+    assert expected_names <= names and "~deed-import" not in names
+
+
 def test_cluster_directory_identifies_the_source(start_cluster, backup, tmp_path):
     source = start_cluster(1)
     publish_parts(source.nodes[0], "t", create_parts(1))

@@ -1,5 +1,6 @@
 #include "cli/backup/source_views.h"
 
+#include <ranges>
 #include <tuple>
 
 #include "base/errors.h"
@@ -25,10 +26,7 @@ SourceViews::~SourceViews() {
 
 Status SourceViews::OpenViews(const std::string& prefix) {
   const PoolViewsRequest request{.prefix = prefix,
-                                 .is_excluded =
-                                     [](const std::string& name) {
-                                       return IsBackupNamespace(name) || IsMarkerNamespace(name);
-                                     },
+                                 .is_excluded = IsBackupNamespace,
                                  .lease = lease_,
                                  .concurrency = thread_count_,
                                  .timeout = source_.timeout};
@@ -38,6 +36,15 @@ Status SourceViews::OpenViews(const std::string& prefix) {
     });
   };
   DEED_ASSIGN_OR_RETURN(views_, RunWithRetries(open_views, source_.timeout));
+  // The markers are not copied. Their fence has kept imports from creating further namespaces.
+  const auto is_marker_view = [](const View& view) {
+    return IsMarkerNamespace(view.namespace_name);
+  };
+  for (const View& view : views_ | std::views::filter(is_marker_view)) {
+    // After a failure, its lease ends the view.
+    std::ignore = source_.node.ReleaseView({view.namespace_name, view.id, source_.timeout});
+  }
+  std::erase_if(views_, is_marker_view);
   renewal_thread_ = std::jthread(&SourceViews::RenewViews, this, stop_signal_.get_future());
   return {};
 }
