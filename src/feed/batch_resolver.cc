@@ -40,7 +40,7 @@ Task<Result<ResolvedParts>> BatchResolver::ResolveParts(ResolveRequest request, 
     }
     memory->SetSize(0);  // A request must not wait in a class in which it has a reservation.
     DEED_CO_RETURN_IF_ERROR(
-        co_await memory->Resize(runtime_, MemoryClass::kMessage, needed_bytes, deadline));
+        co_await memory->Resize(runtime_, MemoryClass::kBulkReply, needed_bytes, deadline));
   }
 }
 
@@ -66,7 +66,7 @@ Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest&
     }
     ++resolved_count;
     if (memory != nullptr && kDecodedBytesFactor * size_bytes > memory->size() &&
-        !memory->TryResize(MemoryClass::kMessage, kDecodedBytesFactor * size_bytes)) {
+        !memory->TryResize(MemoryClass::kBulkReply, kDecodedBytesFactor * size_bytes)) {
       // The margin makes each repetition reserve a quarter more, at least.
       const uint64_t expected_bytes = size_bytes * parts.size() / resolved_count * 5 / 4;
       needed_bytes =

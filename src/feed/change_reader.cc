@@ -216,7 +216,7 @@ class ChangeReader::Call {
     }
     const size_t size_bytes = CountBytes(prefixes);
     if (memory_ != nullptr && size_bytes > 0) {
-      DEED_CO_RETURN_IF_ERROR(co_await memory_->Resize(runtime_, MemoryClass::kMessage,
+      DEED_CO_RETURN_IF_ERROR(co_await memory_->Resize(runtime_, MemoryClass::kBulkReply,
                                                        kDecodedBytesFactor * size_bytes,
                                                        deadline_ + kReadMargin));
     }

@@ -18,7 +18,7 @@ namespace deed {
 // Each class has a limit of its own, leaves some headroom to the classes before it, and serves its
 // waiters in arrival order. An empty class admits one reservation of any size. So requests cannot
 // deadlock, provided that none waits in a class in which it has a reservation, and that all acquire
-// their classes in the order kManifest, kUploadInput, kLargePart, kRead, kMessage.
+// their classes in the order kManifest, kUploadInput, kLargePart, kRead, kMessage, kBulkReply.
 enum class MemoryClass : uint8_t {
   kSmall,        // Any reservation of up to kMaxSmallReservationBytes, whatever class it requests.
   kMediumPart,   // A part of up to kNonBlockingPartBytes.
@@ -26,6 +26,7 @@ enum class MemoryClass : uint8_t {
   kManifest,     // The files and extents of a part.
   kRead,         // File bytes for which a caller waits.
   kReadAhead,    // File bytes that a stream requests before its consumer does.
+  kBulkReply,    // A page of the feed, or the result of a resolve of many wide parts.
   kUploadInput,  // The undecoded bytes of a streamed body.
   kLargePart,    // The chunks and packs of a larger part.
 };

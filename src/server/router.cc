@@ -17,6 +17,7 @@ namespace {
 
 constexpr uint64_t kMaxTimeoutMs = 3'600'000;
 constexpr Duration kDepartureCheckInterval = 1s;
+constexpr Duration kMinMutationDuration = kDefaultTimeout + 5s;
 
 using Names = std::vector<std::string_view>;
 
@@ -226,13 +227,15 @@ Task<Status> AdmitRequest(const Route& route, ApiRequest& request) {
 }
 
 // Frees the connection and the memory of a request whose client has closed its side. Some clients
-// do that and still read, so a mutation keeps the default timeout, and a started response
-// continues.
+// do that and still read, so a mutation outlasts the default timeout, and a response continues.
 Task<Status> WaitForDeparture(const Route& route, ApiRequest& request) {
-  co_await Sleep(request.GetLoop(), route.is_read ? kDepartureCheckInterval : kDefaultTimeout);
+  co_await Sleep(request.GetLoop(), route.is_read ? kDepartureCheckInterval : kMinMutationDuration);
   while (request.is_response_started || !request.exchange.HasClientLeft()) {
     co_await Sleep(request.GetLoop(), kDepartureCheckInterval);
   }
+  // A cancelled mutation may take effect, under an id that only its handler knows. So no response
+  // is true, and the connection is reset.
+  request.is_response_started = !route.is_read;
   co_return MakeError(StatusCode::kOverloaded, "the client has closed its side of the connection");
 }
 

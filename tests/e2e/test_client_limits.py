@@ -80,3 +80,16 @@ def test_body_that_follows_a_revocation_is_denied(guarded, path, body):
         connection.sendall(content)
         assert b" 403 " in response.readline()
     assert TokenClient(node, "admin").list_names("t") == ["part"]
+
+
+def test_abandoned_mutation_gets_no_response(start_cluster):
+    cluster = start_cluster(1, "--in-memory")
+    cluster.nodes[0].publish("t", "part", {"f": b"1"}).expect(200)
+    cluster.set_faults(error_before_apply=1)
+    target = format_path("t", "parts", "part") + "?timeout_ms=3600000"
+    with connect(cluster.nodes[0]) as connection:
+        connection.sendall(f"DELETE {target} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+        connection.shutdown(socket.SHUT_WR)
+        with contextlib.suppress(ConnectionResetError):
+            assert connection.recv(1000) == b""
+    cluster.set_faults()

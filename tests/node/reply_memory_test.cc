@@ -20,10 +20,12 @@ struct ReplyMemoryTest : testing::Test {
   template <typename T>
   T RunAfterRelease(Task<Result<T>> call) {
     MemoryReservation other(account);
-    EXPECT_TRUE(other.TryResize(MemoryClass::kMessage, kLimitBytes / 3));
+    EXPECT_TRUE(other.TryResize(MemoryClass::kBulkReply, kLimitBytes / 3));
     const Future<Result<T>> result = SpawnFuture(node.tasks(), std::move(call));
     cluster.scheduler().RunFor(1s);
     EXPECT_FALSE(result.IsReady());
+    EXPECT_TRUE(
+        MemoryReservation(account).TryResize(MemoryClass::kMessage, 1 << 20));  // A listing.
     other.SetSize(0);
     Result<T> value = node.Run(result.Take());
     EXPECT_GT(memory.size(), kMaxSmallReservationBytes);
