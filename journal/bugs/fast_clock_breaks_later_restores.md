@@ -7,8 +7,8 @@
 **Cause.** The timeline took the other server's time, and raised every later time to it. S83 limits that error to about 2 s, which still exceeds the promised second.
 
 **Fix.** The timeline has the times of the shard's own leader. If such a time is over a second before the last entry, as after a takeover from a fast clock, the later entries
-are replaced. Both cases record that a timestamp was in the future, so [S91](known_21_restore_reorders_with_clock_error.md) refuses those times in a split table.
+are replaced, and the times between the two are [refused](slow_store_clock_erases_timeline.md). Both cases record that a timestamp was in the future, so [S91](known_21_restore_reorders_with_clock_error.md) refuses those times in a split table.
 
-**Cost.** The states of the replaced entries can be selected only by an operation or a revision.
+**Cost.** The states of those times can be selected only by an operation or a revision.
 
-**Tests.** `RestoreTest.FastClockOfAnotherLeaderHidesNoLaterChange` and `TimelineMoveTest.EntriesOfAFastClockAbsorbNoLaterChange`.
+**Tests.** `RestoreTest.FastClockOfAnotherLeaderHidesNoLaterChange` and `TimelineMoveTest.TimesThatTheClockShowedTwiceSelectNoPosition`.

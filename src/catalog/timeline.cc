@@ -26,8 +26,10 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
     return;
   }
   // The entries of a fast clock would otherwise absorb the changes until this clock reaches them.
+  // This clock may be the wrong one instead, so the times between the two select no position.
   if (time_ms + kResolutionMs < GetLastTimeMs()) {
     RecordFutureTime(GetLastTimeMs());
+    AddAmbiguousTimes(time_ms, GetLastTimeMs());
     const int count = CountUntil(message_, time_ms);
     message_.mutable_indexes()->Truncate(count);
     message_.mutable_times_ms()->Truncate(count);
@@ -58,10 +60,24 @@ void Timeline::Merge(const pb::Timeline& later) {
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
   RecordFutureTime(later.max_future_time_ms());
+  if (later.max_ambiguous_time_ms() > 0) {
+    AddAmbiguousTimes(later.min_ambiguous_time_ms(), later.max_ambiguous_time_ms());
+  }
+}
+
+void Timeline::AddAmbiguousTimes(uint64_t min_time_ms, uint64_t max_time_ms) {
+  const bool is_first = message_.max_ambiguous_time_ms() == 0;
+  message_.set_min_ambiguous_time_ms(
+      is_first ? min_time_ms : std::min(message_.min_ambiguous_time_ms(), min_time_ms));
+  message_.set_max_ambiguous_time_ms(std::max(message_.max_ambiguous_time_ms(), max_time_ms));
 }
 
 void Timeline::DropBefore(uint64_t min_time_ms) {
   DropFirst(std::max(CountUntil(message_, min_time_ms) - 1, 0));
+  if (!message_.times_ms().empty() && message_.times_ms(0) > message_.max_ambiguous_time_ms()) {
+    message_.clear_min_ambiguous_time_ms();
+    message_.clear_max_ambiguous_time_ms();
+  }
 }
 
 void Timeline::DropFirst(int count) {
@@ -71,6 +87,9 @@ void Timeline::DropFirst(int count) {
 }
 
 std::optional<uint64_t> Timeline::FindIndex(uint64_t time_ms) const {
+  if (time_ms >= message_.min_ambiguous_time_ms() && time_ms < message_.max_ambiguous_time_ms()) {
+    return std::nullopt;
+  }
   const std::optional<uint64_t> index = FindIndexBefore(time_ms);
   return index >= message_.move_index() ? index : std::nullopt;
 }
@@ -96,6 +115,10 @@ uint64_t Timeline::GetLastTransactionTimeMs() const {
   int count = message_.indexes_size();
   count -= count > 0 && message_.indexes(count - 1) == message_.move_index() ? 1 : 0;
   return count == 0 ? 0 : message_.times_ms(count - 1);
+}
+
+uint64_t Timeline::GetMinCurrentTimeMs() const {
+  return std::max(GetLastTimeMs(), message_.max_ambiguous_time_ms());
 }
 
 uint64_t Timeline::GetLastTimeMs() const {

@@ -25,9 +25,9 @@ class Timeline {
   void DropBefore(uint64_t min_time_ms);
 
   // Returns a position that the shard had at `time_ms` or at most a second earlier, unless it is
-  // forgotten or precedes a split or a join.
+  // forgotten, precedes a split or a join, or the clock has shown that time twice.
   std::optional<uint64_t> FindIndex(uint64_t time_ms) const;
-  // The same, whatever the splits and joins.
+  // The same, whatever the splits, joins and steps of the clock.
   std::optional<uint64_t> FindIndexBefore(uint64_t time_ms) const;
 
   // Returns true if no transaction, apart from the latest move, is within kMaxSkewMs of `time_ms`.
@@ -40,10 +40,14 @@ class Timeline {
   // Returns the time of the latest change, or 0.
   uint64_t GetLastTimeMs() const;
 
+  // Returns the least time that certainly selects the current position, or 0.
+  uint64_t GetMinCurrentTimeMs() const;
+
   const pb::Timeline& message() const { return message_; }
 
  private:
   void DropFirst(int count);
+  void AddAmbiguousTimes(uint64_t min_time_ms, uint64_t max_time_ms);
 
   pb::Timeline message_;
 };

@@ -128,7 +128,7 @@ void LogSession::AppendRetention(const Change& change) {
     pb::View::Drop& drop = *view.mutable_drop();
     *drop.mutable_prefixes() = change.undo->prefixes();
     drop.set_position(change.header.last_index());
-    drop.set_prior_time_ms(shard.state().timeline().GetLastTimeMs());
+    drop.set_prior_time_ms(shard.state().timeline().GetMinCurrentTimeMs());
     drop.set_time_ms(change.header.time_ms());
     append({CreateViewPart(view)});
   }

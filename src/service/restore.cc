@@ -145,6 +145,10 @@ class Restorer {
     co_return RestoreProgress{report_, is_complete_ ? "" : last_name_};
   }
 
+  // Returns true if Run has failed, before any commit, because another request has stored the
+  // revision for the same `before` or `time_ms`.
+  bool has_stale_point() const { return has_stale_point_; }
+
  private:
   PartIterator ListSource() const {
     return {runtime_, core_, request_.namespace_name, request_, report_.revision, last_name_};
@@ -433,6 +437,7 @@ class Restorer {
       co_return co_await ReloadRecord();
     }
     if (!outcome->mutation_index || *outcome->mutation_index < first_index) {
+      has_stale_point_ = outcome->mutation_index.has_value();
       co_return Status(StatusCode::kUnavailable, outcome->message);
     }
     co_return co_await HandleRefusal(parts, *outcome->mutation_index - first_index, *outcome);
@@ -504,6 +509,7 @@ class Restorer {
   RestoreReport report_;
   std::string last_name_ = request_.start_after;  // Of the parts that `report_` counts.
   bool is_complete_ = false;
+  bool has_stale_point_ = false;
   uint64_t bound_count_ = 0;
   size_t max_part_count_ = kPartsPerTransaction;
 };
@@ -513,8 +519,13 @@ class Restorer {
 Task<Result<RestoreProgress>> RestoreParts(Runtime& runtime, NodeCore& core, PartStager stage_part,
                                            RestoreRequest request, TimePoint stop_time) {
   DEED_CO_RETURN_IF_ERROR(ValidateRequest(request));
-  Restorer restorer(runtime, core, std::move(stage_part), std::move(request), stop_time);
-  co_return co_await restorer.Run();
+  while (true) {  // Each further try follows the first commit of another request.
+    Restorer restorer(runtime, core, stage_part, request, stop_time);
+    Result<RestoreProgress> progress = co_await restorer.Run();
+    if (!restorer.has_stale_point()) {
+      co_return progress;
+    }
+  }
 }
 
 }  // namespace deed

@@ -36,6 +36,7 @@ RestoreRecord::RestoreRecord(NodeCore& core, const RestoreRequest& request)
 
 Task<Result<std::optional<RestoreReport>>> RestoreRecord::FindEarlierPoint() {
   DEED_CO_ASSIGN_OR_RETURN(std::optional<Part> part, co_await ResolveRecord(ComputePointName()));
+  point_version_ = part ? std::optional(part->info.version) : std::nullopt;
   RestoreReport point;
   if (!part || !absl::SimpleAtoi(part->attributes["expiry_time_ms"], &point.expiry_time_ms)) {
     co_return std::optional<RestoreReport>();
@@ -88,7 +89,7 @@ std::vector<Mutation> RestoreRecord::CreateMutations(
         Put{.namespace_name = kRestoreNamespace,
             .name = ComputePointName(),
             .upload = upload,
-            .overwrite = true,
+            .if_version = point_version_,
             .attributes = {{"revision", point_.revision},
                            {"expiry_time_ms", std::to_string(point_.expiry_time_ms)}}});
   }

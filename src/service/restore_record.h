@@ -28,7 +28,8 @@ class RestoreRecord {
   RestoreRecord(NodeCore& core, const RestoreRequest& request);
 
   // Returns the `revision` and `expiry_time_ms` that an earlier request has found for the same
-  // `before` or `time_ms`, if any. Another search may give another revision.
+  // `before` or `time_ms`, if any. Another search may give another revision, so the
+  // first transaction is refused if another request has stored a point since this call.
   Task<Result<std::optional<RestoreReport>>> FindEarlierPoint();
 
   // Reads the record for `point.revision`, which may be absent.
@@ -61,6 +62,7 @@ class RestoreRecord {
   const RestoreRequest& request_;
   const std::string pool_id_;
   RestoreReport point_;
+  std::optional<std::string> point_version_;
   bool is_point_stored_ = false;
   std::string start_after_;
   std::optional<std::string> version_;

@@ -18,13 +18,23 @@ TEST(TimelineMoveTest, FindsAMoveAfterLaterChangesInItsSecond) {
   }
 }
 
-TEST(TimelineMoveTest, EntriesOfAFastClockAbsorbNoLaterChange) {
-  Timeline timeline;
-  timeline.Advance(1, 130'000, /*is_move=*/false);
-  timeline.Advance(2, 11'000, /*is_move=*/false);
-  timeline.Advance(3, 12'000, /*is_move=*/false);
-  EXPECT_EQ(timeline.FindIndex(11'500), 2);
-  EXPECT_EQ(timeline.max_future_time_ms(), 130'000);
+TEST(TimelineMoveTest, TimesThatTheClockShowedTwiceSelectNoPosition) {
+  Timeline original;
+  original.Advance(1, 5'000, /*is_move=*/false);
+  original.Advance(2, 130'000, /*is_move=*/false);
+  original.Advance(3, 11'000, /*is_move=*/false);
+  original.Advance(4, 12'000, /*is_move=*/false);
+  original.DropBefore(1'000);
+  Timeline loaded;
+  loaded.Merge(original.message());
+  for (const Timeline* timeline : {&original, &loaded}) {
+    EXPECT_EQ(timeline->FindIndex(10'999), 1);
+    EXPECT_EQ(timeline->FindIndex(11'500), std::nullopt);
+    EXPECT_EQ(timeline->FindIndex(129'999), std::nullopt);
+    EXPECT_EQ(timeline->FindIndex(130'000), 4);
+    EXPECT_EQ(timeline->GetMinCurrentTimeMs(), 130'000);
+    EXPECT_EQ(timeline->max_future_time_ms(), 130'000);
+  }
 }
 
 }  // namespace

@@ -233,6 +233,35 @@ TEST_F(SplitRestoreTest, HasTheExactStateBeforeEachOperationWithEqualClocks) {
   EXPECT_EQ(CountExactStates(20), 20);
 }
 
+TEST_F(SplitRestoreTest, ConcurrentRequestsBesideAWriterShareOneRevision) {
+  Split();
+  RunFor(20s);
+  CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  const RestoreRequest request{.namespace_name = "t",
+                               .to_namespace = "copy",
+                               .before = CommitMutations({Remove{"t", "p0"}}),
+                               .prefix = "p",
+                               .keeps_existing = true};
+  // The first request finds its revision, and waits before its commit.
+  const Future<bool> is_resumed;
+  sim::SimNode& node = *nodes_[1];
+  const auto stage_part = [&](const Part& part) -> Task<Result<Upload>> {
+    co_await is_resumed.Wait(kNoDeadline);
+    DEED_CO_ASSIGN_OR_RETURN(sim::FileMap files, co_await node.ReadFiles(part));
+    co_return co_await node.StageFiles(std::move(files));
+  };
+  const auto first = SpawnFuture(
+      node.tasks(), RestoreParts(node.runtime(), node.core(), stage_part, request, kNoDeadline));
+  RunFor(1s);
+  CommitMutations({CreatePut(GetNode(), "t", "later")});
+  ASSERT_TRUE(Restore(request).ok());
+  CommitMutations({Rename{"copy", "p0", "merged"}});
+  is_resumed.Set(true);
+  RunFor(10s);
+  EXPECT_EQ(first.Get().code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(ListNames(GetNode(), "copy"), ElementsAre("merged"));
+}
+
 TEST_F(SplitRestoreTest, HasTheExactStateWithSlightlyDifferentClocks) {
   nodes_[1]->runtime().ShiftWallClock(2ms);
   Split();
