@@ -350,18 +350,19 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
   request.to_namespace = fmt::format("{}{}", kRestoredNamespacePrefix, context_.restore_count++);
   context_.reporter.Trace("{} restores {} to {}", node_.address(), request.namespace_name,
                           request.to_namespace);
-  size_t unreferenced_count = CountUnreferenced(context_.catalog, request.namespace_name, expected);
+  const size_t unreferenced_count =
+      CountUnreferenced(context_.catalog, request.namespace_name, expected);
+  std::set<std::string> copied_names;  // Of all requests.
+  const auto stage_part = [&](const Part& part) {
+    copied_names.insert(part.info.name);
+    return StageCopy(node_, part, request.timeout);
+  };
   const auto restore = [&] {
-    return RestoreParts(
-        node_.runtime(), node_.core(),
-        [&](const Part& part) { return StageCopy(node_, part, request.timeout); }, request,
-        kNoDeadline);
+    return RestoreParts(node_.runtime(), node_.core(), stage_part, request, kNoDeadline);
   };
   // An abandoned request races its repetition, which must not bind a removed name again (S90).
-  const bool is_repeated = random_.DrawBool(0.4);
-  if (is_repeated) {
+  if (random_.DrawBool(0.4)) {
     request.call_id = node_.core().CreateOperationId();
-    unreferenced_count = 0;
     co_await RunWithDeadline(node_.runtime(), restore(),
                              context_.GetTime() + random_.DrawDuration(10ms, 5s));
     if (const auto& parts = context_.catalog.GetNamespace(request.to_namespace).parts;
@@ -385,16 +386,16 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
     co_return;
   }
   node_.runtime().Count<"sim.undone_drops">(request.before ? 1 : 0);
-  context_.reporter.Check(progress->report.copied_part_count == 0 || MayHaveEnded(end_time),
+  context_.reporter.Check(copied_names.empty() || MayHaveEnded(end_time),
                           "S67: the restore to {} has copied retained parts", request.to_namespace);
-  context_.reporter.Check(progress->report.copied_part_count >= unreferenced_count,
+  context_.reporter.Check(copied_names.size() >= unreferenced_count,
                           "S67: the restore to {} has cloned a version without a reference",
                           request.to_namespace);
   const NamespaceModel& source = context_.catalog.GetNamespace(request.namespace_name);
   // SimNode::StageFiles gives a concatenated file another manifest id.
   const auto is_copy = [&](const auto& original, const auto& restored) {
     return original.first == restored.first &&
-           (progress->report.copied_part_count > 0 || is_repeated ||
+           (copied_names.contains(original.first) ||
             source.manifest_ids.at(original.second) == restored.second.content().manifest_id());
   };
   context_.reporter.Check(
