@@ -2,7 +2,8 @@
 //
 // The receipt of such an id may be that of another call. So a try is acknowledged only if it has
 // executed the operation itself, or if the pool already has the state that it would produce. A
-// try is never executed if a committed receipt may be that of its own call.
+// try is never executed if a committed receipt may be that of its own call, or if the caller may
+// have received a refusal as the call's answer.
 #include <algorithm>
 #include <utility>
 
@@ -15,19 +16,19 @@
 namespace deed {
 namespace {
 
-// Returns true if a retry that has overtaken `first_try` can have derived `id`, also with a clock
+// Returns true if a retry that has overtaken `invocation` can have derived `id`, also with a clock
 // that was corrected meanwhile.
-bool MayBeLaterTry(const OperationId& id, const Invocation& first_try) {
+bool MayBeLaterTry(const OperationId& id, const Invocation& invocation) {
   constexpr uint64_t kMaxClockStepMs = uint64_t{2} * kMaxClockSkewMinutes * 60'000;
   return id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs() &&
-         id.GetTimestampMs() + kMaxClockStepMs >= first_try.signing_time_ms;
+         id.GetTimestampMs() + kMaxClockStepMs >= invocation.signing_time_ms;
 }
 
 Status MakeAmbiguousRetryError() {
   return MakeError(StatusCode::kUnavailable,
-                   "an identical request with this amz-sdk-invocation-id has committed, and the "
-                   "object has changed since; this SDK repeats its ids after fork(), so that "
-                   "request may be of another call; read the object");
+                   "an identical request with this amz-sdk-invocation-id was refused, or has "
+                   "committed and the object has changed since; this SDK repeats its ids after "
+                   "fork(), so that request may be of another call; read the object");
 }
 
 }  // namespace
@@ -89,14 +90,15 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitUnlessIdIsUsed(
         (is_committed ? outcome.evidence.has_value() : !IsRetryableRefusal(outcome))) {
       co_return std::optional(std::move(outcome));
     }
+    // libcurl and proxies resend a try with its signing time, so a resend can overtake it too.
     const bool is_first_try = invocation.try_number == 1;
-    const bool is_overtaken = is_first_try && MayBeLaterTry(outcome.operation_id, invocation);
+    const bool is_overtaken =
+        MayBeLaterTry(outcome.operation_id, invocation) ||
+        (is_first_try && outcome.operation_id.GetTimestampMs() == invocation.signing_time_ms);
     if (!is_committed && (!is_overtaken || IsRetryableRefusal(outcome))) {
       continue;
     }
-    // libcurl and proxies resend a first try with its signing time.
-    if (is_first_try && !is_overtaken &&
-        outcome.operation_id.GetTimestampMs() != invocation.signing_time_ms) {
+    if (is_first_try && !is_overtaken) {
       break;
     }
     DEED_CO_ASSIGN_OR_RETURN(outcome, co_await ConfirmEffect(mutations));

@@ -63,11 +63,39 @@ def test_a_retry_with_a_colliding_id_gets_the_first_answer_after_a_later_write(c
     assert client.put("key", b"1", tries[1]) == etag
 
 
-def test_the_refusal_of_a_colliding_call_is_not_repeated(client, tries):
-    assert get_error(client.copy(f"{client.bucket}/source", "copy", tries[0])) == "404 NoSuchKey"
+def send_copy(client, headers, signing_time_s):
+    source_header = {"x-amz-copy-source": f"{client.bucket}/source"}
+    return client.request("PUT", "copy", b"", headers | source_header, signing_time_s)
+
+
+@pytest.mark.parametrize("interval_s", [0, 1])
+def test_the_refusal_of_a_colliding_call_is_not_repeated(client, tries, interval_s):
+    start_time_s = time.time()
+    assert get_error(send_copy(client, tries[0], start_time_s)) == "404 NoSuchKey"
     client.put("source", b"1")
-    client.copy(f"{client.bucket}/source", "copy", tries[0]).expect(200)
+    if interval_s == 0:  # This first try equals a resend, so only the retry is executed.
+        send_copy(client, tries[0], start_time_s).expect(503)
+        send_copy(client, tries[1], start_time_s).expect(200)
+    else:
+        send_copy(client, tries[0], start_time_s + interval_s).expect(200)
     assert client.get("copy") == b"1"
+
+
+@pytest.mark.parametrize(("delayed_number", "refused_number"), [(1, 1), (2, 2), (2, 3)])
+def test_a_delayed_try_does_not_execute_after_a_refusal(
+    client, tries, delayed_number, refused_number
+):
+    start_time_s = time.time()
+
+    def send_try(try_number):
+        headers = tries[0] | {"amz-sdk-request": f"attempt={try_number}; max=5"}
+        return send_copy(client, headers, start_time_s + try_number)
+
+    assert get_error(send_try(refused_number)) == "404 NoSuchKey"
+    client.put("source", b"source")
+    client.put("copy", b"later")
+    send_try(delayed_number).expect(503)
+    assert client.get("copy") == b"later"
 
 
 @pytest.mark.parametrize("method", ["PUT", "COPY", "DELETE"])
