@@ -9,7 +9,7 @@ acknowledged publishes.
 created.
 
 **Fix.** It always lists the heads. A damaged log gets a seal after its last listed slot, and at least at its floor. The
-first empty slot was rejected, since it may be a lost segment. A log that no member shard lists gets a registration, so that
+first empty slot was rejected, since it may be a lost segment. A nonempty log that no member shard lists gets a registration, so that
 no round commits without its references until a repair.
 
 **Cost.** The upgrade lists `logs/`. In a damaged log, a write that was in flight may still fill an empty slot before the

@@ -13,6 +13,7 @@
 #include "log/checkpoint.h"
 #include "log/log_evidence.h"
 #include "log/log_tail.h"
+#include "log/members.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -69,20 +70,33 @@ class OldLogSealer {
       co_return Status();
     }
     unretired_logs.push_back(log);
-    if (!head.ok() || members_.contains(log)) {
-      co_return Status();
+    if (head.ok() && !members_.contains(log)) {
+      unregistered_logs_.insert(log);
     }
-    // S30: with this evidence, no round commits without the references of the log.
+    co_return Status();
+  }
+
+  // Requires that no member shard lists `log`. `view` is its sealed view, or null if it is damaged.
+  Task<Status> RecordUnregisteredLog(LogId log, const LogView* view) {
     pb::Member member;
     member.set_log_id(log.value);
-    co_return IgnoreDamage(pool_,
-                           co_await CreateRegistration(pool_, member, settings_, GetDeadline()));
+    if (view != nullptr && view->head.checkpoint_number() == 0 && view->end_position == 0) {
+      // A failed start leaves such a log, which has no references. The collector retires it.
+      co_return (co_await RegisterLog(pool_, settings_.member_shard_count(), member, GetDeadline()))
+          .status();
+    }
+    // S30: with this evidence, no round commits without the references of the log.
+    co_return co_await CreateRegistration(pool_, member, settings_, GetDeadline());
   }
 
   Task<Status> SealLog(LogId log) {
     LogTail tail(pool_, log);
     const Result<std::shared_ptr<const LogView>> view = co_await tail.Seal(GetDeadline());
     DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, view.status()));
+    if (unregistered_logs_.contains(log)) {
+      const Status status = co_await RecordUnregisteredLog(log, view.ok() ? view->get() : nullptr);
+      DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, status));
+    }
     if (view.ok()) {
       AddCheckpointTerms(*(*view)->checkpoint);
       for (const SegmentPointer& segment : (*view)->segments) {
@@ -168,6 +182,7 @@ class OldLogSealer {
   const pb::Pool& settings_;
   const Duration step_timeout_;
   MemberMap members_;
+  std::set<LogId> unregistered_logs_;  // They have an intact head and no member.
   MarkerMap markers_;
 };
 

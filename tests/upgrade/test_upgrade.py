@@ -5,6 +5,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
@@ -12,6 +13,7 @@ from xml.etree import ElementTree
 import pytest
 from harness import (
     DEED,
+    create_environment,
     create_files,
     create_operation_id,
     format_path,
@@ -156,6 +158,30 @@ def test_commands_without_a_log_change_nothing(start_node, previous_deed, enviro
         assert result.returncode != 0
         assert b"format version below 3" in result.stderr
     assert read_objects() == objects
+
+
+def test_head_of_a_killed_start_is_no_damage(start_node, previous_deed, store, environment):
+    old_node = start_node(previous_deed, "a")
+    parts = publish_parts([old_node], "old")
+    old_node.kill(signal.SIGTERM)
+
+    def count_heads():
+        return sum(key.endswith("/head") for key in list_objects(environment))
+
+    # The process creates its head, and cannot register its log.
+    store.set_faults(key_prefix="upgraded/members/", methods=["PUT"], error_before_apply=1)
+    command = [previous_deed, "node", "--server-id", "b"]
+    command += ["--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0"]
+    with subprocess.Popen(command, env=create_environment(environment)) as process:
+        try:
+            wait_until(lambda: count_heads() == 2)
+        finally:
+            process.kill()
+    store.set_faults()
+
+    node = start_node(DEED, "a", *FAST_COLLECTOR)
+    run_deed("gc", "run", env=environment)
+    assert_pool_has(node, environment, parts)
 
 
 def flip_bit(environment, key):
