@@ -19,6 +19,7 @@
 #include "cli/backup/pending_switches.h"
 #include "cli/backup/source_views.h"
 #include "cli/commands.h"
+#include "cli/migration/import_record.h"
 #include "cli/migration/migration_command.h"
 #include "store/store_config.h"
 
@@ -132,7 +133,8 @@ class BackupRun {
     const PoolReader& pool = destination_.pool();
     DEED_ASSIGN_OR_RETURN(const auto names, pool.ListNamespaces(arguments_.prefix));
     for (const std::string& name : names) {
-      if (IsBackupNamespace(name) || source_names.contains(name)) {
+      // The views exclude the markers of imports, but a backup by release 0.3 has copied them.
+      if (IsBackupNamespace(name) || IsMarkerNamespace(name) || source_names.contains(name)) {
         continue;
       }
       DEED_RETURN_IF_ERROR(pool.VisitParts(name, {}, [&](const PartInfo& info) {

@@ -1,0 +1,15 @@
+# A backup failed after 0.3.0 had copied the markers of an import
+
+**Found by** the model-run `review_f` test of 2027-01-08, on commit 2a781f3.
+
+**How it showed.** Each run copied nothing, and reported that the source does not list the namespace `~deed-import`.
+
+**Cause.** The backup excludes the markers from the source's views, but its check for missing namespaces did not exclude them
+from the destination's listing.
+
+**Fix.** The check skips the namespaces of markers.
+
+**Cost.** The markers that 0.3.0 copied stay in the backup and are not updated. An import into a nonempty table of the
+recovered pool skips the names that they record, unless the operator drops `~deed-import` there.
+
+**Test.** `test_backup_with_import_markers_is_updated` in tests/upgrade.
