@@ -83,8 +83,8 @@ class Collector::Actor {
   }
 
   Task<Result<GarbageTotals>> DeleteOnce(const CollectorRunOptions& options, TimePoint deadline) {
-    const TimePoint last_wait_time =
-        std::min(deadline, runtime_.GetTime() + options.max_retention_wait);
+    const TimePoint now = runtime_.GetTime();
+    const TimePoint last_wait_time = now + std::min(deadline - now, options.max_retention_wait);
     GarbageTotals deleted;
     while (true) {
       const pb::CollectorObject index = state_.value().index();

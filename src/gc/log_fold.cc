@@ -149,13 +149,14 @@ class LogFold {
   }
 
   // Returns the cut after the checkpoints up to that of `head`, or an earlier one if the fold
-  // fills.
-  Task<Result<pb::LogCut>> FoldCheckpoints(const LogStatus& log, const pb::Head& head) {
+  // fills and `may_stop` is set.
+  Task<Result<pb::LogCut>> FoldCheckpoints(const LogStatus& log, const pb::Head& head,
+                                           bool may_stop = true) {
     pb::LogCut cut = log.parent_cut != nullptr ? *log.parent_cut : pb::LogCut();
     cut.set_log_id(log.log().value);
     DEED_CO_RETURN_IF_ERROR(CheckHeadFollowsCut(head, cut));
     const uint64_t last_number = head.checkpoint_number();
-    while (cut.checkpoint_number() < last_number && !IsFull()) {
+    while (cut.checkpoint_number() < last_number && !(may_stop && IsFull())) {
       const uint64_t first_number = cut.checkpoint_number() + 1;
       const uint64_t count = std::min(kMaxCheckpointsInFlight, last_number + 1 - first_number);
       DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
@@ -201,10 +202,13 @@ class LogFold {
     if (view->head.state() == pb::Head::RETIRED) {
       co_return co_await UnregisterRetired(log);
     }
-    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut, co_await FoldCheckpoints(log, view->head));
-    if (IsFull()) {
+    // The open logs may fill every round, and nothing is deleted until the ended ones are folded.
+    const bool may_stop = is_preview_ || std::exchange(has_folded_ended_log_, true);
+    DEED_CO_ASSIGN_OR_RETURN(pb::LogCut cut, co_await FoldCheckpoints(log, view->head, may_stop));
+    if (may_stop && IsFull()) {
       fold_.is_complete = false;
     } else {
+      actor_.pool.runtime.Count<"gc.ended_logs_folded">();
       const auto sum_tail = [id = log.log(), view] { return SumTail(id, *view); };
       const ReferenceDeltas references = co_await RunOnWorker(actor_.pool.runtime, sum_tail);
       const auto deltas = std::views::values(references.entries());
@@ -252,6 +256,7 @@ class LogFold {
   const TimePoint deadline_;
   Fold fold_;
   size_t spilled_entry_count_ = 0;
+  bool has_folded_ended_log_ = false;
   Semaphore spill_permits_{1};
   Semaphore section_permits_{kMaxSectionsInFlight};
 };

@@ -218,6 +218,23 @@ TEST_F(ReclamationTest, BacklogIsFoldedInBoundedRoundsThatCondemnNothing) {
   ExpectDrained(2);
 }
 
+TEST_F(ReclamationTest, EndedLogIsFoldedAlthoughOpenLogsFillEveryRound) {
+  tuning().max_round_entry_count = 1;
+  cluster_.default_config().tuning.leader.log.checkpoint_segment_count = 1;
+  sim::SimNode& node = cluster_.StartNode("node");
+  sim::SimNode& other = cluster_.StartNode("other");
+  Publish(node, "source", MakeBlobFiles("a"));
+  Commit(other, Clone{"table", "source", "clone", "copies"});
+  RunRounds(node, 3);
+  const uint64_t initial_count = GetCounter("gc.ended_logs_folded");
+  cluster_.CloseNode(other);
+  for (int index = 0; index < 6; ++index) {
+    Publish(node, fmt::format("part-{}", index), MakeBlobFiles(fmt::format("part-{}", index)));
+    RunRounds(node, 1);
+  }
+  EXPECT_GT(GetCounter("gc.ended_logs_folded"), initial_count);
+}
+
 TEST_F(ReclamationTest, SpilledChangesAreCountedAndTheirRunsAreDeleted) {
   tuning().max_round_entry_count = 64;
   sim::SimNode& node = cluster_.StartNode("node");
