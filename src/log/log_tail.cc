@@ -49,6 +49,7 @@ Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline
   DEED_CO_ASSIGN_OR_RETURN(Revision<pb::Head> head, co_await FindHead(pool, log, deadline));
   DEED_CO_ASSIGN_OR_RETURN(
       head, co_await UpdateRegister<pb::Head>(pool, GetHeadKey(log), fence, deadline, head));
+  pool.runtime.Count<"log.heads_fenced">(head.is_own_write ? 1 : 0);
   co_return std::move(head.value);
 }
 
