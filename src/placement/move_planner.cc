@@ -20,6 +20,9 @@ constexpr double kMinOperationCount = 12;
 constexpr double kNegligibleFraction = 0.1;
 // Forwarding costs a lightly loaded shard about a millisecond, so there is no hurry to end it.
 constexpr int kReturnTenureFactor = 10;
+// A move pauses the callers of its shard. While the fleet recovers from an evacuation, a plan that
+// only saves cost moves at most this load.
+constexpr double kMaxConsolidationLoad = 40;
 // Even an idle shard takes time to move, so an evacuation spreads those too.
 constexpr double kMinEvacuationLoad = 2;
 
@@ -79,8 +82,14 @@ std::vector<PlannedMove> MovePlanner::PlanImprovement(std::vector<LedShard> shar
     PlanRelief(shards, own_load);
     return std::move(moves_);
   }
+  const bool has_draining_peer =
+      std::ranges::any_of(members_.ListLivePeers(), &pb::MemberRecord::is_draining);
+  double moved_load = 0;
   for (const LedShard& shard : shards) {
     if (shard.tenure < tuning_.min_tenure) {
+      continue;
+    }
+    if (has_draining_peer && moved_load + shard.load > kMaxConsolidationLoad) {
       continue;
     }
     const bool is_far = IsFarFromWriters(shard);
@@ -90,6 +99,7 @@ std::vector<PlannedMove> MovePlanner::PlanImprovement(std::vector<LedShard> shar
       target = FindBusyLog(own_.zone(), shard.load);
     }
     if (target != nullptr) {
+      moved_load += shard.load;
       AddMove(shard, *target, target->record->capacity(),
               is_far ? "its writers are in another zone" : "fewer logs cost fewer requests",
               /*is_consolidation=*/true);

@@ -75,6 +75,7 @@ def test_the_refusal_of_a_colliding_call_is_not_repeated(client, tries, interval
     client.put("source", b"1")
     if interval_s == 0:  # This first try equals a resend, so only the retry is executed.
         send_copy(client, tries[0], start_time_s).expect(503)
+        client.request("HEAD", "copy").expect(404)
         send_copy(client, tries[1], start_time_s).expect(200)
     else:
         send_copy(client, tries[0], start_time_s + interval_s).expect(200)

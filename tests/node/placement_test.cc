@@ -101,6 +101,21 @@ TEST_F(MovePlannerTest, JoinsABusierLogInTheWritersZone) {
               ElementsAre("near>node2", "far>node3"));
 }
 
+TEST_F(MovePlannerTest, MergesLogsGraduallyWhileAPeerIsDraining) {
+  AddMember(1, "a", 90);
+  AddMember(2, "a", 300);
+  const std::vector shards{CreateShard("x", 50), CreateShard("y", 25), CreateShard("z", 15)};
+  EXPECT_THAT(Plan(shards), ElementsAre("x>node2", "y>node2", "z>node2"));
+  pb::MemberRecord draining_peer;
+  draining_peer.set_process_id(3);
+  draining_peer.set_version(2);
+  draining_peer.set_address("node3");
+  draining_peer.set_is_draining(true);
+  members_.Merge(draining_peer, {});
+  EXPECT_THAT(Plan(shards), ElementsAre("y>node2", "z>node2"));
+  EXPECT_THAT(Plan({shards[1], CreateShard("w", 20)}), ElementsAre("y>node2"));
+}
+
 TEST_F(MovePlannerTest, EvacuationAvoidsBusyLogsWithoutSpareBandwidth) {
   AddMember(1, "a", 150);
   AddMember(2, "a", 300);
