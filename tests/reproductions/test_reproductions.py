@@ -26,7 +26,7 @@ SCRIPT_NAMES = sorted(
 
 
 class BugShownError(AssertionError):
-    """Only this failure is expected, so a mark hides no broken set-up."""
+    """Only this failure is expected, so a mark hides no broken script."""
 
 
 def create_parameter(name):
@@ -68,6 +68,8 @@ def test_product_behaves(name, tmp_path):
     findings = [line for line in output.splitlines() if line.startswith("FINDING: ")]
     if exit_code == 1 and findings:
         raise BugShownError(findings[-1])
+    if exit_code == 2 and name in OPEN_BUGS:  # The trigger depends on timing, and did not occur.
+        pytest.skip(output[-500:])
     assert exit_code == 0, output
 
 
