@@ -7,10 +7,11 @@
 **Cause.** The metric counted seal objects at the end of a log. A copy behind a seal moves the end, so a log can have several. A last seal
 that was created beyond the end was not counted.
 
-**Fix.** `seals` counts the proven fences of heads, at most one for each log. The limits are unchanged.
+**Fix.** `seals` counts the logs for which the store applies a fence or a seal in the measured period. The limits are unchanged, and every
+scenario with `seals <= 0` keeps the former count too, as `seal_objects <= 0`.
 
-**Review.** A model-run review found that this misses a fence that stays unresolved or precedes the measured period. So every scenario with
-`seals <= 0` keeps the former count too, as `seal_objects <= 0`. `seals <= 2` has only the new count.
+**Failed attempt.** The first fix counted the fences that a node had proven. A model-run review found that this misses a fence that stays
+unresolved or precedes the measured period, and proposed the count at the store.
 
 **Open.** Seeds 1 to 6 give 1, 3, 1, 2, 1 and 1. So seed 2, which CI does not run, misses the target. In seed 1, the leader behind the congested link
 found its store path slow, and asked its successors to seal its log. The seals of seed 2 are not explained.

@@ -27,6 +27,8 @@ Fleet::Fleet(const Parameters& parameters)
       servers_(parameters.node_count),
       cluster_(GetStoreOptions(parameters)) {
   cluster_.network().SetOptions({.cross_zone_latency = parameters.zone_latency_us * 1us});
+  cluster_.server().SetObserver(
+      [this](const AppliedChange& change) { meter_.RecordChange(change); });
   if (parameters.has_zonal_logs) {
     cluster_.EnableZonalLogs();
   }

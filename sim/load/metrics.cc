@@ -170,7 +170,7 @@ class MetricBuilder {
     for (const auto& [name, total] : measurements_.totals.at(0)) {
       metrics_[name + "/s"] = GetRate(name, whole_);
     }
-    metrics_["seals"] = GetIncrease("log.heads_fenced");
+    metrics_["seals"] = GetIncrease("sealed_logs");
     metrics_["seal_objects"] = GetIncrease("log.seals_created");
     metrics_["leader_moves"] = GetIncrease("node.terms_bound");
     metrics_["reshard_steps"] = GetIncrease("shard.splits") + GetIncrease("shard.joins") +

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "format/control.pb.h"
+#include "format/keys.h"
 #include "sim/cluster/zonal_buckets.h"
+#include "sim/stored_message.h"
 
 namespace deed::sim::load {
 namespace {
@@ -29,7 +32,29 @@ KeyClass ClassifyKey(std::string_view key) {
   return KeyClass::kOther;
 }
 
+// Returns the log that `change` fences or seals.
+std::optional<LogId> FindSealedLog(const AppliedChange& change) {
+  if (change.is_delete || !change.key.starts_with("logs/")) {
+    return std::nullopt;
+  }
+  if (const std::optional<LogId> log = ParseHeadKey(change.key)) {
+    const auto head = ParseOrAbort<pb::Head>(DecodeOrAbort<pb::Register>(change.body).value());
+    return head.state() == pb::Head::FENCED ? log : std::nullopt;
+  }
+  if (DecodeTrailer(change.body)->kind != ObjectKind::kSeal) {
+    return std::nullopt;
+  }
+  return ObjectId::ParseKey(change.key).value().GetLog();
+}
+
 }  // namespace
+
+void StoreMeter::RecordChange(const AppliedChange& change) {
+  if (const std::optional<LogId> log = FindSealedLog(change);
+      log && sealed_logs_.insert(*log).second) {
+    ++sealed_log_count_;
+  }
+}
 
 void StoreMeter::RecordEvent(size_t node, const StoreEvent& event, TimePoint now) {
   if (event.is_zonal) {
@@ -97,6 +122,7 @@ void StoreMeter::AddTotals(Metrics& totals) const {
       totals["requests"] += count;
     }
   }
+  totals["sealed_logs"] = sealed_log_count_;
   totals["writes"] = write_count_;
   totals["reads"] = read_count_;
   totals["throttled"] = throttled_count_;

@@ -3,11 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "bench/prices.h"
+#include "emulator/model/store_model.h"
+#include "format/ids.h"
 #include "sim/cluster/intercepted_store.h"
 #include "sim/load/measurements.h"
 
@@ -21,11 +24,17 @@ class StoreMeter {
  public:
   void RecordEvent(size_t node, const StoreEvent& event, TimePoint now);
 
+  // Counts each log once whose fence or seal the store applies, even if the reply is lost.
+  void RecordChange(const AppliedChange& change);
+
   // Adds the cumulative counts. Those of requests are named "METHOD.KEY_CLASS".
   void AddTotals(Metrics& totals) const;
 
-  // Forgets the peak rates of the warm-up.
-  void ResetPeaks() { peaks_ = {}; }
+  // Forgets the peak rates of the warm-up, and which logs it has counted as sealed.
+  void ResetPeaks() {
+    peaks_ = {};
+    sealed_logs_.clear();
+  }
 
   size_t CountLogsWrittenSince(TimePoint time) const;
 
@@ -48,6 +57,8 @@ class StoreMeter {
   double throttled_count_ = 0;
   double uploaded_bytes_ = 0;
   double checkpoint_bytes_ = 0;
+  double sealed_log_count_ = 0;
+  std::set<LogId> sealed_logs_;
   size_t last_collector_node_ = 0;
   bench::ZonalUsage zonal_;
   absl::flat_hash_map<std::string, TimePoint> segment_write_times_;  // By log directory.
