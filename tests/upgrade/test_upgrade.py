@@ -17,6 +17,7 @@ from harness import (
     create_files,
     create_operation_id,
     format_path,
+    is_running,
     run_deed,
     send_request,
     wait_until,
@@ -71,6 +72,7 @@ def test_pool_with_unsealed_logs_and_a_pending_marker_is_upgraded(
     assert garbage_key in list_objects(environment)  # The old retention period still counts (S82).
     assert_pool_has(nodes[0], environment, parts)
     wait_until(lambda: garbage_key not in list_objects(environment))
+    assert_pool_has(nodes[0], environment, parts)
     with pytest.raises(ChildProcessError, match="format version"):
         start_node(previous_deed, "late")
 
@@ -109,6 +111,17 @@ def test_resumed_process_commits_and_deletes_nothing(
     parts["written_later", "part"] = create_files()
     node.publish("written_later", "part", parts["written_later", "part"]).expect(200)
     assert_pool_has(node, environment, parts)
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="0.2 tries to open a log without end")
+def test_resumed_process_exits(start_node, previous_deed, tmp_path):
+    old_node = start_node(previous_deed, "old")
+    old_node.send_signal(signal.SIGSTOP)
+    start_node(DEED, "new")
+    old_node.send_signal(signal.SIGCONT)
+    assert old_node.publish("table", "late", {"a": b"late"}, timeout_ms=5000).status in (503, 504)
+    assert "format version" in (tmp_path / "old.log").read_text()
+    wait_until(lambda: not is_running(old_node.description["pid"]), timeout_s=10)
 
 
 def test_resumed_process_gives_no_wrong_answer(start_node, previous_deed):
