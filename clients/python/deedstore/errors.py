@@ -1,4 +1,4 @@
-"""The exceptions of the client. A call that raises one has changed nothing."""
+"""The exceptions of the client. A call that raises one has changed nothing, except a restore."""
 
 
 class DeedError(Exception):
