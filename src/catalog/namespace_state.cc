@@ -178,6 +178,10 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
   if (header.has_drop_list()) {
     parts_.SetDropList(header.drop_list(), last_index_);
   }
+  if (header.has_clock_record()) {
+    timeline_.SetClockRecord(header.clock_record());
+  }
+  timeline_.RecordFutureTime(header.clock_step_time_ms());
   if (header.last_index() > last_index_ && !header.is_purge()) {
     lineage_.Advance(header.last_index(), slot.log_id());
     // The shards resolve a move at different times, and none changes the moved names meanwhile.

@@ -60,6 +60,9 @@ void Timeline::Merge(const pb::Timeline& later) {
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
   RecordFutureTime(later.max_future_time_ms());
+  if (later.has_clock_record()) {
+    SetClockRecord(later.clock_record());
+  }
   if (later.max_ambiguous_time_ms() > 0) {
     AddAmbiguousTimes(later.min_ambiguous_time_ms(), later.max_ambiguous_time_ms());
   }
@@ -109,6 +112,19 @@ bool Timeline::IsQuietAt(uint64_t time_ms) const {
     }
   }
   return true;
+}
+
+std::optional<Timeline::Entry> Timeline::FindFirstTransaction(uint64_t index) const {
+  const auto& indexes = message_.indexes();
+  auto entry = std::ranges::upper_bound(indexes, index);
+  if (entry != indexes.end() && *entry == message_.move_index()) {
+    index = *entry++;
+  }
+  if (entry == indexes.end()) {
+    return std::nullopt;
+  }
+  const uint64_t time_ms = message_.times_ms(static_cast<int>(entry - indexes.begin()));
+  return Entry{index, time_ms / kResolutionMs * kResolutionMs};
 }
 
 uint64_t Timeline::GetLastTransactionTimeMs() const {

@@ -14,11 +14,17 @@ class Timeline {
   // S83: a bound of the difference between the timestamps of two leaders at one instant.
   static constexpr uint64_t kMaxSkewMs = 4000;
 
+  struct Entry {
+    uint64_t previous_index = 0;  // Its changes have greater version indexes.
+    uint64_t min_time_ms = 0;
+  };
+
   // Records that a transaction raised the version index to `index`. `is_move` marks a split or a
   // join. Repeating earlier calls has no effect.
   void Advance(uint64_t index, uint64_t time_ms, bool is_move);
   // Notes that a transaction has the timestamp `time_ms`, which was ahead of the leader's clock.
   void RecordFutureTime(uint64_t time_ms);
+  void SetClockRecord(const pb::ClockRecord& record) { *message_.mutable_clock_record() = record; }
   void Merge(const pb::Timeline& later);
 
   // Keeps the positions that the shard has had from `min_time_ms` on.
@@ -32,6 +38,8 @@ class Timeline {
 
   // Returns true if no transaction, apart from the latest move, is within kMaxSkewMs of `time_ms`.
   bool IsQuietAt(uint64_t time_ms) const;
+  // Returns bounds for the first transaction above `index`, apart from the latest move.
+  std::optional<Entry> FindFirstTransaction(uint64_t index) const;
   // Returns the time of the latest transaction apart from the latest move, or 0.
   uint64_t GetLastTransactionTimeMs() const;
   // Returns the greatest timestamp that was ahead of a later one, or 0.
