@@ -98,6 +98,9 @@ struct Drop {
   std::string namespace_name;
   std::string prefix = {};
   bool is_permanent = false;
+  // Refuses the transaction with kVersionMismatch unless PartInfo::owner of each of those parts
+  // starts with this text. A leader of version 0.3 ignores it.
+  std::string if_owner_prefix = {};
 };
 
 // Clones every part of a namespace, as of one instant, into the empty `to_namespace`. It is

@@ -11,7 +11,7 @@ part from the backup.
 `--dir` the canonical directory may match instead of the endpoint. A token that each run stores in the source was rejected: a copy
 made after the latest run has it too.
 
-**Cost.** A run through another endpoint of the same store needs `--adopt`. A copy that is served at the original's address is not
-detected.
+**Cost.** A run through another endpoint of the same store needs `--adopt`. A copy that is served at the original's address
+needed [that token after all](backup_follows_older_copy_at_same_address.md).
 
 **Test.** `test_copy_of_the_source_is_refused` and `test_cluster_directory_identifies_the_source` in `tests/e2e/test_backup.py`.

@@ -9,8 +9,7 @@
 **Fix.** The switch removes each version with `if_version`, and clones without `overwrite`. It also lists each namespace again
 directly before, and fails if that differs from the plan. A first backup drops nothing, so its snapshot is refused by any part.
 
-One case remains: above 10,000 changes, a namespace is dropped and replaced, and no mutation can make a drop conditional. A
-foreign write between that listing and the commit is lost. An undoable drop would keep every replaced table for a day.
+Above 10,000 changes, a namespace is dropped and replaced, which needed [a fix of its own](backup_drops_foreign_part_in_large_update.md).
 
 **Cost.** A second listing of each changed namespace. A replaced part counts as two changes.
 

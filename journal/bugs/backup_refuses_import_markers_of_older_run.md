@@ -7,9 +7,9 @@
 **Cause.** The backup excludes the markers from the source's views, but its check for missing namespaces did not exclude them
 from the destination's listing.
 
-**Fix.** The check skips the namespaces of markers.
+**Fix.** The check skips the namespaces of markers. That left the copied markers stale, and an import into the recovered pool
+trusted them. So a run also drops them, unless an import into the destination has added its own.
 
-**Cost.** The markers that 0.3.0 copied stay in the backup and are not updated. An import into a nonempty table of the
-recovered pool skips the names that they record, unless the operator drops `~deed-import` there.
+**Cost.** Two listings of namespaces per run.
 
 **Test.** `test_backup_with_import_markers_is_updated` in tests/upgrade.

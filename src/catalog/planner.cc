@@ -245,8 +245,30 @@ class Planner {
            std::ranges::count_if(operation_.mutations(), uses_namespace) == 1;
   }
 
+  MaybeRefusal CheckOwners(const pb::Mutation& drop, const Draft& draft) {
+    if (drop.if_owner_prefix().empty()) {
+      return std::nullopt;
+    }
+    const std::vector<PartPointer> parts =
+        draft.GetParts(drop.source_name(), work_.max_part_count());
+    work_.SpendOnParts(parts.size());
+    const auto has_expected_owner = [&](const PartPointer& part) {
+      return part->GetFields().owner.starts_with(drop.if_owner_prefix());
+    };
+    if (std::ranges::all_of(parts, has_expected_owner)) {
+      return std::nullopt;
+    }
+    return Refusal{
+        pb::Receipt::VERSION_MISMATCH,
+        fmt::format("namespace {} has a part whose owner does not start with {}",
+                    QuoteText(drop.source_namespace()), QuoteText(drop.if_owner_prefix()))};
+  }
+
   MaybeRefusal ApplyDrop(const pb::Mutation& mutation) {
     Draft& draft = drafts_.at(mutation.source_namespace());
+    if (MaybeRefusal refusal = CheckOwners(mutation, draft)) {
+      return refusal;
+    }
     if (!mutation.is_permanent() && !draft.GetParts(mutation.source_name(), 0).empty()) {
       draft.AddUndo(operation_.operation_id(), mutation.source_name());
     }

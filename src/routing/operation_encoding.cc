@@ -77,6 +77,7 @@ struct MutationEncoder {
     mutation.set_source_namespace(drop.namespace_name);
     mutation.set_source_name(drop.prefix);
     mutation.set_is_permanent(drop.is_permanent);
+    mutation.set_if_owner_prefix(drop.if_owner_prefix);
   }
 
   void operator()(const Snapshot& snapshot) const {

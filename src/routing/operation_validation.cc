@@ -81,6 +81,10 @@ Status ValidateMutation(const pb::Mutation& mutation) {
       return MakeError(StatusCode::kInvalidArgument, "if_version and overwrite exclude each other");
     }
   }
+  if (!mutation.if_owner_prefix().empty()) {
+    DEED_RETURN_IF_ERROR(
+        ValidateName("if_owner_prefix", mutation.if_owner_prefix(), kMaxServerIdBytes));
+  }
   if (mutation.has_source_version()) {
     DEED_RETURN_IF_ERROR(ValidateName("version", mutation.source_version(), kMaxVersionBytes));
   }

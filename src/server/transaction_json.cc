@@ -91,8 +91,9 @@ Result<Mutation> DecodeMutation(const Json& json, const UploadFinder& find_uploa
   } else if (type == "clone") {
     mutation = ReadClone(fields, find_upload);
   } else if (type == "drop") {
-    mutation = Drop{fields.ReadRequired("namespace"), fields.ReadOptional("prefix").value_or(""),
-                    fields.ReadFlag("permanent")};
+    mutation =
+        Drop{fields.ReadRequired("namespace"), fields.ReadOptional("prefix").value_or(""),
+             fields.ReadFlag("permanent"), fields.ReadOptional("if_owner_prefix").value_or("")};
   } else if (type == "snapshot") {
     mutation = Snapshot{fields.ReadRequired("namespace"), fields.ReadRequired("to_namespace")};
   } else {

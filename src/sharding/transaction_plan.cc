@@ -31,6 +31,9 @@ void AddSource(const pb::Mutation& mutation, Lock& lock) {
       [[fallthrough]];
     case pb::Mutation::DROP:
       lock.mutable_scope()->add_prefixes(mutation.source_name());
+      if (!mutation.if_owner_prefix().empty()) {
+        lock.set_reads_all_parts(true);
+      }
       break;
     case pb::Mutation::CONCATENATE:
       for (const pb::Mutation::Source& source : mutation.sources()) {
@@ -95,7 +98,8 @@ void AddViews(ShareMap& shares, PlannerInput& input) {
   }
 }
 
-// A drop has read no parts. Each shard finds those with the prefix when it resolves its intent.
+// A drop need not read its parts. Each shard finds those with the prefix when it resolves its
+// intent.
 void AddDroppedPrefixes(const pb::Operation& operation, ShareMap& shares) {
   for (const pb::Mutation& mutation : operation.mutations()) {
     for (auto& [shard, share] : shares) {

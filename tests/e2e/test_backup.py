@@ -30,6 +30,7 @@ from signed_request import request_object
 
 MIB = 1 << 20
 MAX_DIRECT_CHANGE_COUNT = 10_000
+MAX_OLD_MARKER_COUNT = 100
 
 
 class Backup:
@@ -50,6 +51,14 @@ class Backup:
         block = find_code_block("docs/backup.md", "sh", expected_text)
         lines = (replace_placeholders(line, placeholders) for line in block.splitlines())
         return [shlex.split(line)[1:] for line in lines]
+
+    def commit_pending_switches(self, check=True):
+        placeholders = {"s3://backups/pool": self.url, "https://store.example": self.store.endpoint}
+        script = replace_placeholders(
+            find_code_block("docs/backup.md", "sh", "pending/"), placeholders
+        )
+        env = self.store.env | {"PATH": f"{os.path.dirname(DEED)}:{os.environ['PATH']}"}
+        subprocess.run(["sh", "-ec", script], env=create_environment(env), check=check)
 
     def count_staged_parts(self):
         page = run_json(self, "ls", ".deed-backup", "--prefix", "staged/")
@@ -302,9 +311,49 @@ def test_copy_of_the_source_is_refused(start_cluster, backup):
         return run_deed(*command, env=source.env, exit_code=exit_code).stderr
 
     assert b"a copy of that pool" in back_up_copy()
+    assert b"an older or a diverged copy" in back_up_copy("--adopt")
+    backup.run_deed("rm", ".deed-backup", "claim")
     assert b'"u", which the source does not list' in back_up_copy("--adopt")
     backup.run_deed("drop", "u")
     back_up_copy("--adopt", exit_code=0)
+
+
+def test_older_or_diverged_copy_at_the_same_address_is_refused(start_cluster, backup, tmp_path):
+    directory = tmp_path / "source"
+
+    def run_backup(part_name, exit_code=0):
+        source = start_cluster(1, directory=directory)
+        publish_parts(source.nodes[0], "t", {part_name: {}})
+        result = source.run_deed(*backup.command, exit_code=exit_code)
+        run_deed("cluster", "down", "--dir", directory)
+        return result.stderr
+
+    def exchange_stores():
+        (directory / "store").rename(tmp_path / "previous")
+        (tmp_path / "other").rename(directory / "store")
+        (tmp_path / "previous").rename(tmp_path / "other")
+
+    run_backup("common")
+    shutil.copytree(directory / "store", tmp_path / "other")
+    run_backup("original_1")
+    exchange_stores()
+    for part_name in ("copy_1", "copy_2"):  # A refused run does not change the verdict.
+        assert b"an older or a diverged copy" in run_backup(part_name, exit_code=1)
+    assert list(list_manifest_ids(backup, "t")) == ["common", "original_1"]
+    exchange_stores()
+    run_backup("original_2")
+    assert list(list_manifest_ids(backup, "t")) == ["common", "original_1", "original_2"]
+
+
+def test_source_keeps_a_bounded_number_of_markers(start_cluster, backup):
+    source = start_cluster(1, "--in-memory")
+    run_json(source, *backup.command)
+    (recorded_name,) = list_manifest_ids(source, ".deed-backup")
+    # Their names are later than the recorded one, as those of killed runs are.
+    later_names = [f"{recorded_name}.{index:03}" for index in range(MAX_OLD_MARKER_COUNT + 5)]
+    publish_parts(source.nodes[0], ".deed-backup", {name: {} for name in later_names})
+    run_json(source, *backup.command)
+    assert list(list_manifest_ids(source, ".deed-backup"))[:-1] == [recorded_name, *later_names[5:]]
 
 
 def test_backup_completes_while_imports_create_tables(start_cluster, backup, tmp_path):
@@ -374,21 +423,43 @@ def test_interrupted_switch_is_completed(start_cluster, backup, tmp_path, is_rec
     backup.run_deed("rm", "t15", "foreign")
     assert not any("moved" in list_manifest_ids(backup, name) for name in ("t00", "t15"))
     if is_recovery:
-        placeholders = {
-            "s3://backups/pool": backup.url,
-            "https://store.example": backup.store.endpoint,
-        }
-        script = replace_placeholders(
-            find_code_block("docs/backup.md", "sh", "pending/"), placeholders
-        )
-        env = backup.store.env | {"PATH": f"{os.path.dirname(DEED)}:{os.environ['PATH']}"}
-        subprocess.run(["sh", "-ec", script], env=create_environment(env), check=True)
+        backup.commit_pending_switches()
     else:
         run_json(source, *backup.command, "--prefix", "other")
     for name in ("t00", "t15"):
         assert list_manifest_ids(backup, name) == list_manifest_ids(source, name)
     run_json(source, *backup.command)
     assert run_json(backup, "ls", ".deed-backup", "--prefix", "pending")["parts"] == []
+
+
+@pytest.mark.parametrize("keeps_part", [False, True])
+def test_replacement_of_a_namespace_is_refused_by_a_foreign_part(
+    start_cluster, backup, tmp_path, keeps_part
+):
+    """The recovery commits the stored switch without the listing that precedes it in a run."""
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    publish_parts(source.nodes[0], "t", {"first": {}})
+    run_json(source, *backup.command)
+    clone = {"type": "clone", "namespace": "t", "name": "first"}
+    clones = [clone | {"to_name": f"clone_{index}"} for index in range(MAX_DIRECT_CHANGE_COUNT + 1)]
+    transaction_path = tmp_path / "clones.json"
+    transaction_path.write_text(json.dumps({"mutations": clones}))
+    backup.run_deed("transaction", transaction_path, "--server-id", "deed-backup-earlier")
+    if not keeps_part:
+        source.nodes[0].commit({"type": "drop", "namespace": "t"}).expect(200)
+    publish_parts(source.nodes[0], "a", create_parts(60, file_count=1))
+    with start_slow_backup(source, backup) as process:
+        with pause_process(process):
+            backup.run_deed("publish", "t", "foreign", write_directory(tmp_path / "part", {}))
+            source.set_faults()
+        assert b"has written the part" in process.communicate(timeout=TIMEOUT_S)[1]
+    backup.commit_pending_switches(check=False)
+    backup.run_deed("resolve", "t", "foreign")
+    backup.run_deed("rm", "t", "foreign")
+    backup.commit_pending_switches()
+    # With a kept part, the run has failed before it stored a state that has the foreign one.
+    names = list_manifest_ids(backup, "t")
+    assert "foreign" not in names and len(names) == (len(clones) + 1) * keeps_part
 
 
 def test_superseded_run_stops_copying(start_cluster, backup):

@@ -21,3 +21,4 @@ def test_backup_with_import_markers_is_updated(start_node, format_3_deed, enviro
     node.publish("table", "later", create_files()).expect(200)
     run_deed("backup", "--to", backup_url, env=environment)
     assert list_backup_parts("table") == ["imported", "later"]
+    assert list_backup_parts("~deed-import") == []

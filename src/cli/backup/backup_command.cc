@@ -17,6 +17,7 @@
 #include "cli/backup/namespace_switch.h"
 #include "cli/backup/parallel_jobs.h"
 #include "cli/backup/pending_switches.h"
+#include "cli/backup/source_markers.h"
 #include "cli/backup/source_views.h"
 #include "cli/commands.h"
 #include "cli/migration/import_record.h"
@@ -99,13 +100,15 @@ Status CheckChunkSize(const NodeOptions& options) {
 // One run, between the claim of the destination and the switch of its namespaces.
 class BackupRun {
  public:
-  BackupRun(PoolReader source, const Destination& destination, const BackupArguments& arguments)
+  BackupRun(PoolReader source, Destination& destination, const BackupArguments& arguments)
       : source_(source), destination_(destination), arguments_(arguments) {}
 
   // Returns the report.
   Result<Json> WriteBackup() {
     DEED_RETURN_IF_ERROR(CompletePendingSwitches(destination_));
+    DEED_RETURN_IF_ERROR(CheckSourceMarker(source_, destination_));
     DEED_RETURN_IF_ERROR(CopySource());
+    DEED_RETURN_IF_ERROR(AdvanceSourceMarker(source_, destination_));
     DEED_RETURN_IF_ERROR(SwitchNamespaces(destination_, plans_, arguments_.pipeline.concurrency));
     DEED_RETURN_IF_ERROR(destination_.CompleteRun(FormatJson(report_)));
     return report_;
@@ -219,7 +222,7 @@ class BackupRun {
   }
 
   const PoolReader source_;
-  const Destination& destination_;
+  Destination& destination_;
   const BackupArguments& arguments_;
   std::vector<NamespacePlan> plans_;
   Json report_;

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "base/names.h"
+#include "cli/migration/import_record.h"
 #include "cli/migration/retries.h"
 #include "cli/migration/verifying_sink.h"
 #include "cli/part_stream.h"
@@ -23,6 +24,7 @@ constexpr const char* kSourceAttribute = "source_pool_id";
 constexpr const char* kUrlAttribute = "source_url";
 constexpr const char* kEndpointAttribute = "source_endpoint";
 constexpr const char* kDirectoryAttribute = "source_directory";
+constexpr const char* kMarkerAttribute = "source_marker";
 constexpr const char* kStagedPrefix = "staged/";
 
 Status MakeLostClaimError() {
@@ -30,7 +32,7 @@ Status MakeLostClaimError() {
           "a later backup has claimed the destination, or it is no longer a backup"};
 }
 
-// Only the address identifies the original, since a copy of a disk keeps all stored data and
+// Only the address tells the original from a recent copy, which keeps all stored data and
 // metadata. A claim of version 0.3 has only the pool id.
 Status CheckSource(Attributes claim, const SourceIdentity& source, bool adopts) {
   if (claim[kSourceAttribute] != source.pool_id) {
@@ -88,6 +90,12 @@ Status CheckBackupOwner(const PartInfo& info) {
                          QuoteText(info.owner), QuoteText(info.name));
 }
 
+Drop CreateOwnPartsDrop(std::string namespace_name) {
+  return {.namespace_name = std::move(namespace_name),
+          .is_permanent = true,
+          .if_owner_prefix = kBackupOwnerPrefix};
+}
+
 bool IsBackupNamespace(std::string_view namespace_name) {
   return namespace_name == kBackupNamespace || namespace_name.starts_with(kAssemblyPrefix);
 }
@@ -108,21 +116,44 @@ Status Destination::Claim(const SourceIdentity& source, bool adopts,
     DEED_RETURN_IF_ERROR(claim ? CheckSource(claim->attributes, source, adopts)
                                : CheckUnclaimedPool(adopts));
     DEED_RETURN_IF_ERROR(claim ? Status() : check_settings());
-    // It has no file, so no lost payload makes a repair remove it.
-    Put put{.namespace_name = kBackupNamespace,
-            .name = kClaimName,
-            .upload = nullptr,
-            .if_version = claim ? std::optional(claim->info.version) : std::nullopt,
-            .attributes = {{kSourceAttribute, source.pool_id},
-                           {kUrlAttribute, source.url},
-                           {kEndpointAttribute, source.endpoint},
-                           {kDirectoryAttribute, source.cluster_directory}}};
-    DEED_ASSIGN_OR_RETURN(put.upload, pool_.node.CreatePartWriter(pool_.timeout)->Finish());
+    claim_attributes_ = claim ? claim->attributes : Attributes();
+    claim_attributes_[kSourceAttribute] = source.pool_id;
+    claim_attributes_[kUrlAttribute] = source.url;
+    claim_attributes_[kEndpointAttribute] = source.endpoint;
+    claim_attributes_[kDirectoryAttribute] = source.cluster_directory;
+    DEED_ASSIGN_OR_RETURN(Put put,
+                          CreateClaim(claim ? std::optional(claim->info.version) : std::nullopt));
     DEED_ASSIGN_OR_RETURN(claim_version_,
                           GetBoundVersion(TryCommit({{std::move(put)}, {}, pool_.timeout})));
     return {};
   };
   return RunWithRetries(try_claim, pool_.timeout);
+}
+
+// It has no file, so no lost payload makes a repair remove it.
+Result<Put> Destination::CreateClaim(std::optional<std::string> if_version) const {
+  DEED_ASSIGN_OR_RETURN(Upload upload, pool_.node.CreatePartWriter(pool_.timeout)->Finish());
+  return Put{.namespace_name = kBackupNamespace,
+             .name = kClaimName,
+             .upload = std::move(upload),
+             .if_version = std::move(if_version),
+             .attributes = claim_attributes_};
+}
+
+std::string Destination::GetSourceMarker() const {
+  const auto marker = claim_attributes_.find(kMarkerAttribute);
+  return marker == claim_attributes_.end() ? "" : marker->second;
+}
+
+Status Destination::RecordSourceMarker(const std::string& marker_name) {
+  claim_attributes_[kMarkerAttribute] = marker_name;
+  DEED_ASSIGN_OR_RETURN(Put put, CreateClaim(claim_version_));
+  const Result<Outcome> outcome = Commit({std::move(put)});
+  if (outcome.ok() && outcome->mutation_index == 0) {
+    return MakeLostClaimError();
+  }
+  DEED_ASSIGN_OR_RETURN(claim_version_, GetBoundVersion(outcome));
+  return {};
 }
 
 Status Destination::CheckUnclaimedPool(bool adopts) const {
@@ -201,7 +232,21 @@ Status Destination::CommitFenced(std::vector<Mutation> mutations,
   return CheckCommitted(outcome, StatusCode::kPreconditionFailed);
 }
 
+// No run updates them, and an import into the recovered pool would trust them.
+Status Destination::RemoveImportMarkers() const {
+  for (const std::string_view name : kMarkerNamespaces) {
+    DEED_ASSIGN_OR_RETURN(const auto names, pool_.ListNamespaces(std::string(name)));
+    if (!names.empty() && names.front() == name) {
+      // After a refusal, they are those of an import into the destination, or the claim is lost.
+      const Status status = CommitFenced({CreateOwnPartsDrop(names.front())});
+      DEED_RETURN_IF_ERROR(status.code() == StatusCode::kPreconditionFailed ? Status() : status);
+    }
+  }
+  return {};
+}
+
 Status Destination::CompleteRun(std::string_view report) const {
+  DEED_RETURN_IF_ERROR(RemoveImportMarkers());
   DEED_ASSIGN_OR_RETURN(Put record, CreateRecord("completed", "report.json", report));
   DEED_RETURN_IF_ERROR(CommitFenced({std::move(record)}));
   DEED_RETURN_IF_ERROR(

@@ -18,6 +18,9 @@ inline constexpr const char* kBackupOwnerPrefix = "deed-backup-";
 
 // Fails with kPreconditionFailed unless a backup has bound the part.
 Status CheckBackupOwner(const PartInfo& info);
+// Returns a permanent drop of the namespace that is refused unless a backup has bound all its
+// parts.
+Drop CreateOwnPartsDrop(std::string namespace_name);
 bool IsBackupNamespace(std::string_view namespace_name);
 // Returns the namespace in which the next state of `namespace_name` can be assembled.
 std::string GetAssemblyNamespace(std::string_view namespace_name);
@@ -39,7 +42,7 @@ struct StagedCopy {
   uint64_t manifest_bytes = 0;  // With its attributes.
 };
 
-// Thread-safe after Claim.
+// Thread-safe, except for Claim and RecordSourceMarker.
 class Destination {
  public:
   explicit Destination(PoolReader pool) : pool_(pool) {}
@@ -52,6 +55,12 @@ class Destination {
                const std::function<Status()>& check_settings);
   // Fails with kPreconditionFailed after a later run's Claim.
   Status CheckClaim() const;
+
+  // Returns the name of the marker that follows the backup's state in the history of its source;
+  // see source_markers.h. It is empty if no run has recorded one.
+  std::string GetSourceMarker() const;
+  // Replaces that name. Fails like CommitFenced.
+  Status RecordSourceMarker(const std::string& marker_name);
 
   // Copies a version of the source to its staged name, unless an earlier run has. It binds that
   // name only after it has read the copy back and compared it with the source's manifest. It is
@@ -67,13 +76,16 @@ class Destination {
   Status CommitFenced(std::vector<Mutation> mutations,
                       std::optional<OperationId> operation_id = std::nullopt) const;
 
-  // Stores `report`, and removes the staged parts and the assembled states of all runs.
+  // Stores `report`, and removes the staged parts and the assembled states of all runs, and the
+  // markers of imports that a run of version 0.3 has copied.
   Status CompleteRun(std::string_view report) const;
 
   const PoolReader& pool() const { return pool_; }
 
  private:
   Status CheckUnclaimedPool(bool adopts) const;
+  Result<Put> CreateClaim(std::optional<std::string> if_version) const;
+  Status RemoveImportMarkers() const;
   // An unresolved outcome is a transient error.
   Result<Outcome> TryCommit(Transaction transaction) const;
   // Repeats an unresolved transaction with the same operation id.
@@ -81,6 +93,7 @@ class Destination {
                          std::optional<OperationId> operation_id = std::nullopt) const;
 
   const PoolReader pool_;
+  Attributes claim_attributes_;
   std::string claim_version_;
 };
 

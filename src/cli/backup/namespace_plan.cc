@@ -63,6 +63,12 @@ Result<Sha256Digest> VisitStoredParts(const PoolReader& destination,
   return hash.Finish();
 }
 
+Status MakeChangeError(const NamespacePlan& plan) {
+  return MakeError(StatusCode::kPreconditionFailed,
+                   "namespace {} of the destination has changed during the backup",
+                   QuoteText(plan.namespace_name));
+}
+
 }  // namespace
 
 Result<NamespacePlan> PlanNamespace(const PoolReader& source, const View& view,
@@ -116,11 +122,18 @@ Result<NamespacePlan> PlanNamespace(const PoolReader& source, const View& view,
 Status CheckPlanIsCurrent(const PoolReader& destination, const NamespacePlan& plan) {
   DEED_ASSIGN_OR_RETURN(const Sha256Digest digest,
                         VisitStoredParts(destination, plan.namespace_name, [](const PartInfo&) {}));
-  return digest == plan.stored_digest
-             ? Status()
-             : MakeError(StatusCode::kPreconditionFailed,
-                         "namespace {} of the destination has changed during the backup",
-                         QuoteText(plan.namespace_name));
+  return digest == plan.stored_digest ? Status() : MakeChangeError(plan);
+}
+
+// No version returns, so the snapshot has each part that the namespace has before and after it.
+Status CheckSnapshotOfPlan(const PoolReader& destination, const NamespacePlan& plan,
+                           const std::string& snapshot_name) {
+  DEED_RETURN_IF_ERROR(CheckPlanIsCurrent(destination, plan));
+  uint64_t part_count = 0;
+  DEED_RETURN_IF_ERROR(VisitStoredParts(destination, snapshot_name, [&](const PartInfo&) {
+                         ++part_count;
+                       }).status());
+  return part_count == plan.stored_part_count ? Status() : MakeChangeError(plan);
 }
 
 Result<Put> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan,

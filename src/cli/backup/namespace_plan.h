@@ -46,6 +46,11 @@ Result<NamespacePlan> PlanNamespace(const PoolReader& source, const View& view,
 // Fails with kPreconditionFailed if the destination's namespace has changed since `plan` was made.
 Status CheckPlanIsCurrent(const PoolReader& destination, const NamespacePlan& plan);
 
+// Fails likewise unless `snapshot_name`, a later snapshot of that namespace, has only those parts.
+// The snapshot's own owners cannot show that, since it binds all parts anew.
+Status CheckSnapshotOfPlan(const PoolReader& destination, const NamespacePlan& plan,
+                           const std::string& snapshot_name);
+
 // Returns the mutation that tells later runs which versions the namespace has. It must commit
 // together with the changes of `plan`, as `operation_id`. `rebinds_kept_parts` is set if that
 // operation binds all parts anew.

@@ -84,7 +84,7 @@ std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& n
 Result<Batch> AssembleState(const Destination& destination, const NamespacePlan& plan) {
   Batch swap{.plans = {&plan}, .has_snapshot = true};
   if (plan.stored_part_count > 0) {  // Otherwise any part refuses the snapshot.
-    swap.mutations.emplace_back(Drop{plan.namespace_name, "", /*is_permanent=*/true});
+    swap.mutations.emplace_back(CreateOwnPartsDrop(plan.namespace_name));
   }
   if (plan.kept_parts.empty() && plan.added_parts.empty()) {
     return swap;
@@ -93,6 +93,7 @@ Result<Batch> AssembleState(const Destination& destination, const NamespacePlan&
   DEED_RETURN_IF_ERROR(destination.CommitFenced({Drop{assembly_name, "", /*is_permanent=*/true}}));
   if (!plan.kept_parts.empty()) {
     DEED_RETURN_IF_ERROR(destination.CommitFenced({Snapshot{plan.namespace_name, assembly_name}}));
+    DEED_RETURN_IF_ERROR(CheckSnapshotOfPlan(destination.pool(), plan, assembly_name));
   }
   for (Batch& batch : CreateChanges(plan, assembly_name)) {
     DEED_RETURN_IF_ERROR(destination.CommitFenced(std::move(batch.mutations)));

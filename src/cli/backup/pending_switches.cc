@@ -15,12 +15,15 @@ constexpr const char* kTransactionPrefix = "pending/";
 constexpr const char* kEnablingName = "pending-enabled";
 constexpr const char* kTransactionPath = "transaction.json";
 
+// The decoder rejects an empty string.
+Json EncodeOptionalText(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
 Json EncodeMutation(const Mutation& mutation) {
   if (const auto* remove = std::get_if<Remove>(&mutation)) {
     return {{"type", "remove"},
             {"namespace", remove->namespace_name},
             {"name", remove->name},
-            {"if_version", remove->if_version ? Json(*remove->if_version) : Json()}};
+            {"if_version", EncodeOptionalText(remove->if_version.value_or(""))}};
   }
   if (const auto* clone = std::get_if<Clone>(&mutation)) {
     return {{"type", "clone"},
@@ -32,8 +35,9 @@ Json EncodeMutation(const Mutation& mutation) {
   if (const auto* drop = std::get_if<Drop>(&mutation)) {
     return {{"type", "drop"},
             {"namespace", drop->namespace_name},
-            {"prefix", drop->prefix},
-            {"permanent", drop->is_permanent}};
+            {"prefix", EncodeOptionalText(drop->prefix)},
+            {"permanent", drop->is_permanent},
+            {"if_owner_prefix", EncodeOptionalText(drop->if_owner_prefix)}};
   }
   const auto& snapshot = std::get<Snapshot>(mutation);
   return {{"type", "snapshot"},
@@ -48,6 +52,7 @@ Status CommitPendingSwitch(const Destination& destination, const std::string& na
   DEED_ASSIGN_OR_RETURN(const Json transaction, ParseJsonObject(text));
   DEED_ASSIGN_OR_RETURN(std::vector<Mutation> mutations,
                         DecodeMutations(transaction, [](const std::string&) { return nullptr; }));
+  // A leader of version 0.3 ignores the condition of a drop.
   for (const Mutation& mutation : mutations) {
     if (const auto* drop = std::get_if<Drop>(&mutation)) {
       DEED_RETURN_IF_ERROR(pool.VisitParts(drop->namespace_name, {}, CheckBackupOwner));

@@ -1,5 +1,6 @@
 #include "cli/migration/import_record.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -10,11 +11,6 @@
 namespace deed {
 namespace {
 
-// The markers' namespace sorts after that of the parts, which so is the home of each import (S13).
-// The second one starts with the greatest code point, for names that are not ASCII.
-constexpr std::string_view kMarkerNamespace = "~deed-import";
-constexpr std::string_view kLastMarkerNamespace = "\U0010FFFF~deed-import";
-
 // A marker outlasts the erasure of its part, so it does not contain the name.
 std::string ComputeShortDigest(std::string_view text) {
   constexpr size_t kDigestBytes = 16;
@@ -24,15 +20,15 @@ std::string ComputeShortDigest(std::string_view text) {
 }  // namespace
 
 bool IsMarkerNamespace(std::string_view namespace_name) {
-  return namespace_name == kMarkerNamespace || namespace_name == kLastMarkerNamespace;
+  return std::ranges::find(kMarkerNamespaces, namespace_name) != kMarkerNamespaces.end();
 }
 
 ImportRecord::ImportRecord(Node& node, std::string namespace_name,
                            std::chrono::milliseconds timeout)
     : node_(node),
       namespace_name_(std::move(namespace_name)),
-      marker_namespace_(namespace_name_ < kMarkerNamespace ? kMarkerNamespace
-                                                           : kLastMarkerNamespace),
+      marker_namespace_(namespace_name_ < kMarkerNamespaces.front() ? kMarkerNamespaces.front()
+                                                                    : kMarkerNamespaces.back()),
       marker_prefix_(ComputeShortDigest(namespace_name_) + '/'),
       timeout_(timeout) {}
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <string>
 #include <string_view>
@@ -7,6 +8,11 @@
 #include "deed/node.h"
 
 namespace deed {
+
+// The markers' namespace sorts after that of the parts, which so is the home of each import (S13).
+// The second one starts with the greatest code point, for names that are not ASCII.
+inline constexpr std::array<std::string_view, 2> kMarkerNamespaces = {"~deed-import",
+                                                                      "\U0010FFFF~deed-import"};
 
 bool IsMarkerNamespace(std::string_view namespace_name);
 
