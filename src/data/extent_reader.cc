@@ -29,6 +29,9 @@ constexpr uint64_t kMaxSmallCallBytes = uint64_t{1} << 20;
 constexpr uint64_t kSmallOutputLimitBytes = uint64_t{64} << 20;
 constexpr uint64_t kLargeReplyLimitBytes = uint64_t{128} << 20;
 constexpr uint64_t kSmallReplyLimitBytes = uint64_t{32} << 20;
+// Its ExtentRead, in two lists, and its ReadSlice, with the spare capacity of their vectors.
+constexpr uint64_t kPlanBytesPerExtent = 512;
+constexpr uint64_t kPlanLimitBytes = 2 * kMaxExtraExtentsPerSlice * kPlanBytesPerExtent;
 
 // Verifies the replies to one request, and delivers their blocks.
 struct ReplyDecoder {
@@ -108,7 +111,8 @@ ExtentReader::ExtentReader(PoolAccess& pool, uint64_t max_small_reply_bytes)
       small_output_bytes_(kSmallOutputLimitBytes),
       large_output_bytes_(kMaxReadBytes),
       small_reply_bytes_(kSmallReplyLimitBytes),
-      large_reply_bytes_(kLargeReplyLimitBytes) {}
+      large_reply_bytes_(kLargeReplyLimitBytes),
+      plan_bytes_(kPlanLimitBytes) {}
 
 Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> sizes,
                                                         TimePoint deadline) {
@@ -125,6 +129,16 @@ Task<Result<ReadBuffers>> ExtentReader::AllocateBuffers(std::vector<uint64_t> si
     (*outputs)[index] = AllocateUninitialized(sizes[index]);
   }
   co_return ReadBuffers{std::move(outputs), std::move(*permit)};
+}
+
+Task<Result<Semaphore::Permit>> ExtentReader::AdmitExtents(uint64_t extent_count,
+                                                           TimePoint deadline) {
+  const uint64_t size = extent_count * kPlanBytesPerExtent;
+  auto permit = co_await plan_bytes_.Acquire(size, deadline);
+  if (!permit) {
+    co_return MakeMemoryTimeout(size);
+  }
+  co_return *std::move(permit);
 }
 
 Task<Result<MissingObjects>> ExtentReader::ReadRanges(std::vector<ExtentRead> reads,

@@ -28,6 +28,9 @@ using MissingObjects = std::map<ObjectId, Status>;
 // A call with more ranges is planned on a worker thread, so that it does not delay commits.
 inline constexpr size_t kMaxLoopRangeCount = 512;
 
+// The most extents, besides the first of each range, whose reads a call plans at a time.
+inline constexpr uint64_t kMaxExtraExtentsPerSlice = uint64_t{1} << 16;
+
 // The outputs of one read call. They count against the reader's memory bound until this is
 // destroyed. A worker thread may still write to them after a read that failed or was cancelled, so
 // it shares their ownership, and they must not be used again.
@@ -52,6 +55,9 @@ class ExtentReader {
   // Waits for memory, and returns one uninitialized string of each size. Fails with kOverloaded at
   // `deadline`.
   Task<Result<ReadBuffers>> AllocateBuffers(std::vector<uint64_t> sizes, TimePoint deadline);
+
+  // Waits for the memory to plan the reads of `extent_count` extents. Fails like AllocateBuffers.
+  Task<Result<Semaphore::Permit>> AdmitExtents(uint64_t extent_count, TimePoint deadline);
 
   // Fills the outputs, which lie in `buffers`, with checksummed bytes, except those in the missing
   // objects that it returns. Nearby reads of one object share a request, and a long read takes
@@ -99,6 +105,7 @@ class ExtentReader {
   Semaphore large_output_bytes_;
   Semaphore small_reply_bytes_;
   Semaphore large_reply_bytes_;
+  Semaphore plan_bytes_;
 };
 
 }  // namespace deed

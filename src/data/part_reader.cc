@@ -48,14 +48,19 @@ uint64_t GetClampedLength(const FileRange& range, uint64_t file_size) {
   return std::min(range.length, file_size - std::min(range.offset, file_size));
 }
 
+// Returns the first extent of `file` that ends after `offset`.
+auto FindExtent(const pb::File& file, uint64_t offset) {
+  return std::partition_point(
+      file.extents().begin(), file.extents().end(),
+      [&](const pb::Extent& extent) { return GetEndOffset(extent) <= offset; });
+}
+
 // Cuts `output`, which is for the bytes of `file` from `offset`, at the ends of its extents. Calls
 // `visit(const pb::Extent&, uint64_t extent_offset, std::span<char>)` until that returns an error.
 template <typename Visitor>
 Status VisitExtents(const pb::File& file, uint64_t offset, std::span<char> output, Visitor visit) {
   while (!output.empty()) {
-    const auto stored = std::partition_point(
-        file.extents().begin(), file.extents().end(),
-        [&](const pb::Extent& other) { return GetEndOffset(other) <= offset; });
+    const auto stored = FindExtent(file, offset);
     if (stored == file.extents().end() || stored->file_offset() > offset) {
       return MakeError(StatusCode::kCorrupt, "corrupt manifest: file {} has no extent at offset {}",
                        QuoteText(file.path()), offset);
@@ -68,40 +73,64 @@ Status VisitExtents(const pb::File& file, uint64_t offset, std::span<char> outpu
   return {};
 }
 
-// `outputs` starts with those of the ranges of `part`.
-Status AppendExtentReads(const VersionRanges& part, std::span<std::string> outputs,
-                         std::vector<ExtentRead>& reads) {
-  const auto append_read = [&](const pb::Extent& stored, uint64_t offset,
-                               std::span<char> output) -> Status {
-    DEED_ASSIGN_OR_RETURN(LocatedExtent extent, LocateExtent(stored, part.part.locations->spans));
-    reads.push_back({std::move(extent), offset, output});
-    return {};
-  };
-  for (size_t index = 0; index < part.ranges.size(); ++index) {
-    const FileRange& range = part.ranges[index];
-    DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part.part, range.path));
-    DEED_RETURN_IF_ERROR(VisitExtents(*file, range.offset, outputs[index], append_read));
-  }
-  return {};
-}
+// A byte of the outputs of a call.
+struct OutputPosition {
+  size_t output_index = 0;
+  uint64_t offset = 0;
+};
 
-// Returns the clamped length of each range.
-Result<std::vector<uint64_t>> MeasureRanges(const std::vector<VersionRanges>& parts) {
-  std::vector<uint64_t> sizes;
+// Consecutive bytes of the outputs, whose reads are planned together. The plan of one extent takes
+// far more memory than its bytes may, so a call that has many extents takes several slices.
+struct OutputSlice {
+  OutputPosition begin = {};
+  OutputPosition end = {};
+  uint64_t extra_extent_count = 0;  // Those after the first of each range.
+};
+
+struct OutputLayout {
+  // Appends the output for `size` bytes of `file` from `offset`.
+  void AddOutput(const pb::File& file, uint64_t offset, uint64_t size) {
+    const size_t index = sizes.size();
+    sizes.push_back(size);
+    if (size > 0) {
+      auto first = FindExtent(file, offset);
+      const auto last = FindExtent(file, offset + size - 1);
+      while (first < last) {
+        const auto count = std::min<uint64_t>(
+            last - first, kMaxExtraExtentsPerSlice - slices.back().extra_extent_count);
+        slices.back().extra_extent_count += count;
+        first += static_cast<int>(count);
+        if (first < last) {
+          slices.back().end = {index, GetEndOffset(*first++) - offset};
+          slices.push_back({.begin = slices.back().end});
+        }
+      }
+    }
+    slices.back().end = {index, size};
+  }
+
+  std::vector<uint64_t> sizes;  // The clamped length of each range.
+  std::vector<OutputSlice> slices = {OutputSlice()};
+};
+
+Result<OutputLayout> MeasureRanges(const std::vector<VersionRanges>& parts) {
+  OutputLayout layout;
   uint64_t total_size = 0;
   for (const auto& [part, ranges] : parts) {
     for (const FileRange& range : ranges) {
-      DEED_ASSIGN_OR_RETURN(const uint64_t file_size, FindFileSize(part, range.path));
-      total_size += sizes.emplace_back(GetClampedLength(range, file_size));
+      DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part, range.path));
+      const uint64_t size = GetClampedLength(range, GetEndOffset(*file));
+      total_size += size;
       if (total_size > kMaxReadBytes) {
         return MakeError(StatusCode::kTooLarge,
                          "the ranges exceed the limit of {} bytes per read; split the read, or "
                          "use ReadStream",
                          kMaxReadBytes);
       }
+      layout.AddOutput(*file, range.offset, size);
     }
   }
-  return sizes;
+  return layout;
 }
 
 // A part whose outputs are not filled yet.
@@ -138,13 +167,50 @@ struct ReadState {
     return affected_parts;
   }
 
+  // Appends the reads of the bytes of `unread` that are in `slice`.
   Status AppendReads(const UnreadPart& unread, std::vector<ExtentRead>& reads) const {
-    return AppendExtentReads(parts[unread.part_index],
-                             std::span(*outputs).subspan(unread.first_output_index), reads);
+    const VersionRanges& part = parts[unread.part_index];
+    const auto append_read = [&](const pb::Extent& stored, uint64_t offset,
+                                 std::span<char> output) -> Status {
+      DEED_ASSIGN_OR_RETURN(LocatedExtent extent, LocateExtent(stored, part.part.locations->spans));
+      reads.push_back({std::move(extent), offset, output});
+      return {};
+    };
+    const size_t end_index =
+        std::min(unread.first_output_index + part.ranges.size(), slice.end.output_index + 1);
+    for (size_t index = std::max(unread.first_output_index, slice.begin.output_index);
+         index < end_index; ++index) {
+      const FileRange& range = part.ranges[index - unread.first_output_index];
+      const std::span<char> output = (*outputs)[index];
+      const uint64_t begin = index == slice.begin.output_index ? slice.begin.offset : 0;
+      const uint64_t end = index == slice.end.output_index ? slice.end.offset : output.size();
+      if (begin > end || end > output.size()) {
+        return MakeError(StatusCode::kCorrupt, "corrupt manifest: file {} has unordered extents",
+                         QuoteText(range.path));
+      }
+      DEED_ASSIGN_OR_RETURN(const pb::File* file, FindFile(part.part, range.path));
+      DEED_RETURN_IF_ERROR(VisitExtents(*file, range.offset + begin,
+                                        output.subspan(begin, end - begin), append_read));
+    }
+    return {};
+  }
+
+  // `next_slice` follows the previous one.
+  void SelectSlice(const OutputSlice& next_slice) {
+    slice = next_slice;
+    unread_parts.clear();
+    for (UnreadPart next = last_selected_part;
+         next.part_index < parts.size() && next.first_output_index <= slice.end.output_index;
+         next.first_output_index += parts[next.part_index++].ranges.size()) {
+      unread_parts.push_back(next);
+      last_selected_part = next;
+    }
   }
 
   std::vector<VersionRanges> parts;
-  std::vector<UnreadPart> unread_parts = {};
+  OutputSlice slice = {};
+  UnreadPart last_selected_part = {};
+  std::vector<UnreadPart> unread_parts = {};  // Of `slice`.
   std::shared_ptr<std::vector<std::string>> outputs = {};
   bool is_large = false;
 };
@@ -152,9 +218,8 @@ struct ReadState {
 std::shared_ptr<ReadState> CreateReadState(std::vector<VersionRanges> parts) {
   auto state = std::make_shared<ReadState>(std::move(parts));
   size_t range_count = 0;
-  for (size_t index = 0; index < state->parts.size(); ++index) {
-    state->unread_parts.push_back({index, range_count});
-    range_count += state->parts[index].ranges.size();
+  for (const VersionRanges& part : state->parts) {
+    range_count += part.ranges.size();
   }
   state->is_large = range_count > kMaxLoopRangeCount;
   return state;
@@ -204,9 +269,9 @@ Task<Status> RefreshLocations(Runtime& runtime, const PartResolver& resolve, Par
 }
 
 // Each pass after the first reads only the parts that have moved.
-Task<Status> FillOutputs(ExtentReader& reader, const PartResolver& resolve,
-                         const std::shared_ptr<ReadState>& state, const ReadBuffers& buffers,
-                         TimePoint deadline) {
+Task<Status> FillSlice(ExtentReader& reader, const PartResolver& resolve,
+                       const std::shared_ptr<ReadState>& state, const ReadBuffers& buffers,
+                       TimePoint deadline) {
   Runtime& runtime = reader.runtime();
   const auto refresh_locations = [&](size_t index) {
     const UnreadPart& unread = state->unread_parts[index];
@@ -232,6 +297,30 @@ Task<Status> FillOutputs(ExtentReader& reader, const PartResolver& resolve,
   }
 }
 
+Task<Status> FillOutputs(ExtentReader& reader, const PartResolver& resolve,
+                         const std::shared_ptr<ReadState>& state,
+                         const std::vector<OutputSlice>& slices, const ReadBuffers& buffers,
+                         TimePoint deadline) {
+  for (const OutputSlice& slice : slices) {
+    // Cached slices wait for nothing that has a deadline.
+    if (&slice != &slices.front() && reader.runtime().GetTime() >= deadline) {
+      co_return MakeError(StatusCode::kUnavailable,
+                          "timeout while reading over {} extents; split the read",
+                          kMaxExtraExtentsPerSlice * (slices.size() - 1));
+    }
+    state->SelectSlice(slice);
+    std::optional<Semaphore::Permit> permit;
+    if (slice.extra_extent_count > kMaxLoopRangeCount) {
+      state->is_large = true;
+      DEED_CO_ASSIGN_OR_RETURN(Semaphore::Permit granted,
+                               co_await reader.AdmitExtents(slice.extra_extent_count, deadline));
+      permit.emplace(std::move(granted));
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await FillSlice(reader, resolve, state, buffers, deadline));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Result<uint64_t> FindFileSize(const PartVersion& part, const std::string& path) {
@@ -250,16 +339,17 @@ Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, Part
                                                       std::vector<VersionRanges> parts,
                                                       TimePoint deadline, MemoryAdmission admit) {
   std::shared_ptr<ReadState> state = CreateReadState(std::move(parts));
-  DEED_CO_ASSIGN_OR_RETURN(std::vector<uint64_t> sizes,
+  DEED_CO_ASSIGN_OR_RETURN(OutputLayout layout,
                            co_await RunOnWorkerIf(state->is_large, reader.runtime(),
                                                   [state] { return MeasureRanges(state->parts); }));
   if (admit) {
-    DEED_CO_RETURN_IF_ERROR(co_await admit(std::reduce(sizes.begin(), sizes.end())));
+    DEED_CO_RETURN_IF_ERROR(co_await admit(std::reduce(layout.sizes.begin(), layout.sizes.end())));
   }
   DEED_CO_ASSIGN_OR_RETURN(const ReadBuffers buffers,
-                           co_await reader.AllocateBuffers(std::move(sizes), deadline));
+                           co_await reader.AllocateBuffers(std::move(layout.sizes), deadline));
   state->outputs = buffers.outputs;
-  const Status status = co_await FillOutputs(reader, resolve, state, buffers, deadline);
+  const Status status =
+      co_await FillOutputs(reader, resolve, state, layout.slices, buffers, deadline);
   if (state->is_large) {
     DestroyOnWorker(reader.runtime(), std::move(state->parts));
   }

@@ -39,6 +39,37 @@ class ReadTest : public DataFixture {
   const TestFiles small_files_ = GenerateFiles({100, 2000, 30});
 };
 
+TEST_F(ReadTest, ManyTinyExtentsAreReadInSlicesOfBoundedSize) {
+  // The file repeats the extents of three files, as concatenations would.
+  const TestFiles files = GenerateFiles({1, 2, 4});
+  PartVersion part = Publish(files);
+  auto locations = std::make_shared<PartLocations>(*part.locations);
+  locations->files.Clear();
+  pb::File& joined_file = *locations->files.add_files();
+  joined_file.set_path("joined");
+  std::string content;
+  for (uint64_t index = 0; index < kMaxExtraExtentsPerSlice * 3 / 2; ++index) {
+    const auto file_index = static_cast<int>(index % files.size());
+    pb::Extent& extent = *joined_file.add_extents() =
+        FindFile(*part.locations, files[file_index].first)->extents(0);
+    extent.set_file_offset(content.size());
+    content += files[file_index].second;
+  }
+  const PartVersion small_part = part;
+  part.locations = locations;
+  std::vector<VersionRanges> parts = {{small_part, {{files[1].first}}},
+                                      {part, {{"joined"}, {"joined", 5, 0}, {"joined", 2}}},
+                                      {part, {}},
+                                      {part, {{"joined", 4, 1000}}},
+                                      {small_part, {{files[2].first}}}};
+  const auto contents = runtime_.Run(ReadPartRanges(reader_, nullptr, parts, GetDeadline()));
+  ASSERT_EQ(contents.status().message(), "");
+  EXPECT_TRUE(*contents ==
+              std::vector<std::string>({files[1].second, content, "", content.substr(2),
+                                        content.substr(4, 1000), files[2].second}));
+  EXPECT_EQ(GetCounter("data.client_read_requests"), 4) << "one for each slice";
+}
+
 TEST_F(ReadTest, ReadsEverySizeBoundary) {
   std::vector<uint64_t> sizes;
   for (const uint64_t boundary : {uint64_t{1}, kBlockBytes, kThresholdBytes, 2 * kBlockBytes,
