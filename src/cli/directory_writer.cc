@@ -1,9 +1,11 @@
 #include "cli/directory_writer.h"
 
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <system_error>
 #include <tuple>
@@ -16,6 +18,46 @@ namespace deed {
 namespace fs = std::filesystem;
 
 namespace {
+
+// The Python client uses the same names and lock.
+constexpr std::string_view kTemporaryPrefix = ".deed-incomplete-";
+constexpr const char* kLockName = "lock";
+constexpr const char* kContentName = "part";
+constexpr const char* kAbandonedName = "abandoned";
+
+bool TryLockFile(const FileHandle& file) {
+  return flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0;
+}
+
+// The lock file is last, so that a later call can continue after a kill.
+void RemoveTemporaryDirectory(const fs::path& directory) {
+  std::error_code ignored;
+  fs::remove_all(directory / kContentName, ignored);
+  fs::remove_all(directory / kAbandonedName, ignored);
+  fs::remove_all(directory, ignored);
+}
+
+// Removes this user's temporary directories beside `own_directory` whose writers have died. Each is
+// moved first, so a writer whose lock does not reach this host fails instead of missing files.
+void RemoveAbandonedDirectories(const fs::path& own_directory) {
+  std::error_code error;
+  for (fs::directory_iterator entry(own_directory.parent_path(), error);
+       !error && entry != fs::end(entry); entry.increment(error)) {
+    const fs::path& path = entry->path();
+    struct stat status{};
+    if (!path.filename().native().starts_with(kTemporaryPrefix) || path == own_directory ||
+        lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+        status.st_uid != geteuid()) {
+      continue;
+    }
+    if (Result<FileHandle> lock_file = OpenFile(path / kLockName, "r+be");
+        lock_file.ok() && TryLockFile(*lock_file) &&
+        std::rename(path.c_str(), (own_directory / kAbandonedName).c_str()) == 0) {
+      lock_file->reset();  // NFS cannot remove an open file.
+      RemoveTemporaryDirectory(own_directory / kAbandonedName);
+    }
+  }
+}
 
 // Gives `target` the owner, group and mode of `source` if that exists. A user who may not assign
 // the group keeps their own, which then gets no access.
@@ -36,8 +78,8 @@ void DirectoryWriter::Discard() {
   const std::scoped_lock lock(mutex_);
   is_discarded_ = true;
   if (!temporary_directory_.empty()) {
-    std::error_code ignored;
-    fs::remove_all(temporary_directory_, ignored);
+    lock_file_.reset();
+    RemoveTemporaryDirectory(temporary_directory_);
   }
 }
 
@@ -63,15 +105,29 @@ Status DirectoryWriter::Open(const fs::path& output_directory) {
                      "the output directory must not be the current directory");
   }
   DEED_RETURN_IF_ERROR(CreateParentDirectories(output_directory_));
-  std::string name_template = output_directory_.parent_path() / ".deed-incomplete-XXXXXX";
+  std::string name_template =
+      (output_directory_.parent_path() / kTemporaryPrefix).native() + "XXXXXX";
   if (mkdtemp(name_template.data()) == nullptr) {
     return MakeFileError("create", name_template, errno);
   }
   temporary_directory_ = name_template;
+  DEED_RETURN_IF_ERROR(CreateLockFile());
+  RemoveAbandonedDirectories(temporary_directory_);
   // A subdirectory gets the usual permissions, which mkdtemp withholds.
-  content_directory_ = temporary_directory_ / "part";
+  content_directory_ = temporary_directory_ / kContentName;
   DEED_RETURN_IF_ERROR(CreateParentDirectories(content_directory_ / ""));
   return CopyPermissions(output_directory_, content_directory_);
+}
+
+// The file gets its name only with the lock, and so never on a file system that has no locks.
+Status DirectoryWriter::CreateLockFile() {
+  lock_path_ = temporary_directory_ / "new-lock";
+  DEED_ASSIGN_OR_RETURN(lock_file_, OpenFile(lock_path_, "wbxe"));
+  if (const fs::path path = temporary_directory_ / kLockName;
+      TryLockFile(lock_file_) && std::rename(lock_path_.c_str(), path.c_str()) == 0) {
+    lock_path_ = path;
+  }
+  return {};
 }
 
 Status DirectoryWriter::BeginFile(std::string_view path, uint64_t /*size*/) {
@@ -98,6 +154,11 @@ Status DirectoryWriter::Finish() {
   DEED_RETURN_IF_ERROR(SyncContent());
   const std::scoped_lock lock(mutex_);
   DEED_RETURN_IF_ERROR(CheckNotDiscarded());
+  // BeginFile would have created a removed directory again, without its earlier files.
+  if (access(lock_path_.c_str(), F_OK) != 0) {
+    return MakeError(StatusCode::kUnavailable, "another process has removed {} during the download",
+                     QuoteText(temporary_directory_.native()));
+  }
   std::error_code error;
   fs::rename(content_directory_, output_directory_, error);
   return error ? MakeFileError("create", output_directory_, error.value())

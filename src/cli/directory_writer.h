@@ -12,7 +12,7 @@
 namespace deed {
 
 // Writes files into a hidden temporary directory, which becomes the output directory only in
-// Finish, and is removed otherwise.
+// Finish, and is removed otherwise. After a kill, the next writer beside it removes it.
 class DirectoryWriter final : public FileSink {
  public:
   DirectoryWriter() = default;
@@ -33,6 +33,7 @@ class DirectoryWriter final : public FileSink {
   void Discard();
 
  private:
+  Status CreateLockFile();
   Status CheckNotDiscarded() const;
   Status SyncContent() const;
 
@@ -41,6 +42,8 @@ class DirectoryWriter final : public FileSink {
   std::filesystem::path output_directory_;
   std::filesystem::path temporary_directory_;
   std::filesystem::path content_directory_;
+  std::filesystem::path lock_path_;
+  FileHandle lock_file_{nullptr, std::fclose};  // Its lock shows that the writer is alive.
   std::filesystem::path file_path_;
   size_t file_count_ = 0;
   FileHandle file_{nullptr, std::fclose};

@@ -9,6 +9,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
+# `deed fetch` uses the same names and lock.
+_TEMPORARY_PREFIX = ".deed-incomplete-"
+_LOCK_NAME = "lock"
+_CONTENT_NAME = "part"
+_ABANDONED_NAME = "abandoned"
+
 
 def _sync_path(path: str | Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
@@ -31,6 +37,46 @@ def _copy_permissions(source: Path, target: Path) -> None:
     target.chmod(mode)
 
 
+def _lock_file(file: IO[bytes]) -> None:
+    """Raises OSError if another open file has the lock."""
+    import fcntl  # noqa: PLC0415 (the package can be imported on Windows, which lacks it)
+
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@contextlib.contextmanager
+def _hold_lock(temporary: Path) -> Iterator[Path]:
+    """Yields the lock file. It gets its name only with the lock, if the file system has locks."""
+    path = temporary / "new-lock"
+    with open(path, "xb") as file:
+        with contextlib.suppress(OSError):
+            _lock_file(file)
+            path = path.rename(temporary / _LOCK_NAME)
+        yield path
+
+
+def _remove_temporary_directory(temporary: Path) -> None:
+    """The lock file is last, so that a later call can continue after a kill."""
+    for path in (temporary / _CONTENT_NAME, temporary / _ABANDONED_NAME, temporary):
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def _remove_abandoned_directories(temporary: Path) -> None:
+    """Removes this user's directories beside `temporary` whose writers have died.
+
+    Each is moved first, so a writer whose lock does not reach this host fails instead of missing
+    files.
+    """
+    for path in temporary.parent.glob(f"{_TEMPORARY_PREFIX}*"):
+        with contextlib.suppress(OSError):
+            status = path.lstat()
+            if path != temporary and stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid():
+                with open(path / _LOCK_NAME, "r+b") as file:
+                    _lock_file(file)
+                    path.rename(temporary / _ABANDONED_NAME)
+                _remove_temporary_directory(temporary / _ABANDONED_NAME)
+
+
 @contextlib.contextmanager
 def create_directory_atomically(directory: Path) -> Iterator[Path]:
     """Yields a hidden directory beside `directory`, then syncs it and renames it."""
@@ -41,18 +87,25 @@ def create_directory_atomically(directory: Path) -> Iterator[Path]:
             f"output directory {str(directory)!r} is the working directory, which cannot be "
             "replaced; use a subdirectory"
         )
-    incomplete = directory.parent / f".deed-incomplete-{uuid.uuid4().hex}"
-    incomplete.mkdir(parents=True)
+    temporary = directory.parent / f"{_TEMPORARY_PREFIX}{uuid.uuid4().hex}"
+    temporary.mkdir(mode=0o700, parents=True)
     try:
-        if directory.exists():
-            _copy_permissions(directory, incomplete)
-        yield incomplete
-        for path in (*incomplete.rglob("*"), incomplete):
-            _sync_path(path)
-        incomplete.rename(directory)
-        _sync_path(directory.parent)
+        with _hold_lock(temporary) as lock_path:
+            _remove_abandoned_directories(temporary)
+            incomplete = temporary / _CONTENT_NAME
+            incomplete.mkdir()
+            if directory.exists():
+                _copy_permissions(directory, incomplete)
+            yield incomplete
+            for path in (*incomplete.rglob("*"), incomplete):
+                _sync_path(path)
+            # create_file would have created a removed directory again, without its earlier files.
+            if not lock_path.exists():
+                raise OSError(f"another process has removed {str(temporary)!r} during the download")
+            incomplete.rename(directory)
+            _sync_path(directory.parent)
     finally:
-        shutil.rmtree(incomplete, ignore_errors=True)
+        _remove_temporary_directory(temporary)
 
 
 def create_file(directory: Path, path: str) -> IO[bytes]:
