@@ -100,6 +100,19 @@ def test_import_rejects_a_damaged_export(cluster, namespace, tmp_path):
     assert b"unfinished" in cluster.run_deed(*arguments, exit_code=2).stderr
 
 
+def test_index_survives_an_editor(cluster, namespace, tmp_path):
+    publish_parts(cluster.nodes[0], namespace, {"p": {"f": b"1"}, "q": {"f": b"2"}})
+    output = tmp_path / "output"
+    run_json(cluster, "export", namespace, output)
+    index = output / ".deed/parts-1-of-1.jsonl"
+    content = index.read_bytes()
+    variants = [b"\xef\xbb\xbf" + content.replace(b"\n", b"\r\n"), content[:-1], content + b"\n"]
+    for variant_index, variant in enumerate(variants):
+        index.write_bytes(variant)
+        run_json(cluster, "import", f"{namespace}.{variant_index}", output)
+        assert cluster.nodes[0].list_names(f"{namespace}.{variant_index}") == ["p", "q"]
+
+
 def test_output_must_be_empty_or_the_same_export(cluster, namespace, tmp_path):
     publish_parts(cluster.nodes[0], namespace, {"p": {"f": b"1"}})
     foreign = write_directory(tmp_path / "foreign", {"p": b"mine"})

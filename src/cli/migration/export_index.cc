@@ -1,7 +1,9 @@
 #include "cli/migration/export_index.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -77,6 +79,14 @@ Result<PlainPart> ParsePart(std::string_view line, const std::string& export_id)
   }
 }
 
+// Returns `line` as an export writes it, with one line feed and no byte order mark, or nothing if
+// it is blank.
+std::string NormalizeLine(std::string_view line) {
+  const absl::string_view text =
+      absl::StripTrailingAsciiWhitespace(absl::StripPrefix(ToAbslView(line), "\xEF\xBB\xBF"));
+  return text.empty() ? "" : std::string(text) + '\n';
+}
+
 std::string FormatLine(Json line, const std::string& export_id) {
   if (export_id.empty()) {
     return FormatJson(line);
@@ -133,12 +143,13 @@ Status IndexParser::Append(std::string_view bytes) {
     const std::string_view prefix = bytes.substr(0, std::min(bytes.find('\n'), bytes.size()) + 1);
     line_ += prefix;
     bytes.remove_prefix(prefix.size());
-    if (has_trailer_ || line_.size() > kMaxLineBytes) {
+    byte_count_ += prefix.size();
+    if ((has_trailer_ && !NormalizeLine(line_).empty()) || line_.size() > kMaxLineBytes) {
       return MakeError(StatusCode::kCorrupt, "the index has excess bytes after {} parts",
                        part_count_);
     }
     if (line_.ends_with('\n')) {
-      DEED_RETURN_IF_ERROR(ParseLine());
+      DEED_RETURN_IF_ERROR(ParseLine(NormalizeLine(line_)));
       line_.clear();
     }
   }
@@ -146,23 +157,27 @@ Status IndexParser::Append(std::string_view bytes) {
 }
 
 Status IndexParser::Finish() const {
-  return has_trailer_ ? Status()
-                      : MakeError(StatusCode::kCorrupt, "the index is truncated after {} parts",
-                                  part_count_);
+  return has_trailer_ || NormalizeLine(line_) == FormatIndexTrailer(part_count_, export_id_)
+             ? Status()
+             : MakeError(StatusCode::kCorrupt, "the index is truncated after {} parts",
+                         part_count_);
 }
 
-Status IndexParser::ParseLine() {
-  has_trailer_ = line_ == FormatIndexTrailer(part_count_, export_id_);
+Status IndexParser::ParseLine(const std::string& line) {
+  if (line.empty()) {
+    return {};
+  }
+  has_trailer_ = line == FormatIndexTrailer(part_count_, export_id_);
   if (has_trailer_) {
     return {};
   }
-  Result<PlainPart> part = ParsePart(line_, export_id_);
+  Result<PlainPart> part = ParsePart(line, export_id_);
   if (!part.ok()) {
     return MakeError(StatusCode::kCorrupt, "line {} of the index is malformed: {}", part_count_ + 1,
                      part.status().message());
   }
   ++part_count_;
-  part_line_bytes_ += line_.size();
+  part_line_bytes_ = byte_count_;
   return visit_(*std::move(part));
 }
 

@@ -49,11 +49,12 @@ class IndexParser final : public FileSink {
   uint64_t part_line_bytes() const { return part_line_bytes_; }
 
  private:
-  Status ParseLine();
+  Status ParseLine(const std::string& line);
 
   const std::string export_id_;
   const std::function<Status(PlainPart)> visit_;
   std::string line_;
+  uint64_t byte_count_ = 0;
   uint64_t part_count_ = 0;
   uint64_t part_line_bytes_ = 0;
   bool has_trailer_ = false;
