@@ -3,23 +3,26 @@
 // The receipt of such an id may be that of another call. So a try is acknowledged only if it has
 // executed the operation itself, or if the pool already has the state that it would produce. A
 // try is never executed if a committed receipt may be that of its own call, or if the caller may
-// have received a refusal as the call's answer.
+// have received a refusal as the call's answer. A retry that is acknowledged without an execution
+// has no receipt, so it binds a marker, which stops its first try.
 #include <algorithm>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "gateway/pool_client.h"
+#include "gateway/write_markers.h"
 #include "routing/operation_encoding.h"
 #include "s3_server/authentication.h"
 
 namespace deed {
 namespace {
 
+constexpr uint64_t kMaxClockStepMs = uint64_t{2} * kMaxClockSkewMinutes * 60'000;
+
 // Returns true if a retry that has overtaken `invocation` can have derived `id`, also with a clock
 // that was corrected meanwhile.
 bool MayBeLaterTry(const OperationId& id, const Invocation& invocation) {
-  constexpr uint64_t kMaxClockStepMs = uint64_t{2} * kMaxClockSkewMinutes * 60'000;
   return id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs() &&
          id.GetTimestampMs() + kMaxClockStepMs >= invocation.signing_time_ms;
 }
@@ -29,6 +32,11 @@ Status MakeAmbiguousRetryError() {
                    "an identical request with this amz-sdk-invocation-id was refused, or has "
                    "committed and the object has changed since; this SDK repeats its ids after "
                    "fork(), so that request may be of another call; read the object");
+}
+
+WriteMarker CreateRetryMarker(const PoolClient& client, const Invocation& invocation,
+                              const std::vector<Mutation>& mutations) {
+  return {client, GetHomeNamespace(mutations), {"retry", invocation.key}};
 }
 
 }  // namespace
@@ -46,7 +54,7 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
     DEED_CO_ASSIGN_OR_RETURN(const auto earlier_id,
                              co_await FindEarlierCommit(invocation, mutations));
     if (earlier_id) {
-      co_return co_await ConfirmEffect(mutations);
+      co_return co_await AnswerWithoutExecution(invocation, mutations);
     }
   }
   // This mutation changes nothing, but gives the receipt of any other try a different digest.
@@ -56,23 +64,45 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
              .name = EncodeHex(ViewBytes(GetRuntime().GenerateBytes<16>())),
              .ignore_missing = true});
   DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
-                           co_await CommitUnlessIdIsUsed(invocation, transaction));
+                           co_await CommitUnlessIdIsUsed(invocation, mutations, transaction));
   if (!outcome && invocation.try_number == 1) {
-    // Other calls have used the id. Only a resend of this try has its signing time too.
-    invocation.key += fmt::format(" {}", invocation.signing_time_ms);
-    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await CommitUnlessIdIsUsed(invocation, transaction));
+    DEED_CO_ASSIGN_OR_RETURN(
+        outcome, co_await CommitAsOtherCall(invocation, mutations, std::move(transaction)));
   }
   if (!outcome) {
-    co_return co_await ConfirmEffect(mutations);
+    co_return co_await AnswerWithoutExecution(invocation, mutations);
   }
   co_return *std::move(outcome);
 }
 
-// Returns nullopt if other calls have used the id. The last mutation of `transaction` is random.
+// Executes a first try whose id other calls have used. Returns nullopt if its retry may have been
+// acknowledged.
+Task<Result<std::optional<Outcome>>> PoolClient::CommitAsOtherCall(
+    Invocation invocation, const std::vector<Mutation>& mutations, Transaction transaction) const {
+  const WriteMarker marker = CreateRetryMarker(*this, invocation, mutations);
+  DEED_CO_ASSIGN_OR_RETURN(
+      const bool is_marker_old,
+      co_await marker.RequireNoBindingSince(invocation.signing_time_ms - kMaxClockStepMs,
+                                            transaction.mutations));
+  if (!is_marker_old) {
+    co_return std::optional<Outcome>();
+  }
+  // Only a resend of this try has its signing time too.
+  invocation.key += fmt::format(" {}", invocation.signing_time_ms);
+  DEED_CO_ASSIGN_OR_RETURN(
+      std::optional<Outcome> outcome,
+      co_await CommitUnlessIdIsUsed(invocation, mutations, std::move(transaction)));
+  if (outcome && outcome->mutation_index >= mutations.size()) {  // The marker has changed.
+    outcome.reset();
+  }
+  co_return outcome;
+}
+
+// Returns nullopt if other calls have used the id. `transaction` has `mutations`, followed by a
+// random one.
 Task<Result<std::optional<Outcome>>> PoolClient::CommitUnlessIdIsUsed(
-    const Invocation& invocation, Transaction transaction) const {
-  const std::vector<Mutation> mutations(transaction.mutations.begin(),
-                                        transaction.mutations.end() - 1);
+    const Invocation& invocation, const std::vector<Mutation>& mutations,
+    Transaction transaction) const {
   for (uint32_t generation = 0; generation < kMaxGenerationCount; ++generation) {
     transaction.operation_id = invocation.DeriveOperationId(generation);
     Result<Outcome> result = co_await service_.Commit(transaction);
@@ -101,10 +131,33 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitUnlessIdIsUsed(
     if (is_first_try && !is_overtaken) {
       break;
     }
-    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await ConfirmEffect(mutations));
+    // The refusal of a copy is the answer of every call for as long as its source is absent.
+    if (const auto* clone = std::get_if<Clone>(&mutations.front());
+        clone != nullptr && outcome.reason == Reason::kNotFound && outcome.mutation_index == 0) {
+      DEED_CO_ASSIGN_OR_RETURN(const auto source,
+                               co_await FindPart(clone->namespace_name, clone->name));
+      if (source == nullptr) {
+        co_return std::optional(std::move(outcome));
+      }
+    }
+    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await AnswerWithoutExecution(invocation, mutations));
     co_return std::optional(std::move(outcome));
   }
   co_return std::optional<Outcome>();
+}
+
+Task<Result<Outcome>> PoolClient::AnswerWithoutExecution(
+    const Invocation& invocation, const std::vector<Mutation>& mutations) const {
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await ConfirmEffect(mutations));
+  if (invocation.try_number != 1) {
+    std::vector<Mutation> binding;
+    DEED_CO_RETURN_IF_ERROR(CreateRetryMarker(*this, invocation, mutations).AppendTo(binding));
+    DEED_CO_ASSIGN_OR_RETURN(const Outcome marked, co_await CommitWithoutId(std::move(binding)));
+    if (marked.kind != OutcomeKind::kCommitted) {
+      co_return MakeRetryError();
+    }
+  }
+  co_return outcome;
 }
 
 // Returns a commit if `mutations` would change no content or attribute, and otherwise a transient

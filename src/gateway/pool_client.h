@@ -69,8 +69,14 @@ class PoolClient {
   // These are in colliding_invocations.cc.
   Task<Result<Outcome>> CommitWithCollidingId(Invocation invocation,
                                               const std::vector<Mutation>& mutations) const;
+  Task<Result<std::optional<Outcome>>> CommitAsOtherCall(Invocation invocation,
+                                                         const std::vector<Mutation>& mutations,
+                                                         Transaction transaction) const;
   Task<Result<std::optional<Outcome>>> CommitUnlessIdIsUsed(const Invocation& invocation,
+                                                            const std::vector<Mutation>& mutations,
                                                             Transaction transaction) const;
+  Task<Result<Outcome>> AnswerWithoutExecution(const Invocation& invocation,
+                                               const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> ConfirmEffect(const std::vector<Mutation>& mutations) const;
   Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
 

@@ -154,6 +154,22 @@ Task<Result<bool>> WriteMarker::IsRecent() const {
   co_return marker&& IsRecentWrite(client_, marker->info);
 }
 
+Task<Result<bool>> WriteMarker::RequireNoBindingSince(uint64_t time_ms,
+                                                      std::vector<Mutation>& mutations) const {
+  const std::string namespace_name = GetMarkerNamespace(bucket_);
+  DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await client_.FindPart(namespace_name, name_));
+  if (marker == nullptr) {  // Only a create-if-absent requires an absent name.
+    DEED_CO_RETURN_IF_ERROR(AppendTo(mutations));
+    std::get<Put>(mutations.back()).overwrite = false;
+    mutations.emplace_back(Remove{namespace_name, name_});
+  } else if (marker->info.operation_id.GetTimestampMs() < time_ms) {
+    mutations.emplace_back(Require{namespace_name, name_, marker->info.version});
+  } else {
+    co_return false;
+  }
+  co_return true;
+}
+
 Task<Result<std::optional<Outcome>>> WriteMarker::FindOutcome() const {
   DEED_CO_ASSIGN_OR_RETURN(const auto marker,
                            co_await client_.FindPart(GetMarkerNamespace(bucket_), name_));

@@ -30,6 +30,11 @@ class WriteMarker {
   // Returns true if a write has bound the marker within kMarkerLifetime.
   Task<Result<bool>> IsRecent() const;
 
+  // Returns false if a write has bound the marker at or after `time_ms`. Otherwise appends
+  // mutations without an effect, which are refused if a write binds it before they commit.
+  Task<Result<bool>> RequireNoBindingSince(uint64_t time_ms,
+                                           std::vector<Mutation>& mutations) const;
+
   // Returns the outcome of the last write that bound the marker, if the marker exists.
   Task<Result<std::optional<Outcome>>> FindOutcome() const;
 

@@ -118,6 +118,32 @@ def test_a_retry_with_a_colliding_id_is_acknowledged_only_with_its_effect(client
     assert client.get("key") == b"later"
 
 
+@pytest.mark.parametrize("method", ["PUT", "COPY", "DELETE"])
+def test_a_first_try_does_not_execute_after_its_retry_was_acknowledged(client, tries, method):
+    def send_try(headers, signing_time_s):
+        if method == "COPY":
+            return send_copy(client, headers, signing_time_s).status
+        body = b"1" if method == "PUT" else b""
+        return client.request(method, "copy", body, headers, signing_time_s).status
+
+    start_time_s = time.time()
+    client.put("source", b"1")
+    status = send_try(tries[0], start_time_s - 10)  # The call of another process.
+    assert status in (200, 204) and send_try(tries[1], start_time_s) == status
+    client.put("copy", b"later")
+    assert send_try(tries[0], start_time_s - 1) == 503
+    assert client.get("copy") == b"later"
+
+
+def test_colliding_copies_of_a_missing_source_all_get_404(client, tries):
+    start_time_s = time.time()
+    for _ in range(2):
+        assert get_error(send_copy(client, tries[0], start_time_s)) == "404 NoSuchKey"
+    client.put("source", b"1")
+    send_copy(client, tries[0], start_time_s + 1).expect(200)
+    assert client.get("copy") == b"1"
+
+
 def test_a_retry_of_other_content_is_another_call(client, tries):
     client.put("key", b"1", tries[0])
     client.put("key", b"2", tries[1])
