@@ -422,14 +422,38 @@ def test_interrupted_switch_is_completed(start_cluster, backup, tmp_path, is_rec
         assert b"has written the part" in process.communicate(timeout=TIMEOUT_S)[1]
     backup.run_deed("rm", "t15", "foreign")
     assert not any("moved" in list_manifest_ids(backup, name) for name in ("t00", "t15"))
+    second = Backup(backup.store, backup.log_path, "second")
+    for options in ((), ("--prefix", "t")):
+        result = backup.run_deed(*second.command, *options, exit_code=1)
+        assert b"a backup with pending transactions" in result.stderr
     if is_recovery:
         backup.commit_pending_switches()
     else:
         run_json(source, *backup.command, "--prefix", "other")
     for name in ("t00", "t15"):
         assert list_manifest_ids(backup, name) == list_manifest_ids(source, name)
+    assert run_json(backup, *second.command, "--prefix", "t1")["namespaces"] == 6
     run_json(source, *backup.command)
     assert run_json(backup, "ls", ".deed-backup", "--prefix", "pending")["parts"] == []
+
+
+def add_obsolete_parts(backup, name, directory):
+    """Clones the part `name` of "t", so that the next update has too many changes."""
+    clone = {"type": "clone", "namespace": "t", "name": name}
+    clones = [clone | {"to_name": f"clone_{index}"} for index in range(MAX_DIRECT_CHANGE_COUNT + 1)]
+    transaction_path = directory / "clones.json"
+    transaction_path.write_text(json.dumps({"mutations": clones}))
+    backup.run_deed("transaction", transaction_path, "--server-id", "deed-backup-earlier")
+
+
+def test_namespace_that_keeps_no_part_is_replaced(start_cluster, backup, tmp_path):
+    source = start_cluster(1, "--in-memory")
+    publish_parts(source.nodes[0], "t", {"replaced": {}})
+    run_json(source, *backup.command)
+    add_obsolete_parts(backup, "replaced", tmp_path)
+    publish_parts(source.nodes[0], "t", {"replaced": {"f": b"1"}, "added": {}})
+    run_json(source, *backup.command)
+    assert list_manifest_ids(backup, "t") == list_manifest_ids(source, "t")
 
 
 @pytest.mark.parametrize("keeps_part", [False, True])
@@ -440,11 +464,7 @@ def test_replacement_of_a_namespace_is_refused_by_a_foreign_part(
     source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
     publish_parts(source.nodes[0], "t", {"first": {}})
     run_json(source, *backup.command)
-    clone = {"type": "clone", "namespace": "t", "name": "first"}
-    clones = [clone | {"to_name": f"clone_{index}"} for index in range(MAX_DIRECT_CHANGE_COUNT + 1)]
-    transaction_path = tmp_path / "clones.json"
-    transaction_path.write_text(json.dumps({"mutations": clones}))
-    backup.run_deed("transaction", transaction_path, "--server-id", "deed-backup-earlier")
+    add_obsolete_parts(backup, "first", tmp_path)
     if not keeps_part:
         source.nodes[0].commit({"type": "drop", "namespace": "t"}).expect(200)
     publish_parts(source.nodes[0], "a", create_parts(60, file_count=1))
@@ -459,7 +479,7 @@ def test_replacement_of_a_namespace_is_refused_by_a_foreign_part(
     backup.commit_pending_switches()
     # With a kept part, the run has failed before it stored a state that has the foreign one.
     names = list_manifest_ids(backup, "t")
-    assert "foreign" not in names and len(names) == (len(clones) + 1) * keeps_part
+    assert "foreign" not in names and len(names) == (MAX_DIRECT_CHANGE_COUNT + 2) * keeps_part
 
 
 def test_superseded_run_stops_copying(start_cluster, backup):

@@ -57,8 +57,13 @@ void AddToBatches(Batch next, std::vector<Batch>& batches) {
 // In the plan's own namespace, they are refused instead of removing a part of another writer.
 std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& namespace_name) {
   const bool is_conditional = namespace_name == plan.namespace_name;
+  // See AssembleState.
+  const bool has_previous_state = is_conditional || !plan.kept_parts.empty();
   std::vector<Batch> batches;
   const auto remove_part = [&](const std::string& name, const std::string& version) {
+    if (!has_previous_state) {
+      return;
+    }
     const Remove remove{namespace_name, name,
                         is_conditional ? std::optional(version) : std::nullopt};
     AddToBatches({.mutations = {remove}}, batches);

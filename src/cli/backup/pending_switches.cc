@@ -85,6 +85,22 @@ Status EnablePendingSwitches(const Destination& destination) {
   return destination.CommitFenced({std::move(put)});
 }
 
+Status CheckNoPendingSwitch(const PoolReader& source, const std::string& revision) {
+  bool is_enabled = false;
+  bool has_transaction = false;
+  const auto visit_part = [&](const PartInfo& info) {
+    (info.name == kEnablingName ? is_enabled : has_transaction) = true;
+    return Status();
+  };
+  DEED_RETURN_IF_ERROR(source.VisitParts(
+      kBackupNamespace, {.prefix = kCommonPrefix, .revision = revision}, visit_part));
+  return is_enabled && has_transaction
+             ? Status(StatusCode::kPreconditionFailed,
+                      "the source is a backup with pending transactions, so it has only a part of "
+                      "an update; let that update finish, or commit them as for a recovery")
+             : Status();
+}
+
 Status CompletePendingSwitches(const Destination& destination) {
   std::vector<std::string> names;
   DEED_RETURN_IF_ERROR(destination.pool().VisitParts(kBackupNamespace, {.prefix = kCommonPrefix},

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <vector>
 
 #include "cli/backup/destination.h"
@@ -16,6 +17,10 @@ Status StorePendingSwitch(const Destination& destination, size_t index,
 
 // The stored transactions are refused until this call, so that none applies without the others.
 Status EnablePendingSwitches(const Destination& destination);
+
+// Fails with kPreconditionFailed if `source` is between the transactions of an update at
+// `revision`, which is one of its kBackupNamespace.
+Status CheckNoPendingSwitch(const PoolReader& source, const std::string& revision);
 
 // Commits the stored transactions that are not refused, and removes the others.
 Status CompletePendingSwitches(const Destination& destination);

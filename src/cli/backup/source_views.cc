@@ -1,11 +1,13 @@
 #include "cli/backup/source_views.h"
 
+#include <algorithm>
 #include <ranges>
 #include <tuple>
 
 #include "base/errors.h"
 #include "cli/backup/destination.h"
 #include "cli/backup/parallel_jobs.h"
+#include "cli/backup/pending_switches.h"
 #include "cli/migration/import_record.h"
 #include "cli/migration/retries.h"
 #include "library/embedded_node.h"
@@ -25,8 +27,13 @@ SourceViews::~SourceViews() {
 }
 
 Status SourceViews::OpenViews(const std::string& prefix) {
-  const PoolViewsRequest request{.prefix = prefix,
-                                 .is_excluded = IsBackupNamespace,
+  // If the source is a backup, a view of its own state shows whether the others divide an update.
+  DEED_ASSIGN_OR_RETURN(const auto claim, source_.FindPart(kBackupNamespace, kClaimName));
+  const auto is_excluded = [&](const std::string& name) {
+    return name == kBackupNamespace ? !claim : IsBackupNamespace(name) || !name.starts_with(prefix);
+  };
+  const PoolViewsRequest request{.prefix = claim ? "" : prefix,
+                                 .is_excluded = is_excluded,
                                  .lease = lease_,
                                  .concurrency = thread_count_,
                                  .timeout = source_.timeout};
@@ -36,15 +43,19 @@ Status SourceViews::OpenViews(const std::string& prefix) {
     });
   };
   DEED_ASSIGN_OR_RETURN(views_, RunWithRetries(open_views, source_.timeout));
-  // The markers are not copied. Their fence has kept imports from creating further namespaces.
-  const auto is_marker_view = [](const View& view) {
-    return IsMarkerNamespace(view.namespace_name);
+  if (const auto state = std::ranges::find(views_, kBackupNamespace, &View::namespace_name);
+      state != views_.end()) {
+    DEED_RETURN_IF_ERROR(CheckNoPendingSwitch(source_, state->revision));
+  }
+  // Neither is copied. The fence of the markers has kept imports from creating further namespaces.
+  const auto is_state_view = [](const View& view) {
+    return view.namespace_name == kBackupNamespace || IsMarkerNamespace(view.namespace_name);
   };
-  for (const View& view : views_ | std::views::filter(is_marker_view)) {
+  for (const View& view : views_ | std::views::filter(is_state_view)) {
     // After a failure, its lease ends the view.
     std::ignore = source_.node.ReleaseView({view.namespace_name, view.id, source_.timeout});
   }
-  std::erase_if(views_, is_marker_view);
+  std::erase_if(views_, is_state_view);
   renewal_thread_ = std::jthread(&SourceViews::RenewViews, this, stop_signal_.get_future());
   return {};
 }
