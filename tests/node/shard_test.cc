@@ -263,6 +263,26 @@ TEST_F(ShardTest, ASnapshotAndADropCoverAllShards) {
   EXPECT_THAT(page->namespace_names, ElementsAre("copy", "t"));
 }
 
+TEST_F(ShardTest, ADropWithAnOwnerPrefixIsRefusedByAPartOfAnotherOwner) {
+  const auto expect_conditional_drop = [&](const std::string& prefix) {
+    EXPECT_THAT(Publish(*nodes[0], "t", prefix + "own"), IsCommitted());
+    EXPECT_THAT(Publish(*nodes[2], "t", prefix + "foreign"), IsCommitted());
+    const std::vector<std::string> all_names = ListNames(*nodes[3], "t");
+    const Drop drop{"t", prefix, /*is_permanent=*/true, /*if_owner_prefix=*/"n0"};
+    EXPECT_EQ(Commit(*nodes[3], {{drop}}).reason, Reason::kVersionMismatch);
+    EXPECT_EQ(ListNames(*nodes[3], "t"), all_names);
+    EXPECT_THAT(Commit(*nodes[2], {{Remove{"t", prefix + "foreign"}}}), IsCommitted());
+    EXPECT_THAT(Commit(*nodes[3], {{drop}}), IsCommitted());
+    EXPECT_THAT(ListNames(*nodes[3], "t"), testing::SizeIs(all_names.size() - 2));
+  };
+  expect_conditional_drop("unsplit/");
+  SplitUnderLoad();
+  cluster.scheduler().RunFor(1s);
+  expect_conditional_drop("split/");
+  EXPECT_THAT(Commit(*nodes[3], {{Drop{"t", "", /*is_permanent=*/true, "n"}}}), IsCommitted());
+  EXPECT_THAT(ListNames(*nodes[0], "t"), ElementsAre());
+}
+
 TEST_F(ShardTest, AReaderSeesACommittedMergeThatNoLeaderHasResolved) {
   SplitUnderLoad();
   cluster.scheduler().RunFor(1s);
