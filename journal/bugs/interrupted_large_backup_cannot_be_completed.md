@@ -7,7 +7,9 @@
 
 **Cause.** The stored drop had `"prefix": ""`, which the decoder of transactions rejects. The only test of stored switches had no drop.
 
-**Fix.** An empty optional field is stored as `null`. No release has stored such a transaction.
+**Fix.** An empty optional field is stored as `null`. No release has stored such a transaction. The same test suspected another way to
+store what the decoder rejects: long names whose escapes exceed its 16 MiB. So a switch is now also limited by the size of its JSON.
 
 **Test.** `test_replacement_of_a_namespace_is_refused_by_a_foreign_part` in `tests/e2e/test_backup.py`, whose last step completes such a switch.
+`test_interrupted_switch_is_completed` has the long names.
 The reproduction is `tests/reproductions/interrupted_large_backup_cannot_be_completed.py`.

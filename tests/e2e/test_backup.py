@@ -83,6 +83,12 @@ def list_manifest_ids(pool, namespace):
 
 
 @contextlib.contextmanager
+def commit_as_earlier_run(backup, mutations, directory):
+    transaction_path = directory / "transaction.json"
+    transaction_path.write_text(json.dumps({"mutations": mutations}))
+    backup.run_deed("transaction", transaction_path, "--server-id", "deed-backup-earlier")
+
+
 def run_merges(node, namespace):
     """Replaces the two oldest parts with two new ones in a loop. Yields the list of all states."""
     states = [create_parts(8)]
@@ -404,12 +410,21 @@ def test_part_that_another_writer_adds_during_the_run_stays(start_cluster, backu
     assert backup.read_namespaces("t") == [{"part_000059": {"f": b"foreign"}}]
 
 
-@pytest.mark.parametrize("is_recovery", [True, False])
-def test_interrupted_switch_is_completed(start_cluster, backup, tmp_path, is_recovery):
+@pytest.mark.parametrize(
+    ("is_recovery", "has_long_names"), [(True, False), (False, False), (True, True)]
+)
+def test_interrupted_switch_is_completed(
+    start_cluster, backup, tmp_path, is_recovery, has_long_names
+):
     source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
     node, namespaces = source.nodes[0], [f"t{index:02}" for index in range(16)]
     publish_parts(node, "t00", {"moved": {"f": b"1"}})
     run_json(source, *backup.command)
+    # The removals of these 3,000 parts take 18 MB as JSON, which is above the limit of a request.
+    clone = {"type": "clone", "namespace": "t00", "name": "moved", "to_namespace": "t15"}
+    for prefix in "ab" * has_long_names:
+        names = (f"{prefix}{index}".ljust(1000, "\x01") for index in range(1500))
+        commit_as_earlier_run(backup, [clone | {"to_name": name} for name in names], tmp_path)
     rename = {"type": "rename", "namespace": "t00", "name": "moved", "to_name": "moved"}
     node.commit(rename | {"to_namespace": "t15"}).expect(200)
     for name in namespaces:
@@ -441,9 +456,7 @@ def add_obsolete_parts(backup, name, directory):
     """Clones the part `name` of "t", so that the next update has too many changes."""
     clone = {"type": "clone", "namespace": "t", "name": name}
     clones = [clone | {"to_name": f"clone_{index}"} for index in range(MAX_DIRECT_CHANGE_COUNT + 1)]
-    transaction_path = directory / "clones.json"
-    transaction_path.write_text(json.dumps({"mutations": clones}))
-    backup.run_deed("transaction", transaction_path, "--server-id", "deed-backup-earlier")
+    commit_as_earlier_run(backup, clones, directory)
 
 
 def test_namespace_that_keeps_no_part_is_replaced(start_cluster, backup, tmp_path):

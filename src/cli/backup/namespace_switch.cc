@@ -28,6 +28,7 @@ struct Batch {
     return mutations.empty() ||
            (mutations.size() + other.mutations.size() <= kMaxBatchMutationCount &&
             manifest_bytes + other.manifest_bytes <= kMaxBatchManifestBytes &&
+            stored_bytes + other.stored_bytes <= kMaxStoredMutationBytes &&
             plans.size() + other.plans.size() <= kMaxPlansPerBatch && !has_snapshot &&
             !other.has_snapshot);
   }
@@ -36,12 +37,14 @@ struct Batch {
     std::ranges::move(other.mutations, std::back_inserter(mutations));
     std::ranges::copy(other.plans, std::back_inserter(plans));
     manifest_bytes += other.manifest_bytes;
+    stored_bytes += other.stored_bytes;
     has_snapshot = has_snapshot || other.has_snapshot;
   }
 
   std::vector<Mutation> mutations = {};
   std::vector<const NamespacePlan*> plans = {};  // Those that the mutations complete.
   uint64_t manifest_bytes = 0;
+  size_t stored_bytes = 0;    // As a pending switch.
   bool has_snapshot = false;  // Its size is unbounded, so it shares no transaction.
 };
 
@@ -66,7 +69,7 @@ std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& n
     }
     const Remove remove{namespace_name, name,
                         is_conditional ? std::optional(version) : std::nullopt};
-    AddToBatches({.mutations = {remove}}, batches);
+    AddToBatches({.mutations = {remove}, .stored_bytes = CountStoredBytes(remove)}, batches);
   };
   for (const RemovedPart& part : plan.removed_parts) {
     remove_part(part.name, part.version);
@@ -79,7 +82,9 @@ std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& n
                       .name = GetStagedName(part.version_digest),
                       .to_name = part.name,
                       .to_namespace = namespace_name};
-    AddToBatches({.mutations = {clone}, .manifest_bytes = part.manifest_bytes + part.name.size()},
+    AddToBatches({.mutations = {clone},
+                  .manifest_bytes = part.manifest_bytes + part.name.size(),
+                  .stored_bytes = CountStoredBytes(clone)},
                  batches);
   }
   return batches;

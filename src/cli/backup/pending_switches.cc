@@ -65,6 +65,10 @@ Status CommitPendingSwitch(const Destination& destination, const std::string& na
 
 }  // namespace
 
+size_t CountStoredBytes(const Mutation& mutation) {
+  return FormatCompactJson(EncodeMutation(mutation)).size() + 1;  // With its comma.
+}
+
 Status StorePendingSwitch(const Destination& destination, size_t index,
                           std::vector<Mutation>& mutations) {
   const std::string name = kTransactionPrefix + std::to_string(index);

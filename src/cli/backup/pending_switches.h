@@ -7,8 +7,15 @@
 #include <vector>
 
 #include "cli/backup/destination.h"
+#include "server/json.h"
 
 namespace deed {
+
+// Of the mutations of one stored transaction. The rest of the decoder's limit is for its envelope.
+inline constexpr size_t kMaxStoredMutationBytes = kMaxJsonBytes - 4096;
+
+// Returns the share of `mutation` in that limit.
+size_t CountStoredBytes(const Mutation& mutation);
 
 // Stores `mutations` as the input of `deed transaction`, and appends the removal of that copy to
 // them. They may only remove, clone, drop and snapshot.
