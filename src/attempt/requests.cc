@@ -49,7 +49,11 @@ void RecordReply(RequestLimiter& limiter, double cost, StatusCode code) {
 Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit permit,
                                TimePoint deadline) {
   const TimePoint start_time = pool.runtime.GetTime();
+  DownloadMonitor::Download download(pool.controller->downloads(), request.progress);
   Result<GetReply> reply = co_await pool.store.Get(std::move(request), deadline);
+  if (reply.ok()) {
+    download.RecordCompletion();
+  }
   RecordReply(pool.controller->reads(), permit.cost(), reply.code());
   RecordAuthorization(pool, /*is_write=*/false, reply.status());
   if (IsAnswer(reply.code())) {
@@ -69,6 +73,9 @@ Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit 
   const size_t size = request.body.size();
   const double cost = permit.cost() * pool.controller->UpdateWriteCost(size);
   limiter.Refund(permit.cost() - cost);
+  if (request.progress != nullptr && request.upload_progress != nullptr) {
+    request.upload_progress->AddTransmission(request.progress);
+  }
   const TimePoint start_time = pool.runtime.GetTime();
   Result<VersionToken> reply = co_await pool.store.Put(std::move(request), deadline);
   RecordAuthorization(pool, /*is_write=*/true, reply.status());

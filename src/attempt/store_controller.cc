@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/logging.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -63,6 +64,17 @@ void StoreController::RecordReadLatency(Duration latency, size_t size_bytes) {
   if (size_bytes < kMinLargeRequestBytes) {
     small_reads_.Record(latency, size_bytes);
   }
+}
+
+Task<Status> StoreController::RunWhileProgressing(Task<Status> load, Duration stall_timeout,
+                                                  std::string subject) {
+  const auto wait_for_stall = [&]() -> Task<Status> {
+    co_await downloads_->WaitForStall(stall_timeout);
+    co_return AddRepeatedError(MakeError(StatusCode::kUnavailable,
+                                         "timeout while reading {}: no progress for {} s", subject,
+                                         stall_timeout / 1s));
+  };
+  co_return co_await Race(runtime_, std::move(load), wait_for_stall());
 }
 
 void StoreController::AddLargeTransfer(std::weak_ptr<TransferProgress> progress) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "attempt/download_monitor.h"
 #include "attempt/latency_tracker.h"
 #include "attempt/repeat_budget.h"
 #include "attempt/request_limiter.h"
@@ -64,6 +65,13 @@ class StoreController {
   void RecordWriteLatency(Duration latency, size_t size_bytes);
   void RecordReadLatency(Duration latency, size_t size_bytes);
 
+  DownloadMonitor& downloads() { return *downloads_; }
+  // For a bucket whose replies use the same link as those of `other`.
+  void ShareDownloadMonitor(const StoreController& other) { downloads_ = other.downloads_; }
+  // Returns the result of `load`, which needs no deadline. Cancels it once no download has made
+  // progress for `stall_timeout`, and returns a kUnavailable error that names `subject`.
+  Task<Status> RunWhileProgressing(Task<Status> load, Duration stall_timeout, std::string subject);
+
   void AddLargeTransfer(std::weak_ptr<TransferProgress> progress);
   // Returns true if one of them is in flight and making progress.
   bool IsLargeTransferActive() const;
@@ -103,6 +111,7 @@ class StoreController {
   LatencyTracker large_writes_{60ms};
   TimePoint large_write_expiry_time_ = TimePoint::min();
 
+  std::shared_ptr<DownloadMonitor> downloads_ = std::make_shared<DownloadMonitor>(runtime_);
   std::vector<std::weak_ptr<TransferProgress>> large_transfers_;
 
   bool are_reads_denied_ = false;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
 
 #include "runtime/runtime.h"
 
@@ -37,6 +40,7 @@ class TransferProgress {
 
   // Returns the time from the start to the last progress.
   Duration GetTransferTime() const { return last_progress_time_ - start_time_; }
+  TimePoint last_progress_time() const { return last_progress_time_; }
   bool is_mid_body() const { return is_mid_body_; }
   uint64_t byte_count() const { return byte_count_; }
 
@@ -49,6 +53,36 @@ class TransferProgress {
   Duration timeout_;
   uint64_t byte_count_ = 0;
   bool is_mid_body_ = false;
+};
+
+// The progress of a body over all of its transmissions. Only the one that has advanced furthest
+// counts, so retransmissions to a store that keeps failing are no progress.
+class UploadProgress {
+ public:
+  void AddTransmission(std::shared_ptr<const TransferProgress> transmission) {
+    const TransferProgress* furthest = FindFurthest();
+    std::erase_if(transmissions_, [&](const auto& other) {
+      return other.use_count() == 1 && other.get() != furthest;
+    });
+    transmissions_.push_back(std::move(transmission));
+  }
+
+  // Returns the time until which the upload counts as making progress.
+  TimePoint GetStallTime() const {
+    const TransferProgress* furthest = FindFurthest();
+    return furthest == nullptr || furthest->byte_count() == 0
+               ? TimePoint::min()
+               : furthest->GetStallTime(Duration::zero());
+  }
+
+ private:
+  const TransferProgress* FindFurthest() const {
+    const auto furthest =
+        std::ranges::max_element(transmissions_, {}, &TransferProgress::byte_count);
+    return furthest == transmissions_.end() ? nullptr : furthest->get();
+  }
+
+  std::vector<std::shared_ptr<const TransferProgress>> transmissions_;
 };
 
 }  // namespace deed

@@ -40,6 +40,8 @@ struct PutRequest {
   // If set, the store records the transfer in it, and ends a request that stalls before its
   // deadline. Each transmission needs its own.
   std::shared_ptr<TransferProgress> progress = nullptr;
+  // If set, src/attempt adds the `progress` of each transmission to it.
+  std::shared_ptr<UploadProgress> upload_progress = nullptr;
 };
 
 // `length` is positive. A range that extends past the object is shortened.

@@ -74,6 +74,7 @@ Result<std::unique_ptr<BucketSet>> ZonalStore::ConnectSet(const pb::ZonalSet& de
     DEED_ASSIGN_OR_RETURN(auto store, create_store_(name, EncodeHex(description.id()) + "/"));
     set->buckets.at(index) =
         std::make_unique<ZonalBucket>(standard_.runtime, name, std::move(store));
+    set->buckets.at(index)->pool().controller->ShareDownloadMonitor(*standard_.controller);
   }
   return set;
 }
