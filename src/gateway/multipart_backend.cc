@@ -1,6 +1,9 @@
 // The multipart operations of PoolBackend. upload_names.h describes how an upload is stored.
 #include <absl/strings/str_join.h>
 
+#include <map>
+#include <utility>
+
 #include "base/errors.h"
 #include "deed/limits.h"
 #include "gateway/invocation.h"
@@ -210,6 +213,13 @@ Task<Result<std::vector<S3Part>>> PoolBackend::ListParts(const S3Request& reques
   co_return parts;
 }
 
+// The bucket is the home of a completion, since its name sorts before its other namespaces.
+Task<Result<bool>> PoolBackend::ResolveEarlierCompletion(const S3Request& request) {
+  const PoolClient client = GetClient(request);
+  DEED_CO_ASSIGN_OR_RETURN(const auto outcome, co_await client.AbortEarlierTries(request.bucket));
+  co_return outcome.has_value();
+}
+
 Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
                                                        std::string upload_id,
                                                        std::vector<S3PartReference> references,
@@ -223,7 +233,11 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
     // Without the record, the transaction is refused, or finds the receipt of an earlier try.
     DEED_CO_ASSIGN_OR_RETURN(const bool is_unfinished, co_await HasRecord(client, names));
     if (is_unfinished) {
-      co_return mismatch;
+      DEED_CO_ASSIGN_OR_RETURN(const bool has_committed,
+                               co_await ResolveEarlierCompletion(request));
+      if (!has_committed) {
+        co_return mismatch;
+      }
     }
   }
   Concatenate concatenate{.namespace_name = names.namespace_name,
@@ -280,21 +294,46 @@ Task<Status> PoolBackend::AbortUpload(const S3Request& request, std::string uplo
   co_return CheckCommitted(outcome);
 }
 
+// Only record groups are in the order of the keys, so this selects the first uploads of those that
+// it reads.
 Task<Result<S3UploadPage>> PoolBackend::ListUploads(const S3Request& request, S3UploadQuery query) {
+  const PoolClient client = GetClient(request);
   ListOptions options{.prefix = std::string(kRecordPrefix) + query.prefix,
-                      .limit = query.max_count};
+                      .limit = query.max_count + 1};
+  std::pair<std::string, std::string> marker;
   if (!query.start_after_key.empty()) {
+    options.start_after = std::string(kRecordPrefix).append(GetRecordGroup(query.start_after_key));
     // A tilde sorts after every upload id.
-    options.start_after =
-        FormatRecordName(query.start_after_key,
-                         query.start_after_upload_id.empty() ? "~" : query.start_after_upload_id);
+    marker = {query.start_after_key,
+              query.start_after_upload_id.empty() ? "~" : query.start_after_upload_id};
   }
-  DEED_CO_ASSIGN_OR_RETURN(const PartPage records,
-                           co_await GetClient(request).ListParts(GetUploadNamespace(request.bucket),
-                                                                 std::move(options)));
-  S3UploadPage page{.is_truncated = records.is_truncated};
-  for (const PartInfo& record : records.parts) {
-    page.uploads.push_back(DescribeRecord(record));
+  // By key and upload id. An entry beyond `max_count` shows that the page is truncated.
+  std::map<decltype(marker), S3UploadInfo> uploads;
+  for (bool is_complete = false; !is_complete;) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        const PartPage records,
+        co_await client.ListParts(GetUploadNamespace(request.bucket), options));
+    for (const PartInfo& record : records.parts) {
+      const S3UploadInfo upload = DescribeRecord(record);
+      const std::pair position(upload.key, upload.upload_id);
+      if (position > marker && upload.key.starts_with(query.prefix)) {
+        uploads.emplace(position, upload);
+      }
+      if (uploads.size() > query.max_count + 1) {
+        uploads.erase(std::prev(uploads.end()));
+      }
+    }
+    options.page_token = records.next_page_token;
+    options.limit = std::min(2 * options.limit, kMaxListLimit);
+    is_complete = !records.is_truncated ||
+                  (uploads.size() > query.max_count &&
+                   PrecedesLaterRecords(uploads.rbegin()->second, records.parts.back()));
+  }
+  S3UploadPage page{.is_truncated = uploads.size() > query.max_count};
+  for (auto& [position, upload] : uploads) {
+    if (page.uploads.size() < query.max_count) {
+      page.uploads.push_back(std::move(upload));
+    }
   }
   co_return page;
 }

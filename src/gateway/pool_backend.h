@@ -55,6 +55,7 @@ class PoolBackend final : public S3Backend {
                                                        S3PartReference part) override;
   Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
                                               std::string upload_id) override;
+  Task<Result<bool>> ResolveEarlierCompletion(const S3Request& request) override;
   Task<Result<S3ObjectInfo>> CompleteUpload(const S3Request& request, std::string upload_id,
                                             std::vector<S3PartReference> references,
                                             S3WriteCondition condition) override;

@@ -25,6 +25,11 @@ std::optional<BoundName> FindTarget(const Mutation& mutation) {
   return std::nullopt;
 }
 
+// Try number n uses at most the first n generations.
+uint32_t GetGenerationCount(const Invocation& invocation) {
+  return std::min(invocation.try_number.value_or(kMaxGenerationCount), kMaxGenerationCount);
+}
+
 }  // namespace
 
 // Returns true for the refusals that say nothing about the request itself.
@@ -153,9 +158,7 @@ Task<Result<Outcome>> PoolClient::CommitOnce(const Invocation& invocation,
       co_return co_await Submit({.mutations = mutations, .operation_id = earlier_id});
     }
   }
-  const uint32_t generation_count =
-      std::min(invocation.try_number.value_or(kMaxGenerationCount), kMaxGenerationCount);
-  for (uint32_t generation = 0; generation < generation_count; ++generation) {
+  for (uint32_t generation = 0; generation < GetGenerationCount(invocation); ++generation) {
     DEED_CO_ASSIGN_OR_RETURN(
         Outcome outcome,
         co_await Submit(
@@ -198,16 +201,16 @@ Task<Result<std::optional<Outcome>>> PoolClient::AbortEarlierTries(
   if (!invocation_) {
     co_return std::optional<Outcome>();
   }
-  // Try number n uses at most the first n generations.
-  const uint32_t generation_count =
-      std::min(invocation_->try_number.value_or(kMaxGenerationCount + 1) - 1, kMaxGenerationCount);
-  for (uint32_t generation = 0; generation < generation_count; ++generation) {
+  for (uint32_t generation = 0; generation < GetGenerationCount(*invocation_); ++generation) {
     DEED_CO_ASSIGN_OR_RETURN(
         Outcome outcome,
         co_await Abort({.home_namespace = home_namespace,
                         .operation_id = invocation_->DeriveOperationId(generation)}));
     if (outcome.kind == OutcomeKind::kCommitted) {
       co_return std::optional(std::move(outcome));
+    }
+    if (!IsRetryableRefusal(outcome)) {
+      break;  // No try passes this generation.
     }
   }
   co_return std::optional<Outcome>();

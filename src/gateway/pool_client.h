@@ -50,8 +50,8 @@ class PoolClient {
   // Refuses the operation unless it has an outcome, and returns its outcome as Commit does.
   Task<Result<Outcome>> Abort(OperationRequest request) const;
 
-  // For a try that cannot repeat the mutations of the earlier ones. Returns their outcome if one
-  // has committed, and otherwise ensures that none will.
+  // For a try that is refused without a transaction. Returns the outcome of an earlier try, or of a
+  // resend of this one, if it has committed, and otherwise ensures that none will.
   Task<Result<std::optional<Outcome>>> AbortEarlierTries(std::string home_namespace) const;
 
  private:

@@ -40,6 +40,15 @@ S3UploadInfo DescribeRecord(const PartInfo& record) {
           key_bytes == std::string::npos ? "" : name.substr(key_bytes + 1), record.commit_time_ms};
 }
 
+std::string_view GetRecordGroup(std::string_view key) {
+  return key.substr(0, key.find(kRecordSeparator));
+}
+
+bool PrecedesLaterRecords(const S3UploadInfo& upload, const PartInfo& last_record) {
+  return !upload.key.contains(kRecordSeparator) ||
+         GetRecordGroup(upload.key) < GetRecordGroup(DescribeRecord(last_record).key);
+}
+
 Status MakeNoSuchUploadError() {
   return MakeS3Error(S3ErrorCode::kNoSuchUpload, "the key has no unfinished upload with this id");
 }

@@ -23,11 +23,19 @@ namespace deed {
 inline constexpr size_t kUploadIdBytes = 16;
 inline constexpr std::string_view kRecordPrefix = "key/";
 
-// Record names start with kRecordPrefix, and sort by key and then by upload id.
+// Record names start with kRecordPrefix, and sort by GetRecordGroup. Within a group, only those of
+// keys without \1 sort by upload id.
 std::string FormatRecordName(std::string_view key, std::string_view upload_id);
 
 // The inverse of FormatRecordName. The upload id is empty if the name has another form.
 S3UploadInfo DescribeRecord(const PartInfo& record);
+
+// Returns the part of `key` before its first \1, which also separates a key from its upload id.
+std::string_view GetRecordGroup(std::string_view key);
+
+// Returns true if `upload` precedes, by key and upload id, the uploads of all records after
+// `last_record`. Its own record must not be among those.
+bool PrecedesLaterRecords(const S3UploadInfo& upload, const PartInfo& last_record);
 
 Status MakeNoSuchUploadError();
 

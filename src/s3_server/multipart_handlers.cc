@@ -84,6 +84,10 @@ Result<uint64_t> ParsePartNumber(const S3Call& call) {
   return number;
 }
 
+bool IsClientError(const Status& status) {
+  return !status.ok() && DescribeS3Error(status).http_status / 100 == 4;
+}
+
 Task<Result<S3ObjectInfo>> CopyPart(const S3Call& call, const S3CopySource& source,
                                     uint64_t part_number) {
   const std::optional<std::string_view> range_header = call.FindHeader("x-amz-copy-source-range");
@@ -160,7 +164,7 @@ Task<Status> HandleUploadPartCopy(const S3Call& call) {
   DEED_CO_ASSIGN_OR_RETURN(const uint64_t number, ParsePartNumber(call));
   DEED_CO_ASSIGN_OR_RETURN(const S3CopySource source, call.ParseCopySource());
   Result<S3ObjectInfo> info = co_await CopyPart(call, source, number);
-  if (!info.ok() && DescribeS3Error(info.status()).http_status / 100 == 4) {
+  if (IsClientError(info.status())) {
     // The source may have changed since an earlier try copied it.
     DEED_CO_ASSIGN_OR_RETURN(
         const auto earlier_info,
@@ -218,7 +222,15 @@ Task<Status> HandleCompleteUpload(const S3Call& call) {
       const pugi::xml_node root,
       co_await call.ReadXml("CompleteMultipartUpload", {.ignores_amz_checksums = true}, document));
   DEED_CO_ASSIGN_OR_RETURN(auto references, ParsePartReferences(call, root));
-  DEED_CO_RETURN_IF_ERROR(co_await CheckCompletedObject(call, references));
+  Status check = co_await CheckCompletedObject(call, references);
+  if (IsClientError(check)) {
+    DEED_CO_ASSIGN_OR_RETURN(const bool has_committed,
+                             co_await call.backend.ResolveEarlierCompletion(call.request));
+    if (has_committed) {
+      check = Status();
+    }
+  }
+  DEED_CO_RETURN_IF_ERROR(check);
   DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info,
                            co_await call.backend.CompleteUpload(call.request, upload_id,
                                                                 std::move(references), condition));

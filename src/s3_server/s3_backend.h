@@ -206,6 +206,11 @@ class S3Backend {
   // Returns all parts in ascending order.
   virtual Task<Result<std::vector<S3Part>>> ListParts(const S3Request& request,
                                                       std::string upload_id) = 0;
+  // Called before a CompleteMultipartUpload is refused because of its parts. Returns true if
+  // another try of the request has committed, and otherwise ensures that no earlier one will.
+  virtual Task<Result<bool>> ResolveEarlierCompletion(const S3Request& /*request*/) {
+    co_return false;
+  }
   // `references` is not empty, and its numbers ascend. Check it with SelectParts.
   virtual Task<Result<S3ObjectInfo>> CompleteUpload(const S3Request& request, std::string upload_id,
                                                     std::vector<S3PartReference> references,

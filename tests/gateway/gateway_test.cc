@@ -132,6 +132,100 @@ TEST_F(GatewayTest, APartWithoutAFileIsInvalid) {
             "400 InvalidPart");
 }
 
+TEST_F(GatewayTest, AResentPartCopyGetsTheFirstAnswerAfterItsSourceChanged) {
+  StartGateway();
+  const std::string target =
+      "/deed/key?uploadId=" + Send("POST", "/deed/key?uploads").SelectText("//UploadId");
+  HttpHeaders headers = GetTryHeaders(1);
+  headers.back() = {"x-amz-copy-source", "deed/source"};
+  const auto copy_part = [&](int number) {
+    return Send("PUT", fmt::format("{}&partNumber={}", target, number), headers);
+  };
+  EXPECT_EQ(copy_part(1).GetError(), "404 NoSuchKey");
+  PutObject("source", "first");
+  EXPECT_EQ(copy_part(1).status, 503);  // A delayed duplicate of the refused try.
+  const std::string etag = copy_part(2).SelectText("//ETag");
+  PutObject("source", "second");
+  EXPECT_EQ(copy_part(2).SelectText("//ETag"), etag);
+  ASSERT_EQ(Send("DELETE", "/deed/source").status, 204);
+  EXPECT_EQ(copy_part(2).SelectText("//ETag"), etag);
+  EXPECT_EQ(Send("GET", target).SelectTexts("//Part/ETag"), std::vector{etag});
+}
+
+TEST_F(GatewayTest, ADelayedCompletionHasNoEffectAfterItsCallWasRefused) {
+  StartGateway();
+  for (const bool has_object_size : {false, true}) {
+    const std::string path = fmt::format("/deed/{}", has_object_size);
+    const std::string target =
+        path + "?uploadId=" + Send("POST", path + "?uploads").SelectText("//UploadId");
+    const auto upload_part = [&](const std::string& body) {
+      return Send("PUT", target + "&partNumber=1", {}, body).GetHeader("ETag");
+    };
+    const std::string completion = FormatCompletion(upload_part("a"));
+    const auto send_try = [&](int try_number) {
+      HttpHeaders headers = GetTryHeaders(try_number);
+      if (has_object_size) {
+        headers.emplace_back("x-amz-mp-object-size", "1");
+      }
+      return Send("POST", target, headers, completion);
+    };
+    upload_part("b");
+    EXPECT_EQ(send_try(2).GetError(), "400 InvalidPart");
+    upload_part("a");
+    EXPECT_EQ(send_try(1).status, 503);
+    EXPECT_EQ(send_try(2).status, 503);
+    EXPECT_EQ(Send("GET", path).status, 404);
+    // A later try shows that the client has not received the refusal.
+    EXPECT_EQ(send_try(3).status, 200);
+    EXPECT_EQ(Send("GET", path).body, "a");
+  }
+}
+
+TEST_F(GatewayTest, ListsUploadsWhoseKeysContainTheRecordSeparator) {
+  StartGateway();
+  using Entries = std::vector<std::pair<std::string, std::string>>;
+  // Percent-encoded, and in byte order.
+  const std::vector<std::string> keys = {"%01",      "%01%01", "a",     "a%01", "a%01%01", "a%010",
+                                         "a%010%01", "a%018",  "a%01z", "a%02", "ab"};
+  Entries all_entries;
+  for (const std::string& key : keys) {
+    for (int index = 0; index < 3; ++index) {
+      all_entries.emplace_back(key,
+                               Send("POST", "/deed/" + key + "?uploads").SelectText("//UploadId"));
+    }
+    std::sort(all_entries.end() - 3, all_entries.end());
+  }
+  const auto list_uploads = [&](const std::string& query, const std::string& first_marker) {
+    Entries entries;
+    std::string markers = first_marker;
+    for (bool is_truncated = true; is_truncated && entries.size() <= all_entries.size();) {
+      const TestResponse page =
+          Send("GET", fmt::format("/deed?uploads&encoding-type=url&{}{}", query, markers));
+      const std::vector<std::string> page_keys = page.SelectTexts("//Upload/Key");
+      const std::vector<std::string> upload_ids = page.SelectTexts("//Upload/UploadId");
+      for (size_t index = 0; index < page_keys.size(); ++index) {
+        entries.emplace_back(page_keys[index], upload_ids.at(index));
+      }
+      is_truncated = page.SelectText("//IsTruncated") == "true";
+      markers =
+          fmt::format("&key-marker={}&upload-id-marker={}", page.SelectText("//NextKeyMarker"),
+                      page.SelectText("//NextUploadIdMarker"));
+    }
+    return entries;
+  };
+  for (const int max_count : {1, 4, 1000}) {
+    EXPECT_EQ(list_uploads(fmt::format("max-uploads={}", max_count), ""), all_entries);
+  }
+  for (size_t index = 0; index < keys.size(); ++index) {
+    Entries matches = all_entries;
+    std::erase_if(matches,
+                  [&](const auto& entry) { return !entry.first.starts_with(keys[index]); });
+    EXPECT_EQ(list_uploads("max-uploads=2&prefix=" + keys[index], ""), matches);
+    EXPECT_EQ(list_uploads("max-uploads=2", "&key-marker=" + keys[index]),
+              Entries(all_entries.begin() + 3 * std::ptrdiff_t(index + 1), all_entries.end()));
+  }
+}
+
 TEST_F(GatewayTest, AMarkerOfAnotherOperationProvesNoCompletion) {
   StartGateway();
   const std::string target =
