@@ -12,13 +12,15 @@ reads the last four, whose durable positions show the loss. Listing only before 
 wrong answers of loads that seal nothing. The first fix listed only for the first view and the first fenced one, and
 [a follower](follower_misses_short_gap.md) still missed a gap. Probing at doubling distances was rejected, because one segment may follow any gap.
 
-The listing is evidence, so a load continues without it after 2 s, and for the next 10 s: failing would let an outage of LIST alone stop all takeovers.
+At first, a load continued without the listing after 2 s, and ignored failed reads after the end. So a takeover during such a fault still sealed over
+a gap. A refresh now waits for that evidence, or fails with `unavailable`. Only a corrupt object after the end is still ignored.
 Zonal buckets are not listed. They cannot start a listing at a key, and a log has tens of thousands of segments there.
 
-**Cost.** One LIST for each refresh of a log's tail, beside two round trips that the walk needs anyway.
+**Cost.** One LIST for each refresh of a log's tail, beside two round trips that the walk needs anyway. An outage of LIST alone stops
+all takeovers, moves and loads from logs. Leaders keep serving.
 
 **Tests.** `LongRunOfLostSegmentsIsReportedAndNotSealedOver`, `FollowerReportsALongRunOfLostSegmentsOnceTheLogIsFenced` and
-`LogIsSealedAlthoughListingsFail` in `tests/log/log_test.cc`.
+`GapIsNotSealedOverWhileItsEvidenceIsUnreadable` in `tests/log/log_test.cc`.
 
 ## What has no complete fix
 

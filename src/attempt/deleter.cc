@@ -13,7 +13,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxKeysInFlight = 8 * kMaxKeysPerDelete;
+constexpr size_t kMaxFullBatchesInFlight = 8;
 constexpr size_t kMaxBatchesInFlight = 64;
 // S3 counts each key as a write. A saturated bucket has room for only a few keys at any instant, so
 // a limited rate is spread over this many requests a second.
@@ -53,11 +53,11 @@ class Deleter {
  private:
   bool CanSendBatch() const {
     return !pending_keys_.empty() && batch_count_ < kMaxBatchesInFlight &&
-           sent_key_count_ < kMaxKeysInFlight;
+           sent_key_count_ < kMaxFullBatchesInFlight * max_batch_size_;
   }
 
   size_t GetBatchSize() const {
-    const size_t size = std::min(pending_keys_.size(), kMaxKeysPerDelete);
+    const size_t size = std::min(pending_keys_.size(), max_batch_size_);
     const std::optional<double> limit = limiter_.GetLimit();
     return limit ? std::min(size, static_cast<size_t>(std::ceil(*limit / kLimitedBatchesPerSecond)))
                  : size;
@@ -67,8 +67,10 @@ class Deleter {
     const size_t key_count = keys.size();
     // A lost reply usually shows within a few round trips, and a repeated DELETE is harmless.
     const Duration timeout = has_timed_out_ ? kBatchTimeout : kBatchTimeout / 4;
+    const TimePoint start_time = pool_.runtime.GetTime();
     Result<std::vector<DeleteFailure>> failures =
-        co_await pool_.store.Delete(keys, std::min(deadline_, pool_.runtime.GetTime() + timeout));
+        co_await pool_.store.Delete(keys, std::min(deadline_, start_time + timeout));
+    AdaptBatchSize(key_count, failures.status(), pool_.runtime.GetTime() - start_time);
     Status error = failures.status();
     if (failures.ok()) {
       keys = RecordFailures(*failures, key_count);
@@ -89,6 +91,15 @@ class Deleter {
     --batch_count_;
     sent_key_count_ -= key_count;
     batch_ended_.NotifyAll();
+  }
+
+  // Some stores delete the keys of a request one after the other.
+  void AdaptBatchSize(size_t key_count, const Status& reply, Duration latency) {
+    if (GetStoreErrorKind(reply) == StoreErrorKind::kTimeout) {
+      max_batch_size_ = std::clamp<size_t>(key_count / 2, 1, max_batch_size_);
+    } else if (reply.ok() && latency < kBatchTimeout / 4) {
+      max_batch_size_ = std::clamp(2 * key_count, max_batch_size_, kMaxKeysPerDelete);
+    }
   }
 
   Task<bool> WaitBeforeRetry(Status error) {
@@ -125,6 +136,7 @@ class Deleter {
   std::deque<std::string> pending_keys_;
   size_t batch_count_ = 0;  // In flight, like `sent_key_count_`.
   size_t sent_key_count_ = 0;
+  size_t max_batch_size_ = kMaxKeysPerDelete;
   bool has_timed_out_ = false;
   RetrySchedule retries_{pool_};
   std::map<std::string, int> refusal_counts_;

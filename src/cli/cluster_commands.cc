@@ -89,10 +89,9 @@ Result<ClusterPlan> CreatePlan(const CommonOptions& options, const UpArguments& 
   if (arguments.emulator_thread_count) {
     add_option(plan.emulator_arguments, "--threads", *arguments.emulator_thread_count);
   }
-  if (options.timeout != kDefaultTimeout) {
-    add_option(plan.node_arguments, "--timeout",
-               std::chrono::duration<double>(options.timeout).count());
-  }
+  plan.node_arguments.insert(
+      plan.node_arguments.begin(),
+      {"--timeout", fmt::to_string(std::chrono::duration<double>(options.timeout).count())});
   if (options.store.addressing_style != AddressingStyle::kAutomatic) {
     add_option(plan.node_arguments, "--addressing-style",
                options.store.addressing_style == AddressingStyle::kPath ? "path" : "virtual");

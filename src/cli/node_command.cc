@@ -28,6 +28,7 @@ struct NodeArguments {
   CredentialArguments credentials;
   GatewayArguments gateway;
   NodeSettings settings;
+  const CLI::App* command = nullptr;
 };
 
 Result<ApiServerOptions> GetServerOptions(const NodeArguments& arguments,
@@ -47,6 +48,11 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
                                        const TerminationSignals& signals) {
   DEED_ASSIGN_OR_RETURN(NodeOptions node, GetNodeOptions(options, NodeMode::kServer));
   node.creates_missing_pool = true;
+  // By default, an outage of the store ends no server.
+  if (arguments.command->count("--timeout") == 0 &&
+      arguments.command->get_parent()->count("--timeout") == 0) {
+    node.open_timeout = std::chrono::milliseconds::max();
+  }
   node.peer_listen = arguments.peer_listen;
   node.peer_advertise = arguments.peer_advertise;
   node.zone = arguments.zone;
@@ -162,6 +168,8 @@ void AddNodeCommand(Program& program) {
   CLI::App& command = program.AddCommand(
       "node", "Run a node with the HTTP API",
       [arguments](const CommonOptions& options) { return RunNode(options, *arguments); });
+  arguments->command = &command;
+  command.get_option("--timeout")->description("Bound on opening the pool")->default_str("none");
   AddTextOption(command, "--listen", arguments->listen_address, "HOST:PORT",
                 "API address; port 0 is any free port")
       ->capture_default_str();

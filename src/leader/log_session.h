@@ -87,6 +87,10 @@ class LogSession {
 
   // Returns the time for which a write or a head read has been waiting for the store.
   Duration GetStallDuration() const;
+  // The same without the time for which the upload of that write has made progress.
+  Duration GetInactiveDuration() const {
+    return std::max(writer_.GetInactiveDuration(), head_.GetStallDuration());
+  }
 
   // Returns the least of `epoch` and the active pins.
   Epoch LimitEpoch(Epoch epoch) const;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
-#include <tuple>
 #include <utility>
 
 #include "attempt/listing.h"
@@ -13,13 +12,15 @@
 #include "log/log_evidence.h"
 #include "log/log_options.h"
 #include "log/segment_copy.h"
+#include "runtime/backoff.h"
 #include "runtime/combinators.h"
 #include "zonal/zonal_store.h"
 
 namespace deed {
 namespace {
 
-constexpr Duration kRunTimeout = 30s;
+// Bounds a small request, and the time for which reads make no progress.
+constexpr Duration kStallTimeout = 30s;
 // The read-ahead of a walk grows by kWindowGrowth slots for each segment that it finds.
 constexpr size_t kFirstWalkWindow = 16;
 constexpr size_t kLaterWalkWindow = 2;
@@ -28,9 +29,6 @@ constexpr size_t kMaxWindow = 64;
 // A walk waits for this many of its reads beyond the end. Only a listing detects a longer gap.
 constexpr size_t kMaxInspectedSlotCount = 15;
 constexpr size_t kMaxInspectedListedSlotCount = 4;
-// The listing is only evidence of damage, so a log can be read and sealed without it.
-constexpr Duration kListingTimeout = 2s;
-constexpr Duration kListingRetryDelay = 10s;
 // Reading too much of a suffix costs less than a second round trip.
 constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
 constexpr size_t kMaxExpectedSegmentBytes = size_t{512} << 10;
@@ -57,8 +55,8 @@ LogTail::LogTail(PoolAccess& pool, LogId log, CutReader read_cut)
     : pool_(pool),
       log_(log),
       read_cut_(std::move(read_cut)),
-      first_head_reader_(pool.runtime, [this] { return ReadFirstHead(); }),
-      refresher_(pool.runtime, [this] { return ReadView(); }),
+      first_head_reader_(pool.runtime, [this] { return RunWhileProgressing(ReadFirstHead()); }),
+      refresher_(pool.runtime, [this] { return RunWhileProgressing(ReadView(kNoDeadline)); }),
       sealer_(pool.runtime, [this] { return CreateSeal(); }) {}
 
 LogTail::~LogTail() {
@@ -92,19 +90,20 @@ Task<Status> LogTail::CreateSeal() {
   if (view_ && view_->is_sealed) {
     co_return Status();
   }
-  const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
-  DEED_CO_RETURN_IF_ERROR((co_await FenceHead(pool_, log_, deadline)).status());
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await FenceHead(pool_, log_, pool_.runtime.GetTime() + kStallTimeout)).status());
   if (!view_) {
-    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));
   }
   while (!view_->is_sealed) {
     // Whoever wins a slot, the next refresh reads it and checks it against the floor (S8).
     const std::vector<uint64_t> slots = view_->empty_slots;
     const uint64_t end_position = view_->end_position;
+    const TimePoint deadline = pool_.runtime.GetTime() + kStallTimeout;
     DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
         pool_.runtime, slots.size(), kMaxRepeatDistance + 1,
         [&](size_t index) { return CreateSealAt(slots[index], end_position, deadline); }));
-    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(deadline));
+    DEED_CO_RETURN_IF_ERROR(co_await refresher_.Run(kNoDeadline));
   }
   co_return Status();
 }
@@ -126,12 +125,16 @@ Task<Status> LogTail::CreateSealAt(uint64_t sequence, uint64_t end_position, Tim
   co_return Status();
 }
 
-Task<Status> LogTail::ReadFirstHead() {
-  co_return has_head_ ? Status() : co_await FollowHead(pool_.runtime.GetTime() + kRunTimeout);
+Task<Status> LogTail::RunWhileProgressing(Task<Status> read) {
+  return pool_.controller->RunWhileProgressing(std::move(read), kStallTimeout,
+                                               "log " + log_.ToString());
 }
 
-Task<Status> LogTail::ReadView() {
-  const TimePoint deadline = pool_.runtime.GetTime() + kRunTimeout;
+Task<Status> LogTail::ReadFirstHead() {
+  co_return has_head_ ? Status() : co_await FollowHead(kNoDeadline);
+}
+
+Task<Status> LogTail::ReadView(TimePoint deadline) {
   TaskScope scope(pool_.runtime);
   const Future<Result<pb::LogCut>> cut;
   if (read_cut_ && !view_) {
@@ -140,7 +143,7 @@ Task<Status> LogTail::ReadView() {
     cut.Set(pb::LogCut());
   }
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
-  const Future<std::set<uint64_t>> listing = SpawnFuture(scope, ListLastSlots());
+  const Future<Result<std::set<uint64_t>>> listing = SpawnFuture(scope, ListLastSlots());
   while (head_.state() != pb::Head::RETIRED) {
     const uint64_t required_position = reported_position_;
     const uint64_t walked_floor = head_.floor();
@@ -160,9 +163,11 @@ Task<Status> LogTail::ReadView() {
     if (end_.has_foreign_segment && head_.floor() != walked_floor) {
       continue;  // The predecessor of this segment may have been the foreign one (S6).
     }
-    co_await InspectSlotsAfterEnd(std::move(later_reads));
+    // S30: without this evidence, a lost segment would be taken for the end of the log.
+    DEED_CO_RETURN_IF_ERROR(co_await InspectSlotsAfterEnd(std::move(later_reads)));
     co_await listing.Wait(kNoDeadline);
-    co_await InspectListedSlots(listing.Get(), deadline);
+    DEED_CO_RETURN_IF_ERROR(listing.Get().status());
+    DEED_CO_RETURN_IF_ERROR(co_await InspectListedSlots(*listing.Get(), deadline));
     reported_position_ = std::max(reported_position_, cut.Get()->sealed().seal_position());
     if (end_position < head_.floor()) {
       pool_.runtime.Count<"log.walks_below_floor">();
@@ -305,18 +310,26 @@ bool LogTail::FollowsLastSegment(const pb::Segment& segment) const {
 }
 
 // An object after the end takes no effect, but it shows whether the end is a lost segment.
-Task<> LogTail::InspectSlotsAfterEnd(SlotReads reads) {
-  for (size_t index = 0; index < std::min(reads.size(), kMaxInspectedSlotCount); ++index) {
-    if (const Result<SlotObject> slot = co_await reads[index].Take(); slot.ok()) {
-      reported_position_ = std::max(reported_position_, slot->durable_position);
-    }
+Status LogTail::InspectSlotAfterEnd(const Result<SlotObject>& slot) {
+  if (slot.ok()) {
+    reported_position_ = std::max(reported_position_, slot->durable_position);
   }
+  const bool is_answer =
+      slot.code() == StatusCode::kMissingObject || slot.code() == StatusCode::kCorrupt;
+  return is_answer ? Status() : slot.status();
+}
+
+Task<Status> LogTail::InspectSlotsAfterEnd(SlotReads reads) {
+  for (size_t index = 0; index < std::min(reads.size(), kMaxInspectedSlotCount); ++index) {
+    DEED_CO_RETURN_IF_ERROR(InspectSlotAfterEnd(co_await reads[index].Take()));
+  }
+  co_return Status();
 }
 
 // Lists only the standard bucket. A directory bucket cannot start a listing at the floor.
-Task<std::set<uint64_t>> LogTail::ListLastSlots() {
+Task<Result<std::set<uint64_t>>> LogTail::ListLastSlots() {
   std::set<uint64_t> slots;
-  if (head_.state() == pb::Head::RETIRED || pool_.runtime.GetTime() < min_listing_time_) {
+  if (head_.state() == pb::Head::RETIRED) {
     co_return slots;
   }
   const auto add_slot = [&](const ListedObject& object) {
@@ -332,27 +345,25 @@ Task<std::set<uint64_t>> LogTail::ListLastSlots() {
   // The digit excludes the head and the checkpoints.
   ListRequest request{.prefix = fmt::format("logs/{}/0", log_.ToString()),
                       .start_after = ObjectId::ForSegment(log_, GetEndPosition()).ToKey()};
-  const Status status = co_await ListAllObjects(zonal != nullptr ? zonal->standard() : pool_,
-                                                std::move(request), add_slot, kListingTimeout);
-  if (!status.ok()) {
-    min_listing_time_ = pool_.runtime.GetTime() + kListingRetryDelay;
-  }
+  PoolAccess& standard = zonal != nullptr ? zonal->standard() : pool_;
+  // A walk that fills the link may delay the listing beyond any timeout.
+  Status status;
+  Backoff backoff(pool_.runtime);
+  do {
+    status = co_await ListAllObjects(standard, request, add_slot, kStallTimeout);
+  } while (IsTransient(status.code()) && co_await backoff.Wait(kNoDeadline));
+  DEED_CO_RETURN_IF_ERROR(status);
   co_return slots;
 }
 
-Task<> LogTail::InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline) {
+Task<Status> LogTail::InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline) {
   const std::vector<uint64_t> later_slots(
       slots.upper_bound(GetEndPosition() + GetLastLink().repeat_distance()), slots.end());
   const auto inspect = [&](size_t index) -> Task<Status> {
-    if (const Result<SlotObject> slot =
-            co_await ReadSlot(pool_, log_, later_slots[index], deadline);
-        slot.ok()) {
-      reported_position_ = std::max(reported_position_, slot->durable_position);
-    }
-    co_return Status();
+    co_return InspectSlotAfterEnd(co_await ReadSlot(pool_, log_, later_slots[index], deadline));
   };
-  std::ignore = co_await RunInParallel(pool_.runtime, later_slots.size(),
-                                       kMaxInspectedListedSlotCount, inspect);
+  co_return co_await RunInParallel(pool_.runtime, later_slots.size(), kMaxInspectedListedSlotCount,
+                                   inspect);
 }
 
 void LogTail::PublishView() {

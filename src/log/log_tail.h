@@ -36,7 +36,8 @@ struct LogView {
 // Moves the head to FENCED if it is open, and returns it (S7).
 Task<Result<pb::Head>> FenceHead(PoolAccess& pool, LogId log, TimePoint deadline);
 
-// Follows one log. Concurrent callers share the reads, and a refresh reads only new slots.
+// Follows one log. Concurrent callers share the reads, and a refresh reads only new slots. The
+// reads continue after the deadlines of their callers, while they make progress.
 class LogTail {
  public:
   // Returns the entry of the log in the collector's committed cut, or the default value.
@@ -71,8 +72,9 @@ class LogTail {
     std::vector<uint64_t> extra_seals;
   };
 
+  Task<Status> RunWhileProgressing(Task<Status> read);
   Task<Status> ReadFirstHead();
-  Task<Status> ReadView();
+  Task<Status> ReadView(TimePoint deadline);
   Task<Status> CreateSeal();
   Task<Status> FollowHead(TimePoint deadline);
   Task<Result<SlotReads>> Walk(TaskScope& scope, TimePoint deadline);
@@ -81,9 +83,10 @@ class LogTail {
   pb::SegmentLink GetLastLink() const;
   bool FollowsLastSegment(const pb::Segment& segment) const;
   Task<Status> CreateSealAt(uint64_t sequence, uint64_t end_position, TimePoint deadline);
-  Task<> InspectSlotsAfterEnd(SlotReads reads);
-  Task<std::set<uint64_t>> ListLastSlots();
-  Task<> InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline);
+  Status InspectSlotAfterEnd(const Result<SlotObject>& slot);
+  Task<Status> InspectSlotsAfterEnd(SlotReads reads);
+  Task<Result<std::set<uint64_t>>> ListLastSlots();
+  Task<Status> InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline);
   uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
   void PublishView();
 
@@ -94,7 +97,6 @@ class LogTail {
   std::shared_ptr<const pb::Checkpoint> checkpoint_ = std::make_shared<pb::Checkpoint>();
   std::vector<SegmentPointer> segments_;
   bool has_head_ = false;
-  TimePoint min_listing_time_ = TimePoint::min();
   std::set<uint64_t> copied_slots_;
   End end_;
   // The greatest position that any segment reports as durable.

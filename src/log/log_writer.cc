@@ -244,6 +244,16 @@ Duration LogWriter::GetStallDuration() const {
              : pool_.runtime.GetTime() - closed_batches_.front().send_time;
 }
 
+Duration LogWriter::GetInactiveDuration() const {
+  if (sent_position_ == slots_.proven_position()) {
+    return Duration::zero();
+  }
+  const ClosedBatch& batch = closed_batches_.front();
+  const TimePoint now = pool_.runtime.GetTime();
+  return now -
+         std::clamp(batch.attempt.request.upload_progress->GetStallTime(), batch.send_time, now);
+}
+
 void LogWriter::OpenBatch(uint64_t sequence) {
   open_batch_ = {};
   is_flush_needed_ = false;
@@ -271,6 +281,7 @@ void LogWriter::CloseBatch() {
   Attempt attempt =
       Attempt::Create(GetSegmentId(segment.slot()).ToKey(),
                       {ObjectKind::kSegment, metadata, std::move(open_batch_.payload)}, id);
+  attempt.request.upload_progress = std::make_shared<UploadProgress>();
   slots_.CloseSlot(segment.is_continued(), segment.next_repeat_distance());
   closed_batches_.push_back({std::move(segment), std::move(attempt), open_batch_.total_bytes});
   OpenBatch(slots_.closed_position());

@@ -114,6 +114,8 @@ class LogWriter {
 
   // Returns the time for which the oldest unproven segment has been in flight.
   Duration GetStallDuration() const;
+  // The same without the time for which its upload has made progress.
+  Duration GetInactiveDuration() const;
 
  private:
   struct Batch {

@@ -208,8 +208,12 @@ Task<Status> LeaderDirectory::AdoptIfBoundHere(ShardId shard, uint64_t route_ter
     co_await takeover->WaitWhileAcquiring(deadline);
   }
   const RouteTable::Entry* entry = FindEntry(shard);
-  if (dependencies_.own_log.Find(shard) != nullptr || dependencies_.policy.is_draining() ||
+  if (dependencies_.own_log.Find(shard) != nullptr ||
       (entry != nullptr && entry->route.term > route_term)) {
+    co_return Status();
+  }
+  if (dependencies_.policy.is_draining()) {  // Its store path may be slow, so no caller waits.
+    late_adoptions_.Join(shard, [&] { return AdoptLateBinding(shard); });
     co_return Status();
   }
   DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
@@ -224,6 +228,21 @@ Task<Status> LeaderDirectory::AdoptIfBoundHere(ShardId shard, uint64_t route_ter
   co_return session->HasReleased(shard, term)
       ? Status()
       : co_await Establish(shard, Goal::kReplacement, deadline);
+}
+
+// Other nodes do not seal a log whose writer answers. So a draining node must adopt a term that
+// names its open log, before it can hand that term over.
+Task<Status> LeaderDirectory::AdoptLateBinding(ShardId shard) {
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await dependencies_.bindings.Read(shard, kNoDeadline));
+  const pb::Binding::Term term = GetCurrentTerm(binding.value);
+  routes_.AddHint(HashShard(shard), binding.value.peer_address(), term.term());
+  const SessionPointer session = dependencies_.own_log.GetSession();
+  if (session == nullptr || session->log().value != term.log_id() ||
+      session->HasReleased(shard, term.term())) {
+    co_return Status();
+  }
+  co_return co_await Establish(shard, Goal::kReplacement, runtime_.GetTime() + kBackgroundTimeout);
 }
 
 Future<Status> LeaderDirectory::StartSearch(const ShardId& shard, TimePoint deadline) {

@@ -65,6 +65,7 @@ class LeaderDirectory {
   Task<Status> AwaitSuccessor(ShardId shard, std::string leader_address);
   Task<> WaitForSearch(ShardId shard, TimePoint deadline);
   Task<Status> AdoptIfBoundHere(ShardId shard, uint64_t route_term, TimePoint deadline);
+  Task<Status> AdoptLateBinding(ShardId shard);
 
   const Takeover::Dependencies dependencies_;
   Runtime& runtime_ = dependencies_.pool.runtime;
@@ -73,6 +74,7 @@ class LeaderDirectory {
   std::map<ShardId, std::shared_ptr<Takeover>> takeovers_;
   SingleFlight<ShardId> searches_{runtime_};
   SingleFlight<ShardId> successor_waits_{runtime_};
+  SingleFlight<ShardId> late_adoptions_{runtime_};
   TaskScope reclaims_{runtime_};
 };
 

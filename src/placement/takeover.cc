@@ -57,6 +57,9 @@ Task<Result<Takeover::Leadership>> Takeover::Run() {
       if (!IsTransient(last_error_.code())) {
         co_return last_error_;
       }
+      if (loader_.IsLoading()) {  // The end of the takeover would discard the progress of the load.
+        ExtendDeadline(runtime_.GetTime() + kStateTimeout);
+      }
       loaded_term_ = 0;
       co_await backoff.Wait();
     }

@@ -14,15 +14,14 @@
 namespace deed {
 namespace {
 
-constexpr Duration kLoadTimeout = 120s;
+constexpr Duration kStallTimeout = 120s;
 
 }  // namespace
 
 ReplicaLoader::ReplicaLoader(PoolAccess& pool, LogTailCache& tails, ShardId shard)
-    : pool_(pool),
-      tail_cache_(tails),
-      shard_(std::move(shard)),
-      refresher_(pool.runtime, [this] { return LoadUntilStable(); }) {}
+    : pool_(pool), tail_cache_(tails), shard_(std::move(shard)), refresher_(pool.runtime, [this] {
+        return RunWhileProgressing(LoadUntilStable(kNoDeadline));
+      }) {}
 
 bool ReplicaLoader::IsTermEnded() const {
   return !binding_.exists() || replica_.is_released() || current_view_->is_sealed;
@@ -43,7 +42,7 @@ Task<Status> ReplicaLoader::CatchUp(TimePoint deadline) {
   ShardReplica replica = TakeReplica();
   const uint64_t term = GetCurrentTerm(binding_.value).term();
   if (replica.term() != term || view->head.state() == pb::Head::RETIRED ||
-      !(co_await LoadTerm(replica, term, *view, deadline)).ok()) {
+      !(co_await RunWhileProgressing(LoadTerm(replica, term, *view, kNoDeadline))).ok()) {
     co_return co_await Refresh(deadline);
   }
   replica_ = std::move(replica);
@@ -51,8 +50,12 @@ Task<Status> ReplicaLoader::CatchUp(TimePoint deadline) {
   co_return Status();
 }
 
-Task<Status> ReplicaLoader::LoadUntilStable() {
-  const TimePoint deadline = pool_.runtime.GetTime() + kLoadTimeout;
+Task<Status> ReplicaLoader::RunWhileProgressing(Task<Status> load) {
+  return pool_.controller->RunWhileProgressing(std::move(load), kStallTimeout,
+                                               "namespace " + QuoteText(shard_.namespace_name()));
+}
+
+Task<Status> ReplicaLoader::LoadUntilStable(TimePoint deadline) {
   std::string missed_section_error;
   for (bool is_binding_fresh = false;; is_binding_fresh = true) {
     ShardReplica replica = TakeReplica();

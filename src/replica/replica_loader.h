@@ -24,6 +24,9 @@ class ReplicaLoader {
   // Brings the state to an instant during this call. Reads only what is new, where it can.
   Task<Status> Refresh(TimePoint deadline) { return refresher_.Run(deadline); }
 
+  // A load continues after the deadlines of its callers, while it makes progress.
+  bool IsLoading() const { return refresher_.IsRunning(); }
+
   // Lets the first Refresh start from `binding`, which may be outdated, instead of reading it.
   void SetInitialBinding(BindingRevision binding) {
     if (!binding_.exists()) {
@@ -58,7 +61,8 @@ class ReplicaLoader {
   using ViewMap = std::map<uint64_t, std::shared_ptr<const LogView>>;  // By term.
 
   bool IsTermInProgress(const ShardReplica& replica) const;
-  Task<Status> LoadUntilStable();
+  Task<Status> RunWhileProgressing(Task<Status> load);
+  Task<Status> LoadUntilStable(TimePoint deadline);
   Task<Result<BindingRevision>> RereadBinding(const ShardReplica& replica, Status& load_status,
                                               TimePoint deadline);
   Task<Status> Load(ShardReplica& replica, TimePoint deadline);

@@ -301,6 +301,11 @@ Task<> NamespaceReader::EvictIdleLoaders() {
   while (!loaders_.empty()) {
     const TimePoint start_time = runtime_.GetTime();
     co_await Sleep(runtime_, kLoaderIdleTimeout);
+    for (CachedLoader& cached : std::views::values(loaders_)) {
+      if (cached.loader->IsLoading()) {  // The next try of a caller that has timed out needs it.
+        cached.last_use_time = runtime_.GetTime();
+      }
+    }
     std::erase_if(loaders_,
                   [&](const auto& entry) { return entry.second.last_use_time <= start_time; });
   }

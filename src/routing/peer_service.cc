@@ -70,7 +70,7 @@ void PeerService::AppendLoadFields(const std::optional<CreditClaim>& claim, Time
   // over.
   const RequestLimiter& writes = store_controller_.writes();
   reply.set_is_stalled(session && (!writes.IsLimited() || writes.IsAtMinLimit()) &&
-                       session->GetStallDuration() > tuning_.stall_threshold);
+                       session->GetInactiveDuration() > tuning_.stall_threshold);
   if (claim) {
     *reply.mutable_grant() = executor_.GrantCredits(*claim);
   }

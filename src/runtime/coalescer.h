@@ -33,6 +33,8 @@ class Coalescer {
     co_return result.Get();
   }
 
+  bool IsRunning() const { return scope_.size() > 0; }
+
  private:
   Task<> RunWhileRequested() {
     while (const std::optional<Future<Status>> result = std::exchange(next_result_, std::nullopt)) {

@@ -444,11 +444,44 @@ TEST_F(LogTest, CheckpointKeepsTheReleaseRequestForATermThatIsBeingBound) {
   EXPECT_EQ(Refresh().head.release_requests_size(), 0);
 }
 
-TEST_F(LogTest, LogIsSealedAlthoughListingsFail) {
+TEST_F(LogTest, LogIsSealedOnceListingsSucceedAgain) {
   OpenLog();
   CommitSegments(3);
   server_.SetFaults({{.methods = {StoreMethod::kList}, .read_error = 1}});
+  EXPECT_EQ(second_.runtime.Run(tail_.Seal(kNoDeadline)).code(), StatusCode::kUnavailable);
+  server_.SetFaults({});
   EXPECT_EQ(Seal().end_position, 3);
+}
+
+TEST_F(LogTest, GapIsNotSealedOverWhileItsEvidenceIsUnreadable) {
+  OpenLog();
+  CommitSegments(100);
+  for (uint64_t sequence = 2; sequence < 99; ++sequence) {
+    ASSERT_TRUE(server_.objects().Delete(GetSlotKey(sequence)).ok());
+  }
+  for (const FaultSettings& fault :
+       {FaultSettings{.methods = {StoreMethod::kList}, .read_error = 1},
+        FaultSettings{.key_prefix = GetSlotKey(99), .read_error = 1}}) {
+    server_.SetFaults({fault});
+    EXPECT_EQ(second_.runtime.Run(tail_.Refresh(kNoDeadline)).code(), StatusCode::kUnavailable);
+    EXPECT_EQ(second_.runtime.Run(tail_.Seal(kNoDeadline)).code(), StatusCode::kUnavailable);
+  }
+  server_.SetFaults({});
+  EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
+  EXPECT_TRUE(tail_.view() == nullptr);
+}
+
+TEST_F(LogTest, UploadCountsAsActivityOnlyWhileItAdvances) {
+  OpenLog();
+  server_.SetFaults({{.key_prefix = GetSlotKey(0),
+                      .error_before_apply = 1,
+                      .client_bytes_per_second = 4'000'000}});
+  Record record{.changes = {Change()}, .payload = Cord(std::string(size_t{40} << 20, 'x'))};
+  writer_->Append(record, [](const auto&, const auto&) {});
+  scheduler_.RunFor(9s);
+  EXPECT_EQ(writer_->GetInactiveDuration(), 0s);
+  scheduler_.RunFor(51s);  // The store receives and rejects several retransmissions.
+  EXPECT_GT(writer_->GetInactiveDuration(), 30s);
 }
 
 TEST_F(LogTest, CheckpointDoesNotHideALostSegmentFromARunningCheck) {

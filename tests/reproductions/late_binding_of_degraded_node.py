@@ -41,7 +41,7 @@ with LogDeployment("--latency", "s3") as deployment:
         wait_until(
             lambda: send_request(slow_node["url"], "GET", "/healthz")[0] == 503,
             "the degradation",
-            45,
+            300,  # An idle node reads only every 2.5 s, and few reads are slow enough.
         )
 
     start_time, outcome, try_count = time.monotonic(), {}, 0
