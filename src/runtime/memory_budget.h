@@ -23,10 +23,11 @@ enum class MemoryClass : uint8_t {
   kSmall,        // Any reservation of up to kMaxSmallReservationBytes, whatever class it requests.
   kMediumPart,   // A part of up to kNonBlockingPartBytes.
   kMessage,      // A listing, or the JSON of a request or a response.
+  kReport,       // The status, the fleet or the metrics as text. Nothing waits for it.
   kManifest,     // The files and extents of a part.
   kRead,         // File bytes for which a caller waits.
   kReadAhead,    // File bytes that a stream requests before its consumer does.
-  kBulkReply,    // A page of the feed, or the result of a resolve of many wide parts.
+  kBulkReply,    // A page of the feed, an outcome, a list of views, or a resolve of wide parts.
   kUploadInput,  // The undecoded bytes of a streamed body.
   kLargePart,    // The chunks and packs of a larger part.
 };

@@ -79,11 +79,24 @@ Task<Status> ApiRequest::RespondWithJsonText(std::string text, int status, HttpH
   return Respond({status, std::move(headers), Cord(std::move(text))});
 }
 
+Task<Status> ApiRequest::RespondWithReport(std::string text, std::string content_type) {
+  if (text.size() > kMaxSmallReservationBytes &&
+      !memory.TryResize(MemoryClass::kReport, text.size())) {
+    co_return memory.ReportRefusal(text.size());
+  }
+  co_return co_await Respond(
+      {.headers = {{"Content-Type", std::move(content_type)}}, .body = Cord(std::move(text))});
+}
+
 Task<Status> ApiRequest::RespondWithError(const Status& error, int status, HttpHeaders headers) {
   Json body = EncodeError(error);
   // This try changed nothing, but an earlier one with the same id may have committed.
   if (status == 503 && (operation_id || error.code() == StatusCode::kOverloaded)) {
-    GetLoop().Count<"node.operations_unresolved">();
+    if (!is_read) {
+      GetLoop().Count<"node.operations_unresolved">();
+    } else if (error.code() == StatusCode::kOverloaded && !exchange.HasClientLeft()) {
+      GetLoop().Count<"api.overloaded_reads">();
+    }
     body["outcome"] = GetOutcomeName(OutcomeKind::kUnresolved);
     body["reason"] = GetCodeName(error.code());
     if (operation_id) {

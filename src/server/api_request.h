@@ -1,9 +1,11 @@
 // What every handler of the HTTP API receives.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -76,17 +78,40 @@ struct ApiRequest {
   Task<Status> RespondWithJsonText(std::string text, int status, HttpHeaders headers);
   Task<Status> RespondWithError(const Status& error, int status, HttpHeaders headers = {});
 
+  // A report on the node never waits, so a large one fails with kOverloaded if it has no memory.
+  Task<Status> RespondWithReport(std::string text, std::string content_type = "application/json");
+
+  // Returns the result of `fetch` once `memory` covers its response. One that does not fit is
+  // freed, and fetched again after the wait for its size. `fetch` must use the remaining `timeout`.
+  template <typename T>
+  Task<Result<std::shared_ptr<T>>> FetchReserved(std::function<Task<Result<T>>()> fetch) {
+    const TimePoint deadline = GetDeadline();
+    while (true) {
+      DEED_CO_ASSIGN_OR_RETURN(T value, co_await fetch());
+      const uint64_t size = EstimateResponseBytes(value);
+      if (memory.TryResize(MemoryClass::kBulkReply, size)) {
+        co_return std::make_shared<T>(std::move(value));
+      }
+      value = T();
+      memory.SetSize(0);
+      DEED_CO_RETURN_IF_ERROR(
+          co_await memory.Resize(GetLoop(), MemoryClass::kBulkReply, size, deadline));
+      timeout = std::chrono::ceil<std::chrono::milliseconds>(
+          std::max(deadline - GetLoop().GetTime(), Duration::zero()));
+    }
+  }
+
   // Sends a `value` whose size grows with `entry_count`. A worker encodes and frees a large one,
   // and `memory` then covers the text.
   template <typename T>
   Task<Status> RespondWithEntries(std::shared_ptr<T> value, size_t entry_count,
-                                  HttpHeaders headers = {}) {
+                                  HttpHeaders headers = {}, int status = 200) {
     constexpr size_t kMaxLoopEntryCount = 100;
     std::string text = co_await RunOnWorkerIf(
         entry_count > kMaxLoopEntryCount, GetLoop(),
         [entries = std::move(value)] { return FormatJson(EncodeResult(*entries)); });
     memory.SetSize(text.size());
-    co_return co_await RespondWithJsonText(std::move(text), 200, std::move(headers));
+    co_return co_await RespondWithJsonText(std::move(text), status, std::move(headers));
   }
 
   ApiContext& context;
@@ -104,6 +129,7 @@ struct ApiRequest {
   std::chrono::milliseconds timeout = kDefaultTimeout;
   // Set for a mutation.
   std::optional<OperationId> operation_id;
+  bool is_read = false;  // True if the route changes nothing.
   // Once it is set, an error can only reset the connection.
   bool is_response_started = false;
 };

@@ -104,9 +104,6 @@ Task<Status> ApiServer::AdmitRequest(ApiRequest& request) {
          "the bearer token in the Authorization header is missing or wrong"},
         401);
   }
-  if (context_->requests.IsDraining()) {
-    co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
-  }
   co_return co_await RouteRequest(request);
 }
 

@@ -102,6 +102,16 @@ Json EncodeResult(const Outcome& outcome) {
   return json;
 }
 
+uint64_t EstimateResponseBytes(const Outcome& outcome) {
+  constexpr uint64_t kBytesPerEntry = 48;
+  uint64_t bytes = 0;
+  for (const BoundName& bound : outcome.parts) {
+    bytes +=
+        kBytesPerEntry + bound.namespace_name.size() + bound.name.size() + bound.version.size();
+  }
+  return bytes;
+}
+
 Json EncodeResult(const Part& part) {
   Json json = EncodePartInfo(part.info);
   json["namespace"] = part.namespace_name;

@@ -16,4 +16,7 @@ Json EncodeResult(const NodeStatus& status);
 Json EncodeResult(const CollectorStatus& status);
 Json EncodeFleet(const std::vector<MemberStatus>& members, const CollectorStatus& collector);
 
+// Returns the approximate size of the JSON text of `outcome.parts`.
+uint64_t EstimateResponseBytes(const Outcome& outcome);
+
 }  // namespace deed

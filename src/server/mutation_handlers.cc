@@ -92,14 +92,21 @@ using OperationMethod = Task<Result<Outcome>> (NodeService::*)(OperationRequest)
 
 Task<Status> CallOperationMethod(ApiRequest& request, OperationMethod method) {
   DEED_CO_ASSIGN_OR_RETURN(request.operation_id, OperationId::Parse(request.name));
-  const OperationRequest operation{request.namespace_name, *request.operation_id, request.timeout};
-  Task<Result<Outcome>> call = (request.context.service.*method)(operation);
+  // An abort that is repeated returns the same outcome.
+  const auto fetch_outcome = [&]() -> Task<Result<Outcome>> {
+    return (request.context.service.*
+            method)({request.namespace_name, *request.operation_id, request.timeout});
+  };
+  Task<Result<std::shared_ptr<Outcome>>> call = request.FetchReserved<Outcome>(fetch_outcome);
   DEED_CO_ASSIGN_OR_RETURN(
-      Outcome outcome,
+      std::shared_ptr<Outcome> outcome,
       co_await (method == &NodeService::WaitForOperation ? request.RunInterruptibly(std::move(call))
                                                          : std::move(call)));
-  RedactOutcome(*request.GetCurrentScope(), outcome);
-  co_return co_await RespondWithOutcome(request, outcome);
+  RedactOutcome(*request.GetCurrentScope(), *outcome);
+  request.operation_id = outcome->operation_id;
+  const size_t part_count = outcome->parts.size();
+  const int status = GetHttpStatus(*outcome);
+  co_return co_await request.RespondWithEntries(std::move(outcome), part_count, {}, status);
 }
 
 }  // namespace

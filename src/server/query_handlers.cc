@@ -54,7 +54,7 @@ Task<Status> HandleListNamespaces(ApiRequest& request) {
 Task<Status> HandleStatus(ApiRequest& request) {
   Json status = EncodeResult(request.context.service.GetStatus());
   status["stages"] = EncodeStages(request.GetLoop().stages());
-  return request.RespondWithJson(status);
+  return request.RespondWithReport(FormatJson(status));
 }
 
 Task<Status> HandleFleet(ApiRequest& request) {
@@ -68,7 +68,7 @@ Task<Status> HandleFleet(ApiRequest& request) {
   if (!request.scope->Permits(Permission::kRead, "")) {
     fleet["scoped"] = true;  // The totals cover namespaces that the caller cannot list.
   }
-  co_return co_await request.RespondWithJson(fleet);
+  co_return co_await request.RespondWithReport(FormatJson(std::exchange(fleet, {})));
 }
 
 Task<Status> HandleHealth(ApiRequest& request) {
@@ -102,10 +102,9 @@ Task<Status> HandleMetrics(ApiRequest& request) {
                             .staged_upload_count = context.uploads.GetCount(),
                             .body_bytes = context.clients.GetReservedBytes(),
                             .certificate_expiry_time_ms = context.certificate_expiry_time_ms};
-  co_return co_await request.Respond(
-      {.headers = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
-       .body =
-           Cord(context.metrics.Format(status, gauges, collector, request.GetLoop().stages()))});
+  co_return co_await request.RespondWithReport(
+      context.metrics.Format(status, gauges, collector, request.GetLoop().stages()),
+      "text/plain; version=0.0.4; charset=utf-8");
 }
 
 }  // namespace deed

@@ -252,6 +252,10 @@ Task<Status> RouteRequest(ApiRequest& request) {
       continue;
     }
     if (route.method == method) {
+      request.is_read = route.is_read;
+      if (request.context.requests.IsDraining()) {
+        co_return MakeError(StatusCode::kOverloaded, "the node is shutting down");
+      }
       DEED_CO_RETURN_IF_ERROR(co_await CheckInputs(route.inputs, request.target, request.exchange));
       DEED_CO_RETURN_IF_ERROR(BindArguments(route, request));
       DEED_CO_RETURN_IF_ERROR(co_await AdmitRequest(route, request));

@@ -34,11 +34,13 @@ Task<Status> HandleReleaseView(ApiRequest& request) {
 }
 
 Task<Status> HandleListViews(ApiRequest& request) {
-  DEED_CO_ASSIGN_OR_RETURN(ViewList list, co_await request.context.service.ListViews(
-                                              request.namespace_name, request.GetDeadline()));
-  const size_t entry_count = list.views.size() + list.drops.size();
-  co_return co_await request.RespondWithEntries(std::make_shared<ViewList>(std::move(list)),
-                                                entry_count);
+  const auto fetch_list = [&] {
+    return request.context.service.ListViews(request.namespace_name, request.GetDeadline());
+  };
+  DEED_CO_ASSIGN_OR_RETURN(std::shared_ptr<ViewList> list,
+                           co_await request.FetchReserved<ViewList>(fetch_list));
+  const size_t entry_count = list->views.size() + list->drops.size();
+  co_return co_await request.RespondWithEntries(std::move(list), entry_count);
 }
 
 // A restore of any size proceeds in requests that each end within their timeout.

@@ -66,4 +66,18 @@ Json EncodeRestoreBody(const RestoreRequest& request) {
   return json;
 }
 
+uint64_t EstimateResponseBytes(const ViewList& list) {
+  constexpr uint64_t kBytesPerEntry = 128;
+  uint64_t bytes = kBytesPerEntry * (list.views.size() + list.drops.size());
+  for (const View& view : list.views) {
+    bytes += view.namespace_name.size() + view.id.size() + view.revision.size();
+  }
+  for (const RestorableDrop& drop : list.drops) {
+    for (const std::string& prefix : drop.prefixes) {
+      bytes += prefix.size() + 3;  // With its quotes and a comma.
+    }
+  }
+  return bytes;
+}
+
 }  // namespace deed

@@ -14,4 +14,7 @@ Json EncodeRelease(const ViewRequest& request, bool was_open);
 // The inverse of DecodeRestore.
 Json EncodeRestoreBody(const RestoreRequest& request);
 
+// Returns the approximate size of the JSON text of `list`.
+uint64_t EstimateResponseBytes(const ViewList& list);
+
 }  // namespace deed

@@ -38,9 +38,15 @@ class ApiServerTest : public NodeFixture {
   // `suffix` follows the path of the parts. Sends `body` except its last `withheld_bytes`.
   Call StartCall(const std::string& method, const std::string& suffix, const std::string& body = "",
                  size_t withheld_bytes = 0) {
+    return StartNamespaceCall(method, "parts" + suffix, body, withheld_bytes);
+  }
+
+  // The same for a `path` below that of the namespace.
+  Call StartNamespaceCall(const std::string& method, const std::string& path,
+                          const std::string& body = "", size_t withheld_bytes = 0) {
     auto call =
         std::make_unique<BlockingHttpCall>(loop_, *ParseHostPort(server_->GetAddress()), 120s);
-    const std::string target = fmt::format("/v1/namespaces/{}/parts{}", kNamespace, suffix);
+    const std::string target = fmt::format("/v1/namespaces/{}/{}", kNamespace, path);
     EXPECT_TRUE(call->Start({method, target, {}}, body.size()).ok());
     std::ignore = call->WriteBody(Cord(body.substr(0, body.size() - withheld_bytes)));
     return call;
@@ -136,6 +142,44 @@ TEST_F(ApiServerTest, ListingsOfTheServerAndOfTheLibraryWaitForMemory) {
   EXPECT_EQ(ReadStatus(StartCall("GET", "?limit=10")), 200);
   occupied.SetSize(0);
   EXPECT_EQ(ReadStatus(waiting), 200);
+}
+
+TEST_F(ApiServerTest, LargeOutcomesAndListsOfViewsWaitForMemory) {
+  StartServer();
+  Publish(*node_, "p", GenerateFiles({1}));
+  Transaction clones;
+  for (int index = 0; index < 400; ++index) {
+    clones.mutations.emplace_back(Clone{kNamespace, "p", fmt::format("{:01000}", index)});
+  }
+  const Outcome outcome = *node_->Commit(clones);
+  for (const BoundName& part : outcome.parts) {
+    ASSERT_EQ(node_->Commit({{Drop{kNamespace, part.name}}})->kind, OutcomeKind::kCommitted);
+  }
+  const std::string operation = "operations/" + outcome.operation_id.ToString();
+  for (const auto& [method, path] : std::vector<std::pair<std::string, std::string>>{
+           {"GET", operation}, {"DELETE", operation}, {"GET", "views"}}) {
+    MemoryReservation occupied = OccupyClass(MemoryClass::kBulkReply);
+    EXPECT_EQ(ReadStatus(StartNamespaceCall(method, path + "?timeout_ms=200")), 503) << path;
+    const uint64_t wait_count = GetCounter("memory.waits");
+    ASSERT_GT(wait_count, 0);
+    const Call waiting = StartNamespaceCall(method, path);
+    WaitForNodeStatus(
+        [&](const NodeStatus& status) { return status.counters.at("memory.waits") > wait_count; });
+    occupied.SetSize(0);
+    EXPECT_EQ(ReadStatus(waiting), 200);
+  }
+}
+
+TEST_F(ApiServerTest, AnOverloadedReadIsNoUnresolvedOperation) {
+  StartServer();
+  const MemoryReservation occupied = OccupyClass(MemoryClass::kMessage);
+  EXPECT_EQ(ReadStatus(StartCall("GET", "?limit=10000&timeout_ms=20")), 503);
+  EXPECT_TRUE(server_->Drain(1min));
+  EXPECT_EQ(ReadStatus(StartCall("GET", "/p")), 503);
+  EXPECT_EQ(GetCounter("node.operations_unresolved"), 0);
+  EXPECT_EQ(GetCounter("api.overloaded_reads"), 2);
+  EXPECT_EQ(ReadStatus(StartCall("DELETE", "/p")), 503);
+  EXPECT_EQ(GetCounter("node.operations_unresolved"), 1);
 }
 
 TEST_F(ApiServerTest, StalledUploadsLoseTheMemoryThatAnotherNeeds) {
