@@ -15,10 +15,9 @@ scope.
 **Rejected.** Completing the transaction from the other side is not possible in general: its staged parts may be lost, and an
 intact later record may have removed the result, which would bring a merged part back.
 
-**Limit.** A resolution removes its intent. If the collector has also deleted the other namespace's segments, no stored object
-connects the two. That takes damage to records that are older than the retention period, such as a checkpoint section. The only
-complete answer would then be to list every namespace.
+**Limit.** This needs the other namespace's segments. [Links](repair_misses_namespace_with_collected_records.md) cover older transactions.
+The transaction [stays half applied](repair_leaves_transaction_half_applied.md).
 
 **Cost.** After a loss of records, the repair reads those segments of every log.
 
-**Test.** The first five tests in `tests/repair/lost_records_test.cc`. Two of its `KnownBug` tests show what remains.
+**Test.** The first five tests in `tests/repair/lost_records_test.cc`.

@@ -10,11 +10,11 @@ seed 72012472, a leader exited between the marker's snapshot and the binding, an
 **Fix.** A sealed log with collected slots that is in no member shard, not in the cut, and has no registration gets a retired
 head. Three further objects would have to be damaged to fake that. A snapshot implies the next term only if the binding is lost.
 
-**Limit.** The false loss remains for about one round, until the collector deletes the registration: a rolled-back member shard
-and one lost segment look the same. A dry run cannot ask a leader, since it writes nothing. A lost `gc/state` was the only record
+**Limit.** Until the collector deletes the registration, [the index](repair_lists_loss_for_retired_log.md) must prove the
+retirement. A dry run cannot ask a leader, since it writes nothing. A lost `gc/state` was the only record
 of a pause. It also had the list of damaged blobs, so uploads now trust none until a full check.
 
 **Cost.** None.
 
 **Test.** `LostHeadOfARetiredLogWithAnEmptyTermIsNoLoss` and `SnapshotInTheMarkerOfTheBoundTermIsNoLoss` in
-`tests/repair/lost_records_test.cc`. The damage scenario accepts that loss only while the registration exists.
+`tests/repair/lost_records_test.cc`.

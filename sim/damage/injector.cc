@@ -69,11 +69,6 @@ bool Damage::MayLoseRecords(std::string_view namespace_name) const {
          !DecodeRegister<pb::BindingMarker>(original_body).snapshot().empty();
 }
 
-bool Damage::IsRetiredHeadOf(std::string_view log_id) const {
-  return key == fmt::format("logs/{}/head", log_id) &&
-         DecodeRegister<pb::Head>(original_body).state() == pb::Head::RETIRED;
-}
-
 void DamageInjector::Observe(const AppliedChange& change) {
   const Result<Trailer> trailer = DecodeTrailer(change.body);
   if (!change.is_delete && trailer.ok() && trailer->kind == ObjectKind::kRegister) {

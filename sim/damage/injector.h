@@ -34,8 +34,6 @@ struct Damage {
   std::string Describe() const;
   // Returns true if the object may have had the only copy of records or state of `namespace_name`.
   bool MayLoseRecords(std::string_view namespace_name) const;
-  // `log_id` has the form of LogId::ToString.
-  bool IsRetiredHeadOf(std::string_view log_id) const;
 
   std::string key;
   StoredKind object_kind{};

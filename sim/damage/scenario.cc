@@ -79,7 +79,6 @@ class DamageScenario {
     bindings_.erase(damage_.key);
     reporter_.Trace("DAMAGE: {}", damage_.Describe());
     const std::optional<ObjectId> id = ObjectId::ParseKey(damage_.key);
-    registration_keys_ = cluster_.server().objects().ListKeys(kRegistrationDirectory);
     is_held_by_leader_ =
         damage_.object_kind == kCheckpoint && id && workload_.IsLogOpen(id->GetLog());
     // fsck may stop the collector, which must also be safe without it.
@@ -345,22 +344,12 @@ class DamageScenario {
     }
   }
 
-  // Only a retired head proves that a term in its collected log was empty, until the collector has
-  // deleted the registration. A repair lists the collected slots then, but every part must remain.
-  bool IsUnprovenRetirement(const RepairLoss& loss) const {
-    const std::string log_id = loss.message.substr(loss.message.rfind(' ') + 1);
-    return loss.message.starts_with("any changes in slots ") && damage_.IsRetiredHeadOf(log_id) &&
-           std::ranges::count(registration_keys_, kRegistrationDirectory + log_id) > 0;
-  }
-
   // Returns the names that the losses may have changed.
   std::vector<PartName> CheckLosses(const std::vector<RepairLoss>& losses,
                                     const std::set<PartName>& unreadable_parts) {
     const bool has_leader_stopped =
         damage_.kind == DamageKind::kDeletion && workload_.HasServerStoppedFor(damage_.key);
     const bool is_in_memory = is_held_by_leader_ && !has_leader_stopped;
-    const bool is_retirement_unproven = std::ranges::any_of(
-        losses, [this](const RepairLoss& loss) { return IsUnprovenRetirement(loss); });
     std::vector<PartName> lost_names;
     for (const RepairLoss& loss : losses) {
       const PartName name(loss.namespace_name, loss.part_name);
@@ -368,11 +357,7 @@ class DamageScenario {
         Check(loss.object_key == damage_.key, "promise 4: the damage spread to " + loss.object_key);
       } else if (loss.message.starts_with(kTransactionLossPrefix)) {
         CheckTransactionLoss(loss, losses);
-        if (!is_retirement_unproven) {
-          std::ranges::copy(FindListedNames(loss), std::back_inserter(lost_names));
-        }
-      } else if (IsUnprovenRetirement(loss)) {
-        continue;
+        std::ranges::copy(FindListedNames(loss), std::back_inserter(lost_names));
       } else if (loss.part_name.empty()) {
         incomplete_namespaces_.insert(loss.namespace_name);
         Check(damage_.MayLoseRecords(loss.namespace_name) && !is_in_memory,
@@ -431,7 +416,6 @@ class DamageScenario {
   std::map<std::string, uint64_t> command_counters_;
   std::set<std::string> temporary_keys_;         // Those that a command has written for itself.
   std::map<std::string, pb::Binding> bindings_;  // The intact ones, by key.
-  std::vector<std::string> registration_keys_;   // At the time of the damage.
   std::set<std::string> incomplete_namespaces_;  // Those that have lost records.
 };
 

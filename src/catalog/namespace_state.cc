@@ -81,6 +81,9 @@ Status NamespaceState::LoadPiece(DecodedPiece decoded) {
   lineage_.Merge(piece.lineage());
   change_index_.Merge(piece.change_index());
   timeline_.Merge(piece.timeline());
+  for (const pb::PartnerLink& link : piece.partner_links()) {
+    partners_.Merge(link);
+  }
   return {};
 }
 
@@ -113,7 +116,8 @@ NamespaceSnapshot NamespaceState::TakeSnapshotWithoutParts() const {
           .change_index = change_index_.message(),
           .timeline = timeline_.message(),
           .drop_list = parts_.has_drops() ? std::optional(parts_.drop_list()) : std::nullopt,
-          .isolated_index = isolated_index_};
+          .isolated_index = isolated_index_,
+          .partner_links = partners_.GetLinks()};
 }
 
 NamespaceSnapshot NamespaceState::TakeSummary() const {
@@ -207,6 +211,9 @@ Status NamespaceState::ApplyHeader(const pb::Change& header, const pb::Slot& slo
   last_index_ = std::max(last_index_, header.last_index());
   if (header.is_isolated()) {
     isolated_index_ = std::max(isolated_index_, header.last_index());
+  }
+  for (const pb::PartnerLink& link : header.partner_links()) {
+    partners_.Merge(link);
   }
   if (header.has_receipt()) {
     DEED_RETURN_IF_ERROR(receipts_.Insert(header.receipt(), slot));

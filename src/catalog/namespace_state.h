@@ -14,6 +14,7 @@
 #include "catalog/lineage.h"
 #include "catalog/operation_index.h"
 #include "catalog/part_table.h"
+#include "catalog/partner_table.h"
 #include "catalog/receipt_table.h"
 #include "catalog/removal_index.h"
 #include "catalog/timeline.h"
@@ -37,6 +38,7 @@ struct NamespaceSnapshot {
   pb::Timeline timeline;
   std::optional<pb::DropList> drop_list;
   uint64_t isolated_index = 0;
+  std::vector<pb::PartnerLink> partner_links = {};
 };
 
 // A piece whose parts are in their in-memory form, so that pieces can be decoded in parallel.
@@ -104,6 +106,7 @@ class NamespaceState {
   const Lineage& lineage() const { return lineage_; }
   const ChangeIndex& change_index() const { return change_index_; }
   const Timeline& timeline() const { return timeline_; }
+  const PartnerTable& partners() const { return partners_; }
   const OperationIndex& operation_index() const { return operation_index_; }
   const ReceiptTable& receipts() const { return receipts_; }
   const pb::Horizon& horizon() const { return horizon_; }
@@ -127,6 +130,7 @@ class NamespaceState {
   Lineage lineage_;
   ChangeIndex change_index_;
   Timeline timeline_;
+  PartnerTable partners_;
   pb::Horizon horizon_;
   uint64_t last_index_ = 0;
   uint64_t isolated_index_ = 0;

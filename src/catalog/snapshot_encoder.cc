@@ -46,6 +46,8 @@ std::string SnapshotEncoder::EncodePiece(size_t target_bytes) {
     Piece header;
     header.set_last_index(snapshot_.last_index);
     header.set_isolated_index(snapshot_.isolated_index);
+    header.mutable_partner_links()->Add(snapshot_.partner_links.begin(),
+                                        snapshot_.partner_links.end());
     if (snapshot_.horizon) {
       *header.mutable_horizon() = *snapshot_.horizon;
     }

@@ -90,6 +90,12 @@ Task<Result<HeldObject>> Uploader::StoreBlob(Sha256Digest hash, const EncodedObj
     std::optional<ObjectId> existing = state.FindWrittenBlob(pin);
     if (!existing && lookup_count++ < kMaxLookupCount) {
       existing = co_await FindBlob(hash, object.payload.size(), pin);
+      // The round of the pin has ended, so the lookup may have lacked its index or a newer blob.
+      DEED_CO_ASSIGN_OR_RETURN(const Epoch epoch, co_await PinEpoch());
+      if (!existing && epoch > pin && lookup_count < kMaxLookupCount) {
+        runtime().Count<"data.repeated_lookups">();
+        continue;
+      }
     }
     // Such a blob is too old for S17(b), and its first reference may be after the cut of the index.
     if (!existing && object.is_deferrable && pin >= 2 &&
@@ -177,6 +183,17 @@ Task<Result<Epoch>> Uploader::PinEpoch() {
   }
 }
 
+// A node that has seen the next round may have written the blob. Only the next pin admits it
+// (S17b), so this returns nullopt.
+Task<std::optional<ObjectId>> Uploader::DetectNextGeneration(Sha256Digest hash,
+                                                             uint64_t payload_size, Epoch pin,
+                                                             TimePoint deadline) {
+  if (co_await ReadBlobTrailer(pool_, ObjectId::ForBlob(hash, pin + 1), payload_size, deadline)) {
+    co_await references_.RefreshEpoch(deadline);
+  }
+  co_return std::nullopt;
+}
+
 // Returns the first blob that S17 (b) or (c) admits under `pin`.
 Task<std::optional<ObjectId>> Uploader::FindBlob(Sha256Digest hash, uint64_t payload_size,
                                                  Epoch pin) {
@@ -195,6 +212,7 @@ Task<std::optional<ObjectId>> Uploader::FindBlob(Sha256Digest hash, uint64_t pay
     lookups.Spawn(run_lookup(
         ReadBlobTrailer(pool_, ObjectId::ForBlob(hash, generation), payload_size, deadline)));
   }
+  lookups.Spawn(run_lookup(DetectNextGeneration(hash, payload_size, pin, deadline)));
   pending_count = lookups.size();
   co_return co_await result.Take();
 }

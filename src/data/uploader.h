@@ -61,6 +61,8 @@ class Uploader {
                            std::optional<Permit> permit = {});
   Task<Result<Epoch>> PinEpoch();
   Task<std::optional<ObjectId>> FindBlob(Sha256Digest hash, uint64_t payload_size, Epoch pin);
+  Task<std::optional<ObjectId>> DetectNextGeneration(Sha256Digest hash, uint64_t payload_size,
+                                                     Epoch pin, TimePoint deadline);
 
   PoolAccess& pool_;
   ReferenceSource& references_;

@@ -105,7 +105,11 @@ Task<Status> FsckPass::Replace() {
   }
   IndexRebuild& rebuild =
       rebuild_.emplace(context_.pool, index_.state, progress_.listed_blob_count());
-  rebuild.Continue(progress_.rebuilt_index());
+  pb::IndexRoot start = progress_.rebuilt_index();
+  if (index_.root != nullptr) {
+    *start.mutable_retired_log_ids() = index_.root->retired_log_ids();
+  }
+  rebuild.Continue(std::move(start));
   const auto add = [&](std::vector<MergedEntry> batch) {
     return AddToRebuild(context_, std::move(batch), cut, rebuild);
   };

@@ -108,6 +108,9 @@ class Surveyor {
       co_return IsDamage(index.code()) ? Status() : index.status();
     }
     survey_.is_cut_known = true;
+    for (const uint64_t log_id : index->root->retired_log_ids()) {
+      survey_.retired_logs.insert({log_id});
+    }
     for (const pb::LogCut& cut : index->root->cut()) {
       survey_.logs[{cut.log_id()}].cut = cut;
     }

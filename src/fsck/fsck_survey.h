@@ -46,7 +46,8 @@ struct PoolSurvey {
   std::map<LogId, SurveyedLog> logs;
   Epoch newest_round = 0;  // Of any head or collector object.
 
-  bool is_cut_known = false;  // The committed index is readable.
+  std::set<LogId> retired_logs;  // As the committed index lists them.
+  bool is_cut_known = false;     // The committed index is readable.
   bool is_secret_damaged = false;
   bool is_state_damaged = false;
   std::set<uint32_t> damaged_shard_indexes;

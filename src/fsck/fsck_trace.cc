@@ -233,6 +233,9 @@ class Tracer {
         result.add_log_ids(term.log_id());
       }
     }
+    if (!loader.state().partners().empty()) {
+      summary_.partner_tables[name] = loader.state().partners();
+    }
     for (const auto& [part_name, part] : loader.state().parts()) {
       counts_.AddReachablePart(part->Decode());
       if (!IsInternalName(part->name())) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/partner_table.h"
 #include "format/serialized_part.h"
 #include "fsck/fsck_context.h"
 #include "fsck/fsck_counts.h"
@@ -26,6 +27,7 @@ struct TraceSummary {
   std::set<std::string> namespaces_with_lost_binding;  // It is missing, corrupt or outdated.
   // The intents and the decisions of the readable namespaces, by namespace.
   std::multimap<std::string, PartPointer> transaction_parts;
+  std::map<std::string, PartnerTable> partner_tables;  // Those that are not empty.
   bool has_unregistered_log = false;
 };
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
+#include "attempt/reader.h"
 #include "attempt/register.h"
 #include "format/keys.h"
 #include "gc/blob_search.h"
@@ -63,14 +65,18 @@ Task<std::optional<ObjectId>> BlobFinder::FindBlob(Sha256Digest hash, Epoch roun
     pool_.runtime.Count<"gc.failed_blob_lookups">();
     co_return std::nullopt;
   }
-  // A blob is held before it is written, so only the bytes of a span prove that it exists.
-  std::optional<ObjectId> newest;
-  for (const auto& [object_id, sum] : sums) {
+  // A blob is held before it is written, so only a span or its trailer proves that it exists.
+  for (const auto& [object_id, sum] : std::views::reverse(sums)) {
+    const std::optional<ObjectId> id = ObjectId::Decode(object_id);
     if (sum.referenced_bytes > 0) {
-      newest = ObjectId::Decode(object_id);
+      co_return id;
+    }
+    if (id && sum.count > 0 &&
+        (co_await ReadMetadata(pool_, id->ToKey(), deadline, kTrailerBytes)).ok()) {
+      co_return id;
     }
   }
-  co_return newest;
+  co_return std::nullopt;
 }
 
 std::vector<const pb::Run*> BlobFinder::SelectRuns(const pb::IndexRoot& root,
@@ -96,6 +102,7 @@ Task<Status> BlobFinder::LoadRoot() {
       const Revision<pb::CollectorState> revision,
       co_await ReadRegister<pb::CollectorState>(pool_, kCollectorStateKey, deadline));
   const pb::CollectorState& state = revision.value;
+  announced_round_ = state.announced_round();
   if (state.announced_round() <= loaded_round_ + 1) {
     co_return Status();
   }

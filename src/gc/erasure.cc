@@ -1,6 +1,7 @@
 #include "gc/erasure.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "gc/erasure_summary.h"
@@ -17,6 +18,17 @@ constexpr int kCondemnationRoundCount = 3;
 constexpr uint64_t kMaxRequestsPerRound = 1000;
 constexpr Duration kRoundSpacing = 100ms;
 constexpr Duration kWithdrawalTimeout = 5s;
+
+// Returns the logs that SummarizeErasure ignores.
+std::set<uint64_t> GetSealedLogIds(const pb::IndexRoot& root) {
+  std::set<uint64_t> log_ids;
+  for (const pb::LogCut& cut : root.cut()) {
+    if (cut.has_sealed() && cut.sealed().terms().empty()) {
+      log_ids.insert(cut.log_id());
+    }
+  }
+  return log_ids;
+}
 
 class Erasure {
  public:
@@ -130,6 +142,7 @@ class Erasure {
     while (true) {
       const Result<CommittedIndex> index = co_await RunStep({});
       if (index.ok() && index->root->erasure().erased_request_number() >= request_number_) {
+        sealed_log_ids_ = GetSealedLogIds(*index->root);
         co_return true;
       }
       if (index.ok() && !index->root->erasure().blocker().empty()) {
@@ -146,13 +159,17 @@ class Erasure {
     }
   }
 
-  // The first complete round folds the last removals. The others count once those are merged.
+  // The first complete round folds the last removals, and the release of the tails and checkpoints
+  // of the sealed logs. The others count once those are merged.
   Task<Status> WaitForCondemnation() {
     Epoch fold_round = 0;
     for (int count = 0; count < kCondemnationRoundCount;) {
       DEED_CO_ASSIGN_OR_RETURN(const CommittedIndex index, co_await RunStep({}));
       const pb::IndexRoot& root = *index.root;
-      if (root.is_behind() || root.is_rebuilt()) {
+      const auto is_unretired = [this](const pb::LogCut& cut) {
+        return sealed_log_ids_.contains(cut.log_id());
+      };
+      if (root.is_behind() || root.is_rebuilt() || std::ranges::any_of(root.cut(), is_unretired)) {
         co_await Sleep(pool_.runtime, kRoundSpacing);
         continue;
       }
@@ -214,7 +231,8 @@ class Erasure {
   StateRegister state_{pool_};
   uint64_t request_number_ = 0;
   Epoch view_epoch_ = 0;
-  uint64_t rebuild_count_ = 0;  // After the latest step.
+  std::set<uint64_t> sealed_log_ids_;  // In the cut that has shown the latest request executed.
+  uint64_t rebuild_count_ = 0;         // After the latest step.
   CollectorRunReport report_;
 };
 

@@ -24,9 +24,10 @@ inline uint64_t GetErasureViewEpoch(const pb::CollectorState& state) {
 
 bool IsLogOpen(const LogStatus& log);
 
-// `logs` has the heads that the round read after `announced`.
+// `logs` has the heads that the round read after `announced`, and `root` the cut of that round. The
+// summary ignores the sealed logs without terms, so an erasure must wait for their retirement.
 pb::ErasureSummary SummarizeErasure(const pb::CollectorState& announced,
                                     const pb::ErasureSummary& parent,
-                                    const std::vector<LogStatus>& logs);
+                                    const std::vector<LogStatus>& logs, const pb::IndexRoot& root);
 
 }  // namespace deed

@@ -6,6 +6,7 @@
 
 #include "attempt/deleter.h"
 #include "base/logging.h"
+#include "format/keys.h"
 #include "gc/erasure_summary.h"
 #include "gc/index_correction.h"
 #include "gc/index_merge.h"
@@ -56,7 +57,7 @@ class Round {
         co_await WaitForCut(actor_, round_, announced_.index(), logs, deadline_));
     // S30: a round that misses a log, or starts from an old cut, would miss references.
     DEED_CO_RETURN_IF_ERROR(co_await state_check.Take());
-    DEED_CO_ASSIGN_OR_RETURN(unused_registration_keys_, co_await member_check.Take());
+    DEED_CO_ASSIGN_OR_RETURN(retired_logs_, co_await member_check.Take());
     DEED_CO_ASSIGN_OR_RETURN(Fold fold, co_await FoldLogs(actor_, logs, changes_, deadline_));
     ReserveDeleteRate(fold.created_object_count);
     DEED_CO_ASSIGN_OR_RETURN(MergeResult result, co_await Merge(fold, co_await sweep.Take()));
@@ -128,7 +129,7 @@ class Round {
   // The sweep finds what this fails to delete.
   Task<> DeleteUnusedObjects(std::vector<std::string> swept_keys) {
     std::set<std::string> keys(swept_keys.begin(), swept_keys.end());
-    keys.insert(unused_registration_keys_.begin(), unused_registration_keys_.end());
+    std::ranges::transform(retired_logs_, std::inserter(keys, keys.end()), GetRegistrationKey);
     for (const pb::CollectorObject& object : parent_->superseded_objects()) {
       if (!IsPinned(object, announced_)) {
         keys.insert(GetCollectorKey(object));
@@ -158,6 +159,19 @@ class Round {
       *marker.mutable_lists() = std::move(result.condemned);
     }
     AddSupersededObjects();
+    AddRetiredLogs();
+  }
+
+  void AddRetiredLogs() {
+    for (const LogId log : retired_logs_) {
+      root_->add_retired_log_ids(log.value);
+    }
+    // Only its retirement removes a log from the cut (S20).
+    for (const pb::LogCut& cut : parent_->cut()) {
+      if (!std::ranges::binary_search(root_->cut(), cut.log_id(), {}, &pb::LogCut::log_id)) {
+        root_->add_retired_log_ids(cut.log_id());
+      }
+    }
   }
 
   void AddSupersededObjects() {
@@ -197,7 +211,7 @@ class Round {
 
   Task<Status> Commit(const std::vector<LogStatus>& logs) {
     root_->set_is_behind(outcome_.is_behind || !announced_.pins().empty());
-    *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs);
+    *root_->mutable_erasure() = SummarizeErasure(announced_, parent_->erasure(), logs, *root_);
     co_await EstimateUnerasedBytesWithoutServers(logs);
     DEED_CO_ASSIGN_OR_RETURN(const pb::CollectorObject name,
                              co_await WriteIndexRoot(actor_.pool, round_, *root_, deadline_));
@@ -285,7 +299,7 @@ class Round {
   const TimePoint deadline_;
   IndexRootPointer parent_;
   const std::shared_ptr<pb::IndexRoot> root_ = std::make_shared<pb::IndexRoot>();
-  std::vector<std::string> unused_registration_keys_;
+  std::vector<LogId> retired_logs_;  // By earlier rounds, and still with a registration.
   EntrySorter changes_ = CreateChangeSorter(actor_);
   std::vector<pb::Tier> stored_changes_;  // The corrections and the spills.
   size_t undeleted_count_ = 0;            // Of the actor's objects that this round adds.

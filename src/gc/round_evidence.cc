@@ -47,17 +47,17 @@ Task<Status> CheckNoLaterRound(PoolAccess& pool, Epoch round) {
 
 // A registration is created after the log is registered, and the log is retired before it is
 // unregistered. So the reads are in this order: registrations, members, heads.
-Task<Result<std::vector<std::string>>> CheckRegistrations(ActorContext& actor,
-                                                          std::vector<LogStatus> logs,
-                                                          TimePoint deadline) {
+Task<Result<std::vector<LogId>>> CheckRegistrations(ActorContext& actor,
+                                                    std::vector<LogStatus> logs,
+                                                    TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(std::vector<LogId> unknown_logs,
                            co_await ListRegistrations(actor.pool, kPageTimeout));
   std::erase_if(unknown_logs, [&](LogId log) {
     return std::ranges::binary_search(logs, log, {}, &LogStatus::log);
   });
-  std::vector<std::string> unused_keys;
+  std::vector<LogId> retired_logs;
   if (unknown_logs.empty()) {
-    co_return unused_keys;
+    co_return retired_logs;
   }
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<pb::Member> members,
                            co_await ReadMembers(actor.pool, actor.member_shard_count, deadline));
@@ -74,12 +74,12 @@ Task<Result<std::vector<std::string>>> CheckRegistrations(ActorContext& actor,
                           "no object under members/ lists log {}, but {} is not retired",
                           log.ToString(), GetHeadKey(log));
     }
-    unused_keys.push_back(GetRegistrationKey(log));
+    retired_logs.push_back(log);
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(
       co_await RunInParallel(actor.pool.runtime, unknown_logs.size(), kMaxHeadsInFlight, check));
-  co_return unused_keys;
+  co_return retired_logs;
 }
 
 }  // namespace deed

@@ -19,9 +19,9 @@ Status MakeOutdatedStateError(Epoch committed_round, Epoch stored_round);
 Task<Status> CheckNoLaterRound(PoolAccess& pool, Epoch round);
 
 // Fails with kCorrupt if a log has a registration, is not retired, and its member shard lacks it.
-// Returns the keys of the registrations of unregistered, retired logs.
-Task<Result<std::vector<std::string>>> CheckRegistrations(ActorContext& actor,
-                                                          std::vector<LogStatus> logs,
-                                                          TimePoint deadline);
+// Returns the unregistered, retired logs that still have a registration.
+Task<Result<std::vector<LogId>>> CheckRegistrations(ActorContext& actor,
+                                                    std::vector<LogStatus> logs,
+                                                    TimePoint deadline);
 
 }  // namespace deed

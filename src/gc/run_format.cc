@@ -98,7 +98,8 @@ void RunBuilder::Add(const IndexEntry& entry) {
   run.set_entry_count(run.entry_count() + 1);
   open_run_.count_sum += entry.value.count;
   open_run_.size_sum += entry.value.object_size;
-  if (has_filter_ && entry.value.referenced_bytes > 0 && HasKind(key, ObjectId::Kind::kBlob)) {
+  if (has_filter_ && (entry.value.referenced_bytes > 0 || entry.value.count > 0) &&
+      HasKind(key, ObjectId::Kind::kBlob)) {
     blob_hashes_.push_back(HashBlob(key));
   }
   last_key_ = key;

@@ -1,9 +1,18 @@
 #include "leader/hold_table.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace deed {
+namespace {
+
+Status MakeEndedError(const ObjectId& object) {
+  return MakeError(StatusCode::kNotFound, "the hold on {} ended with its log or an erasure",
+                   object.ToKey());
+}
+
+}  // namespace
 
 class HoldTable::Entry final : public Hold {
  public:
@@ -14,9 +23,8 @@ class HoldTable::Entry final : public Hold {
   Entry(const Entry&) = delete;
   Entry& operator=(const Entry&) = delete;
 
-  // A delta of zero tells the collector about an object that may never be committed.
   ~Entry() override {
-    table_.AppendDelta(object, is_logged ? -1 : 0);
+    table_.Revoke(*this);
     table_.entries_.erase(id_);
   }
 
@@ -24,6 +32,7 @@ class HoldTable::Entry final : public Hold {
   Epoch pin;
   bool is_logged = false;  // In the current log.
   bool is_lost = false;
+  bool is_revoked = false;
 
  private:
   HoldTable& table_;
@@ -66,8 +75,7 @@ Task<Status> HoldTable::Renew(const std::vector<Hold*>& holds, Epoch pin, TimePo
   for (Hold* hold : holds) {
     auto* entry = static_cast<Entry*>(hold);
     if (entry->is_lost) {
-      co_return MakeError(StatusCode::kNotFound, "the hold on {} ended with its log",
-                          entry->object.ToKey());
+      co_return MakeEndedError(entry->object);
     }
     if (entry->pin < pin) {
       old_entries.push_back(entry);
@@ -89,9 +97,30 @@ Task<Status> HoldTable::Renew(const std::vector<Hold*>& holds, Epoch pin, TimePo
       co_await writer.WaitUntilEffective(writer.GetAppendedPosition(), deadline));
   DEED_CO_RETURN_IF_ERROR(co_await session->head().ProveOpen(deadline));
   for (Entry* entry : old_entries) {
+    // The proof does not cover a hold that was revoked meanwhile.
+    if (entry->is_revoked) {
+      co_return MakeEndedError(entry->object);
+    }
     entry->pin = std::max(entry->pin, pin);
   }
   co_return Status();
+}
+
+void HoldTable::Revoke(Hold& hold) {
+  auto& entry = static_cast<Entry&>(hold);
+  if (!std::exchange(entry.is_revoked, true)) {
+    // A delta of zero tells the collector about an object that may never be committed.
+    AppendDelta(entry.object, std::exchange(entry.is_logged, false) ? -1 : 0);
+    entry.is_lost = true;
+  }
+}
+
+bool HoldTable::IsErased(uint64_t request_number, Epoch epoch) const {
+  return erasure_request_number_ >= request_number &&
+         std::ranges::none_of(std::views::values(entries_), [epoch](const Entry* entry) {
+           return !entry->is_lost && entry->object.kind() == ObjectId::Kind::kPack &&
+                  entry->object.GetGeneration() < epoch;
+         });
 }
 
 void HoldTable::Log(Entry& entry) {

@@ -31,6 +31,15 @@ class HoldTable {
   // with kNotFound if one is lost, and with a transient error if the log ends meanwhile.
   Task<Status> Renew(const std::vector<Hold*>& holds, Epoch pin, TimePoint deadline);
 
+  // Ends the reference of `hold` before its destruction. It is lost from then on.
+  void Revoke(Hold& hold);
+
+  // States that no upload keeps a part that was removed before this erasure request (S35).
+  void RecordExecutedErasure(uint64_t request_number) { erasure_request_number_ = request_number; }
+  // Also requires that no pack of a generation below `epoch` is held. Operations share such a pack,
+  // so one that is still running may keep the bytes of another.
+  bool IsErased(uint64_t request_number, Epoch epoch) const;
+
  private:
   class Entry;
 
@@ -40,6 +49,7 @@ class HoldTable {
   Runtime& runtime_;
   SessionPointer session_;
   uint64_t next_entry_id_ = 0;
+  uint64_t erasure_request_number_ = 0;
   std::map<uint64_t, Entry*> entries_;
 };
 

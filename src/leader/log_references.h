@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <tuple>
 
 #include "data/reference_source.h"
 #include "gc/blob_finder.h"
@@ -19,13 +20,21 @@ class LogReferences final : public ReferenceSource {
     co_return epochs_.epoch();
   }
 
+  Task<> RefreshEpoch(TimePoint deadline) override {
+    std::ignore = co_await blobs_.Refresh(deadline);
+    epochs_.Observe(blobs_.announced_round());
+  }
+
   std::unique_ptr<Hold> TryHold(const ObjectId& object, Epoch pin) override {
     return holds_.TryHold(object, pin);
   }
 
   Task<std::optional<ObjectId>> FindIndexedBlob(Sha256Digest hash, Epoch pin,
                                                 TimePoint deadline) override {
-    return blobs_.FindBlob(hash, std::max<Epoch>(pin, 1) - 1, deadline);  // Index 0 is empty.
+    std::optional<ObjectId> blob =
+        co_await blobs_.FindBlob(hash, std::max<Epoch>(pin, 1) - 1, deadline);  // Index 0 is empty.
+    epochs_.Observe(blobs_.announced_round());
+    co_return blob;
   }
 
   DamagedBlobs& GetDamagedBlobs() override { return epochs_.damaged_blobs(); }

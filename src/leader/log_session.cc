@@ -124,6 +124,9 @@ void LogSession::AppendRetention(const Change& change) {
   if (change.undo != nullptr && retention_.GetUndoPeriod() > 0ms) {
     pb::View view = CreateView(shard);
     view.set_id(change.undo->operation_id());
+    if (change.undo->has_epoch()) {  // S81: the drop may precede its resolution by many rounds.
+      view.set_epoch(change.undo->epoch());
+    }
     view.set_lease_ms(retention_.GetUndoPeriod() / 1ms);
     pb::View::Drop& drop = *view.mutable_drop();
     *drop.mutable_prefixes() = change.undo->prefixes();

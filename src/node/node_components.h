@@ -68,7 +68,9 @@ struct NodeComponents {
   LeaderDirectory& directory = placement_service.directory;
   Fleet fleet{pool, settings, identity, peers};
 
-  ShardCaller shard_caller{runtime, retention, own_log, directory};
+  WokenShards woken_shards{runtime, options.buffer_limit_bytes,
+                           tuning.unload.idle_timeout.value_or(options.collector.retention)};
+  ShardCaller shard_caller{runtime, retention, own_log, directory, woken_shards};
   IntentResolver intent_resolver{runtime, tuning.sharding, own_log, shard_caller};
   const CommitTry::Dependencies commit{runtime, epochs, shard_maps, shard_caller, intent_resolver};
   Resharder resharder{commit,  tuning.sharding,           options,
@@ -91,9 +93,9 @@ struct NodeComponents {
   PeerService peer_service{pool,     identity, tuning.peer, placement,         pending_operations,
                            verifier, own_log,  epochs,      placement_service, executor,
                            admission};
-  Submitter submitter{pool,      settings, identity,   own_log,       epochs,
-                      holds,     peers,    directory,  executor,      references,
-                      admission, router,   shard_maps, sharded_reader};
+  Submitter submitter{pool,      settings, identity,   own_log,        epochs,
+                      holds,     peers,    directory,  executor,       references,
+                      admission, router,   shard_maps, sharded_reader, woken_shards};
 
   HistoryReader history{pool, tuning.feed, tuning.routing, reader, lister};
   StreamTable streams{

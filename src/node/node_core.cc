@@ -130,9 +130,11 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     tuning.saves_space = node.collector != nullptr;
     node.repacker.Spawn(RunRepacker(node.pool, tuning, options.collector, node.own_log, node.epochs,
                                     node.holds, node.references));
-    node.unloader.Spawn(RunUnloader({node.pool, node.settings, node.own_log, node.epochs,
-                                     node.holds, node.references, node.receipt_maintainer},
-                                    node.tuning.unload, tuning, options.collector.retention));
+    node.repacker.Spawn(node.submitter.submitted_uploads().Run());
+    node.unloader.Spawn(
+        RunUnloader({node.pool, node.settings, node.own_log, node.epochs, node.holds,
+                     node.references, node.receipt_maintainer, node.woken_shards},
+                    node.tuning.unload, tuning, options.collector.retention));
     if (options.mode == NodeMode::kServer) {
       node.unloader.Spawn(
           RunWaker(node.pool, node.collector_host, node.settings.receipt_retention_ms()));

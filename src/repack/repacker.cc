@@ -1,6 +1,7 @@
 #include "repack/repacker.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -38,7 +39,7 @@ class LogRepacker {
         runtime_(pool.runtime),
         session_(session),
         epochs_(epochs),
-
+        holds_(holds),
         interval_(options.interval),
         settle_delay_(std::max(tuning_.min_delay, kIndexDelayIntervals * interval_)),
         store_(runtime_, pool.store),
@@ -67,14 +68,32 @@ class LogRepacker {
       if (!(co_await RunPass()).ok()) {
         runtime_.Count<"repack.failed_passes">();
       }
-      const bool is_repacked =
-          table_.IsSynchronized(request_number_) && !queue_.HasRequestedErasures();
-      session_.erasure().RecordRepackPass(is_repacked ? request_number_ : 0,
+      session_.erasure().RecordRepackPass(IsRequestExecuted() ? request_number_ : 0,
                                           queue_.unerased_bytes());
     }
   }
 
  private:
+  bool IsRequestExecuted() const {
+    // Whatever precedes the erasure has a lower epoch (S81). A request of 0.3.0 states none.
+    const Epoch epoch = std::min(epochs_.erasure_view_epoch(), session_.min_epoch());
+    return request_number_ != 0 && table_.IsSynchronized(request_number_) &&
+           !queue_.HasRequestedErasures() && !HasIntentBelow(epoch) &&
+           holds_.IsErased(request_number_, epoch);
+  }
+
+  // S42: readers may have seen the removals of an intent that the shard has not applied yet.
+  bool HasIntentBelow(Epoch epoch) const {
+    const auto is_earlier = [epoch](const LockTable::Lock& lock) {
+      return lock.state == LockTable::State::kPrepared && lock.intent.epoch() < epoch;
+    };
+    return std::ranges::any_of(
+        std::views::values(session_.shards()), [&](const ShardLeaderPointer& shard) {
+          return std::ranges::any_of(std::views::values(shard->control().locks().locks()),
+                                     is_earlier);
+        });
+  }
+
   void RecordChange(const SpanChange& change) {
     if (queue_.MarkChanged(change) && change.cause == SpanChange::Cause::kRecord) {
       session_.erasure().RecordImportedObject(session_.min_epoch());
@@ -242,7 +261,7 @@ class LogRepacker {
   Runtime& runtime_;
   LogSession& session_;
   EpochTracker& epochs_;
-
+  const HoldTable& holds_;
   const Duration interval_;  // Of the collector.
   const Duration settle_delay_;
   CountingStore<"repack.store_requests"> store_;

@@ -82,10 +82,12 @@ Task<Status> RepairHead(RepairContext& context, LogId id, SurveyedLog& log) {
 }
 
 // Only a retirement removes a sealed log from its member shard and from the cut, and deletes its
-// registration. The collected slots of any other log would be lost.
-bool WasRetired(const PoolSurvey& survey, const SurveyedLog& log) {
+// registration. Until that deletion, the index lists it. The collected slots of any other log would
+// be lost.
+bool WasRetired(const PoolSurvey& survey, LogId id, const SurveyedLog& log) {
   return log.is_membership_lost && survey.damaged_shard_indexes.empty() && survey.is_cut_known &&
-         !survey.is_state_damaged && !log.cut && !log.has_registration && log.seal_position &&
+         !survey.is_state_damaged && !log.cut &&
+         (!log.has_registration || survey.retired_logs.contains(id)) && log.seal_position &&
          log.listed_slot_count < *log.seal_position;
 }
 
@@ -223,7 +225,7 @@ Task<Status> RepairLogRegisters(RepairContext& context) {
     lost_members.try_emplace(index);
   }
   for (auto& [id, log] : context.fsck.survey.logs) {
-    if (WasRetired(context.fsck.survey, log)) {
+    if (WasRetired(context.fsck.survey, id, log)) {
       DEED_CO_RETURN_IF_ERROR(co_await RestoreRetiredHead(context, id, log));
     } else if (log.is_head_damaged) {
       DEED_CO_RETURN_IF_ERROR(co_await RepairHead(context, id, log));

@@ -285,8 +285,14 @@ class NamespaceRepair {
     }
     DEED_CO_RETURN_IF_ERROR(co_await directory_.VisitRecentSegments(
         [&](const pb::Segment& segment) { transactions.AddSegment(segment); }));
+    for (const auto& [name, partners] : trace_.partner_tables) {
+      transactions.AddPartners(name, partners);
+    }
     for (auto& [name, loss] : transactions.ListLosses()) {
-      plans_.at(name).salvage.losses.push_back(std::move(loss));
+      Salvage& salvage = plans_.at(name).salvage;
+      DEED_CO_RETURN_IF_ERROR(salvage.replica.ApplyPiece(
+          DecodedPiece(transactions.CreateLinkReplacement(name, loss.namespace_name))));
+      salvage.losses.push_back(std::move(loss));
     }
     co_return Status();
   }

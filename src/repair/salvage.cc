@@ -133,6 +133,7 @@ class Salvager {
         DEED_CO_ASSIGN_OR_RETURN(Salvage base, co_await SalvageTerm(entry.term() - 1));
         salvage.replica = std::move(base.replica);
         salvage.replica.StartNextTerm();
+        salvage.has_incomplete_delta = salvage.has_incomplete_delta || base.has_incomplete_delta;
         if (salvage.losses.empty()) {
           salvage.losses = std::move(base.losses);
         }
@@ -150,7 +151,10 @@ class Salvager {
     }
     const LogId log{checkpoint.log_id()};
     for (auto* sections : {entry.mutable_snapshot(), entry.mutable_deltas()}) {
+      uint64_t previous_number = 0;
       for (pb::Checkpoint::Section& section : *sections) {
+        const bool is_continuation = std::exchange(previous_number, section.checkpoint_number()) ==
+                                     section.checkpoint_number();
         const Result<Cord> bytes = co_await ReadSection(
             context_.pool, log, section, TrafficClass::kBulk, context_.GetDeadline());
         if (!IsDamage(bytes.code())) {
@@ -162,6 +166,9 @@ class Salvager {
                             sections == &entry.snapshot() ? "parts and receipts" : "changes",
                             section.size(), section.offset()),
                 salvage);
+        if (sections == &entry.deltas() && is_continuation) {
+          salvage.has_incomplete_delta = true;
+        }
         section.clear_size();  // It then holds an empty piece.
         section.clear_uncompressed_size();
       }

@@ -1,6 +1,7 @@
 #include "repair/shared_transactions.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "base/names.h"
@@ -48,17 +49,27 @@ std::string DescribeShare(std::string_view damaged_namespace,
 
 }  // namespace
 
+bool SharedTransactions::DamagedShard::MayHaveLost(uint64_t time_ms) const {
+  return exact_time_ms < kMaxClockErrorMs || time_ms >= exact_time_ms - kMaxClockErrorMs;
+}
+
 void SharedTransactions::AddSalvage(const Salvage& salvage) {
   const std::string& shard = salvage.replica.id().namespace_name();
   if (!salvage.losses.empty()) {
-    damaged_shards_[shard] = {salvage.losses.front().object_key, salvage.exact_time_ms};
+    damaged_shards_[shard] = {salvage.losses.front().object_key, salvage.exact_time_ms,
+                              salvage.has_incomplete_delta};
   }
+  partners_[shard] = salvage.replica.state().partners();
   for (const auto& [name, part] : salvage.replica.state().parts()) {
     if (!IsInternalName(part->name())) {
       break;  // The internal parts sort first.
     }
     AddPendingPart(shard, *part);
   }
+}
+
+void SharedTransactions::AddPartners(const std::string& shard, const PartnerTable& partners) {
+  partners_.try_emplace(shard, partners);
 }
 
 void SharedTransactions::AddPendingPart(const std::string& shard, const SerializedPart& part) {
@@ -113,9 +124,7 @@ SharedTransactions::Try* SharedTransactions::AddPart(const std::string& shard,
 std::optional<std::string> SharedTransactions::FindCause(const Try& transaction) const {
   const auto may_have_lost_it = [&](const std::string& shard) {
     const auto damaged = damaged_shards_.find(shard);
-    return damaged != damaged_shards_.end() &&
-           (damaged->second.exact_time_ms < kMaxClockErrorMs ||
-            transaction.time_ms >= damaged->second.exact_time_ms - kMaxClockErrorMs);
+    return damaged != damaged_shards_.end() && damaged->second.MayHaveLost(transaction.time_ms);
   };
   std::optional<std::string> home =
       may_have_lost_it(transaction.home) ? std::optional(transaction.home) : std::nullopt;
@@ -139,8 +148,77 @@ std::optional<std::string> SharedTransactions::FindCause(const Try& transaction)
   return transaction.shares.contains(transaction.home) ? std::nullopt : home;
 }
 
+uint64_t SharedTransactions::CountDecidedIntents(const std::string& shard,
+                                                 uint64_t partner_id) const {
+  return std::ranges::count_if(std::views::values(tries_), [&](const Try& transaction) {
+    const auto share = transaction.shares.find(shard);
+    return transaction.is_decision_pending && share != transaction.shares.end() &&
+           share->second.is_pending && share->second.intent &&
+           std::ranges::count(share->second.intent->partner_ids(), partner_id) > 0;
+  });
+}
+
+bool SharedTransactions::LacksTransaction(const std::string& shard, uint64_t partner_id,
+                                          const pb::PartnerLink& other) const {
+  const DamagedShard& damaged = damaged_shards_.at(shard);
+  if (!damaged.MayHaveLost(other.time_ms())) {
+    return false;
+  }
+  // Only the two sides of one pair number the same transactions. Another link may be the own side
+  // of `other` if either shard has reached a limit of its table.
+  const PartnerTable& table = partners_.at(shard);
+  const PartnerTable::Entry* own = table.Find(partner_id);
+  const PartnerTable::Entry* any = table.Find(kAnyPartner);
+  const bool is_pair = other.partner_id() != kAnyPartner && (own != nullptr || any == nullptr);
+  const auto has_hole = [](const PartnerTable::Entry* entry) {
+    return entry != nullptr && (entry->has_gap || entry->link.first_number() > 1);
+  };
+  const auto is_behind = [&](const PartnerTable::Entry* entry) {
+    return entry == nullptr || HasEarlierTransaction(entry->link, other);
+  };
+  if (damaged.has_incomplete_delta || has_hole(own) || (!is_pair && has_hole(any))) {
+    return true;
+  }
+  if (!is_pair) {
+    return is_behind(own) && is_behind(any);
+  }
+  // A leader of version 0.3.0 resets the numbers, so the newest transactions are compared too.
+  const uint64_t decided_count = CountDecidedIntents(shard, partner_id);
+  return other.last_number() > (own == nullptr ? 0 : own->link.last_number()) + decided_count ||
+         (decided_count == 0 && is_behind(own));
+}
+
+bool SharedTransactions::HasLostLink(const std::string& shard, const std::string& partner) const {
+  return std::ranges::any_of(std::array{ComputePartnerId(shard), kAnyPartner}, [&](uint64_t id) {
+    const PartnerTable::Entry* other = partners_.at(partner).Find(id);
+    return other != nullptr && LacksTransaction(shard, ComputePartnerId(partner), other->link);
+  });
+}
+
+pb::SnapshotPiece SharedTransactions::CreateLinkReplacement(const std::string& damaged_shard,
+                                                            const std::string& partner) const {
+  pb::SnapshotPiece piece;
+  const auto table = partners_.find(partner);
+  if (const PartnerTable::Entry* other =
+          table == partners_.end() ? nullptr
+                                   : table->second.Find(ComputePartnerId(damaged_shard))) {
+    pb::PartnerLink& link = *piece.add_partner_links() = other->link;
+    link.set_partner_id(ComputePartnerId(partner));
+    link.set_first_number(1);
+  }
+  return piece;
+}
+
 std::multimap<std::string, RepairLoss> SharedTransactions::ListLosses() const {
   std::multimap<std::string, RepairLoss> losses;
+  std::set<std::pair<std::string, std::string>> listed_pairs;  // The damaged shard is the first.
+  const auto add_loss = [&](const std::string& cause, const std::string& shard,
+                            const std::optional<pb::Intent>& intent) {
+    listed_pairs.emplace(cause, shard);
+    losses.emplace(cause, RepairLoss{.namespace_name = shard,
+                                     .object_key = damaged_shards_.at(cause).object_key,
+                                     .message = DescribeShare(GetNamespaceOfShard(cause), intent)});
+  };
   for (const auto& [try_id, transaction] : tries_) {
     const std::optional<std::string> cause = FindCause(transaction);
     if (!cause) {
@@ -149,10 +227,16 @@ std::multimap<std::string, RepairLoss> SharedTransactions::ListLosses() const {
     for (const auto& [shard, share] : transaction.shares) {
       if (GetNamespaceOfShard(shard) != GetNamespaceOfShard(*cause) &&
           !(share.intent && IsReadOnly(*share.intent))) {
-        losses.emplace(*cause, RepairLoss{.namespace_name = shard,
-                                          .object_key = damaged_shards_.at(*cause).object_key,
-                                          .message = DescribeShare(GetNamespaceOfShard(*cause),
-                                                                   share.intent)});
+        add_loss(*cause, shard, share.intent);
+      }
+    }
+  }
+  // The links remain after the collector has deleted the records, but they have no names.
+  for (const std::string& cause : std::views::keys(damaged_shards_)) {
+    for (const std::string& shard : std::views::keys(partners_)) {
+      if (GetNamespaceOfShard(shard) != GetNamespaceOfShard(cause) &&
+          !listed_pairs.contains({cause, shard}) && HasLostLink(cause, shard)) {
+        add_loss(cause, shard, std::nullopt);
       }
     }
   }

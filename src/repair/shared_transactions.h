@@ -19,6 +19,8 @@ class SharedTransactions {
   // `part` is an intent or a decision in the current state of `shard`.
   void AddPendingPart(const std::string& shard, const SerializedPart& part);
   void AddSegment(const pb::Segment& segment);
+  // Does nothing for a shard that has a salvage.
+  void AddPartners(const std::string& shard, const PartnerTable& partners);
 
   bool has_losses() const { return !damaged_shards_.empty(); }
 
@@ -26,10 +28,19 @@ class SharedTransactions {
   // and that will not take effect in all of its shards. The key is the damaged shard.
   std::multimap<std::string, RepairLoss> ListLosses() const;
 
+  // Returns a piece after which the links of `damaged_shard` show no loss with `partner` any more,
+  // so that a later repair does not list it again.
+  pb::SnapshotPiece CreateLinkReplacement(const std::string& damaged_shard,
+                                          const std::string& partner) const;
+
  private:
   struct DamagedShard {
     std::string object_key;
     uint64_t exact_time_ms = 0;
+    bool has_incomplete_delta = false;
+
+    // Returns false if a transaction with `time_ms` precedes every lost record.
+    bool MayHaveLost(uint64_t time_ms) const;
   };
   struct Share {
     std::optional<pb::Intent> intent;
@@ -48,7 +59,14 @@ class SharedTransactions {
   Try* AddPart(const std::string& shard, const pb::Part& part);
   // Returns the damaged shard that keeps `transaction` from taking effect whole, if there is one.
   std::optional<std::string> FindCause(const Try& transaction) const;
+  // Returns true if the links of both shards show that `shard` has lost one of their transactions.
+  bool HasLostLink(const std::string& shard, const std::string& partner) const;
+  bool LacksTransaction(const std::string& shard, uint64_t partner_id,
+                        const pb::PartnerLink& other) const;
+  // Returns the number of transactions with that partner that `shard` has still to resolve.
+  uint64_t CountDecidedIntents(const std::string& shard, uint64_t partner_id) const;
 
+  std::map<std::string, PartnerTable> partners_;  // By shard.
   std::map<std::string, DamagedShard> damaged_shards_;
   std::map<uint64_t, Try> tries_;  // By id.
 };

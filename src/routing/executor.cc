@@ -287,17 +287,26 @@ std::optional<pb::Receipt> Executor::AppendOperation(Preparation& preparation,
   input.time_ms = retention_.CreateTimestampMs();
   LogSession& session = *preparation.session;
   if (std::optional<std::vector<Change>> changes = PlanIfSmall(request.message.execute(), input)) {
+    LinkPartners(*changes, preparation.operation.operation_id(),
+                 [&](const std::string& name) -> const PartnerTable& {
+                   return session.shards().at(ShardId(name))->state().partners();
+                 });
     return session.AppendOperation(CreateRecord(request, *std::move(changes)));
   }
   DEED_CHECK(preparation.CollectNamespaces(runtime_.GetTime()) == Preparation::Need::kNothing);
   std::set<ShardId> frozen;
+  std::map<std::string, PartnerTable> partners;
   for (const auto& [name, view] : input.namespaces) {
-    frozen.emplace(GetShardName(name, view.shard_number));
+    const ShardId& id = *frozen.emplace(GetShardName(name, view.shard_number)).first;
+    partners[id.namespace_name()] = session.shards().at(id)->state().partners();
   }
   // The worker releases its views before the record is appended.
-  session.StartLargeAppend(std::move(frozen), [request, input]() mutable {
-    return CreateRecord(request,
-                        PlanOperation(request.message.execute(), std::exchange(input, {})));
+  session.StartLargeAppend(std::move(frozen), [request, input, partners]() mutable {
+    const pb::Operation& operation = request.message.execute();
+    std::vector<Change> changes = PlanOperation(operation, std::exchange(input, {}));
+    LinkPartners(changes, operation.operation_id(),
+                 [&](const std::string& name) -> const PartnerTable& { return partners.at(name); });
+    return CreateRecord(request, std::move(changes));
   });
   input.namespaces.clear();
   return std::nullopt;

@@ -36,7 +36,7 @@ Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdent
                      OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
                      LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
                      AdmissionController& admission, Router& router, ShardMapCache& maps,
-                     ShardedReader& reader)
+                     ShardedReader& reader, WokenShards& woken_shards)
     : pool_(pool),
       settings_(settings),
       identity_(identity),
@@ -50,6 +50,7 @@ Submitter::Submitter(PoolAccess& pool, const pb::Pool& settings, const NodeIdent
       router_(router),
       maps_(maps),
       reader_(reader),
+      woken_shards_(woken_shards),
       packs_(pool, references) {}
 
 OperationId Submitter::CreateOperationId() {
@@ -67,8 +68,11 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   operation.set_owner(identity_.server_id);
   if (const Status status = co_await AttachUploads(submission, transaction.uploads, deadline);
       !status.ok()) {
+    submitted_uploads_.RecordSubmission(transaction.uploads,
+                                        {home, std::string(ViewBytes(id.bytes))});
     co_return MakeUnresolvedOutcome(id, home, pool_.controller->AddRepeatedError(status));
   }
+  const bool has_blobs = !submission.holds.empty();
   if (operation.ByteSizeLong() + submission.request.payload.size() > kMaxOperationBytes) {
     co_return MakeError(
         StatusCode::kTooLarge,
@@ -80,6 +84,9 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
       home, GetDivisibleLoad(submission.request, id), runtime_.GetTime())));
   while (true) {
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
+    if (has_blobs) {
+      submitted_uploads_.RecordSubmission(transaction.uploads, {home, operation.operation_id()});
+    }
     const bool is_abort = operation.mutations().empty();
     Result<pb::Reply> reply = co_await (is_abort ? AbortInAllHomes(home, operation, deadline)
                                                  : SendUntilAnswered(submission, deadline));
@@ -118,6 +125,10 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
                           id.ToString());
     }
     Outcome outcome = DecodeOutcome(id, home, *reply);
+    if (has_blobs && outcome.kind != OutcomeKind::kUnresolved) {
+      submitted_uploads_.RecordFinalOutcome(transaction.uploads, {home, operation.operation_id()},
+                                            outcome.kind == OutcomeKind::kCommitted);
+    }
     if (outcome.reason == Reason::kUploadLost && !submission.content_error.ok()) {
       outcome.message = submission.content_error.message();
     }
@@ -309,8 +320,10 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
     const std::optional<Route> route = directory_.FindRoute(home);
     if (!route) {
       const StageTimer<"operation.find_leader"> timer(runtime_);
+      DEED_CO_RETURN_IF_ERROR(co_await woken_shards_.WaitForSpace(deadline));
       DEED_CO_RETURN_IF_ERROR(
           co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
+      woken_shards_.RecordAdoption(own_log_.Find(home));
       continue;
     }
     if (router_.ExceedsInlineLimit(submission.request) &&

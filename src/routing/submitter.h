@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "deed/node.h"
+#include "leader/woken_shards.h"
 #include "routing/executor.h"
 #include "routing/operation_encoding.h"
 #include "routing/pack_writer.h"
 #include "routing/router.h"
+#include "routing/submitted_uploads.h"
 
 namespace deed {
 
@@ -20,7 +22,7 @@ class Submitter {
             OwnLog& own_log, EpochTracker& epochs, HoldTable& holds, PeerClient& peers,
             LeaderDirectory& directory, Executor& executor, ReferenceSource& references,
             AdmissionController& admission, Router& router, ShardMapCache& maps,
-            ShardedReader& reader);
+            ShardedReader& reader, WokenShards& woken_shards);
 
   // Thread-safe if the Runtime's wall clock and random generator are.
   OperationId CreateOperationId();
@@ -30,6 +32,8 @@ class Submitter {
   // on its first try is replaced.
   Task<Result<Outcome>> Submit(EncodedTransaction transaction, OperationId& id, bool may_replace_id,
                                TimePoint deadline);
+
+  SubmittedUploads& submitted_uploads() { return submitted_uploads_; }
 
  private:
   // A pack that replaces the payload of a request, and what it replaced.
@@ -75,7 +79,9 @@ class Submitter {
   Router& router_;
   ShardMapCache& maps_;
   ShardedReader& reader_;
+  WokenShards& woken_shards_;
   PackWriter packs_;
+  SubmittedUploads submitted_uploads_{runtime_, epochs_, holds_, reader_};
   // Replaces a clock that is behind a horizon that a leader has reported (S14).
   std::atomic<uint64_t> min_timestamp_ms_ = 0;
 };

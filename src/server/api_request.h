@@ -31,7 +31,10 @@ namespace deed {
 // The state that all requests share.
 struct ApiContext {
   ApiContext(const ServerHost& host, const UploadLimits& upload_limits)
-      : service(host.service), clients(host.clients), uploads(host.loop, upload_limits) {}
+      : service(host.service),
+        clients(host.clients),
+        uploads(host.loop, upload_limits,
+                std::bind_front(&NodeService::WaitForOperation, &service)) {}
 
   NodeService& service;
   ClientRegistry& clients;

@@ -148,8 +148,10 @@ Task<Status> HandleTransaction(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(std::vector<Mutation> mutations,
                            DecodeMutations(std::exchange(body, {}), find_upload));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
-  if (outcome.kind != OutcomeKind::kUnresolved) {
-    for (const std::string& upload_id : upload_ids) {
+  for (const std::string& upload_id : upload_ids) {
+    if (outcome.kind == OutcomeKind::kUnresolved) {
+      uploads.RemoveAfterCommit(upload_id, outcome);
+    } else {
       uploads.Remove(upload_id);
     }
   }

@@ -1,16 +1,27 @@
 #include "server/upload_registry.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "deed/limits.h"
+#include "runtime/combinators.h"
 
 namespace deed {
+namespace {
 
-UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits)
+constexpr size_t kMaxLookupsInFlight = 8;
+
+}  // namespace
+
+UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, OutcomeLookup find_outcome)
     : runtime_(runtime), limits_(limits) {
   tasks_.Spawn(ExpireUploads());
+  if (find_outcome) {
+    tasks_.Spawn(RemoveCommittedUploads(std::move(find_outcome)));
+  }
 }
 
 Status UploadRegistry::Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
@@ -45,6 +56,33 @@ bool UploadRegistry::Remove(const std::string& upload_id) {
   }
   EraseEntry(found->second);
   return true;
+}
+
+void UploadRegistry::RemoveAfterCommit(const std::string& upload_id, const Outcome& outcome) {
+  if (const auto found = entries_by_id_.find(upload_id); found != entries_by_id_.end()) {
+    found->second->unresolved_operation =
+        OperationRequest{outcome.home_namespace, outcome.operation_id, /*timeout=*/0ms};
+  }
+}
+
+Task<> UploadRegistry::RemoveCommittedUploads(OutcomeLookup find_outcome) {
+  while (true) {
+    co_await Sleep(runtime_, limits_.lookup_interval);
+    std::vector<std::pair<std::string, OperationRequest>> lookups;
+    for (const Entry& entry : entries_) {
+      if (entry.unresolved_operation) {
+        lookups.emplace_back(entry.upload_id, *entry.unresolved_operation);
+      }
+    }
+    const auto look_up = [&](size_t index) -> Task<Status> {
+      const Result<Outcome> outcome = co_await find_outcome(lookups[index].second);
+      if (outcome.ok() && outcome->kind == OutcomeKind::kCommitted) {
+        Remove(lookups[index].first);
+      }
+      co_return Status();
+    };
+    std::ignore = co_await RunInParallel(runtime_, lookups.size(), kMaxLookupsInFlight, look_up);
+  }
 }
 
 void UploadRegistry::EraseEntry(std::list<Entry>::iterator entry) {

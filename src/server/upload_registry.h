@@ -2,11 +2,13 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <list>
+#include <optional>
 #include <string>
 #include <unordered_map>
 
-#include "deed/part_writer.h"
+#include "deed/node.h"
 #include "runtime/task_scope.h"
 
 namespace deed {
@@ -17,12 +19,16 @@ struct UploadLimits {
   // kNonBlockingPartBytes of its files, because the rest moves to the store.
   uint64_t max_bytes = uint64_t{128} << 20;
   std::chrono::milliseconds idle_timeout = std::chrono::hours(1);
+  // Between two lookups of the outcome of an upload's unresolved operation.
+  std::chrono::milliseconds lookup_interval = std::chrono::minutes(1);
 };
 
 // The uploads that clients have staged and not yet committed.
 class UploadRegistry {
  public:
-  UploadRegistry(Runtime& runtime, UploadLimits limits);
+  using OutcomeLookup = std::function<Task<Result<Outcome>>(OperationRequest)>;
+
+  UploadRegistry(Runtime& runtime, UploadLimits limits, OutcomeLookup find_outcome = nullptr);
 
   // Fails with kOverloaded at a limit.
   Status Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
@@ -34,6 +40,11 @@ class UploadRegistry {
   // Returns false for an unknown id.
   bool Remove(const std::string& upload_id);
 
+  // Removes the upload once the unresolved operation of `outcome` has committed. Its client may
+  // learn that on another node, and the upload would keep the blobs stored after the part's
+  // removal.
+  void RemoveAfterCommit(const std::string& upload_id, const Outcome& outcome);
+
   size_t GetCount() const { return entries_.size(); }
 
  private:
@@ -42,11 +53,13 @@ class UploadRegistry {
     Upload upload;
     uint64_t counted_bytes = 0;
     TimePoint expiry_time;
+    std::optional<OperationRequest> unresolved_operation = std::nullopt;
   };
 
   void EraseEntry(std::list<Entry>::iterator entry);
   TimePoint GetExpiryTime() const { return runtime_.GetTime() + limits_.idle_timeout; }
   Task<> ExpireUploads();
+  Task<> RemoveCommittedUploads(OutcomeLookup find_outcome);
 
   Runtime& runtime_;
   const UploadLimits limits_;

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "catalog/partner_table.h"
 #include "catalog/work_budget.h"
 #include "runtime/combinators.h"
 
@@ -25,6 +26,20 @@ bool IsSmallPlan(const pb::Operation& operation, const PlannerInput& input,
          });
 }
 
+// S74. Each of these shares logs a change with its resolution.
+void AddPartnerIds(ShareMap& shares) {
+  std::set<std::string> changed_shards;
+  for (const auto& [shard, share] : shares) {
+    if (share.intent.version_count() > 0 || share.intent.removed().ByteSizeLong() > 0) {
+      changed_shards.insert(shard.namespace_name());
+    }
+  }
+  for (const std::string& name : changed_shards) {
+    const std::vector<uint64_t> ids = ListPartnerIds(name, changed_shards);
+    shares.at(ShardId(name)).intent.mutable_partner_ids()->Add(ids.begin(), ids.end());
+  }
+}
+
 }  // namespace
 
 Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
@@ -43,6 +58,7 @@ Task<Status> DistributedTransaction::Prepare(const PeerRequest& request,
   // S69: later than the transactions that it has waited for.
   input.time_ms = std::max(input.time_ms, try_.CreateTimestampMs());
   co_await PlanOperation(operation, std::move(input), maps);
+  AddPartnerIds(try_.shares());
   std::optional<Epoch> pin = copy_pin;
   if (operation.has_pin()) {
     pin = std::min<Epoch>(operation.pin(), pin.value_or(operation.pin()));

@@ -247,6 +247,7 @@ class Participant {
   PartPointer CreateIntentPart(const Lock& lock) const {
     pb::Intent intent = step_.prepare().intent();
     intent.MergeFrom(lock.intent);
+    intent.set_epoch(session_.min_epoch());
     pb::Version& version = *intent.mutable_first_version();
     version.set_term(shard_->term());
     version.set_term_nonce(static_cast<uint32_t>(session_.log().value));
@@ -285,6 +286,9 @@ class Participant {
         shard_->state().last_index(),  intent,
         step_.resolve_as_committed(),  static_cast<size_t>(session_.tuning().max_parts_per_change)};
     input.header.set_time_ms(retention_.CreateTimestampMs());
+    if (!intent.partner_ids().empty()) {
+      input.partners = shard_->state().partners();
+    }
     const bool is_small = IsSmallResolution(input);
     // The view is released before the record is appended.
     auto plan = [input = std::move(input)]() mutable {

@@ -108,7 +108,7 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
   std::ranges::sort(removed, {}, &SerializedPart::name);
   removed.erase(std::ranges::unique(removed).begin(), removed.end());
   if (removed.empty() && staged.empty() && intent.version_count() == 0 && !intent.has_map() &&
-      intent.share_count() == 0) {
+      intent.share_count() == 0 && intent.partner_ids().empty()) {
     return;
   }
   const uint32_t shard_number = GetShardNumber(input.header.namespace_name());
@@ -136,7 +136,15 @@ void PlanVisibleChanges(const ResolutionInput& input, const std::vector<PartPoin
     target.set_min_index(intent.min_index());
   }
   ChangeSequence sequence(changes, header, input.max_parts_per_change);
-  changes.back().undo = intent.has_undo() ? std::make_shared<pb::Undo>(intent.undo()) : nullptr;
+  input.partners.AddNextLinks(std::vector(intent.partner_ids().begin(), intent.partner_ids().end()),
+                              intent.operation_id(), changes.back().header);
+  if (intent.has_undo()) {
+    const auto undo = std::make_shared<pb::Undo>(intent.undo());
+    if (intent.has_epoch()) {
+      undo->set_epoch(intent.epoch());
+    }
+    changes.back().undo = undo;
+  }
   for (PartPointer& part : removed) {
     sequence.Remove(std::move(part));
   }

@@ -21,6 +21,7 @@ struct ResolutionInput {
   pb::Intent intent;
   bool is_committed = false;
   size_t max_parts_per_change = 0;
+  PartnerTable partners = {};  // Needed only if the intent has partners.
 };
 
 // Returns true if planning and appending the record takes at most a few milliseconds.

@@ -40,7 +40,11 @@ Task<Status> ShardCaller::EstablishLeader(ShardId id, TimePoint deadline) {
   if (own_log_.Find(id) != nullptr || directory_.FindRoute(id)) {
     co_return Status();
   }
-  co_return co_await directory_.Establish(id, LeaderDirectory::Goal::kAnyLeader, deadline);
+  // A try does not wait for space, since it may hold locks in the shards that are to be unloaded.
+  DEED_CO_RETURN_IF_ERROR(
+      co_await directory_.Establish(id, LeaderDirectory::Goal::kAnyLeader, deadline));
+  woken_shards_.RecordAdoption(own_log_.Find(id));
+  co_return Status();
 }
 
 PeerRequest CreateShardRequest(const ShardId& shard, uint64_t try_id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "leader/woken_shards.h"
 #include "placement/leader_directory.h"
 
 namespace deed {
@@ -8,8 +9,12 @@ namespace deed {
 class ShardCaller {
  public:
   ShardCaller(Runtime& runtime, RetentionClock& retention, OwnLog& own_log,
-              LeaderDirectory& directory)
-      : runtime_(runtime), retention_(retention), own_log_(own_log), directory_(directory) {}
+              LeaderDirectory& directory, WokenShards& woken_shards)
+      : runtime_(runtime),
+        retention_(retention),
+        own_log_(own_log),
+        directory_(directory),
+        woken_shards_(woken_shards) {}
 
   // Establishes a leader if there is none. Repeats the request only after NOT_LEADER. A FAILED
   // reply becomes the error.
@@ -25,6 +30,7 @@ class ShardCaller {
   RetentionClock& retention_;
   OwnLog& own_log_;
   LeaderDirectory& directory_;
+  WokenShards& woken_shards_;
 };
 
 // Returns a request to `shard` about the try, without a step.

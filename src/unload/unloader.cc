@@ -1,5 +1,7 @@
 #include "unload/unloader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <array>
 #include <deque>
@@ -29,10 +31,31 @@ constexpr size_t kMaxBatchStateBytes = size_t{32} << 20;
 // Encoding this many bytes of state takes about a millisecond.
 constexpr size_t kMaxInlineStateBytes = size_t{64} << 10;
 constexpr Duration kStepTimeout = 30s;
+constexpr Duration kEvictionInterval = 100ms;
 // A slower store gets no load from unloading.
 constexpr Duration kMaxHealthyStall = 500ms;
 
 using ShardList = std::vector<ShardLeaderPointer>;
+
+bool HasRemovedNames(const RemovalIndex& removals) {
+  bool has_names = false;
+  removals.VisitEntriesAfter(0, [&](const pb::ReplacedVersions& versions) {
+    has_names = has_names || !versions.last_name().empty();
+  });
+  return has_names;
+}
+
+// The names expire only at a leader (S35). Without them, a listing reads more segments.
+RemovalIndex ClearRemovedNames(const RemovalIndex& removals) {
+  RemovalIndex result;
+  for (size_t index = 0; index < removals.size(); ++index) {
+    pb::ReplacedVersions versions = removals[index];
+    versions.clear_first_name();
+    versions.clear_last_name();
+    result.AddEntry(std::move(versions));
+  }
+  return result;
+}
 
 // The unloader of one log.
 class LogUnloader {
@@ -49,20 +72,51 @@ class LogUnloader {
   Task<> Run() {
     while (true) {
       co_await Sleep(runtime_, runtime_.AddJitter(tuning_.min_led_time / 2));
-      std::deque<ShardLeaderPointer> shards = FindIdleShards();
-      while (!shards.empty() && MayUnload() && co_await IsCollectorRunning()) {
-        ShardList batch;
-        for (size_t state_bytes = 0; !shards.empty() && state_bytes < kMaxBatchStateBytes &&
-                                     batch.size() < tuning_.batch_shard_count;
-             shards.pop_front()) {
-          state_bytes += batch.emplace_back(shards.front())->state().EstimateEncodedBytes();
+      co_await UnloadInBatches(FindIdleShards(), std::bind_front(&LogUnloader::IsIdle, this));
+    }
+  }
+
+  // A shard that cannot be evicted stays loaded until its idle timeout, so no call waits for it.
+  Task<> RunEvictions() {
+    WokenShards& woken = node_.woken_shards;
+    woken.SetUnloaderRunning(true);
+    const absl::Cleanup stop = [&woken] { woken.SetUnloaderRunning(false); };
+    const auto is_evictable = [&](const ShardLeader& shard) {
+      return woken.IsEvictable(shard) && IsUnloadable(shard);
+    };
+    while (true) {
+      std::deque<ShardLeaderPointer> shards;
+      for (ShardLeaderPointer& shard : co_await woken.WaitForExcess()) {
+        if (is_evictable(*shard)) {
+          shards.push_back(std::move(shard));
+        } else if (woken.IsOverdue(*shard)) {
+          woken.Remove(*shard);
         }
-        co_await UnloadShards(std::move(batch));
       }
+      runtime_.Count<"node.shard_evictions">(shards.size());
+      co_await UnloadInBatches(shards, is_evictable);
+      for (; !shards.empty(); shards.pop_front()) {
+        woken.Remove(*shards.front());
+      }
+      co_await Sleep(runtime_, kEvictionInterval);
     }
   }
 
  private:
+  using ShardPredicate = std::function<bool(const ShardLeader&)>;
+
+  Task<> UnloadInBatches(std::deque<ShardLeaderPointer> shards, ShardPredicate is_due) {
+    while (!shards.empty() && MayUnload() && co_await IsCollectorRunning()) {
+      ShardList batch;
+      for (size_t state_bytes = 0; !shards.empty() && state_bytes < kMaxBatchStateBytes &&
+                                   batch.size() < tuning_.batch_shard_count;
+           shards.pop_front()) {
+        state_bytes += batch.emplace_back(shards.front())->state().EstimateEncodedBytes();
+      }
+      co_await UnloadShards(std::move(batch), is_due);
+    }
+  }
+
   // A released term would delay the report of an erasure request.
   bool MayUnload() const {
     return session_.IsServing() && session_.GetStallDuration() < kMaxHealthyStall &&
@@ -104,8 +158,6 @@ class LogUnloader {
                               std::chrono::milliseconds(now_ms - std::min(now_ms, newest_ms)));
   }
 
-  // The marker takes a state only after a snapshot of its term, and a term that began partial gets
-  // none after its release.
   bool IsIdle(const ShardLeader& shard) const {
     const Duration idle_duration = GetIdleDuration(shard);
     if (idle_duration < idle_timeout_ ||
@@ -113,15 +165,17 @@ class LogUnloader {
       return false;
     }
     const NamespaceState& state = shard.state();
-    const size_t state_bytes = state.EstimateEncodedBytes();
-    bool has_removed_names = false;  // They expire only at a leader.
-    state.replaced_versions().VisitEntriesAfter(0, [&](const pb::ReplacedVersions& versions) {
-      has_removed_names = has_removed_names || !versions.last_name().empty();
-    });
-    return state_bytes <= tuning_.max_state_bytes &&
-           idle_duration >= idle_timeout_ * (1 + state_bytes / tuning_.timeout_step_bytes) &&
-           !has_removed_names && shard.has_snapshot() && !state.part_table().has_drops() &&
-           !NeedsLeaderForViews(shard);
+    const size_t step_count = state.EstimateEncodedBytes() / tuning_.timeout_step_bytes;
+    return idle_duration >= idle_timeout_ * (1 + step_count) &&
+           !HasRemovedNames(state.replaced_versions()) && IsUnloadable(shard);
+  }
+
+  // The marker takes a state only after a snapshot of its term, and a term that began partial gets
+  // none after its release.
+  bool IsUnloadable(const ShardLeader& shard) const {
+    const NamespaceState& state = shard.state();
+    return state.EstimateEncodedBytes() <= tuning_.max_state_bytes && shard.has_snapshot() &&
+           !state.part_table().has_drops() && !NeedsLeaderForViews(shard);
   }
 
   // Only the view of a drop that expires after a whole pass of the waker can wait for it.
@@ -149,15 +203,15 @@ class LogUnloader {
   }
 
   // A release that is deferred would follow further changes.
-  bool CanRelease(const ShardLeaderPointer& shard) const {
+  bool CanRelease(const ShardLeaderPointer& shard, const ShardPredicate& is_due) const {
     return session_.Find(shard->id()) == shard && !session_.is_busy() && !shard->HasTries() &&
-           !shard->is_release_requested() && IsIdle(*shard);
+           !shard->is_release_requested() && is_due(*shard);
   }
 
-  Task<> UnloadShards(ShardList shards) {
+  Task<> UnloadShards(ShardList shards, const ShardPredicate& is_due) {
     std::map<uint32_t, ShardList> groups;  // The released shards, by directory index.
     const auto release = [&](size_t index) -> Task<Status> {
-      if (co_await ReleaseIfIdle(shards[index])) {
+      if (co_await ReleaseIfIdle(shards[index], is_due)) {
         groups[GetUnloadedDirectoryIndex(shards[index]->id())].push_back(shards[index]);
       }
       co_return Status();
@@ -179,15 +233,15 @@ class LogUnloader {
   }
 
   // Returns true once the release is in effect.
-  Task<bool> ReleaseIfIdle(ShardLeaderPointer shard) {
-    if (!CanRelease(shard)) {
+  Task<bool> ReleaseIfIdle(ShardLeaderPointer shard, const ShardPredicate& is_due) {
+    if (!CanRelease(shard, is_due)) {
       co_return false;
     }
     if (!co_await isolator_.IsolateShard(*shard)) {
       shard->RecordUse(runtime_.GetTime());  // Delays the next try.
       co_return false;
     }
-    if (!CanRelease(shard)) {
+    if (!CanRelease(shard, is_due)) {
       co_return false;
     }
     shard->ExpireRemovals();
@@ -221,6 +275,9 @@ class LogUnloader {
   Task<Status> StoreState(const ShardLeader& shard) {
     auto encode = [term = shard.term(), snapshot = shard.state().TakeSnapshot(),
                    piece_bytes = session_.tuning().log.section_bytes]() mutable {
+      if (HasRemovedNames(snapshot.replaced_versions)) {
+        snapshot.replaced_versions = ClearRemovedNames(snapshot.replaced_versions);
+      }
       return EncodeMarker(term, std::move(snapshot), piece_bytes);
     };
     const pb::BindingMarker marker = co_await RunOnWorkerIf(
@@ -269,6 +326,7 @@ Task<> RunUnloader(UnloaderDependencies node, UnloadTuning tuning, RepackTuning 
     LogUnloader unloader(node, tuning, repack_tuning, retention, *session);
     TaskScope scope(node.pool.runtime);
     scope.Spawn(unloader.Run());
+    scope.Spawn(unloader.RunEvictions());
     co_await session->writer().WaitUntilEnded();
   }
 }

@@ -2,6 +2,7 @@
 
 #include "leader/own_log.h"
 #include "leader/receipt_maintainer.h"
+#include "leader/woken_shards.h"
 #include "repack/repack_tuning.h"
 #include "unload/unload_tuning.h"
 
@@ -15,6 +16,7 @@ struct UnloaderDependencies {
   HoldTable& holds;
   ReferenceSource& references;
   ReceiptMaintainer& receipts;
+  WokenShards& woken_shards;
 };
 
 // Releases the idle shards of this node, and stores their states in their markers (S36). It opens

@@ -47,6 +47,8 @@ class FakeReferenceSource final : public ReferenceSource {
     co_return epoch;
   }
 
+  Task<> RefreshEpoch(TimePoint /*deadline*/) override { co_return; }
+
   std::unique_ptr<Hold> TryHold(const ObjectId& object, Epoch pin) override {
     return pin < epoch ? nullptr : std::make_unique<FakeHold>(held_keys, object.ToKey());
   }

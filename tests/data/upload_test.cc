@@ -115,7 +115,7 @@ TEST_F(UploadTest, EqualChunksOfAPartShareOneLookupAndOneHold) {
   const TestFiles files = {{"a", std::string(9 * kChunkBytes, 'x')}};
   const Upload upload = StartUpload(files);
   EXPECT_EQ((*WaitForContent(upload))->holds.size(), 1);
-  EXPECT_EQ(GetRequestCount(StoreMethod::kGet), 2) << "one for each admitted generation";
+  EXPECT_EQ(GetRequestCount(StoreMethod::kGet), 3) << "two admitted generations and the next";
   ExpectFiles(Commit(upload), files);
 }
 

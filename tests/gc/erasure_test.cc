@@ -1,6 +1,7 @@
 // An erasure succeeds only once the removed data is deleted (S35), on virtual time.
 #include <gmock/gmock.h>
 
+#include "data/staged_upload.h"
 #include "fsck/fsck.h"
 #include "gc/erasure_summary.h"
 #include "gc/state_register.h"
@@ -40,6 +41,50 @@ class ErasureTest : public CollectorFixture {
   static void PublishAndDrop(sim::SimNode& node) {
     Publish(node, "part", {{"secret-path", "secret-content"}});
     Commit(node, Drop{"table"});
+  }
+
+  static Upload StageBlob(sim::SimNode& node) {
+    const Upload upload = *node.Run(node.StageFiles(MakeBlobFiles("secret")));
+    EXPECT_TRUE(node.Run(upload->WaitForContent(kNoDeadline)).ok());
+    return upload;
+  }
+
+  static Outcome CommitTransaction(sim::SimNode& node, Transaction transaction) {
+    return *node.Run(node.core().Commit(std::move(transaction)));
+  }
+
+  // Returns an operation that is unresolved, because the store fails the writes to `key_prefix`.
+  Outcome CommitDuringFault(sim::SimNode& node, const Upload& upload, std::string key_prefix) {
+    cluster_.server().SetFaults({{.key_prefix = std::move(key_prefix),
+                                  .methods = {StoreMethod::kPut},
+                                  .error_before_apply = 1}});
+    const Outcome outcome =
+        CommitTransaction(node, {{Put{"table", "part", upload}}, std::nullopt, 500ms});
+    cluster_.server().SetFaults({});
+    EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
+    return outcome;
+  }
+
+  // Readers see `mutation` of "table", whose leader applies it only a minute or more later.
+  void ExpectErasureAfterUnappliedMutation(Mutation mutation) {
+    options().collector.undo_period = 60min;
+    cluster_.default_config().tuning.sharding.inquiry_delay = 3min;
+    sim::SimNode& leader = cluster_.StartNode("leader");
+    sim::SimNode& home = cluster_.StartNode("home");
+    Publish(leader, "part", {{"secret-path", "secret-content"}});
+    ASSERT_TRUE(home.Run(home.Publish({"audit", "request", {}}, {{"data", "1"}})).ok());
+    SpawnFuture(home.tasks(),
+                home.core().Commit({{Remove{"audit", "request"}, std::move(mutation)}}));
+    cluster_.scheduler().RunUntil([&] { return GetCounter("shard.commits") > 0; });
+    cluster_.scheduler().RunFor(15ms);  // The decision is sent, and not proven.
+    cluster_.CrashNode(home);
+    RunFor(1s);
+    sim::SimNode& reader = cluster_.StartNode("reader", NodeMode::kReadOnly);
+    cluster_.network().SetAllLinks("reader", sim::LinkState::kRefusing);
+    ASSERT_EQ(reader.Run(reader.core().Resolve({"table", "part"})).code(), StatusCode::kNotFound);
+
+    EXPECT_TRUE(Erase(leader).ok());
+    EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
   }
 };
 
@@ -116,6 +161,63 @@ TEST_F(ErasureTest, CondemnsAgainAfterARebuildHasVoidedItsMarkers) {
                   .ok());
   EditState(node, [](pb::CollectorState& state) { state.set_is_paused(false); });
   EXPECT_TRUE(node.Run(report.Take()).ok());
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+}
+
+TEST_F(ErasureTest, RevokesAnUploadWhoseUnresolvedOperationHasCommitted) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  Publish(node, "other", MakeInlineFiles("other"));
+  const Upload upload = StageBlob(node);
+  const OperationId id = CommitDuringFault(node, upload, "logs/").operation_id;
+  ASSERT_EQ(node.Run(node.core().WaitForOperation({"table", id}))->kind, OutcomeKind::kCommitted);
+  Commit(node, Remove{"table", "part"});
+  EXPECT_TRUE(Erase(node).ok());
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+  // A retry still gets the first outcome.
+  EXPECT_EQ(CommitTransaction(node, {{Put{"table", "part", upload}}, id}).kind,
+            OutcomeKind::kCommitted);
+}
+
+TEST_F(ErasureTest, RevokesAnUploadThatOutlivesItsCommit) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  const Upload upload = StageBlob(node);
+  Commit(node, Put{"table", "part", upload});
+  Commit(node, Remove{"table", "part"});
+  EXPECT_TRUE(Erase(node).ok());
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+  EXPECT_EQ(CommitTransaction(node, {{Put{"table", "second", upload}}}).reason,
+            Reason::kUploadLost);
+}
+
+TEST_F(ErasureTest, KeepsAnUploadWhoseOperationHasNotCommitted) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  const Upload upload = StageBlob(node);
+  const OperationId id = CommitDuringFault(node, upload, "namespaces/").operation_id;
+  EXPECT_TRUE(Erase(node).ok());
+  EXPECT_EQ(CommitTransaction(node, {{Put{"table", "part", upload}}, id}).kind,
+            OutcomeKind::kCommitted);
+  ExpectFiles(node, "part", MakeBlobFiles("secret"));
+}
+
+TEST_F(ErasureTest, WaitsForTheResolutionOfADecidedRemoval) {
+  ExpectErasureAfterUnappliedMutation(Remove{"table", "part"});
+}
+
+TEST_F(ErasureTest, EndsTheUndoOfADropThatIsResolvedDuringIt) {
+  ExpectErasureAfterUnappliedMutation(Drop{"table"});
+}
+
+TEST_F(ErasureTest, FinishesWhileEachRoundFindsTheSealedLogOfACommand) {
+  options().collector.interval = 8s;  // The server then takes at least 2 s to join a round.
+  sim::SimNode& node = cluster_.StartNode("node");
+  PublishAndDrop(node);
+  const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/2min);
+  for (int index = 0; !report.IsReady(); ++index) {
+    sim::SimNode& command = cluster_.StartNode(fmt::format("cli-{}", index), NodeMode::kTransient);
+    Publish(command, std::to_string(index), MakeBlobFiles(std::to_string(index)));
+    cluster_.CloseNode(command);
+  }
+  EXPECT_EQ(report.Get().status().message(), "");
   EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "attempt/replacement.h"
+#include "log/checkpoint.h"
 #include "log/segment.h"
 #include "pool/binding.h"
 #include "sim/stored_message.h"
@@ -36,6 +37,27 @@ class LostRecordsTest : public ::testing::Test, public RepairCluster {
     cluster.CrashNode(*source_);
     cluster.CrashNode(*target_);
     DeleteObjects(keys);
+  }
+
+  // Deletes `target_keys`, and the segments of "source" that the collector may delete.
+  void CollectSourceAndLose(const std::vector<std::string>& target_keys) {
+    ASSERT_THAT(Publish(*target_, "target", "later"), IsCommitted());
+    RunFor(1s);
+    std::vector<std::string> source_keys = ListSegments(GetLog(*source_));
+    std::erase_if(source_keys, [&](const std::string& key) {  // A part uses these.
+      return std::string(GetObjects().Get(key)->body).starts_with("content");
+    });
+    cluster.CrashNode(*target_);
+    // The round seals the log of the target, and cannot adopt its namespace.
+    cluster.server().SetFaults({{.key_prefix = GetBindingKey("target"),
+                                 .methods = {StoreMethod::kPut},
+                                 .error_before_apply = 1}});
+    ASSERT_TRUE(
+        source_->Run(source_->core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
+    cluster.CloseNode(*source_);
+    cluster.server().SetFaults({});
+    DeleteObjects(source_keys);
+    DeleteObjects(target_keys);
   }
 
   void ExpectBothNamespacesListed() {
@@ -293,21 +315,21 @@ TEST_F(LostRecordsTest, LostHeadOfARetiredLogWithAnEmptyTermIsNoLoss) {
   EXPECT_THAT(FindProblems(), IsEmpty());
 }
 
-// Expected to fail: see journal/bugs/known_23_false_losses.md.
-TEST_F(LostRecordsTest, KnownBugLostHeadOfARetiredLogWithItsRegistrationIsALoss) {
+TEST_F(LostRecordsTest, LostHeadOfARetiredLogWithItsRegistrationIsNoLoss) {
   const LogId log = CloseLogWithEmptyTerm();
-  const std::string key = GetRegistrationKey(log);
-  const Cord registration = GetObjects().Get(key)->body;
-  ASSERT_TRUE(cluster.scheduler().RunUntil([&] { return !GetObjects().Contains(key); }, 5min));
-  RunFor(10s);
+  cluster.server().SetFaults({{.key_prefix = GetRegistrationKey(log), .delete_key_error = 1}});
+  RunFor(2min);
+  ASSERT_TRUE(GetObjects().Contains(GetRegistrationKey(log)));
+  ASSERT_FALSE(GetObjects().Contains(ObjectId::ForSegment(log, 0).ToKey()));
   DeleteObjects({GetHeadKey(log)});
-  // As if the collector had deleted the segments first.
-  ASSERT_TRUE(GetObjects().Overwrite(key, registration).ok());
+  cluster.server().SetFaults({});
+
   const RepairReport report = Repair();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(report.losses, IsEmpty()), "is empty");
+  EXPECT_THAT(report.losses, IsEmpty());
+  EXPECT_THAT(report.remaining_problems, IsEmpty());
 }
 
-// Expected to fail: see journal/bugs/known_01_half_undone_rename.md.
+// Expected to fail: see journal/bugs/repair_leaves_transaction_half_applied.md.
 TEST_F(LostRecordsTest, KnownBugDiscardLeavesARenamedPartInNeitherNamespace) {
   StartTwoLeaders();
   LoseSegments(RecordSegments(*target_, [&] { return RenamePart(); }));
@@ -317,28 +339,72 @@ TEST_F(LostRecordsTest, KnownBugDiscardLeavesARenamedPartInNeitherNamespace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(owner_count, 1), "owner_count");
 }
 
-// Expected to fail: see journal/bugs/known_01_half_undone_rename.md.
-TEST_F(LostRecordsTest, KnownBugOmitsTheNamespaceWhoseRecordsAreCollected) {
+TEST_F(LostRecordsTest, ListsTheNamespaceWhoseRecordsAreCollected) {
   StartTwoLeaders();
-  std::vector<std::string> source_keys;
-  const auto target_keys = RecordSegments(*target_, [&] {
-    Outcome outcome;
-    source_keys = RecordSegments(*source_, [&] { return outcome = RenamePart(); });
-    return outcome;
-  });
-  ASSERT_THAT(Publish(*target_, "target", "later"), IsCommitted());
-  cluster.CrashNode(*target_);
-  // The round seals the log of the target, and cannot adopt its namespace.
-  cluster.server().SetFaults({{.key_prefix = GetBindingKey("target"),
-                               .methods = {StoreMethod::kPut},
-                               .error_before_apply = 1}});
-  ASSERT_TRUE(source_->Run(source_->core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
-  cluster.CloseNode(*source_);
-  DeleteObjects(source_keys);  // They are below the cut, so the collector may do this.
-  DeleteObjects(target_keys);
-  const std::set<std::string> names = GetLostNames(Repair({.is_dry_run = true}));
-  EXPECT_THAT(names, Contains("target/"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(names, Contains("source/")), "source/");
+  CollectSourceAndLose(RecordSegments(*target_, [&] { return RenamePart(); }));
+  EXPECT_THAT(GetLostNames(Repair({.is_dry_run = true})), ElementsAre("source/", "target/"));
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("source/", "target/"));
+
+  // The next loss is another one, in a log that does not lead "source".
+  sim::SimNode& other = cluster.StartNode("other");
+  ASSERT_THAT(Publish(other, "source", "kept"), IsCommitted());
+  sim::SimNode& node = cluster.StartNode("node");
+  ASSERT_THAT(Publish(node, "target", "kept"), IsCommitted());
+  ASSERT_TRUE(node.Run(node.core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
+  const auto keys = RecordSegments(node, [&] { return Publish(node, "target", "lost"); });
+  ASSERT_THAT(Publish(node, "target", "last"), IsCommitted());
+  cluster.CrashNode(node);
+  DeleteObjects(keys);
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("target/"));
+}
+
+TEST_F(LostRecordsTest, ListsTheCollectedNamespaceAlthoughALaterTransactionIsWhole) {
+  StartTwoLeaders();
+  ASSERT_THAT(RenamePart(), IsCommitted());
+  const auto keys = RecordSegments(
+      *target_, [&] { return Commit(*source_, {{Rename{"target", "other", "other", "source"}}}); });
+  ASSERT_THAT(Commit(*source_, {{Rename{"target", "part", "part", "source"}}}), IsCommitted());
+  CollectSourceAndLose(keys);
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("source/", "target/"));
+}
+
+TEST_F(LostRecordsTest, DoesNotListTheCollectedNamespaceOfWholeTransactions) {
+  StartTwoLeaders();
+  ASSERT_THAT(RenamePart(), IsCommitted());
+  RunFor(1s);
+  const auto keys = RecordSegments(*target_, [&] { return Publish(*target_, "target", "lost"); });
+  ASSERT_THAT(Commit(*source_, {{Rename{"target", "part", "part", "source"}}}), IsCommitted());
+  CollectSourceAndLose(keys);
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("target/"));
+}
+
+// One leader logs such a transaction as one record, but each namespace has its own sections.
+TEST_F(LostRecordsTest, ListsTheOtherNamespaceOfARenameInALostDelta) {
+  sim::SimNode& node = cluster.StartNode("node");
+  for (const char* name : {"source", "target", "unrelated"}) {
+    for (int index = 0; index < 30; ++index) {  // A delta is then cheaper than a snapshot.
+      ASSERT_THAT(Publish(node, name, std::to_string(index)), IsCommitted());
+    }
+  }
+  const auto run_round = [&] {
+    ASSERT_TRUE(node.Run(node.core().RunCollector({.max_round_count = 1}, kNoDeadline)).ok());
+  };
+  run_round();
+  const std::vector<std::string> segment_keys = RecordSegments(
+      node, [&] { return Commit(node, {{Rename{"source", "0", "renamed", "target"}}}); });
+  run_round();
+  const LogId log = GetLog(node);
+  const std::string key = GetObjects().ListKeys("logs/" + log.ToString() + "/checkpoints/").back();
+  cluster.CrashNode(node);
+  DeleteObjects(segment_keys);  // They are below the cut, so the collector may do this.
+  std::string body(GetObjects().Get(key)->body);
+  const auto checkpoint = sim::DecodeOrAbort<pb::Checkpoint>(GetObjects().Get(key)->body);
+  const auto& deltas = FindTerm(checkpoint, {"source", 1})->deltas();
+  ASSERT_FALSE(deltas.empty());
+  body.at(deltas.rbegin()->offset()) ^= 1;
+  ASSERT_TRUE(GetObjects().Overwrite(key, Cord(body)).ok());
+
+  EXPECT_THAT(GetLostNames(Repair(kDiscard)), ElementsAre("source/", "target/"));
 }
 
 TEST_F(LostRecordsTest, DiscardsBothVersionsOfASlotOfARestoredProcess) {

@@ -9,15 +9,16 @@ the segments of an unrelated publish.
 import time
 
 from _deployment import report_findings
-from _repair import IS_CONTROL, OperatorDeployment, commit, kill_node, list_parts, publish, require
-
-
-def list_segments(deployment, log_prefix):
-    return {
-        key
-        for key in deployment.list_keys(log_prefix)
-        if key.count("/") == 3 and not key.endswith("head")
-    }
+from _repair import (
+    IS_CONTROL,
+    OperatorDeployment,
+    commit,
+    kill_node,
+    list_parts,
+    list_segments,
+    publish,
+    require,
+)
 
 
 def run_case(lost_namespace):

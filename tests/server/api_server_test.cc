@@ -265,5 +265,26 @@ TEST(UploadRegistryTest, ReleasesAnIdleUploadWithoutAnyFurtherCall) {
   });
 }
 
+TEST(UploadRegistryTest, ReleasesAnUploadOnceItsUnresolvedOperationHasCommitted) {
+  EventLoop loop;
+  loop.RunBlocking([&]() -> Task<> {
+    const auto find_outcome = [](OperationRequest request) -> Task<Result<Outcome>> {
+      Outcome outcome;
+      outcome.kind = request.home_namespace == "committed" ? OutcomeKind::kCommitted
+                                                           : OutcomeKind::kUnresolved;
+      co_return outcome;
+    };
+    const Future<bool> is_released;
+    UploadRegistry registry(loop, {.lookup_interval = 1ms}, find_outcome);
+    EXPECT_TRUE(registry.Add("a", nullptr, 1).ok());
+    registry.RemoveAfterCommit("a", {.home_namespace = "unresolved"});
+    Upload upload(nullptr, [&](StagedUpload*) { is_released.Set(true); });
+    EXPECT_TRUE(registry.Add("b", std::move(upload), 1).ok());
+    registry.RemoveAfterCommit("b", {.home_namespace = "committed"});
+    co_await is_released.Wait();
+    EXPECT_TRUE(registry.Remove("a"));
+  });
+}
+
 }  // namespace
 }  // namespace deed

@@ -1,0 +1,97 @@
+#include "routing/submitted_uploads.h"
+
+#include <algorithm>
+
+#include "data/staged_upload.h"
+#include "runtime/combinators.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kMaxLookupsInFlight = 16;
+constexpr Duration kLookupTimeout = 30s;
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+void SubmittedUploads::RecordSubmission(const std::vector<Upload>& uploads,
+                                        const OperationKey& operation) {
+  if (entries_.size() > 2 * pruned_size_) {
+    std::erase_if(entries_, [](const auto& entry) { return entry.first.expired(); });
+    pruned_size_ = entries_.size();
+  }
+  for (const Upload& upload : uploads) {
+    if (upload == nullptr) {
+      continue;
+    }
+    Entry& entry =
+        entries_.try_emplace(upload, Entry{.first_epoch = epochs_.epoch()}).first->second;
+    if (!entry.is_committed) {
+      entry.unresolved_operations.insert(operation);
+    }
+  }
+}
+
+void SubmittedUploads::RecordFinalOutcome(const std::vector<Upload>& uploads,
+                                          const OperationKey& operation, bool is_committed) {
+  for (const Upload& upload : uploads) {
+    if (const auto entry = entries_.find(upload); entry != entries_.end()) {
+      entry->second.unresolved_operations.erase(operation);
+      entry->second.is_committed = entry->second.is_committed || is_committed;
+    }
+  }
+}
+
+Task<> SubmittedUploads::Run() {
+  for (uint64_t executed_number = 0;;) {
+    co_await epochs_.WaitForErasureRequest(executed_number, kNoDeadline);
+    const uint64_t number = epochs_.erasure_request_number();
+    if (number == 0 || (co_await RevokeCommittedUploads(epochs_.erasure_view_epoch())).ok()) {
+      executed_number = number;
+      holds_.RecordExecutedErasure(number);
+    } else {
+      co_await Sleep(runtime_, kRetryDelay);
+    }
+  }
+}
+
+// No part of an upload that was first submitted in `min_kept_epoch` or later precedes the erasure.
+Task<Status> SubmittedUploads::RevokeCommittedUploads(Epoch min_kept_epoch) {
+  std::vector<std::pair<UploadKey, Entry>> entries;
+  std::ranges::copy_if(entries_, std::back_inserter(entries), [&](const auto& entry) {
+    return !entry.first.expired() && entry.second.first_epoch < min_kept_epoch;
+  });
+  co_return co_await RunInParallel(
+      runtime_, entries.size(), kMaxLookupsInFlight,
+      [&](size_t index) { return RevokeIfCommitted(entries[index].first, entries[index].second); });
+}
+
+Task<Status> SubmittedUploads::RevokeIfCommitted(UploadKey key, Entry entry) {
+  for (const auto& [home, id] : entry.unresolved_operations) {
+    if (entry.is_committed || key.expired()) {
+      break;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(
+        const pb::Reply reply,
+        co_await reader_.FindOutcome(home, id, runtime_.GetTime() + kLookupTimeout));
+    // Below the horizon, the operation may have committed, and no retry executes it (S14).
+    entry.is_committed =
+        reply.code() != pb::Reply::NO_RECEIPT && reply.receipt().refusal() == pb::Receipt::NONE;
+  }
+  const Upload upload = entry.is_committed ? key.lock() : nullptr;
+  if (upload == nullptr) {
+    co_return Status();
+  }
+  // Another node may have committed the operation while these transfers continue.
+  const Result<const StagedContent*> content = co_await upload->WaitForContent(runtime_.GetTime());
+  if (!content.ok()) {
+    co_return IsTransient(content.code()) ? content.status() : Status();
+  }
+  for (const std::unique_ptr<Hold>& hold : (*content)->holds) {
+    holds_.Revoke(*hold);
+  }
+  entries_.erase(key);
+  co_return Status();
+}
+
+}  // namespace deed
