@@ -180,6 +180,7 @@ TEST_F(ReadTest, ClassifiesAMissingObject) {
   EXPECT_EQ(read(same, same), StatusCode::kCorrupt);
   EXPECT_EQ(read(not_found, same), StatusCode::kExpired);
   EXPECT_EQ(read(not_found, not_found), StatusCode::kExpired);
+  EXPECT_EQ(read(Status(StatusCode::kExpired, ""), same), StatusCode::kExpired);
   EXPECT_EQ(read(not_found, Status(StatusCode::kExpired, "")), StatusCode::kExpired);
   EXPECT_EQ(read(Status(StatusCode::kUnavailable, ""), same), StatusCode::kUnavailable);
   EXPECT_EQ(read(not_found, Status(StatusCode::kUnavailable, "")), StatusCode::kUnavailable);

@@ -146,7 +146,7 @@ def test_duplicate_content_uploads_nothing_many_rounds_later(collected_cluster):
 
 
 def test_replaced_version_is_readable_during_retention_and_gone_after(start_cluster):
-    # A cached version would stay readable for 10 s after its deletion.
+    # The version does not expire on the node, whose cache would keep it readable for 5 minutes.
     options = ("--gc-retention", "3600", "--no-gc", "--cache-limit", "0")
     cluster = start_cluster(1, *ROUND_OPTIONS, *options)
     node, old_files = cluster.nodes[0], create_large_files()

@@ -178,15 +178,22 @@ Seeds CreateIndexSeeds() {
       JoinFields({root.SerializeAsString(), built.metadata.SerializeAsString(), built.payload})};
 }
 
+// Starts the leader of the part "t/a". Returns it with the version of that part.
+std::pair<sim::SimNode&, std::string> StartLeaderWithPart(sim::Cluster& cluster) {
+  cluster.default_config().options.collector.is_enabled = false;
+  cluster.default_config().options.pool_settings.member_shard_count = 1;
+  sim::SimNode& leader = cluster.StartNode("leader");
+  const Result<Outcome> outcome = leader.Run(leader.Publish({"t", "a", {}}, {{"f", "bytes"}}));
+  DEED_CHECK(outcome.ok());
+  return {leader, outcome->parts.at(0).version};
+}
+
 // Fields: the message of a peer request, and its payload. After the request, the pool must still
 // be readable, and the leader must still commit.
 Status FuzzPeerRequest(std::string_view input) {
   const std::vector<std::string> fields = SplitFields(input, 2);
   sim::Cluster cluster({.latency = kExpressLatency});
-  cluster.default_config().options.collector.is_enabled = false;
-  cluster.default_config().options.pool_settings.member_shard_count = 1;
-  sim::SimNode& leader = cluster.StartNode("leader");
-  DEED_CHECK(leader.Run(leader.Publish({"t", "a", {}}, {{"f", "bytes"}})).ok());
+  sim::SimNode& leader = StartLeaderWithPart(cluster).first;
   sim::SimTransport peer(cluster.network(), cluster.runtime(), "peer");
   const auto call = [&](std::string request) {
     const TimePoint deadline = cluster.scheduler().GetTime() + kTimeout;
@@ -218,13 +225,16 @@ Seeds CreatePeerRequestSeeds() {
   const std::string target = R"( target_namespace: "t" target_name: "b" )";
   const std::string upload = R"( has_upload: true content { size: 1 spans { size: 5 }
                                  files: "\n\7\n\1g\22\2\20\1" } )";
-  std::vector<std::string> bodies = {R"(resolve { name: "a" })", "release_term: 1",
-                                     R"(list { prefix: "a" limit: 2 delimiter: "/" })",
-                                     R"(find_operation_id: "0123456789abcdef")"};
+  sim::Cluster cluster({.latency = kExpressLatency});
+  const std::string version = absl::StrCat("\"", StartLeaderWithPart(cluster).second, "\"");
+  std::vector<std::string> bodies = {
+      R"(resolve { name: "a" })", R"(resolve { name: "a" version: )" + version + " }",
+      "release_term: 1", R"(list { prefix: "a" limit: 2 delimiter: "/" })",
+      R"(find_operation_id: "0123456789abcdef")"};
   for (const std::string& mutation :
        {target + upload + R"(attributes { key: "k" value: "v" })", "type: REMOVE" + source,
-        absl::StrCat("type: CLONE", source, target, upload,
-                     R"(remove_paths: "f" if_version: "1-1")"),
+        absl::StrCat("type: CLONE", source, target, upload, R"(remove_paths: "f" if_version: )",
+                     version),
         "type: RENAME" + source + R"(target_namespace: "u" target_name: "b")",
         R"(type: CONCATENATE source_namespace: "t" sources { name: "a" })" + target,
         std::string(R"(type: SNAPSHOT source_namespace: "s" target_namespace: "t")")}) {

@@ -8,6 +8,7 @@
 
 #include "catalog/version.h"
 #include "cluster_fixture.h"
+#include "format/shard_name.h"
 #include "sharding/shard_policy.h"
 
 namespace deed {
@@ -358,6 +359,26 @@ TEST_F(SteppedShardTest, ALargeNamespaceIsSplitInShortStepsAndStaysSplit) {
   cluster.scheduler().RunFor(150s);
   EXPECT_EQ(GetCounter("shard.joins"), 0);
   EXPECT_THAT(ListVersions(""), IsSupersetOf(versions));
+}
+
+// S44. The root issues consecutive indexes, so more than kMaxShardCount parts cover every child's.
+TEST_F(SteppedShardTest, TheRootAndTheChildrenOfAPartlySplitNamespaceIssueDisjointIndexes) {
+  AddParts(2000);
+  const BackgroundLoad load(*nodes[1], "t");
+  ASSERT_TRUE(
+      cluster.scheduler().RunUntil([this] { return GetCounter("shard.further_steps") > 0; }, 30s));
+  Transaction transaction;
+  for (const char* prefix : {"A", "z"}) {  // Only the names with one of them have moved.
+    for (uint32_t index = 0; index < 2 * kMaxShardCount; ++index) {
+      transaction.mutations.emplace_back(
+          CreatePut(*nodes[0], "t", fmt::format("{}{}", prefix, index)));
+    }
+  }
+  EXPECT_THAT(Commit(*nodes[0], std::move(transaction)), IsCommitted());
+  const uint64_t step_count = GetCounter("shard.further_steps");
+  EXPECT_GT(ListVersions("").size(), 2000 + 4 * kMaxShardCount);
+  cluster.scheduler().RunFor(5s);
+  EXPECT_GT(GetCounter("shard.further_steps"), step_count) << "the split ended before the commit";
 }
 
 TEST_F(SteppedShardTest, AJoinInStepsKeepsAllVersions) {

@@ -204,6 +204,17 @@ TEST_F(S3ResponseTest, UnsatisfiableRangeIsEmptyIfObjectSizeAgrees) {
   EXPECT_EQ(server_.GetLastRequest().GetHeader("Range"), "bytes=-1");
 }
 
+TEST_F(S3ResponseTest, UnsatisfiableRangeWithoutASizeIsEmptyOnlyIfTheLastByteAgrees) {
+  const auto get_range = [this](int suffix_status, std::string_view content_range) {
+    server_.SetNextStatus(416);
+    return GetRange({9, 1}, suffix_status, content_range, "x");
+  };
+  EXPECT_EQ(get_range(206, "bytes 8-8/9"), "/9");
+  EXPECT_EQ(get_range(206, "bytes 9-9/10"), "unavailable");
+  EXPECT_EQ(get_range(416, "bytes */10"), "unavailable");
+  EXPECT_EQ(get_range(500, ""), "unavailable");
+}
+
 TEST_F(S3ResponseTest, DecodesListedKeysOnlyIfEncoded) {
   const std::string page =
       "<IsTruncated>false</IsTruncated><Contents><Key>pool/p+%2B&amp;</Key><Size>5000000000</"

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "deed/options.h"
@@ -35,6 +37,12 @@ class ScriptedServer {
     response_body_ = body;
   }
 
+  // The next request gets `status` without headers or a body, instead of the configured response.
+  void SetNextStatus(int status) {
+    const std::scoped_lock lock(mutex_);
+    next_status_ = status;
+  }
+
   void SetError(int status, std::string_view code, HttpHeaders headers = {}) {
     SetResponse(status, fmt::format("<Error><Code>{}</Code></Error>", code), std::move(headers));
   }
@@ -50,6 +58,9 @@ class ScriptedServer {
   HttpResponse RecordRequest(RecordedRequest request) {
     const std::scoped_lock lock(mutex_);
     requests_.push_back(std::move(request));
+    if (const std::optional<int> status = std::exchange(next_status_, std::nullopt)) {
+      return {.status = *status};
+    }
     return {response_.status, response_.headers, Cord(response_body_)};
   }
 
@@ -67,6 +78,7 @@ class ScriptedServer {
   std::mutex mutex_;
   HttpResponse response_{.headers = {{"ETag", "\"tag\""}}};
   std::string response_body_;  // TSan misses the reference counts of a Cord that threads share.
+  std::optional<int> next_status_;
   std::vector<RecordedRequest> requests_;
   std::unique_ptr<HttpServer> server_ =
       GetValue(HttpServer::Start({}, [this](HttpExchange& exchange) { return Handle(exchange); }));

@@ -37,6 +37,31 @@ def create_garbage(node, environment):
     return key
 
 
+def wait_for_marker(previous_deed, environment):
+    """Within three rounds, a marker names the blob of `create_garbage`."""
+
+    def get_collector_status():
+        result = run_deed("gc", "status", "--json", env=environment, executable=previous_deed)
+        return json.loads(result.stdout)
+
+    wait_until(lambda: get_collector_status()["reclaimable_bytes"] >= 1 << 20)
+    marker_round = get_collector_status()["committed_round"] + 3
+    wait_until(lambda: get_collector_status()["committed_round"] >= marker_round)
+
+
+def test_nodes_execute_a_pending_marker_without_a_command(start_node, previous_deed, environment):
+    old_node = start_node(previous_deed, "old", "--gc-interval", "0.1", "--gc-retention", "15")
+    parts = publish_parts([old_node], "old")
+    garbage_key = create_garbage(old_node, environment)
+    wait_for_marker(previous_deed, environment)
+    old_node.kill()
+    assert garbage_key in list_objects(environment)
+
+    node = start_node(DEED, "new", *FAST_COLLECTOR)
+    wait_until(lambda: garbage_key not in list_objects(environment))
+    assert_pool_has(node, environment, parts)
+
+
 def test_pool_with_unsealed_logs_and_a_pending_marker_is_upgraded(
     start_node, previous_deed, environment
 ):
@@ -47,15 +72,7 @@ def test_pool_with_unsealed_logs_and_a_pending_marker_is_upgraded(
     headers = {"Idempotency-Key": create_operation_id()}
     version = old_nodes[0].publish(*request, headers).get_version()
     garbage_key = create_garbage(old_nodes[0], environment)
-
-    def get_collector_status():
-        result = run_deed("gc", "status", "--json", env=environment, executable=previous_deed)
-        return json.loads(result.stdout)
-
-    # Within three rounds, a marker names the blob. It then waits for the retention period.
-    wait_until(lambda: get_collector_status()["reclaimable_bytes"] >= 1 << 20)
-    marker_round = get_collector_status()["committed_round"] + 3
-    wait_until(lambda: get_collector_status()["committed_round"] >= marker_round)
+    wait_for_marker(previous_deed, environment)
     with pytest.raises(ChildProcessError, match="still runs an earlier version"):
         start_node(DEED, "early")
     parts |= publish_parts(old_nodes, "after_refusal")
