@@ -13,8 +13,6 @@
 namespace deed::sim {
 namespace {
 
-// S3 rejects the requests of a node whose clock is further off.
-constexpr Duration kMaxSupportedClockError = 15min;
 // Two wall clocks and the monotonic one are each read in whole milliseconds.
 constexpr Duration kClockRounding = 3ms;
 
@@ -305,8 +303,7 @@ bool CheckedReader::MayMoveHaveExpired(const std::string& namespace_name,
   const auto [begin, end] =
       context_.catalog.GetNamespace(namespace_name).move_times_ms.equal_range(version);
   return std::any_of(begin, end, [&](const auto& entry) {
-    return context_.max_clock_error != Duration::zero() ||
-           entry.second <= node_.runtime().GetWallTimeMs() - retention.count();
+    return context_.MayBeOlderThan(entry.second, retention);
   });
 }
 
@@ -323,9 +320,8 @@ bool CheckedReader::MayHaveExpired(const std::string& namespace_name, const std:
   }
   const std::optional<int64_t> removal_ns =
       context_.catalog.transactions().FindEarliestRemovalNs(namespace_name, version);
-  return context_.max_clock_error > kMaxSupportedClockError ||
-         Duration(context_.reporter.TakeTimestamp() - removal_ns.value()) + kClockRounding >=
-             retention;
+  return Duration(context_.reporter.TakeTimestamp() - removal_ns.value()) + kClockRounding >=
+         retention;
 }
 
 }  // namespace deed::sim

@@ -166,9 +166,6 @@ bool CheckedSubscriber::MayHaveExpired(const FeedSubscriber& subscriber, const S
   if (error.code() != StatusCode::kExpired) {
     return false;
   }
-  if (!revision.unresolved_try_ids().empty() || context_.max_clock_error != Duration::zero()) {
-    return true;
-  }
   const auto has_small_events = [](const NodeConfig& node) {
     return node.tuning.feed.max_event_bytes < FeedTuning().max_event_bytes;
   };
@@ -176,13 +173,10 @@ bool CheckedSubscriber::MayHaveExpired(const FeedSubscriber& subscriber, const S
       std::ranges::any_of(context_.settings.nodes, has_small_events)) {
     return true;
   }
-  const uint64_t max_time_ms =
-      node_.runtime().GetWallTimeMs() - node_.config().options.collector.retention.count();
   return std::ranges::any_of(revision.shards(), [&](const pb::RevisionToken::Shard& shard) {
-    return context_.catalog.feed()
-               .FindMinTimeMs(GetShardName(subscriber.namespace_name, shard.id()),
-                              shard.position().index())
-               .value_or(UINT64_MAX) <= max_time_ms;
+    const std::optional<uint64_t> time_ms = context_.catalog.feed().FindMinTimeMs(
+        GetShardName(subscriber.namespace_name, shard.id()), shard.position().index());
+    return time_ms && context_.MayBeOlderThan(*time_ms, node_.config().options.collector.retention);
   });
 }
 

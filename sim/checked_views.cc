@@ -388,7 +388,10 @@ Task<> CheckedViews::Restore(RestoreRequest request, VersionMap expected,
   node_.runtime().Count<"sim.undone_drops">(request.before ? 1 : 0);
   context_.reporter.Check(copied_names.empty() || MayHaveEnded(end_time),
                           "S67: the restore to {} has copied retained parts", request.to_namespace);
-  context_.reporter.Check(copied_names.size() >= unreferenced_count,
+  // The report omits the copies of an abandoned request.
+  const size_t copied_count =
+      request.call_id ? copied_names.size() : progress->report.copied_part_count;
+  context_.reporter.Check(copied_count >= unreferenced_count && copied_count <= copied_names.size(),
                           "S67: the restore to {} has cloned a version without a reference",
                           request.to_namespace);
   const NamespaceModel& source = context_.catalog.GetNamespace(request.namespace_name);

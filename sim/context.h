@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "attempt/wall_clocks.h"
 #include "history/checker.h"
 #include "history/json_lines.h"
 #include "sim/attempt_oracle.h"
@@ -77,6 +78,15 @@ struct Context {
         reporter(cluster.scheduler(), is_tracing) {}
 
   TimePoint GetTime() { return cluster.scheduler().GetTime(); }
+
+  // Returns true if `period` may have passed in true time since a leader took the timestamp
+  // `time_ms`. Whatever the leader's clock, that is at most kMaxLagMs ahead of true time (S83).
+  bool MayBeOlderThan(uint64_t time_ms, std::chrono::milliseconds period) {
+    const int64_t max_lead_ms =
+        std::min(std::chrono::ceil<std::chrono::milliseconds>(max_clock_error).count(),
+                 WallClocks::kMaxLagMs);
+    return time_ms + period.count() <= cluster.runtime().GetWallTimeMs() + max_lead_ms;
+  }
 
   // Returns the namespaces of the workload, and the targets of the restores.
   std::vector<std::string> ListNamespaces() const {

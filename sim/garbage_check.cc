@@ -20,7 +20,7 @@ namespace {
 constexpr Duration kCollectionTimeout = 10min;
 constexpr int kMaxIdleRoundCount = 20;
 // A partial round condemns nothing, and with a tiny `max_round_entry_count` it folds only a few
-// checkpoints. This many of them count as progress.
+// checkpoints. This many of them count as progress, each only if it leaves fewer unfolded ones.
 constexpr int kMaxPartialRoundCount = 500;
 
 // Returns an empty root before the first round.
@@ -37,6 +37,17 @@ uint64_t CountCandidates(const pb::IndexRoot& root) {
   uint64_t count = 0;
   for (const pb::GarbageList& list : root.candidates()) {
     count += list.run().entry_count();
+  }
+  return count;
+}
+
+// Returns the number of checkpoints that the heads name after the cut of `root`.
+uint64_t CountUnfoldedCheckpoints(Context& context, const pb::IndexRoot& root) {
+  uint64_t count = 0;
+  for (const pb::LogCut& cut : root.cut()) {
+    const uint64_t last_number =
+        context.store_oracle.logs().at({cut.log_id()}).head.checkpoint_number();
+    count += last_number - std::min(last_number, cut.checkpoint_number());
   }
   return count;
 }
@@ -183,14 +194,19 @@ void CheckGarbageIsCollected(Context& context) {
   uint64_t candidate_count = 0;
   uint64_t last_round = 0;
   int partial_round_count = 0;
+  uint64_t unfolded_count = UINT64_MAX;  // After `last_round`.
   while (!scheduler.RunUntil(has_violation, 1s + interval)) {
     const std::string garbage = FindGarbage(context, old_keys);
     if (garbage.empty()) {
       return;
     }
     const pb::IndexRoot root = GetCommittedRoot(context);
-    const bool is_catching_up = std::exchange(last_round, root.round()) != root.round() &&
-                                root.is_behind() && ++partial_round_count <= kMaxPartialRoundCount;
+    bool is_catching_up = false;
+    if (std::exchange(last_round, root.round()) != root.round()) {
+      const uint64_t count = CountUnfoldedCheckpoints(context, root);
+      is_catching_up = count < std::exchange(unfolded_count, count) && root.is_behind() &&
+                       ++partial_round_count <= kMaxPartialRoundCount;
+    }
     const uint64_t previous_count = std::exchange(candidate_count, CountCandidates(root));
     const uint64_t drained_count =
         std::min(empty_slot_budget, previous_count - std::min(previous_count, candidate_count));
