@@ -42,9 +42,6 @@ Json EncodeMutation(const Mutation& mutation) {
   if (mutation.if_version) {
     json["if_version"] = *mutation.if_version;
   }
-  if (mutation.type == MutationType::kDrop) {
-    json["permanent"] = true;  // Otherwise its parts would outlast the run by the undo period.
-  }
   return json;
 }
 
