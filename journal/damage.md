@@ -45,7 +45,7 @@ Two failures were the scenario's own: a running node overwrote the damaged regis
 of `gc/state` restored a pause.
 
 A mutant that takes a missing head for a new log survived a short run, and was dropped. The probable reason is that the cut or a seal
-shows the same damage, and that without a cut no segment has been deleted yet.
+shows the same damage, and that without a cut no segment has been deleted yet. `LogEvidenceTest` catches it now.
 
 ## Not built
 

@@ -108,6 +108,6 @@ The last run reached all 129 probes. The rarest were `repack.stale_pins` (14 see
 ## Not covered
 
 Damaged or lost objects, permanent store errors, a derived id whose timestamp falls between tries, a concatenation onto one of its
-sources, a snapshot in a larger transaction, and everything above `NodeCore`. Once a clock is more than 15 minutes off, a seed no
-longer checks how long a replaced version stays resolvable. At first any jump ended that check, which hid a bug that the independent
-check found. A pause or a crash falls between two batches of resumed Tasks, not inside one.
+sources, a snapshot in a larger transaction, and everything above `NodeCore`. At first any clock jump ended the check of how long
+a replaced version stays resolvable, which hid a bug that the independent check found. It now holds for every clock error.
+A pause or a crash falls between two batches of resumed Tasks, not inside one.

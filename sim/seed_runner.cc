@@ -47,9 +47,12 @@ void RecordResult(uint64_t seed, const SeedResult& result, SharedState& state) {
     ReportFailure(seed, result.violations.front(), state);
   }
   state.virtual_seconds += result.virtual_seconds;
+  // The summary has the registered names, of which `result` may have fewer or more.
   size_t index = 0;
-  for (const auto& [name, value] : result.counters) {
-    state.reaching_seed_counts.at(index++) += value > 0 ? 1 : 0;
+  for (const auto& [name, initial_value] : Counters().GetAll()) {
+    const auto counter = result.counters.find(name);
+    state.reaching_seed_counts.at(index++) +=
+        counter != result.counters.end() && counter->second > 0 ? 1 : 0;
   }
 }
 

@@ -16,7 +16,7 @@ struct SeedResult {
   std::vector<std::string> violations;
   uint32_t digest = 0;  // Of all stored bytes and their times.
   double virtual_seconds = 0;
-  // Has the same names for every seed.
+  // The summary omits the names that no `Count` has registered.
   std::map<std::string, uint64_t> counters;
 };
 

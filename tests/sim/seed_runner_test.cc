@@ -6,6 +6,8 @@
 #include <array>
 #include <csignal>
 
+#include "runtime/counters.h"
+
 namespace deed::sim {
 namespace {
 
@@ -29,6 +31,17 @@ TEST(SeedRunnerTest, CrashEndlessLoopAndViolationEachFailOnlyTheirSeed) {
                      testing::HasSubstr("seed 4 failed: cause")));
   EXPECT_EQ(summary.passed_count, 2);
   EXPECT_EQ(summary.failed_count, 3);
+}
+
+TEST(SeedRunnerTest, AttributesCountsByNameBesideAnUnregisteredCounter) {
+  auto expected = Counters().GetAll();
+  ASSERT_FALSE(expected.empty());
+  expected.begin()->second = 1;
+  SeedResult result{.counters = expected};
+  result.counters["!unregistered"] = 0;
+  const std::vector<uint64_t> seeds = {1};
+  const RunSummary summary = RunSeeds(seeds, {.job_count = 1}, [&](uint64_t) { return result; });
+  EXPECT_EQ(summary.reaching_seed_counts, expected);
 }
 
 }  // namespace
