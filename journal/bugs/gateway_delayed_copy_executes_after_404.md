@@ -17,7 +17,7 @@ first try found the refusal of a retry. So a first try also executed after its r
 | Stop a retry only at a refusal with an equal or later `x-amz-date` | The client's clock may be corrected between two tries. |
 
 **Cost.** After a retry was refused, identical requests with its id get 503 for 30 minutes, unless the object has the requested state. That includes
-the calls of forked processes. If two of them copy a missing source within one second, the second needs a retry, which causes such a refusal.
+the calls of forked processes.
 
 **Not covered.** Conditional writes of these SDKs have no id, so a delayed try of one is an operation of its own, as on S3.
 
