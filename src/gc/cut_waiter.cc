@@ -29,6 +29,7 @@ constexpr Duration kSuspicionDelay = 1s;
 struct PendingLog {
   LogStatus* status = nullptr;
   bool is_cut = false;
+  uint64_t head_revision = 0;
   std::optional<FailureDetector> detector = std::nullopt;
   std::unique_ptr<LogTail> tail = nullptr;  // Read only while the writer is unreachable.
 };
@@ -106,9 +107,15 @@ class CutWaiter {
     if (head.value.min_epoch() > round_) {  // Also after other actors have committed the round.
       co_return MakeOutdatedStateError(round_ - 1, head.value.min_epoch());
     }
-    // Others overwrite the head with release requests, so only the writer's fields show progress.
-    if (log.detector && (head.value.checkpoint_number() != log.status->head.checkpoint_number() ||
-                         head.value.min_epoch() != log.status->head.min_epoch())) {
+    // Others overwrite the head with release requests, so only the writer's fields show progress,
+    // and the unchanged revision with which it reports a long upload.
+    const uint64_t revision = head.stored.contents.revision();
+    const bool is_uploading =
+        std::exchange(log.head_revision, revision) + 1 == revision &&
+        head.value.SerializeAsString() == log.status->head.SerializeAsString();
+    if (log.detector &&
+        (is_uploading || head.value.checkpoint_number() != log.status->head.checkpoint_number() ||
+         head.value.min_epoch() != log.status->head.min_epoch())) {
       log.detector->Restart(runtime_.GetTime());
     }
     log.is_cut = head.value.state() != pb::Head::OPEN || head.value.min_epoch() >= round_;

@@ -288,6 +288,7 @@ Task<> Checkpointer::WriteObject(uint64_t number, ObjectBody body, Status& error
   const std::string key = ObjectId::ForCheckpoint(session_.log(), number).ToKey();
   Attempt attempt =
       Attempt::Create(key, std::move(body), pool_.CreateAttemptId(), TrafficClass::kBulk);
+  attempt.request.upload_progress = session_.head().TrackCheckpointUpload();
   const AttemptOutcome outcome =
       co_await ResolveAttemptToEnd(pool_, std::move(attempt), Priority::kControl);
   if (!std::holds_alternative<Committed>(outcome)) {

@@ -24,6 +24,8 @@ constexpr Duration kMembershipCheckInterval = 400ms;
 constexpr Duration kLimitedMembershipCheckInterval = 900ms;  // While the store limits reads.
 // After an idle period, rounds wait for a check that is overdue by more than this.
 constexpr Duration kMaxMembershipCheckDelay = 600ms;
+// Well below the time after which the collector seals a writer that names no checkpoint.
+constexpr Duration kProgressReportInterval = 10s;
 
 }  // namespace
 
@@ -245,6 +247,41 @@ Task<> HeadMonitor::RunSegmentChecks() {
     if (pool_.runtime.GetTime() >= last_sample_time_ + options_.idle_head_poll_interval) {
       std::ignore = co_await segment_checks_.Run(kNoDeadline);
     }
+    if (pool_.runtime.GetTime() >= last_report_time_ + kProgressReportInterval &&
+        IsLongUploadAdvancing()) {
+      last_report_time_ = pool_.runtime.GetTime();
+      poller_.Spawn(ReportUploadProgress());
+    }
+  }
+}
+
+std::shared_ptr<UploadProgress> HeadMonitor::TrackCheckpointUpload() {
+  std::erase_if(checkpoint_uploads_, [](const auto& upload) { return upload.expired(); });
+  last_report_time_ = pool_.runtime.GetTime();
+  const auto upload = std::make_shared<UploadProgress>();
+  checkpoint_uploads_.push_back(upload);
+  return upload;
+}
+
+bool HeadMonitor::IsLongUploadAdvancing() const {
+  const auto is_advancing = [this](const std::weak_ptr<UploadProgress>& pointer) {
+    const std::shared_ptr<UploadProgress> upload = pointer.lock();
+    return upload != nullptr && pool_.runtime.GetTime() < upload->GetStallTime();
+  };
+  return std::ranges::any_of(checkpoint_uploads_, is_advancing) ||
+         (writer_.GetStallDuration() >= kProgressReportInterval &&
+          writer_.GetInactiveDuration() == Duration::zero());
+}
+
+// A revision that changes nothing tells the collector that the next checkpoint is in progress.
+Task<> HeadMonitor::ReportUploadProgress() {
+  pool_.runtime.Count<"log.progress_reports">();
+  Result<Revision<pb::Head>> head = co_await UpdateRegister<pb::Head>(
+      pool_, GetHeadKey(writer_.log()),
+      [this](const pb::Head& value) { return IsOwnAndOpen(value); },
+      pool_.runtime.GetTime() + kProgressReportInterval, head_);
+  if (head.ok()) {
+    std::ignore = Observe(*std::move(head));
   }
 }
 

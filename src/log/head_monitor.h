@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "attempt/register.h"
 #include "log/log_writer.h"
@@ -37,6 +38,10 @@ class HeadMonitor {
   // The following calls of NameCheckpoint also write `report`.
   void SetErasureReport(pb::ErasureReport report) { erasure_report_ = std::move(report); }
 
+  // Returns the record of progress for an object of the next checkpoint. The head is rewritten
+  // while such an upload, or that of a segment, takes long but advances.
+  std::shared_ptr<UploadProgress> TrackCheckpointUpload();
+
   // Also reads the member shard `key`, which lists the log, while the writer is busy. A copy from
   // before the log may be written over the pool and leave the log's own objects intact (S27).
   void WatchMemberShard(std::string key) { member_shard_key_ = std::move(key); }
@@ -56,6 +61,8 @@ class HeadMonitor {
 
  private:
   Task<> RunPoller();
+  bool IsLongUploadAdvancing() const;
+  Task<> ReportUploadProgress();
   bool IsWriterBusy() const;
   Duration GetPollInterval() const;
   Task<> RunRound(SlotTracker::Round round, Permit permit);
@@ -92,6 +99,8 @@ class HeadMonitor {
 
   // The floor rises only after the running check, which could no longer tell a lost segment from a
   // collected one.
+  std::vector<std::weak_ptr<UploadProgress>> checkpoint_uploads_;
+  TimePoint last_report_time_;  // Or the start of `checkpoint_uploads_`, if that is later.
   Coalescer segment_checks_;
   TaskScope membership_check_{pool_.runtime};
   TaskScope rounds_;

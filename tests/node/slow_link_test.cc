@@ -2,7 +2,9 @@
 #include <random>
 
 #include "attempt/deleter.h"
+#include "attempt/register.h"
 #include "format/keys.h"
+#include "node/node_components.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -20,8 +22,10 @@ class SlowLinkTest : public testing::Test {
   }
 
   // Commits one record with incompressible manifests of about `byte_count` bytes.
-  void CommitManifests(sim::SimNode& node, const std::string& namespace_name, size_t byte_count) {
+  void CommitManifests(sim::SimNode& node, const std::string& namespace_name, size_t byte_count,
+                       std::chrono::milliseconds timeout = kDefaultTimeout) {
     Transaction transaction;
+    transaction.timeout = timeout;
     for (size_t index = 0; index < byte_count / kAttributeBytes; ++index) {
       Put put = CreatePut(node, namespace_name, fmt::format("part_{}", part_count_++), "x");
       std::string value(kAttributeBytes, ' ');
@@ -38,6 +42,8 @@ class SlowLinkTest : public testing::Test {
         {{.client = node.address(), .client_bytes_per_second = bytes_per_second}});
     for (int count = 0; count < 64; ++count) {
       node.pool().control_reads.latency.Record(2s, 0);
+      node.pool().control_writes.latency.Record(2s, 0);
+      node.pool().bulk_writes.latency.Record(2s, 0);
     }
   }
 
@@ -100,6 +106,23 @@ TEST_F(SlowLinkTest, LeaderIsNotSealedWhileItUploadsALargeSegment) {
   }
   EXPECT_THAT(Commit(leader, std::move(transaction)), IsCommitted());
   EXPECT_EQ(cluster_.GetCounters()["log.seals_created"], 0);
+}
+
+TEST_F(SlowLinkTest, CollectorSealsNoLeaderThatUploadsASegmentOrACheckpoint) {
+  cluster_.default_config().tuning.placement.slow_store_delay = 60min;  // No node is degraded.
+  sim::SimNode& leader = cluster_.StartNode("leader");
+  cluster_.default_config().options.collector.is_enabled = true;
+  cluster_.StartNode("collector");
+  ASSERT_THAT(Publish(leader, "table", "first"), IsCommitted());
+  LimitLink(leader, 200'000);  // Each upload takes over 2 minutes.
+  CommitManifests(leader, "table", 30'000'000, 5min);
+  cluster_.scheduler().RunFor(5min);
+  EXPECT_EQ(cluster_.GetCounters()["gc.seals"], 0);
+  const Result<Revision<pb::Head>> head = leader.Run(ReadRegister<pb::Head>(
+      leader.pool(), GetHeadKey(leader.core().components().own_log.GetSession()->log()),
+      kNoDeadline));
+  ASSERT_TRUE(head.ok());
+  EXPECT_GE(head->value.floor(), 2);
 }
 
 TEST_F(SlowLinkTest, DegradedNodeHandsOverATermWhoseBindingWasAppliedLate) {
