@@ -177,13 +177,16 @@ class Salvager {
     co_return salvage;
   }
 
+  bool IsInAbandonedSet(LogId log) const {
+    const ZonalStore* const store = GetZonalStore(context_.pool);
+    return store != nullptr && store->IsAbandoned(GetZonalSetNumber(log));
+  }
+
   // S77: no object shows how many further segments the lost buckets of an abandoned set held.
   std::string DescribeLostSlots(LogId log, uint64_t first_slot, uint64_t last_slot) const {
-    const ZonalStore* const store = GetZonalStore(context_.pool);
-    const bool is_abandoned = store != nullptr && store->IsAbandoned(GetZonalSetNumber(log));
     return fmt::format(
         "any changes in slots {} to {} of log {}{}", first_slot, last_slot, log.ToString(),
-        is_abandoned
+        IsInAbandonedSet(log)
             ? ", and in an unknown number of later slots that only the lost zonal buckets held"
             : "");
   }
@@ -192,7 +195,14 @@ class Salvager {
   Task<Status> ReplayLog(PartialLog& log, uint64_t position, Salvage& salvage) {
     DEED_CO_ASSIGN_OR_RETURN(PartialLog::SegmentMap segments, co_await log.ReadSegments(position));
     // S10: a term that has a successor ended with a release or a seal.
-    const bool is_end_lost = salvage.replica.term() < locations_.last_term && !log.is_sealed();
+    bool is_end_lost = salvage.replica.term() < locations_.last_term && !log.is_sealed();
+    // S77: an empty last slot stands for all later ones too, which its checkpoint does not cover.
+    if (position == log.end_position() && position > log.head().floor() &&
+        IsInAbandonedSet(log.id())) {
+      DEED_CO_ASSIGN_OR_RETURN(const PartialLog::SegmentMap last_segment,
+                               co_await log.ReadSegments(position - 1));
+      is_end_lost = is_end_lost || last_segment.empty();
+    }
     segments.emplace(log.end_position() + (is_end_lost ? 1 : 0), nullptr);
     std::vector<SegmentPointer> record;
     for (const auto& [slot, segment] : segments) {

@@ -270,6 +270,31 @@ TEST_P(LostQuorumTest, RepairListsTheLostEndAfterAnEarlierGap) {
                           testing::Field(&RepairLoss::message, HasSubstr("slots 3 to 3"))));
 }
 
+TEST_P(LostQuorumTest, RepairListsTheLostEndAfterACheckpointThatNoHeadNames) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  CutOff(2, {kPut});
+  EXPECT_THAT(Publish(node, "table", "a", ""), IsCommitted());
+  const LogId log = GetLog(node);
+  cluster_.server().SetFaults(
+      {{.key_prefix = GetHeadKey(log), .methods = {kPut}, .error_before_apply = 1}});
+  const std::string checkpoint_key = ObjectId::ForCheckpoint(log, 1).ToKey();
+  ASSERT_TRUE(cluster_.scheduler().RunUntil(
+      [&] { return !cluster_.server().objects().ListKeys(checkpoint_key).empty(); }, 1min));
+  EXPECT_THAT(Publish(node, "table", "b"), IsCommitted());
+  cluster_.CrashNode(node);
+  RunFor(1s);
+  cluster_.server().SetFaults({});
+  GetBucket(2).SetFaults({});
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  LoseTwoBuckets(admin);
+  ForgetTwoBuckets(admin);
+  const Result<RepairReport> report = Repair(admin, /*discards_lost=*/true);
+  ASSERT_TRUE(report.ok()) << report.status().message();
+  EXPECT_THAT(report->losses,
+              ElementsAre(testing::Field(&RepairLoss::message, HasSubstr("later slots"))));
+  EXPECT_THAT(ListNames(admin, "table"), ElementsAre("a"));
+}
+
 TEST_P(LostQuorumTest, RepairBesideTheLeaderKeepsItsLaterParts) {
   sim::SimNode& node = cluster_.StartNode("first");
   EXPECT_THAT(Publish(node, "table", "a", "zonal"), IsCommitted());
