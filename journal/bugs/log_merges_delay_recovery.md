@@ -21,3 +21,7 @@ Without the marker write, only seed 9 missed. That write could overlap with the 
 untried. It is also the likely cause of the missed `shutdown_s <= 2` of `idle_namespaces`: 2.86 s in seed 1, and 1.55 to 1.83 s in others.
 
 **Test.** `MovePlannerTest.MergesLogsGraduallyWhileAPeerIsDraining`, and both scenarios.
+
+**Open: after a kill during a split.** A model-run review of the weakened tests ran `one_table_killed_during_split` with merges of logs, as it was
+first written. Seeds 1 to 3 miss `recovery_s <= 5`. In seed 1, commits are back at 5 s, but the publish p99 rises to about 490 ms at 8 s and again at
+15 s. Without merges, seeds 1 to 5 take 3.25 to 4.75 s. No fix was tried. `one_table_killed_during_split_with_log_merges` shows it, marked `missed`.

@@ -121,6 +121,11 @@ class DamageScenario {
     if ((is_operator || is_dry_run) && !change.is_delete && IsTemporaryObject(change)) {
       temporary_keys_.insert(change.key);
     }
+    if (change.is_delete) {
+      dry_run_keys_.erase(change.key);
+    } else if (is_dry_run && change.key != kCollectorStateKey) {
+      dry_run_keys_.insert(change.key);
+    }
     const bool is_temporary = temporary_keys_.contains(change.key);
     reporter_.Check(!is_dry_run || change.key == kCollectorStateKey || is_temporary,
                     "S31: a dry run changed {}", change.key);
@@ -291,6 +296,9 @@ class DamageScenario {
       RunDisturbedRepairs({.verify_data = true});
     }
     const RepairReport plan = RunRepair({.is_dry_run = true, .verify_data = true});
+    for (const std::string& key : dry_run_keys_) {
+      Check(false, "S31: a dry run left " + key);
+    }
     RepairReport report = RunRepair({.verify_data = true});
     Check(report.losses.empty() || !plan.losses.empty(), "S31: the dry run listed no loss");
     const std::set<PartName> unreadable_parts = workload_.ReadAllParts();
@@ -356,8 +364,7 @@ class DamageScenario {
       if (loss.message.starts_with("the receipts of ")) {
         Check(loss.object_key == damage_.key, "promise 4: the damage spread to " + loss.object_key);
       } else if (loss.message.starts_with(kTransactionLossPrefix)) {
-        CheckTransactionLoss(loss, losses);
-        std::ranges::copy(FindListedNames(loss), std::back_inserter(lost_names));
+        CheckTransactionLoss(loss, losses);  // Its names must keep their acknowledged state (S47).
       } else if (loss.part_name.empty()) {
         incomplete_namespaces_.insert(loss.namespace_name);
         Check(damage_.MayLoseRecords(loss.namespace_name) && !is_in_memory,
@@ -415,6 +422,7 @@ class DamageScenario {
   int blob_restore_count_ = 0;
   std::map<std::string, uint64_t> command_counters_;
   std::set<std::string> temporary_keys_;         // Those that a command has written for itself.
+  std::set<std::string> dry_run_keys_;           // Written by a dry run, and not deleted.
   std::map<std::string, pb::Binding> bindings_;  // The intact ones, by key.
   std::set<std::string> incomplete_namespaces_;  // Those that have lost records.
 };

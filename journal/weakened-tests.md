@@ -1,0 +1,81 @@
+# Review of the weakened tests
+
+This is a model-run review by a reviewer who wrote none of the changes. It covers the checks that changed between 0.3.0 and 88ec309, and
+those that were loosened before 0.3.0. "Restored" means that the check is now at least as strict as it was. A row without a run rests on reading.
+
+## Changed since 0.3.0
+
+| Check | Verdict | Reason or change |
+|---|---|---|
+| `ReadTest.ClassifiesAMissingObject` | Restored | The cases follow the resolver's new argument, but one in which the first resolve answers `expired` was lost. |
+| `S3ResponseTest`, a 416 without a size | Restored | The client now asks for the last byte, and only a second 416 was tested. A new test requires `unavailable` if that byte is in the range, or the request fails. |
+| The fuzzer's `resolve` seed | Restored | No seed had a valid version. Two now have the part's real one. |
+| `MayHaveEnded` | As strict | It is the exact end time unless the view precedes the end of an erasure, which only a new workload runs. It does not ask whether the view's namespace had removed parts. |
+| The copies of a restore (S67) | Restored | The check counted staged parts, and no longer the report's `copied_part_count`. |
+| Damage: undetectable rollbacks, bindings, the final fsck, the listing of namespaces | Stricter | Fewer rollbacks are skipped, and no problem may remain after a discard. |
+| Damage: writes of a dry run | Replaced | It may write the checkpoint and the runs of a long check. It must now delete each of them. |
+| Damage: deletes of a repair | As strict | Only temporary objects that a repair wrote. The final fsck would report the loss of one that is in use. |
+| Damage: names in the loss of a transaction | Restored | They were no longer checked, although their namespace is intact. |
+| Damage: 150 s for the collector, a blob that is uploaded again | As strict | Both apply only to disturbed repairs, which are new. 40% of the seeds still run an undisturbed one. |
+| `sim/mutants/damage.toml`, `shards.toml` | As strict | Six edits follow moved code and break the same rules. Five mutants are new. They were not run for this review. |
+| `tests/upgrade/conftest.py` | Stricter | The clients of two releases run instead of one. |
+| `seals`, counted at the store (0b40eed) | As strict in logs | It also counts a fence whose reply is lost. `seals <= 2` permits several seal objects for one log, as intended. Each `seals <= 0` keeps the old count. |
+| The upgrade's pending marker (47ee6a2) | Restored | `gc run --retention 0` preceded the wait, so no test required the nodes to delete the blob. `test_nodes_execute_a_pending_marker_without_a_command` does. |
+
+## Oracles
+
+The tightened oracles passed seeds 1 to 4,000, and 200,001 to 202,000 on a later commit.
+
+| Check | Verdict | Reason or change |
+|---|---|---|
+| The zonal oracle (5cf8061) | As strict | It detaches only on a store that ignores conditions, and now covers a set that is created after a loss. |
+| An erasure with tiny rounds gets 2 hours | Kept | Only with limits that no user can set, and only while the collector works. None of seeds 1 to 4,000 needs it. |
+| A read after the faults is repeated | Kept, less strict | Only on `overloaded`, while the node limits its reads. None of seeds 1 to 4,000 needs it, but `slow_recovery_from_throttling` shows the cause. |
+| A damaged marker may lose changes (2ff4ce4) | **Not restored** | The marker of one shard still excuses its whole namespace. The model would need the shard of each name. |
+| A deleted checkpoint of a running leader | Kept | Only if that leader has stopped for this key, as S27 requires. |
+| The slots of a retired log | Restored by a fix of the repair | The exception is gone. |
+| The expiry of views, and the state of a restore, with clock errors | Restored earlier | Neither has an exception for clocks any longer. |
+| `expired` from the feed with a clock error or an unresolved try | Restored | The first change must be as old as the retention period, to within the clock error or 2 s (S83), whichever is less. |
+| An expired page token after a move, with a clock error | Restored | The same bound. |
+| The retention of versions with a clock over 15 minutes off | Restored | Checked in true time for every error. |
+| 500 partial rounds count as progress | Narrowed | Each must leave fewer unfolded checkpoints than the previous round. A pin alone no longer counts. |
+| The erasure check accepts a filled pack | As strict | Every byte of it belongs to a bound part. |
+| Events after the history check | As strict | They crashed the checker before. The catalog's oracle still checks those resolves. |
+| Ten times the CPU time under ASan | As strict | The release build keeps the guard of 120 s. |
+
+## Mutants
+
+| Mutant | Verdict | Reason or change |
+|---|---|---|
+| `mixed_generation_shares_indexes` | Replaced | It passed all 48 tests of shards. `TheRootAndTheChildrenOfAPartlySplitNamespaceIssueDisjointIndexes` fails with it. |
+| `missing_head_is_new` | Replaced | `LogEvidenceTest.HeadIsLostOnlyIfItsLogHasARegistration` fails with it. |
+| `staged_part_in_earlier_revision`, `concurrent_corrections` | Kept | Each has a unit test. The mutants were not run again. |
+| `./run mutants` is not in CI | Open | It does not fit CI's time. |
+
+## Other tests
+
+| Check | Verdict | Reason or change |
+|---|---|---|
+| `ChurnTest` | As strict | The two tests swapped names. Both limits remain. |
+| A replaced version with `--cache-limit 0` | Kept | Its command overrides the node's retention, so the cache may serve it. `test_version_expires_after_the_retention_period` has the default cache. |
+| The sample pool accepts new packs | As strict for the sample | Its packs are counted exactly, and no pack may hold its contents. |
+| Permanent drops in `deed bench` | Restored | Three fault runs on 6 nodes drained without them: `every-fault`, `shards` and `processes`. |
+| The drain check | As strict | It accepts only control objects that format 3 added. It does not look into `unloaded/`. |
+| `LeaderThatAnswersLate...` | Replaced | The behavior changed by design. It requires one release, no seal and no failed call. |
+| f81cc13, c17766c, e3172fb, 4386ffc | As strict | They change the set-up, and no assertion. |
+| The probe's 2 s, the bench's ramp and spreading, `min_uncongested_duration`, the sanitizers' suppressions, gaps in coverage | Not reviewed | |
+
+## Load scenarios
+
+| Target | Verdict | Reason or change |
+|---|---|---|
+| A new `met` mark needs five seeds | Restored | The existing marks were not all run again. |
+| `slow_store_path`, recovery in 3 s | Restored | Seeds 1 to 7 take 1.75 to 2.5 s. |
+| `one_table_killed_during_split`, recovery in 5 s | Restored | Seeds 1 to 5 take 3.25 to 4.75 s. |
+| The same with merges of logs | Restored, **missed** | See [the bug](bugs/log_merges_delay_recovery.md). |
+| `one_table_killed_leader` on 18 nodes with merges of logs | Restored | Seeds 1 to 7 take at most 0.5 s. |
+| `subscribers`, publish p99 within 5% of the control | Restored, **missed** | Seeds 1 to 3 have 1.12, 1.06 and 0.97. |
+| `one_table_burst` runs 15 s | As strict | A run of 7 s cannot test a limit of 10 s. |
+| `hot_table` and `overloaded_table` without shards | As strict | That was the default when they were written. |
+| `one_table`'s merges, `throttled_collector`'s goodput, `full_restart_requests` | Not restored | Marks of speed or cost. |
+| `burst`'s recovery, `reclaim_churn`'s deletion gap and stored bytes | **Not restored** | They remain `missed`, and were not run. |
