@@ -1,5 +1,7 @@
 #include "service/read_stream.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "runtime/combinators.h"
 
@@ -8,6 +10,14 @@ namespace {
 
 // A consumer that takes this long for one batch needs no more than one other batch.
 constexpr Duration kMaxConsumerDelay = 1s;
+// Far below the timeouts of clients, which see no byte of a batch before it is verified.
+constexpr Duration kTargetBatchLatency = 2s;
+
+// Returns how many batches may be in flight, if one of `batch_count` has taken `latency`.
+size_t CountLinkBatches(size_t batch_count, Duration latency) {
+  const size_t count = batch_count * kTargetBatchLatency / std::max<Duration>(latency, 1ms);
+  return std::max(count, ReadAheadWindow::kMinSize);
+}
 
 }  // namespace
 
@@ -32,7 +42,16 @@ Task<Result<ReadResult>> ReadStream::ReadNext() {
   window_.AdaptSize(reads_);
   PendingRead read = std::move(reads_.front());
   reads_.pop_front();
+  const bool is_first = std::exchange(is_first_, false);
+  const bool was_ready = read.IsReady();
   DEED_CO_ASSIGN_OR_RETURN(read.result.contents, co_await read.contents.Take());
+  // The age of a batch that has waited for the consumer is only a bound on its latency.
+  const size_t batch_count =
+      CountLinkBatches(reads_.size() + 1, runtime_.GetTime() - read.start_time);
+  link_batch_count_ = was_ready ? std::max(link_batch_count_, batch_count) : batch_count;
+  if (is_first) {
+    ReadAhead();
+  }
   if (reads_.size() > 1) {
     idle_timer_.Spawn(DiscardReadAheadWhenIdle());
   }
@@ -44,11 +63,12 @@ void ReadStream::StartRead(ReadPlan remaining_plan, ReadResult result) {
   Future<Contents> contents =
       SpawnFuture(*task, read_ranges_(result.batch.ranges, runtime_.GetTime() + timeout_));
   reads_.push_back({std::exchange(plan_, remaining_plan), std::move(result), std::move(contents),
-                    std::move(task)});
+                    std::move(task), runtime_.GetTime()});
 }
 
 void ReadStream::ReadAhead() {
-  while (!plan_.IsDone() && window_.HasCapacity(reads_.size())) {
+  while (!plan_.IsDone() && reads_.size() < link_batch_count_ &&
+         window_.HasCapacity(reads_.size())) {
     ReadPlan remaining_plan = plan_;
     ReadResult next{.batch = remaining_plan.TakeBatch(), .memory = MemoryReservation(account_)};
     if (!next.memory.TryResize(MemoryClass::kReadAhead, next.batch.size)) {

@@ -58,6 +58,7 @@ class ReadStream {
     ReadResult result;
     Future<Contents> contents;
     std::unique_ptr<TaskScope> task;
+    TimePoint start_time;
   };
 
   // Starts the first batch of `plan_`. `remaining_plan` has the others.
@@ -70,6 +71,9 @@ class ReadStream {
   std::shared_ptr<MemoryAccount> account_;
   Duration timeout_;
   ReadAheadWindow window_;
+  // The batches in flight share the link, so more of them than it carries would delay the first.
+  size_t link_batch_count_ = ReadAheadWindow::kMinSize;
+  bool is_first_ = true;
   std::deque<PendingRead> reads_;
   TaskScope idle_timer_{runtime_};
 };

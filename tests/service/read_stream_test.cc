@@ -44,5 +44,27 @@ TEST_F(ReadStreamTest, StalledConsumerKeepsOneBatchAndMissesNone) {
   EXPECT_TRUE(stream_.IsDone());
 }
 
+TEST_F(ReadStreamTest, ReadAheadDoesNotDelayBatchesOnASlowLink) {
+  // The batches in flight share a link that carries one per second.
+  int running_count = 0;
+  const auto read_slowly = [&](std::vector<FileRange> ranges,
+                               TimePoint deadline) -> Task<ReadStream::Contents> {
+    ++running_count;
+    for (int piece_index = 0; piece_index < 100; ++piece_index) {
+      co_await Sleep(runtime_, running_count * 10ms);
+    }
+    --running_count;
+    co_return co_await ReadOffset(std::move(ranges), deadline);
+  };
+  ReadStream stream(runtime_, read_slowly, ReadPlan(files_), account_, total_window_size_, 30s);
+  const TimePoint start_time = runtime_.GetTime();
+  while (!stream.IsDone()) {
+    const TimePoint call_time = runtime_.GetTime();
+    ASSERT_TRUE(runtime_.Run(stream.ReadNext()).ok());
+    ASSERT_LT(runtime_.GetTime() - call_time, 4s);
+  }
+  EXPECT_LT(runtime_.GetTime() - start_time, 110s);
+}
+
 }  // namespace
 }  // namespace deed
