@@ -49,6 +49,9 @@ void RecordReply(RequestLimiter& limiter, double cost, StatusCode code) {
 Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit permit,
                                TimePoint deadline) {
   const TimePoint start_time = pool.runtime.GetTime();
+  if (request.progress != nullptr && request.download_progress != nullptr) {
+    request.download_progress->AddTransmission(request.progress);
+  }
   DownloadMonitor::Download download(pool.controller->downloads(), request.progress);
   Result<GetReply> reply = co_await pool.store.Get(std::move(request), deadline);
   if (reply.ok()) {

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "cli/client.h"
 #include "cli/part_stream.h"
+#include "cli/upload_commit.h"
 #include "server/json_encoding.h"
 #include "server/part_writer_sink.h"
 #include "server/transaction_json.h"
@@ -44,7 +45,8 @@ class EmbeddedClient final : public Client {
   Result<Json> Commit(const Json& transaction, const OperationRequest& operation) override {
     const auto find_upload = [this](const std::string& upload_id) { return uploads_[upload_id]; };
     DEED_ASSIGN_OR_RETURN(auto mutations, DecodeMutations(transaction, find_upload));
-    return Encode(node_->Commit({std::move(mutations), operation.operation_id, timeout_}));
+    return Encode(
+        CommitAfterUploads(*node_, {std::move(mutations), operation.operation_id, timeout_}));
   }
 
   Result<Json> WaitForOperation(const OperationRequest& request) override {

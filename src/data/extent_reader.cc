@@ -226,7 +226,11 @@ Task<Status> ExtentReader::CoalesceRequest(RangeRequest& request, const ReadBuff
   }
   // Only clients' reads come here, so a benchmark can take their cost out of that of writes.
   runtime().Count<"data.client_read_requests">();
-  co_return co_await SendRequest(request, buffers, cache_, deadline);
+  Status status = co_await SendRequest(request, buffers, cache_, deadline);
+  if (status.ok() && buffers.entry != nullptr) {
+    buffers.entry->RecordCompletion();
+  }
+  co_return status;
 }
 
 Task<Result<bool>> ExtentReader::WaitForPendingBlocks(const RangeRequest& request,
@@ -259,9 +263,11 @@ Task<Status> ExtentReader::SendRequest(const RangeRequest& request, const ReadBu
   if (!permit) {
     co_return MakeMemoryTimeout(size);
   }
-  const GetRequest get{.key = request.object.ToKey(),
-                       .range = ByteRange{.offset = request.begin, .length = size},
-                       .traffic_class = TrafficClass::kBulk};
+  const GetRequest get{
+      .key = request.object.ToKey(),
+      .range = ByteRange{.offset = request.begin, .length = size},
+      .traffic_class = TrafficClass::kBulk,
+      .download_progress = buffers.entry != nullptr ? buffers.entry->AddRequest() : nullptr};
   const bool is_segment = request.object.kind() == ObjectId::Kind::kSegment;
   const ReplyDecoder decoder{std::move(cache), runtime().GetTime()};
   if (!is_small) {

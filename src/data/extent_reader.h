@@ -12,6 +12,7 @@
 #include "attempt/pool_access.h"
 #include "data/request_plan.h"
 #include "data/semaphore.h"
+#include "data/transfer_queue.h"
 #include "format/records.pb.h"
 
 namespace deed {
@@ -37,6 +38,7 @@ inline constexpr uint64_t kMaxExtraExtentsPerSlice = uint64_t{1} << 16;
 struct ReadBuffers {
   std::shared_ptr<std::vector<std::string>> outputs;
   Semaphore::Permit permit;
+  TransferQueue::Entry* entry = nullptr;  // If set, it observes the requests that fill the outputs.
 };
 
 inline std::string AllocateUninitialized(size_t size) {

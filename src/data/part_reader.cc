@@ -337,7 +337,8 @@ Result<FileRange> ClampRange(const PartVersion& part, FileRange range) {
 
 Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, PartResolver resolve,
                                                       std::vector<VersionRanges> parts,
-                                                      TimePoint deadline, MemoryAdmission admit) {
+                                                      TimePoint deadline, MemoryAdmission admit,
+                                                      TransferQueue::Entry* entry) {
   std::shared_ptr<ReadState> state = CreateReadState(std::move(parts));
   DEED_CO_ASSIGN_OR_RETURN(OutputLayout layout,
                            co_await RunOnWorkerIf(state->is_large, reader.runtime(),
@@ -345,8 +346,9 @@ Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, Part
   if (admit) {
     DEED_CO_RETURN_IF_ERROR(co_await admit(std::reduce(layout.sizes.begin(), layout.sizes.end())));
   }
-  DEED_CO_ASSIGN_OR_RETURN(const ReadBuffers buffers,
+  DEED_CO_ASSIGN_OR_RETURN(ReadBuffers buffers,
                            co_await reader.AllocateBuffers(std::move(layout.sizes), deadline));
+  buffers.entry = entry;
   state->outputs = buffers.outputs;
   const Status status =
       co_await FillOutputs(reader, resolve, state, layout.slices, buffers, deadline);
@@ -360,10 +362,12 @@ Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, Part
 Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, PartResolver resolve,
                                                       PartVersion part,
                                                       std::vector<FileRange> ranges,
-                                                      TimePoint deadline, MemoryAdmission admit) {
+                                                      TimePoint deadline, MemoryAdmission admit,
+                                                      TransferQueue::Entry* entry) {
   std::vector<VersionRanges> parts;
   parts.push_back({std::move(part), std::move(ranges)});
-  return ReadPartRanges(reader, std::move(resolve), std::move(parts), deadline, std::move(admit));
+  return ReadPartRanges(reader, std::move(resolve), std::move(parts), deadline, std::move(admit),
+                        entry);
 }
 
 std::optional<std::vector<std::string>> CopyCachedRanges(BlockCache& cache,

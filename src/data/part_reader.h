@@ -49,18 +49,18 @@ Result<FileRange> ClampRange(const PartVersion& part, FileRange range);
 // Implements Node::ReadParts, and returns the ranges of all parts in one list. If `admit` is set,
 // it receives their total size first. When an object is missing, `resolve` supplies the present
 // locations of each version in it. If those are the same, the error is kCorrupt for a version
-// that is current or that a view or a drop retains, and otherwise kExpired.
+// that is current or that a view or a drop retains, and otherwise kExpired. If `entry` is set, it
+// observes the requests.
 Task<Result<std::vector<std::string>>> ReadPartRanges(ExtentReader& reader, PartResolver resolve,
                                                       std::vector<VersionRanges> parts,
                                                       TimePoint deadline,
-                                                      MemoryAdmission admit = nullptr);
+                                                      MemoryAdmission admit = nullptr,
+                                                      TransferQueue::Entry* entry = nullptr);
 
 // The same for one part.
-Task<Result<std::vector<std::string>>> ReadFileRanges(ExtentReader& reader, PartResolver resolve,
-                                                      PartVersion part,
-                                                      std::vector<FileRange> ranges,
-                                                      TimePoint deadline,
-                                                      MemoryAdmission admit = nullptr);
+Task<Result<std::vector<std::string>>> ReadFileRanges(
+    ExtentReader& reader, PartResolver resolve, PartVersion part, std::vector<FileRange> ranges,
+    TimePoint deadline, MemoryAdmission admit = nullptr, TransferQueue::Entry* entry = nullptr);
 
 // Returns the result of ReadFileRanges if all of it is cached, and subtracts its size from
 // `remaining_bytes`. Returns nullopt for a miss, a larger size or an invalid range. Thread-safe.

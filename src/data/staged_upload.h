@@ -28,6 +28,10 @@ class StagedUpload {
   // Waits for the transfers, on the node's thread. The result lives as long as this upload. A
   // transient error means that they continue; after any other error the upload is lost.
   virtual Task<Result<const StagedContent*>> WaitForContent(TimePoint deadline) = 0;
+
+  // Waits until WaitForContent has its result. Returns false once the transfers have made no
+  // progress for `timeout`.
+  virtual Task<bool> WaitWhileProgressing(Duration /*timeout*/) { co_return true; }
 };
 
 }  // namespace deed

@@ -19,10 +19,13 @@ UploadSession::UploadSession(Uploader& uploader)
     : uploader_(uploader), object_slots_(kMaxConcurrentObjects), transfers_(uploader.runtime()) {}
 
 void UploadSession::AddObject(UnhashedObject object, ObjectCallback on_done) {
-  transfers_.Spawn(RunTransfer(std::move(object), std::move(on_done)));
+  auto entry = std::make_unique<TransferQueue::Entry>(uploader_.runtime(), uploader_.transfers());
+  transfers_.Spawn(RunTransfer(std::move(object), std::move(entry), std::move(on_done)));
 }
 
 void UploadSession::SetPart(FinishedPart part) {
+  has_part_ = true;
+  progress_.NotifyAll();
   if (auto* inline_part = std::get_if<InlinePart>(&part)) {
     result_.Set(StagedContent{std::move(inline_part->content), std::move(inline_part->bytes), {}});
   } else {
@@ -30,7 +33,10 @@ void UploadSession::SetPart(FinishedPart part) {
   }
 }
 
-void UploadSession::Fail(const Status& error) { result_.Set(error); }
+void UploadSession::Fail(const Status& error) {
+  result_.Set(error);
+  progress_.NotifyAll();
+}
 
 Task<Result<const StagedContent*>> UploadSession::WaitForContent(TimePoint deadline) {
   if (!co_await result_.Wait(deadline)) {
@@ -44,8 +50,22 @@ Task<Result<const StagedContent*>> UploadSession::WaitForContent(TimePoint deadl
   co_return &*result;
 }
 
-Task<> UploadSession::RunTransfer(UnhashedObject object, ObjectCallback on_done) {
-  if (const Status status = co_await StoreObject(std::move(object)); !status.ok()) {
+Task<bool> UploadSession::WaitWhileProgressing(Duration timeout) {
+  Runtime& runtime = uploader_.runtime();
+  // Another thread may have finished the part, and its objects must precede the entry.
+  co_await progress_.WaitUntil([this] { return has_part_ || result_.IsReady(); },
+                               runtime.GetTime() + timeout);
+  if (has_part_ && !result_.IsReady()) {
+    const TransferQueue::Entry entry(runtime, uploader_.transfers());
+    co_await entry.RunUntilStalled(result_.Wait(), timeout);
+  }
+  co_return result_.IsReady();
+}
+
+Task<> UploadSession::RunTransfer(UnhashedObject object,
+                                  std::unique_ptr<TransferQueue::Entry> entry,
+                                  ObjectCallback on_done) {
+  if (const Status status = co_await StoreObject(std::move(object), *entry); !status.ok()) {
     uploader_.runtime().Count<"data.failed_objects">();
     Fail(status);
   }
@@ -54,7 +74,7 @@ Task<> UploadSession::RunTransfer(UnhashedObject object, ObjectCallback on_done)
   }
 }
 
-Task<Status> UploadSession::StoreObject(UnhashedObject object) {
+Task<Status> UploadSession::StoreObject(UnhashedObject object, TransferQueue::Entry& entry) {
   HashedObject hashed = co_await RunOnWorker(
       uploader_.runtime(),
       [extents = std::move(object.extents)]() mutable { return HashBlob(std::move(extents)); });
@@ -70,7 +90,9 @@ Task<Status> UploadSession::StoreObject(UnhashedObject object) {
   const auto slot = co_await object_slots_.Acquire(1);
   if (!result_.IsReady()) {
     EncodedObject encoded{blob->first, std::move(hashed.payload), hashed.payload_crc32c};
+    encoded.progress = entry.AddRequest();
     DEED_CO_ASSIGN_OR_RETURN(blob->second, co_await uploader_.StoreObject(std::move(encoded)));
+    entry.RecordCompletion();
     ++durable_blob_count_;
     progress_.NotifyAll();
   }

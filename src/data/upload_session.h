@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -36,10 +37,12 @@ class UploadSession final : public StagedUpload {
   void Fail(const Status& error);
 
   Task<Result<const StagedContent*>> WaitForContent(TimePoint deadline) override;
+  Task<bool> WaitWhileProgressing(Duration timeout) override;
 
  private:
-  Task<> RunTransfer(UnhashedObject object, ObjectCallback on_done);
-  Task<Status> StoreObject(UnhashedObject object);
+  Task<> RunTransfer(UnhashedObject object, std::unique_ptr<TransferQueue::Entry> entry,
+                     ObjectCallback on_done);
+  Task<Status> StoreObject(UnhashedObject object, TransferQueue::Entry& entry);
   Task<Result<StagedContent>> StagePart(ObjectPart part);
 
   Uploader& uploader_;
@@ -49,6 +52,7 @@ class UploadSession final : public StagedUpload {
   // One entry for each distinct hash. Its value is set when the blob is durable.
   std::map<Sha256Digest, std::optional<HeldObject>> blobs_;
   uint32_t durable_blob_count_ = 0;
+  bool has_part_ = false;
   Condition progress_;
   Future<Result<StagedContent>> result_;
   TaskScope transfers_;

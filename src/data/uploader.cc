@@ -151,6 +151,7 @@ Task<Status> Uploader::WriteObject(ObjectId id, AttemptId attempt_id, const Enco
   ObjectBody body{.kind = is_blob ? ObjectKind::kBlob : ObjectKind::kPack,
                   .payload = object.payload};
   Attempt attempt = Attempt::Create(id.ToKey(), std::move(body), attempt_id, TrafficClass::kBulk);
+  attempt.request.upload_progress = object.progress;
   if (object.payload_crc32c) {
     const Cord trailer = attempt.request.body.Subcord(object.payload.size(), kTrailerBytes);
     attempt.request.body_crc32c = ComputeCrc32c(trailer, *object.payload_crc32c);

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "data/reference_source.h"
 #include "data/semaphore.h"
+#include "data/transfer_queue.h"
 #include "runtime/condition.h"
 
 namespace deed {
@@ -21,6 +22,7 @@ struct EncodedObject {
   std::optional<uint32_t> payload_crc32c;
   // Fails with kUnavailable instead of writing a blob that the next index will probably admit.
   bool is_deferrable = false;
+  std::shared_ptr<BodyProgress> progress = nullptr;  // If set, it observes the write.
 };
 
 // A durable pack or blob.
@@ -42,6 +44,8 @@ class Uploader {
   Task<Result<HeldObject>> StorePack(EncodedObject object, std::optional<Permit> permit = {});
 
   Runtime& runtime() const { return pool_.runtime; }
+  // It also has the node's streamed reads, which share their memory with the uploads.
+  TransferQueue& transfers() { return transfers_; }
 
  private:
   // Shared by the calls that store one hash at the same time, so that one of them writes it.
@@ -67,6 +71,7 @@ class Uploader {
   PoolAccess& pool_;
   ReferenceSource& references_;
   Semaphore object_slots_;
+  TransferQueue transfers_;
   std::map<Sha256Digest, BlobState> blobs_;
 };
 

@@ -85,8 +85,9 @@ Task<Result<SharedPart>> PoolClient::FindPart(std::string namespace_name, std::s
 }
 
 Task<Result<std::string>> PoolClient::GetManifestId(Upload upload) const {
+  co_await upload->WaitWhileProgressing(timeout_);
   const Result<const StagedContent*> staged =
-      co_await upload->WaitForContent(service_.GetDeadline(timeout_));
+      co_await upload->WaitForContent(GetRuntime().GetTime());
   if (!staged.ok()) {
     // As in a commit, a failed transfer says nothing about the request.
     co_return IsTransient(staged.code())
@@ -188,6 +189,7 @@ Task<Result<std::optional<OperationId>>> PoolClient::FindEarlierCommit(
 
 Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
   transaction.timeout = timeout_;
+  DEED_CO_ASSIGN_OR_RETURN(transaction.timeout, co_await service_.WaitForUploads(transaction));
   co_return RequireFinalOutcome(co_await service_.Commit(std::move(transaction)));
 }
 

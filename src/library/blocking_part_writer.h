@@ -8,6 +8,7 @@
 
 #include "deed/part_writer.h"
 #include "library/call_runner.h"
+#include "runtime/timeout.h"
 #include "service/async_part_writer.h"
 
 namespace deed {
@@ -39,7 +40,7 @@ class BlockingPartWriter final : public PartWriter {
  private:
   Status WaitForMemory() {
     const auto wait = [this]() -> Task<Result<std::monostate>> {
-      DEED_CO_RETURN_IF_ERROR(co_await writer_.WaitForMemory(GetDeadlineAfter(timeout_)));
+      DEED_CO_RETURN_IF_ERROR(co_await writer_.WaitForMemory(ClampTimeout(timeout_)));
       co_return std::monostate();
     };
     return calls_->RunBlocking<std::monostate>(wait).status();

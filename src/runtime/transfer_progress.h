@@ -57,7 +57,7 @@ class TransferProgress {
 
 // The progress of a body over all of its transmissions. Only the one that has advanced furthest
 // counts, so retransmissions to a store that keeps failing are no progress.
-class UploadProgress {
+class BodyProgress {
  public:
   void AddTransmission(std::shared_ptr<const TransferProgress> transmission) {
     const TransferProgress* furthest = FindFurthest();
@@ -67,7 +67,7 @@ class UploadProgress {
     transmissions_.push_back(std::move(transmission));
   }
 
-  // Returns the time until which the upload counts as making progress.
+  // Returns the time until which the body counts as making progress.
   TimePoint GetStallTime() const {
     const TransferProgress* furthest = FindFurthest();
     return furthest == nullptr || furthest->byte_count() == 0
@@ -75,7 +75,18 @@ class UploadProgress {
                : furthest->GetStallTime(Duration::zero());
   }
 
+  // Returns the last time at which the body has advanced, or the least time if it has not begun.
+  TimePoint GetProgressTime() const {
+    const TransferProgress* furthest = FindFurthest();
+    return furthest == nullptr || furthest->byte_count() <= kMaxHeadBytes
+               ? TimePoint::min()
+               : furthest->last_progress_time();
+  }
+
  private:
+  // A transport also counts the head of a request, which a store that hangs still acknowledges.
+  static constexpr uint64_t kMaxHeadBytes = uint64_t{8} << 10;
+
   const TransferProgress* FindFurthest() const {
     const auto furthest =
         std::ranges::max_element(transmissions_, {}, &TransferProgress::byte_count);
@@ -84,5 +95,7 @@ class UploadProgress {
 
   std::vector<std::shared_ptr<const TransferProgress>> transmissions_;
 };
+
+using UploadProgress = BodyProgress;
 
 }  // namespace deed

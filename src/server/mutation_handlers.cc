@@ -116,6 +116,8 @@ Task<Status> HandlePublish(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await StageArchive(request));
   request.GetLoop().RecordStage<"publish.receive">(request.GetElapsedTime());
   put.upload = std::move(part.upload);
+  DEED_CO_ASSIGN_OR_RETURN(request.timeout, co_await request.context.service.WaitForUploads(
+                                                {.mutations = {put}, .timeout = request.timeout}));
   co_return co_await CommitAndRespond(request, std::move(put));
 }
 

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "deed/limits.h"
 #include "runtime/combinators.h"
+#include "runtime/timeout.h"
 #include "server/body_decoder.h"
 #include "service/node_service.h"
 
@@ -52,7 +53,7 @@ class BodyStager {
     }
     while (state != State::kFinished) {
       if (state == State::kNeedsMemory) {
-        DEED_CO_RETURN_IF_ERROR(co_await decoder_->writer().WaitForMemory(GetDeadline()));
+        DEED_CO_RETURN_IF_ERROR(co_await decoder_->writer().WaitForMemory(ClampTimeout(timeout_)));
       }
       DEED_CO_ASSIGN_OR_RETURN(state, co_await DecodeAndReceive());
     }

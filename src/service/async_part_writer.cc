@@ -36,6 +36,11 @@ class BufferedUpload final : public StagedUpload {
     co_return &inline_content_;
   }
 
+  Task<bool> WaitWhileProgressing(Duration timeout) override {
+    co_return transfer_ == nullptr ||
+        co_await transfer_->GetSession().WaitWhileProgressing(timeout);
+  }
+
   const StagingArea& area() const { return *area_; }
 
  private:
@@ -45,7 +50,7 @@ class BufferedUpload final : public StagedUpload {
   StagedContent inline_content_;
 };
 
-const StagedUpload* FindUpload(const Mutation& mutation) {
+StagedUpload* FindUpload(const Mutation& mutation) {
   if (const auto* put = std::get_if<Put>(&mutation)) {
     return put->upload.get();
   }
@@ -92,14 +97,14 @@ Result<std::string_view> AsyncPartWriter::TryAppend(std::string_view bytes) {
   return bytes;
 }
 
-Task<Status> AsyncPartWriter::WaitForMemory(TimePoint deadline) {
+Task<Status> AsyncPartWriter::WaitForMemory(Duration timeout) {
   DEED_CO_RETURN_IF_ERROR(CheckState());
   is_large_ = true;
   // A large part's reservation falls short only after an object, so a short pack is all it keeps.
   file_memory_.SetSize(encoder_->GetOpenBytes());
   file_memory_.SetClass(MemoryClass::kMediumPart);
-  co_return RecordError(co_await file_memory_.Resize(*runtime_, MemoryClass::kLargePart,
-                                                     GetLargeReservationBytes(), deadline));
+  co_return RecordError(co_await area_->transfers().WaitForMemory(
+      *runtime_, file_memory_, MemoryClass::kLargePart, GetLargeReservationBytes(), timeout));
 }
 
 Task<Status> AsyncPartWriter::Append(std::string_view bytes, Duration timeout) {
@@ -108,7 +113,7 @@ Task<Status> AsyncPartWriter::Append(std::string_view bytes, Duration timeout) {
     if (bytes.empty()) {
       co_return Status();
     }
-    DEED_CO_RETURN_IF_ERROR(co_await WaitForMemory(runtime_->GetTime() + timeout));
+    DEED_CO_RETURN_IF_ERROR(co_await WaitForMemory(timeout));
   }
 }
 
@@ -191,6 +196,16 @@ void AsyncPartWriter::SendObjects() {
     MemoryReservation memory = file_memory_.Split(object.stored_size, area_->node_account());
     transfer_->AddObject(std::move(object), std::move(memory));
   }
+}
+
+Task<bool> WaitWhileUploading(const Transaction& transaction, Duration timeout) {
+  for (const Mutation& mutation : transaction.mutations) {
+    if (StagedUpload* upload = FindUpload(mutation);
+        upload != nullptr && !co_await upload->WaitWhileProgressing(timeout)) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 Status CheckUploadOwner(const Transaction& transaction, const StagingArea& area) {

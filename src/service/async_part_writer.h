@@ -33,8 +33,9 @@ class AsyncPartWriter {
   // Appends as much of `bytes` as needs no wait for memory, and returns the rest.
   Result<std::string_view> TryAppend(std::string_view bytes);
 
-  // Waits until TryAppend can continue, and makes the part large.
-  Task<Status> WaitForMemory(TimePoint deadline);
+  // Waits until TryAppend can continue, and makes the part large. `timeout` restarts while the
+  // transfers that hold the memory make progress.
+  Task<Status> WaitForMemory(Duration timeout);
 
   // Appends all of `bytes` on the node's thread. `timeout` bounds each wait for memory.
   Task<Status> Append(std::string_view bytes, Duration timeout);
@@ -71,6 +72,10 @@ class AsyncPartWriter {
   MemoryReservation manifest_memory_;
   std::shared_ptr<Transfer> transfer_;  // Null until the first object.
 };
+
+// Waits for the uploads of `transaction`. Returns false once one has made no progress for
+// `timeout`.
+Task<bool> WaitWhileUploading(const Transaction& transaction, Duration timeout);
 
 // Fails with kInvalidArgument if `transaction` has an upload that was not staged in `area`.
 Status CheckUploadOwner(const Transaction& transaction, const StagingArea& area);

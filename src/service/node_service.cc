@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "data/part_locations.h"
 #include "deed/limits.h"
 #include "gc/control.h"
@@ -76,6 +77,15 @@ AsyncPartWriter NodeService::CreatePartWriter(std::shared_ptr<MemoryAccount> acc
 Task<Status> NodeService::AdmitRequest(FlowKey key, TimePoint deadline,
                                        std::function<bool()> has_caller_left) {
   return core_.AdmitRequest(std::move(key), deadline, std::move(has_caller_left));
+}
+
+// After a stall, the commit only has to report its unresolved outcome.
+Task<Result<std::chrono::milliseconds>> NodeService::WaitForUploads(
+    const Transaction& transaction) {
+  DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
+  const bool has_ended =
+      co_await WaitWhileUploading(transaction, ClampTimeout(transaction.timeout));
+  co_return has_ended ? transaction.timeout : std::min(transaction.timeout, 1ms);
 }
 
 Task<Result<Outcome>> NodeService::Commit(Transaction transaction) {
@@ -189,7 +199,9 @@ Task<Result<Upload>> NodeService::StageCopy(const Part& part, std::chrono::milli
                                                    ClampTimeout(timeout)));
     }
   }
-  co_return writer.Finish();
+  DEED_CO_ASSIGN_OR_RETURN(Upload upload, writer.Finish());
+  co_await upload->WaitWhileProgressing(ClampTimeout(timeout));  // The commit reports a stall.
+  co_return upload;
 }
 
 Task<Result<std::vector<std::string>>> NodeService::Read(PartVersion part,
@@ -237,7 +249,7 @@ std::unique_ptr<ReadStream> NodeService::OpenReadStream(PartVersion part, ReadPl
                                                         std::chrono::milliseconds timeout) {
   return std::make_unique<ReadStream>(
       runtime(), std::bind_front(&NodeService::ReadReserved, this, std::move(part)), plan,
-      std::move(account), total_window_size_, ClampTimeout(timeout));
+      std::move(account), uploader_.transfers(), total_window_size_, ClampTimeout(timeout));
 }
 
 bool NodeService::IsDegraded() const { return core_.IsDegraded(); }
@@ -281,7 +293,22 @@ Task<> NodeService::ExpireBlocksAfterErasures() {
 Task<Result<std::vector<std::string>>> NodeService::ReadReserved(PartVersion part,
                                                                  std::vector<FileRange> ranges,
                                                                  TimePoint deadline) {
-  return ReadFileRanges(reader_, CreateResolver(), std::move(part), std::move(ranges), deadline);
+  // The limiter of a throttled store needs the deadline, to refuse what it cannot send in time.
+  if (pool_.controller->reads().IsLimited()) {
+    co_return co_await ReadFileRanges(reader_, CreateResolver(), std::move(part), std::move(ranges),
+                                      deadline);
+  }
+  const Duration timeout = deadline - runtime().GetTime();
+  TransferQueue::Entry entry(runtime(), uploader_.transfers());
+  auto contents = co_await entry.RunUntilStalled(
+      ReadFileRanges(reader_, CreateResolver(), part, std::move(ranges), kNoDeadline,
+                     /*admit=*/nullptr, &entry),
+      timeout);
+  if (!contents) {
+    co_return pool_.controller->ExplainReadError(
+        MakeStallError("part " + QuoteText(part.name), timeout));
+  }
+  co_return *std::move(contents);
 }
 
 }  // namespace deed

@@ -57,6 +57,10 @@ class NodeService {
   // namespace has a backlog. Fails with kOverloaded at `deadline`, or if `has_caller_left`.
   Task<Status> AdmitRequest(FlowKey key, TimePoint deadline, std::function<bool()> has_caller_left);
 
+  // For a caller that cannot keep the uploads of `transaction` for another try. Waits for them
+  // while they make progress within `transaction.timeout`, and returns the timeout that remains for
+  // Commit.
+  Task<Result<std::chrono::milliseconds>> WaitForUploads(const Transaction& transaction);
   Task<Result<Outcome>> Commit(Transaction transaction);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
@@ -96,7 +100,7 @@ class NodeService {
                                                    MemoryReservation& memory, TimePoint deadline);
   // Returns nullopt unless the call is valid and the cache has every range. Thread-safe.
   std::optional<PartContents> CopyCachedParts(std::span<const PartRanges> parts) const;
-  // `timeout` bounds the wait for the memory of a batch, and then its transfer.
+  // `timeout` bounds the time without progress while a batch waits for memory or is transferred.
   std::unique_ptr<ReadStream> OpenReadStream(PartVersion part, ReadPlan plan,
                                              std::shared_ptr<MemoryAccount> account,
                                              std::chrono::milliseconds timeout);

@@ -34,8 +34,8 @@ Task<Result<ReadResult>> ReadStream::ReadNext() {
   if (reads_.empty()) {
     ReadPlan remaining_plan = plan_;
     ReadResult next{.batch = remaining_plan.TakeBatch(), .memory = MemoryReservation(account_)};
-    DEED_CO_RETURN_IF_ERROR(co_await next.memory.Resize(
-        runtime_, MemoryClass::kRead, next.batch.size, runtime_.GetTime() + timeout_));
+    DEED_CO_RETURN_IF_ERROR(co_await transfers_.WaitForMemory(
+        runtime_, next.memory, MemoryClass::kRead, next.batch.size, timeout_));
     StartRead(remaining_plan, std::move(next));
   }
   ReadAhead();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "data/transfer_queue.h"
 #include "runtime/memory_budget.h"
 #include "runtime/task_scope.h"
 #include "service/read_ahead_window.h"
@@ -34,11 +35,13 @@ class ReadStream {
 
   // See NodeService::OpenReadStream. The streams of a node share `total_window_size`.
   ReadStream(Runtime& runtime, RangeReader read_ranges, ReadPlan plan,
-             std::shared_ptr<MemoryAccount> account, size_t& total_window_size, Duration timeout)
+             std::shared_ptr<MemoryAccount> account, TransferQueue& transfers,
+             size_t& total_window_size, Duration timeout)
       : runtime_(runtime),
         read_ranges_(std::move(read_ranges)),
         plan_(plan),
         account_(std::move(account)),
+        transfers_(transfers),
         timeout_(timeout),
         window_(total_window_size) {}
 
@@ -69,6 +72,7 @@ class ReadStream {
   RangeReader read_ranges_;
   ReadPlan plan_;
   std::shared_ptr<MemoryAccount> account_;
+  TransferQueue& transfers_;
   Duration timeout_;
   ReadAheadWindow window_;
   // The batches in flight share the link, so more of them than it carries would delay the first.

@@ -68,6 +68,9 @@ class StagingArea {
   // For the bytes that no longer wait for their client.
   const std::shared_ptr<MemoryAccount>& node_account() const { return node_account_; }
 
+  // On the node's thread, before Detach.
+  TransferQueue& transfers() const { return uploader_->transfers(); }
+
   // Fails after Close, and in a forked child. Thread-safe.
   Status CheckIsOpen() const;
 

@@ -57,6 +57,7 @@ struct GetRequest {
   TrafficClass traffic_class = TrafficClass::kControl;
   std::shared_ptr<TransferProgress> progress = nullptr;  // As in PutRequest.
   bool returns_headers = false;
+  std::shared_ptr<BodyProgress> download_progress = nullptr;  // Like PutRequest::upload_progress.
 };
 
 struct GetReply {

@@ -23,7 +23,9 @@ class ReadStreamTest : public testing::Test {
   std::shared_ptr<MemoryAccount> account_ = CreateAccount(20 * kReadBatchBytes);
   std::vector<FileInfo> files_ = {{"f", 100 * kReadBatchBytes}};
   size_t total_window_size_ = 0;
-  ReadStream stream_{runtime_, ReadOffset, ReadPlan(files_), account_, total_window_size_, 1s};
+  TransferQueue transfers_;
+  ReadStream stream_{runtime_,           ReadOffset, ReadPlan(files_), account_, transfers_,
+                     total_window_size_, 1s};
 };
 
 TEST_F(ReadStreamTest, ReadAheadStopsAtItsShareOfTheBudget) {
@@ -56,7 +58,8 @@ TEST_F(ReadStreamTest, ReadAheadDoesNotDelayBatchesOnASlowLink) {
     --running_count;
     co_return co_await ReadOffset(std::move(ranges), deadline);
   };
-  ReadStream stream(runtime_, read_slowly, ReadPlan(files_), account_, total_window_size_, 30s);
+  ReadStream stream(runtime_, read_slowly, ReadPlan(files_), account_, transfers_,
+                    total_window_size_, 30s);
   const TimePoint start_time = runtime_.GetTime();
   while (!stream.IsDone()) {
     const TimePoint call_time = runtime_.GetTime();

@@ -11,6 +11,7 @@
 #include "cli/migration/retries.h"
 #include "cli/migration/verifying_sink.h"
 #include "cli/part_stream.h"
+#include "cli/upload_commit.h"
 #include "data/part_locations.h"
 #include "runtime/hash.h"
 #include "server/part_writer_sink.h"
@@ -258,7 +259,7 @@ Status Destination::CompleteRun(std::string_view report) const {
 }
 
 Result<Outcome> Destination::TryCommit(Transaction transaction) const {
-  DEED_ASSIGN_OR_RETURN(Outcome outcome, pool_.node.Commit(std::move(transaction)));
+  DEED_ASSIGN_OR_RETURN(Outcome outcome, CommitAfterUploads(pool_.node, std::move(transaction)));
   if (outcome.kind != OutcomeKind::kUnresolved) {
     return outcome;
   }

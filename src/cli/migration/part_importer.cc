@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "cli/migration/export_index.h"
 #include "cli/migration/verifying_sink.h"
+#include "cli/upload_commit.h"
 #include "runtime/hash.h"
 #include "server/part_writer_sink.h"
 
@@ -138,7 +139,7 @@ Result<Put> PartImporter::UploadPart(const PlainPart& part,
 Status PartImporter::CommitMutations(const PlainPart& part, std::vector<Mutation> mutations) const {
   const OperationId id = CreateOperationId(part, node_.CreateOperationId().GetTimestampMs());
   DEED_ASSIGN_OR_RETURN(const Outcome outcome,
-                        node_.Commit({std::move(mutations), id, options_.timeout}));
+                        CommitAfterUploads(node_, {std::move(mutations), id, options_.timeout}));
   if (outcome.kind == OutcomeKind::kCommitted) {
     return {};
   }

@@ -102,21 +102,37 @@ void PartPipeline::ShowProgress() {
   }
 }
 
+// It doubles or halves with each window of jobs.
+void PartPipeline::AdaptWindow(uint64_t size_bytes, Clock::duration latency) {
+  if (latency >= timeout_ / 4) {
+    window_bytes_ = std::max(window_bytes_ - size_bytes / 2, kMinWindowBytes);
+  } else if (2 * used_window_bytes_ >= window_bytes_) {  // An unused window shows no capacity.
+    window_bytes_ += size_bytes;
+  }
+}
+
 Result<PartResult> PartPipeline::RunWithMemory(const Job& job, uint64_t memory_bytes) {
+  const uint64_t small_part_bytes = memory_bytes <= kNonBlockingPartBytes ? memory_bytes : 0;
   memory_bytes = std::min(memory_bytes, options_.buffer_limit_bytes);
   {
     const std::scoped_lock admission_lock(admission_mutex_);
     std::unique_lock lock(memory_mutex_);
-    memory_released_.wait(
-        lock, [&] { return used_memory_bytes_ + memory_bytes <= options_.buffer_limit_bytes; });
+    memory_released_.wait(lock, [&] {
+      return used_memory_bytes_ + memory_bytes <= options_.buffer_limit_bytes &&
+             used_window_bytes_ + small_part_bytes <= window_bytes_;
+    });
     used_memory_bytes_ += memory_bytes;
+    used_window_bytes_ += small_part_bytes;
   }
+  const Clock::time_point start_time = Clock::now();
   const auto run_unless_cancelled = [&]() -> Result<PartResult> {
     DEED_RETURN_IF_ERROR(RecordBytes(0));
     return job();
   };
   Result<PartResult> result = RunWithRetries(run_unless_cancelled, timeout_);
   const std::scoped_lock lock(memory_mutex_);
+  AdaptWindow(small_part_bytes, Clock::now() - start_time);
+  used_window_bytes_ -= small_part_bytes;
   used_memory_bytes_ -= memory_bytes;
   memory_released_.notify_one();
   return result;

@@ -13,6 +13,7 @@
 
 #include "cli/migration/plain_part.h"
 #include "cli/progress.h"
+#include "deed/limits.h"
 #include "deed/status.h"
 #include "runtime/worker_pool.h"
 
@@ -79,9 +80,12 @@ class PartPipeline {
  private:
   using Clock = std::chrono::steady_clock;
   static constexpr size_t kMaxPendingCount = 4096;
+  static constexpr uint64_t kMinWindowBytes = kNonBlockingPartBytes;
 
   Status CollectResults(size_t max_pending_count);
   void ShowProgress();
+  // Requires `memory_mutex_`. A job of `size_bytes` has ended after `latency`.
+  void AdaptWindow(uint64_t size_bytes, Clock::duration latency);
   Result<PartResult> RunWithMemory(const Job& job, uint64_t memory_bytes);
 
   const std::string label_;
@@ -100,6 +104,10 @@ class PartPipeline {
   std::mutex memory_mutex_;
   std::condition_variable memory_released_;
   uint64_t used_memory_bytes_ = 0;
+  // The bytes of a small part travel with its commit, whose timeout progress does not extend. So
+  // the running jobs of such parts are limited to what the link carries well within that timeout.
+  uint64_t window_bytes_ = kMinWindowBytes;
+  uint64_t used_window_bytes_ = 0;
   WorkerPool workers_;  // Last, since its destructor waits for the jobs.
 };
 

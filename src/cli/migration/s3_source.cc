@@ -7,9 +7,12 @@
 
 #include "attempt/reader.h"
 #include "base/errors.h"
+#include "base/names.h"
 #include "cli/migration/source.h"
+#include "data/transfer_queue.h"
 #include "gateway/object_mapping.h"
 #include "library/node_thread.h"
+#include "runtime/timeout.h"
 #include "s3_server/object_headers.h"
 #include "s3_server/s3_call.h"
 #include "store/s3_store.h"
@@ -44,15 +47,17 @@ class SourceClient {
     });
   }
 
-  // Runs the Task<T> of `create_task(PoolAccess&)` on the client's thread.
+  // Runs the Task<Result<T>> of `create_task(PoolAccess&, TransferQueue::Entry&)` on the client's
+  // thread, until neither it nor an earlier one has made progress for `timeout`. `key` names it.
   template <typename T, typename CreateTask>
-  std::future<T> StartTask(CreateTask create_task) {
-    std::promise<T> promise;
-    std::future<T> future = promise.get_future();
-    loop_->Post(
-        [this, create_task = std::move(create_task), promise = std::move(promise)]() mutable {
-          state_->tasks.Spawn(Fulfill(create_task(state_->access), std::move(promise)));
-        });
+  std::future<Result<T>> StartTask(std::string key, Duration timeout, CreateTask create_task) {
+    std::promise<Result<T>> promise;
+    std::future<Result<T>> future = promise.get_future();
+    loop_->Post([this, key = std::move(key), timeout, create_task = std::move(create_task),
+                 promise = std::move(promise)]() mutable {
+      state_->tasks.Spawn(
+          Fulfill(std::move(key), timeout, std::move(create_task), std::move(promise)));
+    });
     return future;
   }
 
@@ -63,12 +68,22 @@ class SourceClient {
 
     std::unique_ptr<ObjectStore> store;
     PoolAccess access;
+    TransferQueue transfers;
     TaskScope tasks;
   };
 
-  template <typename T>
-  static Task<> Fulfill(Task<T> task, std::promise<T> promise) {
-    promise.set_value(co_await task);
+  template <typename T, typename CreateTask>
+  Task<> Fulfill(std::string key, Duration timeout, CreateTask create_task,
+                 std::promise<Result<T>> promise) {
+    TransferQueue::Entry entry(*loop_, state_->transfers);
+    std::optional<Result<T>> result =
+        co_await entry.RunUntilStalled(create_task(state_->access, entry), timeout);
+    if (!result) {
+      result = state_->access.controller->ExplainReadError(MakeStallError(QuoteText(key), timeout));
+    } else if (result->ok()) {
+      entry.RecordCompletion();
+    }
+    promise.set_value(*std::move(result));
   }
 
   std::unique_ptr<EventLoop> loop_;
@@ -84,10 +99,12 @@ std::string FindMd5(const std::string& etag, const HttpHeaders& headers) {
   return is_opaque || etag.size() != 2 * kMd5Bytes ? "" : DecodeHex(etag).value_or("");
 }
 
-Task<Result<SourcePiece>> ReadPiece(PoolAccess& access, GetRequest request, TimePoint deadline) {
+Task<Result<SourcePiece>> ReadPiece(PoolAccess& access, GetRequest request,
+                                    TransferQueue::Entry& entry) {
+  request.download_progress = entry.AddRequest();
   DEED_CO_ASSIGN_OR_RETURN(
-      GetReply reply,
-      co_await ReadVerified(access, request, [](const GetReply&) { return Status(); }, deadline));
+      GetReply reply, co_await ReadVerified(
+                          access, request, [](const GetReply&) { return Status(); }, kNoDeadline));
   HttpHeaders metadata;
   for (const auto& [name, value] : reply.headers) {
     if (std::string lowercase_name = absl::AsciiStrToLower(name);
@@ -102,7 +119,7 @@ Task<Result<SourcePiece>> ReadPiece(PoolAccess& access, GetRequest request, Time
 
 class S3Source final : public Source {
  public:
-  explicit S3Source(std::chrono::milliseconds timeout) : timeout_(timeout) {}
+  explicit S3Source(std::chrono::milliseconds timeout) : timeout_(ClampTimeout(timeout)) {}
 
   Status Open(const StoreOptions& options) {
     for (SourceClient& client : clients_) {
@@ -133,13 +150,14 @@ class S3Source final : public Source {
   std::future<Result<SourcePiece>> StartRead(std::string key, uint64_t offset,
                                              uint64_t length) override {
     GetRequest request{
-        .key = std::move(key),
+        .key = key,
         .range = length > 0 ? std::optional(ByteRange{offset, length}) : std::nullopt,
         .traffic_class = TrafficClass::kBulk,
         .returns_headers = true};
-    return GetNextClient().StartTask<Result<SourcePiece>>(
-        [request = std::move(request), deadline = GetDeadlineAfter(timeout_)](PoolAccess& access) {
-          return ReadPiece(access, request, deadline);
+    return GetNextClient().StartTask<SourcePiece>(
+        std::move(key), timeout_,
+        [request = std::move(request)](PoolAccess& access, TransferQueue::Entry& entry) {
+          return ReadPiece(access, request, entry);
         });
   }
 
@@ -148,9 +166,11 @@ class S3Source final : public Source {
  private:
   std::future<Result<ListReply>> StartListing(const std::string& prefix, const std::string& token) {
     ListRequest request{.prefix = prefix, .continuation_token = token, .returns_tokens = true};
-    return GetNextClient().StartTask<Result<ListReply>>(
-        [request = std::move(request), deadline = GetDeadlineAfter(timeout_)](PoolAccess& access) {
-          return ListPage(access, request, deadline);
+    // The reads of earlier pages may leave it too little of the link until they end.
+    return GetNextClient().StartTask<ListReply>(
+        prefix + '*', timeout_,
+        [request = std::move(request)](PoolAccess& access, TransferQueue::Entry& /*entry*/) {
+          return ListPage(access, request, kNoDeadline);
         });
   }
 

@@ -57,7 +57,7 @@ class Source {
 
 Result<std::unique_ptr<Source>> OpenLocalSource(const std::filesystem::path& directory);
 
-// `options.pool_url` is the prefix. `timeout` bounds each read with its retries.
+// `options.pool_url` is the prefix. `timeout` bounds the time for which a read makes no progress.
 Result<std::unique_ptr<Source>> OpenS3Source(const StoreOptions& options,
                                              std::chrono::milliseconds timeout);
 
