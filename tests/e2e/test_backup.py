@@ -82,13 +82,13 @@ def list_manifest_ids(pool, namespace):
     return {part["name"]: part["manifest_id"] for part in run_json(pool, "ls", namespace)["parts"]}
 
 
-@contextlib.contextmanager
 def commit_as_earlier_run(backup, mutations, directory):
     transaction_path = directory / "transaction.json"
     transaction_path.write_text(json.dumps({"mutations": mutations}))
     backup.run_deed("transaction", transaction_path, "--server-id", "deed-backup-earlier")
 
 
+@contextlib.contextmanager
 def run_merges(node, namespace):
     """Replaces the two oldest parts with two new ones in a loop. Yields the list of all states."""
     states = [create_parts(8)]
