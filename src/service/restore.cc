@@ -192,7 +192,7 @@ class Restorer {
     if (restarts) {
       record_.Restart();
     }
-    co_return Status();
+    co_return record_.is_superseded() ? MakeRestartedError() : Status();
   }
 
   // An empty target has no output of a merge that a second binding could duplicate.
@@ -462,11 +462,15 @@ class Restorer {
   // Another request for this restore has committed a transaction.
   Task<Status> ReloadRecord() {
     DEED_CO_RETURN_IF_ERROR(co_await record_.Reload());
-    co_return record_.Covers(last_name_)
-        ? Status()
-        : MakeError(StatusCode::kPreconditionFailed,
-                    "another request has restarted it, or has removed its record from namespace {}",
-                    QuoteText(kRestoreNamespace));
+    co_return record_.Covers(last_name_) && !record_.is_superseded() ? Status()
+                                                                     : MakeRestartedError();
+  }
+
+  static Status MakeRestartedError() {
+    return MakeError(
+        StatusCode::kPreconditionFailed,
+        "another request has restarted the restore, or has removed its record from namespace {}",
+        QuoteText(kRestoreNamespace));
   }
 
   Task<Status> HandleRefusal(std::vector<AbsentPart>& parts, size_t index, const Outcome& outcome) {

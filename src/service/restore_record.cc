@@ -46,6 +46,9 @@ Task<Result<std::optional<RestoreReport>>> RestoreRecord::FindEarlierPoint() {
 }
 
 Task<Status> RestoreRecord::Open(RestoreReport point) {
+  if (exists() && point.revision != point_.revision) {
+    superseded_record_ = {ComputeName(point_.revision, start_after_), call_ids_};
+  }
   point_ = std::move(point);
   start_after_.clear();
   DEED_CO_RETURN_IF_ERROR(co_await Reload());
@@ -64,6 +67,7 @@ Task<Status> RestoreRecord::Reload() {
   version_ = part ? std::optional(part->info.version) : std::nullopt;
   last_name_ = part ? attributes["last_name"] : start_after_;
   is_finished_ = attributes["is_finished"] == "true";
+  is_superseded_ = attributes["is_superseded"] == "true";
   call_ids_ = attributes["call_ids"];
   co_return Status();
 }
@@ -71,6 +75,7 @@ Task<Status> RestoreRecord::Reload() {
 void RestoreRecord::Restart() {
   last_name_ = start_after_;
   is_finished_ = false;
+  is_superseded_ = false;
 }
 
 std::vector<Mutation> RestoreRecord::CreateMutations(
@@ -92,6 +97,15 @@ std::vector<Mutation> RestoreRecord::CreateMutations(
             .if_version = point_version_,
             .attributes = {{"revision", point_.revision},
                            {"expiry_time_ms", std::to_string(point_.expiry_time_ms)}}});
+  }
+  if (superseded_record_ && !is_point_stored_) {
+    mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
+                               .name = superseded_record_->name,
+                               .upload = upload,
+                               .overwrite = true,
+                               .attributes = {{"is_finished", "true"},
+                                              {"is_superseded", "true"},
+                                              {"call_ids", superseded_record_->call_ids}}});
   }
   return mutations;
 }

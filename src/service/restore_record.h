@@ -32,7 +32,8 @@ class RestoreRecord {
   // first transaction is refused if another request has stored a point since this call.
   Task<Result<std::optional<RestoreReport>>> FindEarlierPoint();
 
-  // Reads the record for `point.revision`, which may be absent.
+  // Reads the record for `point.revision`, which may be absent. If that replaces the record of
+  // another revision, the first transaction marks the former one as superseded.
   Task<Status> Open(RestoreReport point);
   Task<Status> Reload();
   // Forgets the progress. The next transaction stores that.
@@ -49,10 +50,17 @@ class RestoreRecord {
   bool HasCall() const;
   bool exists() const { return version_.has_value(); }
   bool is_finished() const { return is_finished_; }
+  // Returns true if a restart has continued this restore with another revision.
+  bool is_superseded() const { return is_superseded_; }
   // Returns false if the record also has the progress of names up to `request.start_after`.
   bool StartsWithRequest() const { return start_after_ == request_.start_after; }
 
  private:
+  struct FormerRecord {
+    std::string name;
+    std::string call_ids;
+  };
+
   std::string ComputeName(std::string_view state, std::string_view start_after) const;
   std::string ComputePointName() const;
   std::string ListCallIds() const;
@@ -68,6 +76,8 @@ class RestoreRecord {
   std::optional<std::string> version_;
   std::string last_name_;
   bool is_finished_ = false;
+  bool is_superseded_ = false;
+  std::optional<FormerRecord> superseded_record_;
   std::string call_ids_;  // Concatenated, newest first.
 };
 

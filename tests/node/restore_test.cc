@@ -262,6 +262,36 @@ TEST_F(SplitRestoreTest, ConcurrentRequestsBesideAWriterShareOneRevision) {
   EXPECT_THAT(ListNames(GetNode(), "copy"), ElementsAre("merged"));
 }
 
+TEST_F(SplitRestoreTest, ARestartWithAnotherRevisionEndsTheEarlierCall) {
+  Split();
+  RunFor(20s);
+  CommitMutations({CreatePut(GetNode(), "template", "part")});
+  std::vector<Mutation> clones;
+  clones.reserve(1001);
+  for (int index = 0; index < 1001; ++index) {
+    clones.emplace_back(Clone{"template", "part", GetName(index), "t"});
+  }
+  CommitMutations(std::move(clones));
+  RestoreRequest request{.namespace_name = "t",
+                         .to_namespace = "copy",
+                         .before = CommitMutations({CreatePut(GetNode(), "t", "mistake")}),
+                         .prefix = "p",
+                         .keeps_existing = true};
+  const Result<RestoreProgress> first = Restore(request, TimePoint());
+  ASSERT_TRUE(first.ok()) << first.status().message();
+  CommitMutations({CreatePut(GetNode(), "t", "later")});
+  request.restarts = true;
+  ASSERT_TRUE(Restore(request).ok());
+  CommitMutations({Rename{"copy", GetName(1000), "merged"}});
+
+  request.restarts = false;
+  request.before.reset();
+  request.revision = first->report.revision;
+  request.start_after = first->next_start_after;
+  EXPECT_EQ(Restore(request).code(), StatusCode::kPreconditionFailed);
+  EXPECT_THAT(ListNames(GetNode(), "copy"), SizeIs(1001));
+}
+
 TEST_F(SplitRestoreTest, HasTheExactStateWithSlightlyDifferentClocks) {
   nodes_[1]->runtime().ShiftWallClock(2ms);
   Split();
