@@ -133,10 +133,6 @@ Task<Outcome> CheckedWriter::Abort(PlannedOperation& operation, std::chrono::mil
 
 Task<> CheckedWriter::ReuseOperationId(const PlannedOperation& operation,
                                        std::chrono::milliseconds timeout) {
-  // S45: other names may have another home, which executes the operation.
-  if (context_.catalog.ListShards(operation.home_namespace).size() > 1) {
-    co_return;
-  }
   const Result<Outcome> outcome = co_await node_.core().Commit(
       {{Remove{operation.home_namespace, "other name"}}, operation.id, timeout});
   if (outcome.code() == StatusCode::kOperationIdReused) {

@@ -18,6 +18,8 @@ Otherwise the restore is `expired`, and the message names the cause. The check a
 misses an error of over 4 ms that a time daemon has slewed away since, because Linux slews both clocks. It also misses a skewed transaction
 that stayed unresolved for over 4 s in a shard without other changes.
 
+[Stored comparisons](slewed_clock_reorders_restore.md) have since replaced the third part.
+
 **Rejected.**
 
 - Removing `--at` and `--before` from split tables, which are the busiest ones.

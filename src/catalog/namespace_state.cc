@@ -177,6 +177,11 @@ Status NamespaceState::RemovePart(std::string_view name, const pb::Version& vers
   return {};
 }
 
+bool NamespaceState::HasViews() const {
+  const auto entry = parts().lower_bound(kViewPrefix);
+  return entry != parts().end() && entry->second->name().starts_with(kViewPrefix);
+}
+
 void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
                                    const pb::Slot& slot) {
   if (header.has_drop_list()) {
@@ -193,6 +198,9 @@ void NamespaceState::ExtendHistory(Removals& removals, const pb::Change& header,
     timeline_.Advance(header.last_index(),
                       has_move_time ? header.transaction_time_ms() : header.time_ms(),
                       header.is_move());
+    if (header.own_time_ms() > 0) {
+      timeline_.RecordDispute(header.last_index(), header.time_ms(), header.own_time_ms());
+    }
     if (header.transaction_time_ms() > header.time_ms()) {
       timeline_.RecordFutureTime(header.transaction_time_ms());
     }

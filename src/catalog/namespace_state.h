@@ -95,6 +95,9 @@ class NamespaceState {
     change_index_.DropBefore(min_time_ms);
     lineage_.Trim(std::min(replaced_versions_.DropBefore(min_time_ms), last_index_));
     timeline_.DropBefore(min_time_ms);
+    if (!HasViews()) {
+      timeline_.DropOldAmbiguity();
+    }
     lineage_.TrimOldLogs(timeline_.FindIndexBefore(min_time_ms).value_or(0));
   }
 
@@ -115,6 +118,7 @@ class NamespaceState {
   uint64_t isolated_index() const { return isolated_index_; }
 
  private:
+  bool HasViews() const;
   Status BindPart(PartPointer part);
   PartPointer UnbindPart(std::string_view name);
   void SetHorizon(const pb::Horizon& horizon);

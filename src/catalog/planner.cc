@@ -46,6 +46,9 @@ class Planner {
     receipt_.set_operation_id(operation_.operation_id());
     receipt_.set_mutation_digest(operation_.mutation_digest());
     receipt_.set_content_digest(operation_.content_digest());
+    if (operation_.has_claim() && operation_.mutations().empty()) {
+      *receipt_.mutable_claim() = operation_.claim();
+    }
     MaybeRefusal refusal = ApplyMutations();
     if (work_.IsExceeded()) {
       return std::nullopt;

@@ -28,6 +28,19 @@ const pb::ShardMap::Generation& GetGeneration(const pb::ShardMap& map, uint32_t 
                          : map.generations(static_cast<int>(generation) - 1);
 }
 
+// An id has a hash in its last bytes, which are random unless it is derived from a key.
+constexpr size_t kIdHashBytes = 2;
+
+uint32_t HashName(std::string_view name) {
+  // A CRC is linear. The multiplication spreads names that differ in few bits.
+  constexpr uint32_t kMultiplier = 0x9e3779b1;
+  return ComputeCrc32c(name) * kMultiplier;
+}
+
+uint32_t GetShardOfHash(uint32_t hash, uint32_t shard_count) {
+  return shard_count == 1 ? 0 : 1 + static_cast<uint32_t>(uint64_t{hash} * shard_count >> 32);
+}
+
 }  // namespace
 
 uint32_t GetShardCount(const pb::ShardMap& map, uint32_t generation) {
@@ -44,17 +57,11 @@ std::ranges::iota_view<uint32_t, uint32_t> GetShardNumbers(const pb::ShardMap& m
 }
 
 uint32_t GetShardOfName(const pb::ShardMap& map, uint32_t generation, std::string_view name) {
-  // A CRC is linear. The multiplication spreads names that differ in few bits.
-  constexpr uint32_t kMultiplier = 0x9e3779b1;
   const pb::ShardMap::Generation& entry = GetGeneration(map, generation);
   const uint32_t count = entry.previous_shard_count() > 0 && name > entry.last_moved_name()
                              ? entry.previous_shard_count()
                              : GetShardCount(map, generation);
-  if (count == 1) {
-    return 0;
-  }
-  const uint32_t hash = ComputeCrc32c(name) * kMultiplier;
-  return 1 + static_cast<uint32_t>(uint64_t{hash} * count >> 32);
+  return count == 1 ? 0 : GetShardOfHash(HashName(name), count);
 }
 
 uint32_t GetGenerationOfId(const pb::ShardMap& map, std::string_view operation_id) {
@@ -70,6 +77,19 @@ uint32_t GetHomeShard(const pb::ShardMap& map, std::string_view home_namespace,
                       const pb::Operation& operation) {
   return GetShardOfName(map, GetGenerationOfId(map, operation.operation_id()),
                         FindFirstName(operation, home_namespace));
+}
+
+uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id) {
+  const uint64_t hash = ParseBigEndian(operation_id.substr(operation_id.size() - kIdHashBytes));
+  return GetShardOfHash(static_cast<uint32_t>(hash << 16),
+                        GetShardCount(map, GetGenerationOfId(map, operation_id)));
+}
+
+void AlignIdWithHome(std::string_view home_namespace, const pb::Operation& operation,
+                     OperationId& id) {
+  std::string hash;
+  AppendBigEndian(HashName(FindFirstName(operation, home_namespace)) >> 16, kIdHashBytes, hash);
+  std::ranges::copy(hash, id.bytes.end() - kIdHashBytes);
 }
 
 }  // namespace deed

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <string_view>
 
+#include "deed/operation_id.h"
 #include "format/peer.pb.h"
 
 namespace deed {
@@ -35,5 +36,13 @@ uint32_t GetGenerationOfId(const pb::ShardMap& map, std::string_view operation_i
 // Returns the shard of `home_namespace` that holds the receipt. Requires a mutation.
 uint32_t GetHomeShard(const pb::ShardMap& map, std::string_view home_namespace,
                       const pb::Operation& operation);
+
+// Returns the shard that has a receipt for every use of `operation_id` in its namespace (S48).
+uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id);
+
+// Changes random bits of `id`, so that its shard is the home shard of `operation` in nearly every
+// map. The operation then needs no claim in its home.
+void AlignIdWithHome(std::string_view home_namespace, const pb::Operation& operation,
+                     OperationId& id);
 
 }  // namespace deed

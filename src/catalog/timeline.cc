@@ -53,6 +53,23 @@ void Timeline::RecordFutureTime(uint64_t time_ms) {
   message_.set_max_future_time_ms(std::max(max_future_time_ms(), time_ms));
 }
 
+void Timeline::RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms) {
+  pb::Timeline::Dispute dispute;
+  dispute.set_index(index);
+  // The state before the transaction is that of the millisecond before its timestamp.
+  dispute.set_min_time_ms(std::min(time_ms - std::min(time_ms, kResolutionMs), own_time_ms));
+  dispute.set_max_time_ms(std::max(time_ms, own_time_ms));
+  AddDispute(dispute);
+}
+
+void Timeline::AddDispute(const pb::Timeline::Dispute& dispute) {
+  const pb::Timeline::Dispute known = message_.has_dispute() ? message_.dispute() : dispute;
+  pb::Timeline::Dispute& merged = *message_.mutable_dispute();
+  merged.set_index(std::max(known.index(), dispute.index()));
+  merged.set_min_time_ms(std::min(known.min_time_ms(), dispute.min_time_ms()));
+  merged.set_max_time_ms(std::max(known.max_time_ms(), dispute.max_time_ms()));
+}
+
 void Timeline::Merge(const pb::Timeline& later) {
   for (int entry = 0; entry < std::min(later.indexes_size(), later.times_ms_size()); ++entry) {
     Advance(later.indexes(entry), later.times_ms(entry),
@@ -60,6 +77,9 @@ void Timeline::Merge(const pb::Timeline& later) {
   }
   message_.set_move_index(std::max(message_.move_index(), later.move_index()));
   RecordFutureTime(later.max_future_time_ms());
+  if (later.has_dispute()) {
+    AddDispute(later.dispute());
+  }
   if (later.has_clock_record()) {
     SetClockRecord(later.clock_record());
   }
@@ -77,6 +97,12 @@ void Timeline::AddAmbiguousTimes(uint64_t min_time_ms, uint64_t max_time_ms) {
 
 void Timeline::DropBefore(uint64_t min_time_ms) {
   DropFirst(std::max(CountUntil(message_, min_time_ms) - 1, 0));
+}
+
+void Timeline::DropOldAmbiguity() {
+  if (!message_.indexes().empty() && message_.indexes(0) > message_.dispute().index()) {
+    message_.clear_dispute();
+  }
   if (!message_.times_ms().empty() && message_.times_ms(0) > message_.max_ambiguous_time_ms()) {
     message_.clear_min_ambiguous_time_ms();
     message_.clear_max_ambiguous_time_ms();
@@ -89,8 +115,18 @@ void Timeline::DropFirst(int count) {
   }
 }
 
-std::optional<uint64_t> Timeline::FindIndex(uint64_t time_ms) const {
+bool Timeline::IsAmbiguous(uint64_t time_ms) const {
   if (time_ms >= message_.min_ambiguous_time_ms() && time_ms < message_.max_ambiguous_time_ms()) {
+    return true;
+  }
+  // A later transaction, for which both clocks agreed, bounds the time of the disputed ones.
+  const pb::Timeline::Dispute& dispute = message_.dispute();
+  return time_ms >= dispute.min_time_ms() && time_ms < dispute.max_time_ms() &&
+         FindIndexBefore(time_ms).value_or(0) <= dispute.index();
+}
+
+std::optional<uint64_t> Timeline::FindIndex(uint64_t time_ms) const {
+  if (IsAmbiguous(time_ms)) {
     return std::nullopt;
   }
   const std::optional<uint64_t> index = FindIndexBefore(time_ms);

@@ -24,14 +24,23 @@ class Timeline {
   void Advance(uint64_t index, uint64_t time_ms, bool is_move);
   // Notes that a transaction has the timestamp `time_ms`, which was ahead of the leader's clock.
   void RecordFutureTime(uint64_t time_ms);
+  // Notes that the transaction at `index` has the timestamp `time_ms` by the store's clock, and
+  // that its leader's clock showed `own_time_ms`. Either may be the wrong one.
+  void RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms);
   void SetClockRecord(const pb::ClockRecord& record) { *message_.mutable_clock_record() = record; }
   void Merge(const pb::Timeline& later);
 
   // Keeps the positions that the shard has had from `min_time_ms` on.
   void DropBefore(uint64_t min_time_ms);
+  // Forgets the ambiguous times that precede all positions. The view of a drop may still need them.
+  void DropOldAmbiguity();
+
+  // Returns true if the clock has shown `time_ms` twice, or if it is unknown whether a transaction
+  // has preceded it.
+  bool IsAmbiguous(uint64_t time_ms) const;
 
   // Returns a position that the shard had at `time_ms` or at most a second earlier, unless it is
-  // forgotten, precedes a split or a join, or the clock has shown that time twice.
+  // forgotten, precedes a split or a join, or the time is ambiguous.
   std::optional<uint64_t> FindIndex(uint64_t time_ms) const;
   // The same, whatever the splits, joins and steps of the clock.
   std::optional<uint64_t> FindIndexBefore(uint64_t time_ms) const;
@@ -55,6 +64,7 @@ class Timeline {
 
  private:
   void DropFirst(int count);
+  void AddDispute(const pb::Timeline::Dispute& dispute);
   void AddAmbiguousTimes(uint64_t min_time_ms, uint64_t max_time_ms);
 
   pb::Timeline message_;

@@ -24,14 +24,17 @@ pb::Reply AnswerViewQuery(const NamespaceState& state, const pb::ViewQuery& quer
     *fields.mutable_position() = state.lineage().GetPosition(*index);
   }
   if (query.has_evidence_time_ms()) {
-    fields.mutable_clock_evidence()->set_is_quiet(
-        state.timeline().IsQuietAt(query.evidence_time_ms()));
+    pb::ClockEvidence& evidence = *fields.mutable_clock_evidence();
+    evidence.set_is_quiet(state.timeline().IsQuietAt(query.evidence_time_ms()));
+    *evidence.mutable_record() = state.timeline().message().clock_record();
   }
   VisitViews(state.part_table(), [&](const PartPointer& /*part*/, const pb::View& view) {
-    // The position before a drop outlasts the timeline and the lineage.
-    const bool is_at_time = query.has_time_ms() && view.has_drop() &&
+    // The position before a drop outlasts the timeline and the lineage. A state from format 2
+    // has no timeline, so the time of its last change is unknown.
+    const bool is_at_time = query.has_time_ms() && view.drop().prior_time_ms() > 0 &&
                             view.drop().prior_time_ms() <= query.time_ms() &&
-                            query.time_ms() < view.drop().time_ms();
+                            query.time_ms() < view.drop().time_ms() &&
+                            !state.timeline().IsAmbiguous(query.time_ms());
     if (query.lists_views() || is_at_time || view.id() == query.view_id()) {
       *fields.add_views() = view;
     }

@@ -15,7 +15,7 @@ Status CheckEvidence(const CommonOptions& options, const OperationRequest& opera
   const Outcome claim{
       .kind = is_committed ? OutcomeKind::kCommitted : OutcomeKind::kRefused,
       .operation_id = operation.operation_id,
-      .home_namespace = operation.home_namespace,
+      .home_namespace = GetString(outcome, "namespace"),
       .evidence = {{GetString(evidence, "segment_key"), GetString(evidence, "attempt_id")}}};
   DEED_ASSIGN_OR_RETURN(const StoreOptions store_options, GetStoreOptions(options));
   EventLoop loop;

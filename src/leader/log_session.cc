@@ -18,6 +18,19 @@ namespace {
 constexpr Duration kMinReleaseDelay = 5ms;
 constexpr double kResolveLoad = 0.5;
 
+// Stores what a restore must know about the clock that has stamped a transaction.
+void AddClockState(const PoolAccess& pool, const RetentionClock& clock, const ShardLeader& shard,
+                   pb::Change& header) {
+  const Timeline& timeline = shard.state().timeline();
+  if (!shard.control().IsSoleShard() && clock.step_time_ms() > timeline.max_future_time_ms()) {
+    header.set_clock_step_time_ms(clock.step_time_ms());  // S91
+  }
+  // S83. Whichever clock is wrong, the transaction is not earlier than the previous one.
+  if (!pool.clocks.CheckAgreement().ok()) {
+    header.set_own_time_ms(std::max(pool.runtime.GetWallTimeMs(), timeline.GetLastTimeMs()));
+  }
+}
+
 }  // namespace
 
 LogSession::LogSession(PoolAccess& pool, const LeaderTuning& tuning, RetentionClock& retention,
@@ -108,6 +121,10 @@ void LogSession::AppendChange(Change& change, LogWriter::ChangeVisitor visit) {
   if (change.header.last_index() > 0 && change.header.try_id() == 0) {
     ShardLeader& shard = *shards_.at(ShardId(change.header.namespace_name()));
     change.header.set_is_isolated(shard.gate().fence().IsIsolated(shard.state()));
+  }
+  if (IsVisibleChange(change.header)) {
+    AddClockState(pool_, retention_, *shards_.at(ShardId(change.header.namespace_name())),
+                  change.header);
   }
   writer_.AppendChange(change, visit);
 }

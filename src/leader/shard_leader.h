@@ -112,6 +112,7 @@ class ShardLeader {
   bool is_release_requested() const { return is_release_requested_; }
   const std::string& successor_address() const { return successor_address_; }
   TimePoint adoption_time() const { return adoption_time_; }
+  uint64_t adoption_index() const { return adoption_index_; }
   bool is_released() const { return replica_.is_released(); }
   bool is_partial() const { return replica_.is_partial(); }
   uint64_t change_count() const { return change_count_; }  // In this term.
@@ -130,6 +131,7 @@ class ShardLeader {
   ShardReplica replica_;
   RetentionClock& retention_;
   const TimePoint adoption_time_;
+  const uint64_t adoption_index_ = state().last_index();
   // Of the last transaction of the earlier terms.
   const uint64_t adopted_time_ms_ = state().timeline().GetLastTransactionTimeMs();
   const uint64_t adoption_timestamp_ms_ = retention_.CreateTimestampMs();

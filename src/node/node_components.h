@@ -12,6 +12,7 @@
 #include "node/collector_host.h"
 #include "node/node_tuning.h"
 #include "placement/fleet.h"
+#include "routing/clock_monitor.h"
 #include "routing/cut_publisher.h"
 #include "routing/executor.h"
 #include "routing/part_decoder.h"
@@ -83,6 +84,7 @@ struct NodeComponents {
                          tails, directory, outcomes,       router};
   ShardedReader sharded_reader{runtime, tuning.sharding, shard_maps, reader};
   CutPublisher cut_publisher{pool, tuning.sharding, own_log, shard_maps, sharded_reader};
+  ClockMonitor clock_monitor{runtime, own_log, peers, directory};
   PartDecoder part_decoder{runtime, tuning.routing};
   PartLister lister{runtime, settings.pool_id(), tuning.routing, reader, sharded_reader};
   ViewClient views{runtime, settings.pool_id(), shard_maps, shard_caller, sharded_reader};

@@ -15,6 +15,7 @@
 #include "pool/namespace_listing.h"
 #include "pool/pool_upgrade.h"
 #include "repack/repacker.h"
+#include "routing/id_claims.h"
 #include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
 #include "runtime/timeout.h"
@@ -119,6 +120,7 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
     components_->placement_service.Start();
     components_->resharding.Spawn(components_->resharder.Run());
     components_->resharding.Spawn(components_->cut_publisher.Run());
+    components_->resharding.Spawn(components_->clock_monitor.Run());
   }
   if (options.mode == NodeMode::kServer && options.collector.is_enabled) {
     components_->collector = components_->CreateCollector();
@@ -204,6 +206,9 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction) {
 Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
   Result<Outcome> outcome = co_await RunUntilClosed(PollForOutcome(request));
+  if (outcome.code() == StatusCode::kInvalidArgument) {  // S48
+    co_return outcome;
+  }
   co_return outcome.ok()
       ? *std::move(outcome)
       : MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
@@ -216,6 +221,16 @@ Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
     abort.operation.set_min_try_time_ms(*request.min_try_time_ms);
   }
   co_return co_await Submit(std::move(abort), request.operation_id, GetDeadline(request.timeout));
+}
+
+Task<Status> NodeCore::ClaimRestoreKey(OperationRequest request) {
+  DEED_CO_RETURN_IF_ERROR(CheckWritable(request.home_namespace));
+  const auto claim = [&]() -> Task<Result<bool>> {
+    DEED_CO_RETURN_IF_ERROR(co_await components_->submitter.ClaimRestoreKey(
+        request.home_namespace, request.operation_id, GetDeadline(request.timeout)));
+    co_return true;
+  };
+  co_return (co_await RunUntilClosed(claim())).status();
 }
 
 Task<Result<Part>> NodeCore::Resolve(PartRequest request, bool needs_reference) {
@@ -443,12 +458,16 @@ Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) 
   const TimePoint query_deadline = std::max(deadline, GetDeadline(2s));
   const std::string id(ViewBytes(request.operation_id.bytes));
   Backoff backoff(components_->runtime, 20ms);
-  while (true) {
-    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
-                             co_await components_->sharded_reader.FindOutcome(
-                                 request.home_namespace, id, query_deadline));
-    if (reply.code() != pb::Reply::NO_RECEIPT || !co_await backoff.Wait(deadline)) {
-      co_return DecodeOutcome(request.operation_id, request.home_namespace, reply);
+  for (std::string home = request.home_namespace;;) {
+    DEED_CO_ASSIGN_OR_RETURN(
+        const pb::Reply reply,
+        co_await components_->sharded_reader.FindOutcome(home, id, query_deadline));
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<std::string> other_home,
+                             FindOtherHome(components_->shard_maps, home, reply));
+    if (other_home) {
+      home = *std::move(other_home);
+    } else if (reply.code() != pb::Reply::NO_RECEIPT || !co_await backoff.Wait(deadline)) {
+      co_return DecodeOutcome(request.operation_id, home, reply);
     }
   }
 }

@@ -49,6 +49,8 @@ class NodeCore {
   Task<Result<Outcome>> Commit(Transaction transaction);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
+  // See Submitter::ClaimRestoreKey.
+  Task<Status> ClaimRestoreKey(OperationRequest request);
   // With `needs_reference`, a version is not found unless it is current, dropped or retained.
   Task<Result<Part>> Resolve(PartRequest request, bool needs_reference = false);
   // For `memory`, see BatchResolver::ResolveParts.

@@ -6,6 +6,7 @@
 #include "catalog/planner.h"
 #include "catalog/queries.h"
 #include "format/shard_name.h"
+#include "routing/clock_monitor.h"
 #include "routing/operation_encoding.h"
 #include "sharding/participant.h"
 
@@ -127,6 +128,14 @@ double Executor::GetLogFraction() const {
 Task<pb::Reply> Executor::ServeUnproven(const PeerRequest& request, TimePoint deadline,
                                         RequiredProof& proof, PartPointer* resolved_part) {
   const pb::Request& message = request.message;
+  // A delay in the queue would make the comparison of the clocks inconclusive.
+  if (message.view_query().has_sample_after_index()) {
+    ShardLeaderPointer shard = own_log_.Find(ShardId(message.namespace_name()));
+    if (shard == nullptr) {
+      co_return MakeReply(pb::Reply::NOT_LEADER);
+    }
+    co_return co_await SampleClock(own_log_.GetSession(), std::move(shard), message, deadline);
+  }
   if (const std::optional<FlowKey> flow = ClassifyRequest(message);
       flow && !admission_.TryStartAsLeader(*flow, GetLogFraction())) {
     const Status status = co_await admission_.WaitAsLeader(*flow, request.payload.size(), deadline);

@@ -19,7 +19,7 @@ enum class Rank {
   kBelowHorizon,
   kError,
   kWrongShard,
-  kExecuted,  // Only the home can have such a receipt.
+  kExecuted,  // Only the home can have such a receipt, or the shard of a claim (S48).
 };
 
 Rank GetRank(const Result<pb::Reply>& reply) {
@@ -28,7 +28,9 @@ Rank GetRank(const Result<pb::Reply>& reply) {
   }
   switch (reply->code()) {
     case pb::Reply::OK:
-      return reply->receipt().refusal() == pb::Receipt::ABORTED ? Rank::kAborted : Rank::kExecuted;
+      return reply->receipt().refusal() == pb::Receipt::ABORTED && !reply->receipt().has_claim()
+                 ? Rank::kAborted
+                 : Rank::kExecuted;
     case pb::Reply::BELOW_HORIZON:
       return Rank::kBelowHorizon;
     case pb::Reply::WRONG_SHARD:

@@ -154,7 +154,7 @@ Task<Result<RestoreReport>> RevisionFinder::FindRestorePoint(RestoreRequest requ
   }
   if (revision.has_max_time_ms()) {
     DEED_CO_RETURN_IF_ERROR(co_await CheckTimestampOrder(
-        runtime_, reader_, name, GetMaxShardNumber(map), revision.max_time_ms(), deadline));
+        runtime_, reader_, name, GetMaxShardNumber(map), revision, deadline));
   }
   co_return RestoreReport{codec.EncodeRevision(revision)};
 }

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/names.h"
 #include "catalog/queries.h"
 #include "data/staged_upload.h"
 #include "format/shard_name.h"
 #include "format/size_limits.h"
+#include "routing/id_claims.h"
 #include "routing/outcome_decoding.h"
 #include "routing/outcome_fanout.h"
 #include "runtime/combinators.h"
@@ -15,6 +17,11 @@ namespace deed {
 namespace {
 
 bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
+
+// Returns false for a claim (S48).
+bool IsPlainAbort(const pb::Receipt& receipt) {
+  return receipt.refusal() == pb::Receipt::ABORTED && receipt.mutation_digest() == 0;
+}
 
 bool HasSeveralHomes(const pb::ShardMap& map, const pb::Operation& operation) {
   return GetShardNumbers(map, GetGenerationOfId(map, operation.operation_id())).size() > 1;
@@ -60,12 +67,15 @@ OperationId Submitter::CreateOperationId() {
 
 Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, OperationId& id,
                                         bool may_replace_id, TimePoint deadline) {
-  const std::string& home = transaction.home;
+  std::string& home = transaction.home;
   Submission submission{.home = ShardId(home)};
   submission.request.message.set_namespace_name(home);
   pb::Operation& operation = *submission.request.message.mutable_execute();
   operation = std::move(transaction.operation);
   operation.set_owner(identity_.server_id);
+  if (may_replace_id) {
+    AlignIdWithHome(home, operation, id);
+  }
   if (const Status status = co_await AttachUploads(submission, transaction.uploads, deadline);
       !status.ok()) {
     submitted_uploads_.RecordSubmission(transaction.uploads,
@@ -91,9 +101,17 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
     Result<pb::Reply> reply = co_await (is_abort ? AbortInAllHomes(home, operation, deadline)
                                                  : SendUntilAnswered(submission, deadline));
     // S45: the home's refusal is one of several, and a wait or an abort reports that of the first.
-    if (!is_abort && reply.ok() && reply->receipt().refusal() == pb::Receipt::ABORTED &&
+    if (!is_abort && reply.ok() && IsPlainAbort(reply->receipt()) &&
         HasSeveralHomes(maps_.Get(home), operation)) {
       reply = co_await AbortInAllHomes(home, operation, deadline);
+    }
+    if (is_abort && reply.ok()) {  // S48
+      DEED_CO_ASSIGN_OR_RETURN(std::optional<std::string> other_home,
+                               FindOtherHome(maps_, home, *reply));
+      if (other_home) {
+        home = *std::move(other_home);
+        continue;
+      }
     }
     // Only an operation whose id may be known elsewhere can have earlier parts.
     const bool is_only_copy = may_replace_id && submission.try_count == 1;
@@ -115,6 +133,8 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
       if (is_only_copy) {
         id = CreateOperationId();
         id = OperationId::Create(std::max(id.GetTimestampMs(), reply->horizon_ms()), id.bytes);
+        AlignIdWithHome(home, operation, id);
+        submission.claimed_namespaces.clear();
         continue;
       }
     }
@@ -260,6 +280,92 @@ Task<Result<pb::Reply>> Submitter::AbortInAllHomes(const std::string& home,
   return AskPossibleHomes(runtime_, maps_, home, operation.operation_id(), abort, deadline);
 }
 
+// S48. Returns nullopt once the id has all claims that the current maps require, and otherwise the
+// answer to the operation.
+Task<Result<std::optional<pb::Reply>>> Submitter::ClaimId(Submission& submission,
+                                                          const std::string& home,
+                                                          TimePoint deadline) {
+  const pb::Operation& operation = submission.request.message.execute();
+  const std::vector<pb::Request> claims =
+      CreateClaims(maps_, home, operation, submission.claimed_namespaces);
+  if (claims.empty()) {
+    co_return std::optional<pb::Reply>();
+  }
+  std::optional<pb::Reply> denial;
+  const auto send = [&](size_t index) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply, co_await SendClaim(claims[index], deadline));
+    if (IsClaimGranted(claims[index], reply)) {
+      submission.claimed_namespaces.emplace(GetNamespaceOfShard(claims[index].namespace_name()));
+    } else if (reply.code() != pb::Reply::WRONG_SHARD) {
+      denial = std::move(reply);
+    }
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, claims.size(), claims.size(), send));
+  if (denial) {
+    ++submission.try_count;
+    DEED_CO_ASSIGN_OR_RETURN(denial, co_await AnswerUnclaimed(home, operation, *denial, deadline));
+    co_return denial;
+  }
+  if (!CreateClaims(maps_, home, operation, submission.claimed_namespaces).empty()) {
+    co_return MakeError(StatusCode::kUnavailable, "the shards of a namespace have changed");
+  }
+  co_return std::optional<pb::Reply>();
+}
+
+// The operation must not be executed, but an earlier try may have an outcome.
+Task<Result<pb::Reply>> Submitter::AnswerUnclaimed(const std::string& home,
+                                                   const pb::Operation& operation,
+                                                   pb::Reply claim_reply, TimePoint deadline) {
+  if (IsPlainAbort(claim_reply.receipt())) {
+    co_return co_await AbortInAllHomes(home, operation, deadline);
+  }
+  if (claim_reply.receipt().has_slot()) {
+    co_return claim_reply;  // It has the digest of another operation.
+  }
+  DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
+                           co_await reader_.FindOutcome(home, operation.operation_id(), deadline));
+  if (reply.receipt().has_slot()) {
+    co_return reply;
+  }
+  if (claim_reply.code() == pb::Reply::OK) {  // A live part has the id, whose receipt has expired.
+    const OperationId id{CopyBytes<16>(claim_reply.receipt().operation_id())};
+    claim_reply.set_code(pb::Reply::BELOW_HORIZON);
+    claim_reply.set_horizon_ms(id.GetTimestampMs() + 1);
+    claim_reply.mutable_receipt()->clear_bound_names();
+  }
+  co_return claim_reply;
+}
+
+Task<Status> Submitter::ClaimRestoreKey(std::string namespace_name, OperationId id,
+                                        TimePoint deadline) {
+  Backoff backoff(runtime_, 1ms, 200ms);
+  do {
+    const pb::Request claim = CreateRestoreClaim(maps_, namespace_name, id);
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply, co_await SendClaim(claim, deadline));
+    if (reply.code() == pb::Reply::WRONG_SHARD) {
+      continue;
+    }
+    // Below the horizon, an abort is unresolved (S14), so a caller's slow clock needs no claim.
+    if (IsClaimGranted(claim, reply) || !reply.receipt().has_slot()) {
+      co_return Status();
+    }
+    co_return MakeError(
+        StatusCode::kOperationIdReused,
+        "the key {} of the restore is aborted in namespace {}, or is the id of an operation",
+        id.ToString(), QuoteText(namespace_name));
+  } while (co_await backoff.Wait(deadline));
+  co_return MakeError(StatusCode::kUnavailable, "timeout while the shards of namespace {} change",
+                      QuoteText(namespace_name));
+}
+
+Task<Result<pb::Reply>> Submitter::SendClaim(pb::Request claim, TimePoint deadline) {
+  runtime_.Count<"node.id_claims">();
+  Submission submission{.home = ShardId(claim.namespace_name())};
+  submission.request.message = std::move(claim);
+  return SendAbort(std::move(submission), deadline);
+}
+
 Task<Result<pb::Reply>> Submitter::SendAbort(Submission submission, TimePoint deadline) {
   Result<pb::Reply> reply = co_await SendUntilAnswered(submission, deadline);
   co_return reply.ok() ? std::move(reply)
@@ -272,6 +378,13 @@ Task<Result<pb::Reply>> Submitter::SendUntilAnswered(Submission& submission, Tim
     pb::Request& message = submission.request.message;
     const std::string home(GetNamespaceOfShard(message.namespace_name()));
     const bool is_abort = message.execute().mutations().empty();
+    if (!is_abort) {
+      DEED_CO_ASSIGN_OR_RETURN(std::optional<pb::Reply> answer,
+                               co_await ClaimId(submission, home, deadline));
+      if (answer) {
+        co_return *std::move(answer);
+      }
+    }
     if (const pb::ShardMap& map = maps_.Get(home); !is_abort && !map.generations().empty()) {
       message.set_namespace_name(GetShardName(home, GetHomeShard(map, home, message.execute())));
       message.set_generation(GetCurrentGeneration(map));

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "deed/node.h"
@@ -28,12 +30,15 @@ class Submitter {
   OperationId CreateOperationId();
 
   // Executes `transaction`, or aborts the operation if it has no mutations. Fails only with
-  // kOperationIdReused or kTooLarge. If `may_replace_id` is set, an `id` that is below the horizon
-  // on its first try is replaced.
+  // kOperationIdReused or kTooLarge, or like FindOtherHome for an abort. If `may_replace_id` is
+  // set, it changes `id`, and replaces one that is below the horizon on its first try.
   Task<Result<Outcome>> Submit(EncodedTransaction transaction, OperationId& id, bool may_replace_id,
                                TimePoint deadline);
 
   SubmittedUploads& submitted_uploads() { return submitted_uploads_; }
+
+  // S48. Fails with kOperationIdReused if `id` is aborted or is that of an operation.
+  Task<Status> ClaimRestoreKey(std::string namespace_name, OperationId id, TimePoint deadline);
 
  private:
   // A pack that replaces the payload of a request, and what it replaced.
@@ -48,6 +53,7 @@ class Submitter {
     PeerRequest request;
     std::vector<Hold*> holds;
     std::optional<PackedPayload> packed;
+    std::set<std::string> claimed_namespaces;
     int try_count = 0;
     std::string leader_store_error;
     Status content_error;  // Why the store cannot hold the content.
@@ -61,6 +67,11 @@ class Submitter {
   Task<Status> PinReferences(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> AbortInAllHomes(const std::string& home, const pb::Operation& operation,
                                           TimePoint deadline);
+  Task<Result<std::optional<pb::Reply>>> ClaimId(Submission& submission, const std::string& home,
+                                                 TimePoint deadline);
+  Task<Result<pb::Reply>> AnswerUnclaimed(const std::string& home, const pb::Operation& operation,
+                                          pb::Reply claim_reply, TimePoint deadline);
+  Task<Result<pb::Reply>> SendClaim(pb::Request claim, TimePoint deadline);
   Task<Result<pb::Reply>> SendAbort(Submission submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendUntilAnswered(Submission& submission, TimePoint deadline);
   Task<Result<pb::Reply>> SendOnce(Submission& submission, TimePoint deadline);

@@ -7,10 +7,10 @@
 
 namespace deed {
 
-// S91. Fails with kExpired unless the shards up to `max_shard_number` show that no transaction with
-// a timestamp above `time_ms` has preceded one with a timestamp up to it.
+// S91. Fails with kExpired unless the shards up to `max_shard_number` show that no transaction of
+// `revision` with a timestamp above its `max_time_ms` has preceded one with a timestamp up to it.
 Task<Status> CheckTimestampOrder(Runtime& runtime, NamespaceReader& reader,
                                  std::string namespace_name, uint32_t max_shard_number,
-                                 uint64_t time_ms, TimePoint deadline);
+                                 const pb::RevisionToken& revision, TimePoint deadline);
 
 }  // namespace deed

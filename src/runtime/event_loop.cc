@@ -62,6 +62,12 @@ EventLoop::~EventLoop() {
 
 TimePoint EventLoop::GetTime() { return std::chrono::steady_clock::now(); }
 
+TimePoint EventLoop::GetRawTime() {
+  timespec time{};
+  DEED_CHECK(clock_gettime(CLOCK_MONOTONIC_RAW, &time) == 0);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
 uint64_t EventLoop::GetWallTimeMs() {
   return std::chrono::system_clock::now().time_since_epoch() / 1ms;
 }

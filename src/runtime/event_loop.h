@@ -35,6 +35,7 @@ class EventLoop final : public Runtime {
   ~EventLoop() override;
 
   TimePoint GetTime() override;
+  TimePoint GetRawTime() override;
   // Thread-safe.
   uint64_t GetWallTimeMs() override;
   // Thread-safe. It keeps no state that a forked or restored copy of the process could repeat.

@@ -61,6 +61,9 @@ class Runtime {
   // Monotonic time, for deadlines.
   virtual TimePoint GetTime() = 0;
 
+  // Monotonic time whose rate no time daemon adjusts. It has an origin of its own.
+  virtual TimePoint GetRawTime() { return GetTime(); }
+
   // Unix time, which may jump. It never decides what is true.
   virtual uint64_t GetWallTimeMs() = 0;
 

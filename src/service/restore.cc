@@ -1,6 +1,7 @@
 #include "service/restore.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <span>
 #include <utility>
@@ -129,6 +130,7 @@ class Restorer {
     } else {
       DEED_CO_RETURN_IF_ERROR(co_await OpenRecord());
       DEED_CO_RETURN_IF_ERROR(co_await CheckTarget());
+      DEED_CO_RETURN_IF_ERROR(co_await ClaimCallId());
     }
     PartIterator source = ListSource();
     do {
@@ -193,6 +195,19 @@ class Restorer {
       record_.Restart();
     }
     co_return record_.is_superseded() ? MakeRestartedError() : Status();
+  }
+
+  // S48: an abort of the id must not answer `refused` once the call may have bound parts.
+  Task<Status> ClaimCallId() {
+    if (!request_.call_id || record_.HasCall()) {
+      co_return Status();
+    }
+    const std::array names{request_.namespace_name, request_.to_namespace};
+    const size_t count = names[0] == names[1] ? 1 : 2;
+    co_return co_await RunInParallel(
+        runtime_, count, count, [&, id = *request_.call_id](size_t index) {
+          return core_.ClaimRestoreKey({names.at(index), id, request_.timeout});
+        });
   }
 
   // An empty target has no output of a merge that a second binding could duplicate.

@@ -3,9 +3,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "catalog/view_parts.h"
+#include "catalog/view_query.h"
 #include "tests/node/cluster_fixture.h"
 
 namespace deed {
@@ -196,6 +200,23 @@ TEST_F(RestoreTest, FastClockOfAnotherLeaderHidesNoLaterChange) {
 }
 
 // The store has no latency, so that successive transactions would share a millisecond.
+TEST(DropViewTest, NoTimeSelectsADropAfterAChangeOfUnknownTime) {
+  for (const uint64_t prior_time_ms : {0, 1000}) {
+    pb::View view;
+    view.set_id(std::string(16, 'a'));
+    view.mutable_drop()->set_prior_time_ms(prior_time_ms);
+    view.mutable_drop()->set_time_ms(9000);
+    Change change;
+    change.header.set_is_relocation(true);
+    change.added.push_back(CreateViewPart(view));
+    NamespaceState state;
+    ASSERT_TRUE(state.Apply(change, {}).ok());
+    pb::ViewQuery query;
+    query.set_time_ms(5000);
+    EXPECT_THAT(AnswerViewQuery(state, query).shard().views(), SizeIs(prior_time_ms > 0 ? 1 : 0));
+  }
+}
+
 class SplitRestoreTest : public RestoreTest {
  protected:
   SplitRestoreTest() : RestoreTest(3, {.latency = {}}) {}
@@ -208,16 +229,22 @@ class SplitRestoreTest : public RestoreTest {
     ASSERT_GT(cluster_.GetCounters()["shard.splits"], 0);
   }
 
-  // Publishes parts in sequence, and returns how many of the states before them are available.
-  int CountExactStates(int part_count) {
+  std::vector<OperationId> PublishInSequence(int part_count) {
     std::vector<OperationId> ids;
     ids.reserve(part_count);
     for (int index = 0; index < part_count; ++index) {
       ids.push_back(CommitMutations({CreatePut(GetNode(), "t", GetName(index))}));
     }
+    return ids;
+  }
+
+  // Publishes parts in sequence, and returns how many of the states before them are available.
+  int CountExactStates(int part_count) { return CountExactStates(PublishInSequence(part_count)); }
+
+  int CountExactStates(const std::vector<OperationId>& ids) {
     int count = 0;
     std::vector<std::string> expected;
-    for (int index = 0; index < part_count; expected.push_back(GetName(index++))) {
+    for (int index = 0; index < std::ssize(ids); expected.push_back(GetName(index++))) {
       if (const auto names = ListState({"t", "", ids[index]})) {
         EXPECT_EQ(*names, expected);
         ++count;
@@ -307,6 +334,61 @@ TEST_F(SplitRestoreTest, RefusesWhereDifferentClocksHideTheOrder) {
   EXPECT_EQ(CountExactStates(20), 0);
   RunFor(6s);
   EXPECT_THAT(ListState({"t", "", {}, GetNode().runtime().GetWallTimeMs()}),
+              testing::Optional(SizeIs(20)));
+}
+
+TEST_F(SplitRestoreTest, KeepsItsStatesAfterAllLeadersHaveChanged) {
+  Split();
+  RunFor(20s);
+  const std::vector<OperationId> ids = PublishInSequence(20);
+  for (int index = 0; index < 3; ++index) {
+    sim::SimNode& old_node =
+        *std::exchange(nodes_[index], &cluster_.StartNode(fmt::format("m{}", index)));
+    RunFor(2s);
+    cluster_.CloseNode(old_node);
+  }
+  EXPECT_EQ(CountExactStates(ids), 20);
+}
+
+// The leader of shard 2 leaves before a comparison has covered its last changes.
+class ShardMoveRestoreTest : public SplitRestoreTest {
+ protected:
+  int CountExactStatesAfterMove(Duration clock_step) {
+    Split();
+    RunFor(20s);
+    const auto leader = std::ranges::find_if(nodes_, [](sim::SimNode* node) {
+      return std::ranges::count(node->core().GetStatus().led_namespaces, "t#2") > 0;
+    });
+    std::iter_swap(leader, nodes_.end() - 1);
+    nodes_.back()->runtime().ShiftWallClock(clock_step);
+    const std::vector<OperationId> ids = PublishInSequence(10);
+    cluster_.CloseNode(*nodes_.back());
+    return CountExactStates(ids);
+  }
+};
+
+TEST_F(ShardMoveRestoreTest, KeepsTheStatesJustBeforeTheMove) {
+  EXPECT_EQ(CountExactStatesAfterMove(0ms), 10);
+}
+
+TEST_F(ShardMoveRestoreTest, RefusesAfterAStepOfTheFormerLeadersClock) {
+  EXPECT_EQ(CountExactStatesAfterMove(100ms), 0);
+}
+
+// Each shift is within the drift that a clock may have, so none counts as a step.
+TEST_F(SplitRestoreTest, RefusesTheTimesOfAnErrorThatWasSlewedAway) {
+  nodes_[1]->runtime().ShiftWallClock(40ms);
+  Split();
+  RunFor(20s);
+  const std::vector<OperationId> ids = PublishInSequence(20);
+  for (int count = 0; count < 200; ++count) {
+    RunFor(1s);
+    nodes_[1]->runtime().ShiftWallClock(-200us);
+  }
+  EXPECT_EQ(CountExactStates(ids), 0);
+  EXPECT_THAT(ListState({"t", "",
+                         CommitMutations({Remove{"t", GetName(0)}, Remove{"t", GetName(1)},
+                                          Remove{"t", GetName(2)}})}),
               testing::Optional(SizeIs(20)));
 }
 

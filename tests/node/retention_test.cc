@@ -180,6 +180,35 @@ TEST_F(RetentionTest, ARestoreToATimeNeedsClocksThatAgree) {
             StatusCode::kInvalidArgument);
 }
 
+// A leader cannot tell whether its own clock or the store's is wrong.
+TEST_F(RetentionTest, ATimeBetweenTwoClocksThatDisagreedSelectsNoState) {
+  GetOptions().retention = 8min;
+  sim::SimNode& reader = cluster_.StartNode("reader");
+  const auto find_state = [&](const std::string& name, uint64_t time_ms) {
+    return reader
+        .Run(reader.core().FindRestorePoint(
+            {.namespace_name = name, .to_namespace = "copy", .time_ms = time_ms}))
+        .code();
+  };
+  sim::SimNode& leader = cluster_.StartNode("leader");
+  EXPECT_THAT(Publish(leader, "slow", "part"), IsCommitted());
+  EXPECT_THAT(Publish(leader, "fast", "part"), IsCommitted());
+  RunFor(2min);
+  const uint64_t time_ms = reader.runtime().GetWallTimeMs();
+  leader.runtime().ShiftWallClock(-1min);
+  EXPECT_THAT(Commit(leader, {{Drop{"slow"}}}), IsCommitted());
+  leader.runtime().ShiftWallClock(2min);
+  EXPECT_THAT(Commit(leader, {{Remove{"fast", "part"}}}), IsCommitted());
+  leader.runtime().ShiftWallClock(-1min);
+  RunFor(10s);
+  EXPECT_THAT(Publish(leader, "fast", "later"), IsCommitted());
+  RunFor(10s);
+  EXPECT_EQ(find_state("slow", time_ms - 70'000), StatusCode::kOk);
+  EXPECT_EQ(find_state("slow", time_ms - 30'000), StatusCode::kExpired);
+  EXPECT_EQ(find_state("fast", time_ms + 5000), StatusCode::kExpired);
+  EXPECT_EQ(find_state("fast", time_ms + 15'000), StatusCode::kOk);
+}
+
 TEST_F(RetentionTest, ACorrectionOfBothClocksExpiresNoVersion) {
   GetOptions().retention = 8min;
   sim::SimNode& first = cluster_.StartNode("first");

@@ -1,0 +1,170 @@
+// The claims of operation ids (S48), on virtual time.
+#include <fmt/core.h>
+
+#include <set>
+#include <vector>
+
+#include "service/restore.h"
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class IdClaimTest : public ::testing::Test {
+ protected:
+  IdClaimTest() {
+    cluster_.default_config().options.max_shard_count = 3;
+    cluster_.default_config().options.split_load = 50;
+    for (const char* server_id : {"n0", "n1", "n2"}) {
+      nodes_.push_back(&cluster_.StartNode(server_id));
+    }
+  }
+
+  sim::SimNode& GetNode() { return *nodes_[0]; }
+  OperationId CreateId() { return GetNode().core().CreateOperationId(); }
+
+  void Split(const std::string& namespace_name) {
+    {
+      const BackgroundLoad load(*nodes_[1], namespace_name);
+      for (int count = 0; count < 10'000 && cluster_.GetCounters()["shard.splits"] == 0; ++count) {
+        cluster_.scheduler().RunFor(5ms);
+      }
+    }
+    ASSERT_GT(cluster_.GetCounters()["shard.splits"], 0);
+    cluster_.scheduler().RunFor(20s);
+  }
+
+  Result<Outcome> Abort(const std::string& namespace_name, OperationId id) {
+    return GetNode().Run(GetNode().core().AbortOperation({namespace_name, id}));
+  }
+  Result<Outcome> Wait(const std::string& namespace_name, OperationId id) {
+    return GetNode().Run(GetNode().core().WaitForOperation({namespace_name, id, 1s}));
+  }
+
+  // Returns the undo of a drop of "t".
+  RestoreRequest PublishAndDrop() {
+    EXPECT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
+    return {.namespace_name = "t",
+            .to_namespace = "copy",
+            .before = Commit(GetNode(), {{Drop{"t"}}}).operation_id,
+            .call_id = CreateId()};
+  }
+  Status Restore(const RestoreRequest& request) {
+    sim::SimNode& node = GetNode();
+    return node.Run(RestoreParts(node.runtime(), node.core(), {}, request, kNoDeadline)).status();
+  }
+
+  sim::Cluster cluster_{{.latency = kExpressLatency}};
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_F(IdClaimTest, AnyMutatedNamespaceReportsTheOutcome) {
+  Split("t");
+  EXPECT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
+  EXPECT_THAT(Publish(GetNode(), "u", "part"), IsCommitted());
+  const Outcome first =
+      Commit(GetNode(), {{Rename{"t", "part", "moved", "detached"}, Remove{"u", "part"}}});
+  ASSERT_THAT(first, IsCommitted());
+  for (const char* name : {"t", "u", "detached"}) {
+    for (const Outcome& outcome : {ExpectOutcome(Abort(name, first.operation_id)),
+                                   ExpectOutcome(Wait(name, first.operation_id))}) {
+      ASSERT_THAT(outcome, IsCommitted());
+      EXPECT_EQ(outcome.home_namespace, "detached");
+      EXPECT_EQ(outcome.parts.at(0).namespace_name, "detached");
+    }
+  }
+}
+
+TEST_F(IdClaimTest, AnAbortInAnyMutatedNamespaceRefusesTheOperation) {
+  EXPECT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
+  const OperationId id = CreateId();
+  EXPECT_THAT(ExpectOutcome(Abort("t", id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(Commit(GetNode(), {{Rename{"t", "part", "part", "detached"}}, id}),
+              IsRefused(Reason::kAborted));
+  EXPECT_THAT(ExpectOutcome(Wait("detached", id)), IsRefused(Reason::kAborted));
+  EXPECT_THAT(ListNames(GetNode(), "t"), ElementsAre("part"));
+}
+
+TEST_F(IdClaimTest, OperationsWithACommonNamespaceCannotShareAnId) {
+  sim::SimNode& node = GetNode();
+  const Rename rename{"t", "part", "part", "detached"};
+  const OperationId publish_id = Publish(node, "t", "part").operation_id;
+  EXPECT_EQ(node.Run(node.core().Commit({{rename}, publish_id})).code(),
+            StatusCode::kOperationIdReused);
+  const OperationId rename_id = Commit(node, {{rename}}).operation_id;
+  EXPECT_EQ(node.Run(node.core().Commit({{CreatePut(node, "t", "other")}, rename_id})).code(),
+            StatusCode::kOperationIdReused);
+  EXPECT_THAT(Commit(node, {{rename}, rename_id}), IsCommitted());
+  EXPECT_THAT(ListNames(node, "t"), IsEmpty());
+}
+
+// A new node has no map, and so starts with the wrong shard.
+TEST_F(IdClaimTest, ConcurrentUsesOfAnIdCommitOnceInASplitNamespace) {
+  Split("t");
+  nodes_.push_back(&cluster_.StartNode("n3"));
+  for (int round = 0; round < 6; ++round) {
+    const OperationId id = CreateId();
+    std::vector<Transaction> transactions;
+    for (int index = 0; index < 12; ++index) {
+      transactions.push_back(
+          {{CreatePut(*nodes_[index % 4], "t", fmt::format("p{}_{}", round, index))}, id});
+    }
+    std::vector<Future<Result<Outcome>>> outcomes;
+    for (int index = 0; index < 12; ++index) {
+      sim::SimNode& node = *nodes_[index % 4];
+      outcomes.push_back(SpawnFuture(node.tasks(), node.core().Commit(transactions[index])));
+    }
+    cluster_.scheduler().RunFor(5s);
+    std::multiset<StatusCode> codes;
+    for (const Future<Result<Outcome>>& outcome : outcomes) {
+      codes.insert(outcome.Get().code());
+    }
+    EXPECT_EQ(codes.count(StatusCode::kOperationIdReused), 11);
+    const Outcome outcome = ExpectOutcome(Abort("t", id));
+    EXPECT_THAT(outcome, IsCommitted());
+    EXPECT_THAT(outcome.parts, SizeIs(1));
+  }
+}
+
+TEST_F(IdClaimTest, AGeneratedIdNeedsNoClaimAndCannotBeReused) {
+  Split("t");
+  sim::SimNode& node = GetNode();
+  const uint64_t claim_count = cluster_.GetCounters()["node.id_claims"];
+  std::vector<OperationId> ids(12);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    ids[index] = Publish(node, "t", fmt::format("p{}", index)).operation_id;
+  }
+  EXPECT_EQ(cluster_.GetCounters()["node.id_claims"], claim_count);
+  for (const OperationId& id : ids) {
+    EXPECT_EQ(node.Run(node.core().Commit({{CreatePut(node, "t", "other")}, id})).code(),
+              StatusCode::kOperationIdReused);
+  }
+}
+
+TEST_F(IdClaimTest, ARestoreIsNeverReportedAsRefused) {
+  const RestoreRequest request = PublishAndDrop();
+  ASSERT_TRUE(Restore(request).ok());
+  const OperationId key = request.call_id.value_or(OperationId());
+  for (const char* name : {"t", "copy"}) {
+    EXPECT_EQ(Abort(name, key).code(), StatusCode::kInvalidArgument);
+    EXPECT_EQ(Wait(name, key).code(), StatusCode::kInvalidArgument);
+  }
+  const Result<Part> part = GetNode().Run(GetNode().core().Resolve({"copy", "part"}));
+  ASSERT_TRUE(part.ok());
+  EXPECT_THAT(ExpectOutcome(Abort("copy", part->info.operation_id)), IsCommitted());
+}
+
+TEST_F(IdClaimTest, ARestoreWithAnAbortedKeyBindsNothing) {
+  const RestoreRequest request = PublishAndDrop();
+  EXPECT_THAT(ExpectOutcome(Abort("t", request.call_id.value_or(OperationId()))),
+              IsRefused(Reason::kAborted));
+  EXPECT_EQ(Restore(request).code(), StatusCode::kOperationIdReused);
+  EXPECT_THAT(ListNames(GetNode(), "copy"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace deed
