@@ -6,12 +6,11 @@
 #include "runtime/condition.h"
 
 namespace deed {
-namespace {
 
-// Transfers alternate in slices of this size, so that a small one does not wait for a large one.
-constexpr uint64_t kSliceBytes = uint64_t{64} << 10;
-
-}  // namespace
+void ClientLinks::AssignLink(const std::string& client, const std::string& link_name) {
+  const std::scoped_lock lock(mutex_);
+  link_names_[client] = link_name;
+}
 
 Task<> ClientLinks::Transfer(Runtime& runtime, std::string client, uint64_t byte_count,
                              uint64_t bytes_per_second, TransferProgress* progress) {
@@ -32,7 +31,8 @@ Task<> ClientLinks::Transfer(Runtime& runtime, std::string client, uint64_t byte
 TimePoint ClientLinks::ReserveLink(const std::string& client, TimePoint earliest_start,
                                    Duration duration) {
   const std::scoped_lock lock(mutex_);
-  TimePoint& idle_time = idle_times_[client];
+  const auto link = link_names_.find(client);
+  TimePoint& idle_time = idle_times_[link == link_names_.end() ? client : link->second];
   idle_time = std::max(idle_time, earliest_start) + duration;
   return idle_time;
 }

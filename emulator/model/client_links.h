@@ -15,6 +15,12 @@ namespace deed {
 // One direction of the network links between the clients and the store. Thread-safe.
 class ClientLinks {
  public:
+  // Transfers alternate in slices of this size, so that a small one does not wait for a large one.
+  static constexpr uint64_t kSliceBytes = uint64_t{64} << 10;
+
+  // Makes `client` share the link `link_name`. Other clients each have their own.
+  void AssignLink(const std::string& client, const std::string& link_name);
+
   // Ends when `byte_count` bytes have crossed the link of `client`. Concurrent transfers get equal
   // shares of `bytes_per_second`, which must be positive. `progress` may be null.
   Task<> Transfer(Runtime& runtime, std::string client, uint64_t byte_count,
@@ -25,7 +31,8 @@ class ClientLinks {
   TimePoint ReserveLink(const std::string& client, TimePoint earliest_start, Duration duration);
 
   std::mutex mutex_;
-  absl::flat_hash_map<std::string, TimePoint> idle_times_;  // When each link becomes idle.
+  absl::flat_hash_map<std::string, std::string> link_names_;  // By client.
+  absl::flat_hash_map<std::string, TimePoint> idle_times_;    // When each link becomes idle.
 };
 
 }  // namespace deed

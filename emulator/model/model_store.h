@@ -54,6 +54,8 @@ class ModelServer {
 
   uint64_t GetWallTimeMs() const { return runtime_.GetWallTimeMs(); }
   const StoreModelOptions& options() const { return model_.options(); }
+  ClientLinks& upload_links() { return model_.upload_links(); }
+  ClientLinks& download_links() { return model_.download_links(); }
 
   // Starts `request`, which runs to its end whatever happens to the caller. A dropped reply leaves
   // the future unset.

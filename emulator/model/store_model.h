@@ -74,6 +74,8 @@ class StoreModel {
   const StoreModelOptions& options() const { return options_; }
   StoreStatistics& statistics() { return statistics_; }
   PartitionLimiter& limiter() { return limiter_; }
+  ClientLinks& upload_links() { return upload_links_; }
+  ClientLinks& download_links() { return download_links_; }
 
   bool IsLimited(const StoreRequest& request) const {
     return limiter_.HasLimits() && request.client != options_.exempt_client &&

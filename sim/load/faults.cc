@@ -45,6 +45,12 @@ class FaultInjection {
     return WaitForEnd();
   }
 
+  Task<> LoseAllReplies() {
+    using enum StoreMethod;
+    SetStoreFaults({{.methods = {kPut, kDelete, kGet, kList}, .drop_reply = 1}});
+    return WaitForEnd();
+  }
+
   Task<> CutOffZonalBucket() {
     CutOffZonalBuckets(1);
     return WaitForEnd();
@@ -382,6 +388,7 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"none", &FaultInjection::WaitForEnd},
     {"brownout", &FaultInjection::DegradeStore},
     {"lost_read_replies", &FaultInjection::LoseReadReplies},
+    {"store_outage", &FaultInjection::LoseAllReplies},
     {"zonal_outage", &FaultInjection::CutOffZonalBucket},
     {"double_zonal_outage", &FaultInjection::CutOffTwoZonalBuckets},
     {"zonal_loss", &FaultInjection::LoseZonalBucket},

@@ -29,6 +29,10 @@ Fleet::Fleet(const Parameters& parameters)
   cluster_.network().SetOptions({.cross_zone_latency = parameters.zone_latency_us * 1us});
   cluster_.server().SetObserver(
       [this](const AppliedChange& change) { meter_.RecordChange(change); });
+  if (parameters.has_shared_links) {
+    cluster_.network().ShareLinks(cluster_.server(),
+                                  cluster_.server().options().client_bytes_per_second);
+  }
   if (parameters.has_zonal_logs) {
     cluster_.EnableZonalLogs();
   }
@@ -87,6 +91,9 @@ Task<> Fleet::StartNode(size_t index) {
   while (servers_[index].node == nullptr) {
     SimNode& node = cluster_.AddNode(CreateConfig(index));
     node.runtime().SetCpuSlowdown(parameters_.cpu_slowdown);
+    if (SharedLinks* links = cluster_.network().shared_links()) {
+      links->AddNode(node.address(), fmt::format("machine{}", GetMachine(index)));
+    }
     node.store().SetInterceptor([this, index](const StoreEvent& event) {
       meter_.RecordEvent(index, event, runtime_.GetTime());
       return event.is_reply ? Duration::zero()

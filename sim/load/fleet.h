@@ -29,7 +29,7 @@ struct CallHead {
 };
 
 // The servers of a run, identified by their index, and the way from a client to each. Consecutive
-// servers form one of at most 30 machines, which is the unit of a fault. Each has its own core.
+// servers form a machine, which is the unit of a fault. Each has its own core.
 class Fleet {
  public:
   static constexpr size_t kZoneCount = 3;
@@ -42,7 +42,9 @@ class Fleet {
   SimRuntime& runtime() { return runtime_; }
   size_t size() const { return servers_.size(); }
 
-  size_t GetNodesPerMachine() const { return (size() + kMaxMachineCount - 1) / kMaxMachineCount; }
+  size_t GetNodesPerMachine() const {
+    return (size() + parameters_.max_machine_count - 1) / parameters_.max_machine_count;
+  }
   size_t GetMachine(size_t index) const { return index / GetNodesPerMachine(); }
   size_t GetZone(size_t index) const { return GetMachine(index) % kZoneCount; }
   std::vector<size_t> ListMachineNodes(size_t machine) const;
@@ -108,7 +110,6 @@ class Fleet {
   size_t max_pending_bytes() const { return max_pending_bytes_; }
 
  private:
-  static constexpr size_t kMaxMachineCount = 30;
   static constexpr size_t kAcceptBacklog = 4096;
   static constexpr size_t kAcceptsPerYield = 32;
   static constexpr Duration kResponseSlack = 1s;  // Lets the node's own timeout answer first.

@@ -103,6 +103,10 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       ->check(CLI::Range(0.01, 100.0));
   app.add_option("--link-mib", parameters.link_mib_per_second, "MiB/s of a node, in each direction")
       ->check(CLI::Range(0.01, 1e6));
+  app.add_flag("--shared-links", parameters.has_shared_links,
+               "--link-mib is that of a machine, for its store requests and peer calls together");
+  app.add_option("--machines", parameters.max_machine_count, "The most that the nodes run on")
+      ->check(CLI::Range(3, 1000));
   app.add_option("--zone-latency-us", parameters.zone_latency_us, "Added between zones, each way")
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--log-capacity", parameters.placement.capacity,

@@ -53,7 +53,9 @@ struct Parameters {
   uint32_t split_load = NodeOptions().split_load;
 
   double cpu_slowdown = 1;
+  size_t max_machine_count = 30;
   double link_mib_per_second = 400;
+  bool has_shared_links = false;
   int zone_latency_us = 500;
   PlacementTuning placement;
   uint32_t repeat_distance = LogOptions().repeat_distance;

@@ -53,6 +53,9 @@ TimePoint Network::ScheduleArrival(const std::string& from, const std::string& t
     cross_zone_bytes_ += size;
     latency += options_.cross_zone_latency;
   }
+  if (shared_links_) {
+    return send_time + latency;
+  }
   // A reservation from a slow sender's future `send_time` would block the receiver until then.
   return latency +
          std::max(sender.ReserveBandwidth(sender.sending_until_, send_time, size),
@@ -70,6 +73,15 @@ Task<> Network::RetransmitUntilRestored(std::string from, std::string to) {
 Task<bool> Network::Transmit(const Exchange& exchange, const std::string& from,
                              const std::string& to, size_t size, TimePoint send_time) {
   co_await SleepUntil(ScheduleArrival(from, to, size, send_time));
+  if (shared_links_) {
+    std::function<bool()> is_cancelled;
+    if (from == exchange.caller) {
+      is_cancelled = [&] { return exchange.reply.IsReady(); };
+    }
+    if (!co_await shared_links_->Transfer(from, to, size, std::move(is_cancelled))) {
+      co_return false;
+    }
+  }
   if (GetLink(from, to) == LinkState::kRetransmitting &&
       stalled_links_.try_emplace({from, to}).second) {
     messages_.Spawn(RetransmitUntilRestored(from, to));

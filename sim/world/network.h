@@ -5,6 +5,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -13,6 +14,7 @@
 #include "runtime/peer_transport.h"
 #include "runtime/task_scope.h"
 #include "sim/world/scheduler.h"
+#include "sim/world/shared_links.h"
 
 namespace deed::sim {
 
@@ -62,6 +64,13 @@ class Network {
 
   void RestoreLinks();
 
+  // Makes all later messages cross the links of `store`. See SharedLinks.
+  void ShareLinks(ModelServer& store, uint64_t bytes_per_second) {
+    shared_links_.emplace(runtime_, store, bytes_per_second);
+  }
+  // Returns null before ShareLinks.
+  SharedLinks* shared_links() { return shared_links_ ? &*shared_links_ : nullptr; }
+
   uint64_t request_count() const { return request_count_; }
   uint64_t cross_zone_bytes() const { return cross_zone_bytes_; }
 
@@ -95,6 +104,7 @@ class Network {
   uint64_t transport_count_ = 0;
   uint64_t request_count_ = 0;
   uint64_t cross_zone_bytes_ = 0;
+  std::optional<SharedLinks> shared_links_;
   TaskScope messages_{runtime_};
 };
 
