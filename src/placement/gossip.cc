@@ -1,7 +1,6 @@
 #include "placement/gossip.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "catalog/queries.h"
@@ -109,7 +108,7 @@ Task<> Gossip::ReadSeeds(TimePoint deadline) {
   seeds_.clear();
   for (const pb::Member& member : *members) {
     if (member.has_retention_ms()) {
-      seeds_.push_back(member.peer_address());
+      seeds_.insert(member.peer_address());
     }
   }
 }
@@ -123,21 +122,20 @@ std::vector<std::string> Gossip::ListNeighbors() const {
   return addresses;
 }
 
-// A stranger is a registered or former member that the view does not show as live.
+// A stranger is a registered or former member that the view does not show as live. A former member
+// may be behind a partition, so its address outlasts its record, until ReadSeeds omits it.
 std::vector<std::string> Gossip::DrawStrangers(size_t count) {
-  std::erase(seeds_, members_.own_record().address());
-  std::set<std::string> addresses(seeds_.begin(), seeds_.end());
   for (const auto& [id, record] : members_.records()) {
     if (record.is_down()) {
-      addresses.insert(record.address());
+      seeds_.insert(record.address());
     }
   }
   for (const auto& [id, record] : members_.records()) {
-    if (!record.is_down() && !addresses.empty() && addresses.erase(record.address()) > 0) {
-      std::erase(seeds_, record.address());
+    if (!record.is_down() && !seeds_.empty()) {
+      seeds_.erase(record.address());
     }
   }
-  std::vector<std::string> strangers(addresses.begin(), addresses.end());
+  std::vector<std::string> strangers(seeds_.begin(), seeds_.end());
   while (strangers.size() > count) {
     std::swap(strangers[runtime_.GenerateBelow(strangers.size())], strangers.back());
     strangers.pop_back();

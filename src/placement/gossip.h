@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,7 +48,7 @@ class Gossip {
   PeerClient& peers_;
   MemberTable& members_;
   RouteTable& routes_;
-  std::vector<std::string> seeds_;  // The addresses of the registered servers.
+  std::set<std::string> seeds_;  // The addresses of the strangers; see DrawStrangers.
   bool has_news_ = false;
   Condition news_;
 };

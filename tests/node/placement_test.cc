@@ -210,6 +210,21 @@ TEST_F(PlacementTest, LeaderTakesBackAShardWhoseSuccessorHasFailedAfterBindingIt
   EXPECT_EQ(ListLed(first_).size() + ListLed(restarted).size() + ListLed(third_).size(), 1);
 }
 
+TEST_F(PlacementTest, ViewsJoinAgainAfterAPartitionThatOutlastsTheRecords) {
+  const auto count_live_peers = [](sim::SimNode& node) {
+    return node.core().components().placement_service.members.ListLivePeers().size();
+  };
+  cluster_.scheduler().RunFor(10s);
+  cluster_.network().SetAllLinks(first_.address(), sim::LinkState::kDropping);
+  cluster_.scheduler().RunFor(3min);
+  ASSERT_EQ(first_.core().components().placement_service.members.records().size(), 1);
+  cluster_.network().RestoreLinks();
+  cluster_.scheduler().RunFor(15s);
+  for (sim::SimNode* node : {&first_, &second_, &third_}) {
+    EXPECT_EQ(count_live_peers(*node), 2) << node->address();
+  }
+}
+
 TEST_F(PlacementTest, NodeWithASlowStorePathIsDegradedUntilThePathRecovers) {
   const BackgroundLoad load(first_, "table");
   cluster_.scheduler().RunFor(5s);
