@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace deed {
 namespace {
@@ -30,6 +31,25 @@ constexpr double kMaxProbingIncrease = 0.25;
 // A throttled run of this gain suggests an outage instead of a rate limit.
 constexpr double kLongThrottledRun = 1;
 constexpr double kSlowStartIncrease = 1.5;
+// Within this distance of the floor, a long accepted run would take half a minute. So a node that
+// heavy throttling has brought there starts with one.
+constexpr double kLowLimitRange = 1;
+// An accepted run that should have had this many throttled replies shows that the limit has ended.
+constexpr double kConclusiveAcceptedRun = 8;
+
+// The background fraction is the mean of about this many replies.
+constexpr double kBackgroundReplyCount = 512;
+// A limit ignores this multiple of the background fraction, in bursts of up to kMaxIgnoredCount.
+constexpr double kIgnoredFractionFactor = 2;
+constexpr double kMaxIgnoredCount = 4;
+// Chance runs get longer with the background fraction, so the threshold of the CUSUM rises with it.
+constexpr double kExcessCountPerBackgroundFraction = 400;
+// Replies count for the background fraction only above this fraction of the unlimited rate.
+constexpr double kMinSampledRateFraction = 0.7;
+// A limit may have started by chance if less than this fraction of the last replies was throttled.
+// This many replies within the tolerated fraction then show the background fraction.
+constexpr double kMaxChanceRunFraction = 0.4;
+constexpr double kMinChanceReplyCount = 128;
 
 double GetTargetFraction(double limit) { return 0.012 + (0.3 / (limit + 3)); }
 
@@ -39,7 +59,18 @@ void RateController::RecordReply(TimePoint now, double cost, double throttled_fr
   reply_rate_ = (reply_rate_ * std::exp((last_reply_time_ - now) / (1.0 * 1s))) + cost;
   last_reply_time_ = now;
   if (GetLimit(now)) {
-    AdjustLimit(cost, throttled_fraction);
+    if (min_sampled_limit_) {
+      ++sample_.reply_count;
+      sample_.throttled_count += throttled_fraction;
+      if (sample_.reply_count >= kMinChanceReplyCount && GetExcessThrottleCount() <= 0) {
+        background_fraction_ =
+            std::max(background_fraction_, sample_.throttled_count / sample_.reply_count);
+        min_sampled_limit_.reset();
+      } else if (limit_ < *min_sampled_limit_) {
+        min_sampled_limit_.reset();
+      }
+    }
+    AdjustLimit(cost, SubtractBackground(throttled_fraction));
   } else {
     DetectCongestion(now, throttled_fraction);
   }
@@ -57,13 +88,52 @@ std::optional<double> RateController::GetLimit(TimePoint now) const {
                                                                  : std::nullopt;
 }
 
+void RateController::SampleReply(double throttled_fraction) {
+  ++sample_.reply_count;
+  sample_.throttled_count += throttled_fraction;
+  if (GetExcessThrottleCount() > 0) {
+    return;
+  }
+  const double weight = 1 - std::exp(-sample_.reply_count / kBackgroundReplyCount);
+  background_fraction_ +=
+      weight * ((sample_.throttled_count / sample_.reply_count) - background_fraction_);
+  sample_ = {};
+}
+
+double RateController::GetExcessThrottleCount() const {
+  return sample_.throttled_count - (kToleratedThrottledFraction * sample_.reply_count);
+}
+
+double RateController::SubtractBackground(double throttled_fraction) {
+  const double ignored_fraction =
+      std::min(kIgnoredFractionFactor * background_fraction_, kToleratedThrottledFraction);
+  ignorable_count_ = std::min(ignorable_count_ + ignored_fraction, kMaxIgnoredCount);
+  // Heavy throttling leaves the count for the recovery that follows it.
+  if (ignorable_count_ < throttled_fraction ||
+      recent_throttled_fraction_ > kFullGainThrottledFraction) {
+    return throttled_fraction;
+  }
+  ignorable_count_ -= throttled_fraction;
+  return 0;
+}
+
 void RateController::DetectCongestion(TimePoint now, double throttled_fraction) {
-  excess_throttle_count_ =
-      std::max(0.0, excess_throttle_count_ + throttled_fraction - kToleratedThrottledFraction);
-  if (excess_throttle_count_ > kMaxExcessThrottleCount) {
+  if (std::exchange(was_limited_, false)) {
+    sample_ = {};
+  }
+  SampleReply(throttled_fraction);
+  if (GetExcessThrottleCount() >
+      kMaxExcessThrottleCount + (kExcessCountPerBackgroundFraction * background_fraction_)) {
     limit_ = std::max({reply_rate_, kMinInitialLimit, min_limit_});
     last_use_time_ = now;
-    excess_throttle_count_ = accepted_run_ = throttled_run_ = 0;
+    was_limited_ = true;
+    min_sampled_limit_.reset();
+    if (sample_.throttled_count < kMaxChanceRunFraction * sample_.reply_count) {
+      min_sampled_limit_ = std::max(kMinSampledRateFraction * limit_, kMinInitialLimit);
+    }
+    ignorable_count_ = std::min(kMaxIgnoredCount, kBackgroundReplyCount * background_fraction_);
+    sample_ = {};
+    accepted_run_ = throttled_run_ = 0;
     recent_throttled_fraction_ = kFullGainThrottledFraction;
     is_in_slow_start_ = false;
   }
@@ -77,12 +147,15 @@ void RateController::AdjustLimit(double cost, double throttled_fraction) {
   const double target = GetTargetFraction(limit_);
   double change = scale * (target - throttled_fraction);
   if (throttled_fraction > 0) {
-    accepted_run_ = 0;
+    const bool is_suppressed =
+        recent_throttled_fraction_ > kFullGainThrottledFraction && limit_ < floor_ + kLowLimitRange;
+    accepted_run_ = is_suppressed ? kLongAcceptedRun : 0;
     throttled_run_ = throttled_fraction < 1 ? 0 : throttled_run_ + gain;
     is_in_slow_start_ = throttled_run_ >= kLongThrottledRun;
   } else {
     throttled_run_ = 0;
     accepted_run_ += std::min(target, gain);
+    is_in_slow_start_ = is_in_slow_start_ || accepted_run_ >= kConclusiveAcceptedRun;
     change *= std::max(1.0, std::pow(accepted_run_ / kLongAcceptedRun, 4));
     change = is_in_slow_start_ ? kSlowStartIncrease : std::min(change, kMaxProbingIncrease);
   }

@@ -12,8 +12,10 @@ namespace deed {
 //
 // The limit rises while that fraction is below a target, and falls while it is above. All nodes see
 // the same fraction, and the target falls with the limit, so they converge to equal limits without
-// coordination. The target is 1.2% to 8.7%: above the random errors of a brownout, and low enough
-// that the store receives little more than it accepts.
+// coordination. The target is 1.2% to 8.7%, so the store receives little more than it accepts.
+//
+// No limit cures the throttling that is independent of the rate. The controller measures this
+// background fraction at the unlimited rate, and subtracts it from the replies under a limit.
 class RateController {
  public:
   static constexpr double kMinLimit = 1;
@@ -38,6 +40,17 @@ class RateController {
   bool IsAtMinLimit() const { return limit_ <= min_limit_; }
 
  private:
+  // The replies since the throttled fraction was last within the tolerated one (a CUSUM).
+  struct Sample {
+    double reply_count = 0;
+    double throttled_count = 0;
+  };
+
+  // Adds `sample_` to the background fraction once it is within the tolerated fraction.
+  void SampleReply(double throttled_fraction);
+  double GetExcessThrottleCount() const;
+  // Returns 0 if the background fraction explains the reply, and otherwise `throttled_fraction`.
+  double SubtractBackground(double throttled_fraction);
   void DetectCongestion(TimePoint now, double throttled_fraction);
   void AdjustLimit(double cost, double throttled_fraction);
 
@@ -47,12 +60,17 @@ class RateController {
   double limit_ = floor_;
   std::optional<TimePoint> last_use_time_;  // Unset before the first limit.
 
-  // Without a limit: the recent rate, and a CUSUM of the throttled replies.
   double reply_rate_ = 0;
   TimePoint last_reply_time_;
-  double excess_throttle_count_ = 0;
+  Sample sample_;
+  double background_fraction_ = 0;
+  bool was_limited_ = false;  // Since the last reply without a limit.
+  // A limit may have started by chance. The replies then count as background while it is above
+  // this.
+  std::optional<double> min_sampled_limit_;
 
   // With a limit. The runs are the weighted lengths of the latest sequence of equal replies.
+  double ignorable_count_ = 0;
   double recent_throttled_fraction_ = 0;
   double accepted_run_ = 0;
   double throttled_run_ = 0;

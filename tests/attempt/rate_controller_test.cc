@@ -103,6 +103,34 @@ TEST(RateControllerTest, RandomThrottlingOfABrownoutStartsNoLimit) {
   }
 }
 
+TEST(RateControllerTest, RandomThrottlingBelowTheToleratedFractionKeepsTheRate) {
+  for (const double fraction : {0.02, 0.03, 0.05}) {
+    Fleet fleet(30, 300);
+    fleet.Run(10s, 0);
+    fleet.Run(60s, 0, fraction);
+    EXPECT_GE(fleet.Run(60s, 0, fraction).node_rates.front(), 0.95 * 300) << fraction;
+  }
+}
+
+TEST(RateControllerTest, LimitOfTheBucketAppliesBesideRandomThrottling) {
+  Fleet fleet(30, 300);
+  fleet.Run(30s, 0, 0.03);
+  fleet.Run(10s, 3500, 0.03);
+  const Fleet::Totals totals = fleet.Run(30s, 3500, 0.03);
+  EXPECT_LE(totals.sent_rate, 1.1 * 3500);
+  EXPECT_GE(totals.accepted_rate, 0.95 * 3500);
+}
+
+TEST(RateControllerTest, RateReturnsAfterHeavyThrottlingBesideRandomThrottling) {
+  for (const double fraction : {0.0, 0.01, 0.03}) {
+    Fleet fleet(6, 150);
+    fleet.Run(15s, 0, fraction);
+    fleet.Run(5s, 12, fraction);
+    fleet.Run(50s, 0, fraction);
+    EXPECT_GE(fleet.Run(10s, 0, fraction).node_rates.front(), 0.95 * 150) << fraction;
+  }
+}
+
 TEST(RateControllerTest, LimitEndsAfterTheBucketHasSplit) {
   Fleet fleet(300, 32);
   fleet.Run(60s, 3500);
