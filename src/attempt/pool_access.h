@@ -10,6 +10,7 @@
 #include "attempt/pool_guard.h"
 #include "attempt/retry_budget.h"
 #include "attempt/store_controller.h"
+#include "attempt/store_delay.h"
 #include "attempt/wall_clocks.h"
 #include "format/ids.h"
 #include "runtime/cpu_load.h"
@@ -22,9 +23,9 @@ class SlotRouter;
 
 // The state that the requests of one kind share.
 struct RequestPolicy {
-  void RecordFirstTransmission() {
-    retry_budget.RecordFirstTransmission();
-    large_hedge_budget.RecordFirstTransmission();
+  void RecordFirstTransmission(size_t size_bytes) {
+    retry_budget.RecordFirstTransmission(size_bytes);
+    large_hedge_budget.RecordFirstTransmission(size_bytes);
   }
   LatencyTracker latency;
   RetryBudget retry_budget{8};
@@ -32,7 +33,7 @@ struct RequestPolicy {
   RetryBudget early_hedge_budget{5};
   // For large bulk transfers, which a full link can delay before their first progress.
   RetryBudget large_hedge_budget{12, 2};
-  HedgeLimit unanswered_hedges{};  // Of reads.
+  HedgeLimit unanswered_hedges{};
 };
 
 // A node's access to its pool: the injected interfaces, and what it has learned about the store.
@@ -86,6 +87,7 @@ struct PoolAccess {
   RequestPolicy bulk_writes = {LatencyTracker(200ms)};
   RequestPolicy control_reads = {LatencyTracker(30ms)};
   RequestPolicy bulk_reads = {LatencyTracker(100ms)};
+  StoreDelay delay{};
   WallClocks clocks{runtime};
 };
 

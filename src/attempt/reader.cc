@@ -16,7 +16,6 @@ namespace deed {
 namespace {
 
 constexpr Duration kMinStallDuration = 1s;
-constexpr Duration kLimitPollInterval = 100ms;
 
 // Sends a request, and more copies while no reply arrives and none of them makes progress.
 class HedgedRead {
@@ -38,11 +37,14 @@ class HedgedRead {
         Permit permit,
         co_await AcquirePermit(pool_, limiter_, context_, request_.traffic_class, first_try_time));
     const TimePoint start_time = runtime_.GetTime();
-    policy_.RecordFirstTransmission();
+    policy_.RecordFirstTransmission(size_bytes_);
     primary_.Spawn(SendCopy(std::move(permit)));
     co_await reply_.RunUntilReady(SendHedges());
     Result<GetReply> result = co_await reply_.Take();
     is_answered_ = !IsTransient(result.code());
+    if (is_answered_ && request_.traffic_class == TrafficClass::kControl) {
+      pool_.delay.RecordAnswer(start_time, runtime_.GetTime());
+    }
     if (is_answered_) {
       // The wait for an outage to end is not the store's latency.
       policy_.latency.Record(
@@ -62,12 +64,14 @@ class HedgedRead {
            time = transfers_.GetStallTime(delay)) {
         co_await SleepUntil(time);
       }
-      if (!co_await WaitForHedgeLimit()) {
+      if (!co_await policy_.unanswered_hedges.Acquire(runtime_, 1, context_.deadline)) {
         co_return false;
       }
+      ++hedge_count_;
       std::optional<Permit> permit;
       if (!schedule_.IsOverdue(runtime_.GetTime() - send_time) || transfers_.MayWaitForLink()) {
-        permit = TryAcquireHedgePermit(pool_, limiter_, transfers_.SelectHedgeBudget(policy_));
+        permit = TryAcquireHedgePermit(pool_, limiter_, transfers_.SelectHedgeBudget(policy_),
+                                       size_bytes_);
       } else if (Result<Permit> granted = co_await AcquirePermit(pool_, limiter_, context_,
                                                                  request_.traffic_class, send_time);
                  granted.ok()) {
@@ -85,18 +89,6 @@ class HedgedRead {
         policy_.unanswered_hedges.Release(1);
       }
     }
-  }
-
-  // Returns false at the deadline. After an outage, each answer admits the hedge of another read.
-  Task<bool> WaitForHedgeLimit() {
-    while (runtime_.GetTime() < context_.deadline) {
-      if (policy_.unanswered_hedges.TryAcquire(runtime_.GetTime())) {
-        ++hedge_count_;
-        co_return true;
-      }
-      co_await Sleep(runtime_, runtime_.AddJitter(kLimitPollInterval));
-    }
-    co_return false;
   }
 
   Task<> SendCopy(Permit permit) {

@@ -32,6 +32,12 @@ class RepeatBudget {
     }
   }
 
+  // A segment that is seconds late is part of a backlog, which copies would multiply.
+  void RecordLateSegment(TimePoint now) {
+    bytes_ = 0;
+    decrease_time_ = now;
+  }
+
   size_t GetBytes(TimePoint now) const {
     const double elapsed_s = (now - decrease_time_) / (1.0 * 1s);
     return static_cast<size_t>(std::min<double>(kMaxBytes, bytes_ + elapsed_s * kBytesPerSecond));

@@ -36,8 +36,8 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
 }
 
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
-                                            RetryBudget& budget) {
-  return budget.TryWithdraw() ? limiter.TryAcquireSpare(pool.request_cost) : std::nullopt;
+                                            RetryBudget& budget, size_t size_bytes) {
+  return budget.TryWithdraw(size_bytes) ? limiter.TryAcquireSpare(pool.request_cost) : std::nullopt;
 }
 
 void RecordReply(RequestLimiter& limiter, double cost, StatusCode code) {

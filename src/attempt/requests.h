@@ -18,7 +18,7 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
 
 // Returns a permit for a second copy of a request, if `budget` allows it and no request waits.
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
-                                            RetryBudget& budget);
+                                            RetryBudget& budget, size_t size_bytes);
 
 // Reports the reply to a request that the store would have throttled only for its total load.
 // A timeout or a server error says nothing about the rate.

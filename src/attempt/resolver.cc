@@ -33,6 +33,11 @@ class Resolution {
       co_return Unresolved{MakeError(StatusCode::kUnavailable, "write of {} is unresolved: {}",
                                      attempt_.request.key, error->message())};
     }
+    if (traffic_class_ == TrafficClass::kControl) {
+      pool_.delay.RecordAnswer(start_time_, runtime_.GetTime());
+    }
+    // Twice, so that the copies in flight double with each round trip after an outage.
+    policy_.unanswered_hedges.Release(2 * overdue_count_);
     // The wait for an outage to end is not the store's latency. As a sample, it would postpone
     // hedges and flushes by seconds once the store is back.
     policy_.latency.Record(std::min(runtime_.GetTime() - start_time_,
@@ -46,7 +51,7 @@ class Resolution {
   Task<Status> SendUntilDeadline() {
     DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(std::nullopt));
     start_time_ = runtime_.GetTime();
-    policy_.RecordFirstTransmission();
+    policy_.RecordFirstTransmission(size_bytes_);
     if (attempt_.is_repeated) {
       co_await HedgeEarly();
     }
@@ -83,7 +88,7 @@ class Resolution {
 
   // The delay counts from the start, like the latencies from which it is derived.
   Task<> HedgeEarly() {
-    policy_.early_hedge_budget.RecordFirstTransmission();
+    policy_.early_hedge_budget.RecordFirstTransmission(size_bytes_);
     const TimePoint time = start_time_ + policy_.latency.GetEarlyHedgeDelay(size_bytes_);
     if (!co_await failed_.WaitUntil([this] { return has_new_failure_; },
                                     std::min(time, context_.deadline)) &&
@@ -107,10 +112,18 @@ class Resolution {
       runtime_.Count<"attempt.rejected_writes_resent">();
       co_return co_await TransmitWithPermit(start_time_);
     }
+    const TimePoint now = runtime_.GetTime();
+    if (context_.priority == Priority::kLog && now - start_time_ >= StoreDelay::kMinLateDuration) {
+      pool_.controller->repeat_budget().RecordLateSegment(now);
+    }
+    const bool is_overdue = hedge_schedule_.IsOverdue(now - last_transmission_time_);
+    const bool needs_copy = is_overdue && (primary_.size() == 0 || !transfers_.MayWaitForLink());
+    if (needs_copy && !co_await WaitForHedgeLimit()) {
+      co_return Status();
+    }
     if (hedges_.size() >= HedgeSchedule::kMaxCopiesInFlight) {
       hedges_.CancelAll();  // After an outage, a new request succeeds before these time out.
     }
-    const bool is_overdue = hedge_schedule_.IsOverdue(runtime_.GetTime() - last_transmission_time_);
     if (has_failed || is_overdue) {
       hedges_.Spawn(ReadBack());
     } else if (attempt_.is_repeated && attempt_.is_repeated() &&
@@ -119,7 +132,13 @@ class Resolution {
     } else {
       StartSpareReadBack();
     }
-    if (is_overdue && (primary_.size() == 0 || !transfers_.MayWaitForLink())) {
+    if (needs_copy) {
+      // If only the reply was lost, the read-back ends the resolution, and saves the upload.
+      co_await read_back_ended_.Wait(
+          std::min(context_.deadline, runtime_.GetTime() + hedge_schedule_.initial_delay()));
+      if (outcome_.IsReady()) {
+        co_return last_error_;
+      }
       DEED_CO_RETURN_IF_ERROR(co_await TransmitWithPermit(start_time_));
     } else if (!TransmitSpareCopy(has_failed ? policy_.retry_budget
                                              : transfers_.SelectHedgeBudget(policy_))) {
@@ -127,6 +146,21 @@ class Resolution {
     }
     runtime_.Count<"attempt.retransmissions">();
     co_return Status();
+  }
+
+  // An overdue copy needs no retry budget, which an outage would exhaust. Returns false at the
+  // deadline, or if an earlier copy has made progress during the wait.
+  Task<bool> WaitForHedgeLimit() {
+    const int count = HedgeLimit::GetWriteCount(size_bytes_);
+    if (!co_await policy_.unanswered_hedges.Acquire(runtime_, count, context_.deadline)) {
+      co_return false;
+    }
+    if (transfers_.GetStallTime(hedge_schedule_.initial_delay()) > runtime_.GetTime()) {
+      policy_.unanswered_hedges.Release(count);
+      co_return false;
+    }
+    overdue_count_ += count;
+    co_return true;
   }
 
   Task<Status> TransmitWithPermit(std::optional<TimePoint> first_try_time) {
@@ -138,7 +172,8 @@ class Resolution {
   }
 
   bool TransmitSpareCopy(RetryBudget& budget) {
-    std::optional<Permit> permit = TryAcquireHedgePermit(pool_, pool_.controller->writes(), budget);
+    std::optional<Permit> permit =
+        TryAcquireHedgePermit(pool_, pool_.controller->writes(), budget, size_bytes_);
     if (!permit) {
       return false;
     }
@@ -208,6 +243,7 @@ class Resolution {
         co_await SendGet(pool_, std::move(request), *std::move(permit),
                          std::min(context.deadline, start_time + GetRequestTimeout(0)));
     RecordRequestLatency(start_time);
+    read_back_ended_.NotifyAll();
     if (object.code() == StatusCode::kMissingObject) {
       runtime_.Count<"attempt.read_back_absent">();  // S2: the write may still be applied.
       co_return;
@@ -274,12 +310,14 @@ class Resolution {
   // follow, never the outcome (S2).
   int unrejected_copy_count_ = 0;
   int rejection_count_ = 0;
+  int overdue_count_ = 0;  // What the overdue copies have taken from the HedgeLimit.
   std::optional<StoreController::RejectedSegment> rejected_segment_;
   Status last_error_{StatusCode::kUnavailable, "no reply"};
   CorruptionDetector corruption_;
   bool has_new_failure_ = false;
   bool has_skipped_hedge_ = false;
   Condition failed_;
+  Condition read_back_ended_;
   Future<AttemptOutcome> outcome_;
   TaskScope primary_{runtime_};  // One transmission, which gets its full timeout.
   TaskScope hedges_{runtime_};

@@ -100,13 +100,25 @@ void AdmissionController::ObeyGrant(const pb::Grant& grant, CreditWindow& window
                   : pb::Grant::LEADER);
 }
 
+// A slow link needs longer for a full log than its callers wait, and they would then send each
+// operation again. A store that is slow or throttles for other reasons needs more in flight
+// instead.
+double AdmissionController::ComputeLogFraction(double byte_fraction) const {
+  if (!pool_.controller->IsBandwidthScarce() || pool_.controller->writes().IsLimited()) {
+    return byte_fraction;
+  }
+  return std::max(byte_fraction,
+                  kTargetLogFraction * pool_.delay.log_delay() / tuning_.target_log_delay);
+}
+
 bool AdmissionController::TryStartAsLeader(const FlowKey& key, double log_fraction) {
   const bool is_started = scheduler_.leader().TryStart(key);
   if (key.kind != RequestKind::kRead) {
     // A pack costs a store request, which is scarcer than the leader while the store is throttling.
-    inline_limit_.RecordOperation((!is_started || log_fraction > kBypassLogFraction) &&
-                                      !pool_.controller->writes().IsLimited(),
-                                  runtime_.GetTime());
+    inline_limit_.RecordOperation(
+        (!is_started || ComputeLogFraction(log_fraction) > kBypassLogFraction) &&
+            !pool_.controller->writes().IsLimited(),
+        runtime_.GetTime());
   }
   return is_started;
 }
@@ -138,9 +150,9 @@ pb::Grant AdmissionController::GrantCredits(const FlowKey& key, uint64_t used_co
   pb::Grant grant;
   grant.set_reason(backlog.is_standing ? pb::Grant::CPU : pb::Grant::NONE);
   if (key.kind != RequestKind::kRead) {
-    if (log_fraction > kTargetLogFraction) {
+    if (const double fraction = ComputeLogFraction(log_fraction); fraction > kTargetLogFraction) {
       grant.set_reason(pb::Grant::LOG);
-      factor = std::min(factor, kTargetLogFraction / log_fraction);
+      factor = std::min(factor, kTargetLogFraction / fraction);
     }
     if (const std::optional<uint64_t> limit_bytes = inline_limit_.GetLimitBytes()) {
       grant.set_inline_limit_bytes(*limit_bytes);

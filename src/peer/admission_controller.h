@@ -82,6 +82,9 @@ class AdmissionController {
   void RecordReply(pb::Grant::Reason reason);
   pb::Grant::Reason GetReason() const;
 
+  // Returns the greater of `byte_fraction` and the share of the log that its delay amounts to.
+  double ComputeLogFraction(double byte_fraction) const;
+
   PoolAccess& pool_;
   Runtime& runtime_ = pool_.runtime;
   const AdmissionTuning tuning_;

@@ -32,6 +32,8 @@ struct AdmissionTuning {
   // A longer transit of requests and replies shows a congested network. A retransmission takes
   // 200 ms.
   Duration max_transit_delay = 500ms;
+  // The target of the time for which a segment waits for a full link to the store.
+  Duration target_log_delay = 1s;
 };
 
 }  // namespace deed

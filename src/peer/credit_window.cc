@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kGrantLifetime = 2s;
 // The two sides of a partition each lead a namespace once in this time.
 constexpr Duration kMaxTurnPeriod = 4s;
+// It outlasts an outage of the store, and bounds the memory of the windows that are not used again.
+constexpr Duration kMaxBacklogLifetime = 60min;
 
 }  // namespace
 
@@ -73,6 +75,17 @@ void CreditWindow::EnterTerm(uint64_t term) {
     credit_count_ = is_interrupted ? std::max<size_t>(1, credit_count_ / 2) : 1;
     last_grant_time_ = now;
   }
+}
+
+void CreditWindow::RecordSuccess() {
+  last_success_time_ = runtime_.GetTime();
+  backlog_end_time_ = TimePoint::min();
+}
+
+void CreditWindow::RecordTimeout() {
+  runtime_.Count<"admission.windows_restarted">(credit_count_ > 1 ? 1 : 0);
+  credit_count_ = 1;
+  backlog_end_time_ = runtime_.GetTime() + kMaxBacklogLifetime;
 }
 
 bool CreditWindow::ExceedsInlineLimit(uint64_t payload_bytes) const {

@@ -51,7 +51,10 @@ class CreditWindow {
   // gained, or terms that last a few round trips would never drain its backlog.
   void EnterTerm(uint64_t term);
   // For a request that the leader has executed promptly.
-  void RecordSuccess() { last_success_time_ = runtime_.GetTime(); }
+  void RecordSuccess();
+  // For a request that has waited for a running leader in vain. Its caller will send it again, with
+  // the rest of a backlog, so the window starts again with one credit, however late that is.
+  void RecordTimeout();
   uint64_t term() const { return term_; }
 
   // Returns true if a payload of this size should bypass the leader.
@@ -61,7 +64,9 @@ class CreditWindow {
   bool IsLeaderOverloaded() const;
 
   // Returns true if the window is unused, and no different from a new one.
-  bool IsIdle() const { return used_count_ == 0 && IsGrantExpired(); }
+  bool IsIdle() const {
+    return used_count_ == 0 && IsGrantExpired() && runtime_.GetTime() >= backlog_end_time_;
+  }
   size_t credit_count() const { return credit_count_; }
   size_t used_count() const { return used_count_; }
   size_t waiter_count() const { return waiters_.size(); }
@@ -82,6 +87,7 @@ class CreditWindow {
   TimePoint last_success_time_ = TimePoint::min();
   TimePoint slow_start_time_ = TimePoint::min();
   TimePoint last_overload_time_ = TimePoint::min();
+  TimePoint backlog_end_time_ = TimePoint::min();  // Set from a timeout to the next success.
   std::optional<uint64_t> inline_limit_bytes_;
   StandingDelay transit_delay_{tuning_.max_transit_delay, tuning_.interval};
   TimePoint congestion_end_time_ = TimePoint::min();

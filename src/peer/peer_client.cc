@@ -15,10 +15,9 @@ namespace {
 constexpr size_t kSizeBytes = 4;
 // A failed ping counts for this many ping timeouts, which covers a takeover, unless a reply comes.
 constexpr int kFailureLifetimeFactor = 10;
-// A reply counts up to this many ping timeouts late. It extends the peer's timeout for
-// kSlowPingLifetime.
+// A reply counts up to this many ping timeouts late.
 constexpr int kMaxPingTimeoutFactor = 24;
-constexpr Duration kSlowPingLifetime = 10s;
+constexpr Duration kMaxCongestedPingWait = 30s;
 // In a congested network, the slowest peers take several times the mean.
 constexpr int kNetworkDelayFactor = 4;
 constexpr Duration kExitDetectionPeriod = 5s;
@@ -69,7 +68,12 @@ Task<Result<pb::Reply>> PeerClient::Call(std::string address, PeerRequest& reque
     co_return GetUnreachableError(address);
   }
   request.message.set_timeout_ms(deadline > now ? (deadline - now) / 1ms : 0);
-  co_return co_await Race(runtime_, SendVerified(peer, request, deadline), WaitForFailure(peer));
+  Result<pb::Reply> reply =
+      co_await Race(runtime_, SendVerified(peer, request, deadline), WaitForFailure(peer));
+  if (!reply.ok() && runtime_.GetTime() >= deadline && peer->last_reply_time <= now) {
+    StartPing(peer);  // The call may have been shorter than the ping delay.
+  }
+  co_return reply;
 }
 
 Task<bool> PeerClient::IsReachable(std::string address) {
@@ -174,6 +178,7 @@ Task<Status> PeerClient::VerifyCallee(const Peer& peer, const pb::Process& calle
 Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoint deadline) {
   runtime_.Count<"peer.sent_bytes">(request.size());
   CountTransfer(*peer, request.size());
+  const TimePoint start_time = runtime_.GetTime();
   Result<Cord> bytes = co_await transport_->Call(peer->address, std::move(request), deadline);
   peer->is_refusing = bytes.code() == StatusCode::kNotFound;
   if (bytes.code() == StatusCode::kOverloaded) {
@@ -190,11 +195,32 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   DEED_CO_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes->Flatten()), reply));
   peer->last_reply_time = runtime_.GetTime();
   peer->failed_until = TimePoint::min();
+  RecordTransit(*peer, runtime_.GetTime() - start_time - reply.service_time_us() * Duration(1us));
   peer->is_in_other_zone = reply.zone() != identity_.zone;
   CountTransfer(*peer, bytes->size());
+  if (reply.is_stalled() && !reply.has_report() && store_delay_.IsRecovering(runtime_.GetTime())) {
+    // After an outage, each node would otherwise load the logs of all others and seal them.
+    runtime_.Count<"node.stall_reports_ignored">();
+    reply.set_is_stalled(false);
+  }
   peer->is_stalled = reply.is_stalled();
   peer->store_error = reply.store_error();
   co_return reply;
+}
+
+// A ping waits in the same connection as the other calls, so each of them predicts its round trip.
+void PeerClient::RecordTransit(Peer& peer, Duration transit) {
+  if (transit > tuning_.ping_timeout / 2) {
+    transit = std::min(transit, GetMaxPingWait());
+    peer.slow_transit.Record(runtime_.GetTime(), transit);
+    network_delay_.RecordLateReply(runtime_.GetTime(), peer.address, transit);
+  }
+}
+
+// It grows with the delay of the network, so that a late reply can still extend the timeout.
+Duration PeerClient::GetMaxPingWait() const {
+  return std::max(kMaxPingTimeoutFactor * tuning_.ping_timeout,
+                  std::min(4 * network_delay_.GetTail(runtime_.GetTime()), kMaxCongestedPingWait));
 }
 
 void PeerClient::CountTransfer(const Peer& peer, size_t size_bytes) {
@@ -225,7 +251,7 @@ Future<bool> PeerClient::StartPing(const PeerPointer& peer) {
 // Outlives the ping's timeout, because a late reply tells an overloaded peer from a dead one.
 Task<bool> PeerClient::SendPing(PeerPointer peer) {
   const TimePoint start_time = runtime_.GetTime();
-  const Duration max_wait = kMaxPingTimeoutFactor * tuning_.ping_timeout;
+  const Duration max_wait = GetMaxPingWait();
   const Result<pb::Reply> reply = co_await Send(peer, EncodePeerRequest({}), start_time + max_wait);
   const bool is_answered = reply.ok() && reply->code() == pb::Reply::OK;
   const TimePoint now = runtime_.GetTime();
@@ -234,9 +260,6 @@ Task<bool> PeerClient::SendPing(PeerPointer peer) {
   }
   if (is_answered && now - start_time > tuning_.ping_timeout / 2) {
     runtime_.Count<"node.slow_pings">();
-    peer->slow_round_trip =
-        std::max(now - start_time, now < peer->slow_until ? peer->slow_round_trip : Duration());
-    peer->slow_until = now + kSlowPingLifetime;
   }
   co_return is_answered;
 }
@@ -245,8 +268,8 @@ Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
   const TimePoint start_time = runtime_.GetTime();
   const Duration timeout = tuning_.ping_timeout;
   const Duration slack =
-      std::max(start_time < peer->slow_until ? 2 * peer->slow_round_trip : Duration(),
-               kNetworkDelayFactor * network_delay_.Get(start_time));
+      std::max({2 * peer->slow_transit.Get(start_time), 2 * network_delay_.GetTail(start_time),
+                kNetworkDelayFactor * network_delay_.Get(start_time)});
   const Future<bool> reply = SpawnFuture(pings_, SendPing(peer));
   const TimePoint deadline = start_time + timeout + slack;
   if (!co_await reply.Wait(deadline) && runtime_.GetTime() > deadline + timeout / 8) {

@@ -33,6 +33,7 @@ class PeerClient {
   PeerClient(PoolAccess& pool, const NodeIdentity& identity, const PeerTuning& tuning,
              PeerVerifier& verifier, PeerTransport* transport)
       : runtime_(pool.runtime),
+        store_delay_(pool.delay),
         identity_(identity),
         tuning_(tuning),
         verifier_(verifier),
@@ -48,10 +49,17 @@ class PeerClient {
   // Returns true if the peer has not replied since a recent ping failed.
   bool HasFailed(const std::string& address);
 
+  // Returns true if the replies of several peers have lately been late. A missing reply then
+  // suggests a full link, to which a takeover would add load.
+  bool IsNetworkCongested() const {
+    return network_delay_.GetTail(runtime_.GetTime()) > tuning_.ping_timeout;
+  }
+
   // Records a process that a verified peer has verified in turn (S25).
   void AddVerifiedProcess(const std::string& address, uint64_t process_id);
 
-  // Returns true if the peer is reachable and reported that it cannot reach the store.
+  // Returns true if the peer is reachable and reported that it cannot reach the store. The report
+  // does not count while this node recovers from a delay of the store itself.
   bool IsStalled(const std::string& address);
   // Returns the repeated store error that the last reply of the node named, or nothing.
   std::string GetStoreError(const std::string& address);
@@ -73,9 +81,7 @@ class PeerClient {
     TimePoint exit_report_time = TimePoint::min();
     // Until this time, calls fail without waiting for another ping timeout.
     TimePoint failed_until = TimePoint::min();
-    // The round trip of the latest ping that was slow, and the time until which it counts.
-    Duration slow_round_trip{};
-    TimePoint slow_until = TimePoint::min();
+    RecentDelay slow_transit;  // Of the calls that were slow.
     bool is_stalled = false;
     std::string store_error;
     bool is_refusing = false;
@@ -92,9 +98,12 @@ class PeerClient {
   Future<bool> StartPing(const PeerPointer& peer);
   Task<bool> SendPing(PeerPointer peer);
   Task<> RunPing(PeerPointer peer, Future<bool> result);
+  void RecordTransit(Peer& peer, Duration transit);
+  Duration GetMaxPingWait() const;
   void CountTransfer(const Peer& peer, size_t size_bytes);
 
   Runtime& runtime_;
+  const StoreDelay& store_delay_;
   const NodeIdentity& identity_;
   const PeerTuning tuning_;
   PeerVerifier& verifier_;

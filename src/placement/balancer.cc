@@ -57,7 +57,7 @@ Task<> Balancer::Run() {
 void Balancer::PublishRecord(bool is_exact) {
   pb::MemberRecord record;
   record.set_is_draining(dependencies_.policy.is_draining());
-  record.set_is_congested(dependencies_.health.is_congested());
+  record.set_is_congested(dependencies_.health.HasBacklog());
   record.set_load(std::lround(dependencies_.traffic.GetTotalLoad()));
   record.set_capacity(std::lround(dependencies_.health.capacity()));
   std::vector<std::tuple<double, uint64_t, uint64_t>> routes;

@@ -17,6 +17,8 @@ constexpr Duration kCheckTimeout = 3s;
 // While all nodes are slow, the checks become rare.
 constexpr Duration kMinCheckDelay = 100ms;
 constexpr Duration kMaxCheckDelay = 3s;
+// A leader with a backlog has a late segment at least this often.
+constexpr Duration kBacklogLifetime = 5s;
 constexpr int kMaxRelapseFactor = 16;
 // A lowered capacity doubles in about two minutes.
 constexpr double kCapacityGrowthPerSample = 1.0006;
@@ -37,6 +39,7 @@ Task<> HealthMonitor::Run() {
         runtime_.AddJitter(congestion_.is_late() ? kSampleInterval / 2 : kSampleInterval);
     co_await SleepUntil(due_time);
     const TimePoint now = runtime_.GetTime();
+    dependencies_.pool.delay.set_log_delay(GetStoreDelay());
     const bool was_congested = is_congested();
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
     congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count);
@@ -44,6 +47,9 @@ Task<> HealthMonitor::Run() {
     if (dependencies_.pool.controller->repeat_budget().GetBytes(now) <
         RepeatBudget::kMaxBytes / 4) {
       last_queue_time_ = now;
+    }
+    if (GetStoreDelay() > tuning_.slow_store_delay) {
+      backlog_end_time_ = now + kBacklogLifetime;
     }
     if (is_congested() && !was_congested) {
       capacity_ = std::min(capacity_,
@@ -65,6 +71,10 @@ Task<> HealthMonitor::Run() {
 
 bool HealthMonitor::HasSpareBandwidth() const {
   return runtime_.GetTime() - last_queue_time_ >= tuning_.min_uncongested_duration;
+}
+
+bool HealthMonitor::HasBacklog() const {
+  return is_congested() || runtime_.GetTime() < backlog_end_time_;
 }
 
 bool HealthMonitor::IsStoreTroubled() const {
@@ -112,11 +122,16 @@ Task<bool> HealthMonitor::IsThreadAnOutlier() {
     exchanges.Spawn(dependencies_.gossip.Exchange(address));
   }
   co_await exchanges.Join();
+  co_return AreMostPeersHealthy();
+}
+
+// While the fleet has a backlog, an evacuation would only move it, and add the loads of the shards.
+bool HealthMonitor::AreMostPeersHealthy() const {
   const auto peers = dependencies_.members.ListLivePeers();
   const size_t healthy_count = std::ranges::count_if(peers, [](const pb::MemberRecord* peer) {
     return !peer->is_congested() && !peer->is_draining();
   });
-  co_return healthy_count > 0 && 3 * healthy_count >= 2 * peers.size();
+  return healthy_count > 0 && 3 * healthy_count >= 2 * peers.size();
 }
 
 // The node and its witnesses write objects at the same time.
@@ -152,7 +167,7 @@ Task<bool> HealthMonitor::IsStorePathAnOutlier() {
   const Duration timeout = std::max(kOutlierFactor * (runtime_.GetTime() - start_time),
                                     tuning_.slow_store_delay * 3 / 4);
   const bool is_timely = co_await own_write.Wait(start_time + timeout) && own_write.Get().ok();
-  co_return !is_timely && !IsLimited(dependencies_.pool) &&
+  co_return !is_timely && AreMostPeersHealthy() && !IsLimited(dependencies_.pool) &&
       (is_store_path_slow_ || GetStoreDelay() > tuning_.slow_store_delay);
 }
 

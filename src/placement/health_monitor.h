@@ -42,6 +42,8 @@ class HealthMonitor {
   // Returns true if calls to peers have hardly been delayed in the network for some time.
   bool HasSpareBandwidth() const;
   bool is_congested() const { return congestion_.is_congested(); }
+  // Returns true if the thread is congested, or the log has lately waited for the store.
+  bool HasBacklog() const;
   bool is_store_path_slow() const { return is_store_path_slow_; }
   // The load that this node should lead. Congestion lowers it for some minutes.
   double capacity() const { return capacity_; }
@@ -50,6 +52,7 @@ class HealthMonitor {
   Task<> CheckSuspicion();
   Task<bool> IsThreadAnOutlier();
   Task<bool> IsStorePathAnOutlier();
+  bool AreMostPeersHealthy() const;
   std::vector<std::string> DrawWitnesses();
   Duration GetStoreDelay() const;
   void Degrade(std::string reason);
@@ -60,6 +63,7 @@ class HealthMonitor {
   CongestionDetector congestion_{tuning_.max_thread_lag};
   double capacity_ = tuning_.capacity;
   TimePoint last_queue_time_ = runtime_.GetTime();  // In the network.
+  TimePoint backlog_end_time_ = TimePoint::min();
   bool is_store_path_slow_ = false;
   Duration degraded_duration_{};
   TimePoint recovery_time_;  // Of the current or last degradation.

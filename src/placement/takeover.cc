@@ -166,8 +166,10 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
     }
     co_return State::kRecoveringLog;
   }
-  // The recovery probes a suspect while it loads, so that its timeout does not pass twice.
-  if (goal_ == Goal::kSealLeader || route.address == std::exchange(suspect_address_, {})) {
+  // The recovery probes a suspect while it loads, so that its timeout does not pass twice. In a
+  // congested network most suspicions are false, and their loads would sustain the congestion.
+  if (goal_ == Goal::kSealLeader || (route.address == std::exchange(suspect_address_, {}) &&
+                                     !dependencies_.peers.IsNetworkCongested())) {
     co_return ReplaceLeader();
   }
   const Result<pb::Reply> reply = co_await SendProbe(route, deadline);

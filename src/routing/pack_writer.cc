@@ -58,8 +58,17 @@ Task<> PackWriter::WritePack(ShardId shard, PackPointer pack, TimePoint close_ti
   }
   std::optional<Result<HeldObject>> stored;
   if (permit.ok()) {
-    stored = co_await RunWithDeadline(
-        runtime, uploader_.StorePack({.payload = pack->payload}, *std::move(permit)), deadline);
+    TaskScope scope(runtime);
+    const Future<Result<HeldObject>> upload =
+        SpawnFuture(scope, uploader_.StorePack({.payload = pack->payload}, *std::move(permit)));
+    // After the timeout, the payloads go to the leader. A full link would only carry them twice.
+    TimePoint end_time = deadline;
+    while (!co_await upload.Wait(end_time) && pool_.controller->IsBandwidthScarce()) {
+      end_time += kPackTimeout;
+    }
+    if (upload.IsReady()) {
+      stored = std::move(upload.Get());
+    }
   }
   pack->result.Set(stored && stored->ok() ? std::make_shared<HeldObject>(**std::move(stored))
                                           : nullptr);

@@ -1,5 +1,7 @@
 #include "routing/router.h"
 
+#include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/names.h"
@@ -12,6 +14,8 @@ namespace {
 // A smaller request overtakes the large ones, or shares no queue with them.
 constexpr size_t kMinTransitSampleBytes = 4096;
 constexpr Duration kMaxPromptLatency = 500ms;
+// The credits aim at a second in the log and half a second in the network.
+constexpr Duration kMaxCongestedLatency = 2s;
 
 FlowKey GetFlow(const PeerRequest& request) {
   std::optional<FlowKey> key = ClassifyRequest(request.message);
@@ -51,10 +55,17 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
   if (request.message.has_execute()) {
     window->EnterTerm(route.term);
   }
-  CreditWindow::Credit credit(window, key.kind);
-  const bool is_delayed = !credit.IsGranted() || window->credit_count() == 1;
-  if (!credit.IsGranted()) {
-    if (!co_await credit.WaitUntilGranted(deadline)) {
+  std::optional<CreditWindow::Credit> credit(std::in_place, window, key.kind);
+  const bool is_delayed = !credit->IsGranted() || window->credit_count() == 1;
+  if (!credit->IsGranted()) {
+    // An operation that times out in transit is sent again, so a full link would carry it twice.
+    const Duration reserve =
+        request.payload.empty() || !peers_.IsNetworkCongested()
+            ? Duration::zero()
+            : std::min(kMaxCongestedLatency, (deadline - runtime_.GetTime()) * 3 / 4);
+    if (!co_await credit->WaitUntilGranted(deadline - reserve)) {
+      credit.reset();
+      co_await SleepUntil(deadline);
       co_return MakeBacklogReply(key);
     }
     if (directory_.FindRoute(shard) != route) {
@@ -85,12 +96,20 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
     }
     admission_.ObeyGrant(reply->grant(), *window);
   }
-  if (!reply.ok() && now >= deadline &&
-      (window->IsLeaderOverloaded() ||
-       admission_.GetWindow({key.namespace_name})->IsLeaderOverloaded())) {
-    // The leader is slow, and only a failed ping would show more. Only a read is certain to have no
-    // effect.
-    co_return key.kind == RequestKind::kRead ? MakeBacklogReply(key) : std::move(reply);
+  const bool is_timeout = !reply.ok() && now >= deadline;
+  const bool is_stalled = peers_.IsStalled(route.address);
+  if (key.kind != RequestKind::kRead &&
+      (is_stalled || (is_timeout && now - send_time >= kMaxPromptLatency))) {
+    window->RecordTimeout();
+  }
+  const bool is_overloaded =
+      is_timeout && (window->IsLeaderOverloaded() || peers_.IsNetworkCongested() ||
+                     admission_.GetWindow({key.namespace_name})->IsLeaderOverloaded());
+  if (is_overloaded && key.kind == RequestKind::kRead) {
+    co_return MakeBacklogReply(key);  // Only a read is certain to have no effect.
+  }
+  if (is_overloaded || (is_timeout && !is_stalled)) {
+    co_return reply;  // The leader is slow, and only a failed ping would show more.
   }
   directory_.RecordResult(shard, route, reply);
   co_return reply;
@@ -112,7 +131,13 @@ Task<Result<pb::Reply>> Router::ServeLocally(PeerRequest& request, Try serve, Ti
 }
 
 bool Router::ExceedsInlineLimit(const PeerRequest& request) {
-  return admission_.GetWindow(GetFlow(request))->ExceedsInlineLimit(request.payload.size());
+  const std::shared_ptr<CreditWindow> window = admission_.GetWindow(GetFlow(request));
+  // No credit bounds the packs, and an operation that times out in the queue uploads its pack
+  // again.
+  if (window->waiter_count() > 0 && peers_.IsNetworkCongested()) {
+    return false;
+  }
+  return window->ExceedsInlineLimit(request.payload.size());
 }
 
 }  // namespace deed

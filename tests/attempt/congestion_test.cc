@@ -148,6 +148,36 @@ TEST_F(CongestionTest, StalledReadsSendFewHedgesAndRecoverTogether) {
       [&] { return std::ranges::all_of(replies, &Future<Result<GetReply>>::IsReady); }, 3s));
 }
 
+TEST_F(CongestionTest, StalledWritesSendFewBytesAndRecoverTogether) {
+  constexpr size_t kWriteCount = 64;
+  constexpr size_t kSizeBytes = size_t{512} << 10;
+  server_.SetFaults({{.methods = {StoreMethod::kPut, StoreMethod::kGet}, .drop_reply = 1}});
+  TaskScope scope(first_.runtime);
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    SpawnFuture(scope,
+                ResolveAttemptToEnd(pool_, CreateAttempt(std::to_string(index), kSizeBytes)));
+  }
+  scheduler_.RunFor(30s);
+  server_.SetFaults({});
+  EXPECT_TRUE(scheduler_.RunUntil([&] { return scope.size() == 0; }, 3s));
+  EXPECT_LE(server_.GetCounters().uploaded_bytes, 2 * kWriteCount * kSizeBytes);
+}
+
+TEST(RetryBudgetTest, SmallRequestsDoNotPayForLargeCopies) {
+  constexpr size_t kLargeBytes = size_t{1} << 20;
+  RetryBudget budget(8);
+  size_t first_bytes = 0;
+  size_t copied_bytes = 0;
+  for (int index = 0; index < 16'000; ++index) {
+    const size_t size_bytes = index % 16 == 0 ? kLargeBytes : 100;
+    budget.RecordFirstTransmission(size_bytes);
+    first_bytes += size_bytes;
+    copied_bytes += size_bytes == kLargeBytes && budget.TryWithdraw(size_bytes) ? size_bytes : 0;
+  }
+  EXPECT_GE(copied_bytes, first_bytes / 8);
+  EXPECT_LE(copied_bytes, (first_bytes / 8) + (9 * kLargeBytes));
+}
+
 TEST_F(CongestionTest, TransfersOnASlowLinkAreSentOnce) {
   constexpr size_t kObjectCount = 24;
   constexpr size_t kObjectBytes = size_t{1} << 20;
