@@ -8,7 +8,7 @@
 a sole writer, so forwarded operations stay at over 2,000 a second instead of 1,025, and the links stay full.
 
 **Attempt.** With an earlier form of the fix of [the burst](burst_collapses_fleet_with_limited_links.md), the fleet kept committing its 1,500 parts/s, but p99 was
-46 s after the last restart and 10 s a minute later.
+46 s after the last restart and 10 s a minute later. With the final form, on an overloaded machine, 1,282 parts/s committed after the last restart, with a p99 of 87 s.
 
 **Untried.** Returning a table to its busiest writer while the network has no spare bandwidth. `Balancer::Rebalance` plans nothing while the log is
 late, so that rule would have to tell a full link from a slow store. Each move also reads the tail of a log.
