@@ -50,15 +50,19 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
     DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id, co_await GetManifestId(put->upload));
     invocation.key += ' ' + manifest_id;
   }
+  std::optional<OperationId> earlier_id;
   if (invocation.MayBeRetry()) {
-    DEED_CO_ASSIGN_OR_RETURN(const auto earlier_id,
-                             co_await FindEarlierCommit(invocation, mutations));
-    if (earlier_id) {
-      co_return co_await AnswerWithoutExecution(invocation, mutations);
-    }
+    DEED_CO_ASSIGN_OR_RETURN(earlier_id, co_await FindEarlierCommit(invocation, mutations));
+  }
+  Transaction transaction{.timeout = timeout_};
+  if (earlier_id) {
+    // The live part may have outlasted its receipt, so an empty operation takes the id from the
+    // delayed tries. It may execute twice, and needs no earlier receipts.
+    invocation.start_time_ms = invocation.signing_time_ms - 1;
+  } else {
+    transaction.mutations = mutations;
   }
   // This mutation changes nothing, but gives the receipt of any other try a different digest.
-  Transaction transaction{.mutations = mutations, .timeout = timeout_};
   transaction.mutations.emplace_back(
       Remove{.namespace_name = encoded.home,
              .name = EncodeHex(ViewBytes(GetRuntime().GenerateBytes<16>())),
@@ -69,7 +73,9 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
     DEED_CO_ASSIGN_OR_RETURN(
         outcome, co_await CommitAsOtherCall(invocation, mutations, std::move(transaction)));
   }
-  if (!outcome) {
+  const bool is_empty_commit = earlier_id && outcome && outcome->kind == OutcomeKind::kCommitted &&
+                               outcome->evidence.has_value();
+  if (!outcome || is_empty_commit) {
     co_return co_await AnswerWithoutExecution(invocation, mutations);
   }
   co_return *std::move(outcome);
@@ -98,8 +104,8 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitAsOtherCall(
   co_return outcome;
 }
 
-// Returns nullopt if other calls have used the id. `transaction` has `mutations`, followed by a
-// random one.
+// Returns nullopt if other calls have used the id. `transaction` has a random mutation, after
+// `mutations` if it is to execute them.
 Task<Result<std::optional<Outcome>>> PoolClient::CommitUnlessIdIsUsed(
     const Invocation& invocation, const std::vector<Mutation>& mutations,
     Transaction transaction) const {

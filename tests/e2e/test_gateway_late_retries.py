@@ -65,6 +65,21 @@ def test_the_live_object_answers_a_late_retry_on_another_node(cluster, operation
     assert late.request("HEAD", "key").headers["ETag"] == etag
 
 
+def test_a_retry_that_a_live_object_answers_stops_its_delayed_first_try(cluster):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[1], "bucket")
+    first_try, retry = (
+        headers | {"User-Agent": "aws-sdk-cpp/1.11.833"} for headers in create_tries()[:2]
+    )
+    early.put("key", b"1", first_try)  # The call of another process with the same id.
+    early.wait_until_receipts_are_dropped()
+    first_try_time_s = time.time() - 1
+    late.put("key", b"1", retry)
+    late.put("key", b"later")
+    late.request("PUT", "key", b"1", first_try, first_try_time_s).expect(503)
+    assert late.get("key") == b"later"
+
+
 def test_a_late_retry_with_other_content_changes_nothing(cluster):
     early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
     late = BucketClient(cluster, cluster.nodes[1], "bucket")
