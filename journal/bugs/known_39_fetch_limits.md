@@ -12,7 +12,7 @@
 because a lock may not reach other hosts of a network file system, and a `fetch` whose directory is removed would succeed without some files. Now the remover
 renames the directory first, and the writer checks before its own rename that its lock file still exists. So that case is an error, and no wrong result.
 
-**Cost.** Each `fetch` lists the parent of its output directory. The directories of 0.3.0, and those on a file system without locks, have no lock file and stay.
+**Cost.** Each `fetch` lists the parent of its output directory: in Python, 6 ms with 10,000 entries and 62 ms with 100,000 (one run each). So the total is quadratic in the number of sibling outputs. The directories of 0.3.0, and those on a file system without locks, have no lock file and stay.
 
 **Test.** `test_fetch_removes_only_the_directory_of_a_dead_process` and `test_fetch_fails_if_its_directory_is_removed` in `tests/e2e/test_fetch_output.py`.
 

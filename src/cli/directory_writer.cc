@@ -21,9 +21,14 @@ namespace {
 
 // The Python client uses the same names and lock.
 constexpr std::string_view kTemporaryPrefix = ".deed-incomplete-";
-constexpr const char* kLockName = "lock";
 constexpr const char* kContentName = "part";
 constexpr const char* kAbandonedName = "abandoned";
+
+// The name repeats the random suffix, since version 0.3 writes a part's files directly into
+// `directory`, and none of them may be taken for the lock.
+fs::path GetLockPath(const fs::path& directory) {
+  return directory / (directory.filename().native() + ".lock");
+}
 
 bool TryLockFile(const FileHandle& file) {
   return flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0;
@@ -50,7 +55,7 @@ void RemoveAbandonedDirectories(const fs::path& own_directory) {
         status.st_uid != geteuid()) {
       continue;
     }
-    if (Result<FileHandle> lock_file = OpenFile(path / kLockName, "r+be");
+    if (Result<FileHandle> lock_file = OpenFile(GetLockPath(path), "r+be");
         lock_file.ok() && TryLockFile(*lock_file) &&
         std::rename(path.c_str(), (own_directory / kAbandonedName).c_str()) == 0) {
       lock_file->reset();  // NFS cannot remove an open file.
@@ -123,7 +128,7 @@ Status DirectoryWriter::Open(const fs::path& output_directory) {
 Status DirectoryWriter::CreateLockFile() {
   lock_path_ = temporary_directory_ / "new-lock";
   DEED_ASSIGN_OR_RETURN(lock_file_, OpenFile(lock_path_, "wbxe"));
-  if (const fs::path path = temporary_directory_ / kLockName;
+  if (const fs::path path = GetLockPath(temporary_directory_);
       TryLockFile(lock_file_) && std::rename(lock_path_.c_str(), path.c_str()) == 0) {
     lock_path_ = path;
   }

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import deedstore
 import pytest
-from harness import DEED, TIMEOUT_S, create_environment, read_directory, wait_until
+from harness import DEED, TIMEOUT_S, create_environment, read_directory, wait_until, write_directory
 
 PYTHON_FETCH = """
 import sys, deedstore
@@ -81,6 +81,15 @@ def test_fetch_removes_only_the_directory_of_a_dead_process(start_cluster, tmp_p
         process.kill()
     fetch_part(cluster, later, "table", "small", parent / "second")
     assert sorted(path.name for path in parent.iterdir()) == ["first", "second"]
+
+
+@pytest.mark.parametrize("interface", ["command", "python"])
+def test_fetch_keeps_the_directory_of_an_older_client(cluster, namespace, tmp_path, interface):
+    cluster.nodes[0].publish(namespace, "part", {"f": b"1"}).expect(200)
+    # Release 0.3.0 writes the files of a part directly into its hidden directory.
+    older_directory = write_directory(tmp_path / ".deed-incomplete-older", {"lock": b"1"})
+    fetch_part(cluster, interface, namespace, "part", tmp_path / "output")
+    assert read_directory(older_directory) == {"lock": b"1"}
 
 
 @pytest.mark.parametrize("interface", ["command", "python"])

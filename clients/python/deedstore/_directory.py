@@ -11,7 +11,6 @@ from typing import IO
 
 # `deed fetch` uses the same names and lock.
 _TEMPORARY_PREFIX = ".deed-incomplete-"
-_LOCK_NAME = "lock"
 _CONTENT_NAME = "part"
 _ABANDONED_NAME = "abandoned"
 
@@ -37,6 +36,11 @@ def _copy_permissions(source: Path, target: Path) -> None:
     target.chmod(mode)
 
 
+def _get_lock_path(temporary: Path) -> Path:
+    """The name repeats the random suffix: version 0.3 writes a part's files into `temporary`."""
+    return temporary / f"{temporary.name}.lock"
+
+
 def _lock_file(file: IO[bytes]) -> None:
     """Raises OSError if another open file has the lock."""
     import fcntl  # noqa: PLC0415 (the package can be imported on Windows, which lacks it)
@@ -51,7 +55,7 @@ def _hold_lock(temporary: Path) -> Iterator[Path]:
     with open(path, "xb") as file:
         with contextlib.suppress(OSError):
             _lock_file(file)
-            path = path.rename(temporary / _LOCK_NAME)
+            path = path.rename(_get_lock_path(temporary))
         yield path
 
 
@@ -71,7 +75,7 @@ def _remove_abandoned_directories(temporary: Path) -> None:
         with contextlib.suppress(OSError):
             status = path.lstat()
             if path != temporary and stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid():
-                with open(path / _LOCK_NAME, "r+b") as file:
+                with open(_get_lock_path(path), "r+b") as file:
                     _lock_file(file)
                     path.rename(temporary / _ABANDONED_NAME)
                 _remove_temporary_directory(temporary / _ABANDONED_NAME)
