@@ -318,6 +318,7 @@ def test_copy_of_the_source_is_refused(start_cluster, backup):
 
     assert b"a copy of that pool" in back_up_copy()
     assert b"an older or a diverged copy" in back_up_copy("--adopt")
+    run_deed(*alias_command, env=source.env)  # The refused run has not changed the claim.
     backup.run_deed("rm", ".deed-backup", "claim")
     assert b'"u", which the source does not list' in back_up_copy("--adopt")
     backup.run_deed("drop", "u")
@@ -450,6 +451,35 @@ def test_interrupted_switch_is_completed(
     assert run_json(backup, *second.command, "--prefix", "t1")["namespaces"] == 6
     run_json(source, *backup.command)
     assert run_json(backup, "ls", ".deed-backup", "--prefix", "pending")["parts"] == []
+
+
+@pytest.mark.parametrize("foreign_name", ["moved", "obsolete"])
+def test_refused_pending_switch_is_kept(start_cluster, backup, tmp_path, foreign_name):
+    source = start_cluster(1, "--in-memory", "--latency", "express", "--pack-threshold", "0")
+    node = source.nodes[0]
+    publish_parts(node, "t00", {"moved": {"f": b"1"}})
+    publish_parts(node, "t15", {"obsolete": {}})
+    run_json(source, *backup.command)
+    rename = {"type": "rename", "namespace": "t00", "name": "moved", "to_name": "moved"}
+    node.commit({"type": "drop", "namespace": "t15"}).expect(200)
+    node.commit(rename | {"to_namespace": "t15"}).expect(200)
+    for index in range(15):
+        publish_parts(node, f"t{index:02}", create_parts(2, file_count=1))
+    directory = write_directory(tmp_path / "part", {})
+    with start_slow_backup(source, backup) as process:
+        with pause_process(process):
+            backup.run_deed("publish", "t15", foreign_name, directory, "--overwrite")
+            source.set_faults()
+        assert b"has written the part" in process.communicate(timeout=TIMEOUT_S)[1]
+    source.run_deed(*backup.command, exit_code=1)
+    backup.run_deed("rm", "t15", foreign_name)
+
+    backup.run_deed("rm", ".deed-backup", "claim")
+    second = Backup(backup.store, backup.log_path, "second")
+    assert b"with pending transactions" in backup.run_deed(*second.command, exit_code=1).stderr
+    backup.commit_pending_switches()
+    for name in ("t00", "t15"):
+        assert list_manifest_ids(backup, name) == list_manifest_ids(source, name)
 
 
 def add_obsolete_parts(backup, name, directory):

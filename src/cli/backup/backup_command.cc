@@ -106,7 +106,6 @@ class BackupRun {
   // Returns the report.
   Result<Json> WriteBackup() {
     DEED_RETURN_IF_ERROR(CompletePendingSwitches(destination_));
-    DEED_RETURN_IF_ERROR(CheckSourceMarker(source_, destination_));
     DEED_RETURN_IF_ERROR(CopySource());
     DEED_RETURN_IF_ERROR(AdvanceSourceMarker(source_, destination_));
     DEED_RETURN_IF_ERROR(SwitchNamespaces(destination_, plans_, arguments_.pipeline.concurrency));
@@ -247,10 +246,11 @@ Result<ExitCode> RunBackup(const CommonOptions& options, const BackupArguments& 
   Destination destination({*destination_node, options.timeout});
   DEED_ASSIGN_OR_RETURN(const SourceIdentity source,
                         GetSourceIdentity(options, source_options, source_status.pool_id));
-  DEED_RETURN_IF_ERROR(destination.Claim(source, arguments.adopts,
-                                         [&] { return CheckChunkSize(destination_options); }));
-  const Result<Json> report =
-      BackupRun({*source_node, options.timeout}, destination, arguments).WriteBackup();
+  const PoolReader source_pool{*source_node, options.timeout};
+  DEED_RETURN_IF_ERROR(destination.Claim(
+      source, arguments.adopts, [&] { return CheckChunkSize(destination_options); },
+      [&] { return CheckSourceMarker(source_pool, destination); }));
+  const Result<Json> report = BackupRun(source_pool, destination, arguments).WriteBackup();
   if (!report.ok()) {
     // The changes of a later run can cause any error in this one.
     const Status claim_status = IsTransient(report.code()) ? Status() : destination.CheckClaim();

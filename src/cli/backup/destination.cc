@@ -25,7 +25,6 @@ constexpr const char* kUrlAttribute = "source_url";
 constexpr const char* kEndpointAttribute = "source_endpoint";
 constexpr const char* kDirectoryAttribute = "source_directory";
 constexpr const char* kMarkerAttribute = "source_marker";
-constexpr const char* kStagedPrefix = "staged/";
 
 Status MakeLostClaimError() {
   return {StatusCode::kPreconditionFailed,
@@ -109,7 +108,8 @@ std::string GetStagedName(std::string_view version_digest) {
 }
 
 Status Destination::Claim(const SourceIdentity& source, bool adopts,
-                          const std::function<Status()>& check_settings) {
+                          const std::function<Status()>& check_settings,
+                          const std::function<Status()>& check_marker) {
   // The loser of a race for the claim tries again, and so becomes the later run.
   const auto try_claim = [&]() -> Status {
     DEED_ASSIGN_OR_RETURN(const auto claim, pool_.FindPart(kBackupNamespace, kClaimName));
@@ -117,6 +117,7 @@ Status Destination::Claim(const SourceIdentity& source, bool adopts,
                                : CheckUnclaimedPool(adopts));
     DEED_RETURN_IF_ERROR(claim ? Status() : check_settings());
     claim_attributes_ = claim ? claim->attributes : Attributes();
+    DEED_RETURN_IF_ERROR(check_marker());
     claim_attributes_[kSourceAttribute] = source.pool_id;
     claim_attributes_[kUrlAttribute] = source.url;
     claim_attributes_[kEndpointAttribute] = source.endpoint;

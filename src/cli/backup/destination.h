@@ -14,6 +14,8 @@ namespace deed {
 
 inline constexpr const char* kBackupNamespace = ".deed-backup";
 inline constexpr const char* kClaimName = "claim";  // In kBackupNamespace.
+// In kBackupNamespace. A run of any version drops these parts when it completes.
+inline constexpr const char* kStagedPrefix = "staged/";
 // The start of the owner of every part that a backup binds.
 inline constexpr const char* kBackupOwnerPrefix = "deed-backup-";
 
@@ -51,9 +53,11 @@ class Destination {
   // Makes this run the only one whose CommitFenced succeeds. Fails with kPreconditionFailed unless
   // the pool is unused or a backup of `source`. With `adopts`, it also accepts a backup from
   // another location of that pool, and one that has lost its claim. `check_settings` must accept a
-  // pool that has no claim.
+  // pool that has no claim, and `check_marker` the result of GetSourceMarker. A refusal changes
+  // nothing.
   Status Claim(const SourceIdentity& source, bool adopts,
-               const std::function<Status()>& check_settings);
+               const std::function<Status()>& check_settings,
+               const std::function<Status()>& check_marker);
   // Fails with kPreconditionFailed after a later run's Claim.
   Status CheckClaim() const;
 

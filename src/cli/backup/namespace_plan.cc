@@ -69,6 +69,17 @@ Status MakeChangeError(const NamespacePlan& plan) {
                    QuoteText(plan.namespace_name));
 }
 
+Result<std::map<std::string, Require>> ListVersionRecordGuards(const PoolReader& destination) {
+  std::map<std::string, Require> guards;
+  DEED_RETURN_IF_ERROR(destination.VisitParts(
+      kBackupNamespace, {.prefix = kRecordPrefix}, [&](const PartInfo& info) {
+        guards[info.name.substr(std::string_view(kRecordPrefix).size())] = {
+            kBackupNamespace, info.name, info.version};
+        return Status();
+      }));
+  return guards;
+}
+
 }  // namespace
 
 Result<NamespacePlan> PlanNamespace(const PoolReader& source, const View& view,
@@ -147,6 +158,25 @@ Result<Put> CreateVersionRecord(const Destination& destination, const NamespaceP
     entries += ComputeRecordEntry(part.version_digest, operation_id);
   }
   return destination.CreateRecord(kRecordPrefix + plan.namespace_name, kRecordPath, entries);
+}
+
+Result<std::map<std::string, Require>> CreateVersionRecordGuards(
+    const Destination& destination, const std::vector<NamespacePlan>& plans) {
+  constexpr size_t kMaxRecordsPerTransaction = 1000;
+  DEED_ASSIGN_OR_RETURN(const auto guards, ListVersionRecordGuards(destination.pool()));
+  std::vector<Mutation> records;
+  for (const NamespacePlan& plan : plans) {
+    if (!guards.contains(plan.namespace_name)) {
+      DEED_ASSIGN_OR_RETURN(Put record, destination.CreateRecord(
+                                            kRecordPrefix + plan.namespace_name, kRecordPath, ""));
+      records.emplace_back(std::move(record));
+    }
+    if (records.size() == kMaxRecordsPerTransaction ||
+        (&plan == &plans.back() && !records.empty())) {
+      DEED_RETURN_IF_ERROR(destination.CommitFenced(std::exchange(records, {})));
+    }
+  }
+  return ListVersionRecordGuards(destination.pool());
 }
 
 }  // namespace deed

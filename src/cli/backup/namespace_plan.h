@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -56,5 +57,10 @@ Status CheckSnapshotOfPlan(const PoolReader& destination, const NamespacePlan& p
 // operation binds all parts anew.
 Result<Put> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan,
                                 const OperationId& operation_id, bool rebinds_kept_parts);
+
+// Returns, by namespace name, a guard that fails once a run of any version has switched that
+// namespace. It stores an empty version record for each of `plans` that has none.
+Result<std::map<std::string, Require>> CreateVersionRecordGuards(
+    const Destination& destination, const std::vector<NamespacePlan>& plans);
 
 }  // namespace deed

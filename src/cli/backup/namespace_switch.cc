@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <cstdint>
 #include <iterator>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
+#include <variant>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "cli/backup/parallel_jobs.h"
 #include "cli/backup/pending_switches.h"
 #include "deed/limits.h"
@@ -120,6 +123,34 @@ Result<Batch> PrepareSwitch(const Destination& destination, const NamespacePlan&
   return AssembleState(destination, plan);
 }
 
+// Returns the guards of the stored copy of `batch`. A run of version 0.3 replaces the version
+// record of each namespace that it switches, and drops an assembled state before it builds its own
+// there.
+Result<std::vector<Require>> CreateGuards(const PoolReader& pool, const Batch& batch,
+                                          const std::map<std::string, Require>& record_guards) {
+  std::vector<Require> guards;
+  for (const NamespacePlan* plan : batch.plans) {
+    const auto guard = record_guards.find(plan->namespace_name);
+    if (guard == record_guards.end()) {
+      return MakeError(StatusCode::kPreconditionFailed,
+                       "the version record of namespace {} was removed during the backup",
+                       QuoteText(plan->namespace_name));
+    }
+    guards.push_back(guard->second);
+  }
+  if (const auto* snapshot =
+          batch.mutations.empty() ? nullptr : std::get_if<Snapshot>(&batch.mutations.back())) {
+    Require guard{snapshot->namespace_name, ""};
+    DEED_RETURN_IF_ERROR(pool.VisitParts(guard.namespace_name, {}, [&](PartInfo info) {
+      guard.name = std::move(info.name);
+      guard.if_version = std::move(info.version);
+      return Status();
+    }));
+    guards.push_back(std::move(guard));
+  }
+  return guards;
+}
+
 Status CommitSwitch(const Destination& destination, Batch batch) {
   for (const NamespacePlan* plan : batch.plans) {
     DEED_RETURN_IF_ERROR(CheckPlanIsCurrent(destination.pool(), *plan));
@@ -149,8 +180,11 @@ Status SwitchNamespaces(const Destination& destination, const std::vector<Namesp
   }
   const bool is_atomic = batches.size() <= 1;
   if (!is_atomic) {
-    DEED_RETURN_IF_ERROR(RunParallelJobs(batches.size(), thread_count, [&](size_t index) {
-      return StorePendingSwitch(destination, index, batches[index].mutations);
+    DEED_ASSIGN_OR_RETURN(const auto record_guards, CreateVersionRecordGuards(destination, plans));
+    DEED_RETURN_IF_ERROR(RunParallelJobs(batches.size(), thread_count, [&](size_t index) -> Status {
+      DEED_ASSIGN_OR_RETURN(auto guards,
+                            CreateGuards(destination.pool(), batches[index], record_guards));
+      return StorePendingSwitch(destination, index, std::move(guards), batches[index].mutations);
     }));
     DEED_RETURN_IF_ERROR(EnablePendingSwitches(destination));
   }

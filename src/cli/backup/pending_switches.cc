@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/errors.h"
+#include "base/names.h"
 #include "server/transaction_json.h"
 
 namespace deed {
@@ -15,14 +16,25 @@ constexpr const char* kTransactionPrefix = "pending/";
 constexpr const char* kEnablingName = "pending-enabled";
 constexpr const char* kTransactionPath = "transaction.json";
 
+// Version 0.3 ignores the stored transactions, but drops this part when it completes a run.
+std::string GetStagedGuardName() { return std::string(kStagedPrefix) + kEnablingName; }
+
 // The decoder rejects an empty string.
 Json EncodeOptionalText(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 Json EncodeMutation(const Mutation& mutation) {
+  if (const auto* guard = std::get_if<Require>(&mutation)) {
+    return {{"type", "require"},
+            {"namespace", guard->namespace_name},
+            {"name", guard->name},
+            {"if_version", EncodeOptionalText(guard->if_version.value_or(""))}};
+  }
   if (const auto* remove = std::get_if<Remove>(&mutation)) {
     return {{"type", "remove"},
             {"namespace", remove->namespace_name},
             {"name", remove->name},
+            // The transaction stays valid if another writer's replacement of the part is removed.
+            {"ignore_missing", remove->if_version.has_value()},
             {"if_version", EncodeOptionalText(remove->if_version.value_or(""))}};
   }
   if (const auto* clone = std::get_if<Clone>(&mutation)) {
@@ -45,6 +57,19 @@ Json EncodeMutation(const Mutation& mutation) {
           {"to_namespace", snapshot.to_namespace}};
 }
 
+// A refusal names only one mutation, which need not be the first that fails.
+Result<bool> HasFailedGuard(const PoolReader& pool, const std::vector<Mutation>& mutations) {
+  for (const Mutation& mutation : mutations) {
+    if (const auto* guard = std::get_if<Require>(&mutation)) {
+      DEED_ASSIGN_OR_RETURN(const auto part, pool.FindPart(guard->namespace_name, guard->name));
+      if (!part || guard->if_version.value_or(part->info.version) != part->info.version) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 Status CommitPendingSwitch(const Destination& destination, const std::string& name) {
   const PoolReader& pool = destination.pool();
   DEED_ASSIGN_OR_RETURN(const std::string text,
@@ -52,15 +77,25 @@ Status CommitPendingSwitch(const Destination& destination, const std::string& na
   DEED_ASSIGN_OR_RETURN(const Json transaction, ParseJsonObject(text));
   DEED_ASSIGN_OR_RETURN(std::vector<Mutation> mutations,
                         DecodeMutations(transaction, [](const std::string&) { return nullptr; }));
+  DEED_ASSIGN_OR_RETURN(const bool is_obsolete, HasFailedGuard(pool, mutations));
+  if (is_obsolete) {
+    return {};
+  }
   // A leader of version 0.3 ignores the condition of a drop.
   for (const Mutation& mutation : mutations) {
     if (const auto* drop = std::get_if<Drop>(&mutation)) {
       DEED_RETURN_IF_ERROR(pool.VisitParts(drop->namespace_name, {}, CheckBackupOwner));
     }
   }
-  // After a refusal, this run's own plan corrects those namespaces, or reports the cause.
-  const Status status = destination.CommitFenced(std::move(mutations));
-  return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
+  Status status = destination.CommitFenced(std::move(mutations));
+  if (status.code() != StatusCode::kPreconditionFailed) {
+    return status;
+  }
+  return MakeError(status.code(),
+                   "cannot complete the previous update: {}; remove the conflicting part from the "
+                   "backup, or else remove the transaction {} of {} and complete a run without "
+                   "--prefix",
+                   status.message(), QuoteText(name), kBackupNamespace);
 }
 
 }  // namespace
@@ -69,13 +104,16 @@ size_t CountStoredBytes(const Mutation& mutation) {
   return FormatCompactJson(EncodeMutation(mutation)).size() + 1;  // With its comma.
 }
 
-Status StorePendingSwitch(const Destination& destination, size_t index,
+Status StorePendingSwitch(const Destination& destination, size_t index, std::vector<Require> guards,
                           std::vector<Mutation>& mutations) {
   const std::string name = kTransactionPrefix + std::to_string(index);
   mutations.emplace_back(Remove{kBackupNamespace, name});
   Json entries = Json::array();
-  entries.push_back(
-      {{"type", "require"}, {"namespace", kBackupNamespace}, {"name", kEnablingName}});
+  guards.push_back({kBackupNamespace, kEnablingName});
+  guards.push_back({kBackupNamespace, GetStagedGuardName()});
+  for (const Require& guard : guards) {
+    entries.push_back(EncodeMutation(guard));
+  }
   for (const Mutation& mutation : mutations) {
     entries.push_back(EncodeMutation(mutation));
   }
@@ -86,7 +124,14 @@ Status StorePendingSwitch(const Destination& destination, size_t index,
 
 Status EnablePendingSwitches(const Destination& destination) {
   DEED_ASSIGN_OR_RETURN(Put put, destination.CreateRecord(kEnablingName, "empty", ""));
-  return destination.CommitFenced({std::move(put)});
+  DEED_ASSIGN_OR_RETURN(Put guard, destination.CreateRecord(GetStagedGuardName(), "empty", ""));
+  return destination.CommitFenced({std::move(put), std::move(guard)});
+}
+
+Result<bool> CanHavePendingSwitches(const PoolReader& pool) {
+  DEED_ASSIGN_OR_RETURN(const auto claim, pool.FindPart(kBackupNamespace, kClaimName));
+  DEED_ASSIGN_OR_RETURN(const auto enabling_part, pool.FindPart(kBackupNamespace, kEnablingName));
+  return claim || enabling_part;
 }
 
 Status CheckNoPendingSwitch(const PoolReader& source, const std::string& revision) {

@@ -28,11 +28,12 @@ SourceViews::~SourceViews() {
 
 Status SourceViews::OpenViews(const std::string& prefix) {
   // If the source is a backup, a view of its own state shows whether the others divide an update.
-  DEED_ASSIGN_OR_RETURN(const auto claim, source_.FindPart(kBackupNamespace, kClaimName));
+  DEED_ASSIGN_OR_RETURN(const bool is_backup, CanHavePendingSwitches(source_));
   const auto is_excluded = [&](const std::string& name) {
-    return name == kBackupNamespace ? !claim : IsBackupNamespace(name) || !name.starts_with(prefix);
+    return name == kBackupNamespace ? !is_backup
+                                    : IsBackupNamespace(name) || !name.starts_with(prefix);
   };
-  const PoolViewsRequest request{.prefix = claim ? "" : prefix,
+  const PoolViewsRequest request{.prefix = is_backup ? "" : prefix,
                                  .is_excluded = is_excluded,
                                  .lease = lease_,
                                  .concurrency = thread_count_,
