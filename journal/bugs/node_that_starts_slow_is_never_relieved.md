@@ -10,6 +10,7 @@ the fleet's publish p99 was 6 s.
 **Attempts.** A comparison with the peers' gossiped load was rejected on reading: reads and large uploads count as no work, so a busy
 node would look slow. A second criterion was written: timers are late, the node completes at least 20 operations a second, and its
 thread gets at most 15% of a core by `CLOCK_THREAD_CPUTIME_ID`. It passed unit tests, but has not run in a node, and is not included.
+It is `bench/alternatives/cpu-share-detection.patch`; `HealthMonitor::Run` must still pass `get_thread_cpu_time()` to `AddSample`.
 It would miss a core that is slow but not shared.
 
 **Test.** `tests/reproductions/node_that_starts_slow_is_never_relieved.py`, which is expected to fail.
