@@ -121,9 +121,9 @@ TEST_F(LostRecordsTest, ListsTheTargetThatStillHasItsIntentWhenTheDecisionIsLost
   cluster.CrashNode(*source_);
   cluster.CrashNode(*target_);
   DeleteObjects(keys);
-  // As if the target had crashed before its resolution.
+  // As if the target had crashed after its claim of the id and its intent, before its resolution.
   const std::vector<std::string> target_keys = ListSegments(target_log);
-  DeleteObjects({target_keys.begin() + static_cast<int>(segment_count) + 1, target_keys.end()});
+  DeleteObjects({target_keys.begin() + static_cast<int>(segment_count) + 2, target_keys.end()});
   ExpectBothNamespacesListed();
 }
 
