@@ -7,7 +7,7 @@
 **Cause.** The node adopted each table, and kept it for the retention period plus 10 s, whatever its memory.
 
 **Fix.** The node counts the states of the idle shards that its calls have adopted. Above half of `buffer-limit`, the unloader releases those that
-had only their first use, without waiting for the idle timeout. Above the whole limit, calls wait for that before they look for a leader. The
+had only their first use, without waiting for the idle timeout. Above the whole limit, writes to unloaded tables wait for that. The
 marker of such a shard omits the name ranges of its large removals, since only a leader would expire them. In one run of the script, with a limit
 of 128 MiB, the node grew from 25 to 296 MiB.
 

@@ -26,7 +26,14 @@ Reason GetReason(pb::Receipt::Refusal refusal) {
   }
 }
 
+bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
+
 }  // namespace
+
+bool MatchesDigests(const pb::Receipt& receipt, uint64_t mutation_digest, uint64_t content_digest) {
+  return AreDigestsCompatible(receipt.mutation_digest(), mutation_digest) &&
+         AreDigestsCompatible(receipt.content_digest(), content_digest);
+}
 
 Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::Reply& reply) {
   Outcome outcome{.operation_id = id, .home_namespace = home};

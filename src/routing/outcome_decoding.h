@@ -8,6 +8,10 @@
 
 namespace deed {
 
+// Returns false if `receipt` is that of another operation with the same id. A digest of 0 is
+// unknown.
+bool MatchesDigests(const pb::Receipt& receipt, uint64_t mutation_digest, uint64_t content_digest);
+
 // Returns the outcome that an OK, BELOW_HORIZON or NO_RECEIPT reply states.
 Outcome DecodeOutcome(const OperationId& id, const std::string& home, const pb::Reply& reply);
 

@@ -1,8 +1,10 @@
 #include "routing/submitted_uploads.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "data/staged_upload.h"
+#include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -27,7 +29,20 @@ void SubmittedUploads::RecordSubmission(const std::vector<Upload>& uploads,
     Entry& entry =
         entries_.try_emplace(upload, Entry{.first_epoch = epochs_.epoch()}).first->second;
     if (!entry.is_committed) {
-      entry.unresolved_operations.insert(operation);
+      ++entry.unresolved_operations[operation];
+    }
+  }
+}
+
+void SubmittedUploads::RemoveSubmission(const std::vector<Upload>& uploads,
+                                        const OperationKey& operation) {
+  for (const Upload& upload : uploads) {
+    if (const auto entry = entries_.find(upload); entry != entries_.end()) {
+      auto& counts = entry->second.unresolved_operations;
+      if (const auto count = counts.find(operation);
+          count != counts.end() && --count->second == 0) {
+        counts.erase(count);
+      }
     }
   }
 }
@@ -67,16 +82,17 @@ Task<Status> SubmittedUploads::RevokeCommittedUploads(Epoch min_kept_epoch) {
 }
 
 Task<Status> SubmittedUploads::RevokeIfCommitted(UploadKey key, Entry entry) {
-  for (const auto& [home, id] : entry.unresolved_operations) {
+  for (const auto& [operation, submission_count] : entry.unresolved_operations) {
     if (entry.is_committed || key.expired()) {
       break;
     }
-    DEED_CO_ASSIGN_OR_RETURN(
-        const pb::Reply reply,
-        co_await reader_.FindOutcome(home, id, runtime_.GetTime() + kLookupTimeout));
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                             co_await reader_.FindOutcome(operation.home, operation.id_bytes,
+                                                          runtime_.GetTime() + kLookupTimeout));
     // Below the horizon, the operation may have committed, and no retry executes it (S14).
     entry.is_committed =
-        reply.code() != pb::Reply::NO_RECEIPT && reply.receipt().refusal() == pb::Receipt::NONE;
+        reply.code() != pb::Reply::NO_RECEIPT && reply.receipt().refusal() == pb::Receipt::NONE &&
+        MatchesDigests(reply.receipt(), operation.mutation_digest, operation.content_digest);
   }
   const Upload upload = entry.is_committed ? key.lock() : nullptr;
   if (upload == nullptr) {

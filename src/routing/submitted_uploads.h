@@ -1,10 +1,9 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "deed/node.h"
@@ -18,13 +17,22 @@ namespace deed {
 // the blobs of a removed part stored, so an erasure request ends them (S35).
 class SubmittedUploads {
  public:
-  using OperationKey = std::pair<std::string, std::string>;  // The home and the bytes of the id.
+  struct OperationKey {
+    std::string home;
+    std::string id_bytes;
+    uint64_t mutation_digest = 0;
+    uint64_t content_digest = 0;
+
+    auto operator<=>(const OperationKey&) const = default;
+  };
 
   SubmittedUploads(Runtime& runtime, EpochTracker& epochs, HoldTable& holds, ShardedReader& reader)
       : runtime_(runtime), epochs_(epochs), holds_(holds), reader_(reader) {}
 
-  // Both ignore the null entries of `uploads`.
+  // These three ignore the null entries of `uploads`.
   void RecordSubmission(const std::vector<Upload>& uploads, const OperationKey& operation);
+  // Reverts one RecordSubmission, whose call has certainly not executed the operation.
+  void RemoveSubmission(const std::vector<Upload>& uploads, const OperationKey& operation);
   void RecordFinalOutcome(const std::vector<Upload>& uploads, const OperationKey& operation,
                           bool is_committed);
 
@@ -37,7 +45,7 @@ class SubmittedUploads {
   struct Entry {
     Epoch first_epoch = 0;  // The node's, at the first submission.
     bool is_committed = false;
-    std::set<OperationKey> unresolved_operations;
+    std::map<OperationKey, size_t> unresolved_operations;  // With their submission counts.
   };
 
   Task<Status> RevokeCommittedUploads(Epoch min_kept_epoch);

@@ -16,8 +16,6 @@
 namespace deed {
 namespace {
 
-bool AreDigestsCompatible(uint64_t a, uint64_t b) { return a == 0 || b == 0 || a == b; }
-
 // Returns false for a claim (S48).
 bool IsPlainAbort(const pb::Receipt& receipt) {
   return receipt.refusal() == pb::Receipt::ABORTED && receipt.mutation_digest() == 0;
@@ -35,6 +33,26 @@ void AttachContent(const StagedContent& staged, pb::Mutation& mutation, Cord& pa
     }
   }
   payload.Append(staged.inline_bytes);
+}
+
+SubmittedUploads::OperationKey CreateOperationKey(const std::string& home, const OperationId& id,
+                                                  const pb::Operation& operation) {
+  return {home, std::string(ViewBytes(id.bytes)), operation.mutation_digest(),
+          operation.content_digest()};
+}
+
+// Only the adoption of an unloaded shard waits: a takeover, a new shard and the search for a
+// remote leader add no state to the fleet's memory.
+Task<Status> WaitForSpaceIfUnloaded(Runtime& runtime, WokenShards& woken_shards,
+                                    BindingCache& bindings, ShardId shard, TimePoint deadline) {
+  if ((co_await woken_shards.WaitForSpace(runtime.GetTime())).ok()) {
+    co_return Status();
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding, co_await bindings.Read(shard, deadline));
+  if (!IsUnloaded(binding.value)) {
+    co_return Status();
+  }
+  co_return co_await woken_shards.WaitForSpace(deadline);
 }
 
 }  // namespace
@@ -79,7 +97,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   if (const Status status = co_await AttachUploads(submission, transaction.uploads, deadline);
       !status.ok()) {
     submitted_uploads_.RecordSubmission(transaction.uploads,
-                                        {home, std::string(ViewBytes(id.bytes))});
+                                        CreateOperationKey(home, id, operation));
     co_return MakeUnresolvedOutcome(id, home, pool_.controller->AddRepeatedError(status));
   }
   const bool has_blobs = !submission.holds.empty();
@@ -95,7 +113,8 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   while (true) {
     operation.set_operation_id(std::string(ViewBytes(id.bytes)));
     if (has_blobs) {
-      submitted_uploads_.RecordSubmission(transaction.uploads, {home, operation.operation_id()});
+      submitted_uploads_.RecordSubmission(transaction.uploads,
+                                          CreateOperationKey(home, id, operation));
     }
     const bool is_abort = operation.mutations().empty();
     Result<pb::Reply> reply = co_await (is_abort ? AbortInAllHomes(home, operation, deadline)
@@ -124,6 +143,10 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
     }
     if (reply->code() == pb::Reply::BELOW_HORIZON) {
       runtime_.Count<"node.operations_below_horizon">();
+      if (has_blobs && submission.try_count == 1) {  // This call's only try was not executed.
+        submitted_uploads_.RemoveSubmission(transaction.uploads,
+                                            CreateOperationKey(home, id, operation));
+      }
       // An id at the horizon itself would fall below it with the horizon's next step. An id that is
       // ahead of both clocks would spread a wrong horizon to other namespaces.
       min_timestamp_ms_ = std::max(min_timestamp_ms_.load(),
@@ -138,15 +161,18 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
         continue;
       }
     }
-    if (!AreDigestsCompatible(reply->receipt().mutation_digest(), operation.mutation_digest()) ||
-        !AreDigestsCompatible(reply->receipt().content_digest(), operation.content_digest())) {
+    if (!MatchesDigests(reply->receipt(), operation.mutation_digest(),
+                        operation.content_digest())) {
+      submitted_uploads_.RecordFinalOutcome(
+          transaction.uploads, CreateOperationKey(home, id, operation), /*is_committed=*/false);
       co_return MakeError(StatusCode::kOperationIdReused,
                           "operation id {} was already used with other mutations or content",
                           id.ToString());
     }
     Outcome outcome = DecodeOutcome(id, home, *reply);
     if (has_blobs && outcome.kind != OutcomeKind::kUnresolved) {
-      submitted_uploads_.RecordFinalOutcome(transaction.uploads, {home, operation.operation_id()},
+      submitted_uploads_.RecordFinalOutcome(transaction.uploads,
+                                            CreateOperationKey(home, id, operation),
                                             outcome.kind == OutcomeKind::kCommitted);
     }
     if (outcome.reason == Reason::kUploadLost && !submission.content_error.ok()) {
@@ -433,7 +459,8 @@ Task<Result<pb::Reply>> Submitter::SendOnce(Submission& submission, TimePoint de
     const std::optional<Route> route = directory_.FindRoute(home);
     if (!route) {
       const StageTimer<"operation.find_leader"> timer(runtime_);
-      DEED_CO_RETURN_IF_ERROR(co_await woken_shards_.WaitForSpace(deadline));
+      DEED_CO_RETURN_IF_ERROR(co_await WaitForSpaceIfUnloaded(
+          runtime_, woken_shards_, directory_.bindings(), home, deadline));
       DEED_CO_RETURN_IF_ERROR(
           co_await directory_.Establish(home, LeaderDirectory::Goal::kAnyLeader, deadline));
       woken_shards_.RecordAdoption(own_log_.Find(home));

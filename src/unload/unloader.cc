@@ -85,8 +85,19 @@ class LogUnloader {
       return woken.IsEvictable(shard) && IsUnloadable(shard);
     };
     while (true) {
+      ShardList counted_shards = co_await woken.WaitForExcess();
+      bool is_size_reduced = false;
+      for (const ShardLeaderPointer& shard : counted_shards) {
+        if (MustStayLoaded(*shard)) {
+          woken.Remove(*shard);
+          is_size_reduced = true;
+        }
+      }
+      if (is_size_reduced) {
+        continue;
+      }
       std::deque<ShardLeaderPointer> shards;
-      for (ShardLeaderPointer& shard : co_await woken.WaitForExcess()) {
+      for (ShardLeaderPointer& shard : std::exchange(counted_shards, {})) {
         if (is_evictable(*shard)) {
           shards.push_back(std::move(shard));
         } else if (woken.IsOverdue(*shard)) {
@@ -173,9 +184,18 @@ class LogUnloader {
   // The marker takes a state only after a snapshot of its term, and a term that began partial gets
   // none after its release.
   bool IsUnloadable(const ShardLeader& shard) const {
-    const NamespaceState& state = shard.state();
-    return state.EstimateEncodedBytes() <= tuning_.max_state_bytes && shard.has_snapshot() &&
-           !state.part_table().has_drops() && !NeedsLeaderForViews(shard);
+    return !IsTooLarge(shard) && shard.has_snapshot() && !shard.state().part_table().has_drops() &&
+           !NeedsLeaderForViews(shard);
+  }
+
+  // Ignores the conditions that end with a purge, a sweep or the first checkpoint.
+  bool MustStayLoaded(const ShardLeader& shard) const {
+    return IsTooLarge(shard) || (!shard.state().part_table().has_drops() &&
+                                 !shard.views().is_sweeping() && NeedsLeaderForViews(shard));
+  }
+
+  bool IsTooLarge(const ShardLeader& shard) const {
+    return shard.state().EstimateEncodedBytes() > tuning_.max_state_bytes;
   }
 
   // Only the view of a drop that expires after a whole pass of the waker can wait for it.

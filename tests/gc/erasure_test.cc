@@ -54,15 +54,22 @@ class ErasureTest : public CollectorFixture {
   }
 
   // Returns an operation that is unresolved, because the store fails the writes to `key_prefix`.
-  Outcome CommitDuringFault(sim::SimNode& node, const Upload& upload, std::string key_prefix) {
+  Outcome CommitDuringFault(sim::SimNode& node, const Upload& upload, std::string key_prefix,
+                            std::optional<OperationId> id = std::nullopt) {
     cluster_.server().SetFaults({{.key_prefix = std::move(key_prefix),
                                   .methods = {StoreMethod::kPut},
                                   .error_before_apply = 1}});
-    const Outcome outcome =
-        CommitTransaction(node, {{Put{"table", "part", upload}}, std::nullopt, 500ms});
+    const Outcome outcome = CommitTransaction(node, {{Put{"table", "part", upload}}, id, 500ms});
     cluster_.server().SetFaults({});
     EXPECT_EQ(outcome.kind, OutcomeKind::kUnresolved);
     return outcome;
+  }
+
+  void ExpectCommitAfterErasure(sim::SimNode& node, const Upload& upload) {
+    EXPECT_TRUE(Erase(node).ok());
+    ASSERT_EQ(CommitTransaction(node, {{Put{"table", "part", upload}}}).kind,
+              OutcomeKind::kCommitted);
+    ExpectFiles(node, "part", MakeBlobFiles("secret"));
   }
 
   // Readers see `mutation` of "table", whose leader applies it only a minute or more later.
@@ -197,6 +204,49 @@ TEST_F(ErasureTest, KeepsAnUploadWhoseOperationHasNotCommitted) {
   EXPECT_EQ(CommitTransaction(node, {{Put{"table", "part", upload}}, id}).kind,
             OutcomeKind::kCommitted);
   ExpectFiles(node, "part", MakeBlobFiles("secret"));
+}
+
+TEST_F(ErasureTest, KeepsAnUploadWhoseOperationIdWasReused) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  const OperationId id = CommitTransaction(node, {{Drop{"table"}}}).operation_id;
+  const Upload upload = StageBlob(node);
+  ASSERT_EQ(node.Run(node.core().Commit({{Put{"table", "part", upload}}, id})).code(),
+            StatusCode::kOperationIdReused);
+  ExpectCommitAfterErasure(node, upload);
+}
+
+TEST_F(ErasureTest, KeepsAnUploadWhoseReusedOperationIdWasUnresolved) {
+  sim::SimNode& first = cluster_.StartNode("first");
+  const OperationId id = CommitTransaction(first, {{Drop{"table"}}}).operation_id;
+  cluster_.CrashNode(first);
+  sim::SimNode& node = cluster_.StartNode("node");
+  const Upload upload = StageBlob(node);
+  std::ignore = CommitDuringFault(node, upload, "namespaces/", id);
+  ExpectCommitAfterErasure(node, upload);
+}
+
+TEST_F(ErasureTest, KeepsAnUploadWhoseOnlyTryWasBelowTheHorizon) {
+  options().pool_settings.receipt_retention = 20s;
+  sim::SimNode& node = cluster_.StartNode("node");
+  Publish(node, "other", MakeInlineFiles("other"));
+  RunFor(2min);
+  const Upload upload = StageBlob(node);
+  const OperationId id = OperationId::Create(/*timestamp_ms=*/1, {});
+  ASSERT_EQ(CommitTransaction(node, {{Put{"table", "part", upload}}, id}).reason,
+            Reason::kBelowHorizon);
+  ExpectCommitAfterErasure(node, upload);
+}
+
+TEST_F(ErasureTest, RevokesAnUploadWhoseCommittedOperationIdIsReusedLater) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  Publish(node, "other", MakeInlineFiles("other"));
+  const Upload upload = StageBlob(node);
+  const OperationId id = CommitDuringFault(node, upload, "logs/").operation_id;
+  ASSERT_EQ(node.Run(node.core().Commit({{Put{"table", "second", upload}}, id})).code(),
+            StatusCode::kOperationIdReused);
+  Commit(node, Remove{"table", "part"});
+  EXPECT_TRUE(Erase(node).ok());
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
 }
 
 TEST_F(ErasureTest, WaitsForTheResolutionOfADecidedRemoval) {

@@ -42,6 +42,12 @@ class WokenShardsTest : public ::testing::Test {
     return size_bytes;
   }
 
+  static void ExpectPublishWithoutDelay(sim::SimNode& node, const std::string& table) {
+    const TimePoint start_time = node.runtime().GetTime();
+    EXPECT_THAT(Publish(node, table, "next"), IsCommitted());
+    EXPECT_LT(node.runtime().GetTime() - start_time, 2s) << table;
+  }
+
   sim::Cluster cluster_{{.latency = kExpressLatency}};
 };
 
@@ -74,6 +80,33 @@ TEST_F(WokenShardsTest, TablesThatStayInUseBlockNoAdoption) {
     loads.emplace_back(node, GetName(table));
   }
   EXPECT_THAT(node.core().GetStatus().led_namespaces, SizeIs(10));
+}
+
+TEST_F(WokenShardsTest, TablesAboveTheStateLimitDelayNoAdoption) {
+  cluster_.default_config().tuning.unload.max_state_bytes = 100'000;
+  sim::SimNode& node = cluster_.StartNode("node");
+  for (int table = 0; table < 10; ++table) {
+    ExpectPublishWithoutDelay(node, GetName(table));
+  }
+  EXPECT_GT(MeasureLedBytes(node), kLimitBytes);
+}
+
+TEST_F(WokenShardsTest, OnlyWritesToUnloadedTablesWaitForSpace) {
+  sim::SimNode& other = cluster_.StartNode("other");
+  ASSERT_THAT(Publish(other, "remote", "first"), IsCommitted());
+  ASSERT_THAT(Publish(other, "orphaned", "first"), IsCommitted());
+  sim::SimNode& node = cluster_.StartNode("node");
+  std::list<BackgroundLoad> loads;
+  for (int table = 0; table < 10; ++table) {
+    loads.emplace_back(node, GetName(table));
+  }
+  cluster_.scheduler().RunFor(1s);
+  ASSERT_GT(MeasureLedBytes(node), kLimitBytes);
+
+  ExpectPublishWithoutDelay(node, "new");
+  ExpectPublishWithoutDelay(node, "remote");
+  cluster_.CrashNode(other);
+  ExpectPublishWithoutDelay(node, "orphaned");
 }
 
 }  // namespace
