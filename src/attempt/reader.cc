@@ -17,6 +17,12 @@ namespace {
 
 constexpr Duration kMinStallDuration = 1s;
 
+// The walk of a log reads up to 64 of these concurrently.
+bool IsSegmentKey(std::string_view key) {
+  const std::optional<ObjectId> id = ObjectId::ParseKey(key);
+  return id && id->kind() == ObjectId::Kind::kSegment;
+}
+
 // Sends a request, and more copies while no reply arrives and none of them makes progress.
 class HedgedRead {
  public:
@@ -112,7 +118,7 @@ class HedgedRead {
   RequestPolicy& policy_ = pool_.GetReadPolicy(request_.traffic_class);
   const size_t size_bytes_ = request_.range ? request_.range->length : 0;
   HedgeSchedule schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
-  TransferSet transfers_{pool_, request_.traffic_class, size_bytes_};
+  TransferSet transfers_{pool_, request_.traffic_class, size_bytes_, IsSegmentKey(request_.key)};
   Future<Result<GetReply>> reply_;
   Duration reply_latency_{};
   const TimePoint creation_time_ = runtime_.GetTime();

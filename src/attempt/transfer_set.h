@@ -14,11 +14,14 @@ namespace deed {
 // nor timed out, because on a full link either would only send its bytes again.
 class TransferSet {
  public:
-  // `size_bytes` bounds the body of the request or of its reply.
-  TransferSet(PoolAccess& pool, TrafficClass traffic_class, size_t size_bytes)
+  // `size_bytes` bounds the body of the request or of its reply. `is_batched` is true for one of
+  // many concurrent requests, which can fill the link together although each is small.
+  TransferSet(PoolAccess& pool, TrafficClass traffic_class, size_t size_bytes,
+              bool is_batched = false)
       : pool_(pool),
         size_bytes_(size_bytes),
-        tracks_progress_(traffic_class == TrafficClass::kBulk || size_bytes > kMaxSmallBytes),
+        is_small_control_(traffic_class != TrafficClass::kBulk && size_bytes <= kMaxSmallBytes),
+        tracks_progress_(!is_small_control_ || is_batched),
         is_large_bulk_(traffic_class == TrafficClass::kBulk && size_bytes > kMaxSmallBytes) {}
 
   // Prepares one more copy, and returns its deadline. It counts while the request exists.
@@ -41,7 +44,9 @@ class TransferSet {
   TimePoint GetStallTime(Duration reply_delay) const {
     TimePoint stall_time = TimePoint::min();
     for (const std::weak_ptr<TransferProgress>& copy : copies_) {
-      if (const auto progress = copy.lock(); progress != nullptr && progress->byte_count() > 0) {
+      // The acknowledgement of a small request must not delay the hedge for a lost reply.
+      if (const auto progress = copy.lock(); progress != nullptr && progress->byte_count() > 0 &&
+                                             (!is_small_control_ || progress->is_mid_body())) {
         stall_time = std::max(stall_time, progress->GetStallTime(reply_delay));
       }
     }
@@ -70,6 +75,7 @@ class TransferSet {
 
   PoolAccess& pool_;
   const size_t size_bytes_;
+  const bool is_small_control_;
   const bool tracks_progress_;
   const bool is_large_bulk_;
   std::vector<std::weak_ptr<TransferProgress>> copies_;

@@ -21,6 +21,8 @@ namespace {
 
 // Bounds a small request, and the time for which reads make no progress.
 constexpr Duration kStallTimeout = 30s;
+// A refresh that lasts this long checks, at this interval, whether a checkpoint has passed it.
+constexpr Duration kLagCheckInterval = 30s;
 // The read-ahead of a walk grows by kWindowGrowth slots for each segment that it finds.
 constexpr size_t kFirstWalkWindow = 16;
 constexpr size_t kLaterWalkWindow = 2;
@@ -34,6 +36,13 @@ constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
 constexpr size_t kMaxExpectedSegmentBytes = size_t{512} << 10;
 // Freeing this many takes about a millisecond.
 constexpr size_t kMaxInlineChangeCount = 1024;
+
+// Ends a refresh that may never reach the end of `log`. The next one starts at the new checkpoint.
+Status MakeLagError(LogId log) {
+  return MakeError(StatusCode::kUnavailable,
+                   "log {} grows faster than this process reads it: a checkpoint passed the read",
+                   log.ToString());
+}
 
 }  // namespace
 
@@ -144,6 +153,7 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
   }
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
   const Future<Result<std::set<uint64_t>>> listing = SpawnFuture(scope, ListLastSlots());
+  const TimePoint lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
   while (head_.state() != pb::Head::RETIRED) {
     const uint64_t required_position = reported_position_;
     const uint64_t walked_floor = head_.floor();
@@ -171,6 +181,9 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
     reported_position_ = std::max(reported_position_, cut.Get()->sealed().seal_position());
     if (end_position < head_.floor()) {
       pool_.runtime.Count<"log.walks_below_floor">();
+      if (pool_.runtime.GetTime() >= lag_check_time) {
+        co_return MakeLagError(log_);
+      }
     } else if (end_position < required_position && head_.state() != pb::Head::RETIRED) {
       co_return MakeLostSegmentError(log_, end_position);
     } else if (end_position >= reported_position_) {
@@ -218,7 +231,16 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
   size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
                                            kDefaultMetadataBytes, kMaxExpectedSegmentBytes);
+  TimePoint lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
   while (true) {
+    if (pool_.runtime.GetTime() >= lag_check_time) {
+      const uint64_t walked_position = GetEndPosition();
+      DEED_CO_RETURN_IF_ERROR(co_await FollowHead(deadline));
+      if (GetEndPosition() != walked_position) {
+        co_return MakeLagError(log_);
+      }
+      lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
+    }
     while (reads.size() < std::max<size_t>(window, 1 + GetLastLink().repeat_distance())) {
       reads.push_back(SpawnFuture(
           scope, ReadSlot(pool_, log_, GetEndPosition() + reads.size(), deadline, expected_bytes)));

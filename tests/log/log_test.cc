@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -49,8 +50,26 @@ class LogTest : public StoreFixture {
     }
   }
 
-  // Stores and names a checkpoint of all segments, and deletes the slots below it.
-  void CheckpointAndTrim() {
+  // A read of such a segment transfers kDefaultMetadataBytes.
+  void CommitPaddedSegment() {
+    pb::Change change;
+    change.set_namespace_name("table");
+    change.set_term(1);
+    Record record{.changes = {Change{change}},
+                  .payload = Cord(std::string(kDefaultMetadataBytes, 'x'))};
+    ASSERT_TRUE(WaitUntilEffective(writer_->Append(record, [](const auto&, const auto&) {})).ok());
+  }
+
+  // The reader has measured the latency of that link already, so it sends no hedges.
+  void LimitReaderLink(uint64_t bytes_per_second) {
+    server_.SetFaults({{.client = "second", .client_bytes_per_second = bytes_per_second}});
+    for (int count = 0; count < 64; ++count) {
+      second_.pool.control_reads.latency.Record(10s, 0);
+    }
+  }
+
+  // Stores and names a checkpoint of all segments.
+  void CreateCheckpoint() {
     CheckpointInput input{kLog, checkpoint_, writer_->TakeSegments(), {}, {}};
     input.snapshots[{"table", 1}] = {.last_index = 1};
     BuiltCheckpoint built = CheckpointBuilder(std::move(input), {}).BuildNext();
@@ -61,6 +80,10 @@ class LogTest : public StoreFixture {
     ASSERT_TRUE(first_.runtime
                     .Run(monitor_->NameCheckpoint(checkpoint_.number(), checkpoint_.position(), 0))
                     .ok());
+  }
+
+  void CheckpointAndTrim() {
+    CreateCheckpoint();
     TrimBelow(checkpoint_.position());
   }
 
@@ -469,6 +492,42 @@ TEST_F(LogTest, GapIsNotSealedOverWhileItsEvidenceIsUnreadable) {
   server_.SetFaults({});
   EXPECT_EQ(TryRefresh().code(), StatusCode::kCorrupt);
   EXPECT_TRUE(tail_.view() == nullptr);
+}
+
+TEST_F(LogTest, ReadsOfSmallSegmentsCountAsProgress) {
+  OpenLog();
+  for (int count = 0; count < 600; ++count) {
+    CommitPaddedSegment();
+  }
+  LimitReaderLink(400'000);  // The segments take 49 s.
+  const auto view = second_.runtime.Run(tail_.Refresh(kNoDeadline));
+  ASSERT_TRUE(view.ok()) << view.status().message();
+  EXPECT_EQ((*view)->end_position, 600);
+}
+
+TEST_F(LogTest, RefreshEndsIfTheLogGrowsFasterThanItIsRead) {
+  OpenLog();
+  for (int count = 0; count < 200; ++count) {
+    CommitPaddedSegment();
+  }
+  LimitReaderLink(400'000);  // 12 segments a second.
+  TaskScope scope(second_.runtime);
+  const auto refresh = SpawnFuture(scope, tail_.Refresh(kNoDeadline));
+  for (int second = 1; second <= 45; ++second) {
+    const TimePoint end_time = first_.runtime.GetTime() + 1s;
+    for (int count = 0; count < 20; ++count) {
+      CommitPaddedSegment();
+    }
+    if (second % 5 == 0) {
+      CreateCheckpoint();
+    }
+    scheduler_.RunFor(std::max(Duration::zero(), end_time - first_.runtime.GetTime()));
+  }
+  ASSERT_TRUE(refresh.IsReady());
+  EXPECT_THAT(refresh.Get().status().message(), testing::HasSubstr("grows faster"));
+  EXPECT_EQ(refresh.Get().code(), StatusCode::kUnavailable);
+  server_.SetFaults({});
+  EXPECT_EQ(Refresh().end_position, 1100);
 }
 
 TEST_F(LogTest, UploadCountsAsActivityOnlyWhileItAdvances) {

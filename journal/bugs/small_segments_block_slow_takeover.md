@@ -1,0 +1,14 @@
+# A tail of small segments was never taken over on a slow link
+
+**Found by** the model-run test of the erasure and takeover fixes. [The fix for slow tails](slow_tail_read_blocks_takeover.md) covered only large segments.
+
+**Symptom.** A leader crashed with 7 MB in 80 segments. On a link of 400 KB/s, its successor received that tail 12 times in 210 s and committed nothing.
+
+**Cause.** A control read of up to 256 KiB tracked no progress. The up to 64 concurrent reads of a walk filled the link, were hedged, and reached
+their fixed timeout together. `DownloadMonitor` saw none of their bytes, so the run was cancelled as stalled after 30 s.
+
+**Fix.** Every read of a segment tracks its progress. A small one delays its hedge only while its body is in transit, so a lost reply is hedged as early as before.
+
+**Cost.** A load that keeps failing is retried for as long as its process reads segments of any size.
+
+**Test.** `LogTest.ReadsOfSmallSegmentsCountAsProgress`. The script now commits after 29 s, with 1.6 times the tail.
