@@ -8,7 +8,11 @@
 their fixed timeout together. `DownloadMonitor` saw none of their bytes, so the run was cancelled as stalled after 30 s.
 
 **Fix.** Every read of a segment tracks its progress. A small one delays its hedge only while its body is in transit, so a lost reply is hedged as early as before.
+That alone still failed at 100 KB/s, so the read-ahead of a walk also returns to its initial size after a read that took 5 s.
 
 **Cost.** A load that keeps failing is retried for as long as its process reads segments of any size.
+On the simulated link, which delays the first bytes of concurrent reads, a refresh of 600 segments still failed once as stalled at 120, 80 and 60 KB/s.
+The real programs were not measured below 100 KB/s.
 
-**Test.** `LogTest.ReadsOfSmallSegmentsCountAsProgress`. The script now commits after 29 s, with 1.6 times the tail.
+**Test.** `LogTest.ReadsOfSmallSegmentsCountAsProgress` and `ReadAheadShrinksOnASlowLink`. The script now commits after 28 s, with 1.6 times the tail.
+It takes 59 s at 200 KB/s and 134 s at 100 KB/s.

@@ -28,6 +28,9 @@ constexpr size_t kFirstWalkWindow = 16;
 constexpr size_t kLaterWalkWindow = 2;
 constexpr size_t kWindowGrowth = 3;
 constexpr size_t kMaxWindow = 64;
+// After a read that took this long, it returns to its initial size. More reads would only wait for
+// the link, and be hedged or time out before their first byte.
+constexpr Duration kSlowReadDuration = 5s;
 // A walk waits for this many of its reads beyond the end. Only a listing detects a longer gap.
 constexpr size_t kMaxInspectedSlotCount = 15;
 constexpr size_t kMaxInspectedListedSlotCount = 4;
@@ -228,7 +231,9 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
 // slots.
 Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadline) {
   SlotReads reads;
-  size_t window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
+  std::deque<TimePoint> start_times;  // Of `reads`.
+  const size_t initial_window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
+  size_t window = initial_window;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
                                            kDefaultMetadataBytes, kMaxExpectedSegmentBytes);
   TimePoint lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
@@ -244,9 +249,12 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
     while (reads.size() < std::max<size_t>(window, 1 + GetLastLink().repeat_distance())) {
       reads.push_back(SpawnFuture(
           scope, ReadSlot(pool_, log_, GetEndPosition() + reads.size(), deadline, expected_bytes)));
+      start_times.push_back(pool_.runtime.GetTime());
     }
     Result<SlotObject> slot = co_await reads.front().Take();
     reads.pop_front();
+    const bool is_slow = pool_.runtime.GetTime() - start_times.front() >= kSlowReadDuration;
+    start_times.pop_front();
     if (!slot.ok() && slot.code() != StatusCode::kMissingObject) {
       co_return slot.status();
     }
@@ -269,7 +277,7 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
       copied_slots_.insert(GetEndPosition());
     }
     segments_.push_back(std::move(segment));
-    window = std::min(window + kWindowGrowth, kMaxWindow);
+    window = is_slow ? initial_window : std::min(window + kWindowGrowth, kMaxWindow);
   }
   co_return reads;
 }

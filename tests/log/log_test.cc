@@ -505,6 +505,17 @@ TEST_F(LogTest, ReadsOfSmallSegmentsCountAsProgress) {
   EXPECT_EQ((*view)->end_position, 600);
 }
 
+TEST_F(LogTest, ReadAheadShrinksOnASlowLink) {
+  OpenLog();
+  for (int count = 0; count < 600; ++count) {
+    CommitPaddedSegment();
+  }
+  LimitReaderLink(150'000);  // The segments take 131 s, and 64 of them exceed a request's timeout.
+  const auto view = second_.runtime.Run(tail_.Refresh(kNoDeadline));
+  ASSERT_TRUE(view.ok()) << view.status().message();
+  EXPECT_EQ((*view)->end_position, 600);
+}
+
 TEST_F(LogTest, RefreshEndsIfTheLogGrowsFasterThanItIsRead) {
   OpenLog();
   for (int count = 0; count < 200; ++count) {
