@@ -253,11 +253,16 @@ Task<pb::Reply> Balancer::ServeMove(const pb::Request& request, TimePoint deadli
     }
   };
   traffic.AddExpectedLoad(shard, move.load());
-  const Status status = co_await (
-      move.is_log_abandoned()
-          ? dependencies_.directory.Establish(shard, Takeover::Goal::kSealLeader, deadline,
-                                              move.leader_address())
-          : dependencies_.directory.Establish(shard, Takeover::Goal::kLocalLeader, deadline));
+  LeaderDirectory& directory = dependencies_.directory;
+  Status status;
+  if (move.is_log_abandoned()) {
+    status = co_await directory.Establish(shard, Takeover::Goal::kSealLeader, deadline,
+                                          move.leader_address());
+  } else if (move.is_consolidation()) {  // It is not urgent, and a probe may save the load.
+    status = co_await directory.Establish(shard, Takeover::Goal::kLocalLeader, deadline);
+  } else {
+    status = co_await directory.AcceptMove(shard, move.leader_address(), deadline);
+  }
   if (dependencies_.own_log.Find(shard) == nullptr) {
     traffic.Erase(shard);
   }

@@ -60,6 +60,13 @@ Task<Status> LeaderDirectory::Establish(ShardId shard, Goal goal, TimePoint dead
   co_return co_await result.Wait(deadline) ? result.Get() : takeover->last_error();
 }
 
+Task<Status> LeaderDirectory::AcceptMove(ShardId shard, std::string sender_address,
+                                         TimePoint deadline) {
+  StartSearch(shard, deadline);
+  takeovers_.at(shard)->RecordMoveRequest(std::move(sender_address));
+  co_return co_await Establish(shard, Goal::kLocalLeader, deadline);
+}
+
 void LeaderDirectory::EstablishInBackground(const ShardId& shard) {
   StartSearch(shard, runtime_.GetTime() + kBackgroundTimeout);
 }

@@ -40,6 +40,9 @@ class LeaderDirectory {
   Task<Status> Establish(ShardId shard, Goal goal, TimePoint deadline,
                          std::string suspect_address = {});
 
+  // Establish with kLocalLeader, for a move that the leader at `sender_address` has asked for.
+  Task<Status> AcceptMove(ShardId shard, std::string sender_address, TimePoint deadline);
+
   // Starts the same search without waiting for it.
   void EstablishInBackground(const ShardId& shard);
 

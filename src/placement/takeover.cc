@@ -172,6 +172,9 @@ Task<Result<Takeover::State>> Takeover::ProbeLeader(TimePoint deadline) {
                                      !dependencies_.peers.IsNetworkCongested())) {
     co_return ReplaceLeader();
   }
+  if (!route.address.empty() && route.address == std::exchange(sender_address_, {})) {
+    co_return State::kAskingForRelease;
+  }
   const Result<pb::Reply> reply = co_await SendProbe(route, deadline);
   if (reply.ok() && reply->code() == pb::Reply::NOT_LEADER && reply->route().term() > route.term) {
     co_return co_await AwaitMove({reply->route().address(), reply->route().term()}, deadline);

@@ -49,6 +49,9 @@ class Takeover {
   void AddGoal(Goal goal);
   // Records that some node got no answer from the leader at `address`.
   void Suspect(std::string address) { suspect_address_ = std::move(address); }
+  // Records that the node at `address` leads the shard and has just asked for a move to this node.
+  // That request replaces the first probe, which would wait in the backlog of an overloaded leader.
+  void RecordMoveRequest(std::string address) { sender_address_ = std::move(address); }
   // Lets Run continue until `deadline`.
   void ExtendDeadline(TimePoint deadline) { deadline_ = std::max(deadline_, deadline); }
 
@@ -112,6 +115,7 @@ class Takeover {
   BindingRevision binding_;
   uint64_t loaded_term_ = 0;
   std::string suspect_address_;
+  std::string sender_address_;
   std::string delegated_address_;  // The last leader whose replacement was left to its successor.
   // The term that a released leader's successor is to bind, and the time that it has for that.
   uint64_t awaited_term_ = 0;
