@@ -5,8 +5,22 @@ import http.server
 import threading
 
 from harness import send_request
+from signed_request import list_objects
 
 FAULTS = ("store_outage", "proxy_error", "broken_connection")
+
+
+def start_outage_after_claim(cluster):
+    """The next segment of the first node claims the commit's id (S48). The store applies the later
+    ones, but confirms none."""
+    prefix = f"logs/{cluster.nodes[0].get_status()['log_id']}/"
+    keys = [key for key in list_objects(cluster.env) if key.startswith(prefix + "0")]
+    claim_slot = int(max(keys).removeprefix(prefix), 16) + 1
+    store_prefix = cluster.env["DEED_POOL"].split("/", 3)[3] + "/" + prefix
+    cluster.set_fault_rules(
+        {"key_prefix": f"{store_prefix}{slot:012x}", "error_after_apply": 1, "read_error": 1}
+        for slot in range(claim_slot + 1, claim_slot + 1000)
+    )
 
 
 @contextlib.contextmanager
@@ -22,8 +36,8 @@ def start_commit_proxy(cluster, fault):
         def forward_request(self):
             is_commit = self.command == "PUT" and "If-None-Match" in self.headers
             active_fault = fault if is_commit and not statuses else None
-            if active_fault == "store_outage":  # The store applies writes, but confirms nothing.
-                cluster.set_faults(error_after_apply=1, read_error=1)
+            if active_fault == "store_outage":
+                start_outage_after_claim(cluster)
             url = cluster.nodes[0 if active_fault else 1].description["s3_url"]
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             response = send_request(url, self.command, self.path, body, dict(self.headers))
