@@ -124,11 +124,19 @@ bool RestoreRecord::HasCall() const {
 }
 
 std::string RestoreRecord::ListCallIds() const {
-  if (!request_.call_id || HasCall()) {
-    return call_ids_;
+  const size_t id_size = OperationId().ToString().size();
+  std::string ids = request_.call_id && !HasCall() ? request_.call_id->ToString() : "";
+  ids += call_ids_;
+  // A retry of a call of the superseded record finds this record through the point.
+  if (superseded_record_ && !is_point_stored_) {
+    const std::string& former_ids = superseded_record_->call_ids;
+    for (size_t offset = 0; offset < former_ids.size(); offset += id_size) {
+      if (const std::string id = former_ids.substr(offset, id_size); !ids.contains(id)) {
+        ids += id;
+      }
+    }
   }
-  const std::string id = request_.call_id->ToString();
-  return (id + call_ids_).substr(0, kMaxCallIdCount * id.size());
+  return ids.substr(0, kMaxCallIdCount * id_size);
 }
 
 // The pool id keeps the records of a backup's source from applying to its destination.

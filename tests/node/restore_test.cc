@@ -319,6 +319,29 @@ TEST_F(SplitRestoreTest, ARestartWithAnotherRevisionEndsTheEarlierCall) {
   EXPECT_THAT(ListNames(GetNode(), "copy"), SizeIs(1001));
 }
 
+TEST_F(SplitRestoreTest, ARetryBindsNothingAfterARestartWithAnotherRevision) {
+  Split();
+  RunFor(20s);
+  CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  RestoreRequest request{.namespace_name = "t",
+                         .to_namespace = "copy",
+                         .before = CommitMutations({CreatePut(GetNode(), "t", "mistake")}),
+                         .prefix = "p",
+                         .keeps_existing = true};
+  request.restarts = true;
+  std::vector<RestoreRequest> calls(3, request);
+  for (size_t index = 0; index < calls.size(); ++index) {
+    calls[index].call_id = GetNode().core().CreateOperationId();
+    ASSERT_TRUE(Restore(calls[index]).ok());
+    CommitMutations({CreatePut(GetNode(), "t", "later" + std::to_string(index))});
+  }
+  CommitMutations({Rename{"copy", "p0", "merged"}});
+  for (const RestoreRequest& call : calls) {
+    EXPECT_TRUE(Restore(call).ok());
+    EXPECT_THAT(ListNames(GetNode(), "copy"), ElementsAre("merged"));
+  }
+}
+
 TEST_F(SplitRestoreTest, HasTheExactStateWithSlightlyDifferentClocks) {
   nodes_[1]->runtime().ShiftWallClock(2ms);
   Split();
