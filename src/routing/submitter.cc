@@ -346,11 +346,18 @@ Task<Result<pb::Reply>> Submitter::AnswerUnclaimed(const std::string& home,
   if (IsPlainAbort(claim_reply.receipt())) {
     co_return co_await AbortInAllHomes(home, operation, deadline);
   }
-  if (claim_reply.receipt().has_slot()) {
-    co_return claim_reply;  // It has the digest of another operation.
-  }
   DEED_CO_ASSIGN_OR_RETURN(pb::Reply reply,
                            co_await reader_.FindOutcome(home, operation.operation_id(), deadline));
+  if (claim_reply.receipt().has_slot()) {
+    // `claim_reply` has the digest of another operation, but a node before 0.4 may have executed
+    // `operation` without claims. An ABORTED receipt with its digest is only its claim in `home`.
+    const pb::Receipt& receipt = reply.receipt();
+    if (receipt.has_slot() && receipt.refusal() != pb::Receipt::ABORTED &&
+        receipt.mutation_digest() == operation.mutation_digest()) {
+      co_return reply;
+    }
+    co_return claim_reply;
+  }
   if (reply.receipt().has_slot()) {
     co_return reply;
   }

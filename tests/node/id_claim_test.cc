@@ -4,6 +4,8 @@
 #include <set>
 #include <vector>
 
+#include "node/node_components.h"
+#include "routing/operation_encoding.h"
 #include "service/restore.h"
 #include "tests/node/cluster_fixture.h"
 
@@ -100,6 +102,25 @@ TEST_F(IdClaimTest, OperationsWithACommonNamespaceCannotShareAnId) {
             StatusCode::kOperationIdReused);
   EXPECT_THAT(Commit(node, {{rename}, rename_id}), IsCommitted());
   EXPECT_THAT(ListNames(node, "t"), IsEmpty());
+}
+
+TEST_F(IdClaimTest, ARejectedReuseDoesNotHideAnOutcomeWithoutClaims) {
+  sim::SimNode& node = GetNode();
+  EXPECT_THAT(Publish(node, "detached", "part"), IsCommitted());
+  const Remove remove{"detached", "part"};
+  const std::vector<Mutation> mutations{remove, Remove{"t", "part"}};
+  // As after a commit by 0.3.0, the home has a receipt for `mutations`, and "t" has no claim.
+  Result<EncodedTransaction> unclaimed = EncodeTransaction({remove});
+  unclaimed->operation.set_mutation_digest(
+      EncodeTransaction(mutations)->operation.mutation_digest());
+  OperationId id = CreateId();
+  ASSERT_THAT(ExpectOutcome(node.Run(node.core().components().submitter.Submit(
+                  *std::move(unclaimed), id, /*may_replace_id=*/false, kNoDeadline))),
+              IsCommitted());
+
+  EXPECT_EQ(node.Run(node.core().Commit({{remove, Remove{"t", "other"}}, id})).code(),
+            StatusCode::kOperationIdReused);
+  EXPECT_THAT(Commit(node, {mutations, id}), IsCommitted());
 }
 
 // A new node has no map, and so starts with the wrong shard.
