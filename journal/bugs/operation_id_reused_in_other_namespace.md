@@ -13,7 +13,7 @@ horizon of such a namespace, its abort may have expired. The operation is then n
 **Rejected.** Writing the receipts with the transaction's intents would save a write, but an intent would have to lock the id in a shard that has none of its names, and leaders of 0.3.0 would ignore that lock.
 
 **Cost.** One more store write for each transaction across namespaces. In the load simulator, `cross_table_renames` has a p99 of 537 instead of 372 ms, and misses its target of 500.
-A node of 0.3.0 reports a claim as `refused`, also for a wait, so ask the home until all nodes have 0.4.
+A node of 0.3.0 reports a claim as `refused`, also for a wait, and [logs none itself](abort_refuses_rename_of_older_node.md), so ask the home for every id from before the end of the upgrade.
 Two uses without a common namespace are [still undetected](operation_id_reused_in_unrelated_namespace.md).
 
 **Tests.** `IdClaimTest.AnyMutatedNamespaceReportsTheOutcome`, `AnAbortInAnyMutatedNamespaceRefusesTheOperation` and `OperationsWithACommonNamespaceCannotShareAnId`.
