@@ -73,8 +73,8 @@ void CatalogOracle::ApplyListedChange(const pb::Change& change, const pb::Slot& 
   views_.CheckShard(change.namespace_name(), shards_[change.namespace_name()]);
   // S45: an abort leaves a refusal in each home, also if another one has executed the operation.
   // S48: a claim is no outcome either.
-  if (change.receipt().has_claim() ||
-      (change.receipt().refusal() == pb::Receipt::ABORTED &&
+  if (change.receipt().refusal() == pb::Receipt::ABORTED &&
+      (change.receipt().has_claim() ||
        HasSeveralHomes(shards_[change.namespace_name()], change.receipt().operation_id()))) {
     visible_changes.back().clear_receipt();
   }
