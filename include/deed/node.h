@@ -163,8 +163,8 @@ class Node {
                                        std::chrono::milliseconds timeout = kDefaultTimeout);
 
   // Keeps the current revision of a namespace listable, and its versions readable, until the view
-  // is released, expires or is erased. Linearizable. It takes one write for a namespace of any
-  // size.
+  // is released, expires or is erased. Linearizable. It takes one write for each shard, whatever
+  // the size of the namespace.
   virtual void OpenViewAsync(OpenViewRequest request, Callback<View> callback) = 0;
   Result<View> OpenView(OpenViewRequest request);
 

@@ -60,7 +60,8 @@ enum class NodeMode {
   kServer,
   // A short-lived process: opens a log only when it must lead a namespace or upload large files.
   kTransient,
-  // Reads from the store alone. Needs neither write access nor a route to any node.
+  // Reads from the store alone. Needs no route to any node, and write access only to the zonal
+  // buckets of a pool with zonal logs.
   kReadOnly,
 };
 

@@ -89,7 +89,8 @@ class [[nodiscard]] Result {
 };
 
 // Receives the result of an asynchronous call, exactly once. It runs on the node's thread, so it
-// must not block or make a blocking call on the node.
+// must not block or make a blocking call on the node. If callbacks keep starting calls while the
+// node is destroyed, the last callback of that chain is destroyed without a call after 5 s.
 template <typename T>
 using Callback = std::function<void(Result<T>)>;
 
