@@ -10,6 +10,16 @@ pytest.register_assert_rewrite("harness")
 from harness import Cluster  # noqa: E402
 
 
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_terminal_summary(terminalreporter):
+    """Ends the output with the last lines of each error, so that a truncated log has them."""
+    yield
+    for report in terminalreporter.getreports("failed") + terminalreporter.getreports("error"):
+        error_lines = [line for line in report.longreprtext.splitlines() if line.startswith("E ")]
+        for line in error_lines[-5:]:
+            terminalreporter.write_line(f"{report.head_line[:40]}: {line[1:].strip()[:300]}")
+
+
 @pytest.fixture
 def start_cluster(tmp_path):
     """Returns a function that starts a private cluster, which is stopped after the test."""

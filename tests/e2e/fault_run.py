@@ -17,5 +17,6 @@ def run_scenario(scenario, directory, *arguments, env=None):
     runner = subprocess.run(command, env=create_environment(env), capture_output=True, text=True)
     if runner.returncode == SKIPPED_EXIT_CODE:
         pytest.skip(runner.stderr.strip())
-    assert runner.returncode == 0, runner.stdout + runner.stderr
+    if runner.returncode != 0:
+        pytest.fail(runner.stdout + runner.stderr.rstrip())
     return json.loads(runner.stdout)

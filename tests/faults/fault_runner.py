@@ -178,6 +178,8 @@ def main() -> int:
     except (OSError, RuntimeError, subprocess.SubprocessError) as error:
         failures.append(repr(error))
     print(json.dumps(result))
+    for failure in failures:
+        print(f"failure: {failure}", file=sys.stderr)
     return 1 if failures else 0
 
 
