@@ -1,11 +1,17 @@
-# A backup of 0.3.0 leaves an interrupted update divided (open)
+# A backup of 0.3.0 left an interrupted update divided
 
 **Found by** the model-run fix of [a related bug](stale_pending_switch_empties_backup_table.md), from reading.
 
-**How it shows.** An update is killed between its switches, and a run of 0.3.0 with `--prefix` follows. After the recovery, a moved part is in no namespace.
+**How it showed.** An update was killed between its switches, and a run of 0.3.0 with `--prefix` followed. After the recovery, a moved part was in no namespace.
 
-**Cause.** That release knows no stored switches. It drops the staged parts that they need, so they can no longer commit.
+**Cause.** That release knows no stored switches. It drops the staged parts that they need, so they can no longer commit. It also replaces the claim
+with one that lacks the source's address and marker, after which a run of 0.4 accepts an older copy of the source.
 
-**Untried.** A claim that 0.3.0 refuses would keep it out of such a backup. The upgrade steps use that release until all nodes have 0.4.
+**Fix.** The claim's `source_pool_id` has the suffix ` (updates need deed 0.4 or later)`. Version 0.3.0 compares that attribute before its first transaction, and
+refuses with an error that quotes it. A run of 0.3.0 that has already started is fenced by the claim's version. Version 0.4 accepts both forms.
 
-**Test.** `tests/reproductions/older_backup_keeps_update_divided.py`, which is expected to fail.
+**Rejected.** Refusing 0.3.0 only while an update is pending would still let it advance the backup beyond the marker, so an older copy of the source could pass.
+
+**Cost.** After the first run of 0.4, the `deed backup` of 0.3.0 needs another destination. The upgrade steps never use them in that order.
+
+**Test.** `test_older_run_makes_pending_switch_obsolete[complete]` in `tests/upgrade`, and the script of this name, which now accepts the refusal. Both need the programs of 0.3.0.

@@ -23,7 +23,8 @@ def main():
         put_part(node, "c", "later", {"data": b"later"})
         program = BIN_DIRECTORY / "deed" if IS_CONTROL else older_program
         result = run_program(deployment, program, [*BACKUP_COMMAND, "--prefix", "c"], "pool")
-        check_setup(result.returncode == 0, f"the next run failed: {result.stderr}")
+        is_refused = not IS_CONTROL and "updates need deed 0.4 or later" in result.stderr
+        check_setup(result.returncode == 0 or is_refused, f"the next run failed: {result.stderr}")
         commit_pending_transactions(deployment)
         count = sum("moved" in deployment.list_manifest_ids(name, prefix="backup") for name in "ab")
         report_findings(

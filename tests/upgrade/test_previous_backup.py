@@ -77,6 +77,19 @@ def test_older_run_makes_pending_switch_obsolete(
 
     node.publish("b", "third", {}).expect(200)
     if older_run == "complete":
+        state = run_on_backup("ls", ".deed-backup")
+        for options in ((), ("--prefix", "c")):
+            result = run_deed(
+                *command, *options, env=environment, executable=format_3_deed, exit_code=1
+            )
+            assert b"updates need deed 0.4 or later" in result.stderr
+        assert run_on_backup("ls", ".deed-backup") == state
+        # The guards remain for a claim that an operator has replaced with one of 0.3.0.
+        claim = json.loads(run_on_backup("resolve", ".deed-backup", "claim", "--json"))
+        attributes = {"source_pool_id": claim["attributes"]["source_pool_id"].split()[0]}
+        claim_clone = {"type": "clone", "namespace": ".deed-backup", "name": "claim"}
+        replacement = {"to_name": "claim", "overwrite": True, "attributes": attributes}
+        commit_on_backup({"mutations": [claim_clone | replacement]})
         run_deed(*command, env=environment, executable=format_3_deed)
     elif older_run == "killed_after_switch":  # Each switch replaces the version record.
         record = {"type": "clone", "namespace": ".deed-backup", "name": "versions/b"}

@@ -26,6 +26,12 @@ constexpr const char* kEndpointAttribute = "source_endpoint";
 constexpr const char* kDirectoryAttribute = "source_directory";
 constexpr const char* kMarkerAttribute = "source_marker";
 
+// Returns the value of kSourceAttribute. Version 0.3 accepts only the plain `pool_id`, and quotes
+// any other value in its refusal. It would discard a pending update and the marker of the source.
+std::string EncodeSourceAttribute(const std::string& pool_id) {
+  return pool_id + " (updates need deed 0.4 or later)";
+}
+
 Status MakeLostClaimError() {
   return {StatusCode::kPreconditionFailed,
           "a later backup has claimed the destination, or it is no longer a backup"};
@@ -34,10 +40,11 @@ Status MakeLostClaimError() {
 // Only the address tells the original from a recent copy, which keeps all stored data and
 // metadata. A claim of version 0.3 has only the pool id.
 Status CheckSource(Attributes claim, const SourceIdentity& source, bool adopts) {
-  if (claim[kSourceAttribute] != source.pool_id) {
+  const std::string pool_id = claim[kSourceAttribute].substr(0, claim[kSourceAttribute].find(' '));
+  if (pool_id != source.pool_id) {
     return MakeError(StatusCode::kPreconditionFailed,
-                     "the destination is a backup of pool {}, not of pool {}",
-                     QuoteText(claim[kSourceAttribute]), QuoteText(source.pool_id));
+                     "the destination is a backup of pool {}, not of pool {}", QuoteText(pool_id),
+                     QuoteText(source.pool_id));
   }
   const bool is_same_store =
       claim[kEndpointAttribute] == source.endpoint ||
@@ -118,7 +125,7 @@ Status Destination::Claim(const SourceIdentity& source, bool adopts,
     DEED_RETURN_IF_ERROR(claim ? Status() : check_settings());
     claim_attributes_ = claim ? claim->attributes : Attributes();
     DEED_RETURN_IF_ERROR(check_marker());
-    claim_attributes_[kSourceAttribute] = source.pool_id;
+    claim_attributes_[kSourceAttribute] = EncodeSourceAttribute(source.pool_id);
     claim_attributes_[kUrlAttribute] = source.url;
     claim_attributes_[kEndpointAttribute] = source.endpoint;
     claim_attributes_[kDirectoryAttribute] = source.cluster_directory;
