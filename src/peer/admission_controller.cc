@@ -212,6 +212,7 @@ bool AdmissionController::IsClientFlowBlocked(const FlowKey& key) const {
 
 void AdmissionController::ReleasePayload(const std::string& namespace_name, uint64_t size_bytes) {
   const auto entry = payload_bytes_.find(namespace_name);
+  DEED_CHECK(entry != payload_bytes_.end() && entry->second >= size_bytes);
   if (std::exchange(entry->second, entry->second - size_bytes) > max_namespace_payload_bytes_) {
     scheduler_.clients().ResumeFlows(namespace_name);
   }

@@ -85,7 +85,7 @@ OperationId Submitter::CreateOperationId() {
 
 Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, OperationId& id,
                                         bool may_replace_id, TimePoint deadline) {
-  std::string& home = transaction.home;
+  std::string home = transaction.home;  // An abort may continue in another namespace.
   Submission submission{.home = ShardId(home)};
   submission.request.message.set_namespace_name(home);
   pb::Operation& operation = *submission.request.message.mutable_execute();
@@ -107,7 +107,8 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
         "the manifests and small files of the transaction exceed the limit of {} bytes",
         kMaxOperationBytes);
   }
-  const auto tracked_payload = admission_.TrackPayload(home, submission.request.payload.size());
+  const auto tracked_payload =
+      admission_.TrackPayload(transaction.home, submission.request.payload.size());
   submission.request.message.set_offered_load(static_cast<float>(admission_.demand().RecordArrival(
       home, GetDivisibleLoad(submission.request, id), runtime_.GetTime())));
   while (true) {
