@@ -195,7 +195,9 @@ Task<Result<pb::Reply>> PeerClient::Send(PeerPointer peer, Cord request, TimePoi
   DEED_CO_RETURN_IF_ERROR(ParseMessage(ToStdView(bytes->Flatten()), reply));
   peer->last_reply_time = runtime_.GetTime();
   peer->failed_until = TimePoint::min();
-  RecordTransit(*peer, runtime_.GetTime() - start_time - reply.service_time_us() * Duration(1us));
+  if (!pauses_.WasPausedSince(start_time)) {
+    RecordTransit(*peer, runtime_.GetTime() - start_time - reply.service_time_us() * Duration(1us));
+  }
   peer->is_in_other_zone = reply.zone() != identity_.zone;
   CountTransfer(*peer, bytes->size());
   if (reply.is_stalled() && !reply.has_report() && store_delay_.IsRecovering(runtime_.GetTime())) {
@@ -223,6 +225,12 @@ Duration PeerClient::GetMaxPingWait() const {
                   std::min(4 * network_delay_.GetTail(runtime_.GetTime()), kMaxCongestedPingWait));
 }
 
+Duration PeerClient::GetPingSlack(const Peer& peer) const {
+  const TimePoint now = runtime_.GetTime();
+  return std::max({2 * peer.slow_transit.Get(now), 2 * network_delay_.GetTail(now),
+                   kNetworkDelayFactor * network_delay_.Get(now)});
+}
+
 void PeerClient::CountTransfer(const Peer& peer, size_t size_bytes) {
   runtime_.Count<"peer.cross_zone_bytes">(peer.is_in_other_zone ? size_bytes : 0);
 }
@@ -231,7 +239,10 @@ Task<Result<pb::Reply>> PeerClient::WaitForFailure(PeerPointer peer) {
   const Duration delay = tuning_.ping_delay;
   TimePoint silence_start_time = runtime_.GetTime();
   do {
-    co_await SleepUntil(silence_start_time + delay);
+    {
+      const PauseDetector::WatchedTimer timer(pauses_, silence_start_time + delay);
+      co_await SleepUntil(silence_start_time + delay);
+    }
     if (peer->last_reply_time <= silence_start_time && !co_await IsReachable(peer->address)) {
       co_return GetUnreachableError(peer->address);
     }
@@ -267,11 +278,14 @@ Task<bool> PeerClient::SendPing(PeerPointer peer) {
 Task<> PeerClient::RunPing(PeerPointer peer, Future<bool> result) {
   const TimePoint start_time = runtime_.GetTime();
   const Duration timeout = tuning_.ping_timeout;
-  const Duration slack =
-      std::max({2 * peer->slow_transit.Get(start_time), 2 * network_delay_.GetTail(start_time),
-                kNetworkDelayFactor * network_delay_.Get(start_time)});
+  TimePoint deadline = start_time + timeout + GetPingSlack(*peer);
   const Future<bool> reply = SpawnFuture(pings_, SendPing(peer));
-  const TimePoint deadline = start_time + timeout + slack;
+  // The slack ends with the late replies that justify it.
+  while (deadline > runtime_.GetTime() + RecentDelay::kLifetime &&
+         !co_await reply.Wait(runtime_.GetTime() + RecentDelay::kLifetime)) {
+    deadline = std::min(deadline, start_time + timeout + GetPingSlack(*peer));
+  }
+  const PauseDetector::WatchedTimer timer(pauses_, deadline);
   if (!co_await reply.Wait(deadline) && runtime_.GetTime() > deadline + timeout / 8) {
     co_await reply.Wait(runtime_.GetTime() + timeout);  // This node's own thread was late.
   }

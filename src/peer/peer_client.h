@@ -8,6 +8,7 @@
 #include "attempt/pool_access.h"
 #include "format/peer.pb.h"
 #include "peer/network_delay.h"
+#include "peer/pause_detector.h"
 #include "peer/peer_tuning.h"
 #include "peer/peer_verifier.h"
 #include "pool/node_identity.h"
@@ -100,6 +101,7 @@ class PeerClient {
   Task<> RunPing(PeerPointer peer, Future<bool> result);
   void RecordTransit(Peer& peer, Duration transit);
   Duration GetMaxPingWait() const;
+  Duration GetPingSlack(const Peer& peer) const;
   void CountTransfer(const Peer& peer, size_t size_bytes);
 
   Runtime& runtime_;
@@ -110,6 +112,7 @@ class PeerClient {
   PeerTransport* transport_;
   std::map<std::string, PeerPointer> peers_;
   NetworkDelay network_delay_;
+  PauseDetector pauses_{runtime_};
   TaskScope pings_;
   SingleFlight<uint64_t> verifications_{runtime_};  // By process id.
 };

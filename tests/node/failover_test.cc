@@ -53,6 +53,24 @@ TEST_P(FailoverTest, PeersCommitWithinTwoSecondsOfAPause) {
   EXPECT_THAT(Publish(leader, "shared", "resumed"), IsCommitted());
 }
 
+TEST_P(FailoverTest, PeerThatWasPausedCommitsWithinTwoSecondsOfAPause) {
+  ASSERT_THAT(Publish(other_peer, "other", "first"), IsCommitted());
+  const BackgroundLoad other_load(peer, "other");
+  {
+    const BackgroundLoad load(peer, "shared");
+    WarmUp();
+    peer.runtime().Pause();
+    cluster.scheduler().RunFor(4s);
+    peer.runtime().Resume();
+    cluster.scheduler().RunFor(1s);
+  }
+  leader.runtime().Pause();
+  const TimePoint pause_time = cluster.scheduler().GetTime();
+  EXPECT_THAT(Publish(peer, "shared", "after-pause"), IsCommitted());
+  EXPECT_LT((cluster.scheduler().GetTime() - pause_time) / 1ms, 2000);
+  leader.runtime().Resume();
+}
+
 TEST_P(FailoverTest, RestartedNodeCommitsWithinTwoSeconds) {
   {
     const BackgroundLoad load(leader, "shared");
