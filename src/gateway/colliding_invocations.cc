@@ -5,6 +5,9 @@
 // try is never executed if a committed receipt may be that of its own call, or if the caller may
 // have received a refusal as the call's answer. A retry that is acknowledged without an execution
 // has no receipt, so it binds a marker, which stops its first try.
+//
+// The receipt of the first call with an id can expire between two tries of a later call. So such a
+// call binds a reuse marker, and a try that finds it only gives the id a new receipt.
 #include <algorithm>
 #include <utility>
 
@@ -39,6 +42,11 @@ WriteMarker CreateRetryMarker(const PoolClient& client, const Invocation& invoca
   return {client, GetHomeNamespace(mutations), {"retry", invocation.key}};
 }
 
+WriteMarker CreateReuseMarker(const PoolClient& client, const Invocation& invocation,
+                              const std::vector<Mutation>& mutations) {
+  return {client, GetHomeNamespace(mutations), {"reuse", invocation.key}};
+}
+
 }  // namespace
 
 Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
@@ -54,6 +62,8 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
   if (invocation.MayBeRetry()) {
     DEED_CO_ASSIGN_OR_RETURN(earlier_id, co_await FindEarlierCommit(invocation, mutations));
   }
+  const WriteMarker reuse_marker = CreateReuseMarker(*this, invocation, mutations);
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_reused, co_await reuse_marker.IsRecent());
   Transaction transaction{.timeout = timeout_};
   if (earlier_id) {
     // The live part may have outlasted its receipt, so an empty operation takes the id from the
@@ -67,8 +77,11 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
       Remove{.namespace_name = encoded.home,
              .name = EncodeHex(ViewBytes(GetRuntime().GenerateBytes<16>())),
              .ignore_missing = true});
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
-                           co_await CommitUnlessIdIsUsed(invocation, mutations, transaction));
+  Task<Result<std::optional<Outcome>>> commit =
+      is_reused && !earlier_id
+          ? RenewReceipt(invocation, mutations, transaction.mutations.back())
+          : CommitUnlessIdIsUsed(invocation, invocation.signing_time_ms, mutations, transaction);
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome, co_await commit);
   if (!outcome && invocation.try_number == 1) {
     DEED_CO_ASSIGN_OR_RETURN(
         outcome, co_await CommitAsOtherCall(invocation, mutations, std::move(transaction)));
@@ -79,6 +92,22 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
     co_return co_await AnswerWithoutExecution(invocation, mutations);
   }
   co_return *std::move(outcome);
+}
+
+// CommitUnlessIdIsUsed for an id that other calls are known to have used.
+Task<Result<std::optional<Outcome>>> PoolClient::RenewReceipt(
+    const Invocation& invocation, const std::vector<Mutation>& mutations,
+    Mutation random_mutation) const {
+  Transaction transaction{.timeout = timeout_};
+  transaction.mutations.push_back(std::move(random_mutation));
+  // Signing times are whole seconds, so no resend takes this receipt for that of its own call.
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
+                           co_await CommitUnlessIdIsUsed(invocation, invocation.signing_time_ms - 1,
+                                                         mutations, std::move(transaction)));
+  if (outcome && outcome->kind == OutcomeKind::kCommitted && outcome->evidence) {
+    outcome.reset();
+  }
+  co_return outcome;
 }
 
 // Executes a first try whose id other calls have used. Returns nullopt if its retry may have been
@@ -93,11 +122,13 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitAsOtherCall(
   if (!is_marker_old) {
     co_return std::optional<Outcome>();
   }
+  DEED_CO_RETURN_IF_ERROR(
+      CreateReuseMarker(*this, invocation, mutations).AppendTo(transaction.mutations));
   // Only a resend of this try has its signing time too.
   invocation.key += fmt::format(" {}", invocation.signing_time_ms);
-  DEED_CO_ASSIGN_OR_RETURN(
-      std::optional<Outcome> outcome,
-      co_await CommitUnlessIdIsUsed(invocation, mutations, std::move(transaction)));
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
+                           co_await CommitUnlessIdIsUsed(invocation, invocation.signing_time_ms,
+                                                         mutations, std::move(transaction)));
   if (outcome && outcome->mutation_index >= mutations.size()) {  // The marker has changed.
     outcome.reset();
   }
@@ -107,10 +138,12 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitAsOtherCall(
 // Returns nullopt if other calls have used the id. `transaction` has a random mutation, after
 // `mutations` if it is to execute them.
 Task<Result<std::optional<Outcome>>> PoolClient::CommitUnlessIdIsUsed(
-    const Invocation& invocation, const std::vector<Mutation>& mutations,
+    const Invocation& invocation, uint64_t id_time_ms, const std::vector<Mutation>& mutations,
     Transaction transaction) const {
+  Invocation id_source = invocation;
+  id_source.signing_time_ms = id_time_ms;
   for (uint32_t generation = 0; generation < kMaxGenerationCount; ++generation) {
-    transaction.operation_id = invocation.DeriveOperationId(generation);
+    transaction.operation_id = id_source.DeriveOperationId(generation);
     Result<Outcome> result = co_await service_.Commit(transaction);
     const bool is_of_other_try = result.code() == StatusCode::kOperationIdReused;
     if (is_of_other_try) {  // The operation has a receipt, so the abort only returns that.
@@ -158,6 +191,7 @@ Task<Result<Outcome>> PoolClient::AnswerWithoutExecution(
   if (invocation.try_number != 1) {
     std::vector<Mutation> binding;
     DEED_CO_RETURN_IF_ERROR(CreateRetryMarker(*this, invocation, mutations).AppendTo(binding));
+    DEED_CO_RETURN_IF_ERROR(CreateReuseMarker(*this, invocation, mutations).AppendTo(binding));
     DEED_CO_ASSIGN_OR_RETURN(const Outcome marked, co_await CommitWithoutId(std::move(binding)));
     if (marked.kind != OutcomeKind::kCommitted) {
       co_return MakeRetryError();

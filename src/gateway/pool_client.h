@@ -72,7 +72,11 @@ class PoolClient {
   Task<Result<std::optional<Outcome>>> CommitAsOtherCall(Invocation invocation,
                                                          const std::vector<Mutation>& mutations,
                                                          Transaction transaction) const;
+  Task<Result<std::optional<Outcome>>> RenewReceipt(const Invocation& invocation,
+                                                    const std::vector<Mutation>& mutations,
+                                                    Mutation random_mutation) const;
   Task<Result<std::optional<Outcome>>> CommitUnlessIdIsUsed(const Invocation& invocation,
+                                                            uint64_t id_time_ms,
                                                             const std::vector<Mutation>& mutations,
                                                             Transaction transaction) const;
   Task<Result<Outcome>> AnswerWithoutExecution(const Invocation& invocation,

@@ -80,6 +80,28 @@ def test_a_retry_that_a_live_object_answers_stops_its_delayed_first_try(cluster)
     assert late.get("key") == b"later"
 
 
+@pytest.mark.parametrize(
+    ("answered_index", "late_index"), [(1, 0), (0, 0), (0, 1)], ids=["delayed", "resend", "retry"]
+)
+def test_a_call_executes_once_if_the_receipt_of_another_expires(
+    start_cluster, answered_index, late_index
+):
+    cluster = start_cluster(1, "--receipt-retention", "8")
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[0], "bucket")
+    tries = [headers | {"User-Agent": "aws-sdk-cpp/1.11.833"} for headers in create_tries()[:2]]
+    early.put("key", b"1", tries[0])  # The call of another process with the same id.
+    time_s = int(time.time()) + 14 * 60  # The horizon stays over 10 minutes behind this.
+    late.request("PUT", "key", b"1", tries[answered_index], time_s).expect(200)
+    late.put("key", b"later")
+    early.wait_until_receipts_are_dropped()
+    late.request("PUT", "key", b"1", tries[late_index], time_s).expect(503)
+    assert late.get("key") == b"later"
+    if answered_index == late_index:  # After a retry, S80 stops first tries for 30 minutes.
+        late.request("PUT", "key", b"1", tries[0], time_s + 1).expect(200)  # A third call.
+        assert late.get("key") == b"1"
+
+
 def test_a_late_retry_with_other_content_changes_nothing(cluster):
     early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
     late = BucketClient(cluster, cluster.nodes[1], "bucket")
