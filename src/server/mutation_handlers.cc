@@ -22,14 +22,18 @@ Task<Status> RespondWithOutcome(ApiRequest& request, const Outcome& outcome) {
 }
 
 Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutations) {
-  DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.GetCurrentScope(), mutations));
   // Without an id, the library can replace one that turns out to be below the horizon.
   const auto operation_id =
       request.FindHeader("Idempotency-Key") ? request.operation_id : std::nullopt;
   const bool has_put = std::ranges::any_of(
       mutations, [](const Mutation& mutation) { return std::holds_alternative<Put>(mutation); });
-  Result<Outcome> outcome = co_await request.context.service.Commit(
-      {std::move(mutations), operation_id, request.timeout});
+  Transaction transaction{std::move(mutations), operation_id, request.timeout};
+  if (has_put) {
+    DEED_CO_ASSIGN_OR_RETURN(transaction.timeout,
+                             co_await request.context.service.WaitForUploads(transaction));
+  }
+  DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.GetCurrentScope(), transaction.mutations));
+  Result<Outcome> outcome = co_await request.context.service.Commit(std::move(transaction));
   if (has_put && outcome.ok()) {
     request.context.metrics.RecordPublish(request.GetElapsedTime());
     request.GetLoop().RecordStage<"publish.total">(request.GetElapsedTime());
@@ -116,8 +120,6 @@ Task<Status> HandlePublish(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(StagedPart part, co_await StageArchive(request));
   request.GetLoop().RecordStage<"publish.receive">(request.GetElapsedTime());
   put.upload = std::move(part.upload);
-  DEED_CO_ASSIGN_OR_RETURN(request.timeout, co_await request.context.service.WaitForUploads(
-                                                {.mutations = {put}, .timeout = request.timeout}));
   co_return co_await CommitAndRespond(request, std::move(put));
 }
 

@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from gateway_client import BucketClient, find_texts
-from harness import run_deed, run_node, write_directory
+from harness import create_tar, run_deed, run_node, write_directory
 from migration import SourceStore, create_parts, publish_parts, read_parts, run_json
 
 TIMEOUT_S = 3
@@ -93,12 +93,17 @@ def test_import_finishes_with_a_slow_source(pool, link, files):
     assert read_parts(pool.nodes[0], "t") == {"p": files}
 
 
-@pytest.mark.parametrize("interface", ["command", "http"])
+@pytest.mark.parametrize("interface", ["command", "http", "transaction"])
 def test_upload_finishes(pool, link, files, tmp_path, interface):
-    if interface == "http":
+    if interface != "command":
         options = ("--server-id", "slow", "--listen", "127.0.0.1:0", "--endpoint", link.endpoint)
         with run_node(tmp_path / "node.log", *options, env=pool.env) as node:
-            node.publish("t", "p", files, timeout_ms=1000 * TIMEOUT_S).expect(200)
+            if interface == "http":
+                node.publish("t", "p", files, timeout_ms=1000 * TIMEOUT_S).expect(200)
+            else:
+                put = {"type": "put", "namespace": "t", "name": "p"}
+                upload = node.request("POST", "/v1/namespaces/t/uploads", create_tar(files))
+                node.commit(put | upload.expect(200).json, timeout_ms=1000 * TIMEOUT_S).expect(200)
     else:
         directory = write_directory(tmp_path / "part", files)
         options = ("--endpoint", link.endpoint, "--timeout", TIMEOUT_S)
