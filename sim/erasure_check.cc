@@ -10,7 +10,6 @@ namespace deed::sim {
 namespace {
 
 constexpr Duration kErasureTimeout = 10min;
-constexpr Duration kProgressInterval = 1min;
 
 // Returns the referenced segments, and the packs and blobs that have bytes outside every span.
 std::set<ObjectId> FindSharedObjects(Context& context) {
@@ -72,45 +71,12 @@ void AddCheckpoints(Context& context, std::set<ObjectId>& objects) {
   }
 }
 
-// Returns a count that stops growing once the collector has no backlog.
-uint64_t CountBacklogSteps(Context& context) {
-  const auto counters = context.cluster.GetCounters();
-  return counters.at("gc.partial_rounds") + counters.at("gc.deleted_objects") +
-         counters.at("gc.deleted_unrecorded_keys");
-}
-
-bool HasSmallRoundsOrLists(const NodeConfig& node) {
-  const CollectorTuning& tuning = node.tuning.collector;
-  return tuning.max_round_entry_count < CollectorTuning().max_round_entry_count ||
-         tuning.index.max_run_entry_count < IndexTuning().max_run_entry_count;
-}
-
-// A seed may limit a round or a garbage list to a few entries, so that a backlog takes longer than
-// kErasureTimeout. Only there, a backlog that advances in every kProgressInterval extends it.
-Task<Result<CollectorRunReport>> EraseWhileAdvancing(Context& context, SimNode& node) {
-  if (std::ranges::none_of(context.settings.nodes, HasSmallRoundsOrLists)) {
-    co_return co_await node.core().EraseGarbage(std::nullopt, context.GetTime() + kErasureTimeout);
-  }
-  TaskScope scope(node.runtime());
-  const auto report = SpawnFuture(
-      scope, node.core().EraseGarbage(std::nullopt, context.GetTime() + kMaxErasureDuration));
-  co_await report.Wait(context.GetTime() + kErasureTimeout - kProgressInterval);
-  while (true) {
-    const uint64_t step_count = CountBacklogSteps(context);
-    if (co_await report.Wait(context.GetTime() + kProgressInterval)) {
-      co_return report.Get();
-    }
-    if (CountBacklogSteps(context) == step_count) {
-      co_return MakeError(StatusCode::kUnavailable, "timeout, and the collector has no backlog");
-    }
-  }
-}
-
 Task<> CheckErasureRequest(Context& context, SimNode& node) {
   std::set<ObjectId> objects = FindSharedObjects(context);
   AddCheckpoints(context, objects);
   const auto retained_parts = ListRetainedParts(context);
-  const Result<CollectorRunReport> report = co_await EraseWhileAdvancing(context, node);
+  const Result<CollectorRunReport> report =
+      co_await node.core().EraseGarbage(std::nullopt, context.GetTime() + kErasureTimeout);
   if (!context.reporter.Check(report.ok(), "liveness: the erasure fails: {}",
                               report.status().message())) {
     co_return;

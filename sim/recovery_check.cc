@@ -40,9 +40,7 @@ class RecoveryCheck {
                             &RecoveryCheck::ReadOnEveryNode, &RecoveryCheck::ResumePausedCollector,
                             &RecoveryCheck::EraseGarbage, &RecoveryCheck::DropNamespaces}) {
       (this->*step)();
-      const Duration timeout =
-          step == &RecoveryCheck::EraseGarbage ? kMaxErasureDuration : 10 * kCallTimeout;
-      if (!RunUntil([&] { return task_count_ == 0; }, timeout, "a call never ends")) {
+      if (!RunUntil([&] { return task_count_ == 0; }, 10 * kCallTimeout, "a call never ends")) {
         return;
       }
     }
@@ -180,14 +178,7 @@ class RecoveryCheck {
   Task<> Read(SimNode& node, PartRequest request) {
     CheckedReader reader(context_, node);
     const Result<Part> part = co_await reader.Resolve(request);
-    const TimePoint deadline = context_.GetTime() + kCallTimeout;
-    Status status = part.ok() ? co_await reader.ReadPart(*part, kCallTimeout) : part.status();
-    // A rate limit outlasts the throttling that caused it, and sheds reads with back-pressure.
-    while (part.ok() && status.code() == StatusCode::kOverloaded &&
-           node.pool().controller->reads().IsLimited() && context_.GetTime() < deadline) {
-      co_await SleepUntil(context_.GetTime() + 200ms);
-      status = co_await reader.ReadPart(*part, kCallTimeout);
-    }
+    const Status status = part.ok() ? co_await reader.ReadPart(*part, kCallTimeout) : part.status();
     reporter_.Check(status.ok(), "promise 1: {} cannot read {}/{} after the faults: {}",
                     node.address(), request.namespace_name, request.name, status.message());
   }

@@ -4,6 +4,10 @@
 #include <array>
 #include <utility>
 
+#include "catalog/internal_parts.h"
+#include "catalog/namespace_state.h"
+#include "catalog/shard_map.h"
+#include "format/compression.h"
 #include "format/keys.h"
 #include "format/shard_name.h"
 #include "log/segment_copy.h"
@@ -52,6 +56,24 @@ Message DecodeRegister(const Cord& body) {
   return ParseOrAbort<Message>(DecodeOrAbort<pb::Register>(body).value());
 }
 
+std::optional<std::string> ParseMarkerKey(std::string_view key) {
+  return ParseBindingKey(key.substr(std::string_view(kBindingMarkerPrefix).size()));
+}
+
+// Returns an empty map for a namespace that was never split.
+pb::ShardMap DecodeShardMap(const pb::BindingMarker& marker) {
+  pb::ShardMap map;
+  for (const std::string& frame : marker.snapshot()) {
+    const DecodedPiece piece(ParseOrAbort<pb::SnapshotPiece>(Decompress(frame).value()));
+    for (const PartPointer& part : piece.parts) {
+      if (part->name() == kMapPartName) {
+        ParseControlPart(*part, map);
+      }
+    }
+  }
+  return map;
+}
+
 }  // namespace
 
 std::string Damage::Describe() const {
@@ -63,10 +85,18 @@ bool Damage::MayLoseRecords(std::string_view namespace_name) const {
   if (object_kind != kBindingMarker) {
     return object_kind == kSegment || object_kind == kSeal || object_kind == kCheckpoint;
   }
-  const std::optional<std::string> shard_name =
-      ParseBindingKey(key.substr(std::string_view(kBindingMarkerPrefix).size()));
+  const std::optional<std::string> shard_name = ParseMarkerKey(key);
   return shard_name && GetNamespaceOfShard(*shard_name) == namespace_name &&
          !DecodeRegister<pb::BindingMarker>(original_body).snapshot().empty();
+}
+
+bool Damage::MayLoseName(std::string_view part_name) const {
+  if (object_kind != kBindingMarker) {
+    return true;
+  }
+  const pb::ShardMap map = DecodeShardMap(DecodeRegister<pb::BindingMarker>(original_body));
+  return GetShardOfName(map, GetCurrentGeneration(map), part_name) ==
+         GetShardNumber(ParseMarkerKey(key).value());
 }
 
 void DamageInjector::Observe(const AppliedChange& change) {

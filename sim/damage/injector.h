@@ -34,6 +34,9 @@ struct Damage {
   std::string Describe() const;
   // Returns true if the object may have had the only copy of records or state of `namespace_name`.
   bool MayLoseRecords(std::string_view namespace_name) const;
+  // Returns false if the lost state is that of a shard which does not hold `part_name`. Requires
+  // MayLoseRecords for the part's namespace.
+  bool MayLoseName(std::string_view part_name) const;
 
   std::string key;
   StoredKind object_kind{};

@@ -317,7 +317,7 @@ class DamageScenario {
           announced.push_back(loss);
         }};
     if (is_disturbed) {
-      workload_.ForgetParts(CheckLosses(report.losses, unreadable_parts));
+      workload_.ForgetParts(CheckLosses(report.losses, unreadable_parts), damage_);
       cluster_.scheduler().RunFor(2s);  // Every node reads the list of damaged blobs.
       RunDisturbedRepairs(discard);
     }
@@ -333,7 +333,7 @@ class DamageScenario {
     CheckLosses(announced, unreadable_parts);
     const std::vector<PartName> lost_names = CheckLosses(discarded.losses, unreadable_parts);
     if (!is_disturbed) {  // Otherwise the writes since the first report must survive.
-      workload_.ForgetParts(lost_names);
+      workload_.ForgetParts(lost_names, damage_);
     }
   }
 

@@ -291,10 +291,11 @@ bool DamageWorkload::HasServerStoppedFor(const std::string& key) const {
   });
 }
 
-void DamageWorkload::ForgetParts(const std::vector<PartName>& names) {
+void DamageWorkload::ForgetParts(const std::vector<PartName>& names, const Damage& damage) {
   const auto matches = [&](const PartName& other) {
     return std::ranges::any_of(names, [&](const PartName& name) {
-      return name.second.empty() ? other.first == name.first : other == name;
+      return name.second.empty() ? other.first == name.first && damage.MayLoseName(other.second)
+                                 : other == name;
     });
   };
   std::erase_if(parts_, [&](const auto& entry) { return matches(entry.first); });

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sim/cluster/cluster.h"
+#include "sim/damage/injector.h"
 #include "sim/random_source.h"
 #include "sim/reporter.h"
 
@@ -50,8 +51,8 @@ class DamageWorkload {
     return renamed_names_.contains({name, other_namespace});
   }
 
-  // Stops checking `names`. An empty name stands for its whole namespace.
-  void ForgetParts(const std::vector<PartName>& names);
+  // Stops checking `names`. An empty name stands for those of its namespace that `damage` may lose.
+  void ForgetParts(const std::vector<PartName>& names, const Damage& damage);
 
  private:
   bool StartNode(size_t index);

@@ -23,7 +23,8 @@ enum class Callers {
   kAffected,
   kHealthyInSharedTable,
   kHealthyInOtherTables,
-  kHealthyInOtherShards
+  kHealthyInOtherShards,
+  kHealthyInIndependentShards  // Neither the name nor the operation id selects an affected shard.
 };
 
 // Each is NaN if there is no sample.

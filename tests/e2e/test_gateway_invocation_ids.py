@@ -165,6 +165,15 @@ def test_a_first_try_does_not_execute_after_its_retry_was_refused(client, tries)
     client.request("GET", "copy").expect(404)
 
 
+@pytest.mark.xfail(strict=True, reason="it equals the delayed first try of the retried call")
+def test_a_colliding_call_is_executed_after_a_retry_of_another_process(client, tries):
+    start_time_s = time.time()
+    client.request("PUT", "key", b"1", tries[1], start_time_s - 60).expect(200)
+    client.put("key", b"later")
+    assert client.request("PUT", "key", b"1", tries[0], start_time_s).status == 200
+    assert client.get("key") == b"1"
+
+
 def test_colliding_contenders_do_not_both_win(client, tries):
     client.put("lock", b"equal", tries[0] | IF_ABSENT)
     for headers in tries:
