@@ -2,12 +2,15 @@
 //
 // The receipt of such an id may be that of another call. So a try is acknowledged only if it has
 // executed the operation itself, or if the pool already has the state that it would produce. A
-// try is never executed if a committed receipt may be that of its own call, or if the caller may
-// have received a refusal as the call's answer. A retry that is acknowledged without an execution
-// has no receipt, so it binds a marker, which stops its first try.
+// try is never executed if a commit may be that of its own call, or if the caller may have received
+// a refusal as the call's answer.
 //
-// The receipt of the first call with an id can expire between two tries of a later call. So such a
-// call binds a reuse marker, and a try that finds it only gives the id a new receipt.
+// The first request with an id is executed under that shared id. Its receipt can expire between any
+// two steps of a later call, so later requests rely on markers instead:
+//
+// 1. They bind the reuse marker, and then abort the shared id. No try is executed under it anymore.
+// 2. An execution binds the commit marker, which stops all retries.
+// 3. A retry binds the retry marker before it gets a final answer, which stops its earlier tries.
 #include <algorithm>
 #include <utility>
 
@@ -23,11 +26,13 @@ namespace {
 
 constexpr uint64_t kMaxClockStepMs = uint64_t{2} * kMaxClockSkewMinutes * 60'000;
 
-// Returns true if a retry that has overtaken `invocation` can have derived `id`, also with a clock
-// that was corrected meanwhile.
+// Returns true if a try that has overtaken `invocation` can have derived `id`: a retry, also with a
+// clock that was corrected meanwhile, or a resend, for which libcurl keeps the signing time.
 bool MayBeLaterTry(const OperationId& id, const Invocation& invocation) {
-  return id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs() &&
-         id.GetTimestampMs() + kMaxClockStepMs >= invocation.signing_time_ms;
+  if (id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs()) {
+    return id.GetTimestampMs() + kMaxClockStepMs >= invocation.signing_time_ms;
+  }
+  return invocation.try_number == 1 && id.GetTimestampMs() == invocation.signing_time_ms;
 }
 
 Status MakeAmbiguousRetryError() {
@@ -37,17 +42,31 @@ Status MakeAmbiguousRetryError() {
                    "fork(), so that request may be of another call; read the object");
 }
 
-WriteMarker CreateRetryMarker(const PoolClient& client, const Invocation& invocation,
-                              const std::vector<Mutation>& mutations) {
-  return {client, GetHomeNamespace(mutations), {"retry", invocation.key}};
+WriteMarker CreateMarker(const PoolClient& client, const std::string& home, std::string kind,
+                         const Invocation& invocation) {
+  return {client, home, {std::move(kind), invocation.key}, MarkerLifetime::kReceiptRetention};
 }
 
-WriteMarker CreateReuseMarker(const PoolClient& client, const Invocation& invocation,
-                              const std::vector<Mutation>& mutations) {
-  return {client, GetHomeNamespace(mutations), {"reuse", invocation.key}};
+// The mutation changes nothing, but gives the receipt of any other try a different digest.
+void AppendRandomMutation(Runtime& runtime, const std::string& home,
+                          std::vector<Mutation>& mutations) {
+  mutations.emplace_back(Remove{.namespace_name = home,
+                                .name = EncodeHex(ViewBytes(runtime.GenerateBytes<16>())),
+                                .ignore_missing = true});
 }
 
 }  // namespace
+
+struct PoolClient::CollidingTry {
+  const Invocation& invocation;
+  const std::vector<Mutation>& mutations;
+  std::string home;
+  WriteMarker reuse_marker;
+  WriteMarker commit_marker;
+  WriteMarker retry_marker;
+  bool has_shared_commit = false;  // A request has committed under the shared id.
+  bool is_overtaken = false;       // The shared id may have the outcome of a later try of the call.
+};
 
 Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
     Invocation invocation, const std::vector<Mutation>& mutations) const {
@@ -58,146 +77,213 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
     DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id, co_await GetManifestId(put->upload));
     invocation.key += ' ' + manifest_id;
   }
-  std::optional<OperationId> earlier_id;
-  if (invocation.MayBeRetry()) {
-    DEED_CO_ASSIGN_OR_RETURN(earlier_id, co_await FindEarlierCommit(invocation, mutations));
+  CollidingTry request{.invocation = invocation,
+                       .mutations = mutations,
+                       .home = encoded.home,
+                       .reuse_marker = CreateMarker(*this, encoded.home, "reuse", invocation),
+                       .commit_marker = CreateMarker(*this, encoded.home, "commit", invocation),
+                       .retry_marker = CreateMarker(*this, encoded.home, "retry", invocation)};
+  if (invocation.MayBeRetry()) {  // A live part may have outlasted its receipt.
+    DEED_CO_ASSIGN_OR_RETURN(const auto earlier_id,
+                             co_await FindEarlierCommit(invocation, mutations));
+    request.has_shared_commit = earlier_id.has_value();
   }
-  const WriteMarker reuse_marker = CreateReuseMarker(*this, invocation, mutations);
-  DEED_CO_ASSIGN_OR_RETURN(const bool is_reused, co_await reuse_marker.IsRecent());
-  Transaction transaction{.timeout = timeout_};
-  if (earlier_id) {
-    // The live part may have outlasted its receipt, so an empty operation takes the id from the
-    // delayed tries. It may execute twice, and needs no earlier receipts.
-    invocation.start_time_ms = invocation.signing_time_ms - 1;
-  } else {
-    transaction.mutations = mutations;
+  if (!request.has_shared_commit) {
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome, co_await CommitWithSharedId(request));
+    if (outcome) {
+      co_return *std::move(outcome);
+    }
   }
-  // This mutation changes nothing, but gives the receipt of any other try a different digest.
-  transaction.mutations.emplace_back(
-      Remove{.namespace_name = encoded.home,
-             .name = EncodeHex(ViewBytes(GetRuntime().GenerateBytes<16>())),
-             .ignore_missing = true});
-  Task<Result<std::optional<Outcome>>> commit =
-      is_reused && !earlier_id
-          ? RenewReceipt(invocation, mutations, transaction.mutations.back())
-          : CommitUnlessIdIsUsed(invocation, invocation.signing_time_ms, mutations, transaction);
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome, co_await commit);
-  if (!outcome && invocation.try_number == 1) {
-    DEED_CO_ASSIGN_OR_RETURN(
-        outcome, co_await CommitAsOtherCall(invocation, mutations, std::move(transaction)));
-  }
-  const bool is_empty_commit = earlier_id && outcome && outcome->kind == OutcomeKind::kCommitted &&
-                               outcome->evidence.has_value();
-  if (!outcome || is_empty_commit) {
-    co_return co_await AnswerWithoutExecution(invocation, mutations);
-  }
-  co_return *std::move(outcome);
+  DEED_CO_RETURN_IF_ERROR(co_await request.reuse_marker.Bind());
+  // The abort is not executed, so it needs no earlier receipts.
+  Invocation aborted_try = invocation;
+  aborted_try.start_time_ms = invocation.signing_time_ms - 1;
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome shared_outcome,
+                           co_await Abort({request.home, aborted_try.DeriveOperationId(0)}));
+  request.has_shared_commit |= shared_outcome.kind == OutcomeKind::kCommitted;
+  request.is_overtaken =
+      !IsRetryableRefusal(shared_outcome) && MayBeLaterTry(shared_outcome.operation_id, invocation);
+  Task<Result<Outcome>> answer =
+      invocation.try_number == 1 ? AnswerFirstTry(request) : AnswerRetry(request);
+  co_return co_await answer;
 }
 
-// CommitUnlessIdIsUsed for an id that other calls are known to have used.
-Task<Result<std::optional<Outcome>>> PoolClient::RenewReceipt(
-    const Invocation& invocation, const std::vector<Mutation>& mutations,
-    Mutation random_mutation) const {
-  Transaction transaction{.timeout = timeout_};
-  transaction.mutations.push_back(std::move(random_mutation));
-  // Signing times are whole seconds, so no resend takes this receipt for that of its own call.
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
-                           co_await CommitUnlessIdIsUsed(invocation, invocation.signing_time_ms - 1,
-                                                         mutations, std::move(transaction)));
-  if (outcome && outcome->kind == OutcomeKind::kCommitted && outcome->evidence) {
-    outcome.reset();
-  }
-  co_return outcome;
-}
-
-// Executes a first try whose id other calls have used. Returns nullopt if its retry may have been
-// acknowledged.
-Task<Result<std::optional<Outcome>>> PoolClient::CommitAsOtherCall(
-    Invocation invocation, const std::vector<Mutation>& mutations, Transaction transaction) const {
-  const WriteMarker marker = CreateRetryMarker(*this, invocation, mutations);
-  DEED_CO_ASSIGN_OR_RETURN(
-      const bool is_marker_old,
-      co_await marker.RequireNoBindingSince(invocation.signing_time_ms - kMaxClockStepMs,
-                                            transaction.mutations));
-  if (!is_marker_old) {
+// Returns nullopt, without an execution, if another request may have used the id.
+Task<Result<std::optional<Outcome>>> PoolClient::CommitWithSharedId(
+    const CollidingTry& request) const {
+  // A try that binds the marker after this read then ensures that the id has a receipt. The commit
+  // finds that receipt, or a horizon above `horizon_ms` if it has expired. A condition on the
+  // marker would make every write a transaction across namespaces.
+  const uint64_t horizon_ms = co_await ReadReceiptHorizon(request.home);
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_reused, co_await request.reuse_marker.IsBound());
+  if (is_reused) {
     co_return std::optional<Outcome>();
   }
-  DEED_CO_RETURN_IF_ERROR(
-      CreateReuseMarker(*this, invocation, mutations).AppendTo(transaction.mutations));
-  // Only a resend of this try has its signing time too.
-  invocation.key += fmt::format(" {}", invocation.signing_time_ms);
-  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
-                           co_await CommitUnlessIdIsUsed(invocation, invocation.signing_time_ms,
-                                                         mutations, std::move(transaction)));
-  if (outcome && outcome->mutation_index >= mutations.size()) {  // The marker has changed.
-    outcome.reset();
+  Transaction transaction{.mutations = request.mutations,
+                          .operation_id = request.invocation.DeriveOperationId(0),
+                          .timeout = timeout_,
+                          .min_try_time_ms = horizon_ms};
+  AppendRandomMutation(GetRuntime(), request.home, transaction.mutations);
+  Result<Outcome> result = co_await service_.Commit(std::move(transaction));
+  if (result.code() == StatusCode::kOperationIdReused ||
+      (result.ok() && result->reason == Reason::kBelowHorizon)) {
+    co_return std::optional<Outcome>();
   }
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, RequireFinalOutcome(std::move(result)));
+  if (outcome.reason == Reason::kUploadLost) {
+    co_return MakeRetryError();
+  }
+  // A commit without evidence is proven by live parts, which have no digest.
+  const bool is_executed = outcome.evidence && outcome.reason != Reason::kAborted;
+  co_return is_executed ? std::optional(std::move(outcome)) : std::nullopt;
+}
+
+// A first try whose id was used is another call, unless a later try of its own has overtaken it.
+Task<Result<Outcome>> PoolClient::AnswerFirstTry(const CollidingTry& request) const {
+  std::vector<Mutation> mutations = request.mutations;
+  DEED_CO_ASSIGN_OR_RETURN(const bool may_execute, co_await RequireNoLaterTry(request, mutations));
+  if (may_execute) {
+    DEED_CO_RETURN_IF_ERROR(request.commit_marker.AppendTo(mutations));
+  } else {
+    mutations.clear();  // The receipt of the empty operation stops the duplicates of this try.
+  }
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
+                           co_await CommitWithSigningTime(request, std::move(mutations)));
+  // A greater index is that of the retry marker.
+  if (may_execute && outcome && outcome->mutation_index.value_or(0) < request.mutations.size()) {
+    co_return *std::move(outcome);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_commit, co_await request.commit_marker.IsBound());
+  if (!has_commit && !request.has_shared_commit) {
+    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await FindMissingSource(request.mutations));
+    if (outcome) {
+      co_return *std::move(outcome);
+    }
+  }
+  co_return co_await ConfirmEffect(request.mutations);
+}
+
+// A retry is executed, or refused, only while no identical request has committed.
+Task<Result<Outcome>> PoolClient::AnswerRetry(const CollidingTry& request) const {
+  std::vector<Mutation> binding;
+  bool has_no_commit = !request.has_shared_commit;
+  if (has_no_commit) {
+    DEED_CO_ASSIGN_OR_RETURN(has_no_commit,
+                             co_await request.commit_marker.RequireNoBindingSince(0, binding));
+  }
+  if (has_no_commit) {
+    DEED_CO_RETURN_IF_ERROR(request.retry_marker.AppendTo(binding));
+    DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
+                             co_await ExecuteRetry(request, binding));
+    if (outcome && outcome->kind == OutcomeKind::kRefused) {
+      // A delayed try of the call may have committed since the refusal.
+      DEED_CO_ASSIGN_OR_RETURN(const Outcome marked, co_await CommitWithoutId(std::move(binding)));
+      if (marked.kind != OutcomeKind::kCommitted) {
+        outcome.reset();
+      }
+    }
+    if (outcome) {
+      co_return *std::move(outcome);
+    }
+  }
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await ConfirmEffect(request.mutations));
+  DEED_CO_RETURN_IF_ERROR(co_await request.retry_marker.Bind());
   co_return outcome;
 }
 
-// Returns nullopt if other calls have used the id. `transaction` has a random mutation, after
-// `mutations` if it is to execute them.
-Task<Result<std::optional<Outcome>>> PoolClient::CommitUnlessIdIsUsed(
-    const Invocation& invocation, uint64_t id_time_ms, const std::vector<Mutation>& mutations,
-    Transaction transaction) const {
-  Invocation id_source = invocation;
-  id_source.signing_time_ms = id_time_ms;
+// Commits the request together with `binding`. Returns nullopt if another try prevents that.
+Task<Result<std::optional<Outcome>>> PoolClient::ExecuteRetry(
+    const CollidingTry& request, const std::vector<Mutation>& binding) const {
+  std::vector<Mutation> mutations = request.mutations;
+  DEED_CO_ASSIGN_OR_RETURN(const bool may_execute, co_await RequireNoLaterTry(request, mutations));
+  if (!may_execute) {
+    co_return co_await FindMissingSource(request.mutations);
+  }
+  mutations.insert(mutations.end(), binding.begin(), binding.end());
+  DEED_CO_RETURN_IF_ERROR(request.commit_marker.AppendTo(mutations));
+  // The markers permit one commit. The id only requires receipts back to the start of the call.
+  Invocation invocation = request.invocation;
+  invocation.key = EncodeHex(ViewBytes(GetRuntime().GenerateBytes<16>()));
+  DEED_CO_ASSIGN_OR_RETURN(
+      Outcome outcome, co_await Submit({std::move(mutations), invocation.DeriveOperationId(0)}));
+  if (IsRetryableRefusal(outcome)) {
+    co_return MakeRetryError();
+  }
+  const bool has_marker_changed = outcome.mutation_index >= request.mutations.size();
+  co_return has_marker_changed ? std::nullopt : std::optional(std::move(outcome));
+}
+
+// Returns false if a later try of the call may have been answered. Otherwise appends mutations that
+// are refused once a retry has been answered.
+Task<Result<bool>> PoolClient::RequireNoLaterTry(const CollidingTry& request,
+                                                 std::vector<Mutation>& mutations) {
+  if (request.is_overtaken) {
+    co_return false;
+  }
+  co_return co_await request.retry_marker.RequireNoBindingSince(
+      request.invocation.signing_time_ms - kMaxClockStepMs, mutations);
+}
+
+// Commits `mutations` under an id that only the resends of a first try share. Returns nullopt if
+// one of them has an outcome that is not the answer to this one too.
+Task<Result<std::optional<Outcome>>> PoolClient::CommitWithSigningTime(
+    const CollidingTry& request, std::vector<Mutation> mutations) const {
+  Invocation invocation = request.invocation;
+  invocation.key += fmt::format(" {}", invocation.signing_time_ms);
+  Transaction transaction{.mutations = std::move(mutations), .timeout = timeout_};
+  AppendRandomMutation(GetRuntime(), request.home, transaction.mutations);
   for (uint32_t generation = 0; generation < kMaxGenerationCount; ++generation) {
-    transaction.operation_id = id_source.DeriveOperationId(generation);
+    transaction.operation_id = invocation.DeriveOperationId(generation);
     Result<Outcome> result = co_await service_.Commit(transaction);
     const bool is_of_other_try = result.code() == StatusCode::kOperationIdReused;
-    if (is_of_other_try) {  // The operation has a receipt, so the abort only returns that.
-      result = co_await Abort({GetHomeNamespace(mutations), *transaction.operation_id});
-    }
-    DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, RequireFinalOutcome(std::move(result)));
-    const bool is_committed = outcome.kind == OutcomeKind::kCommitted;
-    if (!is_of_other_try && outcome.reason == Reason::kUploadLost) {
-      co_return MakeRetryError();
-    }
-    // A commit without evidence is proven by live parts, which have no digest.
-    if (!is_of_other_try &&
-        (is_committed ? outcome.evidence.has_value() : !IsRetryableRefusal(outcome))) {
-      co_return std::optional(std::move(outcome));
-    }
-    // libcurl and proxies resend a try with its signing time, so a resend can overtake it too.
-    const bool is_first_try = invocation.try_number == 1;
-    const bool is_overtaken =
-        MayBeLaterTry(outcome.operation_id, invocation) ||
-        (is_first_try && outcome.operation_id.GetTimestampMs() == invocation.signing_time_ms);
-    if (!is_committed && (!is_overtaken || IsRetryableRefusal(outcome))) {
-      continue;
-    }
-    if (is_first_try && !is_overtaken) {
-      break;
-    }
-    // The refusal of a copy is the answer of every call for as long as its source is absent.
-    if (const auto* clone = std::get_if<Clone>(&mutations.front());
-        clone != nullptr && outcome.reason == Reason::kNotFound && outcome.mutation_index == 0) {
-      DEED_CO_ASSIGN_OR_RETURN(const auto source,
-                               co_await FindPart(clone->namespace_name, clone->name));
-      if (source == nullptr) {
-        co_return std::optional(std::move(outcome));
+    if (is_of_other_try) {
+      // That try may only have claimed the id (S48). Without the wait, concurrent calls would abort
+      // each other in every generation.
+      const OperationRequest other_try{request.home, *transaction.operation_id, timeout_ / 4};
+      result = co_await service_.WaitForOperation(other_try);
+      if (result.ok() && result->kind == OutcomeKind::kUnresolved) {
+        result = co_await Abort(other_try);
       }
     }
-    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await AnswerWithoutExecution(invocation, mutations));
-    co_return std::optional(std::move(outcome));
+    DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, RequireFinalOutcome(std::move(result)));
+    if (!is_of_other_try && outcome.reason == Reason::kUploadLost) {
+      break;
+    }
+    if (IsRetryableRefusal(outcome)) {
+      continue;
+    }
+    if (is_of_other_try && outcome.reason == Reason::kNotFound && outcome.mutation_index == 0) {
+      co_return co_await FindMissingSource(request.mutations);
+    }
+    const bool is_executed = !is_of_other_try && outcome.evidence;
+    co_return is_executed ? std::optional(std::move(outcome)) : std::nullopt;
+  }
+  co_return MakeRetryError();
+}
+
+// Returns the refusal of a copy whose source is absent.
+Task<Result<std::optional<Outcome>>> PoolClient::FindMissingSource(
+    const std::vector<Mutation>& mutations) const {
+  if (const auto* clone = std::get_if<Clone>(&mutations.front())) {
+    const Result<SharedPart> source = co_await Resolve(clone->namespace_name, clone->name);
+    if (source.code() == StatusCode::kNotFound) {
+      co_return std::optional(Outcome{.kind = OutcomeKind::kRefused,
+                                      .reason = Reason::kNotFound,
+                                      .message = source.status().message(),
+                                      .mutation_index = 0});
+    }
+    DEED_CO_RETURN_IF_ERROR(source.status());
   }
   co_return std::optional<Outcome>();
 }
 
-Task<Result<Outcome>> PoolClient::AnswerWithoutExecution(
-    const Invocation& invocation, const std::vector<Mutation>& mutations) const {
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await ConfirmEffect(mutations));
-  if (invocation.try_number != 1) {
-    std::vector<Mutation> binding;
-    DEED_CO_RETURN_IF_ERROR(CreateRetryMarker(*this, invocation, mutations).AppendTo(binding));
-    DEED_CO_RETURN_IF_ERROR(CreateReuseMarker(*this, invocation, mutations).AppendTo(binding));
-    DEED_CO_ASSIGN_OR_RETURN(const Outcome marked, co_await CommitWithoutId(std::move(binding)));
-    if (marked.kind != OutcomeKind::kCommitted) {
-      co_return MakeRetryError();
-    }
-  }
-  co_return outcome;
+Task<uint64_t> PoolClient::ReadReceiptHorizon(std::string namespace_name) const {
+  // With a timeout of zero, this is one lookup.
+  const Result<Outcome> outcome =
+      co_await service_.WaitForOperation({.home_namespace = std::move(namespace_name),
+                                          .operation_id = OperationId::Create(0, {}),
+                                          .timeout = std::chrono::milliseconds(0)});
+  co_return outcome.ok() ? outcome->horizon_ms : 0;
 }
 
 // Returns a commit if `mutations` would change no content or attribute, and otherwise a transient

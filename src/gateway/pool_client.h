@@ -41,6 +41,8 @@ class PoolClient {
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.
   Task<Result<std::vector<std::string>>> ListBuckets(
       std::string (*get_namespace)(const std::string& bucket)) const;
+  // Returns the receipt horizon of derived ids (S14), or 0 if the lookup fails.
+  Task<uint64_t> ReadReceiptHorizon(std::string namespace_name) const;
 
   // Returns an outcome that is kCommitted or kRefused; anything unproven is a transient error.
   // Every try of an invocation must pass equal mutations, and then they execute once. If its id may
@@ -67,20 +69,20 @@ class PoolClient {
   static Result<Outcome> RequireFinalOutcome(Result<Outcome> outcome);
 
   // These are in colliding_invocations.cc.
+  struct CollidingTry;
   Task<Result<Outcome>> CommitWithCollidingId(Invocation invocation,
                                               const std::vector<Mutation>& mutations) const;
-  Task<Result<std::optional<Outcome>>> CommitAsOtherCall(Invocation invocation,
-                                                         const std::vector<Mutation>& mutations,
-                                                         Transaction transaction) const;
-  Task<Result<std::optional<Outcome>>> RenewReceipt(const Invocation& invocation,
-                                                    const std::vector<Mutation>& mutations,
-                                                    Mutation random_mutation) const;
-  Task<Result<std::optional<Outcome>>> CommitUnlessIdIsUsed(const Invocation& invocation,
-                                                            uint64_t id_time_ms,
-                                                            const std::vector<Mutation>& mutations,
-                                                            Transaction transaction) const;
-  Task<Result<Outcome>> AnswerWithoutExecution(const Invocation& invocation,
-                                               const std::vector<Mutation>& mutations) const;
+  Task<Result<std::optional<Outcome>>> CommitWithSharedId(const CollidingTry& request) const;
+  Task<Result<Outcome>> AnswerFirstTry(const CollidingTry& request) const;
+  Task<Result<Outcome>> AnswerRetry(const CollidingTry& request) const;
+  Task<Result<std::optional<Outcome>>> ExecuteRetry(const CollidingTry& request,
+                                                    const std::vector<Mutation>& binding) const;
+  static Task<Result<bool>> RequireNoLaterTry(const CollidingTry& request,
+                                              std::vector<Mutation>& mutations);
+  Task<Result<std::optional<Outcome>>> CommitWithSigningTime(const CollidingTry& request,
+                                                             std::vector<Mutation> mutations) const;
+  Task<Result<std::optional<Outcome>>> FindMissingSource(
+      const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> ConfirmEffect(const std::vector<Mutation>& mutations) const;
   Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
 

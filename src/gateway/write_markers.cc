@@ -14,6 +14,9 @@
 namespace deed {
 namespace {
 
+// It ends the name of a marker with MarkerLifetime::kReceiptRetention.
+constexpr char kRetentionSuffix = '+';
+
 // The timestamp is that of the writer's gateway. Signatures keep the clocks of gateways near those
 // of their clients, whereas nothing bounds the leader's commit time.
 bool IsRecentWrite(const PoolClient& client, const PartInfo& part) {
@@ -90,7 +93,9 @@ Task<Result<bool>> IsValueCurrent(const PoolClient& client, const Mutation& muta
 
 // A native writer may use the same namespace.
 bool IsMarker(const PartInfo& part) {
-  return part.size == 0 && DecodeHex(part.name).value_or("").size() == sizeof(Sha256Digest);
+  const std::string digest =
+      part.name.substr(0, part.name.size() - (part.name.ends_with(kRetentionSuffix) ? 1 : 0));
+  return part.size == 0 && DecodeHex(digest).value_or("").size() == sizeof(Sha256Digest);
 }
 
 // Names are digests, so the first page is a uniform sample. Newer markers are left to a later call.
@@ -106,13 +111,16 @@ Task<Result<uint64_t>> SampleNewestMarkerTime(const PoolClient& client,
 
 Task<Status> RemoveMarkers(const PoolClient& client, const std::string& namespace_name,
                            uint64_t max_time_ms) {
+  const uint64_t horizon_ms = co_await client.ReadReceiptHorizon(namespace_name);
   ListOptions options;
   for (bool is_truncated = true; is_truncated;) {
     DEED_CO_ASSIGN_OR_RETURN(const PartPage page,
                              co_await client.ListParts(namespace_name, options));
     std::vector<Mutation> mutations;
     for (const PartInfo& marker : page.parts) {
-      if (IsMarker(marker) && GetMaxWriteTimeMs(marker) <= max_time_ms) {
+      const bool is_retained = marker.name.ends_with(kRetentionSuffix) &&
+                               marker.operation_id.GetTimestampMs() >= horizon_ms;
+      if (IsMarker(marker) && !is_retained && GetMaxWriteTimeMs(marker) <= max_time_ms) {
         mutations.emplace_back(
             Remove{namespace_name, marker.name, marker.version, /*ignore_missing=*/true});
       }
@@ -130,13 +138,16 @@ Task<Status> RemoveMarkers(const PoolClient& client, const std::string& namespac
 }  // namespace
 
 WriteMarker::WriteMarker(const PoolClient& client, std::string bucket,
-                         const std::vector<std::string>& fields)
+                         const std::vector<std::string>& fields, MarkerLifetime lifetime)
     : client_(client), bucket_(std::move(bucket)) {
   std::string text;
   for (const std::string& field : fields) {
     text += fmt::format("{}:{}", field.size(), field);
   }
   name_ = EncodeHex(ViewBytes(ComputeSha256(text)));
+  if (lifetime == MarkerLifetime::kReceiptRetention) {
+    name_ += kRetentionSuffix;
+  }
 }
 
 Status WriteMarker::AppendTo(std::vector<Mutation>& mutations) const {
@@ -146,6 +157,21 @@ Status WriteMarker::AppendTo(std::vector<Mutation>& mutations) const {
                              .upload = std::move(no_files),
                              .overwrite = true});
   return {};
+}
+
+Task<Status> WriteMarker::Bind() const {
+  std::vector<Mutation> mutations;
+  DEED_CO_RETURN_IF_ERROR(AppendTo(mutations));
+  const PoolClient plain_client = client_.WithoutInvocation();
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await plain_client.Commit(std::move(mutations)));
+  co_return CheckCommitted(outcome);
+}
+
+Task<Result<bool>> WriteMarker::IsBound() const {
+  DEED_CO_ASSIGN_OR_RETURN(const auto marker,
+                           co_await client_.FindPart(GetMarkerNamespace(bucket_), name_));
+  co_return marker != nullptr;
 }
 
 Task<Result<bool>> WriteMarker::IsRecent() const {

@@ -19,13 +19,24 @@ namespace deed {
 // A marker is kept for at least this long.
 inline constexpr std::chrono::milliseconds kMarkerLifetime = std::chrono::hours(1);
 
+enum class MarkerLifetime : uint8_t {
+  kDefault,
+  kReceiptRetention,  // The marker is also kept until the receipt of its write has expired.
+};
+
 class WriteMarker {
  public:
   // `fields` must be equal in all tries of the write.
-  WriteMarker(const PoolClient& client, std::string bucket, const std::vector<std::string>& fields);
+  WriteMarker(const PoolClient& client, std::string bucket, const std::vector<std::string>& fields,
+              MarkerLifetime lifetime = MarkerLifetime::kDefault);
 
   // Appends the mutation that binds the marker.
   Status AppendTo(std::vector<Mutation>& mutations) const;
+
+  // Binds the marker in a transaction of its own.
+  Task<Status> Bind() const;
+
+  Task<Result<bool>> IsBound() const;
 
   // Returns true if a write has bound the marker within kMarkerLifetime.
   Task<Result<bool>> IsRecent() const;

@@ -144,6 +144,29 @@ def test_colliding_copies_of_a_missing_source_all_get_404(client, tries):
     assert client.get("copy") == b"1"
 
 
+def test_a_retry_is_executed_after_many_refusals_of_colliding_calls(client, tries):
+    start_time_s = time.time()
+    for age_s in range(12, 0, -1):
+        assert get_error(send_copy(client, tries[0], start_time_s - age_s)) == "404 NoSuchKey"
+    client.put("source", b"1")
+    send_copy(client, tries[1], start_time_s).expect(200)
+    assert client.get("copy") == b"1"
+
+
+@pytest.mark.parametrize(("delayed_index", "refused_index"), [(0, 0), (0, 1), (1, 1)])
+def test_a_delayed_try_does_not_execute_after_the_refusal_of_a_second_call(
+    client, tries, delayed_index, refused_index
+):
+    start_time_s = time.time()
+    send_copy(client, tries[0], start_time_s - 10).expect(404)  # The call of another process.
+    for _ in range(2):
+        assert get_error(send_copy(client, tries[refused_index], start_time_s)) == "404 NoSuchKey"
+    client.put("source", b"source")
+    client.put("copy", b"later")
+    send_copy(client, tries[delayed_index], start_time_s).expect(503)
+    assert client.get("copy") == b"later"
+
+
 def test_a_retry_of_other_content_is_another_call(client, tries):
     client.put("key", b"1", tries[0])
     client.put("key", b"2", tries[1])

@@ -97,9 +97,29 @@ def test_a_call_executes_once_if_the_receipt_of_another_expires(
     early.wait_until_receipts_are_dropped()
     late.request("PUT", "key", b"1", tries[late_index], time_s).expect(503)
     assert late.get("key") == b"later"
-    if answered_index == late_index:  # After a retry, S80 stops first tries for 30 minutes.
-        late.request("PUT", "key", b"1", tries[0], time_s + 1).expect(200)  # A third call.
-        assert late.get("key") == b"1"
+    # A third call. After an acknowledged retry, it equals that retry's delayed first try.
+    status, content = (200, b"1") if answered_index == 0 else (503, b"later")
+    late.request("PUT", "key", b"1", tries[0], time_s + 1).expect(status)
+    assert late.get("key") == content
+
+
+@pytest.mark.parametrize(("answered_index", "late_index"), [(0, 0), (0, 1), (1, 0), (1, 1)])
+def test_a_copy_executes_once_if_the_refusal_of_another_expires(
+    start_cluster, answered_index, late_index
+):
+    cluster = start_cluster(1, "--receipt-retention", "8")
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[0], "bucket")
+    copy_headers = {"User-Agent": "aws-sdk-cpp/1.11.833", "x-amz-copy-source": "bucket/source"}
+    tries = [headers | copy_headers for headers in create_tries()]
+    early.request("PUT", "key", b"", tries[0]).expect(404)  # The call of another process.
+    late.put("source", b"1")
+    time_s = int(time.time()) + 14 * 60
+    late.request("PUT", "key", b"", tries[answered_index], time_s).expect(200)
+    late.put("key", b"later")
+    early.wait_until_receipts_are_dropped()
+    late.request("PUT", "key", b"", tries[late_index], time_s).expect(503)
+    assert late.get("key") == b"later"
 
 
 def test_a_late_retry_with_other_content_changes_nothing(cluster):

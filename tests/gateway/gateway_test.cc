@@ -14,7 +14,7 @@ namespace {
 
 class GatewayTest : public S3Fixture {
  protected:
-  GatewayTest() {
+  explicit GatewayTest(std::chrono::milliseconds receipt_retention = 60min) {
     NodeOptions options{.store = {.pool_url = "s3://deed/pool",
                                   .endpoint = emulator->GetEndpoint(),
                                   .region = "us-east-1",
@@ -23,6 +23,7 @@ class GatewayTest : public S3Fixture {
                         .server_id = "server",
                         .buffer_limit_bytes = 8 * kMiB};
     options.pool_settings.chunk_bytes = kMiB;
+    options.pool_settings.receipt_retention = receipt_retention;
     node_ = GetValue(Node::Open(options));
     credentials = {"gateway-id", "gateway-secret"};
   }
@@ -45,6 +46,21 @@ class GatewayTest : public S3Fixture {
     return {{"amz-sdk-invocation-id", "call"},
             {"amz-sdk-request", fmt::format("attempt={}; max=3", try_number)},
             {"If-None-Match", "*"}};
+  }
+
+  // The SDK for C++ repeats its invocation ids after a fork.
+  int SendCollidingTry(int try_number) {
+    HttpHeaders headers = GetTryHeaders(try_number);
+    headers.back() = {"User-Agent", "aws-sdk-cpp/1.11.833"};
+    return Send("PUT", "/deed/key", headers, "1").status;
+  }
+
+  // Returns the number of remaining markers.
+  size_t ExpireMarkersNow() {
+    const ServerHost host = GetServerHost(*node_);
+    const PoolClient client(host.service, 5min);
+    EXPECT_TRUE(host.loop.RunBlocking([&] { return ExpireMarkers(client, 1ms); }).ok());
+    return GetValue(node_->ListParts("deed/s3-writes")).parts.size();
   }
 
   std::unique_ptr<Node> node_;
@@ -348,6 +364,28 @@ TEST_F(GatewayTest, AMarkerEndsWithItsLifetime) {
   EXPECT_THAT(GetValue(node_->ListParts("deed/s3-writes")).parts,
               testing::ElementsAre(testing::Field(&PartInfo::name, "native")));
   EXPECT_EQ(Send("PUT", "/deed/key", condition, "first").status, 412);
+}
+
+TEST_F(GatewayTest, TheMarkersOfACollidingIdLastAsLongAsReceipts) {
+  StartGateway();
+  ASSERT_EQ(SendCollidingTry(1), 200);
+  ASSERT_EQ(SendCollidingTry(2), 200);
+  EXPECT_EQ(ExpireMarkersNow(), 2);
+}
+
+class ShortRetentionGatewayTest : public GatewayTest {
+ protected:
+  ShortRetentionGatewayTest() : GatewayTest(/*receipt_retention=*/2s) {}
+};
+
+TEST_F(ShortRetentionGatewayTest, TheMarkersOfACollidingIdExpireAfterReceipts) {
+  const ServerHost host = GetServerHost(*node_);
+  const PoolClient client(host.service, 5min);
+  const WriteMarker marker(client, "deed", {"reuse"}, MarkerLifetime::kReceiptRetention);
+  ASSERT_TRUE(host.loop.RunBlocking([&] { return marker.Bind(); }).ok());
+  const OperationRequest expiry{"deed/s3-writes", OperationId::Create(0, {}), 5min};
+  ASSERT_EQ(GetValue(node_->WaitForOperation(expiry)).reason, Reason::kBelowHorizon);
+  EXPECT_EQ(ExpireMarkersNow(), 0);
 }
 
 TEST_F(GatewayTest, ExpiresOnlyUploadsWithoutARecentPart) {
