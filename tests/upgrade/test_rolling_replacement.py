@@ -95,5 +95,6 @@ def test_mixed_fleet_loses_nothing_and_its_pool_opens_whole(start_node, format_3
 
     restore = {"to_namespace": "dropped", "before": drop["operation_id"]}
     nodes[0].request("POST", format_path("dropped", "restores"), restore).expect(200)
+    parts |= {(".deed-restore", name): {} for name in nodes[0].list_names(".deed-restore")}
     run_deed("fsck", "--verify-data", env=environment, executable=format_3_deed)
     assert_pool_has(nodes[1], environment, parts | fleet.parts)
