@@ -269,6 +269,23 @@ def test_copy_that_cannot_be_read_back_changes_nothing(cluster, namespace, backu
     assert run_json(cluster, *command)["copied_parts"] == 1
 
 
+def test_claim_excludes_version_0_3_only_once_it_has_a_marker(cluster, namespace, backup):
+    def get_source_attribute():
+        return run_json(backup, "resolve", ".deed-backup", "claim")["attributes"]["source_pool_id"]
+
+    node, command = cluster.nodes[0], (*backup.command, "--prefix", namespace)
+    pool_id = node.get_status()["pool_id"]
+    exclusive_value = f"{pool_id} (updates need deed 0.4 or later)"
+    for name, expected_after_failure in (("first", pool_id), ("second", exclusive_value)):
+        node.publish(namespace, name, {"f": os.urandom(MIB)}).expect(200)
+        backup.store.set_faults(corrupt_read=1, key_prefix="backup/blobs/")
+        cluster.run_deed(*command, "--timeout", 3, exit_code=1)
+        backup.store.set_faults()
+        assert get_source_attribute() == expected_after_failure
+        run_json(cluster, *command)
+        assert get_source_attribute() == exclusive_value
+
+
 def test_part_that_differs_from_the_record_is_copied_again(cluster, namespace, backup, tmp_path):
     """A repair leaves this state if it rolls back a namespace, but not `.deed-backup`."""
     command = (*backup.command, "--prefix", namespace)

@@ -26,11 +26,9 @@ constexpr const char* kEndpointAttribute = "source_endpoint";
 constexpr const char* kDirectoryAttribute = "source_directory";
 constexpr const char* kMarkerAttribute = "source_marker";
 
-// Returns the value of kSourceAttribute. Version 0.3 accepts only the plain `pool_id`, and quotes
-// any other value in its refusal. It would discard a pending update and the marker of the source.
-std::string EncodeSourceAttribute(const std::string& pool_id) {
-  return pool_id + " (updates need deed 0.4 or later)";
-}
+// Follows the pool id in kSourceAttribute once the backup may have a marker or a pending update,
+// which version 0.3 would discard. That version then refuses the backup, and quotes the attribute.
+constexpr const char* kVersionSuffix = " (updates need deed 0.4 or later)";
 
 Status MakeLostClaimError() {
   return {StatusCode::kPreconditionFailed,
@@ -125,7 +123,9 @@ Status Destination::Claim(const SourceIdentity& source, bool adopts,
     DEED_RETURN_IF_ERROR(claim ? Status() : check_settings());
     claim_attributes_ = claim ? claim->attributes : Attributes();
     DEED_RETURN_IF_ERROR(check_marker());
-    claim_attributes_[kSourceAttribute] = EncodeSourceAttribute(source.pool_id);
+    // A backup that has lost its claim may have a pending update.
+    claim_attributes_.try_emplace(kSourceAttribute,
+                                  source.pool_id + (adopts ? kVersionSuffix : ""));
     claim_attributes_[kUrlAttribute] = source.url;
     claim_attributes_[kEndpointAttribute] = source.endpoint;
     claim_attributes_[kDirectoryAttribute] = source.cluster_directory;
@@ -155,6 +155,9 @@ std::string Destination::GetSourceMarker() const {
 
 Status Destination::RecordSourceMarker(const std::string& marker_name) {
   claim_attributes_[kMarkerAttribute] = marker_name;
+  if (!claim_attributes_[kSourceAttribute].ends_with(kVersionSuffix)) {
+    claim_attributes_[kSourceAttribute] += kVersionSuffix;
+  }
   DEED_ASSIGN_OR_RETURN(Put put, CreateClaim(claim_version_));
   const Result<Outcome> outcome = Commit({std::move(put)});
   if (outcome.ok() && outcome->mutation_index == 0) {
