@@ -3,6 +3,7 @@
 #include <openssl/crypto.h>
 #include <sys/random.h>
 
+#include <ctime>
 #include <tuple>
 
 #include "base/errors.h"
@@ -21,6 +22,12 @@ constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kSecretReadTimeout = 10s;
 // Rounds, and the polling for their epochs, cost store requests even on an idle node.
 constexpr std::chrono::milliseconds kMinCollectorInterval = 100ms;
+
+std::optional<Duration> GetThreadCpuTime() {
+  timespec time{};
+  DEED_CHECK(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 // OpenSSL would free its state at exit, before the destructor of a global Node and while the
 // threads of a leaked one run. Only the first call of OpenSSL in the process can prevent that.
@@ -109,7 +116,9 @@ Task<Status> EmbeddedNode::OpenComponents(NodeOptions options, TimePoint deadlin
                                       .read_secret = [&node] { return ReadOwnSecret(node.pool); }};
     DEED_CO_ASSIGN_OR_RETURN(node.transport, CreateTlsPeerTransport(*loop_, peer_options));
   }
-  node.core = std::make_unique<NodeCore>(node.pool, node.transport.get(), opened.settings, options);
+  node.core = std::make_unique<NodeCore>(
+      node.pool, node.transport.get(), opened.settings, options,
+      NodeTuning{.placement = {.get_thread_cpu_time = GetThreadCpuTime}});
   if (options.mode != NodeMode::kReadOnly) {
     node.reader.SetDamagedBlobs(node.core->GetReferenceSource().GetDamagedBlobs());
   }

@@ -3,19 +3,23 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <optional>
 
 #include "runtime/runtime.h"
 
 namespace deed {
 
 // Tells from the lateness of a periodic timer whether a node's thread is saturated, and from the
-// work that it completes whether it has become slow or only busy. It performs no I/O.
+// work that it completes and the CPU time that it gets whether it is slow or only busy. It performs
+// no I/O.
 class CongestionDetector {
  public:
   explicit CongestionDetector(Duration max_lag) : max_lag_(max_lag) {}
 
   // `work_count` operations were handled in the `elapsed` time since the previous sample.
-  void AddSample(Duration lag, Duration elapsed, uint64_t work_count) {
+  // `total_cpu_time` is that of the thread since its start, if it is known.
+  void AddSample(Duration lag, Duration elapsed, uint64_t work_count,
+                 std::optional<Duration> total_cpu_time = std::nullopt) {
     const double elapsed_s = std::chrono::duration<double>(elapsed).count();
     // A long pause stands for more than one sample.
     const int late_sample_count = lag > 2 * (elapsed - lag) ? 3 : 1;
@@ -24,10 +28,15 @@ class CongestionDetector {
     is_congested_ = late_count_ >= (is_congested_ ? 1 : kCongestedLateCount);
     Rate& rate = late_count_ == 0 ? usual_rate_ : recent_rate_;
     const double factor = std::exp(-elapsed_s / (late_count_ == 0 ? kUsualPeriodS : 1));
-    rate = {rate.count * factor + static_cast<double>(work_count),
-            rate.duration_s * factor + elapsed_s};
+    rate.Add(factor, static_cast<double>(work_count), elapsed_s);
+    if (total_cpu_time && total_cpu_time_) {
+      const std::chrono::duration<double> cpu_time = *total_cpu_time - *total_cpu_time_;
+      recent_cpu_share_.Add(factor, cpu_time.count(), elapsed_s);
+    }
+    total_cpu_time_ = total_cpu_time;
     if (late_count_ == 0) {
       recent_rate_ = {};
+      recent_cpu_share_ = {};
     }
   }
 
@@ -35,15 +44,27 @@ class CongestionDetector {
   // One long pause is no congestion.
   bool is_congested() const { return is_congested_; }
 
-  // Returns true if the thread is saturated by no more work than it used to keep up with.
+  // Returns true if the thread has work, and lags because it gets almost no CPU time.
+  bool IsStarved() const {
+    return is_congested_ && recent_rate_.Get() >= kMinWorkRate &&
+           recent_cpu_share_.duration_s > 0 && recent_cpu_share_.Get() <= kMaxStarvedCpuShare;
+  }
+
+  // Returns true if the thread is starved, or saturated by no more work than it used to keep up
+  // with. Only the latter needs an earlier period in which it kept up.
   bool HasSlowedDown() const {
-    return is_congested_ && usual_rate_.Get() >= kMinUsualRate &&
-           recent_rate_.Get() <= kMinBusyFactor * usual_rate_.Get();
+    return IsStarved() || (is_congested_ && usual_rate_.Get() >= kMinWorkRate &&
+                           recent_rate_.Get() <= kMinBusyFactor * usual_rate_.Get());
   }
 
  private:
   struct Rate {
     double Get() const { return duration_s > 0 ? count / duration_s : 0; }
+    // `factor` is the weight of the earlier samples.
+    void Add(double factor, double added_count, double elapsed_s) {
+      count = count * factor + added_count;
+      duration_s = duration_s * factor + elapsed_s;
+    }
 
     double count = 0;
     double duration_s = 0;
@@ -51,14 +72,17 @@ class CongestionDetector {
 
   static constexpr int kCongestedLateCount = 6;
   static constexpr double kUsualPeriodS = 10;
-  static constexpr double kMinUsualRate = 20;
+  static constexpr double kMinWorkRate = 20;
   static constexpr double kMinBusyFactor = 1.25;
+  static constexpr double kMaxStarvedCpuShare = 0.15;
 
   const Duration max_lag_;
   int late_count_ = 0;
   bool is_congested_ = false;
   Rate usual_rate_;
-  Rate recent_rate_;  // Since the timer began to be late.
+  Rate recent_rate_;       // Since the timer began to be late.
+  Rate recent_cpu_share_;  // In the same period.
+  std::optional<Duration> total_cpu_time_;
 };
 
 }  // namespace deed

@@ -42,7 +42,8 @@ Task<> HealthMonitor::Run() {
     dependencies_.pool.delay.set_log_delay(GetStoreDelay());
     const bool was_congested = is_congested();
     const uint64_t previous_count = std::exchange(work_count, dependencies_.traffic.work_count());
-    congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count);
+    congestion_.AddSample(now - due_time, now - start_time, work_count - previous_count,
+                          tuning_.get_thread_cpu_time());
     capacity_ = std::min(tuning_.capacity, capacity_ * kCapacityGrowthPerSample);
     if (dependencies_.pool.controller->repeat_budget().GetBytes(now) <
         RepeatBudget::kMaxBytes / 4) {
@@ -84,7 +85,8 @@ bool HealthMonitor::IsStoreTroubled() const {
 Task<> HealthMonitor::CheckSuspicion() {
   const bool was_degraded = !dependencies_.policy.degradation().empty();
   if (congestion_.HasSlowedDown() && co_await IsThreadAnOutlier()) {
-    Degrade("its thread is saturated by no more than its usual work");
+    Degrade(congestion_.IsStarved() ? "its thread is saturated and gets almost no CPU time"
+                                    : "its thread is saturated by no more than its usual work");
   } else if ((is_store_path_slow_ || GetStoreDelay() > tuning_.slow_store_delay) &&
              co_await IsStorePathAnOutlier()) {
     is_store_path_slow_ = true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "runtime/runtime.h"
 
@@ -35,6 +36,8 @@ struct PlacementTuning {
   Duration slow_store_delay = 500ms;
   // or once most of its timers fire this late.
   Duration max_thread_lag = 15ms;
+  // Returns the CPU time of the calling thread. A simulated node has none.
+  std::optional<Duration> (*get_thread_cpu_time)() = [] { return std::optional<Duration>(); };
   // A degraded node tries again after this time, which doubles with each relapse.
   Duration degraded_duration = 30s;
 };
