@@ -122,8 +122,11 @@ class DamageScenario {
       temporary_keys_.insert(change.key);
     }
     if (change.is_delete) {
-      dry_run_keys_.erase(change.key);
-    } else if (is_dry_run && change.key != kCollectorStateKey) {
+      if (dry_run_keys_.erase(change.key) > 0) {
+        deleted_dry_run_keys_.insert(change.key);
+      }
+    } else if (is_dry_run && change.key != kCollectorStateKey &&
+               !deleted_dry_run_keys_.contains(change.key)) {
       dry_run_keys_.insert(change.key);
     }
     const bool is_temporary = temporary_keys_.contains(change.key);
@@ -142,7 +145,22 @@ class DamageScenario {
       reporter_.Check(!is_operator || KeepsCurrentTerm(previous, binding),
                       "S73: a repair replaced term {} in {}", GetCurrentTerm(previous).term(),
                       change.key);
+      if (!is_operator && damage_.kind == DamageKind::kRollback && change.key == damage_.key) {
+        bindings_[change.key] = SelectIntactBinding(binding);
+      }
     }
+  }
+
+  // The rollback lets a conditional write succeed that had lost against the served term. Such a
+  // binding is still damaged (S78), and a repair must restore the served term.
+  pb::Binding SelectIntactBinding(const pb::Binding& binding) const {
+    const auto original =
+        ParseOrAbort<pb::Binding>(DecodeOrAbort<pb::Register>(damage_.original_body).value());
+    const pb::Binding::Term& served = GetCurrentTerm(original);
+    const auto has_other_log = [&](const pb::Binding::Term& term) {
+      return term.term() == served.term() && term.log_id() != served.log_id();
+    };
+    return std::ranges::any_of(binding.terms(), has_other_log) ? original : binding;
   }
 
   // Runs the Task that `function(PoolAccess&)` returns in a new process.
@@ -180,6 +198,13 @@ class DamageScenario {
   RepairReport RunRepair(const RepairOptions& options) {
     RepairProcess process(cluster_, options.is_dry_run ? "dry-run" : "operator", options,
                           kOperatorTimeout);
+    process.PauseAt([this](const StoreEvent& event) {
+      if (event.method == StoreMethod::kPut && !event.is_reply) {
+        deleted_dry_run_keys_.erase(event.key);
+      }
+      return false;
+    });
+    DEED_CHECK(process.RunUntilPaused());
     const Result<RepairReport>& report = process.Finish();
     if (!Check(report.ok(), "S31: the repair failed: " + report.status().message())) {
       return {};
@@ -425,6 +450,8 @@ class DamageScenario {
   std::set<std::string> dry_run_keys_;           // Written by a dry run, and not deleted.
   std::map<std::string, pb::Binding> bindings_;  // The intact ones, by key.
   std::set<std::string> incomplete_namespaces_;  // Those that have lost records.
+  // Deleted after the last PUT was sent. A delayed PUT may recreate them, which the sweep undoes.
+  std::set<std::string> deleted_dry_run_keys_;
 };
 
 }  // namespace

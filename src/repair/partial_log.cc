@@ -82,7 +82,9 @@ Task<Status> PartialLog::FindEnd() {
   damaged_seals_.clear();
   sealed_.set_seal_position(end);
   sealed_.clear_extra_seals();
-  DEED_CO_ASSIGN_OR_RETURN(const uint32_t distance, co_await FindRepeatDistance(end));
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> known_distance,
+                           co_await FindRepeatDistance(end));
+  const uint32_t distance = known_distance.value_or(kMaxRepeatDistance);
   for (uint64_t slot = end; slot <= end + distance && !surveyed_.IsRetired(); ++slot) {
     if (slots_.at(slot) == SlotState::kEmpty) {
       unsealed_slots_.push_back(slot);
@@ -93,19 +95,29 @@ Task<Status> PartialLog::FindEnd() {
       }
     }
   }
+  lacks_required_seal_ =
+      !is_sealed() && unsealed_slots_.front() <= end + known_distance.value_or(0);
   // A running writer may have filled these slots since they were read.
   std::erase_if(slots_, [](const auto& slot) { return slot.second == SlotState::kEmpty; });
   co_return Status();
 }
 
-// Returns the maximum if neither the previous segment nor a checkpoint at `slot` tells.
-Task<Result<uint32_t>> PartialLog::FindRepeatDistance(uint64_t slot) {
+bool PartialLog::DetectMissingSeal(const TermKey& term) {
+  if (lacks_required_seal_) {
+    terms_with_missing_seal_.insert(term);
+  }
+  return terms_with_missing_seal_.contains(term);
+}
+
+// Returns nullopt if neither the previous segment nor a checkpoint at `slot` tells.
+Task<Result<std::optional<uint32_t>>> PartialLog::FindRepeatDistance(uint64_t slot) {
   if (slot == 0 || surveyed_.IsRetired()) {
-    co_return 0;
+    co_return std::optional<uint32_t>(0);
   }
   DEED_CO_RETURN_IF_ERROR(co_await ReadRange(slot - 1, slot));
   if (segments_.contains(slot - 1)) {
-    co_return std::min(segments_[slot - 1]->next_repeat_distance(), kMaxRepeatDistance);
+    co_return std::optional(
+        std::min(segments_[slot - 1]->next_repeat_distance(), kMaxRepeatDistance));
   }
   for (const uint64_t number : std::views::reverse(checkpoint_numbers())) {
     if (number < head().checkpoint_number()) {
@@ -113,10 +125,10 @@ Task<Result<uint32_t>> PartialLog::FindRepeatDistance(uint64_t slot) {
     }
     DEED_CO_ASSIGN_OR_RETURN(const CheckpointPointer checkpoint, co_await FindCheckpoint(number));
     if (checkpoint != nullptr && checkpoint->position() == slot) {
-      co_return std::min(checkpoint->link().repeat_distance(), kMaxRepeatDistance);
+      co_return std::optional(std::min(checkpoint->link().repeat_distance(), kMaxRepeatDistance));
     }
   }
-  co_return kMaxRepeatDistance;
+  co_return std::optional<uint32_t>();
 }
 
 Task<Status> PartialLog::FindTerms() {

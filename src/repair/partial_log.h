@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -42,6 +43,10 @@ class PartialLog {
   // it has not deleted yet, in any order.
   Task<Status> VisitRecentSegments(std::function<void(const pb::Segment&)> visit);
 
+  // Returns true if a slot that a sealer must fill is empty, or was at an earlier call for `term`.
+  // So the repair's own seal does not hide that the end of `term` was lost.
+  bool DetectMissingSeal(const TermKey& term);
+
   LogId id() const { return id_; }
   const pb::Head& head() const { return surveyed_.head; }
   const pb::Member& member() const { return surveyed_.member; }
@@ -56,7 +61,7 @@ class PartialLog {
   enum class SlotState { kEmpty, kDamaged, kSeal, kSegment };
 
   Task<Status> FindEnd();
-  Task<Result<uint32_t>> FindRepeatDistance(uint64_t slot);
+  Task<Result<std::optional<uint32_t>>> FindRepeatDistance(uint64_t slot);
   Task<Status> FindTerms();
   Task<Status> ReadSlots(std::vector<uint64_t> slots);
   Task<Status> ReadCopies();
@@ -69,6 +74,8 @@ class PartialLog {
   SurveyedLog surveyed_;
   pb::LogCut::Sealed sealed_;
   std::vector<uint64_t> unsealed_slots_;
+  bool lacks_required_seal_ = false;
+  std::set<TermKey> terms_with_missing_seal_;
   std::vector<uint64_t> damaged_seals_;  // After the end.
   std::set<uint64_t> copied_slots_;
   std::map<uint64_t, uint64_t> durable_positions_;  // What the object in each slot states.

@@ -21,6 +21,12 @@ Task<Status> AddUnloadedEvidence(FsckContext& context, NamespaceDiagnosis& diagn
     co_return Status();
   }
   diagnosis.is_binding_lost = true;
+  // S78: the marker also names the log of a term without records. While the binding is outdated,
+  // that log is retired although the term has no successor.
+  std::erase_if(locations.logs, [&](const auto& entry) {
+    const auto& [term, log] = entry;
+    return log->head().state() == pb::Head::RETIRED && !log->terms().contains({name, term});
+  });
   const uint64_t stored_term = locations.logs.empty() ? 0 : locations.logs.rbegin()->first;
   // A log is retired only after its terms have successors.
   const bool has_successor =

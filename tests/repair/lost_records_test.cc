@@ -3,6 +3,7 @@
 
 #include "attempt/replacement.h"
 #include "log/checkpoint.h"
+#include "log/log_evidence.h"
 #include "log/segment.h"
 #include "pool/binding.h"
 #include "sim/stored_message.h"
@@ -243,6 +244,118 @@ TEST(LostMarkerTest, LostBindingAndMarkerOfAnUnloadedTableAreALoss) {
     EXPECT_THAT(test.Repair().losses, IsEmpty());
     EXPECT_THAT(test.ListStoredNames("table"), ElementsAre("part"));
   }
+}
+
+TEST_F(LostRecordsTest, RolledBackTermWithoutRecordsInARetiredLogIsNoLoss) {
+  sim::SimNode& first = cluster.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "part"), IsCommitted());
+  cluster.CloseNode(first);
+  const Cord old_binding = GetObjects().Get(GetBindingKey("table"))->body;
+
+  // The node exits between the marker of term 2 and the adoption.
+  sim::SimNode& second = cluster.StartNode("second");
+  ASSERT_THAT(Publish(second, "other", "part"), IsCommitted());
+  const ShardId shard("table");
+  const LogId log = GetLog(second);
+  const auto add_term = [&](pb::Binding& binding) {
+    pb::Binding::Term& added = *binding.add_terms();
+    added.set_term(2);
+    added.set_log_id(log.value);
+    return true;
+  };
+  ASSERT_TRUE(second.Run(UpdateBinding(second.pool(), shard, add_term, kNoDeadline)).ok());
+  const Status status = second.Run(RecordServedTerm(second.pool(), shard, 2, log, MarkerRevision(),
+                                                    /*is_new_shard=*/true, kNoDeadline));
+  ASSERT_TRUE(status.ok()) << status.message();
+  cluster.CloseNode(second);
+  ASSERT_TRUE(GetObjects().Overwrite(GetBindingKey("table"), old_binding).ok());
+
+  sim::SimNode& third = cluster.StartNode("third");
+  ASSERT_THAT(Publish(third, "other", "later"), IsCommitted());
+  RunFor(10s);
+  ASSERT_TRUE(third.Run(third.core().RunCollector({.max_round_count = 3}, kNoDeadline)).ok());
+  ASSERT_EQ(third.Run(FindHead(third.pool(), log, kNoDeadline))->value.state(), pb::Head::RETIRED);
+  EXPECT_THAT(Repair().losses, IsEmpty());
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("part"));
+  EXPECT_THAT(FindProblems(), IsEmpty());
+}
+
+TEST_F(LostRecordsTest, RestoresAServedTermThatALateUnloadReplacedAfterARollback) {
+  GetConfig().options.collector.retention = 0s;
+  const UnloadTuning default_tuning =
+      std::exchange(GetConfig().tuning.unload, {.idle_timeout = 1s, .min_led_time = 1s});
+  sim::SimNode& first = cluster.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "old"), IsCommitted());
+  const std::string key = GetBindingKey("table");
+  const Cord old_binding = GetObjects().Get(key)->body;
+  cluster.server().SetFaults({{.key_prefix = key,
+                               .methods = {StoreMethod::kPut},
+                               .client = "first",
+                               .error_before_apply = 1}});
+  RunFor(15s);
+  GetConfig().tuning.unload = default_tuning;
+  sim::SimNode& second = cluster.StartNode("second", NodeMode::kTransient);
+  first.runtime().Pause();
+  ASSERT_THAT(Publish(second, "table", "new"), IsCommitted());
+  cluster.CrashNode(second);
+  ASSERT_TRUE(GetObjects().Overwrite(key, old_binding).ok());
+  cluster.server().SetFaults({});
+  first.runtime().Resume();
+  const auto is_unloaded = [&] {
+    const auto stored = sim::DecodeOrAbort<pb::Register>(GetObjects().Get(key)->body);
+    return IsUnloaded(sim::ParseOrAbort<pb::Binding>(stored.value()));
+  };
+  ASSERT_TRUE(cluster.scheduler().RunUntil(is_unloaded, 1min));
+  cluster.CrashNode(first);
+
+  sim::SimNode& third = cluster.StartNode("third");
+  EXPECT_EQ(third.Run(third.core().Resolve({"table", "new"})).code(), StatusCode::kCorrupt);
+  EXPECT_THAT(Repair().losses, IsEmpty());
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("new", "old"));
+}
+
+// Leaves term 1 of "table" in a sealed log with two checkpoints, of which the second is corrupt.
+// Term 2 has no checkpoint. Returns the keys of the first log's slots.
+std::vector<std::string> CreateSealedLogWithCorruptCheckpoint(RepairCluster& test) {
+  test.GetConfig().tuning.leader.log.repeat_distance = 0;
+  sim::SimNode& first = test.cluster.StartNode("first");
+  const LogId log = test.GetLog(first);
+  EXPECT_THAT(Publish(first, "table", "old", ""), IsCommitted());
+  test.RunFor(5s);
+  const auto request_checkpoint = [](pb::Head& head) {
+    head.set_min_checkpoint_number(2);
+    return true;
+  };
+  EXPECT_TRUE(first
+                  .Run(UpdateRegister<pb::Head>(first.pool(), GetHeadKey(log), request_checkpoint,
+                                                kNoDeadline))
+                  .ok());
+  test.RunFor(10s);
+  test.cluster.CrashNode(first);
+  test.GetConfig().tuning.leader.adoption_checkpoint_delay = 60min;
+  sim::SimNode& second = test.cluster.StartNode("second");
+  EXPECT_THAT(Publish(second, "table", "new"), IsCommitted());
+  test.cluster.CrashNode(second);
+  EXPECT_TRUE(
+      test.GetObjects().Overwrite(ObjectId::ForCheckpoint(log, 2).ToKey(), Cord("corrupt")).ok());
+  return test.ListSegments(log);
+}
+
+TEST_F(LostRecordsTest, SealAfterACollectedSegmentEndsItsTermWithoutLoss) {
+  std::vector<std::string> keys = CreateSealedLogWithCorruptCheckpoint(*this);
+  keys.pop_back();
+  DeleteObjects(keys);
+  EXPECT_THAT(Repair().losses, IsEmpty());
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("new", "old"));
+}
+
+TEST_F(LostRecordsTest, DiscardListsALostEndThatItsOwnSealReplaces) {
+  const std::string seal_key = CreateSealedLogWithCorruptCheckpoint(*this).back();
+  DeleteObjects({seal_key});
+  const auto lists_end = ElementsAre(Field(&RepairLoss::object_key, seal_key));
+  EXPECT_THAT(Repair().losses, lists_end);
+  EXPECT_THAT(Repair(kDiscard).losses, lists_end);
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("new", "old"));
 }
 
 TEST_F(LostRecordsTest, RebuildsAHeadWhoseRollbackTheCollectorHasSealed) {
