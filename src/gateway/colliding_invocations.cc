@@ -68,21 +68,26 @@ struct PoolClient::CollidingTry {
   bool is_overtaken = false;       // The shared id may have the outcome of a later try of the call.
 };
 
-Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
-    Invocation invocation, const std::vector<Mutation>& mutations) const {
-  // Calls with different mutations or content get different operations.
+Task<Result<std::string>> PoolClient::FormatRequestDigests(
+    const std::vector<Mutation>& mutations) const {
   DEED_CO_ASSIGN_OR_RETURN(const EncodedTransaction encoded, EncodeTransaction(mutations));
-  invocation.key += fmt::format(" {}", encoded.operation.mutation_digest());
+  std::string digests = fmt::format(" {}", encoded.operation.mutation_digest());
   if (const auto* put = std::get_if<Put>(&mutations.front())) {
     DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id, co_await GetManifestId(put->upload));
-    invocation.key += ' ' + manifest_id;
+    digests += ' ' + manifest_id;
   }
+  co_return digests;
+}
+
+Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
+    const Invocation& invocation, const std::vector<Mutation>& mutations) const {
+  const std::string home = GetHomeNamespace(mutations);
   CollidingTry request{.invocation = invocation,
                        .mutations = mutations,
-                       .home = encoded.home,
-                       .reuse_marker = CreateMarker(*this, encoded.home, "reuse", invocation),
-                       .commit_marker = CreateMarker(*this, encoded.home, "commit", invocation),
-                       .retry_marker = CreateMarker(*this, encoded.home, "retry", invocation)};
+                       .home = home,
+                       .reuse_marker = CreateMarker(*this, home, "reuse", invocation),
+                       .commit_marker = CreateMarker(*this, home, "commit", invocation),
+                       .retry_marker = CreateMarker(*this, home, "retry", invocation)};
   if (invocation.MayBeRetry()) {  // A live part may have outlasted its receipt.
     DEED_CO_ASSIGN_OR_RETURN(const auto earlier_id,
                              co_await FindEarlierCommit(invocation, mutations));

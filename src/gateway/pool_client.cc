@@ -63,7 +63,7 @@ PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> acco
       timeout_(timeout),
       retries_(&retries),
       invocation_(std::move(invocation)) {
-  if (invocation_ && invocation_->try_number != 1) {
+  if (invocation_ && !invocation_->may_collide && invocation_->try_number != 1) {
     invocation_->start_time_ms = retries.RecordTry(*invocation_);
   }
 }
@@ -132,12 +132,21 @@ Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const 
   if (!invocation_) {
     co_return co_await CommitWithoutId(std::move(mutations));
   }
-  Task<Result<Outcome>> commit = invocation_->may_collide
-                                     ? CommitWithCollidingId(*invocation_, mutations)
-                                     : CommitOnce(*invocation_, mutations);
+  Invocation invocation = *invocation_;
+  if (invocation.may_collide) {
+    // Calls with different mutations or content share neither an operation nor a start time.
+    DEED_CO_ASSIGN_OR_RETURN(const std::string digests, co_await FormatRequestDigests(mutations));
+    invocation.key += digests;
+    if (invocation.try_number != 1) {
+      invocation.start_time_ms = retries_->RecordTry(invocation);
+    }
+  }
+  Task<Result<Outcome>> commit = invocation.may_collide
+                                     ? CommitWithCollidingId(invocation, mutations)
+                                     : CommitOnce(invocation, mutations);
   Result<Outcome> outcome = co_await commit;
   if (IsTransient(outcome.code())) {
-    retries_->RecordTry(*invocation_);
+    retries_->RecordTry(invocation);
   }
   co_return outcome;
 }

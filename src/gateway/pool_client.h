@@ -70,7 +70,8 @@ class PoolClient {
 
   // These are in colliding_invocations.cc.
   struct CollidingTry;
-  Task<Result<Outcome>> CommitWithCollidingId(Invocation invocation,
+  Task<Result<std::string>> FormatRequestDigests(const std::vector<Mutation>& mutations) const;
+  Task<Result<Outcome>> CommitWithCollidingId(const Invocation& invocation,
                                               const std::vector<Mutation>& mutations) const;
   Task<Result<std::optional<Outcome>>> CommitWithSharedId(const CollidingTry& request) const;
   Task<Result<Outcome>> AnswerFirstTry(const CollidingTry& request) const;

@@ -122,6 +122,16 @@ def test_a_copy_executes_once_if_the_refusal_of_another_expires(
     assert late.get("key") == b"later"
 
 
+def test_a_retry_is_executed_long_after_a_colliding_retry_with_other_content(cluster):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[0], "bucket")
+    retry = create_tries()[1] | {"User-Agent": "aws-sdk-cpp/1.11.833"}
+    early.put("key", b"1", retry)  # The call of another process with the same id.
+    early.wait_until_receipts_are_dropped()
+    late.put("key", b"2", retry)
+    assert late.get("key") == b"2"
+
+
 def test_a_late_retry_with_other_content_changes_nothing(cluster):
     early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
     late = BucketClient(cluster, cluster.nodes[1], "bucket")
