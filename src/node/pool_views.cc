@@ -47,8 +47,9 @@ class PoolViewOpener {
     View view = {};                     // Its id is empty until it is open.
     std::vector<uint64_t> tokens = {};  // Of its shards, from before the view was opened.
     bool needs_view = true;
-    // A transaction in its view may involve a namespace that the latest listing lacks.
+    // Its view may depend on a namespace that the latest listing lacks.
     bool needs_listing = false;
+    int view_count = 0;
   };
 
   Task<Status> RunRounds() {
@@ -138,6 +139,7 @@ class PoolViewOpener {
         entry.view,
         co_await node_.OpenView({entry.view.namespace_name, request_.lease, request_.timeout}));
     entry.needs_listing = true;
+    ++entry.view_count;
     co_return Status();
   }
 
@@ -149,7 +151,9 @@ class PoolViewOpener {
     }
     DEED_CO_ASSIGN_OR_RETURN(const Replies replies,
                              co_await CallUntilAnswered(entry, pb::FenceStep::VERIFY));
-    if (std::ranges::all_of(replies, &pb::ShardReply::is_isolated)) {
+    // The source of a clone stays isolated, so that suffices only for a namespace that the latest
+    // listing has added. All its parts are later than the start of the call.
+    if (entry.view_count == 1 && std::ranges::all_of(replies, &pb::ShardReply::is_isolated)) {
       entry.needs_listing = false;
     }
     if (GetTokens(replies) == entry.tokens && !HasLeaderWithoutFence(entry)) {

@@ -127,6 +127,31 @@ TEST_P(PoolViewsTest, ViewIsOpenedAgainAfterItsFenceHasExpired) {
   EXPECT_GT(GetRepeatedRoundCount(), 0);
 }
 
+// A clone leaves no trace in its source, so "z" stays isolated.
+TEST_P(PoolViewsTest, NamespacesAreListedAfterAViewIsOpenedAgain) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_THAT(Publish(*nodes_[0], fmt::format("m{}", index), "fixed"), IsCommitted());
+  }
+  const auto move_part = [&]() -> Task<> {
+    co_await CommitMutation(Clone{"z", "fixed", "moved", "copy"});
+    co_await CommitMutation(Remove{"z", "fixed"});
+    ++move_count_;
+  };
+  // The first listing has only "z", and the part moves after the second.
+  int listing_count = 0;
+  const auto is_excluded = [&](std::string_view name) {
+    if (name == "z" && ++listing_count == 2) {
+      GetNode().tasks().Spawn(move_part());
+    }
+    return listing_count == 0;
+  };
+  const Result<std::vector<View>> views = GetNode().Run(OpenPoolViews(
+      GetNode().core(), {.is_excluded = is_excluded, .lease = 10min, .concurrency = 1}));
+  ASSERT_TRUE(views.ok());
+  ASSERT_EQ(move_count_, 1);
+  EXPECT_THAT(*views, ::testing::Contains(::testing::Field(&View::namespace_name, "copy")));
+}
+
 TEST_P(PoolViewsTest, SteadyCreationOfNamespacesDoesNotPreventTheViews) {
   const auto create_namespaces = [](sim::SimNode& node) -> Task<> {
     for (int index = 0;; ++index) {
