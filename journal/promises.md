@@ -278,3 +278,33 @@ This is what the brief and the documents promised at commit 6958471 (0.3.0). The
 - **C14** Two objects stay for each log and one for each namespace in docs/operations.md (Cost), but up to five and two in docs/format.md (Keys).
 - **C15** "Only the detection of damage uses LIST" in docs/protocol.md, but the sweep lists the pool in docs/collector.md (Sweep).
 - **C16** Namespaces do not return to a restarted node in docs/operations.md (Rolling restarts), but one moves to its only writer after 20 s in docs/protocol.md (Placement).
+
+The manual of 0.4.0 resolves these, except C2, which is the entry OUT2 below. C6, C8 and C11 remain only in the changelog of 0.3.0.
+
+## Narrower in 0.4.0
+
+This is a model-run comparison of every changed line of the manual and the public headers with the list above. A narrower promise is no fix:
+each row is a known issue of the README, or a cost in the changelog.
+
+| Promise | What 0.4.0 gives | Kind |
+|---|---|---|
+| OUT2, OUT3 | A reuse is detected, and a wait or an abort finds the outcome, only in a namespace that the operation mutates. | Open bug |
+| FEED4 | A wait of under 4 s that ends empty can cost a store read. | Open bug |
+| RD4 | With a `gc-retention` below 10 s, a revision lasts twice that period. | Open bug |
+| GW2 | A retry of the SDKs for C++ and Rust gets 503 instead of its first answer if the object has changed since. | Open bug |
+| ZON1, POOL6 (X4) | A memory snapshot is not covered if the process or its earlier run cannot reach two zonal buckets. | Open bug |
+| BAK2 | A backup refuses a source at another address until `--adopt`, an older copy of it, and one that no longer lists a namespace of the backup. | Refusal instead of a loss |
+| VIEW4, VIEW7 | A time is `expired` where the clocks cannot show the order of the changes, and `--at` fails on a node with a wrong clock. | Refusal instead of a wrong state |
+| VIEW6 | The repetition of a finished restore fails if restored parts were removed since. A very large state can expire during its restore. | Refusal instead of duplicate rows |
+| MIG1, MIG2 | A repeated import fails on a removed part, and `--verify` replaces one only with `--overwrite`. A finished export cannot be repeated after a change. | Refusal instead of a wrong copy |
+| FEED3 | A node that cannot prove an empty answer gives `unavailable`. | Refusal instead of a wrong answer |
+| GW8 | Every request under an unknown DNS name is a 400. | Refusal instead of a wrong bucket |
+| SH3 | After a crash between its phases, a transaction stays `unresolved` until its shards have leaders. | Availability |
+| SH5 | A read-only or partitioned node also waits for a published instant of an unsplit namespace that always has a transaction across namespaces. | Availability |
+| REC2 | For 10 s after late replies, a leader is replaced later. No takeover finishes while LIST fails. | Availability |
+| GW1, HTTP6, LIB8 | The timeout of an upload counts from its last progress, so a call can outlast it. | Changed bound |
+| TX9, PY4 | After an erasure, a second commit of a committed library `Upload` gets `upload_lost`. A forked Python process sends the files again. | Availability |
+| PY6 | `fetch` refuses the working directory. | Refusal |
+| SEC6 | An invalid file keeps only its own previous credentials, so the other files still revoke. | Changed behavior |
+| SEC9 | A reader of a pool with zonal logs needs write access to those buckets, as it did in 0.3.0 (C4). | Corrected manual |
+| TX8, LIB4, ZON3 | Equal files have equal ids except after a concatenate (C5). The last callback of an endless chain is not called (C9). Parts leave zonal buckets after 5 to 7 minutes. | Corrected manual |
