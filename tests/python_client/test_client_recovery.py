@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import itertools
 import json
 import multiprocessing
 import os
@@ -112,6 +113,26 @@ def test_failed_try_leaves_no_known_upload_staged(start_cluster, damaged_text):
         assert get_staged_upload_count(first) == 1
         expect_committed(client.commit([deed.Put("t", "a", staged), deed.Put("t", "b", FILES)]))
         wait_until(lambda: get_staged_upload_count(first) == 0)
+
+
+def test_unresolved_call_leaves_no_upload_staged(start_cluster):
+    [node] = start_cluster(1, "--in-memory").nodes
+
+    def alter_request(handler):
+        if "/transactions" in handler.path:
+            handler.path = "/unknown"
+
+    def alter_response(response):
+        response.status = 502 if response.status == 400 else response.status
+
+    with run_altering_proxy(node, alter_request, alter_response) as proxy:
+        client = create_client(proxy.url)
+        staged = client.stage(FILES)
+        assert get_staged_upload_count(node) == 1
+        tries = client._failover._iterate_tries(None)
+        client._failover._iterate_tries = lambda _first_url: itertools.islice(tries, 2)
+        assert isinstance(client.commit([deed.Put("t", "a", staged)]), deed.Unresolved)
+        wait_until(lambda: get_staged_upload_count(node) == 0)
 
 
 def test_child_closes_a_client_whose_lock_was_held_at_the_fork(cluster):

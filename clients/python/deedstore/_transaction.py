@@ -59,6 +59,12 @@ class Transaction:
                 self._start_release(*self._abandoned_uploads.pop())
         return outcome
 
+    def release_abandoned_uploads(self) -> None:
+        """Ends a call without a final outcome. A delayed try may then be refused."""
+        while self._abandoned_uploads:
+            # The node may only be slow, so the exit of the process waits for this release.
+            self._start_release(*self._abandoned_uploads.pop(), is_daemon=False)
+
     def _stage_uploads(self, current: Try) -> dict[Upload, str]:
         upload_ids: dict[Upload, str] = {}  # No other try or thread uses these.
         try:
@@ -78,11 +84,11 @@ class Transaction:
             raise
         return upload_ids
 
-    def _start_release(self, failed: Try, upload_ids: list[str]) -> None:
+    def _start_release(self, failed: Try, upload_ids: list[str], *, is_daemon: bool = True) -> None:
         """The caller does not wait for a node that has failed."""
         if upload_ids:
             arguments = (failed, self.home_namespace, upload_ids)
-            threading.Thread(target=release_uploads, args=arguments, daemon=True).start()
+            threading.Thread(target=release_uploads, args=arguments, daemon=is_daemon).start()
 
     def _send_mutations(self, current: Try, upload_ids: dict[Upload, str]) -> Outcome:
         mutations = [

@@ -98,12 +98,14 @@ class Client(ViewCalls):
         """Applies the mutations in order, all or none. Each try stages their files on its node."""
         operation_id = create_operation_id() if operation_id is None else operation_id
         transaction = Transaction(list(mutations), operation_id)
-        return self._failover.mutate(
+        outcome = self._failover.mutate(
             transaction.run_try,
             operation_id,
             transaction.home_namespace,
             transaction.get_staging_url(),
         )
+        transaction.release_abandoned_uploads()
+        return outcome
 
     def stage(self, files: Files, *, namespace: str = "_") -> Upload:
         """Sends the files of a Put or a Clone ahead of its commit. Nothing is saved yet.
