@@ -141,6 +141,16 @@ def test_child_closes_a_client_whose_lock_was_held_at_the_fork(cluster):
         run_in_child(client.close)
 
 
+def test_child_that_leaves_the_block_keeps_the_view_of_its_parent(cluster, namespace):
+    client = create_client(cluster.nodes[0].url)
+    expect_committed(client.publish(namespace, "a", FILES))
+    with contextlib.ExitStack() as stack:
+        view = stack.enter_context(client.hold_view(namespace))
+        run_in_child(stack.close)
+        assert [each.view_id for each in client.list_views(namespace).views] == [view.view_id]
+    assert not client.list_views(namespace).views
+
+
 def test_children_and_copies_do_not_use_the_staged_upload(cluster, namespace):
     client = create_client(cluster.nodes[0].url)
     upload = client.stage(FILES)

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import json
+import os
 import threading
 import time
 from collections import Counter
@@ -96,13 +97,15 @@ class ViewCalls:
 
         renewer = threading.Thread(target=renew_periodically, daemon=True)
         renewer.start()
+        owner_pid = os.getpid()
         try:
             yield view
         finally:
-            block_ended.set()
-            renewer.join()
-            with contextlib.suppress(DeedError):
-                self.release_view(view)
+            if os.getpid() == owner_pid:  # The exit of a forked child also leaves the block.
+                block_ended.set()
+                renewer.join()
+                with contextlib.suppress(DeedError):
+                    self.release_view(view)
 
     def list_views(self, namespace: str) -> ViewList:
         """Returns the open views, and the drops that can be undone."""
