@@ -301,7 +301,9 @@ class Resolution {
   RequestPolicy& policy_ = pool_.GetWritePolicy(traffic_class_);
   HedgeSchedule hedge_schedule_{policy_.latency.GetHedgeDelay(size_bytes_)};
   RetrySchedule retries_{pool_};
-  TransferSet transfers_{pool_, traffic_class_, size_bytes_};
+  // A log has many segments in flight.
+  TransferSet transfers_{pool_, traffic_class_, size_bytes_,
+                         /*is_batched=*/attempt_.request.upload_progress != nullptr};
 
   TimePoint start_time_;  // Of the first transmission.
   TimePoint last_transmission_time_;

@@ -86,6 +86,24 @@ def test_backup_writes_and_verifies_its_copies(pool, link, part_count, part_byte
     assert run_json(pool, "backup", *options)["bytes"] == part_count * part_bytes
 
 
+@pytest.mark.parametrize("command", ["backup", "import"])
+def test_commits_of_many_small_parts_finish(pool, link, command):
+    parts = create_parts(100, 1, 32_000)
+    link.bytes_per_s = 300_000  # All parts together take over three times the timeout.
+    if command == "backup":
+        run_json(pool, "backup", "--to", "s3://deed/backup")  # It probes the store.
+        publish_parts(pool.nodes[0], "t", parts)
+        arguments = ("--to", "s3://deed/backup", "--to-endpoint", link.endpoint)
+        assert run_json(pool, "backup", *arguments, "--timeout", TIMEOUT_S)["parts"] == len(parts)
+    else:
+        for name, files in parts.items():
+            for path, content in files.items():
+                SourceStore(pool).put_object(f"{name}/{path}", content)
+        arguments = ("t", "s3://deed/source", "--source-endpoint", pool.endpoint)
+        run_json(pool, "import", *arguments, "--endpoint", link.endpoint, "--timeout", TIMEOUT_S)
+        assert read_parts(pool.nodes[0], "t") == parts
+
+
 def test_import_finishes_with_a_slow_source(pool, link, files):
     SourceStore(pool).put_object("p/f", files["f"])
     options = ("--source-endpoint", link.endpoint, "--timeout", TIMEOUT_S)

@@ -541,6 +541,22 @@ TEST_F(LogTest, RefreshEndsIfTheLogGrowsFasterThanItIsRead) {
   EXPECT_EQ(Refresh().end_position, 1100);
 }
 
+TEST_F(LogTest, SmallSegmentsThatShareASlowLinkDoNotTimeOut) {
+  OpenLog();
+  server_.SetFaults({{.client_bytes_per_second = 400'000}});
+  for (int count = 0; count < 64; ++count) {  // The writer has measured that link's latency.
+    first_.pool.control_writes.latency.Record(10s, 0);
+  }
+  uint64_t position = 0;
+  for (int count = 0; count < 32; ++count) {  // Together, they take 20 s.
+    Record record{.changes = {Change()}, .payload = Cord(std::string(250'000, 'x'))};
+    position = writer_->Append(record, [](const auto&, const auto&) {});
+    writer_->CloseOpenBatch();
+  }
+  const TimePoint deadline = first_.runtime.GetTime() + 30s;
+  EXPECT_TRUE(first_.runtime.Run(writer_->WaitUntilEffective(position, deadline)).ok());
+}
+
 TEST_F(LogTest, UploadCountsAsActivityOnlyWhileItAdvances) {
   OpenLog();
   server_.SetFaults({{.key_prefix = GetSlotKey(0),

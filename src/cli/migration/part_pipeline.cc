@@ -10,6 +10,7 @@
 #include "base/names.h"
 #include "cli/migration/retries.h"
 #include "cli/output.h"
+#include "deed/limits.h"
 
 namespace deed {
 namespace {
@@ -118,8 +119,10 @@ Result<PartResult> PartPipeline::RunWithMemory(const Job& job, uint64_t memory_b
     const std::scoped_lock admission_lock(admission_mutex_);
     std::unique_lock lock(memory_mutex_);
     memory_released_.wait(lock, [&] {
+      // One part may exceed the window.
       return used_memory_bytes_ + memory_bytes <= options_.buffer_limit_bytes &&
-             used_window_bytes_ + small_part_bytes <= window_bytes_;
+             (small_part_bytes == 0 ||
+              used_window_bytes_ + small_part_bytes <= std::max(window_bytes_, small_part_bytes));
     });
     used_memory_bytes_ += memory_bytes;
     used_window_bytes_ += small_part_bytes;

@@ -13,7 +13,6 @@
 
 #include "cli/migration/plain_part.h"
 #include "cli/progress.h"
-#include "deed/limits.h"
 #include "deed/status.h"
 #include "runtime/worker_pool.h"
 
@@ -80,7 +79,7 @@ class PartPipeline {
  private:
   using Clock = std::chrono::steady_clock;
   static constexpr size_t kMaxPendingCount = 4096;
-  static constexpr uint64_t kMinWindowBytes = kNonBlockingPartBytes;
+  static constexpr uint64_t kMinWindowBytes = uint64_t{64} << 10;
 
   Status CollectResults(size_t max_pending_count);
   void ShowProgress();
