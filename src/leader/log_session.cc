@@ -321,7 +321,9 @@ Task<pb::Reply> LogSession::Query(ShardLeaderPointer shard, const pb::Request& r
 }
 
 uint64_t LogSession::GetOutcomePosition(const ShardLeader& shard, const pb::Reply& reply) const {
-  if (reply.code() == pb::Reply::OK && !reply.receipt().has_slot()) {
+  // S14: both replies depend on the horizon, whose record may be unproven.
+  if (reply.code() == pb::Reply::BELOW_HORIZON ||
+      (reply.code() == pb::Reply::OK && !reply.receipt().has_slot())) {
     return shard.appended_position();
   }
   const pb::Slot& slot = reply.receipt().slot();

@@ -59,5 +59,38 @@ TEST(LivePartTest, RetriesWaitsAndAbortsFindThePartsOfAllShards) {
   }
 }
 
+TEST(LivePartTest, ReportedHorizonSurvivesACrashOfTheLeader) {
+  sim::Cluster cluster;
+  NodeOptions& options = cluster.default_config().options;
+  options.max_shard_count = 2;
+  options.split_load = 50;
+  options.pool_settings.receipt_retention = 20s;
+  sim::SimNode& leader = cluster.StartNode("leader");
+  cluster.StartNode("other");
+  const OperationRequest request{"t", leader.core().CreateOperationId()};
+  const auto abort = [&] {
+    return ExpectOutcome(leader.Run(leader.core().AbortOperation(request)));
+  };
+  ASSERT_EQ(abort().kind, OutcomeKind::kRefused);
+  {  // The root keeps the receipt, and the search for live parts no longer reads it.
+    const BackgroundLoad load(leader, "t");
+    cluster.scheduler().RunFor(8s);
+  }
+  ASSERT_GT(cluster.GetCounters().at("shard.splits"), 0);
+  cluster.scheduler().RunFor(11s);
+  leader.store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+    return event.method == StoreMethod::kPut && !event.is_reply ? 200ms : 0ms;
+  });
+  const TimePoint deadline = cluster.scheduler().GetTime() + 1min;
+  while (abort().reason != Reason::kBelowHorizon) {
+    ASSERT_LT(cluster.scheduler().GetTime(), deadline);
+    cluster.scheduler().RunFor(2ms);
+  }
+  cluster.CrashNode(leader);
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  EXPECT_EQ(ExpectOutcome(reader.Run(reader.core().WaitForOperation(request))).reason,
+            Reason::kBelowHorizon);
+}
+
 }  // namespace
 }  // namespace deed
