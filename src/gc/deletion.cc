@@ -54,20 +54,22 @@ class MarkerDeleter {
 
   // `marker` belongs to the committed index `root`.
   Task<Status> DeleteMarker(const pb::Marker& marker, const IndexRootPointer& root) {
+    std::vector<IndexEntry> pending_entries;  // Short lists share their requests.
     for (const pb::GarbageList& list : marker.lists()) {
-      const Result<std::vector<IndexEntry>> entries =
+      Result<std::vector<IndexEntry>> entries =
           co_await actor_.cache.ReadEntries(list.run(), deadline_);
       if (entries.code() == StatusCode::kCorrupt) {
         DEED_CO_RETURN_IF_ERROR(co_await SkipList(marker, entries.status()));
         continue;
       }
       DEED_CO_RETURN_IF_ERROR(entries.status());
-      for (std::span rest(*entries); !rest.empty();) {
-        const size_t count = std::min(rest.size(), GetStepSize());
-        DEED_CO_RETURN_IF_ERROR(co_await DeleteEntries(rest.first(count), marker.round(), root));
-        rest = rest.subspan(count);
+      std::ranges::move(*entries, std::back_inserter(pending_entries));
+      if (pending_entries.size() >= kMaxKeysPerDelete) {
+        DEED_CO_RETURN_IF_ERROR(co_await DeleteInSteps(pending_entries, marker.round(), root));
+        pending_entries.clear();
       }
     }
+    DEED_CO_RETURN_IF_ERROR(co_await DeleteInSteps(pending_entries, marker.round(), root));
     std::ranges::move(std::exchange(refused_objects_, {}),
                       std::back_inserter(actor_.undeleted_objects));
     actor_.attempted_round = marker.round();
@@ -137,6 +139,16 @@ class MarkerDeleter {
     co_return actor_.state.value().blob_damage().blobs().empty()
         ? Status()
         : (co_await actor_.state.Update(unlist, deadline_)).status();
+  }
+
+  Task<Status> DeleteInSteps(std::span<const IndexEntry> entries, Epoch round,
+                             const IndexRootPointer& root) {
+    while (!entries.empty()) {
+      const size_t count = std::min(entries.size(), GetStepSize());
+      DEED_CO_RETURN_IF_ERROR(co_await DeleteEntries(entries.first(count), round, root));
+      entries = entries.subspan(count);
+    }
+    co_return Status();
   }
 
   Task<Status> DeleteEntries(std::span<const IndexEntry> entries, Epoch round,

@@ -196,6 +196,19 @@ TEST_F(ReclamationTest, RefusedKeysAreReportedAndDeletedLater) {
   ExpectDrained(1);
 }
 
+TEST_F(ReclamationTest, ShortListsOfAMarkerShareDeleteRequests) {
+  tuning().index.max_run_entry_count = 2;
+  sim::SimNode& node = cluster_.StartNode("node");
+  for (int index = 0; index < 40; ++index) {
+    Publish(node, std::to_string(index), MakeBlobFiles(std::to_string(index)));
+  }
+  ASSERT_THAT(ListBlobs(), SizeIs(40));
+  Commit(node, Drop{.namespace_name = "table", .is_permanent = true});
+  RunRounds(node, 10);
+  EXPECT_THAT(ListBlobs(), IsEmpty());
+  EXPECT_EQ(cluster_.server().GetCounters("blobs/").GetRequestCount(StoreMethod::kDelete), 1);
+}
+
 TEST_F(ReclamationTest, BacklogIsFoldedInBoundedRoundsThatCondemnNothing) {
   tuning().max_round_entry_count = 10;
   cluster_.default_config().tuning.leader.log.checkpoint_segment_count = 1;
