@@ -160,7 +160,10 @@ std::string FindGarbage(Context& context, const std::set<std::string>& old_keys)
       }
     }
   }
-  const std::set<std::string> index_keys = GetIndexKeys(context);
+  // The index excuses only old keys, and tiny runs give it thousands of objects.
+  const bool has_old_collector_key = std::ranges::any_of(
+      old_keys, [](const std::string& key) { return ParseCollectorKey(key).has_value(); });
+  const auto index_keys = has_old_collector_key ? GetIndexKeys(context) : std::set<std::string>();
   for (const std::string& key : objects.ListKeys()) {
     if (IsGarbage(key, context, old_keys, index_keys)) {
       return key;

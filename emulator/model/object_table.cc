@@ -1,7 +1,6 @@
 #include "emulator/model/object_table.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 #include <utility>
 
@@ -122,11 +121,16 @@ ObjectPage ObjectTable::List(const ListQuery& query) const {
 }
 
 std::vector<std::string> ObjectTable::ListKeys(const std::string& prefix) const {
-  ObjectPage page = List({.prefix = prefix, .max_entry_count = std::numeric_limits<size_t>::max()});
   std::vector<std::string> keys;
-  keys.reserve(page.entries.size());
-  for (ListEntry& entry : page.entries) {
-    keys.push_back(std::move(entry.key));
+  for (Shard& shard : shards_) {
+    const std::scoped_lock lock(shard.objects_mutex);
+    for (auto entry = shard.objects.lower_bound(prefix);
+         entry != shard.objects.end() && entry->first.starts_with(prefix); ++entry) {
+      keys.push_back(entry->first);
+    }
+  }
+  if (shards_.size() > 1) {
+    std::ranges::sort(keys);
   }
   return keys;
 }

@@ -1,0 +1,12 @@
+# A simulator seed exceeded the CPU guard
+
+**Found by** the model-run simulator seed 3024908.
+
+**Symptom.** The guard ended the seed after 120 s of CPU time.
+
+**Cause.** There was no endless loop: without the guard, the seed passes after 132 s of CPU time and 445 rounds of the collector. It draws tiny rounds and tiny index runs, which no user can set.
+So 175 partial rounds fold a backlog, and each writes up to 3,000 objects. About once a virtual second, the simulator's check for garbage listed those objects twice, and built the set of their keys.
+
+**Fix.** `ObjectTable::ListKeys` copies only the keys, and the check builds that set only while it can excuse a key. The seed then took 68 s. The product and the guard are unchanged.
+
+**Test.** None, since no behavior has changed. A seed with a longer backlog can still reach the guard.
