@@ -106,7 +106,6 @@ class MetricBuilder {
     metrics_["independent_shard_p99_ratio"] =
         GetPublishP99({0, kWindowS}, Callers::kHealthyInIndependentShards) /
         GetPublishP99({baseline_.start_s, -1});
-    metrics_["final_publish_p99_ms"] = GetPublishP99(final_);
     metrics_["settled_publish_p99_ms"] = GetPublishP99(settled_);
     metrics_["final_affected_p99_ms"] = GetPublishP99(final_, Callers::kAffected);
   }
