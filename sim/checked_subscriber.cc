@@ -97,7 +97,11 @@ Task<bool> CheckedSubscriber::ReadChanges(FeedSubscriber& subscriber,
   for (const ChangeEntry& entry : page->changes) {
     ApplyEntry(entry, subscriber);
   }
-  CheckRevision(subscriber);
+  // The oracle lacks the positions that a listing has computed in memory (S42).
+  if (event.revision != event.after || !page->changes.empty() ||
+      DecodeRevision(event.after).unresolved_try_ids().empty()) {
+    CheckRevision(subscriber);
+  }
   if (page->changes.empty()) {
     CheckNothingIsMissing(subscriber, event.interval.start_ns);
   }
@@ -132,9 +136,6 @@ void CheckedSubscriber::ApplyEntry(const ChangeEntry& entry, FeedSubscriber& sub
 
 void CheckedSubscriber::CheckRevision(const FeedSubscriber& subscriber) {
   const pb::RevisionToken revision = DecodeRevision(subscriber.revision);
-  if (!revision.unresolved_try_ids().empty()) {
-    return;  // It is still that of the listing (S43).
-  }
   reporter_.Check(
       context_.catalog.intents().FindCut(subscriber.namespace_name, revision, {}) ==
           subscriber.versions,
@@ -148,8 +149,11 @@ void CheckedSubscriber::CheckNothingIsMissing(const FeedSubscriber& subscriber, 
   for (const pb::RevisionToken::Shard& shard : revision.shards()) {
     const std::string shard_name = GetShardName(subscriber.namespace_name, shard.id());
     const auto& states = context_.catalog.GetShard(shard_name).states;
-    auto next = std::ranges::upper_bound(states, shard.position().index(), {},
-                                         &NamespaceModel::State::last_index);
+    const pb::ShardPosition& position = shard.has_memory_resolution()
+                                            ? shard.memory_resolution().stored_position()
+                                            : shard.position();
+    auto next =
+        std::ranges::upper_bound(states, position.index(), {}, &NamespaceModel::State::last_index);
     if (next != states.end() && revision.shards_size() > 1 &&
         context_.catalog.intents().IsPartialShare(shard_name, next->last_index, start_ns)) {
       next = std::ranges::upper_bound(states, next->last_index, {},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/names.h"
@@ -38,6 +39,14 @@ bool StartsWithMove(const EventList& events) {
   return !events.empty() && events.front()->has_move_target();
 }
 
+// Returns an event that only advances its shard to the position of `event`.
+EventPointer CreateEmptyEvent(const pb::FeedEvent& event) {
+  const auto empty = std::make_shared<pb::FeedEvent>();
+  *empty->mutable_position() = event.position();
+  empty->set_try_id(event.try_id());
+  return empty;
+}
+
 }  // namespace
 
 // The state of one call. `revision_`, `streams_` and `queues_` have one entry for each shard.
@@ -61,7 +70,9 @@ class ChangeReader::Call {
       const bool is_exhausted =
           is_overdue && !has_loaded && !std::ranges::all_of(queues_, StartsWithMove);
       if (!entries.empty() || (is_exhausted && !MayWithholdChanges())) {
-        revision = revision_;
+        if (included_shares_.empty()) {
+          revision = revision_;
+        }
         co_return entries;
       }
       if (std::ranges::all_of(queues_, StartsWithMove)) {
@@ -78,12 +89,19 @@ class ChangeReader::Call {
 
  private:
   Status Subscribe(const pb::RevisionToken& revision) {
-    // It omits the unresolved tries (S43): no log has the positions that include them.
     *revision_.mutable_shards() = revision.shards();
     streams_.clear();
     queues_.assign(revision.shards_size(), {});
     ResetChecks();
-    for (const pb::RevisionToken::Shard& shard : revision.shards()) {
+    for (pb::RevisionToken::Shard& shard : *revision_.mutable_shards()) {
+      if (shard.has_memory_resolution()) {
+        runtime_.Count<"feed.memory_resolutions">();
+        for (const uint64_t try_id : shard.memory_resolution().try_ids()) {
+          included_shares_.emplace(streams_.size(), try_id);
+        }
+        *shard.mutable_position() = shard.memory_resolution().stored_position();
+        shard.clear_memory_resolution();
+      }
       DEED_ASSIGN_OR_RETURN(Subscription stream,
                             reader_.streams_.Subscribe(GetShardId(shard.id()), shard.position()));
       streams_.push_back(std::move(stream));
@@ -98,8 +116,8 @@ class ChangeReader::Call {
 
   // S63: an acknowledged change may follow a transaction that some of its shards lack.
   bool MayWithholdChanges() const {
-    return has_pending_move_ || std::ranges::any_of(queues_, [](const EventList& events) {
-             return events.size() > 1 || StartsWithMove(events);
+    return has_pending_move_ || std::ranges::any_of(queues_, [this](const EventList& events) {
+             return events.size() > (included_shares_.empty() ? 1 : 0) || StartsWithMove(events);
            });
   }
 
@@ -201,7 +219,31 @@ class ChangeReader::Call {
     co_return co_await RunInParallel(runtime_, indexes.size(), kMaxShardsInFlight, read);
   }
 
+  // S62: empties the events of `included_shares_`. Returns false unless the whole transactions in
+  // `queues_` have them all, since no earlier position of the logs has the caller's parts.
+  bool SkipIncludedShares() {
+    for (size_t index = 0; index < queues_.size(); ++index) {
+      for (EventPointer& event : queues_[index]) {
+        if (included_shares_.contains({index, event->try_id()})) {
+          event = CreateEmptyEvent(*event);
+        }
+      }
+    }
+    std::vector<EventList> queues = queues_;
+    const std::vector<EventList> prefixes = TakeWholeTransactions(queues);
+    const bool are_all_resolved = std::ranges::all_of(included_shares_, [&](const auto& share) {
+      return std::ranges::count(prefixes[share.first], share.second, &pb::FeedEvent::try_id) > 0;
+    });
+    if (are_all_resolved) {
+      included_shares_.clear();
+    }
+    return are_all_resolved;
+  }
+
   Task<Result<std::vector<ChangeEntry>>> TakeEntries() {
+    if (!included_shares_.empty() && !SkipIncludedShares()) {
+      co_return std::vector<ChangeEntry>();
+    }
     std::vector<EventList> prefixes = TakeWholeTransactions(queues_);
     for (size_t index = 0; index < prefixes.size(); ++index) {
       if (std::ranges::any_of(prefixes[index], &pb::FeedEvent::is_omitted)) {
@@ -267,6 +309,9 @@ class ChangeReader::Call {
   pb::RevisionToken revision_;  // Before the queued events.
   std::vector<Subscription> streams_;
   std::vector<EventList> queues_;
+  // The shares that the caller's revision includes and `revision_` does not, as the index of the
+  // shard and the try id (S42).
+  std::set<std::pair<size_t, uint64_t>> included_shares_;
   std::vector<bool> is_checked_;   // The queue has reached a position from after the deadline.
   bool has_pending_move_ = false;  // At one of those positions.
 };

@@ -256,7 +256,7 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
   }
   // S42. The stored state still has the manifest of a version that such a try replaces.
   DEED_CO_ASSIGN_OR_RETURN(
-      const std::optional<NamespaceState> resolved,
+      const std::optional<ResolvedState> resolved,
       ResolveInMemory(request.namespace_name(), loader->state(),
                       {request.committed_try_ids().begin(), request.committed_try_ids().end()}));
   if (resolved && request.resolve().has_version() &&
@@ -269,8 +269,11 @@ Task<Result<pb::Reply>> NamespaceReader::QueryStore(const pb::Request& request,
       request.resolve().name().starts_with(kIntentPrefix)) {
     directory_.EstablishInBackground(id);
   }
-  const NamespaceState& state = resolved ? *resolved : loader->state();
+  const NamespaceState& state = resolved ? resolved->state : loader->state();
   if (std::optional<pb::Reply> reply = InterceptRead(state, request)) {
+    if (request.has_cut() && resolved && !resolved->resolution.try_ids().empty()) {
+      *reply->mutable_shard()->mutable_memory_resolution() = resolved->resolution;
+    }
     co_return *std::move(reply);
   }
   if (request.has_find_operation_id()) {

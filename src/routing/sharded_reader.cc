@@ -346,7 +346,11 @@ Task<Result<std::optional<pb::RevisionToken>>> ShardedReader::TryCut(CutSearch& 
     co_return reads_published_cut ? FindPublishedCut(requests, verified, search) : std::nullopt;
   }
   for (int index = 0; index < cut.shards_size(); ++index) {
-    *cut.mutable_shards(index)->mutable_position() = verified[index].shard().position();
+    const pb::ShardReply& reply = verified[index].shard();
+    *cut.mutable_shards(index)->mutable_position() = reply.position();
+    if (reply.has_memory_resolution()) {
+      *cut.mutable_shards(index)->mutable_memory_resolution() = reply.memory_resolution();
+    }
   }
   co_return std::optional(std::move(cut));
 }

@@ -212,16 +212,16 @@ std::vector<Change> PlanResolution(const ResolutionInput& input) {
   return changes;
 }
 
-Result<std::optional<NamespaceState>> ResolveInMemory(const std::string& shard_name,
-                                                      const NamespaceState& state,
-                                                      const std::set<uint64_t>& try_ids) {
-  std::optional<NamespaceState> resolved;
+Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_name,
+                                                     const NamespaceState& state,
+                                                     const std::set<uint64_t>& try_ids) {
+  std::optional<ResolvedState> resolved;
   for (const uint64_t try_id : try_ids) {
     const PartPointer intent_part = state.FindPart(GetTryPartName(kIntentPrefix, try_id));
     if (intent_part == nullptr) {
       continue;
     }
-    NamespaceState& copy = resolved ? *resolved : resolved.emplace(state);
+    auto& [copy, resolution] = resolved ? *resolved : resolved.emplace(state);
     ResolutionInput input{{}, copy.part_table(), copy.last_index(), {}, true, SIZE_MAX};
     input.header.set_namespace_name(shard_name);
     ParseControlPart(*intent_part, input.intent);
@@ -229,6 +229,10 @@ Result<std::optional<NamespaceState>> ResolveInMemory(const std::string& shard_n
     slot.set_log_id(ComputeResolvedLogId(copy, try_id));
     for (const Change& change : PlanResolution(input)) {
       DEED_RETURN_IF_ERROR(copy.Apply(change, slot));
+    }
+    if (copy.last_index() > input.last_index) {
+      *resolution.mutable_stored_position() = state.lineage().GetPosition(state.last_index());
+      resolution.add_try_ids(try_id);
     }
   }
   return resolved;

@@ -30,10 +30,15 @@ bool IsSmallResolution(const ResolutionInput& input);
 // The last change removes the intent.
 std::vector<Change> PlanResolution(const ResolutionInput& input);
 
+struct ResolvedState {
+  NamespaceState state;
+  pb::MemoryResolution resolution = {};
+};
+
 // Returns a copy of `state` in which the committed `try_ids` are resolved, or nullopt if
 // it has none of their intents. No leader has the positions that this adds, nor their history.
-Result<std::optional<NamespaceState>> ResolveInMemory(const std::string& shard_name,
-                                                      const NamespaceState& state,
-                                                      const std::set<uint64_t>& try_ids);
+Result<std::optional<ResolvedState>> ResolveInMemory(const std::string& shard_name,
+                                                     const NamespaceState& state,
+                                                     const std::set<uint64_t>& try_ids);
 
 }  // namespace deed

@@ -129,6 +129,31 @@ TEST_F(AcknowledgementTest, RevisionWithAnUnresolvedRenameNeverListsAnotherState
   EXPECT_EQ(ListPage(reader, {.revision = page->revision}).code(), StatusCode::kExpired);
 }
 
+TEST_F(AcknowledgementTest, FeedContinuesFromARevisionWithAnUnresolvedRename) {
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  CrashHomeAfterDecision();
+  const Result<PartPage> listing = ListPage(reader);
+  ASSERT_THAT(GetNames(listing), ElementsAre("first", "last", "renamed"));
+  const Result<ChangePage> empty_page = ReadChanges(reader, listing->revision, 0ms);
+  ASSERT_TRUE(empty_page.ok()) << empty_page.status().message();
+  EXPECT_THAT(empty_page->changes, IsEmpty());
+  EXPECT_EQ(empty_page->revision, listing->revision);
+
+  ASSERT_THAT(Commit(target, {{Remove{"t", "first"}}}), IsCommitted());
+  EXPECT_EQ(ReadChanges(reader, listing->revision, 0ms).code(), StatusCode::kUnavailable);
+
+  ASSERT_TRUE(target.Run(target.core().Resolve({"t", "renamed"})).ok());  // Resolves the intent.
+  for (sim::SimNode* node : {&reader, &target}) {
+    cluster.scheduler().RunFor(1s);
+    const Result<ChangePage> page = ReadChanges(*node, listing->revision, 5s);
+    ASSERT_TRUE(page.ok()) << page.status().message();
+    ASSERT_THAT(page->changes, SizeIs(1));
+    EXPECT_EQ(page->changes[0].removed.at(0).name, "first");
+    EXPECT_THAT(GetNames(ListPage(*node, {.revision = page->revision})),
+                ElementsAre("last", "renamed"));
+  }
+}
+
 TEST_F(AcknowledgementTest, IsolatedLeaderDoesNotReportThatNothingHasChanged) {
   const std::string revision = ListPage(target)->revision;
   ASSERT_THAT(ReadChanges(target, revision, 5s)->changes, IsEmpty());
