@@ -29,9 +29,9 @@ The tightened oracles passed seeds 1 to 4,000, and 200,001 to 202,000 on a later
 | Check | Verdict | Reason or change |
 |---|---|---|
 | The zonal oracle (5cf8061) | As strict | It detaches only on a store that ignores conditions, and now covers a set that is created after a loss. |
-| An erasure with tiny rounds gets 2 hours | Kept | Only with limits that no user can set, and only while the collector works. None of seeds 1 to 4,000 needs it. |
-| A read after the faults is repeated | Kept, less strict | Only on `overloaded`, while the node limits its reads. None of seeds 1 to 4,000 needs it, but `slow_recovery_from_throttling` shows the cause. |
-| A damaged marker may lose changes (2ff4ce4) | **Not restored** | The marker of one shard still excuses its whole namespace. The model would need the shard of each name. |
+| An erasure with tiny rounds gets 2 hours | Restored | It has 10 minutes. See [the bug](bugs/short_garbage_lists_delay_erasure.md) that this showed. |
+| A read after the faults is repeated | Restored | The first read must succeed. |
+| A damaged marker may lose changes (2ff4ce4) | Restored | The marker of a shard excuses only that shard's names. |
 | A deleted checkpoint of a running leader | Kept | Only if that leader has stopped for this key, as S27 requires. |
 | The slots of a retired log | Restored by a fix of the repair | The exception is gone. |
 | The expiry of views, and the state of a restore, with clock errors | Restored earlier | Neither has an exception for clocks any longer. |

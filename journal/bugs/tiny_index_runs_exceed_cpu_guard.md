@@ -10,3 +10,7 @@ So 175 partial rounds fold a backlog, and each writes up to 3,000 objects. About
 **Fix.** `ObjectTable::ListKeys` copies only the keys, and the check builds that set only while it can excuse a key. The seed then took 68 s. The product and the guard are unchanged.
 
 **Test.** None, since no behavior has changed. A seed with a longer backlog can still reach the guard.
+
+**A related seed, not fixed.** In seed 6098639 all 209 rounds were partial, so the collector deleted no garbage. A round there folds four checkpoints of a log, and one leader wrote
+about seven in each round, because idle shards were woken and unloaded in every pass of the waker. The likely reason is a clock that was six hours ahead, by which their entries were always due.
+A default round folds four million entries.
