@@ -14,6 +14,7 @@
 #include "log/segment_copy.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
+#include "zonal/zonal_log.h"
 #include "zonal/zonal_store.h"
 
 namespace deed {
@@ -31,8 +32,8 @@ constexpr size_t kMaxWindow = 64;
 // After a read that took this long, it returns to its initial size. More reads would only wait for
 // the link, and be hedged or time out before their first byte.
 constexpr Duration kSlowReadDuration = 5s;
-// A walk waits for this many of its reads beyond the end. Only a listing detects a longer gap.
-constexpr size_t kMaxInspectedSlotCount = 15;
+// A walk waits for this many of its reads beyond the end. A listing or a mirror shows a longer gap.
+constexpr size_t kMaxInspectedSlotCount = kMaxMirrorLagSlotCount;
 constexpr size_t kMaxInspectedListedSlotCount = 4;
 // Reading too much of a suffix costs less than a second round trip.
 constexpr size_t kExpectedCheckpointBytes = size_t{256} << 10;
@@ -156,6 +157,10 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
   }
   DEED_CO_RETURN_IF_ERROR((co_await GetCheckpoint(deadline)).status());
   const Future<Result<std::set<uint64_t>>> listing = SpawnFuture(scope, ListLastSlots());
+  std::optional<Future<Status>> mirror_inspection;
+  if (GetZonalSetNumber(log_) != 0 && head_.state() != pb::Head::RETIRED) {
+    mirror_inspection = SpawnFuture(scope, InspectMirrors(deadline));
+  }
   const TimePoint lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
   while (head_.state() != pb::Head::RETIRED) {
     const uint64_t required_position = reported_position_;
@@ -177,6 +182,11 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
       continue;  // The predecessor of this segment may have been the foreign one (S6).
     }
     // S30: without this evidence, a lost segment would be taken for the end of the log.
+    if (mirror_inspection) {
+      ExtendReadsAfterZonalEnd(scope, end_position, later_reads, deadline);
+      co_await mirror_inspection->Wait(kNoDeadline);
+      DEED_CO_RETURN_IF_ERROR(mirror_inspection->Get());
+    }
     DEED_CO_RETURN_IF_ERROR(co_await InspectSlotsAfterEnd(std::move(later_reads)));
     co_await listing.Wait(kNoDeadline);
     DEED_CO_RETURN_IF_ERROR(listing.Get().status());
@@ -354,6 +364,25 @@ Task<Status> LogTail::InspectSlotsAfterEnd(SlotReads reads) {
     DEED_CO_RETURN_IF_ERROR(InspectSlotAfterEnd(co_await reads[index].Take()));
   }
   co_return Status();
+}
+
+Task<Status> LogTail::InspectMirrors(TimePoint deadline) {
+  if (ZonalStore* const zonal = GetZonalStore(pool_)) {
+    DEED_CO_ASSIGN_OR_RETURN(const uint64_t position,
+                             co_await zonal->ReadMirroredPosition(log_, deadline));
+    reported_position_ = std::max(reported_position_, position);
+  }
+  co_return Status();
+}
+
+// The first view and the final one need all slots that the mirrors may lag behind (S52).
+void LogTail::ExtendReadsAfterZonalEnd(TaskScope& scope, uint64_t end_position, SlotReads& reads,
+                                       TimePoint deadline) {
+  const bool needs_all_slots = !view_ || (end_.empty_slots.empty() && !view_->is_sealed);
+  while (needs_all_slots && reads.size() < kMaxInspectedSlotCount) {
+    reads.push_back(
+        SpawnFuture(scope, ReadSlot(pool_, log_, end_position + 1 + reads.size(), deadline)));
+  }
 }
 
 // Lists only the standard bucket. A directory bucket cannot start a listing at the floor.

@@ -86,6 +86,9 @@ class LogTail {
   Status InspectSlotAfterEnd(const Result<SlotObject>& slot);
   Task<Status> InspectSlotsAfterEnd(SlotReads reads);
   Task<Result<std::set<uint64_t>>> ListLastSlots();
+  Task<Status> InspectMirrors(TimePoint deadline);
+  void ExtendReadsAfterZonalEnd(TaskScope& scope, uint64_t end_position, SlotReads& reads,
+                                TimePoint deadline);
   Task<Status> InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline);
   uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
   void PublishView();
@@ -99,7 +102,7 @@ class LogTail {
   bool has_head_ = false;
   std::set<uint64_t> copied_slots_;
   End end_;
-  // The greatest position that any segment reports as durable.
+  // The greatest position that any segment or mirror reports as durable.
   uint64_t reported_position_ = 0;
   std::shared_ptr<const LogView> view_;
   Coalescer first_head_reader_;

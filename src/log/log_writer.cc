@@ -169,6 +169,9 @@ void LogWriter::Advance() {
   const uint64_t proven_position = slots_.proven_position();
   const uint64_t durable_position = slots_.durable_position();
   slots_.Advance(pool_.runtime.GetTime());
+  if (zonal_ != nullptr) {
+    zonal_->SetDurablePosition(slots_.durable_position());
+  }
   for (uint64_t sequence = durable_position; sequence < slots_.durable_position(); ++sequence) {
     unproven_bytes_ -= closed_batches_[sequence - proven_position].total_bytes;
     pool_.runtime.RecordStage<"log.segment_durable">(

@@ -1,5 +1,6 @@
 #include "zonal/zonal_log.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -10,6 +11,9 @@
 
 namespace deed {
 namespace {
+
+// The remaining slots of the permitted lag are written while the update runs.
+constexpr uint64_t kSlotsPerPositionUpdate = (kMaxMirrorLagSlotCount + 1) / 2;
 
 bool HasVeto(const FanOut<bool>& votes) {
   for (size_t index = 0; index < kZonalBucketCount; ++index) {
@@ -70,6 +74,11 @@ Task<ZonalLog::WriteOutcome> ZonalLog::WriteSegment(Attempt attempt) {
                           WriteStandardCopy(std::move(attempt)));
 }
 
+void ZonalLog::SetDurablePosition(uint64_t position) {
+  proposed_.set_durable_position(position);
+  position_advanced_.NotifyAll();
+}
+
 Task<bool> ZonalLog::MirrorCheckpoint(uint64_t checkpoint_number, Epoch min_epoch) {
   proposed_.set_checkpoint_number(checkpoint_number);
   proposed_.set_min_epoch(min_epoch);
@@ -126,7 +135,8 @@ Task<Status> ZonalLog::WaitForMirror(size_t index) {
 bool ZonalLog::IsOwnAndOpen(const pb::Head& mirror) const {
   return mirror.state() == pb::Head::OPEN &&
          mirror.checkpoint_number() <= proposed_.checkpoint_number() &&
-         mirror.min_epoch() <= proposed_.min_epoch();
+         mirror.min_epoch() <= proposed_.min_epoch() &&
+         mirror.durable_position() <= proposed_.durable_position();
 }
 
 Task<Result<bool>> ZonalLog::ReadMirror(size_t index) {
@@ -144,7 +154,8 @@ Task<Result<bool>> ZonalLog::RaiseMirror(size_t index) {
   DEED_CO_RETURN_IF_ERROR(co_await WaitForMirror(index));
   const auto raise = [this](pb::Head& mirror) {
     const bool is_behind = mirror.checkpoint_number() < proposed_.checkpoint_number() ||
-                           mirror.min_epoch() < proposed_.min_epoch();
+                           mirror.min_epoch() < proposed_.min_epoch() ||
+                           mirror.durable_position() < proposed_.durable_position();
     return is_behind && IsOwnAndOpen(std::exchange(mirror, proposed_));
   };
   DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> mirror,
@@ -153,8 +164,39 @@ Task<Result<bool>> ZonalLog::RaiseMirror(size_t index) {
   co_return IsOwnAndOpen(mirror.value);
 }
 
+Task<Status> ZonalLog::MirrorPosition(size_t index) {
+  const uint64_t position = proposed_.durable_position();
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_open, co_await RaiseMirror(index));
+  if (is_open) {
+    mirrored_positions_.at(index) = position;
+  } else {
+    has_position_veto_ = true;
+  }
+  co_return Status();
+}
+
+Future<Status> ZonalLog::StartPositionUpdate(size_t index) {
+  return position_updates_.Join(index, [&] { return MirrorPosition(index); });
+}
+
+Task<Status> ZonalLog::WaitForMirroredPosition(size_t index, uint64_t sequence) {
+  const uint64_t min_position = sequence - std::min(sequence, kMaxMirrorLagSlotCount);
+  co_await position_advanced_.WaitUntil(
+      [&] { return proposed_.durable_position() >= min_position; });
+  while (mirrored_positions_.at(index) < min_position && !has_position_veto_) {
+    const Future<Status> update = StartPositionUpdate(index);
+    co_await update.Wait();
+    DEED_CO_RETURN_IF_ERROR(update.Get());
+  }
+  co_return Status();
+}
+
 Task<Result<bool>> ZonalLog::WriteCopy(size_t index, Attempt attempt) {
   DEED_CO_RETURN_IF_ERROR(co_await WaitForMirror(index));
+  const uint64_t sequence = ObjectId::ParseKey(attempt.request.key).value().GetNumber();
+  if (proposed_.durable_position() >= mirrored_positions_.at(index) + kSlotsPerPositionUpdate) {
+    StartPositionUpdate(index);
+  }
   const TimePoint start_time = runtime_.GetTime();
   TaskScope scope(runtime_);
   const Future<Result<bool>> check = SpawnFuture(scope, ReadMirror(index));
@@ -164,6 +206,10 @@ Task<Result<bool>> ZonalLog::WriteCopy(size_t index, Attempt attempt) {
     co_return unresolved->cause;
   }
   if (std::holds_alternative<Conflict>(outcome)) {
+    co_return false;
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await WaitForMirroredPosition(index, sequence));
+  if (has_position_veto_) {
     co_return false;
   }
   // S51: after a slower write, the first check does not show that the bucket kept its objects.

@@ -11,6 +11,10 @@
 
 namespace deed {
 
+// A bucket counts for a segment only if its mirror's durable position is at most this far behind
+// the segment's slot (S52).
+inline constexpr uint64_t kMaxMirrorLagSlotCount = 15;
+
 // The writer's side of a zonal log: its segments, and the mirror of its head in each bucket (S52).
 class ZonalLog {
  public:
@@ -25,6 +29,9 @@ class ZonalLog {
   ZonalLog(PoolAccess& standard, BucketSet& set, LogId log, Duration fallback_delay);
 
   Task<WriteOutcome> WriteSegment(Attempt attempt);
+
+  // All segments before `position` are durable. Later writes store that in the mirrors.
+  void SetDurablePosition(uint64_t position);
 
   // Precedes the write of these values to the head. Returns false if the log has ended.
   Task<bool> MirrorCheckpoint(uint64_t checkpoint_number, Epoch min_epoch);
@@ -42,6 +49,9 @@ class ZonalLog {
   bool IsOwnAndOpen(const pb::Head& mirror) const;
   Task<Result<bool>> ReadMirror(size_t index);
   Task<Result<bool>> RaiseMirror(size_t index);
+  Task<Status> MirrorPosition(size_t index);
+  Future<Status> StartPositionUpdate(size_t index);
+  Task<Status> WaitForMirroredPosition(size_t index, uint64_t sequence);
   Task<Result<bool>> WriteCopy(size_t index, Attempt attempt);
   Task<WriteOutcome> WriteStandardCopy(Attempt attempt);
   Task<WriteOutcome> WaitForVotes(Votes& votes, TimePoint start_time);
@@ -61,7 +71,11 @@ class ZonalLog {
   Condition fallback_started_;
   // The mirror existed while the bucket had its identity, so it now stands for that identity (S51).
   std::array<bool, kZonalBucketCount> has_mirror_{};
+  std::array<uint64_t, kZonalBucketCount> mirrored_positions_{};
+  bool has_position_veto_ = false;  // An update of the position has found the log ended.
+  Condition position_advanced_;
   SingleFlight<size_t> mirror_creations_{runtime_};
+  SingleFlight<size_t> position_updates_{runtime_};
   TaskScope requests_{runtime_};
 };
 

@@ -9,6 +9,7 @@
 #include "attempt/replacement.h"
 #include "format/keys.h"
 #include "zonal/cleanup.h"
+#include "zonal/fan_out.h"
 #include "zonal/slot_decision.h"
 #include "zonal/slot_reader.h"
 #include "zonal/zonal_listing.h"
@@ -22,6 +23,15 @@ constexpr Duration kConfigLifetime = 30s;
 Task<Result<bool>> VoteIfIntact(ZonalBucket& bucket, TimePoint deadline) {
   DEED_CO_RETURN_IF_ERROR(co_await bucket.CheckIdentity(deadline));
   co_return true;
+}
+
+// A missing or corrupt mirror is no evidence, so its position is 0.
+Task<Result<uint64_t>> ReadPosition(ZonalBucket& bucket, LogId log, TimePoint deadline) {
+  const Result<Revision<pb::Head>> mirror =
+      co_await FindRegister<pb::Head>(bucket.pool(), GetHeadKey(log), deadline);
+  DEED_CO_RETURN_IF_ERROR(IsDamage(mirror.code()) ? bucket.pool().guard->status()
+                                                  : mirror.status());
+  co_return mirror.ok() ? mirror->value.durable_position() : 0;
 }
 
 }  // namespace
@@ -152,6 +162,34 @@ Task<bool> ZonalStore::HasQuorum(uint32_t number, TimePoint deadline) {
   co_await votes.changed().WaitUntil(
       [&] { return votes.CountValues() >= kZonalQuorum || votes.IsFinished(); });
   co_return votes.CountValues() >= kZonalQuorum;
+}
+
+Task<Result<uint64_t>> ZonalStore::ReadMirroredPosition(LogId log, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(BucketSet* const set, co_await FindDecidingSet(log, deadline));
+  uint64_t position = 0;
+  if (set == nullptr) {
+    co_return position;
+  }
+  FanOut<uint64_t> positions(*set);
+  positions.StartAll([&](size_t index) {
+    ZonalBucket& bucket = *set->buckets.at(index);
+    return bucket.RunWithIdentityCheck(ReadPosition(bucket, log, deadline), deadline);
+  });
+  co_await positions.changed().WaitUntil(
+      [&] { return positions.CountValues() >= kZonalQuorum || positions.IsFinished(); });
+  if (positions.CountValues() < kZonalQuorum) {
+    // A repair may have abandoned the lost buckets since the configuration was read.
+    if ((co_await RefreshConfig(deadline)).ok() && IsAbandoned(GetZonalSetNumber(log))) {
+      co_return position;
+    }
+    co_return positions.MakeQuorumError(GetHeadKey(log));
+  }
+  for (size_t index = 0; index < kZonalBucketCount; ++index) {
+    if (const uint64_t* mirrored_position = positions.FindValue(index)) {
+      position = std::max(position, *mirrored_position);
+    }
+  }
+  co_return position;
 }
 
 Task<AttemptOutcome> ZonalStore::ResolveAttempt(Attempt attempt, TimePoint deadline) {

@@ -41,6 +41,10 @@ class ZonalStore final : public SlotRouter {
   // Returns true if logs can be written and sealed in the set `number` now, and for the number 0.
   Task<bool> HasQuorum(uint32_t number, TimePoint deadline);
 
+  // Returns the greatest durable position in a quorum of the mirrors of `log` (S52). It is 0 for a
+  // standard log and in an abandoned set.
+  Task<Result<uint64_t>> ReadMirroredPosition(LogId log, TimePoint deadline);
+
   Task<AttemptOutcome> ResolveAttempt(Attempt attempt, TimePoint deadline) override;
   Task<Result<GetReply>> ReadVerified(GetRequest request,
                                       std::function<Status(const GetReply&)> verify,
