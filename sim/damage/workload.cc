@@ -193,10 +193,11 @@ void DamageWorkload::CheckListingsAndOutcomes() {
     } while (!options.page_token.empty());
   }
   for (const PartName& name : std::views::keys(committed_publishes_)) {
-    const bool is_bound =
-        node->Run(node->core().Resolve({name.first, name.second, {}, kCallTimeout})).ok();
-    reporter_.Check(is_bound == listed_names.contains(name),
-                    "S31: a listing and a resolve disagree about {}/{}", name.first, name.second);
+    const Status status =
+        node->Run(node->core().Resolve({name.first, name.second, {}, kCallTimeout})).status();
+    reporter_.Check(status.ok() == listed_names.contains(name),
+                    "S31: a listing and a resolve disagree about {}/{}: {}", name.first,
+                    name.second, status.ok() ? "it is not listed" : status.message());
     AbortCommittedOperation(*node, name);
   }
 }

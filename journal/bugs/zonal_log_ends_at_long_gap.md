@@ -1,0 +1,26 @@
+# A zonal log ended at a run of over 15 lost segments
+
+**Found by** a model-run review of the fix for [standard logs](known_5_lost_last_segments.md).
+
+**Symptom.** All three buckets lost slots 5 to 58 of 60. The part in the intact last slot was `not_found`, and a second create of its name committed.
+
+**Cause.** Only a listing showed segments beyond the 15 slots that a load reads after the end, and zonal buckets were not listed.
+
+**Fix.** The writer stores its durable position in the mirrors after every eighth segment, beside later writes. A bucket counts for a segment only
+if its mirror is at most 15 slots behind (S52). Each refresh reads two mirrors, and a first load or a seal also reads the 15 slots. So a gap
+either starts below a mirrored position, or all later acknowledged segments are among those reads. fsck and the repair use the position too.
+It also shows a loss of over 16 last segments, which a standard log cannot.
+
+| Option | Verdict, by argument |
+|---|---|
+| List the zonal buckets | They cannot start at a key, so each takeover would read tens of pages in sequence. |
+| Probe at doubling distances | One segment may follow any gap. |
+| Store the position in the head | The update would take longer than 15 zonal segments, and so delay publishes. |
+
+**Cost.** One more GET and PUT in each bucket for eight segments. `deed-load-sim zonal --duration 10` costs $1.36 instead of $1.27 per million
+parts, at the same p50 and p99. A follower needs one more round trip before it accepts a seal.
+
+**Limits.** Writers of 0.3.0 store no position. A follower of an open log reads one slot after the end, so it notices a gap within the last
+16 slots only after the next update of the mirrors, or at the seal. The Spin model has one slot and no loss of objects, so it omits the position.
+
+**Tests.** `ZonalGapTest` in `tests/repair/zonal_gap_test.cc`.
