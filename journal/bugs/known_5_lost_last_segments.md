@@ -14,7 +14,7 @@ wrong answers of loads that seal nothing. The first fix listed only for the firs
 
 At first, a load continued without the listing after 2 s, and ignored failed reads after the end. So a takeover during such a fault still sealed over
 a gap. A refresh now waits for that evidence, or fails with `unavailable`. Only a corrupt object after the end is still ignored.
-Zonal buckets are not listed. They cannot start a listing at a key, and a log has tens of thousands of segments there.
+Zonal buckets cannot start a listing at a key, so their logs have [other evidence](zonal_log_ends_at_long_gap.md).
 
 **Cost.** One LIST for each refresh of a log's tail, beside two round trips that the walk needs anyway. An outage of LIST alone stops
 all takeovers, moves and loads from logs. Leaders keep serving.
