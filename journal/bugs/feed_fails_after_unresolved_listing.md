@@ -14,4 +14,4 @@ those tries, and returns a new revision only once it has passed them all (S62).
 
 **Cost.** Until a leader has resolved those tries, a feed with later changes answers `unavailable`. A revision that a node of 0.3.0 issues or reads behaves as before.
 
-**Tests.** `AcknowledgementTest.FeedContinuesFromARevisionWithAnUnresolvedRename`. The six seeds pass with this fix alone.
+**Tests.** `AcknowledgementTest.FeedContinuesFromARevisionWithAnUnresolvedRename`, and `FeedAfterCrashTest` for split tables. The six seeds pass with this fix alone.

@@ -121,6 +121,75 @@ TEST_F(FeedTest, RevisionExpiresOnlyIfItsNextChangeIsOlderThanTheRetentionPeriod
   EXPECT_EQ(page->changes[0].added.at(0).name, "third");
 }
 
+// All servers crash this many milliseconds after a transaction across shards has appended its
+// decision, so that none or some of its shards have applied it.
+struct FeedAfterCrashTest : FeedTest, testing::WithParamInterface<int> {
+  FeedAfterCrashTest() {
+    cluster.default_config().options.max_shard_count = 4;
+    cluster.default_config().options.split_load = 50;
+    StartNodes(4);
+  }
+
+  void WaitForNextDecision() {
+    const uint64_t commit_count = GetCounter("shard.commits");
+    ASSERT_TRUE(cluster.scheduler().RunUntil(
+        [&] { return GetCounter("shard.commits") > commit_count; }, 30s));
+  }
+
+  void CrashServers() {
+    for (sim::SimNode* node : {nodes[2], nodes[3]}) {  // Their shards keep their intents.
+      node->store().SetInterceptor([](const sim::StoreEvent& event) -> Duration {
+        return event.method == StoreMethod::kPut && !event.is_reply ? 1s : 0s;
+      });
+    }
+    cluster.scheduler().RunFor(GetParam() * 1ms);
+    for (sim::SimNode* node : nodes) {
+      cluster.CrashNode(*node);
+    }
+  }
+
+  void ExpectFeedContinuesListing() {
+    sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+    const Result<PartPage> page = ListPage(reader);
+    ASSERT_TRUE(page.ok()) << page.status().message();
+    nodes = {&cluster.StartNode("successor"), &reader};
+    for (int index = 0; index < 8; ++index) {
+      ASSERT_THAT(Publish(*nodes[0], "t", fmt::format("later{}", index)), IsCommitted());
+    }
+    ASSERT_TRUE(ListPage(*nodes[0]).ok());  // The successor resolves the intents.
+    for (sim::SimNode* node : nodes) {
+      node->tasks().Spawn(FollowChanges(*node, page->revision, tables[node] = GetVersions(*page)));
+    }
+    ExpectCurrentTables();
+    EXPECT_GT(GetCounter("shard.resolutions_in_memory"), 0);
+  }
+};
+
+TEST_P(FeedAfterCrashTest, ContinuesAListingWithAnUnresolvedTransaction) {
+  RunLoad(5s);
+  cluster.scheduler().RunFor(5s);
+  ASSERT_GT(GetCounter("shard.splits"), 0);
+  Transaction merge{{Remove{"t", "first"}}};
+  for (int index = 0; index < 3; ++index) {
+    merge.mutations.emplace_back(CreatePut(*nodes[0], "t", fmt::format("merged{}", index)));
+  }
+  SpawnFuture(nodes[0]->tasks(), nodes[0]->core().Commit(merge));
+  WaitForNextDecision();
+  CrashServers();
+  ExpectFeedContinuesListing();
+}
+
+TEST_P(FeedAfterCrashTest, ContinuesAListingWithAnUnresolvedSplit) {
+  {
+    const BackgroundLoad load(*nodes[0], "t");
+    WaitForNextDecision();
+  }
+  CrashServers();
+  ExpectFeedContinuesListing();
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, FeedAfterCrashTest, testing::Values(15, 105));
+
 struct FollowerTest : FeedTest {
   FollowerTest() { cluster.default_config().tuning.feed.min_follower_read_count = 1; }
 
