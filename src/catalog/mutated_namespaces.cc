@@ -6,6 +6,10 @@ bool IsCopy(const pb::Mutation& mutation) {
   return mutation.type() == pb::Mutation::CLONE || mutation.type() == pb::Mutation::SNAPSHOT;
 }
 
+bool IsDrop(const pb::Mutation& mutation) {
+  return mutation.type() == pb::Mutation::DROP || mutation.type() == pb::Mutation::CONDITIONAL_DROP;
+}
+
 std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation) {
   std::set<std::string> names;
   for (const pb::Mutation& mutation : operation.mutations()) {

@@ -10,6 +10,8 @@ namespace deed {
 // Returns true if `mutation` reads its source namespace without changing it.
 bool IsCopy(const pb::Mutation& mutation);
 
+bool IsDrop(const pb::Mutation& mutation);
+
 // Returns the namespaces that `operation` changes. The first is its home.
 std::set<std::string> GetMutatedNamespaces(const pb::Operation& operation);
 

@@ -122,6 +122,7 @@ class Planner {
       case pb::Mutation::PUT:
         return ApplyPut(mutation);
       case pb::Mutation::DROP:
+      case pb::Mutation::CONDITIONAL_DROP:
         return ApplyDrop(mutation);
       case pb::Mutation::SNAPSHOT:
         return ApplySnapshot(mutation, index);

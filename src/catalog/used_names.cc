@@ -1,5 +1,7 @@
 #include "catalog/used_names.h"
 
+#include "catalog/mutated_namespaces.h"
+
 namespace deed {
 
 std::optional<std::vector<std::string>> GetUsedNames(const pb::Operation& operation,
@@ -9,7 +11,7 @@ std::optional<std::vector<std::string>> GetUsedNames(const pb::Operation& operat
     const bool is_source = mutation.source_namespace() == namespace_name;
     const bool is_target = mutation.target_namespace() == namespace_name;
     if ((is_source || is_target) &&
-        (mutation.type() == pb::Mutation::DROP || mutation.type() == pb::Mutation::SNAPSHOT)) {
+        (IsDrop(mutation) || mutation.type() == pb::Mutation::SNAPSHOT)) {
       return std::nullopt;
     }
     if (is_target) {

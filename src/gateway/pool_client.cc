@@ -204,7 +204,7 @@ Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {
   request.timeout = timeout_;
-  co_return RequireFinalOutcome(co_await service_.AbortOperation(std::move(request)));
+  co_return RequireFinalOutcome(co_await service_.AbortInHome(std::move(request)));
 }
 
 Task<Result<std::optional<Outcome>>> PoolClient::AbortEarlierTries(

@@ -17,6 +17,7 @@
 #include "repack/repacker.h"
 #include "routing/id_claims.h"
 #include "routing/outcome_decoding.h"
+#include "routing/unclaimed_commits.h"
 #include "runtime/combinators.h"
 #include "runtime/timeout.h"
 #include "unload/unloader.h"
@@ -27,6 +28,8 @@ namespace {
 
 constexpr uint64_t kMaxPendingOperationCount = 65'536;
 constexpr size_t kMaxWakesInFlight = 32;
+// Even a wait with a timeout of zero gets one lookup.
+constexpr std::chrono::milliseconds kMinLookupTimeout = 2s;
 
 Task<Result<size_t>> WakeRetainingShards(NodeComponents& node, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<ShardId> shards,
@@ -205,16 +208,49 @@ Task<Result<Outcome>> NodeCore::Commit(Transaction transaction) {
 
 Task<Result<Outcome>> NodeCore::WaitForOperation(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
+  const TimePoint deadline = GetDeadline(std::max(request.timeout, kMinLookupTimeout));
   Result<Outcome> outcome = co_await RunUntilClosed(PollForOutcome(request));
   if (outcome.code() == StatusCode::kInvalidArgument) {  // S48
     co_return outcome;
   }
-  co_return outcome.ok()
-      ? *std::move(outcome)
-      : MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
+  if (!outcome.ok()) {
+    co_return MakeUnresolvedOutcome(request.operation_id, request.home_namespace, outcome.status());
+  }
+  co_return co_await ConfirmAbort(request.home_namespace, *std::move(outcome), deadline);
 }
 
 Task<Result<Outcome>> NodeCore::AbortOperation(OperationRequest request) {
+  const TimePoint deadline = GetDeadline(request.timeout);
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await AbortInHome(request));
+  co_return co_await ConfirmAbort(request.home_namespace, std::move(outcome), deadline);
+}
+
+Task<Result<Outcome>> NodeCore::ConfirmAbort(std::string namespace_name, Outcome outcome,
+                                             TimePoint deadline) {
+  if (outcome.reason != Reason::kAborted) {
+    co_return outcome;
+  }
+  const Result<bool> has_commit =
+      co_await RunUntilClosed(HasUnclaimedCommit(components_->pool, components_->sharded_reader,
+                                                 namespace_name, outcome.operation_id, deadline));
+  if (!has_commit.ok()) {
+    co_return MakeUnresolvedOutcome(
+        outcome.operation_id, outcome.home_namespace,
+        AddContext(has_commit.status(),
+                   "the abort is stored, but the search for a commit by a version before 0.4 "
+                   "failed; repeat the operation to get its outcome"));
+  }
+  if (*has_commit) {
+    co_return MakeError(
+        StatusCode::kInvalidArgument,
+        "operation {} has committed, and its home is not namespace {}; name the least namespace "
+        "that it mutates, or repeat the operation to get its outcome",
+        outcome.operation_id.ToString(), QuoteText(namespace_name));
+  }
+  co_return outcome;
+}
+
+Task<Result<Outcome>> NodeCore::AbortInHome(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.home_namespace));
   EncodedTransaction abort{.home = request.home_namespace};
   if (request.min_try_time_ms) {
@@ -453,9 +489,8 @@ Task<Result<Outcome>> NodeCore::Submit(EncodedTransaction transaction,
 }
 
 Task<Result<Outcome>> NodeCore::PollForOutcome(const OperationRequest& request) {
-  // Even a timeout of zero gets one lookup.
   const TimePoint deadline = GetDeadline(request.timeout);
-  const TimePoint query_deadline = std::max(deadline, GetDeadline(2s));
+  const TimePoint query_deadline = std::max(deadline, GetDeadline(kMinLookupTimeout));
   const std::string id(ViewBytes(request.operation_id.bytes));
   Backoff backoff(components_->runtime, 20ms);
   for (std::string home = request.home_namespace;;) {

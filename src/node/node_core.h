@@ -49,6 +49,8 @@ class NodeCore {
   Task<Result<Outcome>> Commit(Transaction transaction);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
+  // The same, for a caller that certainly names the home. It searches no other namespace.
+  Task<Result<Outcome>> AbortInHome(OperationRequest request);
   // See Submitter::ClaimRestoreKey.
   Task<Status> ClaimRestoreKey(OperationRequest request);
   // With `needs_reference`, a version is not found unless it is current, dropped or retained.
@@ -101,6 +103,9 @@ class NodeCore {
   Task<Result<Outcome>> Submit(EncodedTransaction transaction, std::optional<OperationId> given_id,
                                TimePoint deadline);
   Task<Result<Outcome>> PollForOutcome(const OperationRequest& request);
+  // Returns `outcome`, unless it is an abort of an id that may have committed without claims (S48).
+  Task<Result<Outcome>> ConfirmAbort(std::string namespace_name, Outcome outcome,
+                                     TimePoint deadline);
   // Fails unless the namespace is valid and the node may write.
   Status CheckWritable(const std::string& namespace_name) const;
   TimePoint GetDeadline(std::chrono::milliseconds timeout) const;

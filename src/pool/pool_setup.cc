@@ -156,8 +156,8 @@ Task<Result<pb::Pool>> CreatePool(PoolAccess& pool, pb::Pool settings, TimePoint
   DEED_CO_ASSIGN_OR_RETURN(
       secret,
       co_await CreateOrAdopt(pool, kPeerSecretKey, ObjectKind::kPeerSecret, secret, deadline));
-  DEED_CO_RETURN_IF_ERROR(
-      co_await CreatePoolRegisters(pool, settings.member_shard_count(), deadline));
+  DEED_CO_RETURN_IF_ERROR(co_await CreatePoolRegisters(pool, settings.member_shard_count(),
+                                                       /*is_new_pool=*/true, deadline));
   co_return co_await CreateOrAdopt(pool, kPoolKey, ObjectKind::kPool, std::move(settings),
                                    deadline);
 }

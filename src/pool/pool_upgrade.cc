@@ -116,13 +116,16 @@ Task<Status> StoreSettings(PoolAccess& pool, const pb::Pool& settings, TimePoint
 
 }  // namespace
 
-Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count,
+Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count, bool is_new_pool,
                                  TimePoint deadline) {
+  pb::CollectorState state;
+  if (is_new_pool) {
+    state.set_min_claimed_timestamp_ms(0);
+  }
   const auto create = [&](size_t index) -> Task<Status> {
     if (index == member_shard_count) {
       co_return IgnoreDamage(
-          pool, (co_await CreateRegister(pool, kCollectorStateKey, pb::CollectorState(), deadline))
-                    .status());
+          pool, (co_await CreateRegister(pool, kCollectorStateKey, state, deadline)).status());
     }
     co_return IgnoreDamage(
         pool, (co_await CreateRegister(pool, GetMemberShardKey(index), pb::MemberShard(), deadline))
@@ -144,7 +147,8 @@ Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldLogQuery find_o
       co_await CheckNoOldProcess(pool, shard_count, find_old_log, get_deadline()));
   pool.guard->BeginUpgrade();
   GetLogger().warn("upgrading the pool to format version {}", kFormatVersion);
-  DEED_CO_RETURN_IF_ERROR(co_await CreatePoolRegisters(pool, shard_count, get_deadline()));
+  DEED_CO_RETURN_IF_ERROR(
+      co_await CreatePoolRegisters(pool, shard_count, /*is_new_pool=*/false, get_deadline()));
   DEED_CO_RETURN_IF_ERROR(co_await FenceOldProcesses(pool, shard_count, get_deadline()));
   DEED_CO_ASSIGN_OR_RETURN(MarkerMap markers, co_await SealOldLogs(pool, settings, step_timeout));
   DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarkers(pool, std::move(markers), step_timeout));

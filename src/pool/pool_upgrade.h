@@ -11,7 +11,8 @@
 namespace deed {
 
 // Creates `gc/state` and the member shards, unless they exist.
-Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count, TimePoint deadline);
+Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count, bool is_new_pool,
+                                 TimePoint deadline);
 
 // Changes stored `settings` to those that the pool has after its upgrade.
 void UpgradeSettings(pb::Pool& settings);

@@ -73,7 +73,8 @@ struct MutationEncoder {
   }
 
   void operator()(const Drop& drop) const {
-    pb::Mutation& mutation = Add(pb::Mutation::DROP, {});
+    pb::Mutation& mutation =
+        Add(drop.if_owner_prefix.empty() ? pb::Mutation::DROP : pb::Mutation::CONDITIONAL_DROP, {});
     mutation.set_source_namespace(drop.namespace_name);
     mutation.set_source_name(drop.prefix);
     mutation.set_is_permanent(drop.is_permanent);

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/names.h"
+#include "catalog/mutated_namespaces.h"
 #include "catalog/planner.h"
 #include "deed/limits.h"
 #include "deed/operation_id.h"
@@ -62,7 +63,7 @@ Status ValidateSpan(const pb::Span& span, size_t payload_size) {
 
 Status ValidateMutation(const pb::Mutation& mutation) {
   const pb::Mutation::Type type = mutation.type();
-  const bool has_names = type != pb::Mutation::DROP && type != pb::Mutation::SNAPSHOT;
+  const bool has_names = !IsDrop(mutation) && type != pb::Mutation::SNAPSHOT;
   const bool has_source_name = has_names || !mutation.source_name().empty();
   if (type == pb::Mutation::CONCATENATE) {
     DEED_RETURN_IF_ERROR(ValidateSources(mutation));
@@ -70,7 +71,7 @@ Status ValidateMutation(const pb::Mutation& mutation) {
     DEED_RETURN_IF_ERROR(ValidateLocation("", mutation.source_namespace(),
                                           has_source_name ? &mutation.source_name() : nullptr));
   }
-  if (type != pb::Mutation::REMOVE && type != pb::Mutation::REQUIRE && type != pb::Mutation::DROP) {
+  if (type != pb::Mutation::REMOVE && type != pb::Mutation::REQUIRE && !IsDrop(mutation)) {
     DEED_RETURN_IF_ERROR(ValidateLocation(type == pb::Mutation::PUT ? "" : "to_",
                                           mutation.target_namespace(),
                                           has_names ? &mutation.target_name() : nullptr));

@@ -62,9 +62,13 @@ Task<Status> HandleRestore(ApiRequest& request) {
     }
     restore.call_id = *id;
   }
+  const SourceAccess source_access = scope->Permits(Permission::kWrite, request.namespace_name)
+                                         ? SourceAccess::kWrite
+                                         : SourceAccess::kRead;
   DEED_CO_ASSIGN_OR_RETURN(
       const RestoreProgress progress,
-      co_await service.Restore(std::move(restore), service.GetDeadline(request.timeout / 4)));
+      co_await service.Restore(std::move(restore), service.GetDeadline(request.timeout / 4),
+                               source_access));
   Json json = EncodeResult(progress.report);
   json["truncated"] = !progress.next_start_after.empty();
   if (!progress.next_start_after.empty()) {

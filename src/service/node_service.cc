@@ -101,6 +101,10 @@ Task<Result<Outcome>> NodeService::AbortOperation(OperationRequest request) {
   return core_.AbortOperation(std::move(request));
 }
 
+Task<Result<Outcome>> NodeService::AbortInHome(OperationRequest request) {
+  return core_.AbortInHome(std::move(request));
+}
+
 Task<Result<Part>> NodeService::Resolve(PartRequest request) {
   return core_.Resolve(std::move(request));
 }
@@ -177,11 +181,12 @@ Task<Result<ViewList>> NodeService::ListViews(std::string namespace_name, TimePo
   return core_.ListViews(std::move(namespace_name), deadline);
 }
 
-Task<Result<RestoreProgress>> NodeService::Restore(RestoreRequest request, TimePoint stop_time) {
+Task<Result<RestoreProgress>> NodeService::Restore(RestoreRequest request, TimePoint stop_time,
+                                                   SourceAccess source_access) {
   const auto stage_part = [this, timeout = request.timeout](const Part& part) {
     return StageCopy(part, timeout);
   };
-  return RestoreParts(runtime(), core_, stage_part, std::move(request), stop_time);
+  return RestoreParts(runtime(), core_, stage_part, std::move(request), stop_time, source_access);
 }
 
 Task<Result<Upload>> NodeService::StageCopy(const Part& part, std::chrono::milliseconds timeout) {

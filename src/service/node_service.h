@@ -64,6 +64,7 @@ class NodeService {
   Task<Result<Outcome>> Commit(Transaction transaction);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
+  Task<Result<Outcome>> AbortInHome(OperationRequest request);
 
   // The result is the caller's memory.
   Task<Result<Part>> Resolve(PartRequest request);
@@ -90,7 +91,8 @@ class NodeService {
   Task<Result<bool>> ReleaseView(ViewRequest request);
   Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);
   // See RestoreParts.
-  Task<Result<RestoreProgress>> Restore(RestoreRequest request, TimePoint stop_time);
+  Task<Result<RestoreProgress>> Restore(RestoreRequest request, TimePoint stop_time,
+                                        SourceAccess source_access = SourceAccess::kWrite);
 
   // The result is the caller's memory.
   Task<Result<std::vector<std::string>>> Read(PartVersion part, std::vector<FileRange> ranges,

@@ -117,12 +117,13 @@ struct AbsentPart {
 class Restorer {
  public:
   Restorer(Runtime& runtime, NodeCore& core, PartStager stage_part, RestoreRequest request,
-           TimePoint stop_time)
+           TimePoint stop_time, SourceAccess source_access)
       : runtime_(runtime),
         core_(core),
         stage_part_(std::move(stage_part)),
         request_(std::move(request)),
-        stop_time_(stop_time) {}
+        stop_time_(stop_time),
+        source_access_(source_access) {}
 
   Task<Result<RestoreProgress>> Run() {
     if (request_.is_dry_run) {
@@ -197,13 +198,14 @@ class Restorer {
     co_return record_.is_superseded() ? MakeRestartedError() : Status();
   }
 
-  // S48: an abort of the id must not answer `refused` once the call may have bound parts.
+  // S48: an abort of the id must not answer `refused` once the call may have bound parts. A claim
+  // blocks the operation with that id, so it needs the permission of an abort.
   Task<Status> ClaimCallId() {
     if (!request_.call_id || record_.HasCall()) {
       co_return Status();
     }
-    const std::array names{request_.namespace_name, request_.to_namespace};
-    const size_t count = names[0] == names[1] ? 1 : 2;
+    const std::array names{request_.to_namespace, request_.namespace_name};
+    const size_t count = names[0] == names[1] || source_access_ == SourceAccess::kRead ? 1 : 2;
     co_return co_await RunInParallel(
         runtime_, count, count, [&, id = *request_.call_id](size_t index) {
           return core_.ClaimRestoreKey({names.at(index), id, request_.timeout});
@@ -524,6 +526,7 @@ class Restorer {
   const RestoreRequest request_;
   const Duration timeout_ = ClampTimeout(request_.timeout);
   const TimePoint stop_time_;
+  const SourceAccess source_access_;
   RestoreRecord record_{core_, request_};
   RestoreReport report_;
   std::string last_name_ = request_.start_after;  // Of the parts that `report_` counts.
@@ -536,10 +539,11 @@ class Restorer {
 }  // namespace
 
 Task<Result<RestoreProgress>> RestoreParts(Runtime& runtime, NodeCore& core, PartStager stage_part,
-                                           RestoreRequest request, TimePoint stop_time) {
+                                           RestoreRequest request, TimePoint stop_time,
+                                           SourceAccess source_access) {
   DEED_CO_RETURN_IF_ERROR(ValidateRequest(request));
   while (true) {  // Each further try follows the first commit of another request.
-    Restorer restorer(runtime, core, stage_part, request, stop_time);
+    Restorer restorer(runtime, core, stage_part, request, stop_time, source_access);
     Result<RestoreProgress> progress = co_await restorer.Run();
     if (!restorer.has_stale_point()) {
       co_return progress;

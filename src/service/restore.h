@@ -17,6 +17,9 @@ class NodeCore;
 // Reads the files of `part`, which is replaced, and stages them again.
 using PartStager = std::function<Task<Result<Upload>>(const Part& part)>;
 
+// The caller's permission in the source namespace of a restore.
+enum class SourceAccess { kRead, kWrite };
+
 struct RestoreProgress {
   RestoreReport report;
   std::string next_start_after = {};  // Not empty if the restore stopped at `stop_time`.
@@ -24,6 +27,7 @@ struct RestoreProgress {
 
 // Implements Node::Restore. After `stop_time`, it returns as soon as it has processed a part.
 Task<Result<RestoreProgress>> RestoreParts(Runtime& runtime, NodeCore& core, PartStager stage_part,
-                                           RestoreRequest request, TimePoint stop_time);
+                                           RestoreRequest request, TimePoint stop_time,
+                                           SourceAccess source_access = SourceAccess::kWrite);
 
 }  // namespace deed

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/mutated_namespaces.h"
 #include "catalog/shard_map.h"
 #include "format/shard_name.h"
 
@@ -30,6 +31,7 @@ void AddSource(const pb::Mutation& mutation, Lock& lock) {
       lock.set_reads_all_contents(true);
       [[fallthrough]];
     case pb::Mutation::DROP:
+    case pb::Mutation::CONDITIONAL_DROP:
       lock.mutable_scope()->add_prefixes(mutation.source_name());
       if (!mutation.if_owner_prefix().empty()) {
         lock.set_reads_all_parts(true);
@@ -103,8 +105,7 @@ void AddViews(ShareMap& shares, PlannerInput& input) {
 void AddDroppedPrefixes(const pb::Operation& operation, ShareMap& shares) {
   for (const pb::Mutation& mutation : operation.mutations()) {
     for (auto& [shard, share] : shares) {
-      if (mutation.type() == pb::Mutation::DROP &&
-          GetNamespace(shard) == mutation.source_namespace()) {
+      if (IsDrop(mutation) && GetNamespace(shard) == mutation.source_namespace()) {
         share.intent.mutable_removed()->add_prefixes(mutation.source_name());
         if (!mutation.is_permanent()) {
           share.intent.mutable_undo()->set_operation_id(operation.operation_id());

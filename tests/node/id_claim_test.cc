@@ -4,6 +4,9 @@
 #include <set>
 #include <vector>
 
+#include "attempt/register.h"
+#include "format/keys.h"
+#include "log/members.h"
 #include "node/node_components.h"
 #include "routing/operation_encoding.h"
 #include "service/restore.h"
@@ -55,9 +58,10 @@ class IdClaimTest : public ::testing::Test {
             .before = Commit(GetNode(), {{Drop{"t"}}}).operation_id,
             .call_id = CreateId()};
   }
-  Status Restore(const RestoreRequest& request) {
+  Status Restore(const RestoreRequest& request, SourceAccess access = SourceAccess::kWrite) {
     sim::SimNode& node = GetNode();
-    return node.Run(RestoreParts(node.runtime(), node.core(), {}, request, kNoDeadline)).status();
+    return node.Run(RestoreParts(node.runtime(), node.core(), {}, request, kNoDeadline, access))
+        .status();
   }
 
   sim::Cluster cluster_{{.latency = kExpressLatency}};
@@ -123,6 +127,37 @@ TEST_F(IdClaimTest, ARejectedReuseDoesNotHideAnOutcomeWithoutClaims) {
   EXPECT_THAT(Commit(node, {mutations, id}), IsCommitted());
 }
 
+TEST_F(IdClaimTest, AnAbortDoesNotRefuseACommitOfAVersionWithoutClaims) {
+  sim::SimNode& node = GetNode();
+  NodeComponents& components = node.core().components();
+  const auto run_round = [&](bool logs_claims) {
+    const auto update = [&](pb::MemberShard& shard) {
+      shard.mutable_members(0)->set_logs_claims(logs_claims);
+      return true;
+    };
+    const std::string key =
+        GetMemberShardKey(GetMemberShardIndex("n0", components.settings.member_shard_count()));
+    ASSERT_TRUE(
+        node.Run(UpdateRegister<pb::MemberShard>(components.pool, key, update, kNoDeadline)).ok());
+    ASSERT_TRUE(node.Run(node.core().RunCollector({}, node.runtime().GetTime() + 600s)).ok());
+  };
+  run_round(/*logs_claims=*/false);
+  // As after a rename from "t" by 0.3.0, only the home has a receipt.
+  const OperationId id = Publish(node, "detached", "part").operation_id;
+  EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
+
+  run_round(/*logs_claims=*/true);
+  EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(Wait("t", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_THAT(ExpectOutcome(Abort("detached", id)), IsCommitted());
+  EXPECT_THAT(ExpectOutcome(Abort("t", CreateId())), IsRefused(Reason::kAborted));
+
+  const OperationId later_id =
+      OperationId::Create(CreateId().GetTimestampMs() + 7'200'000, id.bytes);
+  EXPECT_THAT(ExpectOutcome(Abort("t", later_id)), IsRefused(Reason::kAborted));
+  EXPECT_EQ(cluster_.GetCounters()["node.unclaimed_commit_searches"], 4);
+}
+
 // A new node has no map, and so starts with the wrong shard.
 TEST_F(IdClaimTest, ConcurrentUsesOfAnIdCommitOnceInASplitNamespace) {
   Split("t");
@@ -179,12 +214,29 @@ TEST_F(IdClaimTest, ARestoreIsNeverReportedAsRefused) {
   EXPECT_THAT(ExpectOutcome(Abort("copy", part->info.operation_id)), IsCommitted());
 }
 
+TEST_F(IdClaimTest, AReaderOfTheSourceClaimsItsKeyOnlyInTheTarget) {
+  const RestoreRequest request = PublishAndDrop();
+  ASSERT_TRUE(Restore(request, SourceAccess::kRead).ok());
+  const OperationId key = request.call_id.value_or(OperationId());
+  EXPECT_THAT(Commit(GetNode(), {{CreatePut(GetNode(), "t", "other")}, key}), IsCommitted());
+  EXPECT_EQ(Abort("copy", key).code(), StatusCode::kInvalidArgument);
+}
+
 TEST_F(IdClaimTest, ARestoreWithAnAbortedKeyBindsNothing) {
   const RestoreRequest request = PublishAndDrop();
   EXPECT_THAT(ExpectOutcome(Abort("t", request.call_id.value_or(OperationId()))),
               IsRefused(Reason::kAborted));
   EXPECT_EQ(Restore(request).code(), StatusCode::kOperationIdReused);
   EXPECT_THAT(ListNames(GetNode(), "copy"), IsEmpty());
+}
+
+// A leader of 0.3.0 ignores unknown fields, and rejects the types above CONCATENATE.
+TEST(OperationEncodingTest, AConditionalDropHasATypeThatOlderLeadersReject) {
+  const auto get_type = [](const Drop& drop) {
+    return EncodeTransaction({drop})->operation.mutations(0).type();
+  };
+  EXPECT_GT(get_type({.namespace_name = "t", .if_owner_prefix = "n"}), pb::Mutation::CONCATENATE);
+  EXPECT_EQ(get_type({.namespace_name = "t"}), pb::Mutation::DROP);
 }
 
 }  // namespace

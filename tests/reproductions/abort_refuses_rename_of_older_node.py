@@ -6,21 +6,12 @@ replaced by this build. The rename is then aborted in `table`. With --control, t
 the rename.
 """
 
-import os
-import sys
-from pathlib import Path
+from _deployment import Deployment, report_findings
+from _older_node import start_older_node
+from _shards import Connection
 
-from _deployment import BIN_DIRECTORY, Deployment, report_findings
-from _shards import Connection, fail_setup
-
-older_directory = Path(os.environ.get("DEED_FORMAT_3_BIN_DIR", "")).resolve()
-if not (older_directory / "deed").is_file():
-    fail_setup("set DEED_FORMAT_3_BIN_DIR")
-first_program = (BIN_DIRECTORY if "--control" in sys.argv else older_directory) / "deed"
 with Deployment() as deployment:
-    options = ["--pool", "s3://deed/pool", "--endpoint", deployment.endpoint]
-    options += ["--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0"]
-    node = deployment.start_process([first_program, "node", "--server-id", "server0", *options])
+    node = start_older_node(deployment, "server0")
     connection = Connection(node)
     connection.publish_part("table", "moved")
     rename = {"type": "rename", "namespace": "table", "name": "moved", "to_name": "moved"}
