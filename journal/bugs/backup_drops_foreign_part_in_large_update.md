@@ -15,7 +15,7 @@ The test showed a second case. The next state starts as a snapshot of the namesp
 the error advises, the recovery brought it back as the backup's own. So the run now verifies that snapshot against its plan.
 
 **Cost.** Two more listings of a replaced namespace. One optional field in the API and the peer protocol. A conditional drop across leaders reads the names of the namespace. A leader of 0.3.0 in the
-*destination* ignores the field, so the listing before the switch stays.
+*destination* [rejects such a drop](older_leader_ignores_owner_condition.md).
 
 **Test.** `test_replacement_of_a_namespace_is_refused_by_a_foreign_part` in `tests/e2e/test_backup.py`, and
 `ShardTest.ADropWithAnOwnerPrefixIsRefusedByAPartOfAnotherOwner`. The race itself is `tests/reproductions/backup_drops_foreign_part_in_large_update.py`.
