@@ -60,7 +60,9 @@ class CatalogPropertyTest : public testing::TestWithParam<uint64_t> {
 
   pb::Mutation DrawMutation(bool is_first) {
     pb::Mutation mutation;
-    auto type = static_cast<pb::Mutation::Type>(random_() % pb::Mutation::Type_ARRAYSIZE);
+    // The model lacks `if_owner_prefix`, and so the last type.
+    static_assert(pb::Mutation::CONDITIONAL_DROP == pb::Mutation::Type_MAX);
+    auto type = static_cast<pb::Mutation::Type>(random_() % pb::Mutation::Type_MAX);
     // The order of a snapshot's versions is unspecified if earlier mutations changed its source.
     type = DrawOneIn(3) || (type == pb::Mutation::SNAPSHOT && !is_first) ? pb::Mutation::PUT : type;
     mutation.set_type(type);
