@@ -20,14 +20,14 @@ constexpr size_t kMaxCleanupsInFlight = 8;
 Task<Status> ReplaceWithSeal(ZonalBucket& bucket, const std::string& key, TimePoint deadline) {
   while (true) {
     const Result<SlotCopy> copy =
-        co_await ReadSlotCopy(bucket.pool(), CreateTrailerRequest(key), deadline);
+        co_await ReadSlotCopy(bucket.cleanup_pool(), CreateTrailerRequest(key), deadline);
     if (copy.ok() && copy->object && !copy->IsSegment()) {
       co_return Status();
     }
     DEED_CO_RETURN_IF_ERROR(copy.code() == StatusCode::kCorrupt ? Status() : copy.status());
     bucket.pool().runtime.Count<"zonal.erased_losers">(copy.ok() && copy->object ? 1 : 0);
     DEED_CO_RETURN_IF_ERROR(
-        co_await RestoreObject(bucket.pool(), key, {ObjectKind::kSeal}, deadline));
+        co_await RestoreObject(bucket.cleanup_pool(), key, {ObjectKind::kSeal}, deadline));
   }
 }
 
@@ -38,8 +38,9 @@ Task<Status> ApplyChanges(ZonalBucket& bucket, const pb::ZonalCleanup& cleanup,
   }
   DEED_CO_ASSIGN_OR_RETURN(
       const std::vector<DeleteFailure> failures,
-      co_await DeleteKeys(
-          bucket.pool(), {cleanup.deleted_keys().begin(), cleanup.deleted_keys().end()}, deadline));
+      co_await DeleteKeys(bucket.cleanup_pool(),
+                          {cleanup.deleted_keys().begin(), cleanup.deleted_keys().end()},
+                          deadline));
   co_return failures.empty() ? Status() : failures.front().error;
 }
 

@@ -43,6 +43,9 @@ class ZonalBucket {
   const std::string& name() const { return name_; }
   // Has its own latency estimates, retry budgets and request limits.
   PoolAccess& pool() { return pool_; }
+  // For deletions and seals of decided slots. The guard of `pool` fails all requests once a head in
+  // the bucket has gone backwards, which follows the loss of its objects.
+  PoolAccess& cleanup_pool() { return cleanup_pool_; }
   // For requests that outlive their caller.
   TaskScope& tasks() { return tasks_; }
 
@@ -72,6 +75,7 @@ class ZonalBucket {
   const std::string name_;
   const std::unique_ptr<ObjectStore> store_;
   PoolAccess pool_;
+  PoolAccess cleanup_pool_{pool_.runtime, *store_, std::make_shared<PoolGuard>(), pool_.controller};
   Status loss_;
   size_t straggler_count_ = 0;
   std::optional<TimePoint> silence_start_time_;

@@ -1,6 +1,7 @@
 // Logs in zonal buckets (S50-S52).
 #include <gtest/gtest-spi.h>
 
+#include "attempt/register.h"
 #include "format/keys.h"
 #include "fsck/fsck.h"
 #include "log/log_tail.h"
@@ -106,6 +107,32 @@ TEST_F(ZonalTest, TakeoverKeepsASegmentThatOnlyOneReachableBucketHolds) {
   }
   EXPECT_GE(GetCounter("zonal.disputed_reads"), 2);
   EXPECT_GT(GetCounter("zonal.lost_buckets"), 0);
+}
+
+TEST_F(ZonalTest, CleanupsContinueInABucketWhoseHeadWentBackwards) {
+  sim::SimNode& first = cluster_.StartNode("first");
+  sim::SimNode& second = cluster_.StartNode("second");
+  const std::string key = GetHeadKey(LogId{1});
+  const auto get_bucket = [](sim::SimNode& node) -> PoolAccess& {
+    return (*GetZonalStore(node.pool())->GetSet(1))->buckets[2]->pool();
+  };
+  for (sim::SimNode* node : {&first, &second}) {
+    GetBucket(2).DropObjects();
+    const auto keep_value = [](pb::Head&) { return true; };
+    ASSERT_TRUE(node->Run(UpdateRegister<pb::Head>(get_bucket(*node), key, keep_value,
+                                                   GetDeadline(), Revision<pb::Head>()))
+                    .ok());
+  }
+  ASSERT_THAT(
+      first.Run(ReadRegister<pb::Head>(get_bucket(first), key, GetDeadline())).status().message(),
+      HasSubstr("went backwards"));
+
+  ZonalStore& store = *GetZonalStore(first.pool());
+  pb::ZonalCleanup cleanup;
+  cleanup.add_deleted_keys(key);
+  ASSERT_TRUE(first.Run(RunCleanup(store, **store.GetSet(1), cleanup, GetDeadline())).ok());
+  EXPECT_TRUE(first.Run(ApplyPendingCleanups(first.pool(), GetDeadline())).ok());
+  EXPECT_THAT(GetBucket(2).objects().ListKeys(), testing::Not(testing::Contains(HasSubstr(key))));
 }
 
 TEST_F(ZonalTest, LeaderUsesTheStandardBucketWhileTwoBucketsAreDown) {
