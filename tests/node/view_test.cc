@@ -26,9 +26,9 @@ constexpr Duration kCollectionTime = 40s;
 // The parameter is true if the namespace is split.
 class ViewTest : public ::testing::TestWithParam<bool> {
  protected:
-  ViewTest() {
+  explicit ViewTest(std::chrono::seconds retention = 5s) {
     sim::NodeConfig& config = cluster_.default_config();
-    config.options.collector = {.interval = 1s, .retention = 5s, .undo_period = 10min};
+    config.options.collector = {.interval = 1s, .retention = retention, .undo_period = 10min};
     config.options.pool_settings.receipt_retention = 10min;
     config.options.max_shard_count = GetParam() ? 3 : 1;
     config.tuning.leader.max_parts_per_change = 4;  // A drop of all parts is deferred.
@@ -246,7 +246,13 @@ Task<> RenameRepeatedly(sim::SimNode& node, std::string name) {
   }
 }
 
-TEST_P(ViewTest, StateAtAnyTimeHasEachTransactionWhole) {
+// Reading all states of a split namespace can take over 5 s.
+class RetainedStateTest : public ViewTest {
+ protected:
+  RetainedStateTest() : ViewTest(/*retention=*/30s) {}
+};
+
+TEST_P(RetainedStateTest, StateAtAnyTimeHasEachTransactionWhole) {
   RunFor(1s);
   const uint64_t start_time_ms = GetNode().runtime().GetWallTimeMs();
   for (const auto& [name, content] : contents_) {
@@ -267,6 +273,7 @@ TEST_P(ViewTest, StateAtAnyTimeHasEachTransactionWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, ViewTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Shards, RetainedStateTest, testing::Bool());
 
 using UnsplitViewTest = ViewTest;
 
