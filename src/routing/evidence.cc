@@ -32,7 +32,9 @@ Task<Status> VerifyEvidence(PoolAccess& pool, Outcome outcome, TimePoint deadlin
   }
   const auto holds_receipt = [&](const pb::Change& change) {
     const bool is_committed = change.receipt().refusal() == pb::Receipt::NONE;
-    return GetNamespaceOfShard(change.namespace_name()) == outcome.home_namespace &&
+    // An outcome lacks its home if the token of the lookup cannot read that namespace.
+    return (outcome.home_namespace.empty() ||
+            GetNamespaceOfShard(change.namespace_name()) == outcome.home_namespace) &&
            change.receipt().operation_id() == ViewBytes(outcome.operation_id.bytes) &&
            is_committed == (outcome.kind == OutcomeKind::kCommitted);
   };

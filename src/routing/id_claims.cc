@@ -85,11 +85,11 @@ Result<std::optional<std::string>> FindOtherHome(const ShardMapCache& maps,
       GetShardNumbers(map, GetGenerationOfId(map, receipt.operation_id())).size() > 1) {
     return std::optional<std::string>();  // The claim of an operation that all shards have aborted.
   }
-  // A leader of version 0.3.0 has stored only the digest.
-  return MakeError(StatusCode::kInvalidArgument,
-                   "namespace {} is not the home of operation {}; name the least namespace that it "
-                   "mutates",
-                   QuoteText(namespace_name), id);
+  // A leader of version 0.3.0 has stored only the digest. The caller may be unable to read
+  // `namespace_name`, so the message omits it.
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the claim of operation {} lacks its home; name the least namespace that it mutates", id);
 }
 
 }  // namespace deed

@@ -55,8 +55,11 @@ void RedactOutcome(const AccessScope& scope, Outcome& outcome) {
   std::erase_if(outcome.parts, [&](const BoundName& part) {
     return !scope.Permits(Permission::kRead, part.namespace_name);
   });
-  if (outcome.kind == OutcomeKind::kRefused && !scope.Permits(Permission::kRead, "")) {
-    outcome.message = GetReasonName(outcome.reason);  // The text may name any part.
+  if (!scope.Permits(Permission::kRead, outcome.home_namespace)) {
+    outcome.home_namespace.clear();
+  }
+  if (outcome.kind != OutcomeKind::kCommitted && !scope.Permits(Permission::kRead, "")) {
+    outcome.message = GetReasonName(outcome.reason);  // The text may name any part or namespace.
   }
 }
 

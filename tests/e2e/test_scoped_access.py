@@ -127,6 +127,18 @@ def test_an_outcome_hides_other_namespaces(pool):
     assert b"both" not in reader.request("GET", path).expect(412).body
 
 
+@pytest.mark.parametrize("method", ["GET", "DELETE"])
+def test_an_outcome_hides_an_unreadable_home(pool, method):
+    clone = {"type": "clone", "namespace": "shared", "name": "part", "to_name": f"home_{method}"}
+    mutations = [clone | {"to_namespace": name} for name in ("own", "hidden")]
+    admin = get_client(pool, "admin")
+    for status in (200, 412):
+        operation_id = admin.commit(*mutations).expect(status).json["operation_id"]
+        path = format_path("own", "operations", operation_id)
+        assert admin.request(method, path).expect(status).json["namespace"] == "hidden"
+        assert b"hidden" not in get_client(pool, "writer").request(method, path).expect(status).body
+
+
 @pytest.mark.parametrize("limit", [1, 2, 3, 10])
 def test_namespaces_are_listed_in_full_pages(pool, limit):
     names, is_truncated = [], True

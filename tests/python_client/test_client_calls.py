@@ -105,6 +105,16 @@ def test_outcome_names_the_home_namespace(client, namespace):
         assert client.wait_for_operation(outcome.namespace, outcome.operation_id) == outcome
 
 
+def test_wait_and_abort_outside_the_home_return_the_home(client, namespace):
+    source = f"{namespace}.b"
+    expect_committed(client.publish(source, "p", {"f": b"1"}))
+    rename = deed.Rename(source, "p", "p", to_namespace=f"{namespace}.a")
+    outcome = expect_committed(client.commit([rename]))
+    assert client.wait_for_operation(source, outcome.operation_id) == outcome
+    assert client.abort_operation(source, outcome.operation_id) == outcome
+    expect_committed(client.publish(source, "after_abort", {"f": b"1"}))
+
+
 def test_abort_and_operation_id_reuse(client, namespace):
     aborted_id = deed.create_operation_id()
     assert client.abort_operation(namespace, aborted_id).reason == "aborted"

@@ -26,7 +26,10 @@ class Evidence:
 class _Outcome:
     operation_id: str
     namespace: str
-    """The operation's home, which `wait_for_operation` and `abort_operation` take."""
+    """The operation's home, which `wait_for_operation` and `abort_operation` take.
+
+    If no reply names the home to such a call, this is the namespace that the call was given.
+    """
 
     def __bool__(self) -> NoReturn:
         raise TypeError(
@@ -76,6 +79,7 @@ def create_operation_id(timestamp_ms: int | None = None) -> str:
 
 
 def decode_outcome(body: dict[str, Any], operation_id: str, home_namespace: str) -> Outcome:
+    home_namespace = body.get("namespace") or home_namespace
     evidence = body.get("evidence")
     evidence = evidence and Evidence(evidence["segment_key"], evidence["attempt_id"])
     if body["outcome"] == "committed":
