@@ -259,6 +259,10 @@ Task<Result<Outcome>> NodeCore::AbortInHome(OperationRequest request) {
   co_return co_await Submit(std::move(abort), request.operation_id, GetDeadline(request.timeout));
 }
 
+Task<Result<bool>> NodeCore::IsUploadCommitted(std::weak_ptr<StagedUpload> upload) {
+  return RunUntilClosed(components_->submitter.submitted_uploads().IsCommitted(std::move(upload)));
+}
+
 Task<Status> NodeCore::ClaimRestoreKey(OperationRequest request) {
   DEED_CO_RETURN_IF_ERROR(CheckWritable(request.home_namespace));
   const auto claim = [&]() -> Task<Result<bool>> {

@@ -51,6 +51,8 @@ class NodeCore {
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.
   Task<Result<Outcome>> AbortInHome(OperationRequest request);
+  // See SubmittedUploads::IsCommitted.
+  Task<Result<bool>> IsUploadCommitted(std::weak_ptr<StagedUpload> upload);
   // See Submitter::ClaimRestoreKey.
   Task<Status> ClaimRestoreKey(OperationRequest request);
   // With `needs_reference`, a version is not found unless it is current, dropped or retained.

@@ -57,6 +57,26 @@ void SubmittedUploads::RecordFinalOutcome(const std::vector<Upload>& uploads,
   }
 }
 
+Task<Result<bool>> SubmittedUploads::IsCommitted(UploadKey upload) {
+  const auto found = entries_.find(upload);
+  const Entry entry = found == entries_.end() ? Entry() : found->second;
+  for (const auto& [operation, submission_count] : entry.unresolved_operations) {
+    if (operation.content_digest == 0) {  // Not all contents of the submission were known.
+      continue;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
+                             co_await reader_.FindOutcome(operation.home, operation.id_bytes,
+                                                          runtime_.GetTime() + kLookupTimeout));
+    if (const pb::Receipt& receipt = reply.receipt();
+        receipt.refusal() == pb::Receipt::NONE &&
+        receipt.mutation_digest() == operation.mutation_digest &&
+        receipt.content_digest() == operation.content_digest) {
+      co_return true;
+    }
+  }
+  co_return entry.is_committed;
+}
+
 Task<> SubmittedUploads::Run() {
   for (uint64_t executed_number = 0;;) {
     co_await epochs_.WaitForErasureRequest(executed_number, kNoDeadline);

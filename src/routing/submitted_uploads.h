@@ -17,6 +17,8 @@ namespace deed {
 // the blobs of a removed part stored, so an erasure request ends them (S35).
 class SubmittedUploads {
  public:
+  using UploadKey = std::weak_ptr<StagedUpload>;
+
   struct OperationKey {
     std::string home;
     std::string id_bytes;
@@ -36,12 +38,14 @@ class SubmittedUploads {
   void RecordFinalOutcome(const std::vector<Upload>& uploads, const OperationKey& operation,
                           bool is_committed);
 
+  // Returns true if a receipt with both digests proves that an operation with `upload` has
+  // committed. An operation without blobs may be unknown here.
+  Task<Result<bool>> IsCommitted(UploadKey upload);
+
   // Executes each erasure request, and reports it to the HoldTable. Runs until it is cancelled.
   Task<> Run();
 
  private:
-  using UploadKey = std::weak_ptr<StagedUpload>;
-
   struct Entry {
     Epoch first_epoch = 0;  // The node's, at the first submission.
     bool is_committed = false;

@@ -34,7 +34,7 @@ struct ApiContext {
       : service(host.service),
         clients(host.clients),
         uploads(host.loop, upload_limits,
-                std::bind_front(&NodeService::WaitForOperation, &service)) {}
+                std::bind_front(&NodeService::IsUploadCommitted, &service)) {}
 
   NodeService& service;
   ClientRegistry& clients;

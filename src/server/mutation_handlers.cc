@@ -154,7 +154,7 @@ Task<Status> HandleTransaction(ApiRequest& request) {
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await Commit(request, std::move(mutations)));
   for (const std::string& upload_id : upload_ids) {
     if (outcome.kind == OutcomeKind::kUnresolved) {
-      uploads.RemoveAfterCommit(upload_id, outcome);
+      uploads.RemoveAfterCommit(upload_id);
     } else {
       uploads.Remove(upload_id);
     }

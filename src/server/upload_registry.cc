@@ -16,11 +16,11 @@ constexpr size_t kMaxLookupsInFlight = 8;
 
 }  // namespace
 
-UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, OutcomeLookup find_outcome)
+UploadRegistry::UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit)
     : runtime_(runtime), limits_(limits) {
   tasks_.Spawn(ExpireUploads());
-  if (find_outcome) {
-    tasks_.Spawn(RemoveCommittedUploads(std::move(find_outcome)));
+  if (find_commit) {
+    tasks_.Spawn(RemoveCommittedUploads(std::move(find_commit)));
   }
 }
 
@@ -58,25 +58,24 @@ bool UploadRegistry::Remove(const std::string& upload_id) {
   return true;
 }
 
-void UploadRegistry::RemoveAfterCommit(const std::string& upload_id, const Outcome& outcome) {
+void UploadRegistry::RemoveAfterCommit(const std::string& upload_id) {
   if (const auto found = entries_by_id_.find(upload_id); found != entries_by_id_.end()) {
-    found->second->unresolved_operation =
-        OperationRequest{outcome.home_namespace, outcome.operation_id, /*timeout=*/0ms};
+    found->second->has_unresolved_operation = true;
   }
 }
 
-Task<> UploadRegistry::RemoveCommittedUploads(OutcomeLookup find_outcome) {
+Task<> UploadRegistry::RemoveCommittedUploads(CommitLookup find_commit) {
   while (true) {
     co_await Sleep(runtime_, limits_.lookup_interval);
-    std::vector<std::pair<std::string, OperationRequest>> lookups;
+    std::vector<std::pair<std::string, std::weak_ptr<StagedUpload>>> lookups;
     for (const Entry& entry : entries_) {
-      if (entry.unresolved_operation) {
-        lookups.emplace_back(entry.upload_id, *entry.unresolved_operation);
+      if (entry.has_unresolved_operation) {
+        lookups.emplace_back(entry.upload_id, entry.upload);
       }
     }
     const auto look_up = [&](size_t index) -> Task<Status> {
-      const Result<Outcome> outcome = co_await find_outcome(lookups[index].second);
-      if (outcome.ok() && outcome->kind == OutcomeKind::kCommitted) {
+      const Result<bool> is_committed = co_await find_commit(lookups[index].second);
+      if (is_committed.ok() && *is_committed) {
         Remove(lookups[index].first);
       }
       co_return Status();

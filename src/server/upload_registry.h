@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
-#include <optional>
+#include <memory>
 #include <string>
 #include <unordered_map>
 
@@ -26,9 +26,9 @@ struct UploadLimits {
 // The uploads that clients have staged and not yet committed.
 class UploadRegistry {
  public:
-  using OutcomeLookup = std::function<Task<Result<Outcome>>(OperationRequest)>;
+  using CommitLookup = std::function<Task<Result<bool>>(std::weak_ptr<StagedUpload>)>;
 
-  UploadRegistry(Runtime& runtime, UploadLimits limits, OutcomeLookup find_outcome = nullptr);
+  UploadRegistry(Runtime& runtime, UploadLimits limits, CommitLookup find_commit = nullptr);
 
   // Fails with kOverloaded at a limit.
   Status Add(const std::string& upload_id, Upload upload, uint64_t part_bytes,
@@ -40,10 +40,9 @@ class UploadRegistry {
   // Returns false for an unknown id.
   bool Remove(const std::string& upload_id);
 
-  // Removes the upload once the unresolved operation of `outcome` has committed. Its client may
-  // learn that on another node, and the upload would keep the blobs stored after the part's
-  // removal.
-  void RemoveAfterCommit(const std::string& upload_id, const Outcome& outcome);
+  // Removes the upload once an unresolved operation has committed it. Its client may learn that on
+  // another node, and the upload would keep the blobs stored after the part's removal.
+  void RemoveAfterCommit(const std::string& upload_id);
 
   size_t GetCount() const { return entries_.size(); }
 
@@ -53,13 +52,13 @@ class UploadRegistry {
     Upload upload;
     uint64_t counted_bytes = 0;
     TimePoint expiry_time;
-    std::optional<OperationRequest> unresolved_operation = std::nullopt;
+    bool has_unresolved_operation = false;
   };
 
   void EraseEntry(std::list<Entry>::iterator entry);
   TimePoint GetExpiryTime() const { return runtime_.GetTime() + limits_.idle_timeout; }
   Task<> ExpireUploads();
-  Task<> RemoveCommittedUploads(OutcomeLookup find_outcome);
+  Task<> RemoveCommittedUploads(CommitLookup find_commit);
 
   Runtime& runtime_;
   const UploadLimits limits_;

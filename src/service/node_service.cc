@@ -105,6 +105,10 @@ Task<Result<Outcome>> NodeService::AbortInHome(OperationRequest request) {
   return core_.AbortInHome(std::move(request));
 }
 
+Task<Result<bool>> NodeService::IsUploadCommitted(std::weak_ptr<StagedUpload> upload) {
+  return core_.IsUploadCommitted(std::move(upload));
+}
+
 Task<Result<Part>> NodeService::Resolve(PartRequest request) {
   return core_.Resolve(std::move(request));
 }

@@ -65,6 +65,7 @@ class NodeService {
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   Task<Result<Outcome>> AbortInHome(OperationRequest request);
+  Task<Result<bool>> IsUploadCommitted(std::weak_ptr<StagedUpload> upload);
 
   // The result is the caller's memory.
   Task<Result<Part>> Resolve(PartRequest request);

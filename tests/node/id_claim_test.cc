@@ -158,6 +158,26 @@ TEST_F(IdClaimTest, AnAbortDoesNotRefuseACommitOfAVersionWithoutClaims) {
   EXPECT_EQ(cluster_.GetCounters()["node.unclaimed_commit_searches"], 4);
 }
 
+TEST_F(IdClaimTest, ACommitOfTheIdWithOtherContentDoesNotCommitAnUpload) {
+  sim::SimNode& node = GetNode();
+  ASSERT_THAT(Publish(node, "t", "first"), IsCommitted());
+  std::vector<Upload> uploads;
+  for (const char byte : {'a', 'b'}) {
+    uploads.push_back(*node.Run(node.StageFiles({{"data.bin", std::string(3 << 20, byte)}})));
+    ASSERT_TRUE(node.Run(uploads.back()->WaitForContent(kNoDeadline)).ok());
+  }
+  const OperationId id = CreateId();
+  cluster_.server().SetFaults(
+      {{.key_prefix = "logs/", .methods = {StoreMethod::kPut}, .error_before_apply = 1}});
+  for (const Upload& upload : uploads) {
+    ASSERT_EQ(Commit(node, {{Put{"t", "part", upload}}, id, 200ms}).kind, OutcomeKind::kUnresolved);
+  }
+  cluster_.server().SetFaults({});
+  ASSERT_THAT(ExpectOutcome(Abort("t", id)), IsCommitted());
+  EXPECT_TRUE(*node.Run(node.core().IsUploadCommitted(uploads[0])));
+  EXPECT_FALSE(*node.Run(node.core().IsUploadCommitted(uploads[1])));
+}
+
 // A new node has no map, and so starts with the wrong shard.
 TEST_F(IdClaimTest, ConcurrentUsesOfAnIdCommitOnceInASplitNamespace) {
   Split("t");

@@ -268,19 +268,17 @@ TEST(UploadRegistryTest, ReleasesAnIdleUploadWithoutAnyFurtherCall) {
 TEST(UploadRegistryTest, ReleasesAnUploadOnceItsUnresolvedOperationHasCommitted) {
   EventLoop loop;
   loop.RunBlocking([&]() -> Task<> {
-    const auto find_outcome = [](OperationRequest request) -> Task<Result<Outcome>> {
-      Outcome outcome;
-      outcome.kind = request.home_namespace == "committed" ? OutcomeKind::kCommitted
-                                                           : OutcomeKind::kUnresolved;
-      co_return outcome;
+    // Upload "a" has no owner, so it is the uncommitted one.
+    const auto find_commit = [](std::weak_ptr<StagedUpload> upload) -> Task<Result<bool>> {
+      co_return !upload.expired();
     };
     const Future<bool> is_released;
-    UploadRegistry registry(loop, {.lookup_interval = 1ms}, find_outcome);
+    UploadRegistry registry(loop, {.lookup_interval = 1ms}, find_commit);
     EXPECT_TRUE(registry.Add("a", nullptr, 1).ok());
-    registry.RemoveAfterCommit("a", {.home_namespace = "unresolved"});
+    registry.RemoveAfterCommit("a");
     Upload upload(nullptr, [&](StagedUpload*) { is_released.Set(true); });
     EXPECT_TRUE(registry.Add("b", std::move(upload), 1).ok());
-    registry.RemoveAfterCommit("b", {.home_namespace = "committed"});
+    registry.RemoveAfterCommit("b");
     co_await is_released.Wait();
     EXPECT_TRUE(registry.Remove("a"));
   });
