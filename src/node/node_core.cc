@@ -362,7 +362,15 @@ Task<Result<ViewList>> NodeCore::ListViews(std::string namespace_name, TimePoint
 Task<Result<RestoreReport>> NodeCore::FindRestorePoint(RestoreRequest request) {
   DEED_CO_RETURN_IF_ERROR(ValidateNamespace(request.namespace_name));
   if (request.time_ms) {
-    DEED_CO_RETURN_IF_ERROR(components_->pool.clocks.CheckAgreement());
+    const WallClocks& clocks = components_->pool.clocks;
+    DEED_CO_RETURN_IF_ERROR(clocks.CheckAgreement());
+    // A state may be up to a second older than `time_ms`.
+    const uint64_t now_ms = std::max(clocks.GetMaxTimeMs(), clocks.GetCorrectedTimeMs());
+    if (*request.time_ms > now_ms + 1000) {
+      co_return MakeError(StatusCode::kInvalidArgument,
+                          "time_ms {} is in the future; the time of this node is {}",
+                          *request.time_ms, now_ms);
+    }
   }
   co_return co_await RunUntilClosed(
       components_->revisions.FindRestorePoint(request, GetDeadline(request.timeout)));

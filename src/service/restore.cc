@@ -149,7 +149,7 @@ class Restorer {
   }
 
   // Returns true if Run has failed, before any commit, because another request has stored the
-  // revision for the same `before` or `time_ms`.
+  // revision for the same `before` or `time_ms`, or the marker of the same call.
   bool has_stale_point() const { return has_stale_point_; }
 
  private:
@@ -179,6 +179,16 @@ class Restorer {
 
   // Sets the revision, and reads the progress that this request continues.
   Task<Status> OpenRecord() {
+    DEED_CO_RETURN_IF_ERROR((co_await record_.FindCallMarker()).status());
+    DEED_CO_RETURN_IF_ERROR(co_await SelectRecord());
+    // The marker and the record are separate reads. They agree unless the call has committed since.
+    DEED_CO_ASSIGN_OR_RETURN(has_stale_point_, co_await record_.FindCallMarker());
+    co_return has_stale_point_ || (record_.is_superseded() && record_.HasCall())
+        ? MakeRestartedError()
+        : Status();
+  }
+
+  Task<Status> SelectRecord() {
     if (request_.revision.empty()) {
       DEED_CO_ASSIGN_OR_RETURN(const auto point, co_await record_.FindEarlierPoint());
       if (point) {

@@ -15,8 +15,6 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxCallIdCount = 32;
-
 class EmptyUpload final : public StagedUpload {
  public:
   EmptyUpload() { content_.content = std::get<InlinePart>(*PartEncoder({}).Finish()).content; }
@@ -45,9 +43,19 @@ Task<Result<std::optional<RestoreReport>>> RestoreRecord::FindEarlierPoint() {
   co_return std::optional(std::move(point));
 }
 
+Task<Result<bool>> RestoreRecord::FindCallMarker() {
+  if (!request_.call_id || has_call_marker_) {
+    co_return false;
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> marker,
+                           co_await ResolveRecord(ComputeCallMarkerName()));
+  has_call_marker_ = marker.has_value();
+  co_return has_call_marker_;
+}
+
 Task<Status> RestoreRecord::Open(RestoreReport point) {
   if (exists() && point.revision != point_.revision) {
-    superseded_record_ = {ComputeName(point_.revision, start_after_), call_ids_};
+    superseded_record_name_ = ComputeName(point_.revision, start_after_);
   }
   point_ = std::move(point);
   start_after_.clear();
@@ -68,7 +76,6 @@ Task<Status> RestoreRecord::Reload() {
   last_name_ = part ? attributes["last_name"] : start_after_;
   is_finished_ = attributes["is_finished"] == "true";
   is_superseded_ = attributes["is_superseded"] == "true";
-  call_ids_ = attributes["call_ids"];
   co_return Status();
 }
 
@@ -87,8 +94,7 @@ std::vector<Mutation> RestoreRecord::CreateMutations(
                              .upload = upload,
                              .if_version = version_,
                              .attributes = {{"last_name", last_name.value_or("")},
-                                            {"is_finished", last_name ? "false" : "true"},
-                                            {"call_ids", ListCallIds()}}});
+                                            {"is_finished", last_name ? "false" : "true"}}});
   if (request_.revision.empty() && !is_point_stored_) {
     mutations.emplace_back(
         Put{.namespace_name = kRestoreNamespace,
@@ -98,14 +104,18 @@ std::vector<Mutation> RestoreRecord::CreateMutations(
             .attributes = {{"revision", point_.revision},
                            {"expiry_time_ms", std::to_string(point_.expiry_time_ms)}}});
   }
-  if (superseded_record_ && !is_point_stored_) {
+  if (superseded_record_name_ && !is_point_stored_) {
     mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
-                               .name = superseded_record_->name,
+                               .name = *superseded_record_name_,
                                .upload = upload,
                                .overwrite = true,
-                               .attributes = {{"is_finished", "true"},
-                                              {"is_superseded", "true"},
-                                              {"call_ids", superseded_record_->call_ids}}});
+                               .attributes = {{"is_finished", "true"}, {"is_superseded", "true"}}});
+  }
+  if (request_.call_id && !has_call_marker_) {
+    mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
+                               .name = ComputeCallMarkerName(),
+                               .upload = upload,
+                               .overwrite = true});
   }
   return mutations;
 }
@@ -115,28 +125,8 @@ void RestoreRecord::RecordCommit(const std::optional<std::string>& last_name,
   version_ = outcome.parts.front().version;
   last_name_ = last_name.value_or("");
   is_finished_ = !last_name;
-  call_ids_ = ListCallIds();
+  has_call_marker_ = request_.call_id.has_value();
   is_point_stored_ = true;
-}
-
-bool RestoreRecord::HasCall() const {
-  return request_.call_id && call_ids_.contains(request_.call_id->ToString());
-}
-
-std::string RestoreRecord::ListCallIds() const {
-  const size_t id_size = OperationId().ToString().size();
-  std::string ids = request_.call_id && !HasCall() ? request_.call_id->ToString() : "";
-  ids += call_ids_;
-  // A retry of a call of the superseded record finds this record through the point.
-  if (superseded_record_ && !is_point_stored_) {
-    const std::string& former_ids = superseded_record_->call_ids;
-    for (size_t offset = 0; offset < former_ids.size(); offset += id_size) {
-      if (const std::string id = former_ids.substr(offset, id_size); !ids.contains(id)) {
-        ids += id;
-      }
-    }
-  }
-  return ids.substr(0, kMaxCallIdCount * id_size);
 }
 
 // The pool id keeps the records of a backup's source from applying to its destination.
@@ -154,6 +144,10 @@ std::string RestoreRecord::ComputePointName() const {
   return ComputeName(request_.before ? "before " + request_.before->ToString()
                                      : fmt::format("at {}", request_.time_ms.value_or(0)),
                      request_.start_after);
+}
+
+std::string RestoreRecord::ComputeCallMarkerName() const {
+  return ComputeName("call " + request_.call_id.value_or(OperationId()).ToString(), "");
 }
 
 Task<Result<std::optional<Part>>> RestoreRecord::ResolveRecord(std::string name) {

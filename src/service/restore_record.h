@@ -32,6 +32,10 @@ class RestoreRecord {
   // first transaction is refused if another request has stored a point since this call.
   Task<Result<std::optional<RestoreReport>>> FindEarlierPoint();
 
+  // Reads the marker that the first transaction of a call stores. Returns true if this read is the
+  // first to find it.
+  Task<Result<bool>> FindCallMarker();
+
   // Reads the record for `point.revision`, which may be absent. If that replaces the record of
   // another revision, the first transaction marks the former one as superseded.
   Task<Status> Open(RestoreReport point);
@@ -47,7 +51,7 @@ class RestoreRecord {
 
   bool Covers(std::string_view name) const { return is_finished_ || name <= last_name_; }
   // Returns true if a request with this `call_id` has committed a transaction.
-  bool HasCall() const;
+  bool HasCall() const { return has_call_marker_ && exists(); }
   bool exists() const { return version_.has_value(); }
   bool is_finished() const { return is_finished_; }
   // Returns true if a restart has continued this restore with another revision.
@@ -56,14 +60,9 @@ class RestoreRecord {
   bool StartsWithRequest() const { return start_after_ == request_.start_after; }
 
  private:
-  struct FormerRecord {
-    std::string name;
-    std::string call_ids;
-  };
-
   std::string ComputeName(std::string_view state, std::string_view start_after) const;
   std::string ComputePointName() const;
-  std::string ListCallIds() const;
+  std::string ComputeCallMarkerName() const;
   Task<Result<std::optional<Part>>> ResolveRecord(std::string name);
 
   NodeCore& core_;
@@ -77,8 +76,8 @@ class RestoreRecord {
   std::string last_name_;
   bool is_finished_ = false;
   bool is_superseded_ = false;
-  std::optional<FormerRecord> superseded_record_;
-  std::string call_ids_;  // Concatenated, newest first.
+  std::optional<std::string> superseded_record_name_;
+  bool has_call_marker_ = false;
 };
 
 }  // namespace deed

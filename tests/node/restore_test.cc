@@ -138,6 +138,28 @@ TEST_F(RestoreTest, AbandonedRequestOfAFinishedCallBindsNothing) {
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
 }
 
+TEST_F(RestoreTest, AbandonedRequestBindsNothingAfterManyLaterCalls) {
+  RestoreRequest request = FillAndDrop(3);
+  std::vector<RestoreRequest> requests;
+  for (int count = 0; count < 40; ++count) {
+    request.call_id = GetNode().core().CreateOperationId();
+    ASSERT_EQ(Restore(requests.emplace_back(request))->report.skipped_part_count, 0);
+    CommitMutations({Drop{"t"}});
+  }
+  EXPECT_TRUE(Restore(requests.front()).ok());
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
+}
+
+TEST_F(RestoreTest, AFutureTimeDoesNotSelectTheCurrentState) {
+  CommitMutations({CreatePut(GetNode(), "t", "p0")});
+  const RestoreRequest request{"t", "copy", {}, GetNode().runtime().GetWallTimeMs() + 10'000};
+  EXPECT_EQ(Restore(request).code(), StatusCode::kInvalidArgument);
+  CommitMutations({CreatePut(GetNode(), "t", "p1")});
+  RunFor(11s);
+  ASSERT_TRUE(Restore(request).ok());
+  EXPECT_THAT(ListNames(GetNode(), "copy"), ElementsAre("p0", "p1"));
+}
+
 TEST_F(RestoreTest, ConcurrentRequestsBindEachNameOnce) {
   RestoreRequest request = FillAndDrop(1100, /*is_permanent=*/true);
   request.keeps_existing = false;
