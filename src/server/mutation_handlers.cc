@@ -28,10 +28,8 @@ Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutation
   const bool has_put = std::ranges::any_of(
       mutations, [](const Mutation& mutation) { return std::holds_alternative<Put>(mutation); });
   Transaction transaction{std::move(mutations), operation_id, request.timeout};
-  if (has_put) {
-    DEED_CO_ASSIGN_OR_RETURN(transaction.timeout,
-                             co_await request.context.service.WaitForUploads(transaction));
-  }
+  DEED_CO_ASSIGN_OR_RETURN(transaction.timeout,
+                           co_await request.context.service.WaitForUploads(transaction));
   DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.GetCurrentScope(), transaction.mutations));
   Result<Outcome> outcome = co_await request.context.service.Commit(std::move(transaction));
   if (has_put && outcome.ok()) {

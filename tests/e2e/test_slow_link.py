@@ -111,7 +111,7 @@ def test_import_finishes_with_a_slow_source(pool, link, files):
     assert read_parts(pool.nodes[0], "t") == {"p": files}
 
 
-@pytest.mark.parametrize("interface", ["command", "http", "transaction"])
+@pytest.mark.parametrize("interface", ["command", "http", "transaction", "clone"])
 def test_upload_finishes(pool, link, files, tmp_path, interface):
     if interface != "command":
         options = ("--server-id", "slow", "--listen", "127.0.0.1:0", "--endpoint", link.endpoint)
@@ -119,9 +119,14 @@ def test_upload_finishes(pool, link, files, tmp_path, interface):
             if interface == "http":
                 node.publish("t", "p", files, timeout_ms=1000 * TIMEOUT_S).expect(200)
             else:
-                put = {"type": "put", "namespace": "t", "name": "p"}
+                mutation = {"type": "put", "namespace": "t", "name": "p"}
+                if interface == "clone":
+                    node.publish("source", "p", dict.fromkeys(files, b"replaced")).expect(200)
+                    mutation |= {"type": "clone", "namespace": "source"}
+                    mutation |= {"to_namespace": "t", "to_name": "p"}
                 upload = node.request("POST", "/v1/namespaces/t/uploads", create_tar(files))
-                node.commit(put | upload.expect(200).json, timeout_ms=1000 * TIMEOUT_S).expect(200)
+                mutation |= upload.expect(200).json
+                node.commit(mutation, timeout_ms=1000 * TIMEOUT_S).expect(200)
     else:
         directory = write_directory(tmp_path / "part", files)
         options = ("--endpoint", link.endpoint, "--timeout", TIMEOUT_S)
