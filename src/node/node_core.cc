@@ -230,15 +230,16 @@ Task<Result<Outcome>> NodeCore::ConfirmAbort(std::string namespace_name, Outcome
   if (outcome.reason != Reason::kAborted) {
     co_return outcome;
   }
-  const Result<bool> has_commit =
-      co_await RunUntilClosed(HasUnclaimedCommit(components_->pool, components_->sharded_reader,
-                                                 namespace_name, outcome.operation_id, deadline));
+  const Result<bool> has_commit = co_await RunUntilClosed(HasUnclaimedCommit(
+      components_->pool, components_->settings.member_shard_count(), components_->sharded_reader,
+      namespace_name, outcome.operation_id, deadline));
   if (!has_commit.ok()) {
     co_return MakeUnresolvedOutcome(
         outcome.operation_id, outcome.home_namespace,
-        AddContext(has_commit.status(),
-                   "the abort is stored, but the search for a commit by a version before 0.4 "
-                   "failed; repeat the operation to get its outcome"));
+        AddContext(
+            has_commit.status(),
+            "the abort is stored, but a version before 0.4 may commit the id in another home; "
+            "repeat the operation to get its outcome"));
   }
   if (*has_commit) {
     co_return MakeError(

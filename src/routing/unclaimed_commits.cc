@@ -6,6 +6,8 @@
 #include "base/bytes.h"
 #include "format/collector.pb.h"
 #include "format/keys.h"
+#include "log/log_evidence.h"
+#include "log/members.h"
 #include "pool/namespace_listing.h"
 #include "runtime/combinators.h"
 
@@ -25,15 +27,33 @@ Task<Result<bool>> MayLackClaims(PoolAccess& pool, OperationId id, TimePoint dea
       id.GetTimestampMs() < state->value.min_claimed_timestamp_ms();
 }
 
+Task<Status> CheckNoOlderLogIsOpen(PoolAccess& pool, uint32_t member_shard_count,
+                                   TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(std::vector<pb::Member> members,
+                           co_await ReadMembers(pool, member_shard_count, deadline));
+  std::erase_if(members, [](const pb::Member& member) { return member.logs_claims(); });
+  const auto check = [&](size_t index) -> Task<Status> {
+    const LogId log{members[index].log_id()};
+    DEED_CO_ASSIGN_OR_RETURN(const Revision<pb::Head> head, co_await FindHead(pool, log, deadline));
+    if (head.value.state() != pb::Head::OPEN) {
+      co_return Status();
+    }
+    co_return MakeError(StatusCode::kUnavailable, "such a process still has the open log {}",
+                        log.ToString());
+  };
+  co_return co_await RunInParallel(pool.runtime, members.size(), kMaxLookupsInFlight, check);
+}
+
 }  // namespace
 
-Task<Result<bool>> HasUnclaimedCommit(PoolAccess& pool, ShardedReader& reader,
-                                      std::string namespace_name, OperationId id,
-                                      TimePoint deadline) {
+Task<Result<bool>> HasUnclaimedCommit(PoolAccess& pool, uint32_t member_shard_count,
+                                      ShardedReader& reader, std::string namespace_name,
+                                      OperationId id, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const bool may_lack_claims, co_await MayLackClaims(pool, id, deadline));
   if (!may_lack_claims) {
     co_return false;
   }
+  DEED_CO_RETURN_IF_ERROR(co_await CheckNoOlderLogIsOpen(pool, member_shard_count, deadline));
   pool.runtime.Count<"node.unclaimed_commit_searches">();
   const std::string id_bytes(ViewBytes(id.bytes));
   for (ListOptions options;;) {

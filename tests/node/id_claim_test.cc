@@ -50,6 +50,24 @@ class IdClaimTest : public ::testing::Test {
     return GetNode().Run(GetNode().core().WaitForOperation({namespace_name, id, 1s}));
   }
 
+  // Without `logs_claims`, node "n2" looks like one of version 0.3.0.
+  void RunRoundWithMemberFlag(bool logs_claims) {
+    sim::SimNode& node = GetNode();
+    NodeComponents& components = node.core().components();
+    ASSERT_THAT(Publish(*nodes_[2], "z", fmt::format("{}", logs_claims)), IsCommitted());
+    const auto update = [&](pb::MemberShard& shard) {
+      for (pb::Member& member : *shard.mutable_members()) {
+        member.set_logs_claims(logs_claims || member.server_id() != "n2");
+      }
+      return true;
+    };
+    const std::string key =
+        GetMemberShardKey(GetMemberShardIndex("n2", components.settings.member_shard_count()));
+    ASSERT_TRUE(
+        node.Run(UpdateRegister<pb::MemberShard>(components.pool, key, update, kNoDeadline)).ok());
+    ASSERT_TRUE(node.Run(node.core().RunCollector({}, node.runtime().GetTime() + 600s)).ok());
+  }
+
   // Returns the undo of a drop of "t".
   RestoreRequest PublishAndDrop() {
     EXPECT_THAT(Publish(GetNode(), "t", "part"), IsCommitted());
@@ -127,26 +145,28 @@ TEST_F(IdClaimTest, ARejectedReuseDoesNotHideAnOutcomeWithoutClaims) {
   EXPECT_THAT(Commit(node, {mutations, id}), IsCommitted());
 }
 
+TEST_F(IdClaimTest, AnAbortIsUnresolvedWhileAVersionWithoutClaimsHasAnOpenLog) {
+  RunRoundWithMemberFlag(/*logs_claims=*/false);
+  const OperationId id = CreateId();
+  EXPECT_EQ(ExpectOutcome(Abort("t", id)).kind, OutcomeKind::kUnresolved);
+  EXPECT_EQ(ExpectOutcome(Wait("t", id)).kind, OutcomeKind::kUnresolved);
+  EXPECT_THAT(Commit(GetNode(), {{Drop{"t"}}, id}), IsRefused(Reason::kAborted));
+  const OperationId committed_id = Publish(GetNode(), "detached", "part").operation_id;
+  EXPECT_THAT(ExpectOutcome(Abort("detached", committed_id)), IsCommitted());
+
+  cluster_.CloseNode(*nodes_[2]);
+  EXPECT_THAT(ExpectOutcome(Abort("t", id)), IsRefused(Reason::kAborted));
+  EXPECT_EQ(Abort("t", committed_id).code(), StatusCode::kInvalidArgument);
+}
+
 TEST_F(IdClaimTest, AnAbortDoesNotRefuseACommitOfAVersionWithoutClaims) {
   sim::SimNode& node = GetNode();
-  NodeComponents& components = node.core().components();
-  const auto run_round = [&](bool logs_claims) {
-    const auto update = [&](pb::MemberShard& shard) {
-      shard.mutable_members(0)->set_logs_claims(logs_claims);
-      return true;
-    };
-    const std::string key =
-        GetMemberShardKey(GetMemberShardIndex("n0", components.settings.member_shard_count()));
-    ASSERT_TRUE(
-        node.Run(UpdateRegister<pb::MemberShard>(components.pool, key, update, kNoDeadline)).ok());
-    ASSERT_TRUE(node.Run(node.core().RunCollector({}, node.runtime().GetTime() + 600s)).ok());
-  };
-  run_round(/*logs_claims=*/false);
+  RunRoundWithMemberFlag(/*logs_claims=*/false);
   // As after a rename from "t" by 0.3.0, only the home has a receipt.
   const OperationId id = Publish(node, "detached", "part").operation_id;
-  EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(ExpectOutcome(Abort("t", id)).kind, OutcomeKind::kUnresolved);
 
-  run_round(/*logs_claims=*/true);
+  RunRoundWithMemberFlag(/*logs_claims=*/true);
   EXPECT_EQ(Abort("t", id).code(), StatusCode::kInvalidArgument);
   EXPECT_EQ(Wait("t", id).code(), StatusCode::kInvalidArgument);
   EXPECT_THAT(ExpectOutcome(Abort("detached", id)), IsCommitted());
@@ -155,7 +175,7 @@ TEST_F(IdClaimTest, AnAbortDoesNotRefuseACommitOfAVersionWithoutClaims) {
   const OperationId later_id =
       OperationId::Create(CreateId().GetTimestampMs() + 7'200'000, id.bytes);
   EXPECT_THAT(ExpectOutcome(Abort("t", later_id)), IsRefused(Reason::kAborted));
-  EXPECT_EQ(cluster_.GetCounters()["node.unclaimed_commit_searches"], 4);
+  EXPECT_EQ(cluster_.GetCounters()["node.unclaimed_commit_searches"], 3);
 }
 
 TEST_F(IdClaimTest, ACommitOfTheIdWithOtherContentDoesNotCommitAnUpload) {
