@@ -165,6 +165,17 @@ Task<Result<pb::Receipt>> RevisionFinder::FindReceipt(const RestoreRequest& requ
   DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
                            co_await shards_.FindOutcome(
                                request.namespace_name, std::string(ViewBytes(id.bytes)), deadline));
+  if (const std::string& home = reply.receipt().claim().home_namespace(); !home.empty()) {  // S48
+    DEED_CO_ASSIGN_OR_RETURN(
+        const pb::Reply home_reply,
+        co_await shards_.FindOutcome(home, std::string(ViewBytes(id.bytes)), deadline));
+    if (home_reply.code() != pb::Reply::NO_RECEIPT &&
+        home_reply.receipt().refusal() == pb::Receipt::NONE) {
+      co_return AddContext(MakeNotRetainedError(request),
+                           "outside an operation's home, only the undo period of a drop retains "
+                           "the state before it");
+    }
+  }
   if (reply.code() == pb::Reply::NO_RECEIPT || reply.receipt().refusal() != pb::Receipt::NONE) {
     co_return MakeError(StatusCode::kNotFound,
                         "namespace {} is not the home of a committed operation {}",

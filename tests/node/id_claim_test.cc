@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "attempt/register.h"
+#include "data/staged_upload.h"
 #include "format/keys.h"
 #include "log/members.h"
 #include "node/node_components.h"
@@ -260,6 +261,18 @@ TEST_F(IdClaimTest, AReaderOfTheSourceClaimsItsKeyOnlyInTheTarget) {
   const OperationId key = request.call_id.value_or(OperationId());
   EXPECT_THAT(Commit(GetNode(), {{CreatePut(GetNode(), "t", "other")}, key}), IsCommitted());
   EXPECT_EQ(Abort("copy", key).code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(IdClaimTest, AnUnretainedDropOutsideTheHomeIsExpired) {
+  sim::SimNode& node = GetNode();
+  ASSERT_THAT(Publish(node, "t", "part"), IsCommitted());
+  const Transaction transaction{{Snapshot{"t", "archive"}, Drop{"t", "", /*is_permanent=*/true}}};
+  const Outcome committed = Commit(node, transaction);
+  ASSERT_THAT(committed, IsCommitted());
+  EXPECT_EQ(Restore({"t", "copy", committed.operation_id}).code(), StatusCode::kExpired);
+  const Outcome refused = Commit(node, transaction);
+  ASSERT_EQ(refused.kind, OutcomeKind::kRefused);
+  EXPECT_EQ(Restore({"t", "copy", refused.operation_id}).code(), StatusCode::kNotFound);
 }
 
 TEST_F(IdClaimTest, ARestoreWithAnAbortedKeyBindsNothing) {
