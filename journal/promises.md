@@ -300,6 +300,7 @@ each row is a known issue of the README, or a cost in the changelog.
 | FEED3 | A node that cannot prove an empty answer gives `unavailable`. | Refusal instead of a wrong answer |
 | GW8 | Every request under an unknown DNS name is a 400. | Refusal instead of a wrong bucket |
 | SH3 | After a crash between its phases, a transaction stays `unresolved` until its shards have leaders. | Availability |
+| OUT3 | While a node of 0.3.0 runs, a node of 0.4 reports an abort as `unresolved`. | Availability |
 | SH5 | A read-only or partitioned node also waits for a published instant of an unsplit namespace that always has a transaction across namespaces. | Availability |
 | REC2 | For 10 s after late replies, a leader is replaced later. No takeover finishes while LIST fails. | Availability |
 | GW1, HTTP6, LIB8 | The timeout of an upload counts from its last progress, so a call can outlast it. | Changed bound |

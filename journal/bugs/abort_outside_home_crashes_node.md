@@ -8,4 +8,5 @@
 
 **Fix.** The tracked name no longer changes, and `ReleasePayload` asserts that its entry exists.
 
-**Test.** With that assertion, `IdClaimTest.AnyMutatedNamespaceReportsTheOutcome` covers it. The script is `tests/reproductions/abort_outside_home_crashes_node.py`.
+**Test.** With that assertion, `IdClaimTest.AnyMutatedNamespaceReportsTheOutcome` covers it, and so does
+`test_wait_and_abort_outside_the_home_return_the_home` on real nodes. The script is `tests/reproductions/abort_outside_home_crashes_node.py`.

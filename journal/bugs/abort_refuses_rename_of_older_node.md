@@ -12,6 +12,6 @@
 **Rejected.** Answering `committed` would be wrong for a program of 0.3.0 that uses one id in two homes, because a receipt does not list the mutated namespaces.
 
 **Cost.** One read of `gc/state` for each `aborted` answer, except in the gateway. For an older id, also a listing and a lookup in each lesser namespace. If one fails or times out, the
-answer is `unresolved`. An upgraded pool whose collector never runs searches for all ids. [Some cases remain](older_node_commits_aborted_rename.md).
+answer is `unresolved`. An upgraded pool whose collector never runs searches for all ids. [Some cases remain](later_older_node_commits_aborted_rename.md).
 
 **Test.** `IdClaimTest.AnAbortDoesNotRefuseACommitOfAVersionWithoutClaims`, and `tests/reproductions/abort_refuses_rename_of_older_node.py` with the programs of 0.3.0.

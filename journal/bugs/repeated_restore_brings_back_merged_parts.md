@@ -13,7 +13,7 @@ last processed name. Each transaction of a restore replaces it on the condition 
 A second part stores the revision that `before` or `time_ms` selected, because another search can give another token.
 
 The record stays when the restore has finished. A repetition then succeeds if the target still has every name, and otherwise fails with
-`precondition_failed`. `restart`, or an empty target, starts again. Both clients send one `Idempotency-Key` with all requests of a call. The record keeps the latest 32, and such a
+`precondition_failed`. `restart`, or an empty target, starts again. Both clients send one `Idempotency-Key` with all requests of a call. A call that has committed [leaves a marker](restore_record_forgets_calls.md), and its
 request never starts again, so an abandoned one does not refill a table that was dropped since.
 
 **Rejected.**

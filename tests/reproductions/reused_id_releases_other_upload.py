@@ -20,7 +20,7 @@ with Deployment() as deployment:
     puts = []
     for _ in range(2):
         archive = build_tar({"data": os.urandom(3 << 20)})
-        _, upload = connection.send_json("POST", "/v1/uploads", archive)
+        _, upload = connection.send_json("POST", "/v1/namespaces/table/uploads", archive)
         puts.append({"type": "put", "namespace": "table", "name": "part"} | upload)
     time.sleep(2)  # The API does not show when the blobs of an upload are stored.
     operation_id = generate_operation_id()
