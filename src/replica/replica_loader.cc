@@ -127,6 +127,16 @@ Task<Status> ReplicaLoader::LoadUnloadedTerm(ShardReplica& replica, TimePoint de
   DEED_CO_ASSIGN_OR_RETURN(pb::BindingMarker marker,
                            co_await FindMarker(pool_, shard_, marker_, deadline));
   if (marker.term() + 1 != term || marker.snapshot().empty()) {
+    // S36: only a named checkpoint of a later term replaces the snapshot.
+    for (const pb::Binding::Term& later : binding_.value.terms()) {
+      if (later.term() == marker.term() && later.log_id() != 0 && marker.snapshot().empty()) {
+        co_return MakeError(
+            StatusCode::kMissingObject,
+            "{} is outdated: it names no checkpoint with a snapshot of term {}, which {} requires",
+            GetHeadKey({later.log_id()}), later.term(),
+            GetBindingMarkerKey(shard_.namespace_name()));
+      }
+    }
     co_return MakeError(StatusCode::kMissingObject, "{} has term {} and no snapshot of term {}",
                         GetBindingMarkerKey(shard_.namespace_name()), marker.term(), term - 1);
   }

@@ -31,7 +31,8 @@ Status ShardReplica::ApplyPiece(DecodedPiece piece) {
     uint64_t last_index = piece.other_fields.last_index();
     for (const PartPointer& part : piece.parts) {
       piece.other_fields.add_removed_names(std::string(part->name()));
-      last_index = std::max(last_index, part->version().index());
+      last_index =
+          std::max({last_index, part->version().index(), part->GetFields().GetBoundIndex()});
     }
     for (const pb::ReplacedVersions& versions : piece.other_fields.replaced_versions()) {
       last_index = std::max(last_index, versions.max_position());
@@ -65,7 +66,14 @@ Status ShardReplica::ApplyChange(const pb::Change& change, const pb::Slot& slot)
   DEED_RETURN_IF_ERROR(state_.LoadPiece(DecodedPiece(std::move(removals))));
   pb::Change additions = change;
   additions.clear_removed();
-  return state_.Apply(additions, slot);
+  DEED_RETURN_IF_ERROR(state_.Apply(additions, slot));
+  // A relocation has no `last_index`, and the record that bound its parts may be lost.
+  pb::SnapshotPiece piece;
+  for (const pb::Part& part : change.added()) {
+    piece.set_last_index(
+        std::max({piece.last_index(), part.version().index(), part.version().bound_index()}));
+  }
+  return state_.LoadPiece(DecodedPiece(std::move(piece)));
 }
 
 Status ShardReplica::ApplySegment(const pb::Segment& segment) {

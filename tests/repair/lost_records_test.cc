@@ -358,6 +358,55 @@ TEST_F(LostRecordsTest, DiscardListsALostEndThatItsOwnSealReplaces) {
   EXPECT_THAT(ListStoredNames("table"), ElementsAre("new", "old"));
 }
 
+// A listing omits each part that was bound after the last index.
+TEST(SalvagedReplicaTest, LastIndexCoversPartsWhoseOwnRecordsAreLost) {
+  ShardReplica replica(ShardId("table"));
+  replica.StartNextTerm();
+  replica.TolerateLostChanges();
+  pb::Segment segment;
+  pb::Change& relocation = *segment.add_changes();
+  relocation.set_namespace_name("table");
+  relocation.set_term(1);
+  pb::Part& part = *relocation.add_added();
+  part.set_name("part");
+  part.mutable_version()->set_index(7);
+  *relocation.add_removed() = part;
+  ASSERT_EQ(replica.ApplySegment(segment).message(), "");
+  EXPECT_EQ(replica.state().last_index(), 7);
+
+  pb::SnapshotPiece piece;
+  part.mutable_version()->set_bound_index(9);
+  *piece.add_parts() = part;
+  ASSERT_EQ(replica.ApplyPiece(DecodedPiece(std::move(piece))).message(), "");
+  EXPECT_EQ(replica.state().last_index(), 9);
+}
+
+TEST_F(LostRecordsTest, NamesAHeadThatIsRolledBackBehindTheMarker) {
+  GetConfig().options.collector.retention = 0s;
+  const UnloadTuning default_tuning =
+      std::exchange(GetConfig().tuning.unload, {.idle_timeout = 1s, .min_led_time = 1s});
+  sim::SimNode& first = cluster.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "old"), IsCommitted());
+  RunFor(1min);
+  cluster.CloseNode(first);
+  GetConfig().tuning.unload = default_tuning;
+  sim::SimNode& second = cluster.StartNode("second");
+  ASSERT_THAT(Publish(second, "table", "new"), IsCommitted());
+  const std::string key = GetHeadKey(GetLog(second));
+  const Cord old_head = GetObjects().Get(key)->body;
+  cluster.server().SetFaults({{.key_prefix = GetBindingKey("table"),
+                               .methods = {StoreMethod::kPut},
+                               .error_before_apply = 1}});
+  RunFor(5s);
+  cluster.CrashNode(second);
+  RunFor(1s);
+  cluster.server().SetFaults({});
+  ASSERT_TRUE(GetObjects().Overwrite(key, old_head).ok());
+  EXPECT_THAT(FindProblems(), Contains(HasSubstr(key)));
+  EXPECT_THAT(Repair().losses, IsEmpty());
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("new", "old"));
+}
+
 TEST_F(LostRecordsTest, RebuildsAHeadWhoseRollbackTheCollectorHasSealed) {
   GetConfig().tuning.leader.log.checkpoint_segment_count = 1;
   sim::SimNode& node = cluster.StartNode("node");
