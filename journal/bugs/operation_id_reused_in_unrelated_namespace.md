@@ -5,11 +5,17 @@
 **How it shows.** The id of a publish in one namespace also commits a publish in another, instead of giving 422. An abort in a namespace that the operation does not mutate answers `refused`.
 That answer holds for the operations of that namespace only.
 
-**What a fix needs.** Two concurrent operations in disjoint namespaces have different leaders and logs. For only one to commit, each must pass a place that the id alone selects, before it is
-acknowledged. That includes generated ids, which a caller can reuse or abort later. So a fix exists: a claim of every operation in a pool-wide set of namespaces.
+**Attempt.** Two operations in disjoint namespaces have different leaders and logs. For only one to commit, each must pass a shard that the id alone selects. A prototype claimed
+every id in one of 16 pool-wide namespaces. The reuse then got 422. It did not route aborts there. It also showed this:
 
-**Why it is not merged.** It has been measured only within one table, where [it](known_9_reused_id_commits_twice.md) adds a store write to a publish, and makes the failure of one leader delay
-the publishes to all shards. Pool-wide, that would apply to every operation of every table, and no choice of id could avoid it. A token for one prefix could also abort or block the operations of
-other prefixes, which the access rules exclude, unless ids stay scoped in some way.
+- A token that could write only `a.` published with an id. A publish with that id in `b.t`, by another token, then got 422. It commits in 0.3.0.
+- In the load simulator's `healthy`, the publish p50 rose from 80 to 145 ms, the p99 from 140 to 220 ms, and the cost from $0.87 to $1.54 per million parts.
+
+**Why no fix keeps the other promises.** The first result follows from any fix. If at most one use of an id commits, then the first use stops the second, and an abort that truthfully
+answers `refused` for the whole pool stops every use. So a token for one prefix could stop operations outside it, against SEC3, as in
+[a bug that was fixed](restore_key_blocks_operation_in_readable_namespace.md). Ids cannot be scoped by token instead, because a retry may have a rotated token, or none in the library.
+S13 of 0.3.0 also identifies an operation by its id and its home, and its manual defines a wait only in the home. So a program of 0.3.0 may use one id in two tables, and any fix rejects it.
+
+**Rejected.** An error for an abort in an unrelated namespace. That request is identical to the abort of an operation that is still on its way to this namespace, which must be `refused` (OUT3).
 
 **Test.** `tests/reproductions/operation_id_reused_in_unrelated_namespace.py`, which is expected to fail.
