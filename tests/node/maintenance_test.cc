@@ -99,6 +99,20 @@ TEST_F(MaintenanceTest, RepairLosesNothingIfAnUnnamedCheckpointCoversTheCorruptL
   EXPECT_THAT(ListNames(cluster_.StartNode("third"), "table"), ::testing::ElementsAre("later"));
 }
 
+// After the exit, the checkpoint is the only copy of the state (S31).
+TEST_F(MaintenanceTest, ClosingNodeRewritesItsCorruptCheckpoint) {
+  GetConfig().options.collector.is_enabled = false;
+  sim::SimNode& node = cluster_.StartNode("node");
+  ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
+  RunFor(10s);
+  const std::string key = ObjectId::ForCheckpoint(GetLog(node), 1).ToKey();
+  ASSERT_TRUE(GetObjects().Contains(key));
+  ASSERT_TRUE(GetObjects().Overwrite(key, Cord("corrupt")).ok());
+  cluster_.CloseNode(node);
+  EXPECT_THAT(ListNames(cluster_.StartNode("reader", NodeMode::kReadOnly), "table"),
+              ::testing::ElementsAre("part"));
+}
+
 TEST_F(MaintenanceTest, RepairReplacesACorruptDirectoryOfUnloadedNamespaces) {
   GetConfig().options.collector.is_enabled = false;
   GetConfig().tuning.unload = {.idle_timeout = 1s, .min_led_time = 1s};

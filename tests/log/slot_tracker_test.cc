@@ -1,0 +1,73 @@
+// The reads of the head and of slots that an acknowledgement or a read proof requires (S5, S15).
+#include "log/slot_tracker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace deed {
+namespace {
+
+using testing::ElementsAre;
+
+class SlotTrackerTest : public testing::Test {
+ protected:
+  // Slot 0 is in effect. Slot 1 is open, and slots 2 and 3 are its carriers.
+  void SetUp() override {
+    tracker_.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/2);
+    tracker_.RecordProof(0);
+    tracker_.EndRound(StartRoundWithOpenHead(), /*has_failed=*/false);
+    ASSERT_EQ(tracker_.effective_position(), 1);
+  }
+
+  SlotTracker::Round StartRoundWithOpenHead() {
+    SlotTracker::Round round = tracker_.StartRound();
+    tracker_.RecordOpenHead(round.number, now_);
+    tracker_.Advance(now_);
+    return round;
+  }
+
+  void RecordEmptySlot(const SlotTracker::Round& round, uint64_t sequence) {
+    tracker_.RecordEmptySlot(round.number, sequence);
+    tracker_.Advance(now_);
+  }
+
+  const TimePoint now_{1min};
+  SlotTracker tracker_{/*min_deletion_delay=*/1s};
+};
+
+TEST_F(SlotTrackerTest, ProvenSegmentTakesEffectOnlyOnceEachCarrierIsChecked) {
+  tracker_.CloseSlot(/*is_continued=*/false, /*next_repeat_distance=*/0);
+  tracker_.RecordProof(1);
+  const SlotTracker::Round round = StartRoundWithOpenHead();
+  EXPECT_THAT(round.slots, ElementsAre(2, 3));
+  for (const uint64_t sequence : {2, 3}) {
+    EXPECT_EQ(tracker_.effective_position(), 1);
+    RecordEmptySlot(round, sequence);
+  }
+  EXPECT_EQ(tracker_.effective_position(), 2);
+}
+
+TEST_F(SlotTrackerTest, ReadIsProvenOnlyOnceTheOpenSlotAndEachCarrierAreEmpty) {
+  const SlotTracker::RoundNumber required_round = tracker_.RequireReadProof();
+  const SlotTracker::Round round = StartRoundWithOpenHead();
+  EXPECT_THAT(round.slots, ElementsAre(1, 2, 3));
+  for (const uint64_t sequence : {1, 2, 3}) {
+    EXPECT_LT(tracker_.proven_read_round(), required_round);
+    RecordEmptySlot(round, sequence);
+  }
+  EXPECT_GE(tracker_.proven_read_round(), required_round);
+}
+
+TEST_F(SlotTrackerTest, RoundThatStartedBeforeAReadDoesNotProveIt) {
+  const SlotTracker::RoundNumber first_required_round = tracker_.RequireReadProof();
+  const SlotTracker::Round round = StartRoundWithOpenHead();
+  const SlotTracker::RoundNumber second_required_round = tracker_.RequireReadProof();
+  for (const uint64_t sequence : round.slots) {
+    RecordEmptySlot(round, sequence);
+  }
+  EXPECT_GE(tracker_.proven_read_round(), first_required_round);
+  EXPECT_LT(tracker_.proven_read_round(), second_required_round);
+}
+
+}  // namespace
+}  // namespace deed
