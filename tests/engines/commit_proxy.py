@@ -38,6 +38,8 @@ def start_commit_proxy(cluster, fault):
             active_fault = fault if is_commit and not statuses else None
             if active_fault == "store_outage":
                 start_outage_after_claim(cluster)
+            elif active_fault == "claim_outage":  # The store applies the claim, unconfirmed.
+                cluster.set_faults(error_after_apply=1, read_error=1)
             url = cluster.nodes[0 if active_fault else 1].description["s3_url"]
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             response = send_request(url, self.command, self.path, body, dict(self.headers))

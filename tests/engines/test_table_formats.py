@@ -37,3 +37,19 @@ def test_no_append_is_repeated_after_its_success_was_lost(start_cluster, table_f
     assert set(errors) == {"1"}
     assert statuses[0] == (503 if fault == "store_outage" else 200)
     assert set(statuses[1:-1]) <= {503}
+
+
+@pytest.mark.parametrize("table_format", PYTHONS)
+def test_no_append_is_lost_or_repeated_after_an_outage_during_its_claim(
+    start_cluster, table_format
+):
+    cluster = start_cluster(2)
+    env = get_gateway_env(cluster, cluster.nodes[0])
+    run_worker = functools.partial(run_table_worker, table_format, "s3://tables/table")
+    run_worker(env, "create")
+    assert run_worker(env, "append", 0, 1) == {}
+    with start_commit_proxy(cluster, "claim_outage") as (url, statuses):
+        errors = run_worker(env | {"AWS_ENDPOINT_URL": url}, "append", 1, 2)
+    assert statuses[0] == 503
+    assert set(errors) <= {"1"}
+    assert run_worker(env, "read") == {"append_count": 3, "ids": [0, 1, 2]}

@@ -316,6 +316,21 @@ TEST_F(FsckTest, ResumesACheckWhilePartsChangeAndRoundsCommit) {
   EXPECT_THAT(ReadIndex().state.pins(), IsEmpty());
 }
 
+// The pool has more logs than are traced at once, so a checkpoint covers some of them (S70).
+TEST_F(FsckTest, ResumedCheckCountsEachLogOnce) {
+  std::vector<sim::SimNode*> nodes;
+  for (int index = 0; index < 20; ++index) {
+    const std::string name = fmt::format("table{}", index);
+    sim::SimNode& node = *nodes.emplace_back(&cluster_.StartNode(name));
+    Commit(node, Put{name, "part", *node.Run(node.StageFiles(MakeInlineFiles(name)))});
+  }
+  RunRounds(*node_, 2);
+  for (sim::SimNode* node : nodes) {
+    cluster_.CrashNode(*node);
+  }
+  EXPECT_THAT(DescribeProblems(CheckWithInterruptions({}, [] {})), IsEmpty());
+}
+
 TEST_F(FsckTest, ResumedCheckReportsACollectorThatHasStoppedSinceItsCheckpoint) {
   EnlargePool();
   int interruption_count = 0;

@@ -246,6 +246,25 @@ Task<> RenameRepeatedly(sim::SimNode& node, std::string name) {
   }
 }
 
+// A delayed message outlasts the pause of the other shards, which invalidates the cut (S65).
+TEST_P(ViewTest, ViewHasEachTransactionWholeAlthoughMessagesAreDelayed) {
+  cluster_.network().SetOptions({.delay_probability = 0.2, .max_delay = 800ms});
+  for (const auto& [name, content] : contents_) {
+    nodes_[0]->tasks().Spawn(RenameRepeatedly(*nodes_[0], name));
+  }
+  std::vector<View> views(30);
+  for (View& view : views) {
+    view = OpenView(60min);
+    RunFor(300ms);
+  }
+  cluster_.network().SetOptions({});
+  for (const View& view : views) {
+    const Contents state = ReadNamespace("t", view.revision);
+    EXPECT_TRUE(std::ranges::equal(std::views::values(state), std::views::values(contents_)))
+        << testing::PrintToString(state);
+  }
+}
+
 // Reading all states of a split namespace can take over 5 s.
 class RetainedStateTest : public ViewTest {
  protected:
