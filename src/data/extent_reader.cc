@@ -174,11 +174,13 @@ Task<Result<MissingObjects>> ExtentReader::ReadRanges(std::vector<ExtentRead> re
 }
 
 Task<Result<std::vector<std::string>>> ExtentReader::ReadExtents(std::vector<LocatedExtent> extents,
-                                                                 TimePoint deadline) {
+                                                                 TimePoint deadline,
+                                                                 TransferQueue::Entry* entry) {
   std::vector<uint64_t> sizes(extents.size());
   std::ranges::transform(extents, sizes.begin(), &LocatedExtent::size);
   DEED_CO_ASSIGN_OR_RETURN(ReadBuffers buffers,
                            co_await AllocateBuffers(std::move(sizes), deadline));
+  buffers.entry = entry;
   std::vector<ExtentRead> reads;
   reads.reserve(extents.size());
   for (size_t index = 0; index < extents.size(); ++index) {

@@ -70,9 +70,10 @@ class ExtentReader {
 
   // Returns the content of each extent, and also verifies its SHA-256. The caller bounds the total
   // size. ExtentBuilder restores the stored form. It bypasses the cache. Errors are those of
-  // ReadRanges, and kMissingObject.
+  // ReadRanges, and kMissingObject. `entry` is as in ReadBuffers.
   Task<Result<std::vector<std::string>>> ReadExtents(std::vector<LocatedExtent> extents,
-                                                     TimePoint deadline);
+                                                     TimePoint deadline,
+                                                     TransferQueue::Entry* entry = nullptr);
 
   // `damaged_blobs` receives the errors of ReportDamage, and must outlive the reads.
   void SetDamagedBlobs(DamagedBlobs& damaged_blobs) { damaged_blobs_ = &damaged_blobs; }

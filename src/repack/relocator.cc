@@ -16,7 +16,7 @@ constexpr int kMaxRelocationPassCount = 4;
 
 Task<Status> Relocator::MoveObjects(const UsageMap& usages, ReferenceFinder find_references) {
   DEED_CO_ASSIGN_OR_RETURN(const CopiedSpans copied,
-                           co_await copier_.CopySpans(usages, GetDeadline()));
+                           co_await copier_.CopySpans(usages, kStepTimeout));
   runtime_.Count<"repack.objects">(usages.size());
   // The references are found after the copy, so they include renames and clones made during it.
   for (int pass = 0; pass < kMaxRelocationPassCount && !copied.moves.empty(); ++pass) {

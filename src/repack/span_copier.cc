@@ -53,30 +53,34 @@ struct SpanCopier::SpanCopy {
   std::string identity = {};  // Of a shared span: the number of its extents, and their hashes.
 };
 
-Task<Result<CopiedSpans>> SpanCopier::CopySpans(const UsageMap& usages, TimePoint read_deadline) {
+Task<Result<CopiedSpans>> SpanCopier::CopySpans(const UsageMap& usages, Duration stall_timeout) {
   Runtime& runtime = reader_.runtime();
   std::vector<SpanCopy> copies;
   auto next_usage = usages.begin();
+  size_t unread_count = usages.size();
+  TransferQueue::Entry entry(runtime, uploader_.transfers());
   const auto read_object = [&](size_t /*index*/) -> Task<Status> {
-    Result<std::vector<SpanCopy>> spans = co_await ReadSpans((next_usage++)->second, read_deadline);
+    Result<std::vector<SpanCopy>> spans = co_await ReadSpans((next_usage++)->second, entry);
     if (spans.ok()) {
       std::ranges::move(*spans, std::back_inserter(copies));
-    } else {
-      // An object is also missing if its parts were removed meanwhile.
-      runtime.Count<"repack.failed_reads">();
-      if (spans.code() == StatusCode::kCorrupt) {
-        GetLogger().warn("cannot repack: {}; run `deed fsck --verify-data`",
-                         spans.status().message());
-      }
+      entry.RecordCompletion();
+      --unread_count;
+    } else if (spans.code() == StatusCode::kCorrupt) {
+      // A missing object is no sign of damage, since its parts may have been removed meanwhile.
+      GetLogger().warn("cannot repack: {}; run `deed fsck --verify-data`",
+                       spans.status().message());
     }
     co_return Status();
   };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(runtime, usages.size(), kConcurrentObjectCount, read_object));
+  std::ignore = co_await entry.RunUntilStalled(
+      RunInParallel(runtime, usages.size(), kConcurrentObjectCount, read_object), stall_timeout);
+  if (unread_count > 0) {
+    runtime.Count<"repack.failed_reads">(unread_count);
+  }
 
   const std::vector<std::span<SpanCopy>> packs = GroupCopies(copies);
   if (std::ranges::any_of(copies, &SpanCopy::is_shared)) {
-    co_await LoadCurrentIndex(read_deadline);
+    co_await LoadCurrentIndex(runtime.GetTime() + stall_timeout);
   }
   CopiedSpans result;
   DEED_CO_RETURN_IF_ERROR(
@@ -113,7 +117,7 @@ std::vector<std::span<SpanCopier::SpanCopy>> SpanCopier::GroupCopies(
 }
 
 Task<Result<std::vector<SpanCopier::SpanCopy>>> SpanCopier::ReadSpans(const ObjectUsage& usage,
-                                                                      TimePoint deadline) {
+                                                                      TransferQueue::Entry& entry) {
   std::vector<LocatedExtent> extents;
   for (const auto& [key, span] : usage.spans) {
     for (const auto& [offset, extent] : span.extents) {
@@ -121,7 +125,7 @@ Task<Result<std::vector<SpanCopier::SpanCopy>>> SpanCopier::ReadSpans(const Obje
     }
   }
   DEED_CO_ASSIGN_OR_RETURN(std::vector<std::string> contents,
-                           co_await reader_.ReadExtents(std::move(extents), deadline));
+                           co_await reader_.ReadExtents(std::move(extents), kNoDeadline, &entry));
   std::vector<Cord> stored_extents = co_await RunOnWorker(
       reader_.runtime(),
       [contents = std::move(contents)]() mutable { return EncodeExtents(std::move(contents)); });

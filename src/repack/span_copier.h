@@ -27,14 +27,16 @@ class SpanCopier {
         reader_(pool),
         uploader_(pool, references) {}
 
-  // Verifies every extent's SHA-256, and omits the objects that it cannot read by `read_deadline`.
-  // The caller bounds the used bytes, which are all in memory at once.
-  Task<Result<CopiedSpans>> CopySpans(const UsageMap& usages, TimePoint read_deadline);
+  // Verifies every extent's SHA-256, and omits the objects that it cannot read. The reads end
+  // after `stall_timeout` without progress. The caller bounds the used bytes, which are all in
+  // memory at once.
+  Task<Result<CopiedSpans>> CopySpans(const UsageMap& usages, Duration stall_timeout);
 
  private:
   struct SpanCopy;
 
-  Task<Result<std::vector<SpanCopy>>> ReadSpans(const ObjectUsage& usage, TimePoint deadline);
+  Task<Result<std::vector<SpanCopy>>> ReadSpans(const ObjectUsage& usage,
+                                                TransferQueue::Entry& entry);
   static std::vector<std::span<SpanCopy>> GroupCopies(std::vector<SpanCopy>& copies);
   Task<> LoadCurrentIndex(TimePoint deadline);
   Task<Status> WritePack(std::span<SpanCopy> copies, CopiedSpans& result);

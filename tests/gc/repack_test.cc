@@ -458,6 +458,29 @@ TEST_F(RepackTest, SkipsANamespaceThatWasReleasedDuringTheCopy) {
   ExpectFiles(first, "moved", MakeFiles("survivor"), "home");
 }
 
+TEST_F(RepackTest, ReadsAnObjectForAsLongAsItMakesProgress) {
+  options().pool_settings.pack_threshold_bytes = uint64_t{1} << 20;
+  options().pool_settings.chunk_bytes = uint64_t{1} << 20;
+  sim::SimNode& node = cluster_.StartNode("a");
+  Transaction transaction;
+  for (const char* name : {"survivor", "garbage-1", "garbage-2"}) {
+    std::string content(900'000, '\0');
+    std::ranges::generate(content,
+                          [&] { return static_cast<char>(node.runtime().GenerateBelow(256)); });
+    transaction.mutations.emplace_back(
+        Put{"table", name, *node.Run(node.StageFiles({{"a", content}}))});
+  }
+  ASSERT_EQ(node.Run(node.core().Commit(std::move(transaction)))->kind, OutcomeKind::kCommitted);
+  const std::string key = GetObjectKey(Resolve(node, "survivor"));
+  // The survivor's read takes 45 s.
+  cluster_.server().SetFaults({{.key_prefix = key, .client_bytes_per_second = 20'000}});
+  Commit(node, Drop{"table", "garbage-"});
+  RunFor(10min);
+  EXPECT_NE(GetObjectKey(Resolve(node, "survivor")), key);
+  EXPECT_EQ(GetCounter("repack.failed_reads"), 0);
+  cluster_.server().SetFaults({});
+}
+
 TEST_F(RepackTest, DoesNotCopyCorruptBytes) {
   sim::SimNode& node = cluster_.StartNode("a");
   PublishSparseSegment(node, {"damaged"});
