@@ -9,10 +9,11 @@ their fixed timeout together. `DownloadMonitor` saw none of their bytes, so the 
 
 **Fix.** Every read of a segment tracks its progress. A small one delays its hedge only while its body is in transit, so a lost reply is hedged as early as before.
 That alone still failed at 100 KB/s, so the read-ahead of a walk also returns to its initial size after a read that took 5 s.
+By then it can have sent 64 reads, so a refresh of 600 segments still failed on a simulated link of 120 KB/s. The read-ahead is therefore limited to the segments that arrive in 5 s.
 
 **Cost.** A load that keeps failing is retried for as long as its process reads segments of any size.
-On the simulated link, which delays the first bytes of concurrent reads, a refresh of 600 segments still failed once as stalled at 120, 80 and 60 KB/s.
+A first walk still sends 16 reads, and no simulated link below 60 KB/s was tested.
 The real programs were not measured below 100 KB/s.
 
-**Test.** `LogTest.ReadsOfSmallSegmentsCountAsProgress` and `ReadAheadShrinksOnASlowLink`. The script now commits after 28 s, with 1.6 times the tail.
+**Test.** `LogTest.ReadsOfSmallSegmentsCountAsProgress`, `ReadAheadShrinksOnASlowLink` and `ReadAheadDoesNotOutgrowASlowLink`. The script now commits after 28 s, with 1.6 times the tail.
 It takes 59 s at 200 KB/s and 134 s at 100 KB/s.

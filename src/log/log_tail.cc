@@ -244,6 +244,8 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
   std::deque<TimePoint> start_times;  // Of `reads`.
   const size_t initial_window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
   size_t window = initial_window;
+  const TimePoint start_time = pool_.runtime.GetTime();
+  int64_t segment_count = 0;
   const size_t expected_bytes = std::clamp(2 * checkpoint_->mean_segment_metadata_bytes(),
                                            kDefaultMetadataBytes, kMaxExpectedSegmentBytes);
   TimePoint lag_check_time = pool_.runtime.GetTime() + kLagCheckInterval;
@@ -287,7 +289,13 @@ Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadl
       copied_slots_.insert(GetEndPosition());
     }
     segments_.push_back(std::move(segment));
-    window = is_slow ? initial_window : std::min(window + kWindowGrowth, kMaxWindow);
+    // A read is seen to be slow only after the later ones were sent. So the window is also limited
+    // to the segments that have arrived in kSlowReadDuration, on average.
+    const Duration elapsed_time = std::max<Duration>(pool_.runtime.GetTime() - start_time, 1ms);
+    const auto max_window = static_cast<size_t>(++segment_count * kSlowReadDuration / elapsed_time);
+    window = is_slow ? initial_window
+                     : std::min(window + kWindowGrowth,
+                                std::clamp(max_window, initial_window, kMaxWindow));
   }
   co_return reads;
 }

@@ -516,6 +516,20 @@ TEST_F(LogTest, ReadAheadShrinksOnASlowLink) {
   EXPECT_EQ((*view)->end_position, 600);
 }
 
+TEST_F(LogTest, ReadAheadDoesNotOutgrowASlowLink) {
+  OpenLog();
+  for (int count = 0; count < 600; ++count) {
+    CommitPaddedSegment();
+  }
+  for (const uint64_t bytes_per_second : {120'000, 80'000, 60'000}) {
+    LimitReaderLink(bytes_per_second);
+    LogTail tail(second_.pool, kLog);
+    const auto view = second_.runtime.Run(tail.Refresh(kNoDeadline));
+    ASSERT_TRUE(view.ok()) << bytes_per_second << ": " << view.status().message();
+    EXPECT_EQ((*view)->end_position, 600);
+  }
+}
+
 TEST_F(LogTest, RefreshEndsIfTheLogGrowsFasterThanItIsRead) {
   OpenLog();
   for (int count = 0; count < 200; ++count) {
