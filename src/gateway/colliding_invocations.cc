@@ -29,7 +29,9 @@ constexpr uint64_t kMaxClockStepMs = uint64_t{2} * kMaxClockSkewMinutes * 60'000
 // Returns true if a try that has overtaken `invocation` can have derived `id`: a retry, also with a
 // clock that was corrected meanwhile, or a resend, for which libcurl keeps the signing time.
 bool MayBeLaterTry(const OperationId& id, const Invocation& invocation) {
-  if (id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs()) {
+  // If the SDK states no try numbers, any try may be a retry.
+  if (!invocation.try_number ||
+      id.GetMinTryTimeMs().value_or(0) + kRetryWindowMs <= id.GetTimestampMs()) {
     return id.GetTimestampMs() + kMaxClockStepMs >= invocation.signing_time_ms;
   }
   return invocation.try_number == 1 && id.GetTimestampMs() == invocation.signing_time_ms;

@@ -97,4 +97,11 @@ uint64_t RetryTable::RecordTry(const Invocation& invocation) {
   return start_time_ms;
 }
 
+std::optional<uint64_t> RetryTable::FindStartTimeMs(const Invocation& invocation) {
+  const uint64_t digest = invocation.DeriveOperationId(0).GetKeyDigest().value_or(0);
+  const std::scoped_lock lock(mutex_);
+  const auto entry = start_times_ms_.find(digest);
+  return entry == start_times_ms_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 }  // namespace deed

@@ -60,6 +60,8 @@ class RetryTable {
 
   // Returns the earliest time at which any try of the call may have been signed.
   uint64_t RecordTry(const Invocation& invocation);
+  // Returns the recorded start of the call, and records nothing.
+  std::optional<uint64_t> FindStartTimeMs(const Invocation& invocation);
 
  private:
   const size_t max_call_count_;

@@ -135,11 +135,15 @@ Task<Result<Outcome>> PoolClient::Commit(std::vector<Mutation> mutations) const 
   Invocation invocation = *invocation_;
   if (invocation.may_collide) {
     // Calls with different mutations or content share neither an operation nor a start time.
-    DEED_CO_ASSIGN_OR_RETURN(const std::string digests, co_await FormatRequestDigests(mutations));
-    invocation.key += digests;
+    const Result<std::string> digests = co_await FormatRequestDigests(mutations);
+    // After a failed upload, the content is unknown, so that start time applies to any content.
+    invocation.key += digests.ok() ? *digests : "";
     if (invocation.try_number != 1) {
-      invocation.start_time_ms = retries_->RecordTry(invocation);
+      invocation.start_time_ms =
+          std::min(retries_->RecordTry(invocation),
+                   retries_->FindStartTimeMs(*invocation_).value_or(UINT64_MAX));
     }
+    DEED_CO_RETURN_IF_ERROR(digests.status());
   }
   Task<Result<Outcome>> commit = invocation.may_collide
                                      ? CommitWithCollidingId(invocation, mutations)

@@ -77,7 +77,12 @@ Task<Result<ObjectWrite>> DescribeObjectWrite(const PoolClient& client, const Mu
 Task<Result<bool>> IsValueCurrent(const PoolClient& client, const Mutation& mutation,
                                   ObjectWrite write) {
   DEED_CO_ASSIGN_OR_RETURN(const auto object, co_await client.FindPart(write.bucket, write.key));
-  if (!object || object->info.operation_id.GetKeyDigest() || !IsRecentWrite(client, object->info)) {
+  if (!object || !IsRecentWrite(client, object->info)) {
+    co_return false;
+  }
+  // Version 0.3 derived the id of a conditional write from a colliding invocation id too.
+  if (const OperationId& id = object->info.operation_id;
+      id.GetKeyDigest() && !client.HasOperationId(id)) {
     co_return false;
   }
   if (const auto* clone = std::get_if<Clone>(&mutation)) {

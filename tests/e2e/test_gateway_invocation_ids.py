@@ -167,6 +167,22 @@ def test_a_delayed_try_does_not_execute_after_the_refusal_of_a_second_call(
     assert client.get("copy") == b"later"
 
 
+def test_a_delayed_crt_try_does_not_execute_after_a_refusal(client, tries):
+    headers = tries[0] | {"User-Agent": "aws-sdk-cpp/1.11.833 CRTS3NativeClient/0.1.x"}
+    start_time_s = time.time()
+    send_copy(client, headers, start_time_s).expect(404)
+    client.put("source", b"source")
+    client.put("copy", b"later")
+    send_copy(client, headers, start_time_s - 5).expect(503)
+    assert client.get("copy") == b"later"
+
+
+def test_a_conditional_retry_does_not_conflict_with_a_try_that_left_no_marker(client, tries):
+    # Version 0.3 treated each SDK like this one.
+    client.put("key", b"1", tries[0] | IF_ABSENT | {"User-Agent": "Botocore/1.40"})
+    client.request("PUT", "key", b"1", tries[1] | IF_ABSENT).expect(503)
+
+
 def test_a_retry_of_other_content_is_another_call(client, tries):
     client.put("key", b"1", tries[0])
     client.put("key", b"2", tries[1])

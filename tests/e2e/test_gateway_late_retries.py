@@ -1,5 +1,6 @@
 """SDK retries that come after the receipt of their first try was dropped."""
 
+import os
 import time
 
 import pytest
@@ -168,6 +169,23 @@ def test_a_late_retry_of_an_unresolved_try_spares_a_later_write(cluster):
 
     late = BucketClient(cluster, cluster.nodes[0], "bucket")
     assert get_error(late.request("DELETE", "key", headers=retry)) == "503 ServiceUnavailable"
+    assert late.get("key") == b"later"
+
+
+def test_a_colliding_retry_is_remembered_although_its_upload_fails(cluster):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[1], "bucket")
+    first_try, retry = (
+        headers | {"User-Agent": "aws-sdk-cpp/1.11.833"} for headers in create_tries()
+    )
+    content = os.urandom(3 << 20)
+    early.put("key", content, first_try)
+    cluster.set_faults(error_before_apply=1, read_error=1)
+    late.request("PUT", "key", content, retry, early.time_s).expect(503)
+    cluster.set_faults()
+    late.put("key", b"later")
+    early.wait_until_receipts_are_dropped()
+    late.request("PUT", "key", content, retry, time.time() + 14 * 60).expect(503)
     assert late.get("key") == b"later"
 
 
