@@ -88,7 +88,8 @@ class LogUnloader {
       ShardList counted_shards = co_await woken.WaitForExcess();
       bool is_size_reduced = false;
       for (const ShardLeaderPointer& shard : counted_shards) {
-        if (MustStayLoaded(*shard)) {
+        // An erasure request suspends all unloading, so a wait for space could free none.
+        if (MustStayLoaded(*shard) || node_.epochs.erasure_request_number() != 0) {
           woken.Remove(*shard);
           is_size_reduced = true;
         }

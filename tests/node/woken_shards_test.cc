@@ -109,5 +109,22 @@ TEST_F(WokenShardsTest, OnlyWritesToUnloadedTablesWaitForSpace) {
   ExpectPublishWithoutDelay(node, "orphaned");
 }
 
+TEST_F(WokenShardsTest, TablesThatAnErasureKeepsLoadedDelayNoAdoption) {
+  sim::SimNode& node = cluster_.StartNode("node");
+  const auto report =
+      SpawnFuture(node.tasks(), node.core().EraseGarbage(0s, node.runtime().GetTime() + 60min));
+  while (node.core().components().epochs.erasure_request_number() == 0) {
+    ASSERT_FALSE(report.IsReady());
+    cluster_.scheduler().RunFor(100ms);
+  }
+  std::list<BackgroundLoad> loads;
+  for (int table = 0; table < 10; ++table) {
+    loads.emplace_back(node, GetName(table));
+  }
+  cluster_.scheduler().RunFor(1s);
+  ASSERT_GT(MeasureLedBytes(node), kLimitBytes);
+  ExpectPublishWithoutDelay(node, GetName(10));
+}
+
 }  // namespace
 }  // namespace deed
