@@ -87,11 +87,8 @@ Task<Status> Checkpointer::RunCheckpoint() {
     input.unindexed_names = std::move(unindexed_names_);
     DEED_CO_RETURN_IF_ERROR(co_await WriteCheckpoint(std::move(input)));
   }
-  pb::ErasureReport report = session_.erasure().EndCheckpoint(latest_, epoch);
-  if (!unpruned_terms_.empty()) {
-    report.clear_request_number();  // S36: a marker may still hold parts that are removed.
-  }
-  session_.head().SetErasureReport(std::move(report));
+  session_.head().SetErasureReport(
+      session_.erasure().EndCheckpoint(latest_, epoch, unpruned_terms_));
   DEED_CO_RETURN_IF_ERROR(co_await NameLatest(epoch));
   co_return co_await PruneBindings();
 }

@@ -72,7 +72,7 @@ void LogSession::Adopt(ShardReplica replica, uint64_t term) {
 
 // For a shard that is adopted, and again once all its parts are loaded.
 void LogSession::StartMaintenance(const ShardLeader& shard) {
-  erasure_.ResetRepackedRequest();
+  erasure_.RecordAdoption(shard, min_epoch_);
   RequestCheckpoint();
   if (shard.state().part_table().has_drops()) {
     purged_shards_.insert(shard.id());
@@ -237,6 +237,7 @@ void LogSession::ApplyChange(const Change& change, const pb::Slot& slot) {
       viewed_shards_.insert(shard.id());
     }
   }
+  erasure_.RecordChange(change, /*is_observed=*/change_observer_ != nullptr, min_epoch_);
   if (change_observer_) {
     change_observer_(shard, change);
   }

@@ -51,11 +51,12 @@ Task<> LocationTable::SynchronizeNamespaces() {
 }
 
 bool LocationTable::IsSynchronized(uint64_t erasure_request_number) const {
-  return std::ranges::all_of(
-      std::views::values(session_.shards()), [&](const ShardLeaderPointer& shard) {
-        return Contains(*shard) && !shard->state().part_table().has_drops() &&
-               shard->views().IsErased(erasure_request_number);
-      });
+  return std::ranges::all_of(std::views::values(session_.shards()),
+                             [&](const ShardLeaderPointer& shard) {
+                               return (Contains(*shard) || HasOnlyLiveParts(*shard)) &&
+                                      !shard->state().part_table().has_drops() &&
+                                      shard->views().IsErased(erasure_request_number);
+                             });
 }
 
 bool LocationTable::AreRetainedPartsErased(uint64_t erasure_request_number) const {
@@ -90,21 +91,21 @@ void LocationTable::ApplyChange(const ShardLeader& shard, const Change& change) 
         change.header.is_purge() || (change.added.empty() && IsRetainedName(part->name()));
     RemovePart(shard, part, is_purge ? SpanChange::Cause::kPurge : SpanChange::Cause::kRecord);
   }
-  for (const PartPointer& part : change.added) {
-    AddPart(shard, part, SpanChange::Cause::kRecord);
+  for (size_t index = 0; index < change.added.size(); ++index) {
+    AddPart(shard, change.added[index], SpanChange::Cause::kRecord,
+            HasOnlyNewObjects(change, index));
   }
 }
 
-void LocationTable::ReportChange(const SerializedPart& part, SpanFields span,
-                                 SpanChange::Cause cause) {
-  if (span.write_time_ms == 0) {
-    span.write_time_ms = part.GetFields().commit_time_ms;
+void LocationTable::ReportChange(const SerializedPart& part, SpanChange change) {
+  if (change.span.write_time_ms == 0) {
+    change.span.write_time_ms = part.GetFields().commit_time_ms;
   }
-  on_change_({span, cause});
+  on_change_(change);
 }
 
 void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part,
-                            SpanChange::Cause cause) {
+                            SpanChange::Cause cause, bool has_new_objects) {
   const ObjectId last_segment = ObjectId::ForSegment(session_.log(), shard.appended_position() - 1);
   for (const SpanFields& span : part->GetSpans()) {
     // A part uses all of a chunk, but a derived part may use only some files of a packed blob.
@@ -113,7 +114,8 @@ void LocationTable::AddPart(const ShardLeader& shard, const PartPointer& part,
           {GetPartKey(*part), shard.namespace_name()}, part);
       const bool is_payload =
           cause == SpanChange::Cause::kRecord && span.object_id == last_segment.encoded();
-      ReportChange(*part, span, is_payload ? SpanChange::Cause::kPayload : cause);
+      ReportChange(*part, {span, is_payload ? SpanChange::Cause::kPayload : cause, has_new_objects,
+                           cause == SpanChange::Cause::kRecord && !is_payload && !has_new_objects});
     }
   }
 }
@@ -127,7 +129,7 @@ void LocationTable::RemovePart(const ShardLeader& shard, const PartPointer& part
       if (object->second.empty()) {
         references_.erase(object);
       }
-      ReportChange(*part, span, cause);
+      ReportChange(*part, {span, cause});
     }
   }
 }

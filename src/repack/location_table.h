@@ -26,6 +26,8 @@ struct SpanChange {
 
   SpanFields span;  // Its `write_time_ms` is set.
   Cause cause = Cause::kRecord;
+  bool is_new_object = false;  // See HasOnlyNewObjects.
+  bool is_copy = false;        // A record adds the span, and its object is not new.
 };
 
 // Maps each segment and pack to the parts of one LogSession that have a span in it.
@@ -42,8 +44,9 @@ class LocationTable {
   // Adds the namespaces that were adopted since the previous call, and removes the released ones.
   // Other changes take effect at once. Calls must not overlap.
   Task<> SynchronizeNamespaces();
-  // Returns true if the table has all parts, and none of them awaits its purge or was retained
-  // before that request.
+  bool Contains(const ShardLeader& shard) const;
+  // Returns true if no part awaits its purge or was retained before that request, and the table
+  // lacks only shards for which HasOnlyLiveParts holds.
   bool IsSynchronized(uint64_t erasure_request_number) const;
 
   // The latter condition alone, for the namespaces that the table has.
@@ -58,9 +61,9 @@ class LocationTable {
   using PartMap = absl::btree_map<std::pair<uint64_t, std::string_view>, PartPointer>;
 
   void ApplyChange(const ShardLeader& shard, const Change& change);
-  bool Contains(const ShardLeader& shard) const;
-  void AddPart(const ShardLeader& shard, const PartPointer& part, SpanChange::Cause cause);
-  void ReportChange(const SerializedPart& part, SpanFields span, SpanChange::Cause cause);
+  void AddPart(const ShardLeader& shard, const PartPointer& part, SpanChange::Cause cause,
+               bool has_new_objects = false);
+  void ReportChange(const SerializedPart& part, SpanChange change);
   void RemovePart(const ShardLeader& shard, const PartPointer& part,
                   SpanChange::Cause cause = SpanChange::Cause::kRecord);
   Task<> VisitParts(const ShardLeader& shard, std::function<void(const PartPointer&)> visit);

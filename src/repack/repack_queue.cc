@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "format/zonal_keys.h"
+#include "gc/erasure_summary.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -31,7 +32,7 @@ RepackQueue::RepackQueue(Runtime& runtime, const WallClocks& clocks, Duration se
       erasure_period_(erasure_period),
       tuning_(tuning) {}
 
-bool RepackQueue::MarkChanged(const SpanChange& change) {
+bool RepackQueue::MarkChanged(const SpanChange& change, bool follows_request) {
   const std::string object_id(change.span.object_id);
   const auto [position, is_new] = entries_.try_emplace(object_id);
   Entry& entry = position->second;
@@ -41,12 +42,19 @@ bool RepackQueue::MarkChanged(const SpanChange& change) {
   entry.has_all_spans = is_new
                             ? change.cause == SpanChange::Cause::kPayload
                             : entry.has_all_spans && change.cause != SpanChange::Cause::kAdoption;
-  ScheduleErasure(object_id, entry, change, is_new);
+  // Repeated copies may keep a requested object in use. As a new import, it delays no earlier
+  // serial.
+  const bool is_imported_again =
+      change.is_copy && entry.serial != 0 && change.span.write_time_ms < request_time_ms_;
+  if (is_imported_again) {
+    requested_serials_.erase(std::exchange(entry.serial, 0));
+  }
+  ScheduleErasure(object_id, entry, change, (is_new && !follows_request) || is_imported_again);
   entry.change_time = runtime_.GetTime();
   RemoveCandidate(object_id, entry);
   // TakeDueReviews postpones an earlier review, which keeps that work off the commit path.
   SetReviewTime(object_id, entry, std::min(entry.review_time, entry.change_time + settle_delay_));
-  return is_new && entry.is_requested;
+  return (is_new || is_imported_again) && entry.serial != 0;
 }
 
 bool RepackQueue::HasDueReviews(TimePoint due_time) const {
@@ -150,11 +158,30 @@ Task<> RepackQueue::SetErasureRequested(std::optional<uint64_t> time_ms) {
   if (!time_ms) {
     co_return;
   }
+  co_await VisitEntries([this](const std::string& object_id, Entry& entry) {
+    if (entry.erasure_time != kNoDeadline) {
+      RequestErasure(object_id, entry);
+    }
+  });
+}
+
+Task<std::vector<std::string>> RepackQueue::FindFullObjects(std::set<uint32_t> hashes) {
+  std::vector<std::string> object_ids;
+  uint64_t used_bytes = 0;
+  co_await VisitEntries([&](const std::string& object_id, const Entry& entry) {
+    if (entry.serial == 0 && used_bytes < tuning_.batch_bytes &&
+        hashes.contains(HashPendingName(object_id))) {
+      object_ids.push_back(object_id);
+      used_bytes += entry.used_bytes;
+    }
+  });
+  co_return object_ids;
+}
+
+Task<> RepackQueue::VisitEntries(std::function<void(const std::string&, Entry&)> visit) {
   size_t count = 0;
   for (auto position = entries_.begin(); position != entries_.end(); ++position) {
-    if (position->second.erasure_time != kNoDeadline) {
-      RequestErasure(position->first, position->second);
-    }
+    visit(position->first, position->second);
     if (++count % kEntriesPerStep == 0) {
       const std::string object_id = position->first;
       co_await Sleep(runtime_, Duration::zero());
@@ -166,7 +193,7 @@ Task<> RepackQueue::SetErasureRequested(std::optional<uint64_t> time_ms) {
 // Removed bytes are no older than their object, so its write time bounds their age, also across
 // leaders and restarts. The time only moves earlier, so no write time in the future postpones it.
 void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
-                                  const SpanChange& change, bool is_new) {
+                                  const SpanChange& change, bool may_be_imported) {
   const uint64_t write_time_ms = change.span.write_time_ms;
   const uint64_t now_ms = clocks_.GetCorrectedTimeMs();
   const Duration period = IsZonalSegment(object_id)
@@ -180,13 +207,16 @@ void RepackQueue::ScheduleErasure(const std::string& object_id, Entry& entry,
   }
   if (request_time_ms_ &&
       (change.cause == SpanChange::Cause::kAdoption || change.cause == SpanChange::Cause::kPurge ||
-       (is_new && write_time_ms < *request_time_ms_))) {
+       (may_be_imported && write_time_ms < *request_time_ms_))) {
     RequestErasure(object_id, entry);
   }
 }
 
 void RepackQueue::RequestErasure(const std::string& object_id, Entry& entry) {
-  requested_count_ += std::exchange(entry.is_requested, true) ? 0 : 1;
+  if (entry.serial == 0) {
+    entry.serial = ++last_serial_;
+    requested_serials_.insert(entry.serial);
+  }
   entry.erasure_try_count = 0;
   SetErasureTime(object_id, entry, std::min(entry.erasure_time, runtime_.GetTime()));
 }
@@ -209,7 +239,7 @@ void RepackQueue::RecordErasureReview(const std::string& object_id, Entry& entry
   if (review.is_full) {
     SetErasureTime(object_id, entry, kNoDeadline);
     entry.erasure_try_count = 0;
-    requested_count_ -= std::exchange(entry.is_requested, false) ? 1 : 0;
+    requested_serials_.erase(std::exchange(entry.serial, 0));
   }
 }
 

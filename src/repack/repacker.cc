@@ -49,6 +49,9 @@ class LogRepacker {
         index_cache_(pool_, kIndexCacheBytes),
         relocator_(pool_, tuning, session, epochs, holds, references) {
     session_.erasure().Start(runtime_.GetTime(), options.erasure_period);
+    if (session_.shards().empty() && session_.writer().GetAppendedPosition() == 0) {
+      session_.erasure().RecordEmptyLog(epochs_.erasure_request_number());
+    }
   }
 
   Task<> Run() {
@@ -63,22 +66,31 @@ class LogRepacker {
         co_await queue_.SetErasureRequested(
             request_number_ == 0 ? std::nullopt
                                  : std::optional(session_.retention().CreateTimestampMs()));
+        required_serial_ = queue_.last_serial();
       }
       co_await table_.SynchronizeNamespaces();
       if (!(co_await RunPass()).ok()) {
         runtime_.Count<"repack.failed_passes">();
       }
+      session_.erasure().RecordQueueProgress(std::bind_front(&LogRepacker::IsShardQueued, this),
+                                             queue_.last_serial(), queue_.GetErasedSerial());
       session_.erasure().RecordRepackPass(IsRequestExecuted() ? request_number_ : 0,
                                           queue_.unerased_bytes());
     }
   }
 
  private:
+  bool IsShardQueued(const std::string& name) const {
+    const auto shard = session_.shards().find(ShardId(name));
+    return shard == session_.shards().end() || table_.Contains(*shard->second);
+  }
+
+  // Ignores the objects of pending shards, and pending objects.
   bool IsRequestExecuted() const {
     // Whatever precedes the erasure has a lower epoch (S81). A request of 0.3.0 states none.
     const Epoch epoch = std::min(epochs_.erasure_view_epoch(), session_.min_epoch());
     return request_number_ != 0 && table_.IsSynchronized(request_number_) &&
-           !queue_.HasRequestedErasures() && !HasIntentBelow(epoch) &&
+           queue_.GetErasedSerial() >= required_serial_ && !HasIntentBelow(epoch) &&
            holds_.IsErased(request_number_, epoch);
   }
 
@@ -95,8 +107,20 @@ class LogRepacker {
   }
 
   void RecordChange(const SpanChange& change) {
-    if (queue_.MarkChanged(change) && change.cause == SpanChange::Cause::kRecord) {
-      session_.erasure().RecordImportedObject(session_.min_epoch());
+    ErasureProgress& progress = session_.erasure();
+    const bool is_added = queue_.MarkChanged(
+        change, change.is_new_object && progress.FollowsRequest(request_number_));
+    if (is_added && change.cause == SpanChange::Cause::kRecord) {
+      if (!change.is_new_object &&
+          progress.AddPendingObject(change.span.object_id, queue_.last_serial(),
+                                    session_.min_epoch())) {
+        return;
+      }
+      progress.WithdrawReport(session_.min_epoch());
+    }
+    if (change.cause == SpanChange::Cause::kPurge ||
+        (is_added && change.cause != SpanChange::Cause::kAdoption)) {
+      required_serial_ = queue_.last_serial();
     }
   }
 
@@ -123,7 +147,23 @@ class LogRepacker {
         DEED_CO_RETURN_IF_ERROR(co_await RepackObjects(queue_.TakeCandidates(kMaxRepackCount)));
       }
     }
-    co_return Status();
+    co_return co_await RepackUnconfirmedObjects(index);
+  }
+
+  // Each rename or clone out of a full object makes it pending in another log again, because that
+  // log sees only its write time. A copy has a time after the request.
+  Task<Status> RepackUnconfirmedObjects(std::optional<CommittedIndex>& index) {
+    if (request_number_ == 0 || session_.shards().empty() || !IsHealthy() ||
+        std::exchange(checked_epoch_, epochs_.epoch()) == epochs_.epoch()) {
+      co_return Status();
+    }
+    DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
+    const auto& hashes = index->root->erasure().unconfirmed().objects();
+    if (hashes.empty() || !table_.AreRetainedPartsErased(request_number_)) {
+      co_return Status();
+    }
+    co_return co_await RepackObjects(
+        co_await queue_.FindFullObjects({hashes.begin(), hashes.end()}));
   }
 
   // S35. The index cannot show which bytes other leaders use, so each leader leaves every object
@@ -270,7 +310,9 @@ class LogRepacker {
   LocationTable table_;
   RunCache index_cache_;
   TimePoint index_read_time_;
-  uint64_t request_number_ = 0;  // Of the erasure request that `queue_` executes.
+  uint64_t request_number_ = 0;   // Of the erasure request that `queue_` executes.
+  uint64_t required_serial_ = 0;  // Even a partial report awaits the objects up to this one.
+  Epoch checked_epoch_ = 0;       // Of the latest search for unconfirmed objects.
   Relocator relocator_;
 };
 

@@ -5,6 +5,7 @@
 #include "fsck/fsck.h"
 #include "gc/erasure_summary.h"
 #include "gc/state_register.h"
+#include "node/node_components.h"
 #include "runtime/combinators.h"
 #include "tests/gc/collector_fixture.h"
 
@@ -70,6 +71,34 @@ class ErasureTest : public CollectorFixture {
     ASSERT_EQ(CommitTransaction(node, {{Put{"table", "part", upload}}}).kind,
               OutcomeKind::kCommitted);
     ExpectFiles(node, "part", MakeBlobFiles("secret"));
+  }
+
+  // Once a second, a mutation passes a part of a full pack from "table" to the leader of "target".
+  void ExpectErasureDuringImports(Mutation (*create_mutation)(const std::string& name)) {
+    cluster_.default_config().tuning.placement.min_tenure = 60min;  // The logs are not merged.
+    options().collector.interval = 8s;
+    sim::SimNode& node = cluster_.StartNode("node");
+    sim::SimNode& target = cluster_.StartNode("target");
+    ASSERT_TRUE(target.Run(target.Publish({"target", "part", {}}, {{"data", "live"}})).ok());
+    for (int index = 0; index < 200; ++index) {
+      Publish(node, std::to_string(index), {{"data", fmt::format("live-{}", index)}});
+    }
+    ASSERT_TRUE(Erase(node).ok());  // It moves the parts into one pack.
+    Publish(node, "part", {{"secret-path", "secret-content"}});
+    Commit(node, Remove{"table", "part"});
+    const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/2min);
+    // A rename before the second request would make that request repack the pack.
+    const EpochTracker& epochs = node.core().components().epochs;
+    for (int count = 0; count < 2; ++count) {
+      const uint64_t number = epochs.erasure_request_number();
+      cluster_.scheduler().RunUntil([&] { return epochs.erasure_request_number() > number; });
+    }
+    for (int index = 0; !report.IsReady(); ++index) {
+      RunFor(1s);
+      Commit(node, create_mutation(std::to_string(index)));
+    }
+    EXPECT_EQ(report.Get().status().message(), "");
+    EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
   }
 
   // Readers see `mutation` of "table", whose leader applies it only a minute or more later.
@@ -268,6 +297,61 @@ TEST_F(ErasureTest, FinishesWhileEachRoundFindsTheSealedLogOfACommand) {
     cluster_.CloseNode(command);
   }
   EXPECT_EQ(report.Get().status().message(), "");
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+}
+
+TEST_F(ErasureTest, FinishesWhileCommandsCreateTables) {
+  options().collector.interval = 8s;
+  sim::SimNode& node = cluster_.StartNode("node");
+  PublishAndDrop(node);
+  const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/2min);
+  for (int index = 0; !report.IsReady(); ++index) {
+    const std::string name = fmt::format("cli-{}", index);
+    sim::SimNode& command = cluster_.StartNode(name, NodeMode::kTransient);
+    ASSERT_TRUE(command.Run(command.Publish({name, "part", {}}, {{"data", name}})).ok());
+    RunFor(index % 4 * 700ms);
+    cluster_.CloseNode(command);
+  }
+  EXPECT_EQ(report.Get().status().message(), "");
+  EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
+}
+
+TEST_F(ErasureTest, FinishesWhilePartsOfAnOldPackAreRenamed) {
+  ExpectErasureDuringImports(
+      [](const std::string& name) -> Mutation { return Rename{"table", name, name, "target"}; });
+}
+
+TEST_F(ErasureTest, FinishesWhileAPartOfAnOldPackIsCloned) {
+  ExpectErasureDuringImports(
+      [](const std::string& name) -> Mutation { return Clone{"table", "0", name, "target"}; });
+}
+
+// The part shares a segment with removed bytes, and leaves each table before its repack.
+TEST_F(ErasureTest, FollowsAPartThatCommandsMoveThroughNewTables) {
+  options().collector.interval = 8s;
+  sim::SimNode& node = cluster_.StartNode("node");
+  const auto get_name = [](int index) { return fmt::format("cli-{}", index); };
+  sim::SimNode& first = cluster_.StartNode(get_name(0), NodeMode::kTransient);
+  std::ignore = CommitTransaction(
+      first, {{Put{get_name(0), "kept", *first.Run(first.StageFiles({{"data", "live"}}))},
+               Put{get_name(0), "part", *first.Run(first.StageFiles({{"data", "secret"}}))}}});
+  Commit(first, Remove{get_name(0), "part"});
+  cluster_.CloseNode(first);
+  const std::vector<std::string> keys = FindKeysContaining("secret");
+  ASSERT_THAT(keys, Not(IsEmpty()));
+  cluster_.server().SetFaults(
+      {{.key_prefix = keys.front(), .methods = {StoreMethod::kGet}, .error_before_apply = 1}});
+  const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/20min);
+  const TimePoint end_time = cluster_.scheduler().GetTime() + 2min;
+  for (int index = 1; cluster_.scheduler().GetTime() < end_time; ++index) {
+    sim::SimNode& command = cluster_.StartNode(get_name(index), NodeMode::kTransient);
+    ASSERT_TRUE(command.Run(command.Publish({get_name(index), "own", {}}, {{"data", "1"}})).ok());
+    Commit(command, Rename{get_name(index - 1), "kept", "kept", get_name(index)});
+    cluster_.CloseNode(command);
+  }
+  EXPECT_FALSE(report.IsReady());
+  cluster_.server().SetFaults({});
+  EXPECT_EQ(node.Run(report.Take()).status().message(), "");
   EXPECT_THAT(FindKeysContaining("secret"), IsEmpty());
 }
 
