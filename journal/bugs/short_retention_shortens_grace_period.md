@@ -6,7 +6,10 @@
 
 **Cause.** A listing reads removed parts from their segments. `GetDeletionDelayMs` keeps those for at most twice the retention period.
 
-**Options, none of them built.** Always adding 10 s is one line. But the simulator, the fault runs and many tests use a retention of about zero so that deletions race with references, and
-would no longer reach those races. Keeping only the segments needs a second pass over each marker. Keeping the removals in the leader's memory does not cover a takeover or a read-only node.
+**Failed attempt.** A collector that kept only the segments for 10 s longer passed the script. It failed a test that drains a pool, and two budgets
+of `ChurnTest` for stored bytes at a retention of 0: 2.10 times the live bytes against 2, and 1.303 against 1.3. A segment holds the files of small parts beside the records that a listing needs.
+
+**Options that were not built.** Always adding 10 s is one line. But the simulator, the fault runs and many tests use a retention of about zero so that deletions race with references, and
+would no longer reach those races. Copying the records out of each segment before its deletion needs a new kind of object. Keeping the removals in the leader's memory does not cover a takeover or a read-only node.
 
 **Test.** `tests/reproductions/short_retention_shortens_grace_period.py`, which is expected to fail.
