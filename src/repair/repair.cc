@@ -228,6 +228,15 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
   }
   DEED_CO_ASSIGN_OR_RETURN(FsckReport check,
                            co_await CheckPool(pool, shard_count, fsck_options, timeout, checks));
+  // Concurrent writes can add evidence of damage (S30), so the later check decides on the repair.
+  const bool is_data_verified =
+      options.verify_data && std::ranges::all_of(check.problems, IsDataProblem);
+  if (is_data_verified) {
+    FsckOptions data_options = fsck_options;
+    data_options.verify_data = true;
+    DEED_CO_ASSIGN_OR_RETURN(check,
+                             co_await CheckPool(pool, shard_count, data_options, timeout, checks));
+  }
   const bool needs_repair = !std::ranges::all_of(check.problems, IsDataProblem);
   if (needs_repair) {
     DEED_CO_ASSIGN_OR_RETURN(const bool rebuilds_index, co_await RepairProblems(context, check));
@@ -236,7 +245,7 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
       fsck_options.rebuild_index = !options.is_dry_run;
     }
   }
-  if (options.verify_data || (needs_repair && !options.is_dry_run)) {
+  if (needs_repair && (options.verify_data || !options.is_dry_run)) {
     fsck_options.verify_data = options.verify_data;
     DEED_CO_ASSIGN_OR_RETURN(check,
                              co_await CheckPool(pool, shard_count, fsck_options, timeout, checks));

@@ -184,6 +184,24 @@ TEST(RepairConcurrencyTest, RepairWhoseLogIsSealedLeavesNoOpenLog) {
   }
 }
 
+TEST(RepairConcurrencyTest, RestoresARegistrationWhoseLogGetsItsFirstSegmentMeanwhile) {
+  bool has_paused = true;
+  for (int index = 0; has_paused; ++index) {
+    RepairCluster test;
+    sim::SimNode& node = test.cluster.StartNode("node");
+    test.DeleteObjects({GetRegistrationKey(test.GetLog(node))});
+    const auto repair = test.StartRepair({.verify_data = true});
+    repair->PauseAt([index](const sim::StoreEvent& event) mutable {
+      return event.method == StoreMethod::kList && !event.is_reply && index-- == 0;
+    });
+    has_paused = !repair->RunUntilPaused();
+    for (const char* name : {"first", "second"}) {  // The second segment proves the first.
+      EXPECT_THAT(Publish(node, "table", name), IsCommitted());
+    }
+    EXPECT_THAT(test.FinishRepair(*repair).remaining_problems, IsEmpty()) << "LIST " << index;
+  }
+}
+
 TEST(RepairConcurrencyTest, InterruptedRepairCanBeRepeated) {
   RunForEachWrite([](RepairCluster& test, int index) {
     CreateTableWithLostSegment(test);
