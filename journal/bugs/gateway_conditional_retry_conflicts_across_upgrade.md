@@ -6,8 +6,9 @@
 
 **Cause.** Version 0.4 treats that request as one without an invocation id. But 0.3.0 bound no write marker, and an object with a derived operation id counted as that of another call.
 
-**Fix.** The retry gets 503 if the object has its content, and an id that was derived from its invocation id.
+**Fix.** Before a refusal, the gateway aborts the operation that 0.3.0 would have used, and answers 503 if that has committed. A first attempt only compared the id of the
+current object, which missed a replaced one.
 
-**What remains.** If the object was replaced since, the retry of a write on 0.3.0 still gets 412.
+**Cost.** The refusal of a conditional write of the SDKs for C++ and Rust takes one more write for each try of the call so far, and eight with the CRT client.
 
 **Test.** `test_a_conditional_retry_does_not_conflict_with_a_try_that_left_no_marker`.

@@ -27,10 +27,6 @@ class PoolClient {
   Runtime& GetRuntime() const { return service_.runtime(); }
   // Returns true if the request has an invocation id that no other call has.
   bool HasUniqueInvocationId() const { return invocation_ && !invocation_->may_collide; }
-  // Returns true if `id` was derived from the request's invocation id alone.
-  bool HasOperationId(const OperationId& id) const {
-    return invocation_ && invocation_->HasOperationId(id);
-  }
   // Returns a client for which each Commit is a new operation.
   PoolClient WithoutInvocation() const;
 

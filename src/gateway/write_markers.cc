@@ -77,12 +77,7 @@ Task<Result<ObjectWrite>> DescribeObjectWrite(const PoolClient& client, const Mu
 Task<Result<bool>> IsValueCurrent(const PoolClient& client, const Mutation& mutation,
                                   ObjectWrite write) {
   DEED_CO_ASSIGN_OR_RETURN(const auto object, co_await client.FindPart(write.bucket, write.key));
-  if (!object || !IsRecentWrite(client, object->info)) {
-    co_return false;
-  }
-  // Version 0.3 derived the id of a conditional write from a colliding invocation id too.
-  if (const OperationId& id = object->info.operation_id;
-      id.GetKeyDigest() && !client.HasOperationId(id)) {
+  if (!object || object->info.operation_id.GetKeyDigest() || !IsRecentWrite(client, object->info)) {
     co_return false;
   }
   if (const auto* clone = std::get_if<Clone>(&mutation)) {
@@ -236,6 +231,10 @@ Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation>
   DEED_CO_ASSIGN_OR_RETURN(bool may_be_retry, co_await marker.IsRecent());
   if (!may_be_retry && has_target_condition) {
     DEED_CO_ASSIGN_OR_RETURN(may_be_retry, co_await IsValueCurrent(client, mutation, write));
+  }
+  if (!may_be_retry) {  // Version 0.3 derived this write's operation id from a colliding id too.
+    DEED_CO_ASSIGN_OR_RETURN(const auto commit, co_await client.AbortEarlierTries(write.bucket));
+    may_be_retry = commit.has_value();
   }
   if (may_be_retry) {
     co_return MakeIdenticalWriteError();

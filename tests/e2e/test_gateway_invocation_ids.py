@@ -181,6 +181,8 @@ def test_a_conditional_retry_does_not_conflict_with_a_try_that_left_no_marker(cl
     # Version 0.3 treated each SDK like this one.
     client.put("key", b"1", tries[0] | IF_ABSENT | {"User-Agent": "Botocore/1.40"})
     client.request("PUT", "key", b"1", tries[1] | IF_ABSENT).expect(503)
+    client.put("key", b"later")
+    client.request("PUT", "key", b"1", tries[1] | IF_ABSENT).expect(503)
 
 
 def test_a_retry_of_other_content_is_another_call(client, tries):
