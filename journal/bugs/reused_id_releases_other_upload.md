@@ -8,7 +8,7 @@
 
 **Fix.** The node releases an upload only if the receipt has both digests of one of its submissions.
 
-**Cost.** An upload without blobs, or one whose call timed out before they were stored, stays staged until its retry, its deletion or the idle timeout, as in 0.3.0.
+**Cost.** An upload without blobs, or [one of several](upload_stays_staged_after_commit_on_other_node.md) whose call timed out before they were stored, stays staged until its retry, its deletion or the idle timeout, as in 0.3.0.
 An `upload_id` that a node does not know still gives the id's outcome, as the manual says.
 
 **Test.** `IdClaimTest.ACommitOfTheIdWithOtherContentDoesNotCommitAnUpload`, and `tests/reproductions/reused_id_releases_other_upload.py`.

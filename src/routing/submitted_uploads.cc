@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "data/staged_upload.h"
+#include "routing/operation_encoding.h"
 #include "routing/outcome_decoding.h"
 #include "runtime/combinators.h"
 
@@ -13,6 +14,17 @@ namespace {
 constexpr size_t kMaxLookupsInFlight = 16;
 constexpr Duration kLookupTimeout = 30s;
 constexpr Duration kRetryDelay = 1s;
+
+// Returns the content digest of an operation whose only upload is `upload`.
+Task<Result<uint64_t>> ComputeSoleContentDigest(Upload upload, TimePoint deadline) {
+  if (upload == nullptr) {
+    co_return Status(StatusCode::kNotFound, "the upload was released");
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const StagedContent* staged, co_await upload->WaitForContent(deadline));
+  pb::Operation operation;
+  operation.add_mutations()->mutable_content()->set_manifest_id(staged->content.manifest_id());
+  co_return ComputeContentDigest(operation);
+}
 
 }  // namespace
 
@@ -61,8 +73,10 @@ Task<Result<bool>> SubmittedUploads::IsCommitted(UploadKey upload) {
   const auto found = entries_.find(upload);
   const Entry entry = found == entries_.end() ? Entry() : found->second;
   for (const auto& [operation, submission_count] : entry.unresolved_operations) {
-    if (operation.content_digest == 0) {  // Not all contents of the submission were known.
-      continue;
+    uint64_t content_digest = operation.content_digest;
+    if (content_digest == 0) {  // Not all contents of the submission were known.
+      DEED_CO_ASSIGN_OR_RETURN(
+          content_digest, co_await ComputeSoleContentDigest(upload.lock(), runtime_.GetTime()));
     }
     DEED_CO_ASSIGN_OR_RETURN(const pb::Reply reply,
                              co_await reader_.FindOutcome(operation.home, operation.id_bytes,
@@ -70,7 +84,7 @@ Task<Result<bool>> SubmittedUploads::IsCommitted(UploadKey upload) {
     if (const pb::Receipt& receipt = reply.receipt();
         receipt.refusal() == pb::Receipt::NONE &&
         receipt.mutation_digest() == operation.mutation_digest &&
-        receipt.content_digest() == operation.content_digest) {
+        receipt.content_digest() == content_digest) {
       co_return true;
     }
   }

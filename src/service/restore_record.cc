@@ -47,10 +47,25 @@ Task<Result<bool>> RestoreRecord::FindCallMarker() {
   if (!request_.call_id || has_call_marker_) {
     co_return false;
   }
-  DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> marker,
+  DEED_CO_ASSIGN_OR_RETURN(std::optional<Part> marker,
                            co_await ResolveRecord(ComputeCallMarkerName()));
-  has_call_marker_ = marker.has_value();
-  co_return has_call_marker_;
+  if (!marker) {
+    co_return false;
+  }
+  // The first request of a call may select its state by a point, and the others by the revision.
+  bool is_same_state = marker->attributes["revision"] == request_.revision;
+  if (request_.revision.empty()) {
+    DEED_CO_ASSIGN_OR_RETURN(const auto point, co_await FindEarlierPoint());
+    is_same_state = marker->attributes["point"] == ComputePointName() ||
+                    (point && marker->attributes["revision"] == point->revision);
+  }
+  if (!is_same_state) {
+    co_return MakeError(StatusCode::kOperationIdReused,
+                        "the key {} was already used for a restore of another state",
+                        request_.call_id.value_or(OperationId()).ToString());
+  }
+  has_call_marker_ = true;
+  co_return true;
 }
 
 Task<Status> RestoreRecord::Open(RestoreReport point) {
@@ -112,10 +127,13 @@ std::vector<Mutation> RestoreRecord::CreateMutations(
                                .attributes = {{"is_finished", "true"}, {"is_superseded", "true"}}});
   }
   if (request_.call_id && !has_call_marker_) {
-    mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
-                               .name = ComputeCallMarkerName(),
-                               .upload = upload,
-                               .overwrite = true});
+    mutations.emplace_back(
+        Put{.namespace_name = kRestoreNamespace,
+            .name = ComputeCallMarkerName(),
+            .upload = upload,
+            .overwrite = true,
+            .attributes = {{"revision", point_.revision},
+                           {"point", request_.revision.empty() ? ComputePointName() : ""}}});
   }
   return mutations;
 }

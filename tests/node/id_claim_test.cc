@@ -199,6 +199,22 @@ TEST_F(IdClaimTest, ACommitOfTheIdWithOtherContentDoesNotCommitAnUpload) {
   EXPECT_FALSE(*node.Run(node.core().IsUploadCommitted(uploads[1])));
 }
 
+TEST_F(IdClaimTest, AnotherNodeCommitsAnUploadWhoseBlobsWereLate) {
+  sim::SimNode& node = GetNode();
+  sim::SimNode& other = *nodes_[1];
+  ASSERT_THAT(Publish(node, "t", "first"), IsCommitted());
+  const sim::FileMap files{{"data.bin", std::string(3 << 20, 'a')}};
+  cluster_.server().SetFaults({{.methods = {StoreMethod::kPut}, .error_before_apply = 1}});
+  const Upload upload = *node.Run(node.StageFiles(files));
+  const OperationId id = CreateId();
+  ASSERT_EQ(Commit(node, {{Put{"t", "part", upload}}, id, 200ms}).kind, OutcomeKind::kUnresolved);
+  cluster_.server().SetFaults({});
+  ASSERT_TRUE(node.Run(upload->WaitForContent(kNoDeadline)).ok());
+  ASSERT_THAT(Commit(other, {{Put{"t", "part", *other.Run(other.StageFiles(files))}}, id}),
+              IsCommitted());
+  EXPECT_TRUE(*node.Run(node.core().IsUploadCommitted(upload)));
+}
+
 // A new node has no map, and so starts with the wrong shard.
 TEST_F(IdClaimTest, ConcurrentUsesOfAnIdCommitOnceInASplitNamespace) {
   Split("t");

@@ -150,6 +150,17 @@ TEST_F(RestoreTest, AbandonedRequestBindsNothingAfterManyLaterCalls) {
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
 }
 
+TEST_F(RestoreTest, RejectsAKeyThatHasRestoredAnotherState) {
+  RestoreRequest first = FillAndDrop(3);
+  ASSERT_TRUE(Restore(first).ok());
+  first.call_id = GetNode().core().CreateOperationId();
+  RestoreRequest second = first;
+  second.before = CommitMutations({Drop{"t"}});
+  ASSERT_TRUE(Restore(second).ok());
+  CommitMutations({Drop{"t"}});
+  EXPECT_EQ(Restore(first).code(), StatusCode::kOperationIdReused);
+}
+
 TEST_F(RestoreTest, AFutureTimeDoesNotSelectTheCurrentState) {
   CommitMutations({CreatePut(GetNode(), "t", "p0")});
   const RestoreRequest request{"t", "copy", {}, GetNode().runtime().GetWallTimeMs() + 10'000};
