@@ -23,4 +23,4 @@ parts, at the same p50 and p99. A follower needs one more round trip before it a
 **Limits.** Writers of 0.3.0 store no position. A follower of an open log reads one slot after the end, so it notices a gap within the last
 16 slots only after the next update of the mirrors, or at the seal. The Spin model has one slot and no loss of objects, so it omits the position.
 
-**Tests.** `ZonalGapTest` in `tests/repair/zonal_gap_test.cc`.
+**Tests.** `ZonalGapTest` in `tests/repair/zonal_gap_test.cc`. Its case `KnownBugFollowerOfAnOpenLogMissesAGapAfterTheMirroredPosition` is expected to fail.

@@ -1,4 +1,6 @@
 // Segments of a zonal log that all three buckets have lost (S30, S52).
+#include <gtest/gtest-spi.h>
+
 #include "log/log_tail.h"
 #include "tests/repair/repair_fixture.h"
 #include "zonal/zonal_bucket.h"
@@ -110,6 +112,18 @@ TEST_F(ZonalGapTest, FollowerDoesNotSealOverAGapAfterTheMirroredPosition) {
   PublishParts(5);
   CrashAndLoseSlots(1, 5);
   EXPECT_EQ(reader.Run(tail.Seal(kNoDeadline)).code(), StatusCode::kCorrupt);
+}
+
+// Expected to fail: see journal/bugs/zonal_log_ends_at_long_gap.md.
+TEST_F(ZonalGapTest, KnownBugFollowerOfAnOpenLogMissesAGapAfterTheMirroredPosition) {
+  PublishParts(1);
+  sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
+  LogTail tail(reader.pool(), log_);
+  ASSERT_TRUE(reader.Run(tail.Refresh(kNoDeadline)).ok());
+  PublishParts(5);
+  CrashAndLoseSlots(1, 5);
+  const StatusCode code = reader.Run(tail.Refresh(kNoDeadline)).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kCorrupt), "kCorrupt");
 }
 
 }  // namespace
