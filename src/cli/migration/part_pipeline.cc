@@ -106,7 +106,7 @@ void PartPipeline::ShowProgress() {
 // It doubles or halves with each window of jobs.
 void PartPipeline::AdaptWindow(uint64_t size_bytes, Clock::duration latency) {
   if (latency >= timeout_ / 4) {
-    window_bytes_ = std::max(window_bytes_ - size_bytes / 2, kMinWindowBytes);
+    window_bytes_ = ShrinkWindow(window_bytes_, size_bytes);
   } else if (2 * used_window_bytes_ >= window_bytes_) {  // An unused window shows no capacity.
     window_bytes_ += size_bytes;
   }

@@ -1,6 +1,7 @@
 // Runs the jobs of an import, an export or a backup in parallel, one job for each part.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <condition_variable>
@@ -75,6 +76,11 @@ class PartPipeline {
 
   void PrintMessage(const std::string& message);
   const MigrationReport& report() const { return report_; }
+
+  // Returns the window for small parts after a slow job of `size_bytes`.
+  static uint64_t ShrinkWindow(uint64_t window_bytes, uint64_t size_bytes) {
+    return std::max(window_bytes - std::min(window_bytes, size_bytes / 2), kMinWindowBytes);
+  }
 
  private:
   using Clock = std::chrono::steady_clock;

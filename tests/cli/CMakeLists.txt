@@ -1,0 +1,1 @@
+deed_add_test(cli deed_server)
