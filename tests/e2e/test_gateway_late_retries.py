@@ -133,6 +133,18 @@ def test_a_retry_is_executed_long_after_a_colliding_retry_with_other_content(clu
     assert late.get("key") == b"2"
 
 
+@pytest.mark.xfail(strict=True, reason="it equals a late retry of the earlier call")
+def test_a_retry_is_executed_long_after_an_identical_colliding_retry(cluster):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[0], "bucket")
+    retry = create_tries()[1] | {"User-Agent": "aws-sdk-cpp/1.11.833"}
+    early.put("key", b"1", retry)  # The call of another process with the same id.
+    early.request("DELETE", "key").expect(204)
+    early.wait_until_receipts_are_dropped()
+    late.put("key", b"1", retry)
+    assert late.get("key") == b"1"
+
+
 def test_a_late_retry_with_other_content_changes_nothing(cluster):
     early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
     late = BucketClient(cluster, cluster.nodes[1], "bucket")

@@ -86,6 +86,14 @@ def test_backup_writes_and_verifies_its_copies(pool, link, part_count, part_byte
     assert run_json(pool, "backup", *options)["bytes"] == part_count * part_bytes
 
 
+@pytest.mark.xfail(strict=True, reason="the probe must write one chunk within the timeout")
+def test_backup_creates_its_destination(pool, link):
+    link.bytes_per_s = 2 * LINK_BYTES_PER_S  # A chunk of 8 MiB takes twice the timeout.
+    publish_parts(pool.nodes[0], "t", create_parts(1, 1, 1000))
+    options = ("--to", "s3://deed/backup", "--to-endpoint", link.endpoint, "--timeout", TIMEOUT_S)
+    assert run_json(pool, "backup", *options)["parts"] == 1
+
+
 @pytest.mark.parametrize("command", ["backup", "import"])
 def test_commits_of_many_small_parts_finish(pool, link, command):
     parts = create_parts(100, 1, 32_000)

@@ -2,6 +2,7 @@
 #include "service/restore.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <optional>
@@ -148,6 +149,18 @@ TEST_F(RestoreTest, AbandonedRequestBindsNothingAfterManyLaterCalls) {
   }
   EXPECT_TRUE(Restore(requests.front()).ok());
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
+}
+
+// Expected to fail: see journal/bugs/restore_without_commit_stores_no_marker.md.
+TEST_F(RestoreTest, KnownBugAbandonedRequestOfACallWithoutACommitBindsParts) {
+  RestoreRequest request = FillAndDrop(3);
+  ASSERT_TRUE(Restore(request).ok());
+  request.call_id = GetNode().core().CreateOperationId();
+  ASSERT_EQ(Restore(request)->report.skipped_part_count, 3);
+  CommitMutations({Drop{"t"}});
+  ASSERT_TRUE(Restore(request).ok());
+  const size_t part_count = ListNames(GetNode(), "t").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(part_count, 0), "part_count");
 }
 
 TEST_F(RestoreTest, RejectsAKeyThatHasRestoredAnotherState) {

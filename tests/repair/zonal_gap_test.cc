@@ -126,5 +126,32 @@ TEST_F(ZonalGapTest, KnownBugFollowerOfAnOpenLogMissesAGapAfterTheMirroredPositi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kCorrupt), "kCorrupt");
 }
 
+// Expected to fail: see journal/bugs/repair_omits_gap_that_older_node_sealed.md.
+TEST_F(ZonalGapTest, KnownBugRepairReportsNoLossAfterATakeoverAcrossAGap) {
+  const std::string mirror_key = GetZonalKey(GetHeadKey(log_));
+  PublishParts(5);
+  const StoredObject early_mirror = *GetBucket(0).objects().Get(mirror_key);
+  PublishParts(55);
+  CrashAndLoseSlots(5, 59);
+  const StoredObject last_mirror = *GetBucket(0).objects().Get(mirror_key);
+  const auto replace_mirrors = [&](const StoredObject& mirror) {
+    for (size_t index = 0; index < kZonalBucketCount; ++index) {
+      ASSERT_TRUE(GetBucket(index).objects().Put(mirror_key, mirror).ok());
+    }
+  };
+
+  // Like a node of 0.3.0, the successor does not see the mirrored position.
+  replace_mirrors(early_mirror);
+  GetConfig().tuning.leader.adoption_checkpoint_delay = 1s;
+  ASSERT_THAT(Publish(cluster.StartNode("successor"), "table", "later"), IsCommitted());
+  RunFor(1min);
+  replace_mirrors(last_mirror);
+  ASSERT_FALSE(FindProblems().empty());
+
+  const size_t loss_count = Repair().losses.size();
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("0", "1", "2", "3", "4", "later"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(loss_count, 0), "loss_count");
+}
+
 }  // namespace
 }  // namespace deed

@@ -1,0 +1,21 @@
+# A clock that is ahead wakes idle shards in every pass
+
+**Open. Found by** the model-run simulator [seed 6098639](tiny_index_runs_exceed_cpu_guard.md).
+
+**Symptom.** An idle shard is adopted and unloaded in every pass of the waker, until its receipts expire. These counts are for one shard and 170 passes on virtual time,
+with a `receipt-retention` of 10 minutes:
+
+| The server's clock | Adoptions |
+|---|---|
+| Correct | 1 |
+| Six hours ahead, since the shard was unloaded | 5 |
+| Six hours ahead, also when it generated the last operation id | 145 |
+
+A pass takes a quarter of `receipt-retention`, which is six hours by default. So the cost matters only with a short period.
+
+**Cause.** An entry is due by the later of the server's clock and the store's, but a receipt expires by the earlier one (S33). So the leader expires nothing, and its new entry is due at once.
+
+**Attempt.** With `GetCorrectedTimeMs` instead of `GetMaxTimeMs` in `WakeDueShards`, the test's shard was no longer woken in every pass, and the other tests of unloading passed.
+It was not merged, because it can change the schedules of the simulator's recorded seeds. A store whose clock is behind could then also delay the end of an undo period, which was not tested.
+
+**Test.** `UnloadedRetentionTest.KnownBugClockThatIsAheadWakesANamespaceInEveryPass` is expected to fail.
