@@ -117,7 +117,7 @@ In these cases the simulator's expectation was wrong:
 | Report | Cause | Change |
 |---|---|---|
 | S32: receipts move to a missing pack | In the last phase of a seed, the oracle saw the zonal buckets but not the standard one. | It sees none. |
-| The erasure fails after 10 minutes | With rounds or garbage lists of a few entries, the backlog took longer. Seed 205367 deleted 9,454 keys. | Only in such seeds, the timeout extends while the backlog advances in every minute, up to 2 hours. |
+| The erasure fails after 10 minutes | With rounds or garbage lists of a few entries, the backlog took longer. Seed 205367 deleted 9,454 keys. | The timeout was extended in such seeds, until [the cause](bugs/short_garbage_lists_delay_erasure.md) was fixed. |
 | A read after the faults fails with `overloaded` | Ten seconds after the throttling, the node's limit was still one read a second. | The read is repeated for 90 s, as the commit is, but only while the node limits its reads. |
 | A damaged marker loses changes | It held the only snapshot of an unloaded namespace. | Only such a marker may lose them, and only those of its own namespace. |
 | A deleted checkpoint of a running leader loses changes | The leader missed it after naming it, and stopped, as S27 requires. | The leader must rewrite it, unless the key was deleted and the leader has stopped for it. |

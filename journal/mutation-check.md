@@ -100,3 +100,49 @@ net deltas and multi-object checkpoints, frozen namespaces, blobs of small files
 | `retention_ignores_clock_skew`, `retention_ignores_clock_jump` | 6,000 | 2% of the seeds have a long retention, jumps of up to 2 minutes and many reads of old versions. | 930, 3,893 |
 
 [simulator.md](simulator.md#slow-steps-and-the-rest-of-the-api) has three more survivors.
+
+## Fourth full run: 21 of 236 survived 1,500 seeds
+
+At commit 5481c55, each mutant got 1,500 seeds instead of 100,000. A checker caught 212, `concurrent_corrections` survived as declared,
+2 did not build and 21 survived. The unpatched tree passed seeds 1 to 1,359; it was not run on the later seeds below.
+
+| Repaired mutant | Defect | First failing seed |
+|---|---|---|
+| `drop_resets_versions` | It did not build. | 2 |
+| `replaced_version_referenced` | It did not build. | 206 |
+| `fenced_head_reopened` | It survived, because its edit followed the check of the head's state and changed nothing. | 52 |
+
+Each of the other 20 survivors was linked into the unit tests, and the listed test fails with it. Further seeds caught 9 of them.
+**The simulator has not caught the other 11**, so `./run mutants` is not known to pass.
+
+| Survivor | Further seeds | Unit test | New test |
+|---|---|---|---|
+| `history_overflow_is_conflict` | Not run | `RegisterTest.RevisionOlderThanTheHistoryIsUnresolved` | |
+| `carriers_not_checked` | Not run | `SlotTrackerTest.ProvenSegmentTakesEffectOnlyOnceEachCarrierIsChecked` | yes |
+| `own_slot_not_checked` | Not run | `RepeatTest.CopyDoesNotCountIfItsSlotHoldsAForeignSegment` | |
+| `segments_not_chained` | Not run | `ForkTest.SegmentWithAnotherPredecessorTakesNoEffect` | yes |
+| `read_ignores_carriers` | Not run | `SlotTrackerTest.ReadIsProvenOnlyOnceTheOpenSlotAndEachCarrierAreEmpty` | yes |
+| `earlier_head_read_as_proof` | Seed 1,769 fails | `SlotTrackerTest.RoundThatStartedBeforeAReadDoesNotProveIt` | yes |
+| `stale_pin_commits` | Seed 2,875 fails | `EpochFenceTest.LeaderExecutesNoOperationWithAPinBelowItsMinEpoch` | yes |
+| `stale_pin_held` | Seed 3,024 fails | `EpochFenceTest.PinBelowTheMinEpochGivesNoHold` | yes |
+| `retention_ignores_clock_skew` | Not run | `RetentionTest.ACorrectionOfBothClocksExpiresNoVersion` | |
+| `sealed_hold_trusted` | Passes 6,000 | `EpochFenceTest.LoggedHoldIsNotRenewedAfterASealThatItsNodeHasNotSeen` | yes |
+| `late_registration` | Seed 1,757 fails | `EpochFenceTest.FirstMinEpochCoversTheRoundsBeforeTheRegistration` | yes |
+| `fork_not_detected` | Not run | `LostRecordsTest.DiscardsBothVersionsOfASlotOfARestoredProcess`, `ForkTest.WriterWithdrawsItsCarrierOfAnotherVersionOfASlot` | the second |
+| `round_ignores_registrations` | `--damage` seed 1,477 fails | `EpochFenceTest.RoundFailsIfARollbackOfTheMemberShardsHidesAnOpenLog` | yes |
+| `exit_keeps_damaged_checkpoint` | `--damage` seed 1,274 fails | `MaintenanceTest.ClosingNodeRewritesItsCorruptCheckpoint` | yes |
+| `runs_selected_once` | Not run | `OutcomeSearchTest.ReadsARunThatWasAddedDuringTheSearch` | |
+| `marker_term_ignored` | `--damage` seed 561 fails | `LostRecordsTest.RunningNodeServesATableWhoseShardsHaveAllLostTheirMap` | |
+| `view_at_invalid_cut` | Seed 3,304 fails | `ViewTest.ViewHasEachTransactionWholeAlthoughMessagesAreDelayed` | yes |
+| `traced_log_not_recorded` | Not run | `FsckTest.ResumedCheckCountsEachLogOnce`, in which the mutant's check never completes | yes |
+| `repair_overwrites_changed_binding` | `--damage` seed 10 fails | `RepairConcurrencyTest.PausedRepairKeepsWhatFollowsASecondRepair` | |
+| `truncation_loses_stored_spans` | Passes 1,500 with `--damage` | `LostDataTest.TruncatedObjectLosesOnlyThePartsThatItLacks` | |
+
+### Partial reports of an erasure
+
+S35 gained partial reports after that run. At commit 70b02a9, seeds 5, 14 and 176 catch `erasure_skips_segments`,
+`erasure_keeps_checkpoint_sections` and `erasure_keeps_retained_parts` (S68).
+
+The new `erasure_ignores_pending_entries` **survives 4,000 seeds**. The likely reason is that the simulator checks an erasure only after
+the faults and the clients have ended, when no shard or object moves. Four tests of `ErasureSummaryTest` fail with it, but no
+`ErasureTest`, which runs a cluster, does.

@@ -1,7 +1,7 @@
 # Review of the weakened tests
 
 This is a model-run review by a reviewer who wrote none of the changes. It covers the checks that changed between 0.3.0 and 88ec309, and
-those that were loosened before 0.3.0. "Restored" means that the check is now at least as strict as it was. A row without a run rests on reading.
+those that were loosened before 0.3.0. Its last section covers later commits. "Restored" means that the check is now at least as strict as it was. A row without a run rests on reading.
 
 ## Changed since 0.3.0
 
@@ -17,7 +17,7 @@ those that were loosened before 0.3.0. "Restored" means that the check is now at
 | Damage: deletes of a repair | As strict | Only temporary objects that a repair wrote. The final fsck would report the loss of one that is in use. |
 | Damage: names in the loss of a transaction | Restored | They were no longer checked, although their namespace is intact. |
 | Damage: 150 s for the collector, a blob that is uploaded again | As strict | Both apply only to disturbed repairs, which are new. 40% of the seeds still run an undisturbed one. |
-| `sim/mutants/damage.toml`, `shards.toml` | As strict | Six edits follow moved code and break the same rules. Five mutants are new. They were not run for this review. |
+| `sim/mutants/damage.toml`, `shards.toml` | As strict | Six edits follow moved code and break the same rules. Five mutants are new. See [the fourth run](mutation-check.md) for their results. |
 | `tests/upgrade/conftest.py` | Stricter | The clients of two releases run instead of one. |
 | `seals`, counted at the store (0b40eed) | As strict in logs | It also counts a fence whose reply is lost. `seals <= 2` permits several seal objects for one log, as intended. Each `seals <= 0` keeps the old count. |
 | The upgrade's pending marker (47ee6a2) | Restored | `gc run --retention 0` preceded the wait, so no test required the nodes to delete the blob. `test_nodes_execute_a_pending_marker_without_a_command` does. |
@@ -49,8 +49,8 @@ The tightened oracles passed seeds 1 to 4,000, and 200,001 to 202,000 on a later
 |---|---|---|
 | `mixed_generation_shares_indexes` | Replaced | It passed all 48 tests of shards. `TheRootAndTheChildrenOfAPartlySplitNamespaceIssueDisjointIndexes` fails with it. |
 | `missing_head_is_new` | Replaced | `LogEvidenceTest.HeadIsLostOnlyIfItsLogHasARegistration` fails with it. |
-| `staged_part_in_earlier_revision`, `concurrent_corrections` | Kept | Each has a unit test. The mutants were not run again. |
-| `./run mutants` is not in CI | Open | It does not fit CI's time. |
+| `staged_part_in_earlier_revision`, `concurrent_corrections` | Kept | Each has a unit test. Only the second is still a mutant, and it passes 2,000 seeds, as declared. |
+| `./run mutants` is not in CI | Open | It does not fit CI's time. [The fourth run](mutation-check.md) found two mutants that did not build, and one that changed nothing. |
 
 ## Other tests
 
@@ -63,7 +63,8 @@ The tightened oracles passed seeds 1 to 4,000, and 200,001 to 202,000 on a later
 | The drain check | As strict | It accepts only control objects that format 3 added. It does not look into `unloaded/`. |
 | `LeaderThatAnswersLate...` | Replaced | The behavior changed by design. It requires one release, no seal and no failed call. |
 | f81cc13, c17766c, e3172fb, 4386ffc | As strict | They change the set-up, and no assertion. |
-| The probe's 2 s, the bench's ramp and spreading, `min_uncongested_duration`, the sanitizers' suppressions, gaps in coverage | Not reviewed | |
+| The sanitizers' suppressions | Kept | They are acceptable, though `race:~Cord` is broad. |
+| The probe's 2 s, the bench's ramp and spreading, `min_uncongested_duration`, gaps in coverage | Not reviewed | |
 
 ## Load scenarios
 
@@ -79,3 +80,31 @@ The tightened oracles passed seeds 1 to 4,000, and 200,001 to 202,000 on a later
 | `hot_table` and `overloaded_table` without shards | As strict | That was the default when they were written. |
 | `one_table`'s merges, `throttled_collector`'s goodput, `full_restart_requests` | Not restored | Marks of speed or cost. |
 | `burst`'s recovery, `reclaim_churn`'s deletion gap and stored bytes | **Not restored** | They remain `missed`, and were not run. |
+
+## Changed since 88ec309
+
+One model-run review read the test changes up to 4ba5853. It found no weakened check but `other_shard_p99_ratio`, and `slow_cpu` then
+passed seeds 1 to 5. Another read the removed and changed lines from there to dff9277.
+
+| Check | Verdict | Reason or change |
+|---|---|---|
+| `other_shard_p99_ratio <= 1.2` | **Missed** | A publish waits for the shard of its id (S48). `independent_shard_p99_ratio` has the same limit for the publishes that need no affected shard. |
+| `cross_table_renames`, p99 of 500 ms | **Missed** | A cost of S48. A limit of 600 ms is enforced. |
+| `slow_cpu`, final p99 of 300 ms on the slow node | **Missed** | A mark of speed. Seed 1 has 324 ms, and 136 ms in the next window. Seeds 2 to 8 have 127 to 145 ms. All eight meet `recovery_s <= 3`. See below. |
+| The table formats' store outage (536b270) | Restored | It began only after the id's claim. `test_no_append_is_lost_or_repeated_after_an_outage_during_its_claim` has the earlier fault, and passes with Delta Lake and Lance. |
+| A backup by 0.3.0 after one by 0.4 (25c3a4e) | As strict | The script accepts only the documented refusal, and still counts the copies of the part. The upgrade test requires the refusal, and keeps its earlier checks. |
+| `StateAtAnyTimeHasEachTransactionWhole`, retention of 30 s | As strict | Its last read came after the retention period of 5 s, so `expired` was correct. It checks the same 18 states. |
+| The third call of `test_a_call_executes_once_if_the_receipt_of_another_expires` | Restored in part | `[retry]` requires 200 again, which needed a fix. `[delayed]` requires 503 and an unchanged object; the missing 200 is a known issue with an expected failure. |
+| The oracle's exemption of claims (61aeedb) | Stricter | It now applies only to aborts. |
+| `CatalogPropertyTest` | As strict | It draws the same 8 types. Its model lacks the new `CONDITIONAL_DROP`. |
+| `UploadRegistryTest` | As strict | It follows a new signature, with the same assertions. |
+| Damage: S73 after a rolled-back binding | As strict | If a server's write contradicts the served term, the repair must keep the served one. |
+| Damage: the objects of a dry run | Narrowed, correctly | It excuses only a PUT that was sent before the key's deletion and applied after it. See [the journal](bugs/damage_oracles_reject_correct_repairs.md). |
+| The feed's revision after an unresolved try | Stricter | The check is skipped only for an empty page that keeps the listing's revision. |
+| The check for garbage reads the index less often | As strict | The index excuses only old keys of the collector, and is read whenever there is one. |
+| `test_rolling_replacement.py` | As strict for user data | It accepts any name in `.deed-restore`, if its part has no files. |
+| `test_fetch_content.py` runs before the other tests | As strict | No limit or assertion changed. The fault runs no longer compete with its compiler. |
+
+`slow_cpu` ends after 20 s, which hides a relapse. With `--duration 90`, the slow node's own callers have a publish p99 of 1.7 to 13.5 s in every
+window from 30 s on, in seeds 1 to 4. No operation stays unresolved, and the goodput is at least 0.995. The simulator of 0.3.0 has it too, with up to 16 s.
+The start coincides with the end of `degraded_duration`, but the cause is not established. It was not tried on real processes.
