@@ -66,8 +66,14 @@ Task<Status> PoolBackend::AdmitRequest(const S3Request& request) {
   } else if (method == "GET" || method == "HEAD") {
     flow.kind = RequestKind::kRead;
   }
-  co_return co_await service_.AdmitRequest(std::move(flow), service_.GetDeadline(options_.timeout),
-                                           [&exchange] { return exchange.HasClientLeft(); });
+  const bool is_write = flow.kind != RequestKind::kRead;
+  const Status status =
+      co_await service_.AdmitRequest(std::move(flow), service_.GetDeadline(options_.timeout),
+                                     [&exchange] { return exchange.HasClientLeft(); });
+  if (is_write && !status.ok()) {
+    GetClient(request).RecordFailedRetry();
+  }
+  co_return status;
 }
 
 Task<Result<std::vector<S3BucketInfo>>> PoolBackend::ListBuckets(const S3Request& request) {
@@ -106,18 +112,21 @@ Task<Status> PoolBackend::DeleteBucket(const S3Request& request) {
 Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3BodyStream& body,
                                                   HttpHeaders metadata,
                                                   S3WriteCondition condition) {
-  DEED_CO_ASSIGN_OR_RETURN(
-      StagedPart part, co_await StageObjectBody(service_, request.exchange.GetMemoryAccount(), body,
-                                                options_.timeout));
+  const PoolClient client = GetClient(request);
+  Result<StagedPart> part = co_await StageObjectBody(service_, request.exchange.GetMemoryAccount(),
+                                                     body, options_.timeout);
+  if (!part.ok()) {
+    client.RecordFailedRetry();
+    co_return part.status();
+  }
   std::vector<Mutation> mutations;
   AppendMatchCondition(request, condition, mutations);
   mutations.emplace_back(Put{.namespace_name = request.bucket,
                              .name = request.key,
-                             .upload = std::move(part.upload),
+                             .upload = std::move(part->upload),
                              .overwrite = !condition.requires_absence,
                              .attributes = EncodeMetadata(metadata)});
-  const Result<Outcome> outcome =
-      co_await CommitObjectWrite(GetClient(request), std::move(mutations));
+  const Result<Outcome> outcome = co_await CommitObjectWrite(client, std::move(mutations));
   if (options_.metrics != nullptr) {
     options_.metrics->RecordPublish(service_.runtime().GetTime() - request.arrival_time);
   }

@@ -68,6 +68,12 @@ PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> acco
   }
 }
 
+void PoolClient::RecordFailedRetry() const {
+  if (invocation_ && invocation_->try_number != 1) {
+    retries_->RecordTry(*invocation_);
+  }
+}
+
 PoolClient PoolClient::WithoutInvocation() const {
   PoolClient client = *this;
   client.invocation_.reset();

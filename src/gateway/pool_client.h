@@ -27,6 +27,8 @@ class PoolClient {
   Runtime& GetRuntime() const { return service_.runtime(); }
   // Returns true if the request has an invocation id that no other call has.
   bool HasUniqueInvocationId() const { return invocation_ && !invocation_->may_collide; }
+  // Remembers the start of the call if the request is a retry that fails before its Commit.
+  void RecordFailedRetry() const;
   // Returns a client for which each Commit is a new operation.
   PoolClient WithoutInvocation() const;
 

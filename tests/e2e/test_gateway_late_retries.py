@@ -201,6 +201,20 @@ def test_a_colliding_retry_is_remembered_although_its_upload_fails(cluster):
     assert late.get("key") == b"later"
 
 
+@pytest.mark.parametrize("user_agent", ["aws-sdk-cpp/1.11.833", "Botocore/1.40"])
+def test_a_retry_is_remembered_although_its_body_is_not_staged(cluster, user_agent):
+    early = BackdatedClient(cluster, cluster.nodes[0], "bucket")
+    late = BucketClient(cluster, cluster.nodes[1], "bucket")
+    first_try, retry = (headers | {"User-Agent": user_agent} for headers in create_tries())
+    early.put("key", b"1", first_try)
+    damaged_retry = retry | {"x-amz-checksum-crc32": "AAAAAA=="}
+    late.request("PUT", "key", b"1", damaged_retry, early.time_s).expect(400)
+    late.put("key", b"later")
+    early.wait_until_receipts_are_dropped()
+    late.request("PUT", "key", b"1", retry, time.time() + 14 * 60).expect(503)
+    assert late.get("key") == b"later"
+
+
 def test_a_crt_client_writes_although_recent_receipts_are_dropped(cluster):
     client = BackdatedClient(cluster, cluster.nodes[0], "bucket")
     client.put("key", b"1")
