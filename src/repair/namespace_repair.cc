@@ -17,6 +17,7 @@
 #include "pool/binding.h"
 #include "repair/control_repair.h"
 #include "repair/leader_rewrite.h"
+#include "repair/lost_data.h"
 #include "repair/namespace_move.h"
 #include "repair/shard_map_repair.h"
 #include "repair/shared_transactions.h"
@@ -58,6 +59,11 @@ class NamespaceRepair {
     }
     DEED_CO_RETURN_IF_ERROR(co_await AddSharedTransactions());
     DEED_CO_RETURN_IF_ERROR(co_await ExecutePlans());
+    for (const LogId id : trace_.unreadable_logs) {
+      if (PartialLog* log = directory_.FindLog(id)) {
+        DEED_CO_RETURN_IF_ERROR(co_await ReportSealedGap(*log));
+      }
+    }
     for (const LogId id : is_complete_ ? trace_.unreadable_logs : std::set<LogId>()) {
       if (PartialLog* log = directory_.FindLog(id)) {
         DEED_CO_RETURN_IF_ERROR(co_await context_.RunAction(
@@ -323,6 +329,28 @@ class NamespaceRepair {
     }
     DEED_CO_RETURN_IF_ERROR(co_await KeepCollectorStopped(context_));
     co_return co_await MoveNamespaces(context_, std::move(moves), progress_.discarded_losses);
+  }
+
+  // A node of 0.3.0 can seal a gap. Its namespaces are then readable, without the later changes.
+  Task<Status> ReportSealedGap(PartialLog& log) {
+    uint64_t slot = log.head().floor();
+    DEED_CO_ASSIGN_OR_RETURN(const auto segments, co_await log.ReadSegments(slot));
+    while (segments.contains(slot)) {
+      ++slot;
+    }
+    const auto object = co_await ReadSlot(context_.pool, log.id(), slot, context_.GetDeadline());
+    if (slot < log.end_position() && object.ok() && object->segment == nullptr) {
+      progress_.discarded_losses.push_back(
+          {.object_key = ObjectId::ForSegment(log.id(), slot).ToKey(),
+           .message =
+               fmt::format("any changes in slots {} to {}, of all namespaces that this log held",
+                           slot, log.end_position() - 1)});
+      is_complete_ = is_complete_ && context_.options.discards_lost;
+      if (is_complete_ && !context_.options.is_dry_run) {
+        AnnounceDiscard(context_.options, progress_.discarded_losses.back());
+      }
+    }
+    co_return IsDamage(object.code()) ? Status() : object.status();
   }
 
   // S11: a loader takes a term in a retired log for empty.

@@ -126,8 +126,7 @@ TEST_F(ZonalGapTest, KnownBugFollowerOfAnOpenLogMissesAGapAfterTheMirroredPositi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kCorrupt), "kCorrupt");
 }
 
-// Expected to fail: see journal/bugs/repair_omits_gap_that_older_node_sealed.md.
-TEST_F(ZonalGapTest, KnownBugRepairReportsNoLossAfterATakeoverAcrossAGap) {
+TEST_F(ZonalGapTest, RepairReportsTheLossAfterATakeoverAcrossAGap) {
   const std::string mirror_key = GetZonalKey(GetHeadKey(log_));
   PublishParts(5);
   const StoredObject early_mirror = *GetBucket(0).objects().Get(mirror_key);
@@ -146,11 +145,11 @@ TEST_F(ZonalGapTest, KnownBugRepairReportsNoLossAfterATakeoverAcrossAGap) {
   ASSERT_THAT(Publish(cluster.StartNode("successor"), "table", "later"), IsCommitted());
   RunFor(1min);
   replace_mirrors(last_mirror);
-  ASSERT_FALSE(FindProblems().empty());
 
-  const size_t loss_count = Repair().losses.size();
+  EXPECT_THAT(Repair().losses, SizeIs(1));
+  EXPECT_THAT(Repair(kDiscard).losses, SizeIs(1));
   EXPECT_THAT(ListStoredNames("table"), ElementsAre("0", "1", "2", "3", "4", "later"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(loss_count, 0), "loss_count");
+  EXPECT_THAT(Repair({.verify_data = true}).remaining_problems, IsEmpty());
 }
 
 }  // namespace
