@@ -289,6 +289,7 @@ each row is a known issue of the README, or a cost in the changelog.
 | Promise | What 0.4.0 gives | Kind |
 |---|---|---|
 | OUT2, OUT3 | A reuse is detected, and a wait or an abort finds the outcome, only in a namespace that the operation mutates. | Open bug |
+| GC8 | An erasure fails at its timeout beside some workloads, as in 0.3.0, and the manual now says so. | Open bug |
 | FEED4 | A wait of under 4 s that ends empty can cost a store read. | Open bug |
 | RD4 | With a `gc-retention` below 10 s, a revision lasts twice that period. | Open bug |
 | GW2 | A retry of the SDKs for C++ and Rust gets 503 instead of its first answer if the object has changed since. | Open bug |
