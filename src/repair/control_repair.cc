@@ -74,6 +74,15 @@ Task<Status> StoreHead(RepairContext& context, LogId id, pb::Head rebuilt) {
 }
 
 Task<Status> RepairHead(RepairContext& context, LogId id, SurveyedLog& log) {
+  // The collector has retired an outdated head. Only its checkpoint number is wrong, and the
+  // records of the log may be collected, so it must not become fenced again.
+  if (log.IsRetired() && !log.is_registered &&
+      log.checkpoint_numbers.upper_bound(log.head.checkpoint_number()) !=
+          log.checkpoint_numbers.end()) {
+    log.head.set_checkpoint_number(*log.checkpoint_numbers.rbegin());
+    co_return co_await context.RunAction(GetHeadKey(id), "rebuild the head as retired",
+                                         StoreHead(context, id, log.head));
+  }
   DEED_CO_ASSIGN_OR_RETURN(log.head, co_await RebuildHead(context, id, log));
   co_return co_await context.RunAction(
       GetHeadKey(id),

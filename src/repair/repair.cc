@@ -133,16 +133,34 @@ Task<Status> RepairUnloadedEntry(RepairContext& context, ShardId shard) {
                                              context.GetDeadline());
 }
 
+// Requires that fsck has loaded `shard` despite its damaged marker. If the binding still starts
+// with an unloaded term, a checkpoint of a later term therefore has the state.
+Task<Status> RepairMarker(RepairContext& context, ShardId shard) {
+  DEED_CO_ASSIGN_OR_RETURN(const BindingRevision binding,
+                           co_await ReadBinding(context.pool, shard, context.GetDeadline()));
+  if (!StartsUnloaded(binding.value) || IsUnloaded(binding.value)) {
+    co_return co_await RestoreBindingMarker(context.pool, shard, context.GetDeadline());
+  }
+  // S36: a marker with the snapshot of `min_term` or of a later term is not written.
+  const auto raise_term = [min_term = GetMinMarkerTerm(binding.value)](pb::BindingMarker& marker) {
+    const bool is_outdated = marker.term() < min_term;
+    marker.set_term(min_term);
+    marker.clear_snapshot();
+    return is_outdated;
+  };
+  co_return co_await RepairRegister<pb::BindingMarker>(
+      context.pool, GetBindingMarkerKey(shard.namespace_name()), raise_term, context.GetDeadline());
+}
+
 // Returns true if the index is to be rebuilt.
 Task<Result<bool>> RepairProblems(RepairContext& context, const FsckReport& check) {
   DEED_CO_RETURN_IF_ERROR(co_await SurveyPool(context.fsck));
   DEED_CO_RETURN_IF_ERROR(co_await RepairWriteOnceObjects(context));
   for (const FsckProblem& problem : check.problems) {
     if (problem.object_key == GetBindingMarkerKey(problem.namespace_name)) {
-      DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
-          problem.object_key, "rebuild the marker from the binding",
-          RestoreBindingMarker(context.pool, ShardId(problem.namespace_name),
-                               context.GetDeadline())));
+      DEED_CO_RETURN_IF_ERROR(
+          co_await context.RunAction(problem.object_key, "rebuild the marker from the binding",
+                                     RepairMarker(context, ShardId(problem.namespace_name))));
     } else if (problem.object_key.starts_with(kUnloadedDirectoryPrefix)) {
       DEED_CO_RETURN_IF_ERROR(co_await context.RunAction(
           problem.object_key, "list the unloaded namespace " + QuoteText(problem.namespace_name),

@@ -439,6 +439,67 @@ TEST_F(LostRecordsTest, RebuildsAHeadWhoseRollbackTheCollectorHasSealed) {
   EXPECT_EQ(ListStoredNames("table").size(), 8);
 }
 
+TEST_F(LostRecordsTest, HeadThatWasRetiredAfterItsRollbackStaysRetired) {
+  GetConfig().tuning.leader.log.checkpoint_segment_count = 1;
+  sim::SimNode& node = cluster.StartNode("node");
+  const LogId log = GetLog(node);
+  const Cord first_head = GetObjects().Get(GetHeadKey(log))->body;
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_THAT(Publish(node, "table", std::to_string(index)), IsCommitted());
+    RunFor(1s);
+  }
+  cluster.CrashNode(node);
+  ASSERT_TRUE(GetObjects().Overwrite(GetHeadKey(log), first_head).ok());
+  EnableCollector();
+  cluster.StartNode("node");
+  ASSERT_TRUE(cluster.scheduler().RunUntil(
+      [&] { return !GetObjects().Contains(GetRegistrationKey(log)); }, 5min));
+  ASSERT_THAT(FindProblems(), Contains(HasSubstr(GetHeadKey(log) + " is outdated")));
+
+  const RepairReport report = Repair();
+  EXPECT_THAT(report.losses, IsEmpty());
+  EXPECT_THAT(report.remaining_problems, IsEmpty());
+  RunFor(1min);
+  EXPECT_THAT(FindProblems(), IsEmpty());
+  EXPECT_EQ(ListStoredNames("table").size(), 8);
+}
+
+TEST_F(LostRecordsTest, RebuildsTheMarkerOfAWokenTableWhoseBindingIsNotPruned) {
+  GetConfig().options.collector.retention = 0s;
+  const UnloadTuning default_tuning =
+      std::exchange(GetConfig().tuning.unload, {.idle_timeout = 1s, .min_led_time = 1s});
+  const std::string key = GetBindingMarkerKey("table");
+  sim::SimNode& first = cluster.StartNode("first");
+  ASSERT_THAT(Publish(first, "table", "a"), IsCommitted());
+  RunFor(1min);
+  const Cord old_marker = GetObjects().Get(key)->body;
+  ASSERT_THAT(Publish(first, "table", "b"), IsCommitted());
+  RunFor(1min);
+  cluster.CloseNode(first);
+  GetConfig().tuning.unload = default_tuning;
+  sim::SimNode& second = cluster.StartNode("second");
+  ASSERT_THAT(Publish(second, "table", "c"), IsCommitted());
+  cluster.server().SetFaults({{.key_prefix = GetBindingKey("table"),
+                               .methods = {StoreMethod::kPut},
+                               .error_before_apply = 1}});
+  RunFor(5s);
+  cluster.CrashNode(second);
+  RunFor(1s);
+  cluster.server().SetFaults({});
+
+  for (const Cord& body : {old_marker, Cord("corrupt"), Cord()}) {
+    ASSERT_TRUE(body.empty() ? GetObjects().Delete(key).ok()
+                             : GetObjects().Overwrite(key, body).ok());
+    ASSERT_THAT(FindProblems(), Contains(HasSubstr(key)));
+    const RepairReport report = Repair();
+    EXPECT_THAT(report.losses, IsEmpty());
+    EXPECT_THAT(report.remaining_problems, IsEmpty());
+    EXPECT_THAT(ListStoredNames("table"), ElementsAre("a", "b", "c"));
+  }
+  ASSERT_THAT(Publish(cluster.StartNode("second"), "table", "d"), IsCommitted());
+  EXPECT_THAT(ListStoredNames("table"), ElementsAre("a", "b", "c", "d"));
+}
+
 TEST_F(LostRecordsTest, SnapshotInTheMarkerOfTheBoundTermIsNoLoss) {
   GetConfig().options.collector.retention = 0s;
   GetConfig().tuning.unload = {.idle_timeout = 5s, .min_led_time = 5s};
