@@ -1,4 +1,4 @@
-# Two concurrent restores mix their states (open)
+# Two concurrent restores mixed their states
 
 **Found by** the model-run `test_final` test of 2027-01-09, on commit e073fb6. Version 0.3.0 has it too.
 
@@ -7,6 +7,8 @@ That is also so if they share an `Idempotency-Key`.
 
 **Cause.** A restore checks its target before its first transaction, and each state has a progress record of its own, so the transactions have no common condition.
 
-**Attempts.** None. Untried: a record for each target, which the first transaction of a restore replaces on the condition of the version that preceded its check.
+**Fix.** Without `keep_existing`, a request reads a marker of its target before that check, and its first transaction replaces that version (S90). The loser checks the target again, and fails.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** One more resolve for each such request. Restores of different prefixes into one target commit their first transactions one at a time.
+
+**Test.** `RestoreTest.OneOfTwoConcurrentRestoresOfDifferentStatesFails`, and the script of this name.

@@ -10,7 +10,7 @@
 
 **Rejected.** An abort of those ids would also stop a try that is still running. By the code, it takes up to eight more writes for every call of a CRT client.
 
-**Open.** That try, a lookup that fails, and a retry that reaches 0.3.0 after a first try on 0.4. The last needs a receipt under the id without digests, which is
+**Open.** That try, a delayed first try that reaches 0.4, a lookup that fails, and a retry that reaches 0.3.0 after a first try on 0.4. The last needs a receipt under the id without digests, which is
 what lets 0.3.0 acknowledge the call of a forked process without executing it.
 
 **Cost.** One more lookup for each retry of those SDKs, and for each write of their CRT client.

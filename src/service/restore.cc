@@ -129,6 +129,9 @@ class Restorer {
     if (request_.is_dry_run) {
       DEED_CO_ASSIGN_OR_RETURN(report_, co_await FindPoint());
     } else {
+      if (!request_.keeps_existing) {  // Another restore may begin after the check of the target.
+        DEED_CO_RETURN_IF_ERROR(co_await record_.ReadTargetMarker());
+      }
       DEED_CO_RETURN_IF_ERROR(co_await OpenRecord());
       DEED_CO_RETURN_IF_ERROR(co_await CheckTarget());
       DEED_CO_RETURN_IF_ERROR(co_await ClaimCallId());
@@ -144,12 +147,17 @@ class Restorer {
         co_return AddContext(status, "the restore is incomplete");
       }
     } while (!is_complete_ && !ShouldStop());
+    // Without its marker, a late request of this call could restart the restore.
+    while (!request_.is_dry_run && is_complete_ && request_.call_id && !record_.HasCall()) {
+      std::vector<AbsentPart> no_parts;
+      DEED_CO_RETURN_IF_ERROR(co_await CommitParts(no_parts, 0, std::nullopt));
+    }
     report_.skipped_part_count = request_.is_dry_run ? 0 : report_.part_count - bound_count_;
     co_return RestoreProgress{report_, is_complete_ ? "" : last_name_};
   }
 
   // Returns true if Run has failed, before any commit, because another request has stored the
-  // revision for the same `before` or `time_ms`, or the marker of the same call.
+  // revision for the same `before` or `time_ms`, or the marker of the same call or target.
   bool has_stale_point() const { return has_stale_point_; }
 
  private:

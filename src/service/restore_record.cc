@@ -43,6 +43,14 @@ Task<Result<std::optional<RestoreReport>>> RestoreRecord::FindEarlierPoint() {
   co_return std::optional(std::move(point));
 }
 
+Task<Status> RestoreRecord::ReadTargetMarker() {
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> marker,
+                           co_await ResolveRecord(ComputeTargetMarkerName()));
+  target_marker_version_ = marker ? std::optional(marker->info.version) : std::nullopt;
+  replaces_target_marker_ = true;
+  co_return Status();
+}
+
 Task<Result<bool>> RestoreRecord::FindCallMarker() {
   if (!request_.call_id || has_call_marker_) {
     co_return false;
@@ -135,6 +143,12 @@ std::vector<Mutation> RestoreRecord::CreateMutations(
             .attributes = {{"revision", point_.revision},
                            {"point", request_.revision.empty() ? ComputePointName() : ""}}});
   }
+  if (replaces_target_marker_ && !HasCall()) {
+    mutations.emplace_back(Put{.namespace_name = kRestoreNamespace,
+                               .name = ComputeTargetMarkerName(),
+                               .upload = upload,
+                               .if_version = target_marker_version_});
+  }
   return mutations;
 }
 
@@ -145,6 +159,7 @@ void RestoreRecord::RecordCommit(const std::optional<std::string>& last_name,
   is_finished_ = !last_name;
   has_call_marker_ = request_.call_id.has_value();
   is_point_stored_ = true;
+  replaces_target_marker_ = false;
 }
 
 // The pool id keeps the records of a backup's source from applying to its destination.
@@ -156,6 +171,10 @@ std::string RestoreRecord::ComputeName(std::string_view state, std::string_view 
     input += fmt::format("{}:{}", field.size(), field);
   }
   return EncodeHex(ViewBytes(ComputeSha256(input)));
+}
+
+std::string RestoreRecord::ComputeTargetMarkerName() const {
+  return EncodeHex(ViewBytes(ComputeSha256("target " + request_.to_namespace)));
 }
 
 std::string RestoreRecord::ComputePointName() const {

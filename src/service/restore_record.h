@@ -32,6 +32,10 @@ class RestoreRecord {
   // first transaction is refused if another request has stored a point since this call.
   Task<Result<std::optional<RestoreReport>>> FindEarlierPoint();
 
+  // Reads the marker that all restores into the target share. The first transaction replaces it,
+  // and is refused if another request has done so since this call.
+  Task<Status> ReadTargetMarker();
+
   // Reads the marker that the first transaction of a call stores. Returns true if this read is the
   // first to find it.
   Task<Result<bool>> FindCallMarker();
@@ -61,6 +65,7 @@ class RestoreRecord {
 
  private:
   std::string ComputeName(std::string_view state, std::string_view start_after) const;
+  std::string ComputeTargetMarkerName() const;
   std::string ComputePointName() const;
   std::string ComputeCallMarkerName() const;
   Task<Result<std::optional<Part>>> ResolveRecord(std::string name);
@@ -78,6 +83,8 @@ class RestoreRecord {
   bool is_superseded_ = false;
   std::optional<std::string> superseded_record_name_;
   bool has_call_marker_ = false;
+  std::optional<std::string> target_marker_version_;
+  bool replaces_target_marker_ = false;
 };
 
 }  // namespace deed

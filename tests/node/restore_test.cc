@@ -2,7 +2,6 @@
 #include "service/restore.h"
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <optional>
@@ -151,16 +150,33 @@ TEST_F(RestoreTest, AbandonedRequestBindsNothingAfterManyLaterCalls) {
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
 }
 
-// Expected to fail: see journal/bugs/restore_without_commit_stores_no_marker.md.
-TEST_F(RestoreTest, KnownBugAbandonedRequestOfACallWithoutACommitBindsParts) {
+TEST_F(RestoreTest, OneOfTwoConcurrentRestoresOfDifferentStatesFails) {
+  std::vector<RestoreRequest> requests;
+  for (const char* name : {"first", "second"}) {
+    CommitMutations({CreatePut(GetNode(), name, name)});
+    requests.push_back(
+        {.namespace_name = name, .to_namespace = "t", .before = CommitMutations({Drop{name}})});
+  }
+  std::vector<StatusCode> codes;
+  const auto run_restore = [&](size_t index) -> Task<Status> {
+    const Result<RestoreProgress> progress = co_await StartRestore(GetNode(), requests[index]);
+    codes.push_back(progress.code());
+    co_return Status();
+  };
+  ASSERT_TRUE(GetNode().Run(RunInParallel(GetNode().runtime(), 2, 2, run_restore)).ok());
+  EXPECT_THAT(codes,
+              ::testing::UnorderedElementsAre(StatusCode::kOk, StatusCode::kPreconditionFailed));
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1));
+}
+
+TEST_F(RestoreTest, AbandonedRequestOfACallThatSkippedAllPartsBindsNothing) {
   RestoreRequest request = FillAndDrop(3);
   ASSERT_TRUE(Restore(request).ok());
   request.call_id = GetNode().core().CreateOperationId();
   ASSERT_EQ(Restore(request)->report.skipped_part_count, 3);
   CommitMutations({Drop{"t"}});
   ASSERT_TRUE(Restore(request).ok());
-  const size_t part_count = ListNames(GetNode(), "t").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(part_count, 0), "part_count");
+  EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(0));
 }
 
 TEST_F(RestoreTest, RejectsAKeyThatHasRestoredAnotherState) {
