@@ -15,4 +15,6 @@ batches if cuts wait.
 
 **Cost.** A cut takes one more peer round trip, and waits for the running batch.
 
+**Open.** On 2027-01-09, the merge still got 504 in 1 of 14 runs of the script, beside other tests. The cause is unknown, and no further fix was tried.
+
 **Test.** `StarvationTest.ViewsDoNotStarveWrites`. The reproduction is `tests/reproductions/views_starve_writes.py`.

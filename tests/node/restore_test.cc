@@ -2,6 +2,7 @@
 #include "service/restore.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <optional>
@@ -72,6 +73,24 @@ class RestoreTest : public ::testing::Test {
 
   Result<RestoreProgress> Restore(RestoreRequest request, TimePoint stop_time = kNoDeadline) {
     return GetNode().Run(StartRestore(GetNode(), std::move(request), stop_time));
+  }
+
+  // Each state has one part, with a name of its own.
+  std::vector<StatusCode> RestoreTwoStatesConcurrently(RestoreRequest request) {
+    std::vector<RestoreRequest> requests;
+    for (const char* name : {"first", "second"}) {
+      CommitMutations({CreatePut(GetNode(), request.namespace_name, name)});
+      request.before = CommitMutations({Drop{request.namespace_name}});
+      requests.push_back(request);
+    }
+    std::vector<StatusCode> codes;
+    const auto run_restore = [&](size_t index) -> Task<Status> {
+      const Result<RestoreProgress> progress = co_await StartRestore(GetNode(), requests[index]);
+      codes.push_back(progress.code());
+      co_return Status();
+    };
+    EXPECT_TRUE(GetNode().Run(RunInParallel(GetNode().runtime(), 2, 2, run_restore)).ok());
+    return codes;
   }
 
   // Returns the names of the state, or nullopt if that is expired.
@@ -151,22 +170,21 @@ TEST_F(RestoreTest, AbandonedRequestBindsNothingAfterManyLaterCalls) {
 }
 
 TEST_F(RestoreTest, OneOfTwoConcurrentRestoresOfDifferentStatesFails) {
-  std::vector<RestoreRequest> requests;
-  for (const char* name : {"first", "second"}) {
-    CommitMutations({CreatePut(GetNode(), name, name)});
-    requests.push_back(
-        {.namespace_name = name, .to_namespace = "t", .before = CommitMutations({Drop{name}})});
-  }
-  std::vector<StatusCode> codes;
-  const auto run_restore = [&](size_t index) -> Task<Status> {
-    const Result<RestoreProgress> progress = co_await StartRestore(GetNode(), requests[index]);
-    codes.push_back(progress.code());
-    co_return Status();
-  };
-  ASSERT_TRUE(GetNode().Run(RunInParallel(GetNode().runtime(), 2, 2, run_restore)).ok());
-  EXPECT_THAT(codes,
+  EXPECT_THAT(RestoreTwoStatesConcurrently({.namespace_name = "source", .to_namespace = "t"}),
               ::testing::UnorderedElementsAre(StatusCode::kOk, StatusCode::kPreconditionFailed));
   EXPECT_THAT(ListNames(GetNode(), "t"), SizeIs(1));
+}
+
+// Expected to fail: see journal/bugs/concurrent_restores_mix_two_states.md.
+TEST_F(RestoreTest, KnownBugConcurrentRestoresThatKeepExistingPartsShareAKey) {
+  const std::vector<StatusCode> codes =
+      RestoreTwoStatesConcurrently({.namespace_name = "source",
+                                    .to_namespace = "t",
+                                    .keeps_existing = true,
+                                    .call_id = GetNode().core().CreateOperationId()});
+  const auto success_count = std::ranges::count(codes, StatusCode::kOk);
+  ASSERT_GE(success_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 1), "success_count");
 }
 
 TEST_F(RestoreTest, AbandonedRequestOfACallThatSkippedAllPartsBindsNothing) {
