@@ -97,7 +97,14 @@ class PoolViewOpener {
     for (Entry& entry : std::views::values(entries_)) {
       entry.needs_listing = false;
     }
-    ListOptions options{.prefix = request_.prefix, .limit = kMaxListLimit};
+    for (const std::string& prefix : request_.further_prefixes) {
+      DEED_CO_RETURN_IF_ERROR(co_await AddNamespacesWithPrefix(prefix));
+    }
+    co_return co_await AddNamespacesWithPrefix(request_.prefix);
+  }
+
+  Task<Status> AddNamespacesWithPrefix(const std::string& prefix) {
+    ListOptions options{.prefix = prefix, .limit = kMaxListLimit};
     for (bool is_truncated = true; is_truncated;) {
       DEED_CO_ASSIGN_OR_RETURN(const NamespacePage page,
                                co_await node_.ListNamespaces(options, GetDeadline()));

@@ -18,6 +18,7 @@ struct PoolViewsRequest {
   std::chrono::milliseconds lease = kDefaultViewLease;
   size_t concurrency = 256;                             // The most namespaces at a time.
   std::chrono::milliseconds timeout = kDefaultTimeout;  // For each step in each namespace.
+  std::vector<std::string> further_prefixes = {};       // They select namespaces like `prefix`.
 };
 
 // Opens a view of each selected namespace, sorted by name. The views have different instants, but

@@ -101,6 +101,10 @@ void EventLoop::SetTransferThreadCount(size_t thread_count) {
   state_->GetWorkers(WorkerKind::kTransfer).SetMaxThreadCount(thread_count);
 }
 
+void EventLoop::SetComputeThreadCount(size_t thread_count) {
+  state_->GetWorkers(WorkerKind::kCompute).SetMaxThreadCount(thread_count);
+}
+
 // Interrupts under the lock, because the function may end the wait of a thread that then destroys
 // the loop.
 void EventLoop::Post(std::move_only_function<void()> function) {

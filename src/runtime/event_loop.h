@@ -61,6 +61,8 @@ class EventLoop final : public Runtime {
 
   // Bounds the threads of kTransfer, which run TLS handshakes and prepare and send large bodies.
   void SetTransferThreadCount(size_t thread_count);
+  // Bounds the threads of kCompute. Work that blocks on files needs more than the default.
+  void SetComputeThreadCount(size_t thread_count);
 
   // Runs `function` on the loop's thread. Thread-safe.
   void Post(std::move_only_function<void()> function);
