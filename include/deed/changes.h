@@ -17,6 +17,7 @@ struct ChangeRequest {
   std::string after = {};
   // Bounds the wait for the first change. Reads of the store may take 2 s longer.
   std::chrono::milliseconds timeout = kDefaultTimeout;
+  bool include_attributes = false;  // Sets PartInfo::attributes of the added parts.
 };
 
 struct RemovedPart {

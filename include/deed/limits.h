@@ -23,6 +23,8 @@ inline constexpr size_t kMaxMutationsPerTransaction = 20'000;
 inline constexpr size_t kMaxBulkMutationsPerTransaction = 100;
 inline constexpr size_t kMaxNamespacesPerTransaction = 16;
 inline constexpr size_t kMaxListLimit = 10'000;
+// A page of a listing is truncated after the part with which its attributes reach this size.
+inline constexpr size_t kMaxPageAttributeBytes = size_t{4} << 20;
 // The names of one Node::ResolveParts call, and the total size of their stored manifests.
 inline constexpr size_t kMaxResolvedPartCount = 10'000;
 inline constexpr size_t kMaxResolvedManifestBytes = size_t{32} << 20;

@@ -31,6 +31,8 @@ struct PartRequest {
   // Selects this version, even if it was replaced. Default: the current version.
   std::optional<std::string> version = {};
   std::chrono::milliseconds timeout = kDefaultTimeout;
+  // The revision of a listing or a view: selects the version of that instant. Excludes `version`.
+  std::string revision = {};
 };
 
 struct OperationRequest {
@@ -141,7 +143,7 @@ class Node {
   Result<Part> Resolve(PartRequest request);
 
   // Like a Resolve of each name, with one request to a leader for 256 of them. The results need not
-  // be of one instant; for that, pass the versions of a listing. Any error fails the call.
+  // be of one instant; for that, pass the revision of a listing. Any error fails the call.
   virtual void ResolvePartsAsync(ResolveRequest request, Callback<ResolvedParts> callback) = 0;
   Result<ResolvedParts> ResolveParts(ResolveRequest request);
 

@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct PartInfo {
   std::string manifest_id;
   uint64_t size = 0;            // Sum of the file sizes.
   uint64_t commit_time_ms = 0;  // The leader's wall clock; informational.
+  // Set only by a listing or a feed call with `include_attributes`. A Part has its own field.
+  std::optional<Attributes> attributes = {};
 };
 
 struct FileInfo {
@@ -75,6 +78,8 @@ struct ListOptions {
   // For parts only. A PartPage::revision: lists that instant instead of the current one. It expires
   // like `page_token`.
   std::string revision = {};
+  // For parts only. Sets PartInfo::attributes. A page then also ends at kMaxPageAttributeBytes.
+  bool include_attributes = false;
 };
 
 // The names in one range at one instant, in byte order.

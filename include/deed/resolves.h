@@ -21,6 +21,9 @@ struct ResolveRequest {
   std::string namespace_name;
   std::vector<PartSelector> parts;  // At most kMaxResolvedPartCount.
   std::chrono::milliseconds timeout = kDefaultTimeout;
+  // The revision of a listing or a view: selects the versions of that instant. No selector may have
+  // a version then.
+  std::string revision = {};
 };
 
 // One entry for each PartSelector. An unset one is proven absence.

@@ -70,8 +70,8 @@ struct RestoreRequest {
   bool keeps_existing = false;
   bool is_dry_run = false;  // Only counts the parts of the state, and ignores `to_namespace`.
   std::chrono::milliseconds timeout = kDefaultTimeout;  // For each page and each transaction.
-  // If true, forgets the progress of earlier requests, and so binds the names again that were
-  // removed or merged since those restored them. An empty `to_namespace` has the same effect.
+  // If true, forgets the progress of earlier requests for these names, and so binds the names again
+  // that were removed, merged or dropped since those restored them.
   bool restarts = false;
   // For a caller that may send a request twice: any new id. Once a request with this id has
   // committed a transaction, the others only continue the restore, and never restart it.

@@ -21,7 +21,8 @@ struct NamespaceView {
   PartTable parts = {};
   uint64_t last_index = 0;
   uint32_t shard_number = 0;
-  uint64_t reserved_index = 0;  // New versions are above it too.
+  uint64_t reserved_index = 0;       // New versions are above it too.
+  bool violates_drop_fence = false;  // That of the operation (S101).
 };
 
 // A namespace with the mutations of one transaction laid over it.
@@ -47,6 +48,8 @@ class Draft {
   void Remove(std::string_view name);
   // Unbinds all names with `prefix` without listing them (S37). It must be the only mutation.
   void DeferDrop(std::string prefix);
+  // Adds `prefix` to the drop history of the shard (S101).
+  void RecordDrop(std::string_view prefix);
   // Lets the parts with `prefix`, which the operation drops, stay restorable (S67).
   void AddUndo(const std::string& operation_id, const std::string& prefix);
   const PartTable& table() const { return view_.parts; }
@@ -74,6 +77,7 @@ class Draft {
   uint64_t last_index_;
   bool is_changed_ = false;
   std::optional<std::string> dropped_prefix_;
+  std::vector<uint64_t> dropped_prefix_digests_;
   std::shared_ptr<pb::Undo> undo_;
   std::map<std::string, Entry, std::less<>> entries_;
 };

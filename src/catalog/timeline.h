@@ -27,6 +27,8 @@ class Timeline {
   // Notes that the transaction at `index` has the timestamp `time_ms` by the store's clock, and
   // that its leader's clock showed `own_time_ms`. Either may be the wrong one.
   void RecordDispute(uint64_t index, uint64_t time_ms, uint64_t own_time_ms);
+  // Records the drops of `change`, which is the first one of its transaction.
+  void RecordDrops(const pb::Change& change);
   void SetClockRecord(const pb::ClockRecord& record) { *message_.mutable_clock_record() = record; }
   void Merge(const pb::Timeline& later);
 

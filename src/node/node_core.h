@@ -20,6 +20,10 @@ namespace deed {
 class MemoryReservation;
 struct EncodedTransaction;
 struct NodeComponents;
+struct ShardDrops;
+namespace pb {
+class DropFence;
+}
 
 // A node on injected interfaces and one thread. The methods are those of deed::Node. Destroying it
 // without Close is a crash. Its Tasks and Holds must be destroyed before it.
@@ -47,6 +51,8 @@ class NodeCore {
   Task<Status> AdmitRequest(FlowKey key, TimePoint deadline, std::function<bool()> has_caller_left);
 
   Task<Result<Outcome>> Commit(Transaction transaction);
+  // For a restore. It is refused without a `mutation_index` if it violates `fence` (S101).
+  Task<Result<Outcome>> CommitWithDropFence(Transaction transaction, const pb::DropFence& fence);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.
@@ -72,6 +78,7 @@ class NodeCore {
   Task<Result<ViewList>> ListViews(std::string namespace_name, TimePoint deadline);
   // See RevisionFinder.
   Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request);
+  Task<Result<ShardDrops>> ReadDrops(std::string namespace_name, TimePoint deadline);
   // Returns true if a Clone can select this version: it is bound, dropped or retained (S67).
   Task<Result<bool>> HasReference(PartRequest request);
 

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/drop_history.h"
 #include "deed/view.h"
 #include "routing/part_lister.h"
 
@@ -25,11 +26,14 @@ class RevisionFinder {
   // shows whether the revision is retained.
   Task<Result<RestoreReport>> FindRestorePoint(RestoreRequest request, TimePoint deadline);
 
+  Task<Result<ShardDrops>> ReadDrops(std::string namespace_name, TimePoint deadline);
+
  private:
   struct History {
     pb::ShardReply root;
     // Each has the view of each of its shards, in their order.
     std::vector<std::vector<pb::View>> views;
+    std::vector<pb::ShardReply> replies = {};  // By shard number.
   };
 
   Task<Result<History>> QueryShards(const std::string& namespace_name, pb::ViewQuery query,
