@@ -8,7 +8,7 @@ namespace {
 // Of the frame, the TLS record and the packet.
 constexpr uint64_t kHeaderBytes = 100;
 // The kernel sizes it by the congestion window, which is small on a full link.
-constexpr uint64_t kSocketBufferBytes = uint64_t{256} << 10;
+constexpr uint64_t kLinkSocketBufferBytes = uint64_t{256} << 10;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ Task<bool> SharedLinks::Transfer(std::string from, std::string to, uint64_t size
   Stream& stream = streams_[{from, to, is_cancelled != nullptr}];
   auto permit = co_await stream.socket_writer.Acquire(1, kNoDeadline);
   co_await stream.advanced.WaitUntil(
-      [&] { return stream.written_bytes - stream.delivered_bytes < kSocketBufferBytes; });
+      [&] { return stream.written_bytes - stream.delivered_bytes < kLinkSocketBufferBytes; });
   if (is_cancelled && is_cancelled()) {
     co_return false;
   }

@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint64_t kResolutionMs = 1000;
 // About a day and a half of changes in every second.
-constexpr int kMaxEntryCount = 1 << 17;
+constexpr int kMaxTimelineEntryCount = 1 << 17;
 
 // Returns the number of entries at or before `time_ms`.
 int CountUntil(const pb::Timeline& timeline, uint64_t time_ms) {
@@ -44,8 +44,8 @@ void Timeline::Advance(uint64_t index, uint64_t time_ms, bool is_move) {
   }
   message_.add_indexes(index);
   message_.add_times_ms(time_ms);
-  if (message_.indexes_size() > kMaxEntryCount) {
-    DropFirst(kMaxEntryCount / 4);
+  if (message_.indexes_size() > kMaxTimelineEntryCount) {
+    DropFirst(kMaxTimelineEntryCount / 4);
   }
 }
 

@@ -23,7 +23,7 @@ std::string DescribeBucket(const ZonalBucketStatus& bucket) {
                      bucket.has_pending_cleanups ? "; has missed deletions" : "");
 }
 
-Result<ExitCode> PrintStatus(const CommonOptions& options) {
+Result<ExitCode> PrintZonalStatus(const CommonOptions& options) {
   DEED_ASSIGN_OR_RETURN(const auto admin, OpenAdmin(options));
   DEED_ASSIGN_OR_RETURN(const ZonalStatus status, admin->GetZonalStatus());
   Json json = {{"enabled", status.is_enabled}, {"buckets", Json::array()}};
@@ -86,7 +86,7 @@ void AddZonalCommands(Program& program) {
           [name](const CommonOptions& options) { return ForgetBucket(options, *name); }, &group)
       .add_option("bucket", *name, "A bucket that new logs no longer use")
       ->required();
-  program.AddCommand("status", "Show the state of each zonal bucket", PrintStatus, &group);
+  program.AddCommand("status", "Show the state of each zonal bucket", PrintZonalStatus, &group);
 }
 
 }  // namespace deed

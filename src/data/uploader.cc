@@ -16,7 +16,7 @@ namespace deed {
 namespace {
 
 // Half of the S3 client's bulk connections, so that reads do not queue behind writes.
-constexpr uint64_t kMaxConcurrentObjects = 192;
+constexpr uint64_t kMaxConcurrentUploads = 192;
 constexpr Duration kPinTimeout = 30s;
 // Deduplication only saves a write, so an upload stops waiting for it. It also stops repeating it,
 // because a lookup that is slower than the collector's rounds always ends with a stale pin.
@@ -41,7 +41,7 @@ Task<std::optional<ObjectId>> ReadBlobTrailer(PoolAccess& pool, ObjectId id, uin
 }  // namespace
 
 Uploader::Uploader(PoolAccess& pool, ReferenceSource& references)
-    : pool_(pool), references_(references), object_slots_(kMaxConcurrentObjects) {}
+    : pool_(pool), references_(references), object_slots_(kMaxConcurrentUploads) {}
 
 Task<Result<HeldObject>> Uploader::StoreObject(EncodedObject object) {
   const auto slot = co_await object_slots_.Acquire(1);

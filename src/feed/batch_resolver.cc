@@ -15,7 +15,7 @@ namespace deed {
 namespace {
 
 // An estimate of a decoded part and its JSON, relative to the stored manifest.
-constexpr uint64_t kDecodedBytesFactor = 8;
+constexpr uint64_t kDecodedManifestBytesFactor = 8;
 
 }  // namespace
 
@@ -65,12 +65,12 @@ Task<Result<ResolvedParts>> BatchResolver::TryResolveParts(const ResolveRequest&
                           kMaxResolvedManifestBytes);
     }
     ++resolved_count;
-    if (memory != nullptr && kDecodedBytesFactor * size_bytes > memory->size() &&
-        !memory->TryResize(MemoryClass::kBulkReply, kDecodedBytesFactor * size_bytes)) {
+    if (memory != nullptr && kDecodedManifestBytesFactor * size_bytes > memory->size() &&
+        !memory->TryResize(MemoryClass::kBulkReply, kDecodedManifestBytesFactor * size_bytes)) {
       // The margin makes each repetition reserve a quarter more, at least.
       const uint64_t expected_bytes = size_bytes * parts.size() / resolved_count * 5 / 4;
-      needed_bytes =
-          kDecodedBytesFactor * std::min<uint64_t>(expected_bytes, kMaxResolvedManifestBytes);
+      needed_bytes = kDecodedManifestBytesFactor *
+                     std::min<uint64_t>(expected_bytes, kMaxResolvedManifestBytes);
       co_return MakeError(StatusCode::kOverloaded, "the parts need {} bytes", needed_bytes);
     }
     DEED_CO_ASSIGN_OR_RETURN(parts[index],

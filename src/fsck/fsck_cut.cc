@@ -9,7 +9,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kConcurrentLogCount = 16;
+constexpr size_t kConcurrentLogReadCount = 16;
 
 }  // namespace
 
@@ -62,7 +62,7 @@ Task<Result<Cut>> ReadCurrentCut(FsckContext& context, Cut committed) {
     co_return Status();
   };
   DEED_CO_RETURN_IF_ERROR(
-      co_await context.RunPhase("reading heads", logs.size(), kConcurrentLogCount, advance));
+      co_await context.RunPhase("reading heads", logs.size(), kConcurrentLogReadCount, advance));
   co_return committed;
 }
 

@@ -21,7 +21,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kConcurrentNamespaceCount = 8;
+constexpr size_t kConcurrentNamespaceReadCount = 8;
 constexpr size_t kConcurrentPartCount = 32;
 constexpr size_t kConcurrentSpanCount = 8;
 // Bounds the bytes and the requests of data verification.
@@ -226,7 +226,7 @@ class DataVerifier {
 Task<Status> VerifyData(FsckContext& context, const std::vector<std::string>& namespace_names) {
   DataVerifier verifier(context);
   co_return co_await RunInParallel(
-      context.pool.runtime, namespace_names.size(), kConcurrentNamespaceCount,
+      context.pool.runtime, namespace_names.size(), kConcurrentNamespaceReadCount,
       [&](size_t index) { return verifier.VerifyNamespace(namespace_names[index]); });
 }
 

@@ -10,7 +10,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kConcurrentTrailerCount = 64;
+constexpr size_t kConcurrentRunTrailerCount = 64;
 
 // Spans do not state the size of a segment. That of a missing or damaged object stays unknown.
 Task<Status> ReadUnknownSizes(FsckContext& context, std::vector<IndexEntry>& entries) {
@@ -25,7 +25,7 @@ Task<Status> ReadUnknownSizes(FsckContext& context, std::vector<IndexEntry>& ent
         size.code() == StatusCode::kMissingObject || size.code() == StatusCode::kCorrupt;
     co_return is_damaged ? Status() : size.status();
   };
-  co_return co_await RunInParallel(context.pool.runtime, entries.size(), kConcurrentTrailerCount,
+  co_return co_await RunInParallel(context.pool.runtime, entries.size(), kConcurrentRunTrailerCount,
                                    read_size);
 }
 

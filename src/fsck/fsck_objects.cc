@@ -16,7 +16,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kConcurrentNamespaceCount = 8;
+constexpr size_t kConcurrentNamespaceCheckCount = 8;
 constexpr size_t kConcurrentTrailerCount = 64;
 // Most may be objects that the collector has deleted since the trace.
 constexpr size_t kMaxSuspectCount = size_t{1} << 20;
@@ -66,7 +66,7 @@ Task<Status> ObjectProblems::ReportWithParts(const std::vector<std::string>& nam
   const auto search = [&](size_t index) { return ReportNamespace(namespace_names[index]); };
   DEED_CO_RETURN_IF_ERROR(co_await context_.RunPhase("finding affected parts in namespaces",
                                                      found_.empty() ? 0 : namespace_names.size(),
-                                                     kConcurrentNamespaceCount, search));
+                                                     kConcurrentNamespaceCheckCount, search));
   for (auto& [object_id, entry] : std::exchange(problems_, {})) {
     if (!entry.has_part && !IsDataProblem(entry.problem.kind)) {
       context_.AddProblem(std::move(entry.problem));

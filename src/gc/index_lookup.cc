@@ -11,7 +11,7 @@ namespace deed {
 namespace {
 
 // Together half of the S3 client's bulk connections, so that a lookup does not delay other reads.
-constexpr size_t kMaxRunsInFlight = 16;
+constexpr size_t kMaxRunLookupsInFlight = 16;
 constexpr size_t kMaxBlocksInFlight = 8;
 
 // Returns the queries that may match a key of a run or a block.
@@ -88,7 +88,7 @@ Task<Status> LookUpEntries(RunCache& cache, const pb::IndexRoot& root, Queries q
   select(root.base());
   std::ranges::for_each(root.tiers(), select);
   co_return co_await RunInParallel(
-      cache.runtime(), runs.size(), kMaxRunsInFlight,
+      cache.runtime(), runs.size(), kMaxRunLookupsInFlight,
       [&](size_t index) { return LookUpInRun(cache, *runs[index], queries, visit, deadline); });
 }
 

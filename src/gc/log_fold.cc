@@ -18,7 +18,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxLogsInFlight = 32;
+constexpr size_t kMaxFoldsInFlight = 32;
 // A tail holds up to a hundred segments in memory.
 constexpr size_t kMaxTailsInFlight = 4;
 constexpr uint64_t kMaxCheckpointsInFlight = 4;
@@ -74,12 +74,12 @@ class LogFold {
             .push_back(&log);
       }
     }
-    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs(open_logs, kMaxLogsInFlight, &LogFold::FoldOpen));
+    DEED_CO_RETURN_IF_ERROR(co_await VisitLogs(open_logs, kMaxFoldsInFlight, &LogFold::FoldOpen));
     DEED_CO_RETURN_IF_ERROR(
         co_await VisitLogs(ended_logs, kMaxTailsInFlight, &LogFold::FoldWithTail));
     if (!is_preview_) {
       DEED_CO_RETURN_IF_ERROR(
-          co_await VisitLogs(folded_logs, kMaxLogsInFlight, &LogFold::RetireIfUnused));
+          co_await VisitLogs(folded_logs, kMaxFoldsInFlight, &LogFold::RetireIfUnused));
       StartAdoptions(actor_, fold_.cut);
     }
     std::ranges::sort(fold_.cut, {}, &pb::LogCut::log_id);

@@ -12,8 +12,8 @@
 namespace deed {
 namespace {
 
-constexpr Duration kPageTimeout = 30s;
-constexpr size_t kMaxHeadsInFlight = 32;
+constexpr Duration kEvidencePageTimeout = 30s;
+constexpr size_t kMaxHeadReadsInFlight = 32;
 
 }  // namespace
 
@@ -41,7 +41,7 @@ Status MakeOutdatedStateError(Epoch committed_round, Epoch stored_round) {
 
 Task<Status> CheckNoLaterRound(PoolAccess& pool, Epoch round) {
   DEED_CO_ASSIGN_OR_RETURN(const Epoch stored_round,
-                           co_await FindNewestStoredRound(pool, round, kPageTimeout));
+                           co_await FindNewestStoredRound(pool, round, kEvidencePageTimeout));
   co_return stored_round > round ? MakeOutdatedStateError(round - 1, stored_round) : Status();
 }
 
@@ -51,7 +51,7 @@ Task<Result<std::vector<LogId>>> CheckRegistrations(ActorContext& actor,
                                                     std::vector<LogStatus> logs,
                                                     TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(std::vector<LogId> unknown_logs,
-                           co_await ListRegistrations(actor.pool, kPageTimeout));
+                           co_await ListRegistrations(actor.pool, kEvidencePageTimeout));
   std::erase_if(unknown_logs, [&](LogId log) {
     return std::ranges::binary_search(logs, log, {}, &LogStatus::log);
   });
@@ -77,8 +77,8 @@ Task<Result<std::vector<LogId>>> CheckRegistrations(ActorContext& actor,
     retired_logs.push_back(log);
     co_return Status();
   };
-  DEED_CO_RETURN_IF_ERROR(
-      co_await RunInParallel(actor.pool.runtime, unknown_logs.size(), kMaxHeadsInFlight, check));
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(actor.pool.runtime, unknown_logs.size(),
+                                                 kMaxHeadReadsInFlight, check));
   co_return retired_logs;
 }
 

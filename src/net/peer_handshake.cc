@@ -18,7 +18,7 @@ namespace {
 constexpr std::array<unsigned char, 11> kIdentity = {'d', 'e', 'e', 'd', '-', 'p',
                                                      'e', 'e', 'r', '-', '1'};
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
-constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kPeerHandshakeTimeout = 5s;
 constexpr int kUnacknowledgedTimeoutMs = 5000;
 constexpr int kKeepaliveIdleSeconds = 4;
 // Bounds the bytes in the kernel that a small message cannot overtake.
@@ -111,7 +111,7 @@ Task<Status> PeerHandshake::Run(Stream& stream, TlsRole role) {
   } else {
     SSL_set_accept_state(tls);
   }
-  const TimePoint deadline = loop_.GetTime() + kHandshakeTimeout;
+  const TimePoint deadline = loop_.GetTime() + kPeerHandshakeTimeout;
   const Status status = (co_await RunWithDeadline(loop_, stream.RunHandshake(), deadline))
                             .value_or(Status(StatusCode::kUnavailable, "timeout"));
   // A server may ignore the PSK and present a certificate, which proves nothing here.

@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kStepTimeout = 30s;
 constexpr Duration kProbeInterval = 50ms;
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRecoveryPollInterval = 100ms;
 // The shards of a sealed log are taken over on demand, from one copy of its tail.
 constexpr Duration kSealedTailLifetime = 30s;
 
@@ -146,7 +146,8 @@ Task<Result<bool>> LogRecovery::ObserveSilentWriter(TimePoint deadline) {
   }
   // An observation that starts just before the seal time would only delay the next.
   const TimePoint seal_time = detector_->GetSealTime(latency);
-  co_await SleepUntil(seal_time < now + 2 * kPollInterval ? seal_time : now + kPollInterval);
+  co_await SleepUntil(seal_time < now + 2 * kRecoveryPollInterval ? seal_time
+                                                                  : now + kRecoveryPollInterval);
   co_return false;
 }
 

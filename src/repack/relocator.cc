@@ -8,7 +8,7 @@
 namespace deed {
 namespace {
 
-constexpr Duration kStepTimeout = 30s;
+constexpr Duration kRelocationStepTimeout = 30s;
 // A rename or a clone between two records leaves a part for the next pass over the references.
 constexpr int kMaxRelocationPassCount = 4;
 
@@ -16,7 +16,7 @@ constexpr int kMaxRelocationPassCount = 4;
 
 Task<Status> Relocator::MoveObjects(const UsageMap& usages, ReferenceFinder find_references) {
   DEED_CO_ASSIGN_OR_RETURN(const CopiedSpans copied,
-                           co_await copier_.CopySpans(usages, kStepTimeout));
+                           co_await copier_.CopySpans(usages, kRelocationStepTimeout));
   runtime_.Count<"repack.objects">(usages.size());
   // The references are found after the copy, so they include renames and clones made during it.
   for (int pass = 0; pass < kMaxRelocationPassCount && !copied.moves.empty(); ++pass) {
@@ -32,7 +32,7 @@ Task<Status> Relocator::MoveObjects(const UsageMap& usages, ReferenceFinder find
   co_return Status();
 }
 
-TimePoint Relocator::GetDeadline() const { return runtime_.GetTime() + kStepTimeout; }
+TimePoint Relocator::GetDeadline() const { return runtime_.GetTime() + kRelocationStepTimeout; }
 
 // After it succeeds, a record may reference the packs until the caller suspends (S16).
 Task<Status> Relocator::PrepareAppend(const CopiedSpans& copied) {

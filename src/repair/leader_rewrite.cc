@@ -10,7 +10,7 @@
 namespace deed {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kRewritePollInterval = 250ms;
 
 // Returns true once the head names a checkpoint that needs no earlier one, or is no longer open.
 Task<Result<bool>> RequestRewrite(RepairContext& context, LogId log) {
@@ -35,11 +35,12 @@ Task<Result<bool>> RequestRewrite(RepairContext& context, LogId log) {
     if (context.pool.runtime.GetTime() >= deadline) {
       co_return false;
     }
-    co_await Sleep(context.pool.runtime, kPollInterval);
+    co_await Sleep(context.pool.runtime, kRewritePollInterval);
     DEED_CO_ASSIGN_OR_RETURN(head, co_await ReadRegister<pb::Head>(context.pool, GetHeadKey(log),
                                                                    context.GetDeadline()));
   }
-  co_await Sleep(context.pool.runtime, kPollInterval);  // The writer now prunes its bindings.
+  co_await Sleep(context.pool.runtime,
+                 kRewritePollInterval);  // The writer now prunes its bindings.
   co_return true;
 }
 

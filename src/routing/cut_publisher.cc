@@ -15,7 +15,7 @@ constexpr int kChecksPerInterval = 24;
 constexpr Duration kPublicationTimeout = 5s;
 // A running transaction needs up to this many median write latencies to end.
 constexpr int kWritesPerLease = 5;
-constexpr int kMaxLeaseFactor = 12;
+constexpr int kMaxCutLeaseFactor = 12;
 
 // Returns once the record is in effect.
 Task<Status> StoreCut(LogSession& session, const ShardLeaderPointer& shard,
@@ -88,8 +88,8 @@ Task<> CutPublisher::RunPublication(SessionPointer session, ShardLeaderPointer s
 // slow shard stop the writes to all others.
 Task<Status> CutPublisher::PublishCut(LogSession& session, const ShardLeaderPointer& shard) {
   const Duration needed_lease = kWritesPerLease * pool_.control_writes.latency.median();
-  const int lease_factor =
-      static_cast<int>(std::min<int64_t>(needed_lease / tuning_.pause_lease + 1, kMaxLeaseFactor));
+  const int lease_factor = static_cast<int>(
+      std::min<int64_t>(needed_lease / tuning_.pause_lease + 1, kMaxCutLeaseFactor));
   const TimePoint deadline = runtime_.GetTime() + lease_factor * kPublicationTimeout;
   const std::string namespace_name(GetNamespaceOfShard(shard->namespace_name()));
   maps_.Update(namespace_name, shard->control().map());

@@ -17,7 +17,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxShardsInFlight = 16;
+constexpr size_t kMaxTimelineReadsInFlight = 16;
 
 uint32_t GetMaxShardNumber(const pb::ShardMap& map) {
   uint32_t number = 0;
@@ -77,7 +77,8 @@ Task<Result<RevisionFinder::History>> RevisionFinder::QueryShards(const std::str
   };
   DEED_CO_RETURN_IF_ERROR(co_await ask(0));
   replies.resize(GetMaxShardNumber(replies[0].map()) + 1);
-  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, replies.size() - 1, kMaxShardsInFlight,
+  DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(runtime_, replies.size() - 1,
+                                                 kMaxTimelineReadsInFlight,
                                                  [&](size_t index) { return ask(index + 1); }));
   co_return History{.root = replies[0], .views = GroupViews(replies)};
 }

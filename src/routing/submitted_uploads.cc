@@ -11,7 +11,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxLookupsInFlight = 16;
+constexpr size_t kMaxUploadLookupsInFlight = 16;
 constexpr Duration kLookupTimeout = 30s;
 constexpr Duration kRetryDelay = 1s;
 
@@ -111,7 +111,7 @@ Task<Status> SubmittedUploads::RevokeCommittedUploads(Epoch min_kept_epoch) {
     return !entry.first.expired() && entry.second.first_epoch < min_kept_epoch;
   });
   co_return co_await RunInParallel(
-      runtime_, entries.size(), kMaxLookupsInFlight,
+      runtime_, entries.size(), kMaxUploadLookupsInFlight,
       [&](size_t index) { return RevokeIfCommitted(entries[index].first, entries[index].second); });
 }
 

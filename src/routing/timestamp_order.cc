@@ -16,7 +16,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kMaxShardsInFlight = 16;
+constexpr size_t kMaxShardCallsInFlight = 16;
 
 class OrderCheck {
  public:
@@ -32,7 +32,7 @@ class OrderCheck {
 
   Task<Status> Run() {
     DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(runtime_, evidence_.size(), kMaxShardsInFlight,
+        co_await RunInParallel(runtime_, evidence_.size(), kMaxShardCallsInFlight,
                                [this](size_t number) { return ReadEvidence(number); }));
     // A shard only seems quiet if its clock is far off.
     if (const Skew skew = ComputeSkew(offsets_); skew.min > 1ms * Timeline::kMaxSkewMs) {

@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint64_t kBucketsPerOctave = 8;
 
-std::vector<const char*>& GetRegisteredNames() {
+std::vector<const char*>& GetStageNames() {
   // Never destroyed, because a node may run while the host program exits.
   static auto* const kNames = new std::vector<const char*>();
   return *kNames;
@@ -42,8 +42,8 @@ void StageHistogram::Add(std::chrono::nanoseconds duration) {
 }
 
 size_t RegisterStage(const char* name) {
-  GetRegisteredNames().push_back(name);
-  return GetRegisteredNames().size() - 1;
+  GetStageNames().push_back(name);
+  return GetStageNames().size() - 1;
 }
 
 void StageHistograms::Add(size_t index, std::chrono::nanoseconds duration) {
@@ -55,8 +55,8 @@ void StageHistograms::Add(size_t index, std::chrono::nanoseconds duration) {
 
 std::map<std::string, StageHistogram> StageHistograms::GetAll() const {
   std::map<std::string, StageHistogram> histograms_by_name;
-  for (size_t index = 0; index < GetRegisteredNames().size(); ++index) {
-    histograms_by_name[GetRegisteredNames()[index]] =
+  for (size_t index = 0; index < GetStageNames().size(); ++index) {
+    histograms_by_name[GetStageNames()[index]] =
         index < histograms_.size() ? histograms_[index] : StageHistogram();
   }
   return histograms_by_name;

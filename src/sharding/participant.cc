@@ -16,7 +16,7 @@
 namespace deed {
 namespace {
 
-using Lock = LockTable::Lock;
+using TableLock = LockTable::Lock;
 using State = LockTable::State;
 
 constexpr size_t kMaxReplyPartBytes = size_t{2} << 20;
@@ -71,7 +71,7 @@ class Participant {
  private:
   // S38. A new leader has intents whose names it has not loaded.
   Task<Status> LoadLockedNames() {
-    const Lock* lock = control_.locks().Find(step_.try_id());
+    const TableLock* lock = control_.locks().Find(step_.try_id());
     const pb::Scope& scope = lock != nullptr ? lock->intent.scope() : step_.lock().scope();
     std::optional<std::vector<std::string>> names;
     if (scope.prefixes().empty()) {
@@ -119,13 +119,13 @@ class Participant {
   pb::Reply MakeConflictReply() const {
     pb::Reply reply = MakeReply(pb::Reply::LOCK_CONFLICT);
     const pb::Scope& scope = step_.lock().scope();
-    const auto is_reader = [&](const Lock& other) {
+    const auto is_reader = [&](const TableLock& other) {
       return std::ranges::any_of(other.intent.scope().shared_names(), [&](const std::string& name) {
         return std::ranges::binary_search(scope.names(), name) &&
                !std::ranges::binary_search(scope.shared_names(), name);
       });
     };
-    if (const Lock* reader = control_.locks().FindOverlap(scope, is_reader)) {
+    if (const TableLock* reader = control_.locks().FindOverlap(scope, is_reader)) {
       reply.mutable_shard()->add_intents()->set_try_id(reader->intent.try_id());
     }
     return reply;
@@ -135,7 +135,7 @@ class Participant {
   // locks only for a try that never does so, and therefore no tries deadlock.
   Task<Result<uint64_t>> AcquireLock() {
     const pb::ShardRequest::Lock& lock = step_.lock();
-    const auto excludes = [&](const Lock& other) {
+    const auto excludes = [&](const TableLock& other) {
       return lock.mode() == pb::ShardRequest::NAMES || other.mode != pb::ShardRequest::NAMES;
     };
     // A try that may wait queues behind shared locks, so that new ones cannot starve it.
@@ -155,14 +155,14 @@ class Participant {
     if (!lock.is_within_namespace()) {
       fence.RecordTransaction();
     }
-    Lock queued{.mode = lock.mode(),
-                .token = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1,
-                .inquiry_time = runtime_.GetTime()};
+    TableLock queued{.mode = lock.mode(),
+                     .token = ParseBigEndian(ViewBytes(runtime_.GenerateBytes<8>())) | 1,
+                     .inquiry_time = runtime_.GetTime()};
     queued.intent.set_try_id(step_.try_id());
     queued.intent.set_home_shard(lock.home_shard());
     *queued.intent.mutable_scope() = lock.scope();
     const uint64_t token = control_.locks().Add(std::move(queued)).token;
-    const auto is_other = [&](const Lock& other) {
+    const auto is_other = [&](const TableLock& other) {
       return other.token != token &&
              (lock.mode() != pb::ShardRequest::NAMES || other.state != State::kQueued);
     };
@@ -217,7 +217,7 @@ class Participant {
   Task<Result<pb::Reply>> ServePrepare() {
     const pb::ShardRequest::Prepare& prepare = step_.prepare();
     // S40: the names have been locked since they were read, and the try is not resolved.
-    DEED_CO_ASSIGN_OR_RETURN(const Lock* lock, FindOwnLock(step_.lock_token()));
+    DEED_CO_ASSIGN_OR_RETURN(const TableLock* lock, FindOwnLock(step_.lock_token()));
     if (prepare.has_pin() && prepare.pin() < session_.min_epoch()) {
       pb::Reply reply = MakeReply(pb::Reply::STALE_PIN);
       reply.set_min_epoch(session_.min_epoch());
@@ -244,7 +244,7 @@ class Participant {
     co_return reply;
   }
 
-  PartPointer CreateIntentPart(const Lock& lock) const {
+  PartPointer CreateIntentPart(const TableLock& lock) const {
     pb::Intent intent = step_.prepare().intent();
     intent.MergeFrom(lock.intent);
     intent.set_epoch(session_.min_epoch());
@@ -258,7 +258,7 @@ class Participant {
 
   Task<Result<pb::Reply>> ServeResolve() {
     bool is_appended_here = false;
-    while (const Lock* lock = control_.locks().Find(step_.try_id())) {
+    while (const TableLock* lock = control_.locks().Find(step_.try_id())) {
       if (lock->state != State::kPrepared) {
         ReleaseLock();
         break;
@@ -348,8 +348,8 @@ class Participant {
     co_return Status();
   }
 
-  Result<const Lock*> FindOwnLock(uint64_t token) {
-    const Lock* lock = control_.locks().Find(step_.try_id());
+  Result<const TableLock*> FindOwnLock(uint64_t token) {
+    const TableLock* lock = control_.locks().Find(step_.try_id());
     if (lock == nullptr || lock->token != token) {
       return MakeError(StatusCode::kUnavailable, "the transaction has lost its lock in {}",
                        QuoteText(FormatShardName(shard_->namespace_name())));

@@ -19,7 +19,7 @@ namespace {
 
 constexpr uint64_t kPassesPerRetention = 4;
 constexpr Duration kMinStepInterval = 250ms;
-constexpr Duration kStepTimeout = 30s;
+constexpr Duration kWakeStepTimeout = 30s;
 constexpr size_t kMaxShardsPerStep = 4096;
 constexpr size_t kMaxAdoptionsInFlight = 32;
 constexpr size_t kMaxReadsInFlight = 64;
@@ -31,7 +31,7 @@ enum class WakeScope : uint8_t { kAllShards, kRetainingShards };
 Task<Status> WakeDueShards(PoolAccess& pool, CollectorHost& host, uint32_t directory_index,
                            uint64_t receipt_retention_ms, WakeScope scope, TimePoint deadline) {
   const auto get_deadline = [&] {
-    return std::min(deadline, pool.runtime.GetTime() + kStepTimeout);
+    return std::min(deadline, pool.runtime.GetTime() + kWakeStepTimeout);
   };
   std::vector<std::string> names;
   // The entries are postponed first, so that other servers skip them. If the adoption fails, or the

@@ -12,7 +12,7 @@
 namespace deed {
 namespace {
 
-constexpr Duration kBucketTimeout = 5s;
+constexpr Duration kCleanupBucketTimeout = 5s;
 // After two buckets have finished, the third gets this time, and twice the time that they took.
 constexpr Duration kMinStragglerWait = 100ms;
 constexpr size_t kMaxCleanupsInFlight = 8;
@@ -48,7 +48,8 @@ Task<Result<bool>> ApplyCleanup(ZonalStore& store, ZonalBucket& bucket, pb::Zona
                                 TimePoint deadline) {
   if (!store.IsForgotten(bucket)) {
     const Status status = co_await ApplyChanges(
-        bucket, cleanup, std::min(deadline, bucket.pool().runtime.GetTime() + kBucketTimeout));
+        bucket, cleanup,
+        std::min(deadline, bucket.pool().runtime.GetTime() + kCleanupBucketTimeout));
     const auto* error = status.GetDetail<StoreError>();
     DEED_CO_RETURN_IF_ERROR(error != nullptr && error->code == "NoSuchBucket" ? Status() : status);
   }

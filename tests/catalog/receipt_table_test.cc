@@ -12,7 +12,7 @@
 namespace deed {
 namespace {
 
-OperationId CreateId(uint64_t timestamp_ms, uint64_t number) {
+OperationId CreateNumberedId(uint64_t timestamp_ms, uint64_t number) {
   std::string bytes(8, '\0');
   AppendBigEndian(number, 8, bytes);
   return OperationId::Create(timestamp_ms, CopyBytes<16>(bytes));
@@ -26,7 +26,7 @@ TEST(ReceiptTableTest, FindsExactlyTheInsertedIdsWhileBlocksAreDropped) {
   uint64_t horizon_ms = 0;
   for (uint64_t number = 0; number < 100'000; ++number) {
     const uint64_t now_ms = 20'000 + number / 2;
-    const OperationId& id = ids.emplace_back(CreateId(now_ms - random() % 10'000, number));
+    const OperationId& id = ids.emplace_back(CreateNumberedId(now_ms - random() % 10'000, number));
     ASSERT_FALSE(*table.Find(id));
     pb::Receipt receipt;
     receipt.set_operation_id(std::string(ViewBytes(id.bytes)));
@@ -53,15 +53,16 @@ TEST(ReceiptTableTest, CompletesTheSlotsOfMoreReceiptsThanABlockHolds) {
   slot.set_sequence(2);
   for (uint64_t number = 0; number < 2000; ++number) {
     pb::Receipt receipt;
-    receipt.set_operation_id(std::string(ViewBytes(CreateId(1, number).bytes)));
+    receipt.set_operation_id(std::string(ViewBytes(CreateNumberedId(1, number).bytes)));
     ASSERT_TRUE(table.Insert(receipt, slot).ok());
   }
   slot.set_attempt_id("0123456789abcdef");
   table.CompleteSlot(slot);
   EXPECT_FALSE(table.TakeSnapshot().blocks.empty());
   for (const uint64_t number : {0, 1999}) {
-    EXPECT_EQ(table.Find(CreateId(1, number))->value_or(pb::Receipt()).slot().SerializeAsString(),
-              slot.SerializeAsString());
+    EXPECT_EQ(
+        table.Find(CreateNumberedId(1, number))->value_or(pb::Receipt()).slot().SerializeAsString(),
+        slot.SerializeAsString());
   }
 }
 
@@ -90,15 +91,15 @@ TEST(ReceiptTableTest, SplitsAnOversizedBlockOfFormatVersion2) {
   pb::Receipt receipt;
   receipt.mutable_slot()->set_attempt_id(words.data(), words.size() * sizeof(uint64_t));
   for (const uint64_t number : {0, 1}) {
-    receipt.set_operation_id(std::string(ViewBytes(CreateId(1, number).bytes)));
-    builder.Add(CreateId(1, number), receipt.SerializeAsString());
+    receipt.set_operation_id(std::string(ViewBytes(CreateNumberedId(1, number).bytes)));
+    builder.Add(CreateNumberedId(1, number), receipt.SerializeAsString());
   }
   ReceiptTable table;
   ASSERT_TRUE(table.InsertBlock(std::move(builder).Finish()).ok());
   for (const std::string& piece : EncodePieces({.receipts = table.TakeSnapshot()})) {
     EXPECT_LE(piece.size(), kMaxReceiptBlockBytes);
   }
-  EXPECT_TRUE(table.Find(CreateId(1, 1))->value_or(pb::Receipt()).SerializeAsString() ==
+  EXPECT_TRUE(table.Find(CreateNumberedId(1, 1))->value_or(pb::Receipt()).SerializeAsString() ==
               receipt.SerializeAsString());
 }
 
@@ -106,14 +107,15 @@ TEST(ReceiptTableTest, ReadsTheSingleFrameOfFormatVersion1) {
   pb::ReceiptBlock block;
   pb::ReceiptList list;
   for (uint64_t number = 0; number < 512; ++number) {
-    block.mutable_operation_ids()->append(ViewBytes(CreateId(1, number).bytes));
+    block.mutable_operation_ids()->append(ViewBytes(CreateNumberedId(1, number).bytes));
     list.add_receipts()->set_content_digest(number);
   }
   block.set_compressed_receipts(Compress(list.SerializeAsString()));
   ReceiptTable table;
   ASSERT_TRUE(table.InsertBlock(block).ok());
   for (uint64_t number = 0; number < 512; ++number) {
-    EXPECT_EQ(table.Find(CreateId(1, number))->value_or(pb::Receipt()).content_digest(), number);
+    EXPECT_EQ(table.Find(CreateNumberedId(1, number))->value_or(pb::Receipt()).content_digest(),
+              number);
   }
 }
 

@@ -5,13 +5,13 @@
 namespace deed {
 namespace {
 
-constexpr LogId kLog{7};
+constexpr LogId kCheckpointedLog{7};
 
 // Returns a segment that changes term 1 of `namespace_name`, and adds `hold_count` holds on a pack.
 SegmentPointer MakeSegment(uint64_t sequence, const std::string& namespace_name,
                            int64_t hold_count = 0) {
   auto segment = std::make_shared<pb::Segment>();
-  segment->mutable_slot()->set_log_id(kLog.value);
+  segment->mutable_slot()->set_log_id(kCheckpointedLog.value);
   segment->mutable_slot()->set_sequence(sequence);
   pb::Change& change = *segment->add_changes();
   change.set_namespace_name(namespace_name);
@@ -25,7 +25,7 @@ SegmentPointer MakeSegment(uint64_t sequence, const std::string& namespace_name,
 pb::Checkpoint BuildNext(const pb::Checkpoint& previous, std::vector<SegmentPointer> segments,
                          const std::vector<std::string>& snapshot_names,
                          std::set<TermKey> dropped_terms = {}) {
-  CheckpointInput input{kLog, previous, {}, {}, std::move(dropped_terms)};
+  CheckpointInput input{kCheckpointedLog, previous, {}, {}, std::move(dropped_terms)};
   for (const SegmentPointer& segment : segments) {
     input.segments.emplace_back(segment->SerializeAsString());
   }
@@ -37,7 +37,8 @@ pb::Checkpoint BuildNext(const pb::Checkpoint& previous, std::vector<SegmentPoin
 
 int64_t GetCountChange(const pb::Checkpoint& checkpoint, uint64_t referenced_number) {
   for (const pb::ReferenceDelta& delta : checkpoint.reference_deltas()) {
-    if (delta.object_id() == ObjectId::ForCheckpoint(kLog, referenced_number).encoded()) {
+    if (delta.object_id() ==
+        ObjectId::ForCheckpoint(kCheckpointedLog, referenced_number).encoded()) {
       return delta.count();
     }
   }
@@ -79,10 +80,13 @@ TEST(CheckpointTest, DeltaOmitsAPartThatItsSegmentsAddAndRemove) {
   second.add_added()->set_name("merged");
   *segment.add_changes() = first;
   *segment.add_changes() = second;
-  const BuiltCheckpoint built =
-      CheckpointBuilder(
-          {kLog, BuildNext({}, {}, {"table"}), {Cord(segment.SerializeAsString())}, {}, {}}, {})
-          .BuildNext();
+  const BuiltCheckpoint built = CheckpointBuilder({kCheckpointedLog,
+                                                   BuildNext({}, {}, {"table"}),
+                                                   {Cord(segment.SerializeAsString())},
+                                                   {},
+                                                   {}},
+                                                  {})
+                                    .BuildNext();
   pb::SnapshotPiece delta;
   const pb::Checkpoint::Section& section = built.metadata.terms(0).deltas(0);
   ASSERT_TRUE(delta.ParseFromString(*DecodeSection(section, std::string(built.payload))));
@@ -96,7 +100,8 @@ TEST(CheckpointTest, DeltaOmitsAPartThatItsSegmentsAddAndRemove) {
 
 TEST(CheckpointTest, OverflowCheckpointRepeatsItsPredecessorAndStaysReferenced) {
   const pb::Checkpoint first = BuildNext({}, {MakeSegment(0, "a", 1)}, {"a"});
-  CheckpointInput input{kLog, first, {Cord(MakeSegment(1, "a")->SerializeAsString())}, {}, {}};
+  CheckpointInput input{
+      kCheckpointedLog, first, {Cord(MakeSegment(1, "a")->SerializeAsString())}, {}, {}};
   input.snapshots[{"a", 1}] = {.last_index = 1};
   input.snapshots[{"b", 1}] = {.last_index = 1};
   CheckpointBuilder builder(std::move(input), {.checkpoint_object_bytes = 1});
@@ -119,7 +124,7 @@ TEST(CheckpointTest, OverflowCheckpointRepeatsItsPredecessorAndStaysReferenced) 
 }
 
 TEST(CheckpointTest, CompressedSectionDecodesOnlyToItsStatedSize) {
-  CheckpointInput input{.log = kLog};
+  CheckpointInput input{.log = kCheckpointedLog};
   input.snapshots[{"table", 1}] = {.removed_names = {std::string(1000, 'x')}};
   const BuiltCheckpoint built = CheckpointBuilder(std::move(input), {}).BuildNext();
   pb::Checkpoint::Section section = built.metadata.terms(0).snapshot(0);
@@ -137,7 +142,7 @@ TEST(CheckpointTest, ScannedSnapshotEndsWithTheNamesThatChangedDuringTheScan) {
   during.mutable_changes(0)->add_removed()->set_name("removed");
   during.mutable_changes(0)->add_added()->set_name("added");
   CheckpointInput input{
-      .log = kLog,
+      .log = kCheckpointedLog,
       .segments = {Cord(before.SerializeAsString()), Cord(during.SerializeAsString())},
       .scan_starts = {{{"table", 1}, 1}}};
   input.snapshots[{"table", 1}] = {.last_index = 1};

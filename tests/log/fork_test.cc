@@ -11,7 +11,7 @@
 namespace deed {
 namespace {
 
-constexpr LogId kLog{7};
+constexpr LogId kForkedLog{7};
 
 // `first_` writes the log, and `second_` reads it.
 class ForkTest : public StoreFixture {
@@ -33,7 +33,7 @@ class ForkTest : public StoreFixture {
   }
 
   Result<std::shared_ptr<const LogView>> LoadLog() {
-    LogTail tail(second_.pool, kLog);
+    LogTail tail(second_.pool, kForkedLog);
     return second_.runtime.Run(tail.Refresh(GetDeadline()));
   }
 
@@ -44,13 +44,14 @@ class ForkTest : public StoreFixture {
     segment.mutable_changes(0)->set_namespace_name("foreign");
     segment.set_previous_attempt_id(previous_attempt_id);
     const Cord object = EncodeObject({ObjectKind::kSegment, segment.SerializeAsString()}, {});
-    ASSERT_TRUE(server_.objects().Overwrite(ObjectId::ForSegment(kLog, 1).ToKey(), object).ok());
+    ASSERT_TRUE(
+        server_.objects().Overwrite(ObjectId::ForSegment(kForkedLog, 1).ToKey(), object).ok());
   }
 
   const LogOptions options_{.flush_bytes = 1, .min_overlap_count = 0};
-  LogWriter writer_{first_.pool, kLog, options_};
+  LogWriter writer_{first_.pool, kForkedLog, options_};
   HeadMonitor monitor_{first_.pool, writer_, options_,
-                       *first_.runtime.Run(CreateHead(first_.pool, kLog, GetDeadline())),
+                       *first_.runtime.Run(CreateHead(first_.pool, kForkedLog, GetDeadline())),
                        [](const pb::NamespaceTerm&) { return false; }};
 };
 

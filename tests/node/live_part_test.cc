@@ -11,23 +11,23 @@
 namespace deed {
 namespace {
 
-constexpr size_t kNodeCount = 4;
-constexpr size_t kPartCount = 20;
+constexpr size_t kLivePartNodeCount = 4;
+constexpr size_t kLivePartCount = 20;
 
 TEST(LivePartTest, RetriesWaitsAndAbortsFindThePartsOfAllShards) {
   sim::Cluster cluster;
   NodeOptions& options = cluster.default_config().options;
-  options.max_shard_count = kNodeCount;
+  options.max_shard_count = kLivePartNodeCount;
   options.split_load = 50;
   options.pool_settings.receipt_retention = 20s;
   std::vector<sim::SimNode*> nodes;
-  for (size_t index = 0; index < kNodeCount; ++index) {
+  for (size_t index = 0; index < kLivePartNodeCount; ++index) {
     nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
   }
   sim::SimNode& node = *nodes[0];
   const auto commit = [&](const std::string& prefix, OperationId id, const std::string& content) {
     Transaction transaction{{}, id};
-    for (size_t index = 0; index < kPartCount; ++index) {
+    for (size_t index = 0; index < kLivePartCount; ++index) {
       transaction.mutations.emplace_back(
           CreatePut(node, "t", fmt::format("{}{:02}", prefix, index), content));
     }

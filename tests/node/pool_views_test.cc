@@ -9,7 +9,7 @@
 namespace deed {
 namespace {
 
-constexpr size_t kPartCount = 6;
+constexpr size_t kViewedPartCount = 6;
 
 // The parameter is true if the tables have different leaders.
 class PoolViewsTest : public ::testing::TestWithParam<bool> {
@@ -18,7 +18,7 @@ class PoolViewsTest : public ::testing::TestWithParam<bool> {
     for (const char* server_id : {"n0", "n1", "n2"}) {
       nodes_.push_back(&cluster_.StartNode(server_id));
     }
-    for (size_t index = 0; index < kPartCount; ++index) {
+    for (size_t index = 0; index < kViewedPartCount; ++index) {
       EXPECT_THAT(Publish(*nodes_[0], "a", fmt::format("p{}", index)), IsCommitted());
     }
     EXPECT_THAT(Publish(*nodes_[GetParam() ? 1 : 0], "z", "fixed"), IsCommitted());
@@ -46,7 +46,7 @@ class PoolViewsTest : public ::testing::TestWithParam<bool> {
   }
 
   void StartMoves(bool is_atomic = true) {
-    for (size_t index = 0; index < kPartCount; ++index) {
+    for (size_t index = 0; index < kViewedPartCount; ++index) {
       const auto get_target = [](size_t count) { return count % 2 == 0 ? "z" : "a"; };
       GetNode().tasks().Spawn(MovePart(fmt::format("p{}", index), get_target, is_atomic));
     }
@@ -72,7 +72,7 @@ class PoolViewsTest : public ::testing::TestWithParam<bool> {
 
   void ExpectEachPartOnce() {
     EXPECT_THAT(CountPartsInViews(),
-                ::testing::AllOf(::testing::SizeIs(kPartCount),
+                ::testing::AllOf(::testing::SizeIs(kViewedPartCount),
                                  ::testing::Each(::testing::Pair(::testing::_, 1))));
   }
 
@@ -104,7 +104,7 @@ TEST_P(PoolViewsTest, RenamedPartIsInExactlyOneView) {
 TEST_P(PoolViewsTest, PartThatIsClonedAndThenRemovedIsInSomeView) {
   StartMoves(/*is_atomic=*/false);
   for (int run = 0; run < 10; ++run) {
-    EXPECT_THAT(CountPartsInViews(), ::testing::SizeIs(kPartCount));
+    EXPECT_THAT(CountPartsInViews(), ::testing::SizeIs(kViewedPartCount));
   }
 }
 

@@ -17,20 +17,20 @@ namespace {
 using testing::ElementsAre;
 using testing::IsSupersetOf;
 
-constexpr size_t kNodeCount = 4;
-constexpr size_t kPartCount = 20;
+constexpr size_t kShardNodeCount = 4;
+constexpr size_t kShardedPartCount = 20;
 
 struct ShardTest : testing::Test {
   explicit ShardTest(uint64_t max_step_bytes = ShardingTuning().max_step_bytes) {
     ShardingTuning& tuning = cluster.default_config().tuning.sharding;
     tuning.max_step_bytes = max_step_bytes;
-    cluster.default_config().options.max_shard_count = kNodeCount;
+    cluster.default_config().options.max_shard_count = kShardNodeCount;
     cluster.default_config().options.split_load = 50;
     cluster.default_config().options.join_delay = 60s;
-    for (size_t index = 0; index < kNodeCount; ++index) {
+    for (size_t index = 0; index < kShardNodeCount; ++index) {
       nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
     }
-    for (size_t index = 0; index < kPartCount; ++index) {
+    for (size_t index = 0; index < kShardedPartCount; ++index) {
       names.push_back(fmt::format("p{:02}", index));
       outcomes.push_back(Publish(*nodes[0], "t", names.back()));
       EXPECT_THAT(outcomes.back(), IsCommitted());
@@ -80,7 +80,7 @@ struct ShardTest : testing::Test {
 
   Transaction CreateMerge(sim::SimNode& node, const std::string& output_name) {
     Transaction merge{{CreatePut(node, "t", output_name)}};
-    for (size_t index = 0; index < kPartCount; ++index) {
+    for (size_t index = 0; index < kShardedPartCount; ++index) {
       merge.mutations.emplace_back(Remove{"t", names[index], outcomes[index].parts[0].version});
     }
     return merge;

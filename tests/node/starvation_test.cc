@@ -10,16 +10,16 @@
 namespace deed {
 namespace {
 
-constexpr size_t kNodeCount = 4;
+constexpr size_t kStarvationNodeCount = 4;
 constexpr size_t kSourceCount = 8;
 
 struct StarvationTest : testing::Test {
   using Call = std::function<Task<Status>(sim::SimNode&, std::string)>;
 
-  explicit StarvationTest(uint32_t max_shard_count = kNodeCount) {
+  explicit StarvationTest(uint32_t max_shard_count = kStarvationNodeCount) {
     cluster.default_config().options.max_shard_count = max_shard_count;
     cluster.default_config().options.split_load = 50;
-    for (size_t index = 0; index < kNodeCount; ++index) {
+    for (size_t index = 0; index < kStarvationNodeCount; ++index) {
       nodes.push_back(&cluster.StartNode(fmt::format("n{}", index)));
     }
     EXPECT_THAT(Publish(*nodes[1], "staging", "schema"), IsCommitted());
@@ -143,9 +143,11 @@ TEST_F(StarvationTest, RequiresDoNotStarveAWriterOfSeveralRequiredParts) {
   std::vector<Mutation> replacements;
   for (size_t index = 0; index < kSourceCount; ++index) {
     const std::string required_name = fmt::format("schema_{}", index);
-    StartTraffic(*nodes[index % kNodeCount], 40ms, [=](sim::SimNode& node, std::string name) {
-      return CommitMutations(node, {Clone{"staging", "schema", name}, Require{"t", required_name}});
-    });
+    StartTraffic(*nodes[index % kStarvationNodeCount], 40ms,
+                 [=](sim::SimNode& node, std::string name) {
+                   return CommitMutations(
+                       node, {Clone{"staging", "schema", name}, Require{"t", required_name}});
+                 });
     replacements.emplace_back(Clone{.namespace_name = "staging",
                                     .name = "schema",
                                     .to_name = required_name,

@@ -8,18 +8,18 @@ namespace {
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
-constexpr int kTableCount = 40;
-constexpr int kPartCount = 70;  // The removal index has the names of such a drop.
-constexpr size_t kLimitBytes = size_t{1} << 20;
+constexpr int kWokenTableCount = 40;
+constexpr int kWokenPartCount = 70;  // The removal index has the names of such a drop.
+constexpr size_t kWokenLimitBytes = size_t{1} << 20;
 
 class WokenShardsTest : public ::testing::Test {
  protected:
   // Each table has about 150 KB of state, and is unloaded. The retention period is the default.
   WokenShardsTest() {
     sim::SimNode& writer = cluster_.StartNode("writer");
-    for (int table = 0; table < kTableCount; ++table) {
+    for (int table = 0; table < kWokenTableCount; ++table) {
       Transaction transaction;
-      for (int index = 0; index < kPartCount; ++index) {
+      for (int index = 0; index < kWokenPartCount; ++index) {
         Put put = CreatePut(writer, GetName(table), fmt::format("part-{}", index));
         put.attributes["statistics"] = std::string(2000, 'x');
         transaction.mutations.emplace_back(std::move(put));
@@ -29,7 +29,7 @@ class WokenShardsTest : public ::testing::Test {
     cluster_.scheduler().RunFor(10min);
     EXPECT_THAT(writer.core().GetStatus().led_namespaces, IsEmpty());
     cluster_.CloseNode(writer);
-    cluster_.default_config().options.buffer_limit_bytes = kLimitBytes;
+    cluster_.default_config().options.buffer_limit_bytes = kWokenLimitBytes;
   }
 
   static std::string GetName(int table) { return fmt::format("table-{}", table); }
@@ -58,17 +58,17 @@ TEST_F(WokenShardsTest, DropsOfIdleTablesStayWithinTheLimitAndKeepTheirHistory) 
   };
   const std::string revision = list_first_table({})->revision;
   size_t max_bytes = 0;
-  for (int table = 0; table < kTableCount; ++table) {
+  for (int table = 0; table < kWokenTableCount; ++table) {
     ASSERT_THAT(Commit(node, {{Drop{GetName(table)}}}), IsCommitted());
     max_bytes = std::max(max_bytes, MeasureLedBytes(node));
   }
-  EXPECT_LT(max_bytes, kLimitBytes * 3 / 2);
+  EXPECT_LT(max_bytes, kWokenLimitBytes * 3 / 2);
 
   ASSERT_EQ(node.core().components().own_log.Find(ShardId(GetName(0))), nullptr);
   EXPECT_THAT(ListNames(node, GetName(0)), IsEmpty());
   const Result<PartPage> page = list_first_table({.revision = revision});
   ASSERT_EQ(page.status().message(), "");
-  EXPECT_THAT(page->parts, SizeIs(kPartCount));
+  EXPECT_THAT(page->parts, SizeIs(kWokenPartCount));
   EXPECT_THAT(node.Run(node.core().ListViews(GetName(0), kNoDeadline))->drops, SizeIs(1));
 }
 
@@ -88,7 +88,7 @@ TEST_F(WokenShardsTest, TablesAboveTheStateLimitDelayNoAdoption) {
   for (int table = 0; table < 10; ++table) {
     ExpectPublishWithoutDelay(node, GetName(table));
   }
-  EXPECT_GT(MeasureLedBytes(node), kLimitBytes);
+  EXPECT_GT(MeasureLedBytes(node), kWokenLimitBytes);
 }
 
 TEST_F(WokenShardsTest, OnlyWritesToUnloadedTablesWaitForSpace) {
@@ -101,7 +101,7 @@ TEST_F(WokenShardsTest, OnlyWritesToUnloadedTablesWaitForSpace) {
     loads.emplace_back(node, GetName(table));
   }
   cluster_.scheduler().RunFor(1s);
-  ASSERT_GT(MeasureLedBytes(node), kLimitBytes);
+  ASSERT_GT(MeasureLedBytes(node), kWokenLimitBytes);
 
   ExpectPublishWithoutDelay(node, "new");
   ExpectPublishWithoutDelay(node, "remote");
@@ -122,7 +122,7 @@ TEST_F(WokenShardsTest, TablesThatAnErasureKeepsLoadedDelayNoAdoption) {
     loads.emplace_back(node, GetName(table));
   }
   cluster_.scheduler().RunFor(1s);
-  ASSERT_GT(MeasureLedBytes(node), kLimitBytes);
+  ASSERT_GT(MeasureLedBytes(node), kWokenLimitBytes);
   ExpectPublishWithoutDelay(node, GetName(10));
 }
 
