@@ -119,7 +119,14 @@ class Node {
   // kUnavailable.
   virtual ~Node() = default;
 
+  // Returns a plain id. Prefer the aligned ids of the overloads; see OperationId::AlignWith.
   virtual OperationId CreateOperationId() = 0;
+  OperationId CreateOperationId(std::string_view home_namespace, std::string_view shard_key) {
+    return CreateOperationId().AlignWith(home_namespace, shard_key);
+  }
+  OperationId CreateOperationId(const std::vector<Mutation>& mutations) {
+    return AlignOperationId(CreateOperationId(), mutations);
+  }
 
   // `timeout` bounds each wait of the writer for buffer space.
   virtual std::unique_ptr<PartWriter> CreatePartWriter(

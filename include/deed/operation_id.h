@@ -10,10 +10,10 @@
 
 namespace deed {
 
-// The UUID that identifies one request across all its retries. It has version 7, or version 8 if it
-// is derived. Ids sort by timestamp.
+// The UUID that identifies one request across all its retries. Its version is 7 if it is plain, 8
+// if it is derived, and 10 if it is aligned. Ids sort by timestamp.
 struct OperationId {
-  // Parses the hyphenated form. Fails with kInvalidArgument unless the UUID has version 7 or 8.
+  // Parses the hyphenated form. Fails with kInvalidArgument unless it has one of those versions.
   static Result<OperationId> Parse(std::string_view text);
 
   // Sets the timestamp, version and variant fields of `random_bytes`.
@@ -24,6 +24,15 @@ struct OperationId {
   // Transaction), so that a retry or an abort needs nothing but the id.
   static OperationId Derive(uint64_t timestamp_ms, std::string_view key,
                             std::optional<uint64_t> min_try_time_ms = std::nullopt);
+
+  // Returns an aligned id with the timestamp and 42 random bits of this plain one. It is valid only
+  // for an operation whose home is `home_namespace`. `shard_key` is the first part name that the
+  // operation has there. Another value costs one more store write in a split namespace.
+  [[nodiscard]] OperationId AlignWith(std::string_view home_namespace,
+                                      std::string_view shard_key) const;
+  bool IsAligned() const;
+  // Returns false if the id is aligned with another home. It compares hashes of 16 bits.
+  bool PermitsHome(std::string_view namespace_name) const;
 
   std::string ToString() const;
   uint64_t GetTimestampMs() const;

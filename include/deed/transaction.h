@@ -99,7 +99,7 @@ struct Drop {
   std::string prefix = {};
   bool is_permanent = false;
   // Refuses the transaction with kVersionMismatch unless PartInfo::owner of each of those parts
-  // starts with this text. A leader of version 0.3 ignores it.
+  // starts with this text.
   std::string if_owner_prefix = {};
 };
 
@@ -127,6 +127,9 @@ struct Transaction {
 
 // Returns the namespace that keeps the operation's receipt: the least one that it mutates.
 std::string GetHomeNamespace(const std::vector<Mutation>& mutations);
+
+// OperationId::AlignWith for the home of `mutations`, and their first name there.
+OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations);
 
 enum class OutcomeKind {
   kCommitted,   // Durable, and proven to be this operation's.
@@ -169,6 +172,8 @@ struct Evidence {
 struct [[nodiscard]] Outcome {
   OutcomeKind kind = OutcomeKind::kUnresolved;
   OperationId operation_id;
+  // For kUnresolved: a namespace in which to wait or abort. Otherwise the home. Unless the id is
+  // aligned, it is empty for kAborted, and for a wait or an abort after the receipt has expired.
   std::string home_namespace;
   // For kCommitted: the names bound by each Put, Rename, Clone and Concatenate, in order. If
   // `evidence` is unset, the receipt has expired, and these are the operation's remaining parts in

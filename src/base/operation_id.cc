@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "base/name_hash.h"
 
 namespace deed {
 namespace {
@@ -23,6 +24,11 @@ constexpr uint8_t kDerivedVersion = 8;
 // Code 0 states nothing. Any other states that no try is more than DecodeWindow older.
 constexpr uint64_t kMaxWindowCode = 0xfff;
 constexpr uint64_t kMantissaCount = 128;
+// An aligned id ends with a hash of its home and a hash of its shard key. Every bit pattern of
+// versions 7 and 8 may be the id of a stored receipt, so it has a version that RFC 9562 reserves.
+constexpr uint8_t kAlignedVersion = 10;
+constexpr size_t kHashBytes = 2;
+constexpr size_t kHomeHashIndex = 12;
 
 OperationId BuildId(uint64_t timestamp_ms, uint8_t version, std::array<uint8_t, 16> other_bits) {
   std::string timestamp;
@@ -34,7 +40,15 @@ OperationId BuildId(uint64_t timestamp_ms, uint8_t version, std::array<uint8_t, 
   return id;
 }
 
-bool IsDerived(const OperationId& id) { return id.bytes[kVersionIndex] >> 4 == kDerivedVersion; }
+uint8_t GetVersion(const OperationId& id) { return id.bytes[kVersionIndex] >> 4; }
+
+bool IsDerived(const OperationId& id) { return GetVersion(id) == kDerivedVersion; }
+
+std::string EncodeNameHash(std::string_view name) {
+  std::string bytes;
+  AppendBigEndian(HashName(name) >> 16, kHashBytes, bytes);
+  return bytes;
+}
 
 // Returns milliseconds. `code` - 1 is a floating-point number, and the last code is unbounded.
 uint64_t DecodeWindow(uint64_t code) {
@@ -57,14 +71,15 @@ uint64_t EncodeWindow(uint64_t timestamp_ms, uint64_t min_try_time_ms) {
 Result<OperationId> OperationId::Parse(std::string_view text) {
   if (const auto bytes = DecodeHex(absl::StrReplaceAll(ToAbslView(text), {{"-", ""}}))) {
     const OperationId id{CopyBytes<16>(*bytes)};
-    const uint8_t version = IsDerived(id) ? kDerivedVersion : kRandomVersion;
+    const uint8_t version = IsDerived(id) || id.IsAligned() ? GetVersion(id) : kRandomVersion;
     if (id == BuildId(id.GetTimestampMs(), version, id.bytes) &&
         id.ToString() == absl::AsciiStrToLower(ToAbslView(text))) {
       return id;
     }
   }
   return MakeError(StatusCode::kInvalidArgument,
-                   "operation id must be a UUIDv7 such as 0194a0c2-7b1e-7c3d-8e4f-5a6b7c8d9e0f");
+                   "operation id must be a UUIDv7 such as 0194a0c2-7b1e-7c3d-8e4f-5a6b7c8d9e0f, "
+                   "or an aligned id");
 }
 
 OperationId OperationId::Create(uint64_t timestamp_ms, std::array<uint8_t, 16> random_bytes) {
@@ -79,6 +94,21 @@ OperationId OperationId::Derive(uint64_t timestamp_ms, std::string_view key,
   digest[kVersionIndex] = static_cast<uint8_t>(window_code >> 8);
   digest[kVersionIndex + 1] = static_cast<uint8_t>(window_code);
   return BuildId(timestamp_ms, kDerivedVersion, CopyBytes<16>(ViewBytes(digest)));
+}
+
+OperationId OperationId::AlignWith(std::string_view home_namespace,
+                                   std::string_view shard_key) const {
+  OperationId id = BuildId(GetTimestampMs(), kAlignedVersion, bytes);
+  std::ranges::copy(EncodeNameHash(home_namespace) + EncodeNameHash(shard_key),
+                    id.bytes.begin() + kHomeHashIndex);
+  return id;
+}
+
+bool OperationId::IsAligned() const { return GetVersion(*this) == kAlignedVersion; }
+
+bool OperationId::PermitsHome(std::string_view namespace_name) const {
+  return !IsAligned() ||
+         ViewBytes(bytes).substr(kHomeHashIndex, kHashBytes) == EncodeNameHash(namespace_name);
 }
 
 std::string OperationId::ToString() const {

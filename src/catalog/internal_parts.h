@@ -1,7 +1,7 @@
-// Parts that hold a shard's map, intents, staged parts, decisions, published cut, views and
-// retained parts. Their names start with NUL, so no caller can name them. Logs, checkpoints, the
-// collector and the repacker treat them like any other part. Only changes with `is_relocation` add
-// or remove them, so they have no history.
+// Parts that hold a shard's map, intents, staged parts, decisions, published cut, claim lease,
+// views and retained parts. Their names start with NUL, so no caller can name them. Logs,
+// checkpoints, the collector and the repacker treat them like any other part. Only changes with
+// `is_relocation` add or remove them, so they have no history.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -17,6 +17,7 @@ namespace deed {
 
 inline constexpr std::string_view kMapPartName{"\0m", 2};
 inline constexpr std::string_view kCutPartName{"\0c", 2};
+inline constexpr std::string_view kClaimLeasePartName{"\0l", 2};
 inline constexpr std::string_view kIntentPrefix{"\0i", 2};
 inline constexpr std::string_view kDecisionPrefix{"\0d", 2};
 inline constexpr std::string_view kStagedPrefix{"\0s", 2};

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "base/name_hash.h"
 #include "catalog/mutated_namespaces.h"
 #include "deed/operation_id.h"
-#include "runtime/hash.h"
 
 namespace deed {
 namespace {
@@ -30,12 +30,6 @@ const pb::ShardMap::Generation& GetGeneration(const pb::ShardMap& map, uint32_t 
 
 // An id has a hash in its last bytes, which are random unless it is derived from a key.
 constexpr size_t kIdHashBytes = 2;
-
-uint32_t HashName(std::string_view name) {
-  // A CRC is linear. The multiplication spreads names that differ in few bits.
-  constexpr uint32_t kMultiplier = 0x9e3779b1;
-  return ComputeCrc32c(name) * kMultiplier;
-}
 
 uint32_t GetShardOfHash(uint32_t hash, uint32_t shard_count) {
   return shard_count == 1 ? 0 : 1 + static_cast<uint32_t>(uint64_t{hash} * shard_count >> 32);
@@ -83,6 +77,11 @@ uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id) {
   const uint64_t hash = ParseBigEndian(operation_id.substr(operation_id.size() - kIdHashBytes));
   return GetShardOfHash(static_cast<uint32_t>(hash << 16),
                         GetShardCount(map, GetGenerationOfId(map, operation_id)));
+}
+
+OperationId AlignOperationId(const OperationId& plain_id, std::string_view home_namespace,
+                             const pb::Operation& operation) {
+  return plain_id.AlignWith(home_namespace, FindFirstName(operation, home_namespace));
 }
 
 void AlignIdWithHome(std::string_view home_namespace, const pb::Operation& operation,

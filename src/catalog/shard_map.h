@@ -40,6 +40,16 @@ uint32_t GetHomeShard(const pb::ShardMap& map, std::string_view home_namespace,
 // Returns the shard that has a receipt for every use of `operation_id` in its namespace (S48).
 uint32_t GetShardOfId(const pb::ShardMap& map, std::string_view operation_id);
 
+// Returns an id whose shard is the home shard of `operation` in nearly every map. The operation
+// then needs no claim in its home.
+OperationId AlignOperationId(const OperationId& plain_id, std::string_view home_namespace,
+                             const pb::Operation& operation);
+
+// Returns true if the generation of `operation_id` has several shards.
+inline bool HasSeveralHomes(const pb::ShardMap& map, std::string_view operation_id) {
+  return GetShardNumbers(map, GetGenerationOfId(map, operation_id)).size() > 1;
+}
+
 // Changes random bits of `id`, so that its shard is the home shard of `operation` in nearly every
 // map. The operation then needs no claim in its home.
 void AlignIdWithHome(std::string_view home_namespace, const pb::Operation& operation,

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "catalog/planner.h"
+#include "catalog/shard_map.h"
 #include "deed/limits.h"
 #include "routing/operation_validation.h"
 #include "runtime/hash.h"
@@ -151,6 +152,11 @@ uint64_t ComputeDigest(std::string_view bytes) {
 
 std::string GetHomeNamespace(const std::vector<Mutation>& mutations) {
   return EncodeUnchecked(mutations).home;
+}
+
+OperationId AlignOperationId(const OperationId& plain_id, const std::vector<Mutation>& mutations) {
+  const EncodedTransaction encoded = EncodeUnchecked(mutations);
+  return AlignOperationId(plain_id, encoded.home, encoded.operation);
 }
 
 Result<EncodedTransaction> EncodeTransaction(const std::vector<Mutation>& mutations) {
