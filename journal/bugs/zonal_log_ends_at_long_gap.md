@@ -7,7 +7,7 @@
 **Cause.** Only a listing showed segments beyond the 15 slots that a load reads after the end, and zonal buckets were not listed.
 
 **Fix.** The writer stores its durable position in the mirrors after every eighth segment, beside later writes. A bucket counts for a segment only
-if its mirror is at most 15 slots behind (S52). Each refresh reads two mirrors, and a first load or a seal also reads the 15 slots. So a gap
+if its mirror is at most 15 slots behind (S52). Each refresh reads two mirrors and the 15 slots. So a gap
 either starts below a mirrored position, or all later acknowledged segments are among those reads. fsck and the repair use the position too.
 It also shows a loss of over 16 last segments, which a standard log cannot.
 
@@ -18,9 +18,12 @@ It also shows a loss of over 16 last segments, which a standard log cannot.
 | Store the position in the head | The update would take longer than 15 zonal segments, and so delay publishes. |
 
 **Cost.** One more GET and PUT in each bucket for eight segments. `deed-load-sim zonal --duration 10` costs $1.36 instead of $1.27 per million
-parts, at the same p50 and p99. A follower needs one more round trip before it accepts a seal.
+parts, at the same p50 and p99.
 
-**Limits.** Writers of 0.3.0 store no position. A follower of an open log reads one slot after the end, so it notices a gap within the last
-16 slots only after the next update of the mirrors, or at the seal. The Spin model has one slot and no loss of objects, so it omits the position.
+**The follower.** In 0.4.0, only a first load and a seal read the 15 slots. A follower of an open log read one, and so missed a gap
+within the last 16 slots. Every walk of a zonal log now starts with 16 reads. That adds 14 slot reads to a refresh from the store. They run
+beside the first read, which also removes the round trip that a follower needed before it accepted a seal.
 
-**Tests.** `ZonalGapTest` in `tests/repair/zonal_gap_test.cc`. Its case `KnownBugFollowerOfAnOpenLogMissesAGapAfterTheMirroredPosition` is expected to fail.
+**Limits.** Writers of 0.3.0 store no position. The Spin model has one slot and no loss of objects, so it omits the position.
+
+**Tests.** `ZonalGapTest` in `tests/repair/zonal_gap_test.cc`.

@@ -183,7 +183,6 @@ Task<Status> LogTail::ReadView(TimePoint deadline) {
     }
     // S30: without this evidence, a lost segment would be taken for the end of the log.
     if (mirror_inspection) {
-      ExtendReadsAfterZonalEnd(scope, end_position, later_reads, deadline);
       co_await mirror_inspection->Wait(kNoDeadline);
       DEED_CO_RETURN_IF_ERROR(mirror_inspection->Get());
     }
@@ -242,7 +241,11 @@ Task<Status> LogTail::FollowHead(TimePoint deadline) {
 Task<Result<LogTail::SlotReads>> LogTail::Walk(TaskScope& scope, TimePoint deadline) {
   SlotReads reads;
   std::deque<TimePoint> start_times;  // Of `reads`.
-  const size_t initial_window = view_ ? kLaterWalkWindow : kFirstWalkWindow;
+  // No listing shows a gap in a zonal log, so each walk reads all slots that the mirrors may lag
+  // behind (S52).
+  static_assert(kFirstWalkWindow > kMaxMirrorLagSlotCount);
+  const size_t initial_window =
+      view_ && GetZonalSetNumber(log_) == 0 ? kLaterWalkWindow : kFirstWalkWindow;
   size_t window = initial_window;
   const TimePoint start_time = pool_.runtime.GetTime();
   int64_t segment_count = 0;
@@ -381,16 +384,6 @@ Task<Status> LogTail::InspectMirrors(TimePoint deadline) {
     reported_position_ = std::max(reported_position_, position);
   }
   co_return Status();
-}
-
-// The first view and the final one need all slots that the mirrors may lag behind (S52).
-void LogTail::ExtendReadsAfterZonalEnd(TaskScope& scope, uint64_t end_position, SlotReads& reads,
-                                       TimePoint deadline) {
-  const bool needs_all_slots = !view_ || (end_.empty_slots.empty() && !view_->is_sealed);
-  while (needs_all_slots && reads.size() < kMaxInspectedSlotCount) {
-    reads.push_back(
-        SpawnFuture(scope, ReadSlot(pool_, log_, end_position + 1 + reads.size(), deadline)));
-  }
 }
 
 // Lists only the standard bucket. A directory bucket cannot start a listing at the floor.

@@ -87,8 +87,6 @@ class LogTail {
   Task<Status> InspectSlotsAfterEnd(SlotReads reads);
   Task<Result<std::set<uint64_t>>> ListLastSlots();
   Task<Status> InspectMirrors(TimePoint deadline);
-  void ExtendReadsAfterZonalEnd(TaskScope& scope, uint64_t end_position, SlotReads& reads,
-                                TimePoint deadline);
   Task<Status> InspectListedSlots(std::set<uint64_t> slots, TimePoint deadline);
   uint64_t GetEndPosition() const { return checkpoint_->position() + segments_.size(); }
   void PublishView();

@@ -1,6 +1,4 @@
 // Segments of a zonal log that all three buckets have lost (S30, S52).
-#include <gtest/gtest-spi.h>
-
 #include "log/log_tail.h"
 #include "tests/repair/repair_fixture.h"
 #include "zonal/zonal_bucket.h"
@@ -114,16 +112,14 @@ TEST_F(ZonalGapTest, FollowerDoesNotSealOverAGapAfterTheMirroredPosition) {
   EXPECT_EQ(reader.Run(tail.Seal(kNoDeadline)).code(), StatusCode::kCorrupt);
 }
 
-// Expected to fail: see journal/bugs/zonal_log_ends_at_long_gap.md.
-TEST_F(ZonalGapTest, KnownBugFollowerOfAnOpenLogMissesAGapAfterTheMirroredPosition) {
+TEST_F(ZonalGapTest, FollowerOfAnOpenLogReportsAGapAfterTheMirroredPosition) {
   PublishParts(1);
   sim::SimNode& reader = cluster.StartNode("reader", NodeMode::kReadOnly);
   LogTail tail(reader.pool(), log_);
   ASSERT_TRUE(reader.Run(tail.Refresh(kNoDeadline)).ok());
   PublishParts(5);
   CrashAndLoseSlots(1, 5);
-  const StatusCode code = reader.Run(tail.Refresh(kNoDeadline)).code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kCorrupt), "kCorrupt");
+  EXPECT_EQ(reader.Run(tail.Refresh(kNoDeadline)).code(), StatusCode::kCorrupt);
 }
 
 TEST_F(ZonalGapTest, RepairReportsTheLossAfterATakeoverAcrossAGap) {
