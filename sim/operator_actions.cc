@@ -68,9 +68,8 @@ Task<> RunFsck(Context& context, SimNode& node, bool must_succeed) {
 }
 
 Task<> RepeatUpgrade(Context& context, SimNode& node) {
-  const auto find_no_log = [](std::string /*peer_address*/) -> Task<LogId> { co_return LogId(); };
-  const Status status = co_await UpgradePool(node.pool(), node.core().components().settings,
-                                             find_no_log, context.GetTime() + 10s);
+  const Status status = co_await RunUpgradeSteps(node.pool(), node.core().components().settings,
+                                                 /*has_all_registers=*/false, 10s);
   context.reporter.Check(status.ok() || IsTransient(status.code()),
                          "S72: a late upgrade failed: {}", status.message());
 }

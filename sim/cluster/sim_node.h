@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -33,6 +34,7 @@ struct NodeConfig {
   double peer_bytes_per_second = 0;  // See InterfaceOptions.
   // The peer address, and the client name in the store's fault rules. Default: the server id.
   std::string address;
+  uint16_t format_version = kFormatVersion;  // A lower one stands for an earlier release.
 };
 
 // One simulated process with a node. Its Tasks run on runtime(). Uploads must be destroyed first.
@@ -83,7 +85,7 @@ class SimNode {
   SimRuntime runtime_;
   ModelStore model_store_;
   InterceptedStore store_{runtime_, model_store_, config_.store_connections};
-  PoolAccess pool_{runtime_, store_};
+  PoolAccess pool_{runtime_, store_, std::make_shared<PoolGuard>(config_.format_version)};
   ZonalStore zonal_;
   std::optional<SimTransport> transport_;
   std::optional<NodeCore> core_;

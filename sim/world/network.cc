@@ -170,11 +170,6 @@ void SimTransport::SetHandler(Handler handler) {
   dispatcher_.SetHandler(std::move(handler));
 }
 
-uint64_t SimTransport::GetConnectionId(const std::string& address) {
-  const auto entry = network_.transports_.find(address);
-  return entry == network_.transports_.end() ? 0 : entry->second->id_;
-}
-
 Task<Result<Cord>> SimTransport::Call(std::string address, Cord request, TimePoint deadline) {
   const Future<Result<Cord>> reply;
   const absl::Cleanup mark_ended = [&] { reply.Set(Cord()); };

@@ -101,7 +101,6 @@ class Network {
   std::map<std::string, LinkState> address_links_;
   std::map<std::pair<std::string, std::string>, Condition> stalled_links_;
   absl::flat_hash_map<std::string, SimTransport*> transports_;
-  uint64_t transport_count_ = 0;
   uint64_t request_count_ = 0;
   uint64_t cross_zone_bytes_ = 0;
   std::optional<SharedLinks> shared_links_;
@@ -119,8 +118,6 @@ class SimTransport final : public PeerTransport {
 
   const std::string& GetAddress() const override { return address_; }
   void SetHandler(Handler handler) override;
-  // The model has no handshake, so a connection lasts as long as the transport at `address`.
-  uint64_t GetConnectionId(const std::string& address) override;
   Task<Result<Cord>> Call(std::string address, Cord request, TimePoint deadline) override;
 
   void SetBandwidth(double bytes_per_second) { options_.bytes_per_second = bytes_per_second; }
@@ -149,7 +146,6 @@ class SimTransport final : public PeerTransport {
 
   Network& network_;
   SimRuntime& runtime_;
-  const uint64_t id_ = ++network_.transport_count_;
   std::string address_;
   InterfaceOptions options_;
   TimePoint sending_until_;

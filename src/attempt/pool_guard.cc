@@ -6,7 +6,6 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/control.pb.h"
-#include "format/envelope.h"
 
 namespace deed {
 namespace {
@@ -27,20 +26,21 @@ bool IsDescendant(const pb::Register& stored, const AttemptId& attempt_id,
 
 }  // namespace
 
-void PoolGuard::SetPool(std::string pool_id, bool is_upgraded) {
+void PoolGuard::SetPool(std::string pool_id, uint32_t pool_version) {
+  DEED_CHECK(pool_version <= process_version_);
   DEED_CHECK(pool_id_.empty() || pool_id_ == pool_id);
   pool_id_ = std::move(pool_id);
-  is_upgraded_ = is_upgraded;
+  pool_version_ = pool_version;
 }
 
 Status PoolGuard::CheckWritable(std::string_view key) const {
-  if (!status_.ok() || is_upgraded_ || is_upgrading_ || key.starts_with("probe/")) {
+  if (!status_.ok() || is_upgraded() || is_upgrading_ || key.starts_with("probe/")) {
     return status_;
   }
   return MakeError(StatusCode::kMisconfigured,
                    "cannot write {}: the pool has a format version below {}; use the earlier "
                    "release, or stop it and start `deed node` to upgrade the pool",
-                   key, kFormatVersion);
+                   key, process_version_);
 }
 
 PoolGuard::Watermark PoolGuard::GetWatermark(const std::string& key) const {

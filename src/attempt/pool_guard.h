@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "deed/status.h"
+#include "format/envelope.h"
 #include "format/ids.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -18,8 +19,8 @@ namespace pb {
 class Register;
 }  // namespace pb
 
-// Notices that the pool of a process was deleted, replaced or restored, and from then on fails all
-// of that process's store requests (S27).
+// Notices that the pool of a process was deleted, replaced, restored or upgraded, and from then on
+// fails all of that process's store requests (S27, S105).
 class PoolGuard {
  public:
   // The newest revision of a register that the process has seen; revision 0 for none.
@@ -28,9 +29,12 @@ class PoolGuard {
     AttemptId attempt_id;
   };
 
-  // `is_upgraded` is false for a pool from before format version 3, which creates its registers
-  // on demand.
-  void SetPool(std::string pool_id, bool is_upgraded);
+  // The process writes its registers in `process_version`, and stops at one with a later version.
+  explicit PoolGuard(uint16_t process_version = kFormatVersion)
+      : process_version_(process_version), pool_version_(process_version) {}
+
+  // `pool_version` is the stored Pool.format_version, and at most process_version().
+  void SetPool(std::string pool_id, uint32_t pool_version);
 
   // Permits writes to a pool that is not upgraded. Requires that no earlier release is running.
   void BeginUpgrade() { is_upgrading_ = true; }
@@ -66,11 +70,15 @@ class PoolGuard {
   const Status& status() const { return status_; }
   bool is_stopped() const { return is_stopped_; }  // Thread-safe.
   const std::string& pool_id() const { return pool_id_; }
-  bool is_upgraded() const { return is_upgraded_; }
+  uint16_t process_version() const { return process_version_; }
+  bool is_upgraded() const { return pool_version_ == process_version_; }
+  // False in format versions 1 and 2, which create registers on demand and have no markers.
+  bool has_all_registers() const { return pool_version_ > 0; }
 
  private:
+  const uint16_t process_version_;
+  uint32_t pool_version_;
   std::string pool_id_;
-  bool is_upgraded_ = true;
   bool is_upgrading_ = false;
   std::map<std::string, Watermark> watermarks_;
   std::function<Task<Status>(TimePoint)> store_check_;

@@ -20,8 +20,18 @@ Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key,
     }
     co_return StoredRevision();
   }
+  const uint16_t own_version = pool.guard->process_version();
+  if (object.code() == StatusCode::kUnsupportedFormat ||
+      (object.ok() && object->trailer.format_version > own_version)) {
+    co_return pool.guard->StopWithError(MakeError(
+        StatusCode::kUnsupportedFormat,
+        "this process has stopped, because {} has a format version above {}; upgrade deedstore",
+        key, own_version));
+  }
   DEED_CO_RETURN_IF_ERROR(object.status());
-  StoredRevision revision{.attempt_id = object->trailer.attempt_id, .token = object->token};
+  StoredRevision revision{.attempt_id = object->trailer.attempt_id,
+                          .token = object->token,
+                          .format_version = object->trailer.format_version};
   DEED_CO_RETURN_IF_ERROR(ParseMetadata(key, *object, ObjectKind::kRegister, revision.contents));
   DEED_CO_RETURN_IF_ERROR(
       pool.guard->ObserveRevision(key, watermark, revision.contents, revision.attempt_id));
@@ -36,7 +46,8 @@ std::pair<StoredRevision, Attempt> PrepareOverwrite(PoolAccess& pool, std::strin
                                                     const StoredRevision& base, std::string value) {
   DEED_CHECK(!base.token || base.contents.revision() > 0);
   // The history proves a write by its id alone, so the id depends on the value.
-  StoredRevision next{.attempt_id = pool.CreateAttemptId(Cord(value))};
+  StoredRevision next{.attempt_id = pool.CreateAttemptId(Cord(value)),
+                      .format_version = pool.guard->process_version()};
   next.contents.set_revision(base.contents.revision() + 1);
   next.contents.set_value(std::move(value));
   next.contents.set_pool_id(pool.guard->pool_id());
@@ -48,11 +59,38 @@ std::pair<StoredRevision, Attempt> PrepareOverwrite(PoolAccess& pool, std::strin
       next.contents.add_earlier_attempt_ids(attempt_id);
     }
   }
-  Attempt attempt = Attempt::Create(
-      std::move(key), {ObjectKind::kRegister, next.contents.SerializeAsString()}, next.attempt_id);
+  Attempt attempt = Attempt::Create(std::move(key),
+                                    {.kind = ObjectKind::kRegister,
+                                     .metadata = next.contents.SerializeAsString(),
+                                     .format_version = next.format_version},
+                                    next.attempt_id);
   attempt.request.if_match = base.token;
   attempt.revision = next.contents.revision();
   return {std::move(next), std::move(attempt)};
+}
+
+Task<Result<bool>> TryRewriteRegister(PoolAccess& pool, std::string key, StoredRevision base,
+                                      TimePoint deadline) {
+  Attempt attempt = PrepareOverwrite(pool, std::move(key), base, base.contents.value()).second;
+  const AttemptOutcome outcome = co_await ResolveAttempt(pool, std::move(attempt), deadline);
+  if (const auto* unresolved = std::get_if<Unresolved>(&outcome);
+      unresolved != nullptr &&
+      (!IsTransient(unresolved->cause.code()) || pool.runtime.GetTime() >= deadline)) {
+    co_return unresolved->cause;
+  }
+  co_return std::holds_alternative<Committed>(outcome);
+}
+
+Task<Status> RaiseRegisterVersion(PoolAccess& pool, std::string key, TimePoint deadline) {
+  for (bool is_written = false; !is_written;) {
+    DEED_CO_ASSIGN_OR_RETURN(StoredRevision base, co_await FindRevision(pool, key, deadline));
+    if (!base.token || base.format_version == pool.guard->process_version()) {
+      break;
+    }
+    DEED_CO_ASSIGN_OR_RETURN(is_written,
+                             co_await TryRewriteRegister(pool, key, std::move(base), deadline));
+  }
+  co_return Status();
 }
 
 }  // namespace deed

@@ -22,9 +22,11 @@ struct StoredRevision {
   AttemptId attempt_id;
   // Unset for a missing object, and for a revision that is known to be replaced (S1).
   std::optional<VersionToken> token;
+  uint16_t format_version = 0;
 };
 
-// Fails with kCorrupt if the object is missing although this process has seen it (S26).
+// Fails with kCorrupt if the object is missing although this process has seen it (S26). Stops the
+// process if the object has a later format version (S105).
 Task<Result<StoredRevision>> FindRevision(PoolAccess& pool, std::string key,
                                           RequestContext context);
 
@@ -34,6 +36,14 @@ Status MakeMissingRegisterError(const std::string& key);
 // Without a token in `base`, the attempt creates the object.
 std::pair<StoredRevision, Attempt> PrepareOverwrite(PoolAccess& pool, std::string key,
                                                     const StoredRevision& base, std::string value);
+
+// Tries once to replace `base` by a revision with the same value, in the format version of this
+// process. Returns true if that attempt is proven to have committed.
+Task<Result<bool>> TryRewriteRegister(PoolAccess& pool, std::string key, StoredRevision base,
+                                      TimePoint deadline);
+
+// Rewrites the register if it exists and has an earlier format version (S105).
+Task<Status> RaiseRegisterVersion(PoolAccess& pool, std::string key, TimePoint deadline);
 
 template <typename Message>
 struct Revision {
@@ -64,7 +74,7 @@ Task<Result<Revision<Message>>> ReadRegister(PoolAccess& pool, std::string key,
                                              RequestContext context) {
   Result<Revision<Message>> revision =
       co_await FindRegister<Message>(pool, key, std::move(context));
-  if (revision.ok() && !revision->exists() && pool.guard->is_upgraded()) {
+  if (revision.ok() && !revision->exists() && pool.guard->has_all_registers()) {
     co_return MakeMissingRegisterError(key);
   }
   co_return revision;

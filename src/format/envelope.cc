@@ -23,7 +23,7 @@ Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id) {
   AppendBigEndian(ComputeCrc32c(metadata), 4, trailer);
   trailer += ViewBytes(attempt_id.bytes);
   AppendBigEndian(std::to_underlying(body.kind), 2, trailer);
-  AppendBigEndian(kFormatVersion, 2, trailer);
+  AppendBigEndian(body.format_version, 2, trailer);
   AppendBigEndian(ComputeCrc32c(trailer), 4, trailer);
   trailer += kMagic;
 

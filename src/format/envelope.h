@@ -20,8 +20,9 @@
 
 namespace deed {
 
-// The newest version that this build reads.
-inline constexpr uint16_t kFormatVersion = 3;
+// The version of the stored objects, the peer messages and the rules of the protocol. A release
+// increments it if a process of the previous release must not run beside it (S105).
+inline constexpr uint16_t kFormatVersion = 4;
 inline constexpr size_t kTrailerBytes = 36;
 
 // Stored values: never renumber them.
@@ -56,6 +57,7 @@ struct ObjectBody {
   ObjectKind kind{};
   std::variant<std::string, Cord> metadata = {};
   Cord payload = {};
+  uint16_t format_version = kFormatVersion;
 };
 
 Cord EncodeObject(ObjectBody body, const AttemptId& attempt_id);

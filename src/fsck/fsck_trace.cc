@@ -305,7 +305,7 @@ class Tracer {
 
   // The marker precedes the first record, and the removal of a term from the binding.
   Task<Status> CheckMarker(const std::string& name, const ReplicaLoader& loader) {
-    const bool is_required = pool_.guard->is_upgraded() && loader.state().last_index() > 0;
+    const bool is_required = pool_.guard->has_all_registers() && loader.state().last_index() > 0;
     const uint64_t min_term = is_required ? GetMinMarkerTerm(loader.binding().value) : 0;
     const std::string key = GetBindingMarkerKey(name);
     DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await FindRegister<pb::BindingMarker>(

@@ -123,7 +123,7 @@ class PoolAdmin final : public Admin {
 
   Status RefreshFormatVersion() {
     return reader_->RunBlocking([&](LibraryComponents& node) {
-      return DetectFinishedUpgrade(node.pool, GetDeadlineAfter(options_.open_timeout));
+      return DetectUpgrade(node.pool, GetDeadlineAfter(options_.open_timeout));
     });
   }
 

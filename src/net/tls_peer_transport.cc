@@ -25,7 +25,6 @@ struct OutgoingCalls {
     }
   }
 
-  uint64_t connection_id = 0;
   PeerWriter writer;
   std::map<CallId, Future<Result<Cord>>> replies;
 };
@@ -91,10 +90,6 @@ class TlsPeerTransport final : public PeerTransport {
 
   void SetHandler(Handler handler) override { server_.SetHandler(std::move(handler)); }
 
-  uint64_t GetConnectionId(const std::string& address) override {
-    return GetCalls(address)->connection_id;
-  }
-
   Task<Result<Cord>> Call(std::string address, Cord request, TimePoint deadline) override {
     Result<Cord> reply = co_await SendRequest(address, std::move(request), deadline);
     if (!reply.ok()) {
@@ -142,7 +137,6 @@ class TlsPeerTransport final : public PeerTransport {
     std::shared_ptr<OutgoingCalls>& calls = calls_by_address_[address];
     if (calls == nullptr) {
       calls = std::make_shared<OutgoingCalls>();
-      calls->connection_id = ++connection_count_;
       connections_.Spawn(RunConnection(address, calls));
     }
     return calls;
@@ -176,7 +170,6 @@ class TlsPeerTransport final : public PeerTransport {
   PeerHandshake handshake_;
   PeerServer server_;
   uint64_t next_call_id_ = 0;
-  uint64_t connection_count_ = 0;
   std::map<std::string, std::shared_ptr<OutgoingCalls>> calls_by_address_;
   TaskScope connections_;
 };

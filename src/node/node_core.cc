@@ -62,12 +62,12 @@ Status ValidateListOptions(const ListOptions& options) {
   return {};
 }
 
-// Only a process of format version 3 or later identifies itself.
-Task<LogId> FindOldLog(PeerClient& peers, TimePoint deadline, std::string address) {
+Task<LogId> FindOldLog(NodeComponents& node, TimePoint deadline, std::string address) {
   PeerRequest request;
   request.message.set_describe_node(true);
-  const Result<pb::Reply> reply = co_await peers.Call(std::move(address), request, deadline);
-  co_return LogId{reply.ok() && !reply->has_callee() ? reply->report().log_id() : 0};
+  const Result<pb::Reply> reply = co_await node.peers.Call(std::move(address), request, deadline);
+  const bool is_old = reply.ok() && !node.verifier.CheckVersion(reply->callee()).ok();
+  co_return LogId{is_old ? reply->report().log_id() : 0};
 }
 
 }  // namespace
@@ -105,8 +105,8 @@ Task<Status> NodeCore::Start(TimePoint deadline) {
   if (options.mode != NodeMode::kReadOnly && !components_->pool.guard->is_upgraded()) {
     const TimePoint start_time = components_->runtime.GetTime();
     const Status status = co_await UpgradePool(
-        components_->pool, components_->settings,
-        std::bind_front(FindOldLog, std::ref(components_->peers), deadline), deadline);
+        components_->pool, components_->settings, options.mode,
+        std::bind_front(FindOldLog, std::ref(*components_), deadline), deadline);
     if (!status.ok()) {
       co_return AddContext(status, "cannot upgrade the pool");
     }

@@ -71,26 +71,13 @@ class PoolViewOpener {
   Status MakeRoundLimitError() const {
     std::string_view last_name;
     for (const auto& [name, entry] : entries_) {
-      if (entry.needs_view && HasLeaderWithoutFence(entry)) {
-        return MakeError(
-            StatusCode::kUnavailable,
-            "namespace {} keeps changing, and its leader has version 0.3, which cannot "
-            "delay transactions for a backup; upgrade all nodes, or run the backup "
-            "with version 0.3 until then",
-            QuoteText(name));
-      }
       last_name = entry.needs_view ? std::string_view(name) : last_name;
     }
     return MakeError(
         StatusCode::kUnavailable,
         "the view of namespace {} may divide a transaction after {} rounds; its leader keeps "
-        "changing, or new namespaces keep being created by transactions across namespaces or by "
-        "nodes of version 0.3",
+        "changing, or new namespaces keep being created by transactions across namespaces",
         QuoteText(last_name), kMaxRoundCount);
-  }
-
-  static bool HasLeaderWithoutFence(const Entry& entry) {
-    return std::ranges::count(entry.tokens, 0) > 0;
   }
 
   Task<Status> AddNamespaces() {
@@ -163,7 +150,7 @@ class PoolViewOpener {
     if (entry.view_count == 1 && std::ranges::all_of(replies, &pb::ShardReply::is_isolated)) {
       entry.needs_listing = false;
     }
-    if (GetTokens(replies) == entry.tokens && !HasLeaderWithoutFence(entry)) {
+    if (GetTokens(replies) == entry.tokens) {
       co_return Status();
     }
     DEED_CO_ASSIGN_OR_RETURN(
@@ -189,7 +176,6 @@ class PoolViewOpener {
     co_return Status();
   }
 
-  // A leader of version 0.3 answers without a token.
   static std::vector<uint64_t> GetTokens(const Replies& replies) {
     std::vector<uint64_t> tokens(replies.size());
     std::ranges::transform(replies, tokens.begin(), &pb::ShardReply::fence_token);

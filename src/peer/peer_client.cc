@@ -29,7 +29,7 @@ Status GetUnreachableError(const std::string& address) {
 }
 
 // Returns a request that no process executes, since it has neither a callee nor a namespace. The
-// reply is UNVERIFIED with `callee`, or in formats 1 and 2 that of a ping.
+// reply is UNVERIFIED with `callee`.
 Cord EncodeGreeting(const pb::Process& caller) {
   PeerRequest greeting;
   *greeting.message.mutable_caller() = caller;
@@ -123,8 +123,7 @@ PeerClient::PeerPointer PeerClient::GetPeer(const std::string& address) {
   return peers_[address] = std::make_shared<Peer>(address);
 }
 
-// S25. A process of format 1 or 2 ignores `callee_process_id`, and can take any address. So a
-// connection carries only greetings until the verified process has answered on it.
+// S25: an address gets only greetings until a process of this pool has answered there.
 Task<Result<pb::Reply>> PeerClient::SendVerified(PeerPointer peer, PeerRequest& request,
                                                  TimePoint deadline) {
   *request.message.mutable_caller() = verifier_.DescribeCaller();
@@ -132,8 +131,7 @@ Task<Result<pb::Reply>> PeerClient::SendVerified(PeerPointer peer, PeerRequest& 
     co_return co_await Send(peer, EncodePeerRequest(request), deadline);
   }
   for (bool has_verified = false;;) {
-    const uint64_t connection_id = transport_->GetConnectionId(peer->address);
-    const bool is_greeting = peer->verified_connection_id != connection_id;
+    const bool is_greeting = peer->verified_process_id == 0;
     request.message.set_callee_process_id(peer->verified_process_id);
     Result<pb::Reply> reply = co_await Send(
         peer, is_greeting ? EncodeGreeting(request.message.caller()) : EncodePeerRequest(request),
@@ -142,24 +140,15 @@ Task<Result<pb::Reply>> PeerClient::SendVerified(PeerPointer peer, PeerRequest& 
         (!is_greeting && reply->code() != pb::Reply::UNVERIFIED)) {
       co_return reply;
     }
-    if (!reply->has_callee()) {
-      runtime_.Count<"peer.foreign_processes">();
-      co_return MakeError(StatusCode::kUnavailable,
-                          "the node at {} runs a release with a format version below {}",
-                          peer->address, kFormatVersion);
-    }
-    if (!is_greeting && has_verified) {
+    if (has_verified) {
       co_return MakeError(
           StatusCode::kUnavailable,
           "the node at {} does not find this process in its pool; one of them may use a copy",
           peer->address);
     }
-    if (!is_greeting || reply->callee().id() != peer->verified_process_id) {
-      DEED_CO_RETURN_IF_ERROR(co_await VerifyCallee(*peer, reply->callee(), deadline));
-      has_verified = true;
-    }
+    DEED_CO_RETURN_IF_ERROR(co_await VerifyCallee(*peer, reply->callee(), deadline));
+    has_verified = true;
     peer->verified_process_id = reply->callee().id();
-    peer->verified_connection_id = connection_id;
   }
 }
 

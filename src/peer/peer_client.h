@@ -18,10 +18,13 @@
 
 namespace deed {
 
+class Caller;
+
 // A request and the file bytes that its contents refer to.
 struct PeerRequest {
   pb::Request message;
   Cord payload = {};
+  Caller* caller = nullptr;  // S92: if set, the request is sent only while it waits. Not encoded.
 };
 
 Cord EncodePeerRequest(const PeerRequest& request);
@@ -76,8 +79,6 @@ class PeerClient {
   struct Peer {
     std::string address;
     uint64_t verified_process_id = 0;
-    // The connection on which that process has stated its id.
-    std::optional<uint64_t> verified_connection_id;
     TimePoint last_reply_time = TimePoint::min();
     TimePoint exit_report_time = TimePoint::min();
     // Until this time, calls fail without waiting for another ping timeout.

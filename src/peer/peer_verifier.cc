@@ -33,8 +33,19 @@ pb::Process PeerVerifier::DescribeCallee() const {
   pb::Process process;
   process.set_id(identity_.process_id);
   process.set_member_shard(identity_.member_shard);
-  process.set_protocol_version(kPeerProtocolVersion);
+  process.set_format_version(pool_.guard->process_version());
   return process;
+}
+
+Status PeerVerifier::CheckVersion(const pb::Process& process) const {
+  const uint16_t own_version = pool_.guard->process_version();
+  if (process.format_version() >= own_version) {
+    return {};
+  }
+  pool_.runtime.Count<"peer.foreign_processes">();
+  return MakeError(StatusCode::kUnavailable,
+                   "process {:016x} has a format version below {}, which the pool requires",
+                   process.id(), own_version);
 }
 
 Task<Status> PeerVerifier::VerifyCallee(pb::Process callee, TimePoint deadline) {
@@ -47,14 +58,9 @@ Task<Status> PeerVerifier::VerifyCallee(pb::Process callee, TimePoint deadline) 
 }
 
 Task<Status> PeerVerifier::VerifyProcess(pb::Process process, TimePoint deadline) {
+  DEED_CO_RETURN_IF_ERROR(CheckVersion(process));
   if (IsVerified(process)) {
     co_return Status();
-  }
-  if (process.min_protocol_version() > kPeerProtocolVersion) {
-    co_return MakeError(StatusCode::kUnavailable,
-                        "process {:016x} needs peer protocol version {} or later, and this process "
-                        "has version {}; upgrade this process",
-                        process.id(), process.min_protocol_version(), kPeerProtocolVersion);
   }
   if (process_ids_.size() >= kMaxProcessCount) {
     process_ids_.clear();

@@ -11,10 +11,6 @@
 
 namespace deed {
 
-// A release that changes the meaning of a peer message increments this. It keeps the previous
-// version for peers that state it, so that the nodes can be upgraded one at a time.
-inline constexpr uint32_t kPeerProtocolVersion = 1;
-
 // Finds the evidence that another process uses this pool and not a copy of it (S25).
 //
 // A copy has the same pool id and secret, and lists the processes that ran when it was taken. But a
@@ -30,14 +26,14 @@ class PeerVerifier {
   // Checks `callee`, and stores what it needs to check this process.
   Task<Status> VerifyCallee(pb::Process callee, TimePoint deadline);
 
-  bool IsVerified(const pb::Process& process) const {
-    return process.min_protocol_version() <= kPeerProtocolVersion &&
-           process_ids_.contains(process.id());
-  }
+  // Fails with kUnavailable if `process` has an earlier format version. The upgrade has fenced such
+  // a process, although `members/` lists it until its log is retired (S105).
+  Status CheckVersion(const pb::Process& process) const;
+
+  bool IsVerified(const pb::Process& process) const { return process_ids_.contains(process.id()); }
   void AddVerified(uint64_t process_id) { process_ids_.insert(process_id); }
 
-  // Fails with kUnavailable if the pool holds no evidence of `process`, or if `process` does not
-  // implement kPeerProtocolVersion.
+  // Fails with kUnavailable if the pool holds no evidence of `process`, or CheckVersion fails.
   Task<Status> VerifyProcess(pb::Process process, TimePoint deadline);
 
  private:

@@ -20,25 +20,21 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxReadsInFlight = 64;
-constexpr size_t kMaxSealsInFlight = 8;
+constexpr size_t kMaxSealsInFlight = 32;
 
 class OldLogSealer {
  public:
-  OldLogSealer(PoolAccess& pool, const pb::Pool& settings, Duration step_timeout)
-      : pool_(pool), settings_(settings), step_timeout_(step_timeout) {}
+  OldLogSealer(PoolAccess& pool, const pb::Pool& settings, bool has_all_registers,
+               Duration step_timeout)
+      : pool_(pool),
+        settings_(settings),
+        has_all_registers_(has_all_registers),
+        step_timeout_(step_timeout) {}
 
   Task<Result<MarkerMap>> Run() {
     DEED_CO_ASSIGN_OR_RETURN(
-        members_, co_await ReadOldMembers(pool_, settings_.member_shard_count(), GetDeadline()));
-    // A lost member shard looks like one that was never created, so the heads count too.
-    std::set<LogId> log_set;
-    const auto add_head = [&](const ListedObject& object) {
-      if (const std::optional<LogId> log = ParseHeadKey(object.key)) {
-        log_set.insert(*log);
-      }
-    };
-    DEED_CO_RETURN_IF_ERROR(
-        co_await ListAllObjects(pool_, {.prefix = "logs/"}, add_head, step_timeout_));
+        members_, co_await ReadIntactMembers(pool_, settings_.member_shard_count(), GetDeadline()));
+    DEED_CO_ASSIGN_OR_RETURN(std::set<LogId> log_set, co_await ListLogs());
     for (const auto& [log, member] : members_) {
       log_set.insert(log);
     }
@@ -46,14 +42,14 @@ class OldLogSealer {
     DEED_CO_ASSIGN_OR_RETURN(
         const pb::Pool stored,
         co_await ReadMessage<pb::Pool>(pool_, kPoolKey, ObjectKind::kPool, GetDeadline()));
-    if (stored.format_version() > 0) {
+    if (stored.format_version() >= settings_.format_version()) {
       co_return MarkerMap();
     }
     const std::vector<LogId> logs(log_set.begin(), log_set.end());
     std::vector<LogId> unretired_logs;
-    const auto inspect = [&](size_t index) { return InspectHead(logs[index], unretired_logs); };
+    const auto fence = [&](size_t index) { return FenceLog(logs[index], unretired_logs); };
     DEED_CO_RETURN_IF_ERROR(
-        co_await RunInParallel(pool_.runtime, logs.size(), kMaxReadsInFlight, inspect));
+        co_await RunInParallel(pool_.runtime, logs.size(), kMaxReadsInFlight, fence));
     const auto seal = [&](size_t index) { return SealLog(unretired_logs[index]); };
     DEED_CO_RETURN_IF_ERROR(
         co_await RunInParallel(pool_.runtime, unretired_logs.size(), kMaxSealsInFlight, seal));
@@ -63,17 +59,35 @@ class OldLogSealer {
  private:
   TimePoint GetDeadline() const { return pool_.runtime.GetTime() + step_timeout_; }
 
-  Task<Status> InspectHead(LogId log, std::vector<LogId>& unretired_logs) {
-    const auto head = co_await ReadRegister<pb::Head>(pool_, GetHeadKey(log), GetDeadline());
+  // Returns the logs that a lost or outdated member shard may omit.
+  Task<Result<std::set<LogId>>> ListLogs() {
+    std::set<LogId> logs;
+    const auto add_log = [&](const ListedObject& object) {
+      if (const std::optional<LogId> log =
+              has_all_registers_ ? ParseRegistrationKey(object.key) : ParseHeadKey(object.key)) {
+        logs.insert(*log);
+      }
+    };
+    // Only a pool without registrations needs the listing that includes all segments.
+    DEED_CO_RETURN_IF_ERROR(co_await ListAllObjects(
+        pool_, {.prefix = has_all_registers_ ? kRegistrationDirectory : "logs/"}, add_log,
+        step_timeout_));
+    co_return logs;
+  }
+
+  Task<Status> FenceLog(LogId log, std::vector<LogId>& unretired_logs) {
+    const Result<pb::Head> head = co_await FenceHead(pool_, log, GetDeadline());
     DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, head.status()));
-    if (head.ok() && head->value.state() == pb::Head::RETIRED) {
+    if (head.ok() && head->state() == pb::Head::RETIRED) {
       co_return Status();
     }
     unretired_logs.push_back(log);
     if (head.ok() && !members_.contains(log)) {
       unregistered_logs_.insert(log);
     }
-    co_return Status();
+    // An earlier process could load or retire a log whose head it has fenced itself.
+    co_return IgnoreDamage(pool_,
+                           co_await RaiseRegisterVersion(pool_, GetHeadKey(log), GetDeadline()));
   }
 
   // Requires that no member shard lists `log`. `view` is its sealed view, or null if it is damaged.
@@ -92,6 +106,10 @@ class OldLogSealer {
   Task<Status> SealLog(LogId log) {
     LogTail tail(pool_, log);
     const Result<std::shared_ptr<const LogView>> view = co_await tail.Seal(GetDeadline());
+    if (has_all_registers_) {
+      // The repair seals a damaged log. Its writer acknowledges nothing without an open head (S5).
+      co_return IsForkError(view.status()) ? Status() : IgnoreDamage(pool_, view.status());
+    }
     DEED_CO_RETURN_IF_ERROR(IgnoreDamage(pool_, view.status()));
     if (unregistered_logs_.contains(log)) {
       const Status status = co_await RecordUnregisteredLog(log, view.ok() ? view->get() : nullptr);
@@ -188,8 +206,8 @@ class OldLogSealer {
 
 }  // namespace
 
-Task<Result<MemberMap>> ReadOldMembers(PoolAccess& pool, uint32_t member_shard_count,
-                                       TimePoint deadline) {
+Task<Result<MemberMap>> ReadIntactMembers(PoolAccess& pool, uint32_t member_shard_count,
+                                          TimePoint deadline) {
   MemberMap members;
   const auto read = [&](size_t index) -> Task<Status> {
     const auto shard =
@@ -198,9 +216,7 @@ Task<Result<MemberMap>> ReadOldMembers(PoolAccess& pool, uint32_t member_shard_c
       co_return IgnoreDamage(pool, shard.status());
     }
     for (const pb::Member& member : shard->value.members()) {
-      if (member.process_id() == 0) {
-        members[{member.log_id()}] = member;
-      }
+      members[{member.log_id()}] = member;
     }
     co_return Status();
   };
@@ -209,8 +225,9 @@ Task<Result<MemberMap>> ReadOldMembers(PoolAccess& pool, uint32_t member_shard_c
   co_return members;
 }
 
-Task<Result<MarkerMap>> SealOldLogs(PoolAccess& pool, pb::Pool settings, Duration step_timeout) {
-  OldLogSealer sealer(pool, settings, step_timeout);
+Task<Result<MarkerMap>> SealOldLogs(PoolAccess& pool, pb::Pool settings, bool has_all_registers,
+                                    Duration step_timeout) {
+  OldLogSealer sealer(pool, settings, has_all_registers, step_timeout);
   co_return co_await sealer.Run();
 }
 

@@ -1,4 +1,4 @@
-// The logs that processes of format 1 or 2 have left, and their end in the upgrade.
+// The logs that processes of an earlier format version have left, and their end in the upgrade.
 #pragma once
 
 #include <map>
@@ -18,12 +18,14 @@ inline Status IgnoreDamage(const PoolAccess& pool, const Status& status) {
   return status.code() == StatusCode::kCorrupt ? pool.guard->status() : status;
 }
 
-// Reads the members that such processes have registered, except those of a corrupt member shard.
-Task<Result<MemberMap>> ReadOldMembers(PoolAccess& pool, uint32_t member_shard_count,
-                                       TimePoint deadline);
+// Reads all members, except those of a damaged member shard.
+Task<Result<MemberMap>> ReadIntactMembers(PoolAccess& pool, uint32_t member_shard_count,
+                                          TimePoint deadline);
 
-// Seals their logs, also damaged and unregistered ones. Returns the markers that the terms in these
-// logs imply. Requires that no such process can register a log any more.
-Task<Result<MarkerMap>> SealOldLogs(PoolAccess& pool, pb::Pool settings, Duration step_timeout);
+// Fences the heads of the logs and seals them. Requires that no earlier process can register a log
+// any more. Unless `has_all_registers`, it also seals damaged and unregistered logs, and returns
+// the markers that the terms in all these logs imply.
+Task<Result<MarkerMap>> SealOldLogs(PoolAccess& pool, pb::Pool settings, bool has_all_registers,
+                                    Duration step_timeout);
 
 }  // namespace deed

@@ -49,11 +49,11 @@ Status ValidateSettings(const pb::Pool& pool) {
                     kMaxReceiptRetentionMs);
 }
 
-pb::Pool EncodeSettings(Runtime& runtime, const PoolSettings& settings) {
+pb::Pool EncodeSettings(PoolAccess& access, const PoolSettings& settings) {
   pb::Pool pool;
-  pool.set_pool_id(std::string(ViewBytes(runtime.GenerateBytes<kPoolIdBytes>())));
+  pool.set_pool_id(std::string(ViewBytes(access.runtime.GenerateBytes<kPoolIdBytes>())));
   pool.set_pack_threshold_bytes(settings.pack_threshold_bytes);
-  pool.set_format_version(kFormatVersion);
+  pool.set_format_version(access.guard->process_version());
   pool.set_chunk_bytes(settings.chunk_bytes);
   pool.set_member_shard_count(settings.member_shard_count);
   pool.set_receipt_retention_ms(std::max(settings.receipt_retention, 0ms).count());
@@ -193,7 +193,7 @@ Task<Status> RotateSecret(PoolAccess& pool, TimePoint deadline) {
 
 Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoint deadline) {
   const bool is_read_only = options.mode == NodeMode::kReadOnly;
-  const pb::Pool requested = EncodeSettings(pool.runtime, options.pool_settings);
+  const pb::Pool requested = EncodeSettings(pool, options.pool_settings);
   DEED_CO_RETURN_IF_ERROR(ValidateSettings(requested));
 
   TaskScope scope(pool.runtime);
@@ -221,17 +221,17 @@ Task<Result<OpenedPool>> OpenPool(PoolAccess& pool, NodeOptions options, TimePoi
   if (!settings.ok()) {
     co_return AddContext(settings.status(), "cannot open the pool");
   }
+  DEED_CO_RETURN_IF_ERROR(AdoptPoolVersion(pool, *settings));
   if (const Status status = ValidateSettings(*settings); !status.ok()) {
     co_return MakeError(StatusCode::kCorrupt, "the object `{}` is corrupt: {}", kPoolKey,
                         status.message());
   }
-  if (settings->format_version() == 0 && !is_read_only && !options.upgrades_pool) {
+  settings->set_format_version(pool.guard->process_version());
+  if (!pool.guard->is_upgraded() && !is_read_only && !options.upgrades_pool) {
     co_return MakeError(StatusCode::kMisconfigured,
                         "the pool has a format version below {}, and upgrades_pool is false",
-                        kFormatVersion);
+                        settings->format_version());
   }
-  pool.guard->SetPool(settings->pool_id(), /*is_upgraded=*/settings->format_version() > 0);
-  UpgradeSettings(*settings);
   WarnAboutIgnoredSettings(*settings, options.pool_settings);
   OpenedPool opened{.settings = *std::move(settings)};
   if (is_read_only) {

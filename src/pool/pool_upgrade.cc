@@ -2,14 +2,17 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "attempt/reader.h"
 #include "base/logging.h"
 #include "base/names.h"
 #include "format/collector.pb.h"
+#include "format/zonal_keys.h"
 #include "pool/binding.h"
 #include "pool/namespace_listing.h"
 #include "pool/old_logs.h"
+#include "pool/upgrade_claim.h"
 #include "runtime/combinators.h"
 
 namespace deed {
@@ -17,47 +20,55 @@ namespace {
 
 constexpr size_t kMaxRequestsInFlight = 64;
 
-// A process on a copy of the pool has the same secret and may have the same address, but another
-// log.
-Task<Status> CheckNoOldProcess(PoolAccess& pool, uint32_t member_shard_count,
+// Fails if `member` is a server whose log is open. It may run behind a firewall.
+Task<Status> CheckServerHasExited(PoolAccess& pool, const pb::Member& member, TimePoint deadline) {
+  if (!member.has_retention_ms()) {
+    co_return Status();
+  }
+  const auto head = co_await FindRegister<pb::Head>(pool, GetHeadKey({member.log_id()}), deadline);
+  if (!head.ok() || !head->exists() || head->value.state() != pb::Head::OPEN ||
+      head->stored.format_version == pool.guard->process_version()) {
+    co_return IgnoreDamage(pool, head.status());
+  }
+  co_return MakeError(StatusCode::kMisconfigured,
+                      "server {} at {} has an earlier version, and still runs or has crashed; stop "
+                      "all processes of that version, and start `deed node` first",
+                      QuoteText(member.server_id()), member.peer_address());
+}
+
+Task<Status> CheckNoOldProcess(PoolAccess& pool, uint32_t member_shard_count, NodeMode mode,
                                const OldLogQuery& find_old_log, TimePoint deadline) {
   DEED_CO_ASSIGN_OR_RETURN(const MemberMap members,
-                           co_await ReadOldMembers(pool, member_shard_count, deadline));
+                           co_await ReadIntactMembers(pool, member_shard_count, deadline));
   auto next = members.begin();
   const auto check = [&](size_t /*index*/) -> Task<Status> {
     const auto& [log, member] = *next++;
+    // A process on a copy of the pool has the same secret and may have the same address, but
+    // another log.
     if (co_await find_old_log(member.peer_address()) == log) {
       co_return MakeError(
           StatusCode::kMisconfigured,
           "server {} at {} still runs an earlier version; stop all processes of that version first",
           QuoteText(member.server_id()), member.peer_address());
     }
-    co_return Status();
+    // A command on a machine that reaches no peer address must not end a running fleet.
+    co_return mode == NodeMode::kServer ? Status()
+                                        : co_await CheckServerHasExited(pool, member, deadline);
   };
   co_return co_await RunInParallel(pool.runtime, members.size(), kMaxRequestsInFlight, check);
 }
 
-template <typename Message>
-Task<Status> RewriteRegister(PoolAccess& pool, std::string key, TimePoint deadline) {
-  DEED_CO_ASSIGN_OR_RETURN(const Revision<Message> revision,
-                           co_await ReadRegister<Message>(pool, key, deadline));
-  if (!revision.stored.contents.pool_id().empty()) {
-    co_return Status();
-  }
-  const auto keep_value = [](Message&) { return true; };
-  co_return (co_await UpdateRegister<Message>(pool, key, keep_value, deadline, revision)).status();
-}
-
-// A process of an earlier version may be paused or cut off. It can read neither a rewritten
+// S105: a process of an earlier version may be paused or cut off. It can read neither a rewritten
 // register nor a corrupt one, so it neither collects nor opens a log.
 Task<Status> FenceOldProcesses(PoolAccess& pool, uint32_t member_shard_count, TimePoint deadline) {
-  DEED_CO_RETURN_IF_ERROR(IgnoreDamage(
-      pool, co_await RewriteRegister<pb::CollectorState>(pool, kCollectorStateKey, deadline)));
-  const auto rewrite = [&](size_t index) -> Task<Status> {
-    co_return IgnoreDamage(
-        pool, co_await RewriteRegister<pb::MemberShard>(pool, GetMemberShardKey(index), deadline));
+  std::vector<std::string> keys = {kCollectorStateKey, kZonalConfigKey};
+  for (uint32_t index = 0; index < member_shard_count; ++index) {
+    keys.push_back(GetMemberShardKey(index));
+  }
+  const auto raise = [&](size_t index) -> Task<Status> {
+    co_return IgnoreDamage(pool, co_await RaiseRegisterVersion(pool, keys[index], deadline));
   };
-  co_return co_await RunInParallel(pool.runtime, member_shard_count, kMaxRequestsInFlight, rewrite);
+  co_return co_await RunInParallel(pool.runtime, keys.size(), kMaxRequestsInFlight, raise);
 }
 
 // S72: it replaces no marker, because another process may have finished the upgrade and unloaded
@@ -101,8 +112,10 @@ Task<Status> StoreSettings(PoolAccess& pool, const pb::Pool& settings, TimePoint
   while (true) {
     DEED_CO_ASSIGN_OR_RETURN(const ObjectMetadata stored,
                              co_await ReadMetadata(pool, kPoolKey, deadline));
-    if (stored.trailer.format_version == kFormatVersion) {
-      co_return Status();
+    pb::Pool stored_settings;
+    DEED_CO_RETURN_IF_ERROR(ParseMetadata(kPoolKey, stored, ObjectKind::kPool, stored_settings));
+    if (stored_settings.format_version() >= settings.format_version()) {
+      co_return AdoptPoolVersion(pool, stored_settings);
     }
     Attempt attempt = Attempt::Create(kPoolKey, {ObjectKind::kPool, settings.SerializeAsString()},
                                       pool.CreateAttemptId());
@@ -112,6 +125,12 @@ Task<Status> StoreSettings(PoolAccess& pool, const pb::Pool& settings, TimePoint
       co_return unresolved->cause;
     }
   }
+}
+
+Task<Status> RefreshPoolVersion(PoolAccess& pool, TimePoint deadline) {
+  DEED_CO_ASSIGN_OR_RETURN(const pb::Pool stored, co_await ReadMessage<pb::Pool>(
+                                                      pool, kPoolKey, ObjectKind::kPool, deadline));
+  co_return AdoptPoolVersion(pool, stored);
 }
 
 }  // namespace
@@ -135,38 +154,75 @@ Task<Status> CreatePoolRegisters(PoolAccess& pool, uint32_t member_shard_count, 
                                    create);
 }
 
-void UpgradeSettings(pb::Pool& settings) { settings.set_format_version(kFormatVersion); }
-
-Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, OldLogQuery find_old_log,
-                         TimePoint deadline) {
-  // The whole upgrade grows with the number of namespaces, so each step gets the timeout.
-  const Duration step_timeout = std::min<Duration>(deadline - pool.runtime.GetTime(), 10min);
-  const auto get_deadline = [&] { return pool.runtime.GetTime() + step_timeout; };
-  const uint32_t shard_count = settings.member_shard_count();
-  DEED_CO_RETURN_IF_ERROR(
-      co_await CheckNoOldProcess(pool, shard_count, find_old_log, get_deadline()));
-  pool.guard->BeginUpgrade();
-  GetLogger().warn("upgrading the pool to format version {}", kFormatVersion);
-  DEED_CO_RETURN_IF_ERROR(
-      co_await CreatePoolRegisters(pool, shard_count, /*is_new_pool=*/false, get_deadline()));
-  DEED_CO_RETURN_IF_ERROR(co_await FenceOldProcesses(pool, shard_count, get_deadline()));
-  DEED_CO_ASSIGN_OR_RETURN(MarkerMap markers, co_await SealOldLogs(pool, settings, step_timeout));
-  DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarkers(pool, std::move(markers), step_timeout));
-  DEED_CO_RETURN_IF_ERROR(co_await StoreSettings(pool, settings, get_deadline()));
-  pool.guard->SetPool(settings.pool_id(), /*is_upgraded=*/true);
-  co_return Status();
+Status AdoptPoolVersion(PoolAccess& pool, const pb::Pool& stored) {
+  PoolGuard& guard = *pool.guard;
+  if (!guard.pool_id().empty() && guard.pool_id() != stored.pool_id()) {
+    return guard.Stop(fmt::format("the object `{}` has another pool id", kPoolKey));
+  }
+  if (stored.format_version() > guard.process_version()) {
+    return MakeError(StatusCode::kUnsupportedFormat,
+                     "the pool requires format version {}, and this process has version {}; "
+                     "upgrade deedstore",
+                     stored.format_version(), guard.process_version());
+  }
+  // A read that was sent before the upgrade may be answered after a later one.
+  if (guard.pool_id().empty() || !guard.is_upgraded()) {
+    guard.SetPool(stored.pool_id(), stored.format_version());
+  }
+  return {};
 }
 
-Task<Status> DetectFinishedUpgrade(PoolAccess& pool, TimePoint deadline) {
+Task<Status> UpgradePool(PoolAccess& pool, pb::Pool settings, NodeMode mode,
+                         OldLogQuery find_old_log, TimePoint deadline) {
+  const Duration step_timeout = std::min<Duration>(deadline - pool.runtime.GetTime(), 10min);
+  const auto get_deadline = [&] { return pool.runtime.GetTime() + step_timeout; };
+  // A fenced process still answers its peers, and must not block the end of the upgrade.
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_started, co_await HasUpgradeStarted(pool, deadline));
+  if (!has_started) {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckNoOldProcess(pool, settings.member_shard_count(), mode,
+                                                       find_old_log, get_deadline()));
+  }
+  pool.guard->BeginUpgrade();
+  GetLogger().warn("upgrading the pool to format version {}", settings.format_version());
+  UpgradeClaim claim(pool, step_timeout);
+  for (bool is_claimed = false; !is_claimed;) {
+    DEED_CO_ASSIGN_OR_RETURN(is_claimed, co_await claim.TryAcquire());
+    DEED_CO_RETURN_IF_ERROR(co_await RefreshPoolVersion(pool, get_deadline()));
+    if (pool.guard->is_upgraded()) {
+      co_return Status();
+    }
+  }
+  co_return co_await RunUpgradeSteps(pool, settings, pool.guard->has_all_registers(), step_timeout);
+}
+
+Task<Status> RunUpgradeSteps(PoolAccess& pool, pb::Pool settings, bool has_all_registers,
+                             Duration step_timeout) {
+  DEED_CHECK(settings.format_version() == pool.guard->process_version());
+  const auto get_deadline = [&] { return pool.runtime.GetTime() + step_timeout; };
+  const uint32_t shard_count = settings.member_shard_count();
+  pool.runtime.Count<"pool.upgrade_runs">();
+  if (!has_all_registers) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await CreatePoolRegisters(pool, shard_count, /*is_new_pool=*/false, get_deadline()));
+  }
+  DEED_CO_RETURN_IF_ERROR(co_await FenceOldProcesses(pool, shard_count, get_deadline()));
+  DEED_CO_ASSIGN_OR_RETURN(MarkerMap markers,
+                           co_await SealOldLogs(pool, settings, has_all_registers, step_timeout));
+  if (!has_all_registers) {
+    DEED_CO_RETURN_IF_ERROR(co_await CreateBindingMarkers(pool, std::move(markers), step_timeout));
+  }
+  co_return co_await StoreSettings(pool, settings, get_deadline());
+}
+
+Task<Status> DetectUpgrade(PoolAccess& pool, TimePoint deadline) {
   if (pool.guard->is_upgraded()) {
     co_return Status();
   }
-  DEED_CO_ASSIGN_OR_RETURN(const pb::Pool stored, co_await ReadMessage<pb::Pool>(
-                                                      pool, kPoolKey, ObjectKind::kPool, deadline));
-  if (stored.format_version() > 0 && stored.pool_id() == pool.guard->pool_id()) {
-    pool.guard->SetPool(stored.pool_id(), /*is_upgraded=*/true);
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_started, co_await HasUpgradeStarted(pool, deadline));
+  if (has_started) {
+    pool.guard->BeginUpgrade();
   }
-  co_return Status();
+  co_return co_await RefreshPoolVersion(pool, deadline);
 }
 
 }  // namespace deed

@@ -156,15 +156,20 @@ Task<Status> ReplaceSecret(PoolAccess& pool, TimePoint deadline) {
 Task<Result<std::optional<pb::Pool>>> FindSettingsCopy(PoolAccess& pool, Duration timeout) {
   DEED_CO_ASSIGN_OR_RETURN(const std::vector<LogId> logs,
                            co_await ListRegistrations(pool, timeout));
+  std::optional<pb::Pool> settings;
   for (const LogId log : logs) {
     const Result<pb::Registration> registration =
         co_await ReadRegistration(pool, log, pool.runtime.GetTime() + timeout);
     if (!IsDamage(registration.code())) {
       DEED_CO_RETURN_IF_ERROR(registration.status());
-      co_return std::optional(registration->pool());
+      settings = registration->pool();
+    }
+    // The copy of a log from before the upgrade would make the next node repeat the upgrade.
+    if (settings && settings->format_version() >= pool.guard->process_version()) {
+      break;
     }
   }
-  co_return std::optional<pb::Pool>();
+  co_return settings;
 }
 
 Task<Status> KeepCollectorStopped(RepairContext& context) {

@@ -18,6 +18,7 @@
 #include "node/node_core.h"
 #include "pool/binding.h"
 #include "pool/pool_setup.h"
+#include "pool/pool_upgrade.h"
 #include "pool/store_safety.h"
 #include "pool/unloaded_directory.h"
 #include "repair/control_repair.h"
@@ -84,16 +85,6 @@ Task<Result<pb::Pool>> OpenOrRestorePool(PoolAccess& pool, const RepairOptions& 
   node_options.mode = NodeMode::kReadOnly;
   Result<OpenedPool> opened =
       co_await OpenPool(pool, node_options, pool.runtime.GetTime() + timeout);
-  if (opened.ok() && !pool.guard->is_upgraded()) {
-    if (!options.is_dry_run) {  // The upgrade needs it, and no release can read a damaged one.
-      pool.guard->BeginUpgrade();
-      DEED_CO_RETURN_IF_ERROR(co_await ReplaceSecret(pool, pool.runtime.GetTime() + timeout));
-    }
-    co_return MakeError(StatusCode::kMisconfigured,
-                        "the pool has a format version below {}; stop the earlier release, start "
-                        "`deed node` once to upgrade the pool, and repeat the repair",
-                        kFormatVersion);
-  }
   if (opened.code() != StatusCode::kCorrupt) {
     DEED_CO_RETURN_IF_ERROR(opened.status());
     co_return std::move(opened->settings);
@@ -109,8 +100,28 @@ Task<Result<pb::Pool>> OpenOrRestorePool(PoolAccess& pool, const RepairOptions& 
         co_await RestoreObject(pool, kPoolKey, {ObjectKind::kPool, settings->SerializeAsString()},
                                pool.runtime.GetTime() + timeout));
   }
-  pool.guard->SetPool(settings->pool_id(), /*is_upgraded=*/true);
+  DEED_CO_RETURN_IF_ERROR(AdoptPoolVersion(pool, *settings));
   co_return *settings;
+}
+
+// Repairs only what the upgrade needs, and then fails, unless it lists a lost zonal set.
+Task<Result<RepairReport>> RepairBeforeUpgrade(RepairContext& context) {
+  PoolAccess& pool = context.pool;
+  DEED_CO_RETURN_IF_ERROR(co_await DetectUpgrade(pool, context.GetDeadline()));
+  if (pool.guard->CheckWritable(kPoolKey).ok()) {  // The earlier release can no longer repair.
+    DEED_CO_ASSIGN_OR_RETURN(const bool are_logs_readable, co_await AbandonLostZonalSets(context));
+    if (!are_logs_readable) {
+      co_return context.report;
+    }
+  }
+  if (!context.options.is_dry_run) {  // No release can read a damaged secret.
+    pool.guard->BeginUpgrade();
+    DEED_CO_RETURN_IF_ERROR(co_await ReplaceSecret(pool, context.GetDeadline()));
+  }
+  co_return MakeError(StatusCode::kMisconfigured,
+                      "the pool has a format version below {}; stop the earlier release, start "
+                      "`deed node` once to upgrade the pool, and repeat the repair",
+                      pool.guard->process_version());
 }
 
 // The entry is due at once, so a leader will replace it by an exact one.
@@ -240,6 +251,9 @@ Task<Result<RepairReport>> RepairStoredObjects(PoolAccess& pool, RepairOptions o
   const RepairChecks checks{.treats_forks_as_damage = true};
   FsckContext fsck{pool, shard_count, fsck_options, timeout, checks};
   RepairContext context{pool, settings, options, fsck, report};
+  if (!pool.guard->is_upgraded()) {
+    co_return co_await RepairBeforeUpgrade(context);
+  }
   DEED_CO_ASSIGN_OR_RETURN(const bool are_logs_readable, co_await AbandonLostZonalSets(context));
   if (!are_logs_readable) {
     co_return report;

@@ -96,14 +96,11 @@ Task<pb::Reply> PeerService::ServeDecoded(Cord bytes, RequiredProof& proof,
                        request->message.body_case() == pb::Request::BODY_NOT_SET)) {
     co_return request->message.describe_node() ? DescribeNode() : MakeReply(pb::Reply::OK);
   }
-  if (!request->message.has_caller()) {  // Formats 1 and 2 take an unknown code for an answer.
-    co_return MakeErrorReply(
-        MakeError(StatusCode::kUnavailable,
-                  "the node has format version {}, and serves no process of an earlier release",
-                  kFormatVersion));
+  const pb::Process& caller = request->message.caller();
+  if (const Status status = verifier_.CheckVersion(caller); !status.ok()) {
+    co_return MakeErrorReply(status);
   }
   const TimePoint deadline = executor_.GetTryDeadline(request->message.timeout_ms());
-  const pb::Process& caller = request->message.caller();
   if (request->message.callee_process_id() != identity_.process_id ||
       (!verifier_.IsVerified(caller) &&
        !(co_await verifier_.VerifyProcess(caller, deadline)).ok())) {

@@ -27,10 +27,6 @@ class PeerTransport {
   // with a null handler, requests fail.
   virtual void SetHandler(Handler handler) = 0;
 
-  // Returns the id of the connection that a Call to `address` uses if it starts at once. Requests
-  // with one connection id reach one process.
-  virtual uint64_t GetConnectionId(const std::string& address) = 0;
-
   // Sends `request` at most once. After an error it may or may not have been served. Calls to one
   // address are concurrent, so a slow handler delays no other call. Fails with kNotFound if the
   // address refuses the connection.

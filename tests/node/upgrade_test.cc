@@ -1,18 +1,22 @@
-// The upgrade beside other processes, and processes of format 2 at a peer address (S25, S72).
-#include "attempt/replacement.h"
+// The upgrade beside other processes, and earlier processes at a peer address (S72, S105, S106).
 #include "format/keys.h"
 #include "fsck/fsck.h"
 #include "gc/control.h"
 #include "node/node_components.h"
 #include "pool/binding.h"
 #include "pool/pool_upgrade.h"
+#include "repair/repair.h"
 #include "tests/node/cluster_fixture.h"
+#include "zonal/zonal_config.h"
 
 namespace deed {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+
+constexpr uint16_t kOldVersion = kFormatVersion - 1;
 
 class UpgradeTest : public ::testing::Test {
  protected:
@@ -21,9 +25,29 @@ class UpgradeTest : public ::testing::Test {
   }
 
   static Status RunUpgrade(sim::SimNode& node) {
-    const auto find_no_log = [](std::string /*address*/) -> Task<LogId> { co_return LogId(); };
-    return node.Run(UpgradePool(node.pool(), node.core().components().settings, find_no_log,
-                                node.runtime().GetTime() + 30s));
+    return node.Run(RunUpgradeSteps(node.pool(), node.core().components().settings,
+                                    /*has_all_registers=*/false, 30s));
+  }
+
+  sim::SimNode& AddNode(const std::string& name, NodeMode mode = NodeMode::kServer,
+                        uint16_t version = kFormatVersion) {
+    sim::NodeConfig config = cluster_.default_config();
+    config.options.server_id = name;
+    config.options.mode = mode;
+    config.format_version = version;
+    return cluster_.AddNode(std::move(config));
+  }
+
+  sim::SimNode& StartOldNode(const std::string& name, NodeMode mode = NodeMode::kServer) {
+    sim::SimNode& node = AddNode(name, mode, kOldVersion);
+    EXPECT_EQ(node.Run(node.Start()).message(), "");
+    return node;
+  }
+
+  Status StartAndCrash(sim::SimNode& node) {
+    const Status status = node.Run(node.Start());
+    cluster_.CrashNode(node);
+    return status;
   }
 
   static pb::Binding ReadTableBinding(sim::SimNode& node) {
@@ -38,16 +62,9 @@ class UpgradeTest : public ::testing::Test {
     return node;
   }
 
-  // Leaves a stopped pool whose settings are those from before the upgrade.
   void CreateOldPool() {
-    sim::SimNode& node = cluster_.StartNode("first");
+    sim::SimNode& node = StartOldNode("first");
     ASSERT_THAT(Publish(node, "table", "part"), IsCommitted());
-    pb::Pool settings = node.core().components().settings;
-    settings.clear_format_version();
-    ASSERT_TRUE(
-        node.Run(RestoreObject(node.pool(), kPoolKey,
-                               {ObjectKind::kPool, settings.SerializeAsString()}, kNoDeadline))
-            .ok());
     cluster_.CloseNode(node);
   }
 
@@ -82,10 +99,8 @@ TEST_F(UpgradeTest, MarkerIsRaisedOnlyToATermThatTheBindingGivesToTheLog) {
 
 TEST_F(UpgradeTest, NodeStartsAfterAnUpgradeThatOutlastsItsTimeout) {
   CreateOldPool();
-  sim::NodeConfig config = cluster_.default_config();
-  config.options.server_id = config.address = "second";
-  config.options.open_timeout = 10s;
-  sim::SimNode& node = cluster_.AddNode(config);
+  cluster_.default_config().options.open_timeout = 10s;
+  sim::SimNode& node = AddNode("second");
   node.store().SetInterceptor([&](const sim::StoreEvent& event) -> Duration {
     return event.is_reply && !node.pool().guard->is_upgraded() ? 1s : 0s;
   });
@@ -109,12 +124,106 @@ TEST_F(UpgradeTest, ReaderWritesNothingToAPoolThatIsNotUpgraded) {
   EXPECT_EQ(node.Run(PauseCollector(node.pool(), kNoDeadline)).code(), StatusCode::kMisconfigured);
 }
 
+TEST_F(UpgradeTest, RunningServerOfTheEarlierVersionPreventsTheUpgrade) {
+  sim::SimNode& old_node = StartOldNode("old");
+  EXPECT_THAT(StartAndCrash(AddNode("new")).message(), HasSubstr("still runs an earlier version"));
+  EXPECT_THAT(Publish(old_node, "table", "part"), IsCommitted());
+}
+
+TEST_F(UpgradeTest, CommandUpgradesOnlyAfterTheServersHaveExited) {
+  sim::SimNode& old_node = StartOldNode("old");
+  cluster_.network().SetAllLinks("old", sim::LinkState::kDropping);
+  EXPECT_THAT(StartAndCrash(AddNode("command", NodeMode::kTransient)).message(),
+              HasSubstr("still runs or has crashed"));
+  EXPECT_THAT(Publish(old_node, "table", "part"), IsCommitted());
+  cluster_.CloseNode(old_node);
+  EXPECT_THAT(ListNames(cluster_.StartNode("command", NodeMode::kTransient), "table"),
+              ElementsAre("part"));
+}
+
+TEST_F(UpgradeTest, EarlierVersionOpensNoUpgradedPool) {
+  CreateOldPool();
+  cluster_.StartNode("new");
+  for (const NodeMode mode : {NodeMode::kServer, NodeMode::kTransient, NodeMode::kReadOnly}) {
+    EXPECT_EQ(StartAndCrash(AddNode("old", mode, kOldVersion)).code(),
+              StatusCode::kUnsupportedFormat);
+  }
+}
+
+TEST_F(UpgradeTest, OneOfManyStartingServersSealsTheLogs) {
+  constexpr int kServerCount = 20;
+  std::vector<Future<Status>> starts;
+  for (int index = 0; index < kServerCount; ++index) {
+    cluster_.CrashNode(StartOldNode(fmt::format("server{}", index)));
+  }
+  cluster_.default_config().options.open_timeout = 2min;
+  for (int index = 0; index < kServerCount; ++index) {
+    sim::SimNode& node = AddNode(fmt::format("server{}", index));
+    // The seals outlast the timeout of the claim.
+    node.store().SetInterceptor([&node](const sim::StoreEvent& event) -> Duration {
+      return event.key.starts_with("logs/") && !node.pool().guard->is_upgraded() ? 1s : 0s;
+    });
+    starts.push_back(SpawnFuture(node.tasks(), node.Start()));
+  }
+  for (const Future<Status>& start : starts) {
+    EXPECT_EQ(cluster_.runtime().Run(start.Take()).message(), "");
+  }
+  EXPECT_EQ(cluster_.GetCounters().at("pool.upgrade_runs"), 1);
+}
+
+TEST_F(UpgradeTest, RequestsNameOnlyLogsAndTheRegistersOfThePool) {
+  sim::SimNode& old_node = StartOldNode("old");
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_THAT(Publish(old_node, fmt::format("table{}", index), "part"), IsCommitted());
+  }
+  const std::string log_prefix = fmt::format("logs/{}/", old_node.core().GetStatus().log_id);
+  cluster_.CrashNode(old_node);
+  sim::SimNode& node = AddNode("new");
+  node.store().SetInterceptor([&](const sim::StoreEvent& event) {
+    if (!node.pool().guard->is_upgraded()) {
+      EXPECT_THAT(event.key,
+                  ::testing::MatchesRegex(
+                      "pool|secret|gc/state|zonal/config|registrations/|(members/|probe/|" +
+                      log_prefix + ").*"));
+    }
+    return Duration::zero();
+  });
+  EXPECT_EQ(StartAndCrash(node).message(), "");
+}
+
+TEST_F(UpgradeTest, UpgradeThatLostZonalBucketsBlockEndsAfterARepair) {
+  CreateOldPool();
+  sim::SimNode& old_admin = StartOldNode("admin", NodeMode::kReadOnly);
+  const std::vector<std::string> buckets = sim::ZonalBuckets::GetNames();
+  ASSERT_TRUE(old_admin.Run(EnableZonalLogs(old_admin.pool(), buckets, kNoDeadline)).ok());
+  sim::SimNode& old_node = StartOldNode("old");
+  ASSERT_THAT(Publish(old_node, "table", "zonal"), IsCommitted());
+  cluster_.scheduler().RunFor(1s);
+  cluster_.CrashNode(old_node);
+  cluster_.zonal_buckets().server(0).DropObjects();
+  cluster_.zonal_buckets().server(1).DropObjects();
+  ASSERT_FALSE(StartAndCrash(AddNode("new")).ok());
+
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kReadOnly);
+  ASSERT_TRUE(admin.Run(DetectUpgrade(admin.pool(), kNoDeadline)).ok());
+  ASSERT_TRUE(admin.Run(DisableZonalLogs(admin.pool(), kNoDeadline)).ok());
+  ASSERT_TRUE(admin.Run(ForgetZonalBucket(admin.pool(), buckets[0], kNoDeadline)).ok());
+  ASSERT_TRUE(admin.Run(ForgetZonalBucket(admin.pool(), buckets[1], kNoDeadline)).ok());
+  const auto repair = [&] {
+    return admin.Run(RepairStoredObjects(admin.pool(), {.discards_lost = true}, 30s)).status();
+  };
+  EXPECT_THAT(repair().message(), HasSubstr("start `deed node` once"));
+  EXPECT_EQ(StartAndCrash(AddNode("new")).message(), "");
+  EXPECT_EQ(repair().message(), "");
+  EXPECT_THAT(ListNames(cluster_.StartNode("new"), "table"), ElementsAre("part", "zonal"));
+}
+
 // A process of format 2 executes every request that has a namespace, and ignores the process ids.
-TEST_F(UpgradeTest, EarlierReleaseAtAVerifiedAddressGetsNoRequestForANamespace) {
-  sim::SimNode& leader = cluster_.StartNode("leader");
-  sim::SimNode& caller = cluster_.StartNode("caller");
+// It may serve the original of an upgraded copy.
+TEST_F(UpgradeTest, EarlierReleaseAtTheAddressOfABindingGetsNoRequestForANamespace) {
+  sim::SimNode& leader = StartOldNode("leader");
   ASSERT_THAT(Publish(leader, "table", "first"), IsCommitted());
-  ASSERT_THAT(Publish(caller, "table", "second"), IsCommitted());
+  ASSERT_THAT(Publish(leader, "table", "second"), IsCommitted());
   cluster_.CrashNode(leader);
 
   std::vector<std::string> requested_names;
@@ -127,16 +236,22 @@ TEST_F(UpgradeTest, EarlierReleaseAtAVerifiedAddressGetsNoRequestForANamespace) 
     reply.set_code(pb::Reply::OK);
     co_return Cord(reply.SerializeAsString());
   });
+  sim::SimNode& caller = cluster_.StartNode("caller");
   EXPECT_THAT(ListNames(caller, "table"), ElementsAre("first", "second"));
   EXPECT_THAT(Publish(caller, "table", "third"), IsCommitted());
   EXPECT_THAT(requested_names, IsEmpty());
 }
 
-// Such a caller takes every code but FAILED and NOT_LEADER for an answer.
-TEST_F(UpgradeTest, CallerOfAnEarlierReleaseGetsATransientError) {
+// A caller of format 2 takes every code but FAILED and NOT_LEADER for an answer.
+TEST_F(UpgradeTest, RegisteredCallerOfAnEarlierReleaseGetsATransientError) {
+  sim::SimNode& old_node = StartOldNode("old");
+  const pb::Process caller = old_node.core().components().verifier.DescribeCaller();
+  cluster_.CrashNode(old_node);
   sim::SimNode& leader = cluster_.StartNode("leader");
   ASSERT_THAT(Publish(leader, "table", "part"), IsCommitted());
   PeerRequest request;
+  *request.message.mutable_caller() = caller;
+  request.message.set_callee_process_id(leader.core().components().identity.process_id);
   request.message.set_namespace_name("table");
   request.message.mutable_resolve()->set_name("part");
   sim::SimTransport old_process(cluster_.network(), cluster_.runtime(), "old");
