@@ -37,6 +37,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "shard_map.pml": [[]],
     "published_cut.pml": [[]],
     "views.pml": [[]],
+    "upgrade.pml": [[]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],

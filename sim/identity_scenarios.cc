@@ -15,6 +15,7 @@
 #include "runtime/combinators.h"
 #include "sim/cluster/cluster.h"
 #include "sim/reporter.h"
+#include "sim/upgrade_scenario.h"
 #include "zonal/zonal_config.h"
 
 namespace deed::sim {
@@ -400,13 +401,15 @@ bool IsIdentitySeed(uint64_t seed) { return seed % kSeedPeriod == kSeedPeriod - 
 
 SeedResult RunIdentityScenario(uint64_t seed, bool is_tracing) {
   SeedResult result = Scenario(seed, is_tracing).RunProcessScenario();
-  const SeedResult second = Scenario(seed, is_tracing).RunBucketScenario();
-  result.violations.insert(result.violations.end(), second.violations.begin(),
-                           second.violations.end());
-  result.digest ^= second.digest;
-  result.virtual_seconds += second.virtual_seconds;
-  for (const auto& [name, count] : second.counters) {
-    result.counters[name] += count;
+  for (const SeedResult& other :
+       {Scenario(seed, is_tracing).RunBucketScenario(), RunUpgradeScenario(seed, is_tracing)}) {
+    result.violations.insert(result.violations.end(), other.violations.begin(),
+                             other.violations.end());
+    result.digest ^= other.digest;
+    result.virtual_seconds += other.virtual_seconds;
+    for (const auto& [name, count] : other.counters) {
+      result.counters[name] += count;
+    }
   }
   return result;
 }

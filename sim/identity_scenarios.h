@@ -1,5 +1,6 @@
 // Scenarios in which a whole pool, or the memory of a node, is copied or restored (S25, S27), and
-// in which a binding is rolled back or zonal buckets are lost (S76-S78).
+// in which a binding is rolled back or zonal buckets are lost (S76-S78). Their seeds also run the
+// scenario of upgrade_scenario.h.
 #pragma once
 
 #include <cstdint>
