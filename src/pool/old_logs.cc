@@ -198,6 +198,7 @@ class OldLogSealer {
 
   PoolAccess& pool_;
   const pb::Pool& settings_;
+  const bool has_all_registers_;
   const Duration step_timeout_;
   MemberMap members_;
   std::set<LogId> unregistered_logs_;  // They have an intact head and no member.

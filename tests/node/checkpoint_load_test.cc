@@ -28,7 +28,7 @@ class CheckpointLoadTest : public ::testing::Test {
     for (const std::string& key : objects.ListKeys("logs/")) {
       const Cord body = objects.Get(key)->body;
       const Trailer trailer = *DecodeTrailer(body);
-      EXPECT_EQ(trailer.format_version, 3);
+      EXPECT_EQ(trailer.format_version, kFormatVersion);
       if (trailer.kind == ObjectKind::kCheckpoint) {
         sizes.push_back(body.size() - trailer.metadata_size - kTrailerBytes);
       }
