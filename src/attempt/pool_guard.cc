@@ -11,6 +11,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxWatermarkCount = 32'768;
+constexpr size_t kMaxWitnessedLogCount = 32'768;
 
 // A revision that is further ahead than its history reaches counts as a descendant.
 bool IsDescendant(const pb::Register& stored, const AttemptId& attempt_id,
@@ -67,6 +68,26 @@ Status PoolGuard::ObserveRevision(const std::string& key, const Watermark& water
     newest = {stored.revision(), attempt_id};
   }
   return status_;
+}
+
+void PoolGuard::RecordAcknowledgedPosition(LogId log, uint64_t position) {
+  if (position == 0) {
+    return;
+  }
+  const auto [entry, is_new] = acknowledged_positions_.try_emplace(log);
+  entry->second = std::max(entry->second, position);
+  if (is_new) {
+    witnessed_logs_.push_back(log);
+  }
+  if (witnessed_logs_.size() > kMaxWitnessedLogCount) {
+    acknowledged_positions_.erase(witnessed_logs_.front());
+    witnessed_logs_.pop_front();
+  }
+}
+
+uint64_t PoolGuard::GetAcknowledgedPosition(LogId log) const {
+  const auto entry = acknowledged_positions_.find(log);
+  return entry == acknowledged_positions_.end() ? 0 : entry->second;
 }
 
 Status PoolGuard::Stop(std::string_view evidence) {

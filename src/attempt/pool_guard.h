@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -60,6 +61,11 @@ class PoolGuard {
   Status ObserveRevision(const std::string& key, const Watermark& watermark,
                          const pb::Register& stored, const AttemptId& attempt_id);
 
+  // Records that the writer of `log` has put its segments below `position` into effect (S97).
+  void RecordAcknowledgedPosition(LogId log, uint64_t position);
+  // Returns the greatest such position, or 0.
+  uint64_t GetAcknowledgedPosition(LogId log) const;
+
   // Logs `evidence` and returns the status. Only the first call has an effect.
   Status Stop(std::string_view evidence);
 
@@ -81,6 +87,8 @@ class PoolGuard {
   std::string pool_id_;
   bool is_upgrading_ = false;
   std::map<std::string, Watermark> watermarks_;
+  std::map<LogId, uint64_t> acknowledged_positions_;
+  std::deque<LogId> witnessed_logs_;  // The keys of `acknowledged_positions_`, oldest first.
   std::function<Task<Status>(TimePoint)> store_check_;
   Status status_;
   std::atomic<bool> is_stopped_ = false;
