@@ -38,6 +38,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "published_cut.pml": [[]],
     "views.pml": [[]],
     "upgrade.pml": [[]],
+    "copy_sources.pml": [[]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],

@@ -78,6 +78,15 @@ std::vector<PlannedMutation> OperationPlanner::PlanMutations(Action action) {
   }
   if (action != Action::kSnapshot) {
     AddOptions(mutations);
+  } else if (const history::Mutation snapshot = mutations.front().description;
+             snapshot.type == MutationType::kSnapshot && random_.DrawBool(0.25)) {
+    // A second source, which must be read at the same instant (S100).
+    history::Mutation clone = PlanOnSource(MutationType::kClone, DrawNamespace());
+    clone.to_namespace = snapshot.to_namespace;
+    clone.is_overwrite = true;
+    if (clone.namespace_name != snapshot.to_namespace) {
+      mutations.push_back({.description = std::move(clone)});
+    }
   }
   return mutations;
 }

@@ -37,6 +37,27 @@ std::set<std::string> GetMutatedNamespaces(const std::vector<Mutation>& mutation
   return names;
 }
 
+// Returns the namespaces whose state at the commit determines the result. A sole source may have
+// been read at an earlier instant (S100).
+std::set<std::string> GetCheckedNamespaces(const std::vector<Mutation>& mutations) {
+  std::set<std::pair<std::string, std::string>> sources;
+  const auto add_source = [&]<typename T>(const T& mutation) {
+    if constexpr (!requires { mutation.name; }) {
+      sources.emplace(mutation.namespace_name, "");
+    } else if constexpr (!std::is_same_v<T, Put>) {
+      sources.emplace(mutation.namespace_name, mutation.name);
+    }
+  };
+  for (const Mutation& mutation : mutations) {
+    std::visit(add_source, mutation);
+  }
+  std::set<std::string> names = GetMutatedNamespaces(mutations);
+  if (sources.size() > 1) {
+    std::ranges::copy(std::views::keys(sources), std::inserter(names, names.end()));
+  }
+  return names;
+}
+
 // Executes each visited mutation, and returns its refusal or NONE.
 struct MutationModel {
   Refusal operator()(const Put& put) {
@@ -110,9 +131,25 @@ struct MutationModel {
     return pb::Receipt::NONE;
   }
 
+  Refusal operator()(const Snapshot& snapshot) {
+    if (!namespaces.contains(snapshot.namespace_name)) {
+      return ApplyEarlierSnapshot(snapshot);
+    }
+    if (!namespaces.at(snapshot.to_namespace).empty()) {
+      return pb::Receipt::ALREADY_EXISTS;
+    }
+    if (!first_writes_ns.contains(snapshot.namespace_name)) {
+      return pb::Receipt::NOT_FOUND;
+    }
+    for (const auto& [name, part] : namespaces.at(snapshot.namespace_name)) {
+      BindName(snapshot.to_namespace, name, false, part);
+    }
+    return pb::Receipt::NONE;
+  }
+
   // The history checker covers the source, which is read at an earlier instant. Requires that the
   // snapshot is the only mutation.
-  Refusal operator()(const Snapshot& snapshot) {
+  Refusal ApplyEarlierSnapshot(const Snapshot& snapshot) {
     const bool is_empty = namespaces.at(snapshot.to_namespace).empty();
     if (const auto logged = logged_namespaces.find(snapshot.to_namespace);
         logged != logged_namespaces.end()) {
@@ -238,7 +275,7 @@ void TransactionOracle::CheckRecord(const pb::Receipt& receipt) {
   MutationModel model{.logged_namespaces = edited_namespaces_,
                       .first_writes_ns = first_writes_ns_,
                       .creation_time_ns = creation_times_ns_[GetCanonicalId(id)]};
-  for (const std::string& name : GetMutatedNamespaces(operation->second)) {
+  for (const std::string& name : GetCheckedNamespaces(operation->second)) {
     model.namespaces.emplace(name, namespaces_[name]);
   }
   for (size_t index = 0; index < operation->second.size(); ++index) {

@@ -22,6 +22,22 @@ bool HasUnreadSource(const Preparation& preparation, int mutation_index) {
           !preparation.locked_names.contains(mutation.source_namespace()));
 }
 
+// S100: two reads of sources show different instants, between which a part can move from one source
+// to the other. Only a sole source, and a version, which never changes, need no lock.
+void LockSeveralSources(Preparation& preparation) {
+  std::set<std::pair<std::string_view, std::string_view>> sources;
+  for (const pb::Mutation& mutation : preparation.operation.mutations()) {
+    if (!mutation.source_namespace().empty() && !mutation.has_source_version()) {
+      sources.emplace(mutation.source_namespace(), mutation.source_name());
+    }
+  }
+  if (sources.size() > 1) {
+    for (const auto& [namespace_name, name] : sources) {
+      preparation.locked_names.emplace(namespace_name);
+    }
+  }
+}
+
 // S38: a partial shard plans only with the names that it knows.
 bool HasUsedNames(const ShardLeader& shard, const pb::Operation& operation) {
   if (!shard.is_partial()) {
@@ -142,6 +158,7 @@ Task<Status> OperationPreparer::Satisfy(Preparation& preparation, Preparation::N
     co_return co_await WaitForUnlock(std::move(preparation.blocking_shard), deadline);
   }
   ShardLeaderPointer home = preparation.session->Find(preparation.home_id);
+  LockSeveralSources(preparation);
   DEED_CO_RETURN_IF_ERROR(co_await ReadCopiedParts(preparation, deadline));
   if (need == Preparation::Need::kCopiedParts) {
     co_return Status();

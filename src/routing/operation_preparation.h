@@ -34,7 +34,7 @@ class Preparation {
   const SessionPointer session;
   const pb::Operation& operation;
   const ShardId home_id;
-  // The mutated namespaces, and the sources of snapshots that have no other instant.
+  // The mutated namespaces, and the sources that cannot be read at one instant otherwise.
   std::set<std::string> locked_names;
   PlannerInput input;
   ShardLeaderPointer blocking_shard;  // For kStoredParts and kUnlock.

@@ -1,0 +1,60 @@
+/*
+ * One transaction copies two tables with different leaders, while a writer renames a part from one
+ * to the other and back, and the leaders change.
+ *
+ * Property (S100): the copies of a committed transaction together have the part exactly once.
+ *
+ * Bounds: 2 tables, 1 part, any number of renames, takeovers and tries.
+ *
+ * Abstractions: a rename is one step that no lock may overlap. shard_commit.pml checks its phases.
+ */
+
+bit table_of_part;
+bit is_locked[2];  /* in the leader's memory */
+bit has_intent[2]; /* in its log */
+
+active proctype rename_part() {
+    do
+    :: d_step { !is_locked[0] && !is_locked[1] -> table_of_part = 1 - table_of_part }
+    od
+}
+
+active proctype take_over() {
+    do
+    :: is_locked[0] = has_intent[0]
+    :: is_locked[1] = has_intent[1]
+    od
+}
+
+inline read_source(table) {
+    d_step {
+#ifndef MUTANT_SOURCES_NOT_LOCKED
+        is_locked[table] = 1;
+#endif
+        copy_count = copy_count + (table_of_part == table)
+    }
+}
+
+inline prepare_source(table) {
+#ifdef MUTANT_SOURCES_NOT_LOCKED
+    has_intent[table] = 1
+#else
+    has_intent[table] = is_locked[table] /* S40 */
+#endif
+}
+
+active proctype copy_tables() {
+    byte copy_count;
+    do
+    :: copy_count = 0;
+        read_source(0); read_source(1);
+        prepare_source(0); prepare_source(1);
+        d_step {
+            assert(!(has_intent[0] && has_intent[1]) || copy_count == 1);
+#ifdef REACH_COMMIT_AFTER_RENAME
+            assert(!(has_intent[0] && has_intent[1] && table_of_part == 1));
+#endif
+            has_intent[0] = 0; has_intent[1] = 0; is_locked[0] = 0; is_locked[1] = 0
+        }
+    od
+}

@@ -1,0 +1,68 @@
+// The instant at which a transaction reads its sources (S100).
+#include <fmt/core.h>
+
+#include <functional>
+
+#include "tests/node/cluster_fixture.h"
+
+namespace deed {
+namespace {
+
+// Each of the tables "a" and "b" has a leader of its own, and a third node copies them.
+class CopySourceTest : public ::testing::Test {
+ protected:
+  CopySourceTest() {
+    for (const char* server_id : {"n0", "n1", "n2"}) {
+      nodes_.push_back(&cluster_.StartNode(server_id));
+    }
+    EXPECT_THAT(Publish(*nodes_[0], "a", "moved"), IsCommitted());
+    EXPECT_THAT(Publish(*nodes_[1], "b", "removed"), IsCommitted());
+    EXPECT_THAT(Commit(*nodes_[1], {{Remove{"b", "removed"}}}), IsCommitted());
+    nodes_[0]->tasks().Spawn(RenameBetweenTables());
+  }
+
+  Task<> RenameBetweenTables() {
+    for (std::string source = "a", target = "b";; std::swap(source, target)) {
+      EXPECT_THAT(ExpectOutcome(co_await nodes_[0]->core().Commit(
+                      {{Rename{source, "moved", "moved", target}}})),
+                  IsCommitted());
+      ++rename_count_;
+    }
+  }
+
+  // `create_copy` receives a source table and a new target.
+  void ExpectOneCopyOfThePart(
+      const std::function<Mutation(const std::string&, const std::string&)>& create_copy) {
+    for (int index = 0; index < 100; ++index) {
+      const std::string first = fmt::format("copy{}a", index);
+      const std::string second = fmt::format("copy{}b", index);
+      ASSERT_THAT(Commit(*nodes_[2], {{create_copy("a", first), create_copy("b", second)}}),
+                  IsCommitted());
+      ASSERT_EQ(ListNames(*nodes_[2], first).size() + ListNames(*nodes_[2], second).size(), 1);
+    }
+    EXPECT_GT(rename_count_, 50);
+  }
+
+  int rename_count_ = 0;
+  sim::Cluster cluster_{{.latency = kS3Latency}};
+  std::vector<sim::SimNode*> nodes_;
+};
+
+TEST_F(CopySourceTest, SnapshotsOfOneTransactionHaveARenamedPartOnce) {
+  ExpectOneCopyOfThePart([](const std::string& source, const std::string& target) {
+    return Snapshot{source, target};
+  });
+}
+
+TEST_F(CopySourceTest, ClonesOfOneTransactionHaveARenamedPartOnce) {
+  ExpectOneCopyOfThePart([](const std::string& source, const std::string& target) {
+    return Clone{.namespace_name = source,
+                 .name = "moved",
+                 .to_name = "moved",
+                 .to_namespace = target,
+                 .ignore_missing = true};
+  });
+}
+
+}  // namespace
+}  // namespace deed
