@@ -39,6 +39,8 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "views.pml": [[]],
     "upgrade.pml": [[]],
     "copy_sources.pml": [[]],
+    "backup.pml": [[]],
+    "import.pml": [[]],
     "repeated_segments.pml": [[]],
     "restored_writer.pml": [[]],
     "zonal_slot.pml": [["SCENARIO_FALLBACK"], ["SCENARIO_RESTORE"]],

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/logging.h"
+#include "sim/backup/scenario.h"
 #include "sim/damage/scenario.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
@@ -21,20 +22,27 @@ namespace {
 
 constexpr uint64_t kMaxSeedsPerRange = 100'000'000;
 constexpr uint64_t kSeedsPerDamageScenario = 8;
+constexpr uint64_t kSeedsPerBackupScenario = 16;
 
 using Scenario = SeedResult (*)(uint64_t seed, bool is_tracing);
+
+void AddScenarioResult(const SeedResult& other, SeedResult& result) {
+  result.violations.insert(result.violations.end(), other.violations.begin(),
+                           other.violations.end());
+  result.digest ^= other.digest;
+  result.virtual_seconds += other.virtual_seconds;
+  for (const auto& [name, value] : other.counters) {
+    result.counters[name] += value;
+  }
+}
 
 SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
   SeedResult result = RunSimulation(seed, is_tracing);
   if (seed % kSeedsPerDamageScenario == 0) {
-    const SeedResult damage = RunDamageScenario(seed, is_tracing);
-    result.violations.insert(result.violations.end(), damage.violations.begin(),
-                             damage.violations.end());
-    result.digest ^= damage.digest;
-    result.virtual_seconds += damage.virtual_seconds;
-    for (const auto& [name, value] : damage.counters) {
-      result.counters[name] += value;
-    }
+    AddScenarioResult(RunDamageScenario(seed, is_tracing), result);
+  }
+  if (seed % kSeedsPerBackupScenario == 2) {
+    AddScenarioResult(RunBackupScenario(seed, is_tracing), result);
   }
   if (seed % kSeedsPerDamageScenario == 1) {
     const SeedResult slots = RunZonalSlotScenario(seed, is_tracing);
@@ -101,7 +109,7 @@ int RunProgram(int argc, char** argv) {
   std::vector<uint64_t> seeds;
   RunnerOptions options;
   bool is_tracing = false;
-  bool is_damage_only = false;
+  Scenario scenario = RunAllScenarios;
   bool prints_counters = false;
   CLI::App* selection = app.add_option_group("Seeds")->require_option(1);
   CLI::Option* seed_option = selection->add_option("--seed", seed, "Replay one seed");
@@ -109,7 +117,13 @@ int RunProgram(int argc, char** argv) {
       ->each([&](const std::string& range) { AppendSeeds(range, seeds); });
   app.add_flag("--trace", is_tracing, "Print every call, fault and stored change")
       ->needs(seed_option);
-  app.add_flag("--damage", is_damage_only, "Run only the damage scenario, for every seed");
+  app.add_flag_callback(
+      "--damage", [&] { scenario = RunDamageScenario; },
+      "Run only the damage scenario, for every seed");
+  app.add_flag_callback(
+         "--backup", [&] { scenario = RunBackupScenario; },
+         "Run only the backup scenario, for every seed")
+      ->excludes("--damage");
   app.add_flag("--counters", prints_counters, "Print every counter");
   app.add_option("--jobs", options.job_count, "Number of worker processes")
       ->check(CLI::Range(size_t{1}, kMaxJobCount))
@@ -122,7 +136,6 @@ int RunProgram(int argc, char** argv) {
   spdlog::stdout_logger_mt(kLoggerName);  // Keeps the warnings in order with the trace.
   spdlog::set_level(is_tracing ? spdlog::level::trace : spdlog::level::off);
   spdlog::set_pattern("            %l: %v");
-  const Scenario scenario = is_damage_only ? RunDamageScenario : RunAllScenarios;
   return seed ? ReplaySeed(scenario, *seed, is_tracing, prints_counters)
               : RunManySeeds(scenario, seeds, options, prints_counters);
 }

@@ -12,4 +12,4 @@ trusted them. So a run also drops them, unless an import into the destination ha
 
 **Cost.** Two listings of namespaces per run.
 
-**Test.** `test_backup_with_import_markers_is_updated` in tests/upgrade.
+**Removed in 0.5.0.** Format 4 keeps the commands of 0.3.0 out of both pools, and backups copy the markers again. So the fix, its tests and its script were deleted.

@@ -9,4 +9,4 @@
 **Fix.** `RecordSourceMarker` adds the suffix, in the transaction that stores the marker. That precedes every pending switch. A claim keeps the form that it has.
 A new claim with `--adopt` has the suffix at once, since that backup may have a pending switch.
 
-**Test.** `test_claim_excludes_version_0_3_only_once_it_has_a_marker` in `tests/e2e/test_backup.py`, and the script of this name, which needs the programs of 0.3.0.
+**Removed in 0.5.0.** Format 4 keeps the commands of 0.3.0 out of both pools. So the fix, its tests and its script were deleted.

@@ -8,4 +8,4 @@
 
 **Fix.** The subtraction stops at zero, so the window becomes the minimum.
 
-**Test.** `PartPipelineTest` in `tests/cli`, and the script of this name.
+**Test.** `PartPipelineTest` in `tests/copy`, and the script of this name.

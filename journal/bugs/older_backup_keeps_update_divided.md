@@ -14,5 +14,4 @@ refuses with an error that quotes it. A run of 0.3.0 that has already started is
 
 **Cost.** After the first update by 0.4, the `deed backup` of 0.3.0 needs another destination. The first form of this fix [also excluded it after a failed run](failed_backup_locks_out_older_release.md).
 
-**Test.** `test_older_run_makes_pending_switch_obsolete[complete]` in `tests/upgrade`, and the script of this name, which now accepts the refusal. Both need the programs of 0.3.0.
-CI runs `test_claim_excludes_version_0_3_only_once_it_has_a_marker` in `tests/e2e/test_backup.py`.
+**Removed in 0.5.0.** Format 4 keeps the commands of 0.3.0 out of both pools. So the fix, its tests and its script were deleted.

@@ -14,4 +14,4 @@ but a run that fails before it changes anything replaces that too, and the updat
 **Cost.** An update of several transactions lists the version records twice and each assembled state once, and stores an empty record for each new namespace.
 A run of 0.3.0 that is killed or has a `--prefix` can leave an interrupted update divided until the next full run; that release never completed one.
 
-**Test.** `test_older_run_makes_pending_switch_obsolete` in `tests/upgrade`, and the script of this name, which needs the programs of 0.3.0.
+**Removed in 0.5.0.** Format 4 keeps the commands of 0.3.0 out of both pools. So the fix, its tests and its script were deleted.

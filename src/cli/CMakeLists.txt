@@ -1,6 +1,6 @@
-deed_add_layer(cli deed_api_client deed_bench deed_gateway deed_server deed_store CLI11::CLI11
-  absl::time PkgConfig::toml)
-file(GLOB migration_sources CONFIGURE_DEPENDS backup/*.cc migration/*.cc)
+deed_add_layer(cli deed_api_client deed_backup deed_bench deed_gateway deed_server deed_store
+  CLI11::CLI11 absl::time PkgConfig::toml)
+file(GLOB migration_sources CONFIGURE_DEPENDS migration/*.cc)
 target_sources(deed_cli PRIVATE ${migration_sources})
 target_compile_definitions(deed_cli PRIVATE DEED_VERSION="${PROJECT_VERSION}")
 

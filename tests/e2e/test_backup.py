@@ -49,7 +49,7 @@ class Backup:
     def get_manual_commands(self, expected_text):
         placeholders = {"s3://backups/pool": self.url, "https://store.example": self.store.endpoint}
         block = find_code_block("docs/backup.md", "sh", expected_text)
-        lines = (replace_placeholders(line, placeholders) for line in block.splitlines())
+        lines = replace_placeholders(block, placeholders).splitlines()
         return [shlex.split(line)[1:] for line in lines]
 
     def commit_pending_switches(self, check=True):
@@ -269,21 +269,91 @@ def test_copy_that_cannot_be_read_back_changes_nothing(cluster, namespace, backu
     assert run_json(cluster, *command)["copied_parts"] == 1
 
 
-def test_claim_excludes_version_0_3_only_once_it_has_a_marker(cluster, namespace, backup):
-    def get_source_attribute():
-        return run_json(backup, "resolve", ".deed-backup", "claim")["attributes"]["source_pool_id"]
+def test_state_that_version_0_4_has_stored_is_updated(cluster, namespace, backup, tmp_path):
+    command = (*backup.command, "--prefix", namespace)
+    publish_parts(cluster.nodes[0], namespace, {"p": {}})
+    run_json(cluster, *command)
+    attributes = run_json(backup, "resolve", ".deed-backup", "claim")["attributes"]
+    attributes["source_pool_id"] += " (updates need deed 0.4 or later)"
+    clone = {"type": "clone", "namespace": ".deed-backup", "name": "claim"}
+    claim = clone | {"to_name": "claim", "overwrite": True, "attributes": attributes}
+    restore_record = clone | {"to_namespace": ".deed-restore", "to_name": "record"}
+    commit_as_earlier_run(backup, [restore_record, claim], tmp_path)
+    assert run_json(cluster, *command)["copied_parts"] == 0
+    assert list_manifest_ids(backup, ".deed-restore") == {}
 
-    node, command = cluster.nodes[0], (*backup.command, "--prefix", namespace)
-    pool_id = node.get_status()["pool_id"]
-    exclusive_value = f"{pool_id} (updates need deed 0.4 or later)"
-    for name, expected_after_failure in (("first", pool_id), ("second", exclusive_value)):
-        node.publish(namespace, name, {"f": os.urandom(MIB)}).expect(200)
-        backup.store.set_faults(corrupt_read=1, key_prefix="backup/blobs/")
-        cluster.run_deed(*command, "--timeout", 3, exit_code=1)
-        backup.store.set_faults()
-        assert get_source_attribute() == expected_after_failure
-        run_json(cluster, *command)
-        assert get_source_attribute() == exclusive_value
+
+def test_records_of_restores_are_not_copied(start_cluster, backup):
+    source = start_cluster(1, "--in-memory")
+    publish_parts(source.nodes[0], "t", {"p": {}})
+    operation_id = run_json(source, "drop", "t")["operation_id"]
+    source.run_deed("restore", "t", "--before", operation_id, "--to", "t")
+    assert b".deed-restore" in source.run_deed("ls").stdout.split()
+    assert run_json(source, *backup.command)["namespaces"] == 1
+    assert backup.run_deed("ls").stdout.split() == [b".deed-backup", b"t"]
+
+
+def test_prefix_that_matches_no_namespace_needs_a_flag(cluster, namespace, backup):
+    command = (*backup.command, "--prefix", namespace)
+    assert b"--allow-empty" in cluster.run_deed(*command, exit_code=2).stderr
+    backup.run_deed("ls", exit_code=1)  # The destination was not created.
+    assert run_json(cluster, *command, "--allow-empty")["namespaces"] == 0
+
+
+def test_manual_undoes_a_drop_that_the_backup_has_followed(start_cluster, backup, tmp_path):
+    source = start_cluster(1, "--in-memory", "--pack-threshold", "0")
+    parts = create_parts(3)
+    publish_parts(source.nodes[0], "db.events", parts)
+    backup_command, collect_command = backup.get_manual_commands("deed backup")
+    run_json(source, *backup_command)
+    source.run_deed("drop", "db.events", "--permanent")
+    for _ in range(2):
+        run_json(source, *backup_command)
+        run_deed(*collect_command, env=backup.store.env)
+    assert list_manifest_ids(backup, "db.events") == {}
+
+    list_command, *copy_commands = backup.get_manual_commands("deed view ls")
+    (view,) = json.loads(run_deed(*list_command, "--json", env=backup.store.env).stdout)["views"]
+    assert view["lease_ms"] == 24 * 3600 * 1000
+    values = {"VIEW_ID": view["view_id"], "/mnt/export": tmp_path / "export"}
+    for command, env in zip(copy_commands, (backup.store.env, source.env), strict=True):
+        run_deed(*(values.get(word, word) for word in command), env=env)
+    assert read_parts(source.nodes[0], "db.events") == parts
+
+
+def test_undo_period_of_zero_keeps_no_state(cluster, namespace, backup):
+    command = (*backup.command, "--prefix", namespace, "--undo-period")
+    for content in (b"1", b"2"):
+        publish_parts(cluster.nodes[0], namespace, {"p": {"f": content}})
+        run_json(cluster, *command, 0)
+    assert run_json(backup, "view", "ls", namespace)["views"] == []
+    assert b"at most 86400" in cluster.run_deed(*command, 86401, exit_code=2).stderr
+
+
+def test_markers_of_imports_follow_their_namespace(start_cluster, backup, tmp_path):
+    source = start_cluster(1, "--in-memory")
+    tree = write_directory(tmp_path / "tree", {"p1/f": b"1", "p2/f": b"2"})
+    names = ("updated", "stale", "é")
+    merge = {
+        "type": "concatenate",
+        "sources": [{"name": "p1"}, {"name": "p2"}],
+        "to_name": "merged",
+    }
+    for name in names:
+        run_json(source, "import", name, tree)
+        source.nodes[0].commit(merge | {"namespace": name}).expect(200)
+    report = run_json(source, *backup.command)
+    assert (report["namespaces"], report["parts"], report["copied_parts"]) == (3, 3, 3)
+    write_directory(tree / "p3", {"f": b"3"})
+    for name in names:
+        run_json(source, "import", name, tree, "--if-removed", "skip")
+        source.run_deed("rm", name, "p3")
+    run_json(source, *backup.command, "--prefix", "updated")
+
+    backup.run_deed("drop", ".deed-backup", "--permanent")
+    for name in names:
+        run_json(backup, "import", name, tree, "--if-removed", "skip")
+        assert list(list_manifest_ids(backup, name)) == ["merged"] + ["p3"] * (name != "updated")
 
 
 def test_part_that_differs_from_the_record_is_copied_again(cluster, namespace, backup, tmp_path):
@@ -395,12 +465,13 @@ def test_backup_completes_while_imports_create_tables(start_cluster, backup, tmp
         try:
             wait_until(lambda: len(imported_names) >= writer_count, "the first imports")
             expected_names = set(imported_names)
-            run_json(source, *backup.command)
+            report = run_json(source, *backup.command)
         finally:
             is_stopped.set()
         list(results)
     names = set(backup.run_deed("ls").stdout.decode().split())
-    assert expected_names <= names and "~deed-import" not in names
+    assert expected_names <= names
+    assert len(list_manifest_ids(backup, "~deed-import")) == report["parts"]
 
 
 def test_cluster_directory_identifies_the_source(start_cluster, backup, tmp_path):
@@ -462,7 +533,7 @@ def test_interrupted_switch_is_completed(
     if is_recovery:
         backup.commit_pending_switches()
     else:
-        run_json(source, *backup.command, "--prefix", "other")
+        run_json(source, *backup.command, "--prefix", "other", "--allow-empty")
     for name in ("t00", "t15"):
         assert list_manifest_ids(backup, name) == list_manifest_ids(source, name)
     assert run_json(backup, *second.command, "--prefix", "t1")["namespaces"] == 6
@@ -548,7 +619,7 @@ def test_superseded_run_stops_copying(start_cluster, backup):
     parts = create_parts(300, file_count=1)
     publish_parts(source.nodes[0], "t", parts)
     with start_slow_backup(source, backup) as process:
-        run_json(source, *backup.command, "--prefix", "other")
+        run_json(source, *backup.command, "--prefix", "other", "--allow-empty")
         _, error_output = process.communicate(timeout=TIMEOUT_S)
     assert process.returncode == 1 and b"a later backup has claimed" in error_output, error_output
     assert backup.count_staged_parts() < len(parts) // 2

@@ -191,6 +191,20 @@ def test_import_uses_only_the_indexes_of_the_newest_export(cluster, namespace, t
         assert b"another export" in result.stderr
 
 
+def test_selection_that_matches_no_part_needs_a_flag(cluster, namespace, tmp_path):
+    def expect_flag_is_required(*arguments):
+        assert b"--allow-empty" in cluster.run_deed(*arguments, exit_code=2).stderr
+        assert run_json(cluster, *arguments, "--allow-empty")["copied_parts"] == 0
+
+    cluster.nodes[0].publish(namespace, "p", {"f": b"1"}).expect(200)
+    cluster.run_deed("export", f"{namespace}.typo", tmp_path / "output", exit_code=2)
+    assert f"{namespace}.typo".encode() not in cluster.run_deed("ls").stdout
+    assert run_json(cluster, "export", namespace, tmp_path / "output")["copied_parts"] == 1
+    expect_flag_is_required("export", f"{namespace}.typo", tmp_path / "first")
+    expect_flag_is_required("export", namespace, tmp_path / "second", "--prefix", "q")
+    expect_flag_is_required("import", f"{namespace}.copy", tmp_path / "output", "--prefix", "q")
+
+
 def test_first_failure_ends_the_queued_jobs_at_once(start_cluster, tmp_path):
     cluster = start_cluster(1, "--in-memory")
     publish_parts(cluster.nodes[0], "t", {"a": {"f": os.urandom(2 * MIB)}, "b": {}})

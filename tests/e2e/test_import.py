@@ -42,7 +42,7 @@ def test_directory_tree_is_imported_once(cluster, namespace, tmp_path):
     os.utime(tree / "2024/p-1/a.txt", (1, 1))
     assert get_counts(run_json(cluster, *arguments)) == (0, 4, 0)
     cluster.run_deed("drop", namespace)
-    assert get_counts(run_json(cluster, *arguments, "--prefix", "2024/p")) == (2, 0, 0)
+    assert get_counts(run_json(cluster, *arguments, "--prefix", "2024/p", "--restart")) == (2, 0, 0)
     assert cluster.nodes[0].list_names(namespace) == ["2024/p", "2024/p-1"]
 
 
@@ -60,7 +60,7 @@ def test_other_content_is_replaced_only_with_overwrite(cluster, namespace, tmp_p
     node = cluster.nodes[0]
     node.publish(namespace, "p", {"f": b"old"}).expect(200)
     node.publish(namespace, "q", {"f": b"same"}).expect(200)
-    result = cluster.run_deed("import", namespace, tree, "--json", exit_code=1)
+    result = cluster.run_deed("import", namespace, tree, "--first-import", "--json", exit_code=1)
     assert get_counts(json.loads(result.stdout)) == (1, 1, 1)
     assert b'part "p": the namespace has it with other content' in result.stderr
     assert node.read_part(namespace, "p") == {"f": b"old"}
@@ -104,7 +104,7 @@ def test_merged_parts_return_only_on_request(cluster, namespace, tmp_path):
     tree = write_directory(tmp_path / "tree", {"p1/f": b"1", "p2/f": b"2"})
     node, arguments = cluster.nodes[0], ("import", namespace, tree, "--overwrite")
     node.publish(namespace, "p2", {"f": b"2"}).expect(200)
-    assert get_counts(run_json(cluster, *arguments)) == (1, 1, 0)
+    assert get_counts(run_json(cluster, *arguments, "--first-import")) == (1, 1, 0)
     merge = {"type": "concatenate", "namespace": namespace, "to_name": "merged"}
     node.commit(merge | {"sources": [{"name": "p1"}, {"name": "p2"}]}).expect(200)
     write_directory(tree / "p3", {"f": b"3"})
@@ -113,6 +113,48 @@ def test_merged_parts_return_only_on_request(cluster, namespace, tmp_path):
     assert node.list_names(namespace) == ["merged", "p3"]
     assert get_counts(run_json(cluster, *arguments, "--if-removed", "import")) == (2, 1, 0)
     assert node.list_names(namespace) == ["merged", "p1", "p2", "p3"]
+
+
+def test_namespace_without_markers_gets_no_absent_part(start_cluster, tmp_path):
+    """An import of version 0.3 leaves this state, and so does the recovery of a backup of 0.4."""
+    cluster = start_cluster(1, "--in-memory")
+    tree = write_directory(tmp_path / "tree", {f"p{index}/f": b"1" for index in range(3)})
+    node, arguments = cluster.nodes[0], ("import", "t", tree)
+    run_json(cluster, *arguments)
+    cluster.run_deed("drop", "~deed-import", "--permanent")
+    merge = {"type": "concatenate", "namespace": "t", "to_name": "merged"}
+    node.commit(merge | {"sources": [{"name": "p0"}, {"name": "p1"}]}).expect(200)
+    write_directory(tree / "q", {"f": b"2"})
+    assert b"--first-import" in cluster.run_deed(*arguments, exit_code=1).stderr
+    report = run_json(cluster, *arguments, "--prefix", "q", "--if-removed", "import")
+    assert get_counts(report) == (1, 0, 0)
+    # Neither run has left a marker that makes the record look complete.
+    report = run_json(cluster, *arguments, "--if-removed", "skip", exit_code=1)
+    assert get_counts(report) == (0, 2, 2)
+    assert node.list_names("t") == ["merged", "p2", "q"]
+
+
+def test_first_import_into_a_used_namespace_is_safe_to_repeat(cluster, namespace, tmp_path):
+    node = cluster.nodes[0]
+    arguments = ("import", namespace, write_directory(tmp_path / "tree", {"p/f": b"1"}))
+    node.publish(namespace, "other", {}).expect(200)
+    assert get_counts(run_json(cluster, *arguments, "--first-import")) == (1, 0, 0)
+    cluster.run_deed("rm", namespace, "p")
+    assert get_counts(run_json(cluster, *arguments, "--first-import", exit_code=1)) == (0, 0, 1)
+
+
+@pytest.mark.parametrize("override", [("--restart",), ("--if-removed", "import")])
+def test_emptied_namespace_keeps_its_record(cluster, namespace, tmp_path, override):
+    node = cluster.nodes[0]
+    arguments = ("import", namespace, write_directory(tmp_path / "tree", {"p/f": b"1"}))
+    run_json(cluster, *arguments)
+    rename = {"type": "rename", "namespace": namespace, "name": "p", "to_name": "p"}
+    node.commit(rename | {"to_namespace": f"{namespace}.other"}).expect(200)
+    for options in ((), ("--if-removed", "skip"), ("--first-import",)):
+        error_output = cluster.run_deed(*arguments, *options, exit_code=1).stderr
+        assert " ".join(override).encode() in error_output
+        assert node.list_names(namespace) == []
+    assert get_counts(run_json(cluster, *arguments, *override)) == (1, 0, 0)
 
 
 def test_unreadable_object_fails_alone(cluster, namespace, source):
@@ -134,7 +176,9 @@ def test_path_that_cannot_be_opened_fails_alone(cluster, namespace, tmp_path):
 def test_prefix_that_selects_no_part_is_rejected(cluster, namespace, tmp_path):
     tree = write_directory(tmp_path / "tree", {"p/f": b"1"})
     result = cluster.run_deed("import", namespace, tree, "--prefix", "p/", exit_code=2)
-    assert b"no part whose name" in result.stderr
+    assert b"no part whose name" in result.stderr and b"--allow-empty" in result.stderr
+    report = run_json(cluster, "import", namespace, tree, "--prefix", "p/", "--allow-empty")
+    assert get_counts(report) == (0, 0, 0)
 
 
 def test_a_bad_part_fails_alone(cluster, namespace, tmp_path):
@@ -207,7 +251,7 @@ def test_shares_continue_after_a_kill_under_load(start_cluster, source):
     parts = create_parts(150, file_count=3) | {"large": {"f": os.urandom(20 * MIB)}}
     source.put_objects(flatten_parts(parts))
     source.cluster.set_faults(read_error=0.05)
-    arguments = ("import", "table", *source.arguments, "--share")
+    arguments = ("import", "table", *source.arguments, "--first-import", "--share")
     node = cluster.nodes[1]
     with run_load(node, "table"):
         cluster.set_faults(error_before_apply=0.02, error_after_apply=0.02)

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """An import with --if-removed skip exits with 0, and binds the sources of a merge again.
 
-The first import is made with the `deed` of 0.3.0 (DEED_FORMAT_3_BIN_DIR), which writes no markers.
-The control makes it with this build.
+The markers of the first import are dropped, since version 0.3.0 wrote none. The control keeps them.
 """
 
 from _backup import (
@@ -12,19 +11,19 @@ from _backup import (
     commit_mutations,
     run_main,
 )
-from _deployment import BIN_DIRECTORY, report_findings
-from _interrupted_backup import find_older_program, run_program
+from _deployment import report_findings
 
 
 def main():
-    program = BIN_DIRECTORY / "deed" if IS_CONTROL else find_older_program()
     with OperatorDeployment() as deployment:
         source = deployment.get_path("source")
         for name in ("p1", "p2", "p3"):
             (source / name).mkdir(parents=True)
             (source / name / "data").write_text(name)
-        result = run_program(deployment, program, ["import", "table", source], "pool")
+        result = deployment.run_command("import", "table", source)
         check_setup(result.returncode == 0, f"the first import failed: {result.stderr}")
+        if not IS_CONTROL:
+            deployment.run_json("drop", "~deed-import", "--permanent")
         merge = {"type": "concatenate", "namespace": "table", "to_name": "merged"}
         sources = [{"name": "p1"}, {"name": "p2"}]
         commit_mutations(deployment.start_node("a"), merge | {"sources": sources})

@@ -1,33 +1,24 @@
 #include "cli/migration/export_directory.h"
 
-#include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 #include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <climits>
 #include <system_error>
 #include <utility>
 #include <vector>
 
 #include "base/errors.h"
 #include "base/names.h"
-#include "cli/migration/export_index.h"
-#include "cli/migration/verifying_sink.h"
+#include "copy/verifying_sink.h"
+#include "migration/export_index.h"
+#include "migration/export_locations.h"
 
 namespace deed {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The root of a new file system has it.
-constexpr const char* kRecoveryDirectory = "lost+found";
-
-std::string GetNameDigest(const std::string& name) {
-  return EncodeHex(ViewBytes(ComputeSha256(name)));
-}
 
 Status RemoveTree(const fs::path& path) {
   std::error_code error;
@@ -44,16 +35,6 @@ Status WriteDurably(std::FILE* file, const fs::path& path, std::string_view byte
   DEED_RETURN_IF_ERROR(WriteBytes(file, path, bytes));
   return std::fflush(file) == 0 && fsync(fileno(file)) == 0 ? Status()
                                                             : MakeFileError("write", path, errno);
-}
-
-std::string GetEscapedLocation(const std::string& name) {
-  return fmt::format("{}/escaped/{}", kExportMetadataDirectory, GetNameDigest(name));
-}
-
-bool HasValidComponents(const std::string& path) {
-  const std::vector<absl::string_view> components = absl::StrSplit(path, '/');
-  return std::ranges::all_of(components,
-                             [](absl::string_view text) { return text.size() <= NAME_MAX; });
 }
 
 // Fails if `target` exists, unless both are directories and `target` is empty.
@@ -94,9 +75,9 @@ Status CheckIsEmptyOrExport(const fs::path& root) {
 }
 
 // Writes the files of one part under `path`, or its only file at `path`.
-class PartFileWriter final : public FileSink {
+class PartFileWriter final : public ExportedPartWriter {
  public:
-  PartFileWriter(fs::path path, const PlainPart& part) : path_(std::move(path)), part_(part) {}
+  PartFileWriter(fs::path path, PlainPart part) : path_(std::move(path)), part_(std::move(part)) {}
 
   Status BeginFile(std::string_view path, uint64_t /*size*/) override {
     DEED_RETURN_IF_ERROR(CloseFile(file_, file_path_));
@@ -113,11 +94,11 @@ class PartFileWriter final : public FileSink {
     return WriteBytes(file_.get(), file_path_, bytes);
   }
 
-  Status Finish() { return CloseFile(file_, file_path_); }
+  Status Finish() override { return CloseFile(file_, file_path_); }
 
  private:
   const fs::path path_;
-  const PlainPart& part_;
+  const PlainPart part_;
   size_t file_count_ = 0;
   fs::path file_path_;
   FileHandle file_{nullptr, std::fclose};
@@ -166,7 +147,7 @@ Result<std::optional<Json>> ExportDirectory::FindSettings() const {
 }
 
 // Unlike a rename, a link fails if another share has created the file.
-Result<Json> ExportDirectory::CreateSettings(const Json& settings) const {
+Result<Json> ExportDirectory::CreateSettings(const Json& settings) {
   const fs::path temporary_path = work_directory_ / "settings";
   DEED_RETURN_IF_ERROR(RemoveTree(temporary_path));
   DEED_ASSIGN_OR_RETURN(const FileHandle file, OpenFile(temporary_path, "wbxe"));
@@ -179,17 +160,19 @@ Result<Json> ExportDirectory::CreateSettings(const Json& settings) const {
   return stored.value_or(settings);
 }
 
-Status ExportDirectory::LoadIndex(std::string export_id) {
+Result<ExportIndexState> ExportDirectory::LoadIndex(std::string export_id) {
   export_id_ = std::move(export_id);
-  const auto add_part = [this](PlainPart part) -> Status {
+  ExportIndexState state{.is_finished = is_finished_};
+  const auto add_part = [&](PlainPart part) -> Status {
     DEED_RETURN_IF_ERROR(CheckFilesExist(part));
-    last_name_ = std::move(part.name);
-    ++part_count_;
+    state.last_name = std::move(part.name);
+    state.part_count = ++part_count_;
     return {};
   };
   if (is_finished_) {
     DEED_RETURN_IF_ERROR(VisitFinishedIndex(add_part));
-    return RemoveTree(work_directory_);
+    DEED_RETURN_IF_ERROR(RemoveTree(work_directory_));
+    return state;
   }
   IndexParser parser(export_id_, add_part);
   const Status status = ReadFilePieces(
@@ -199,7 +182,8 @@ Status ExportDirectory::LoadIndex(std::string export_id) {
   if (ftruncate(fileno(partial_index_.get()), static_cast<off_t>(parser.part_line_bytes())) != 0) {
     return MakeFileError("write", partial_index_path_, errno);
   }
-  return RemoveTree(work_directory_ / "parts");
+  DEED_RETURN_IF_ERROR(RemoveTree(work_directory_ / "parts"));
+  return state;
 }
 
 Status ExportDirectory::VisitFinishedIndex(const std::function<Status(PlainPart)>& visit) const {
@@ -229,7 +213,7 @@ bool ExportDirectory::HasPart(const PlainPart& part) const {
       (!part.is_file && CountFiles(root_ / part.location) != part.files.size())) {
     return false;
   }
-  VerifyingSink verifier(part, /*next=*/nullptr);
+  VerifyingSink verifier(part.files);
   const auto append_bytes = [&](std::string_view bytes) { return verifier.Append(bytes); };
   const auto read_file = [&](const PlainFile& file) {
     return verifier.BeginFile(file.path, file.size).ok() &&
@@ -244,15 +228,12 @@ fs::path ExportDirectory::GetTemporaryPath(const PlainPart& part) const {
   return work_directory_ / "parts" / digest.substr(0, 1) / digest;
 }
 
-Status ExportDirectory::WritePart(const PlainPart& part,
-                                  const std::function<Status(FileSink&)>& write_files) const {
+Result<std::shared_ptr<ExportedPartWriter>> ExportDirectory::CreatePartWriter(PlainPart part) {
   const fs::path temporary_path = GetTemporaryPath(part);
   DEED_RETURN_IF_ERROR(RemoveTree(temporary_path));
   DEED_RETURN_IF_ERROR(
       CreateParentDirectories(part.is_file ? temporary_path : temporary_path / ""));
-  PartFileWriter writer(temporary_path, part);
-  DEED_RETURN_IF_ERROR(write_files(writer));
-  return writer.Finish();
+  return {std::make_shared<PartFileWriter>(temporary_path, std::move(part))};
 }
 
 Status ExportDirectory::MovePart(PlainPart& part) const {
@@ -269,23 +250,19 @@ Status ExportDirectory::MovePart(PlainPart& part) const {
   return MoveWithoutReplacing(temporary_path, root_ / part.location, part.is_file);
 }
 
-void ExportDirectory::AddPart(PlainPart part, bool is_written) {
-  pending_parts_.push_back({std::move(part), is_written});
-  ++part_count_;
-}
-
 // One syncfs flushes the device once, where an fsync of each file would do so for every file.
 Status ExportDirectory::SyncFileSystem() const {
   return syncfs(fileno(partial_index_.get())) == 0 ? Status() : MakeFileError("sync", root_, errno);
 }
 
-Status ExportDirectory::SyncIndex() {
-  if (pending_parts_.empty()) {
+Status ExportDirectory::ExtendIndex(std::vector<ExportedPart> parts) {
+  if (parts.empty()) {
     return {};
   }
   DEED_RETURN_IF_ERROR(SyncFileSystem());
+  part_count_ += parts.size();
   std::string lines;
-  for (auto& [part, is_written] : std::exchange(pending_parts_, {})) {
+  for (auto& [part, is_written] : parts) {
     DEED_RETURN_IF_ERROR(is_written ? MovePart(part) : Status());
     lines += FormatIndexLine(part, export_id_);
   }
@@ -294,29 +271,12 @@ Status ExportDirectory::SyncIndex() {
 }
 
 Status ExportDirectory::FinishIndex() {
-  DEED_RETURN_IF_ERROR(SyncIndex());
   DEED_RETURN_IF_ERROR(WriteDurably(partial_index_.get(), partial_index_path_,
                                     FormatIndexTrailer(part_count_, export_id_)));
   DEED_RETURN_IF_ERROR(RenamePath(partial_index_path_, index_path_));
   is_finished_ = true;
   DEED_RETURN_IF_ERROR(SyncPath(index_path_.parent_path(), fsync));
   return RemoveTree(work_directory_);
-}
-
-void AssignLocations(bool is_name_usable, PlainPart& part) {
-  const bool has_valid_paths =
-      part.is_file || std::ranges::all_of(part.files, HasValidComponents, &PlainFile::path);
-  part.location = is_name_usable && has_valid_paths ? part.name : GetEscapedLocation(part.name);
-  for (PlainFile& file : part.files) {
-    file.location = has_valid_paths ? "" : GetNameDigest(file.path);
-  }
-}
-
-bool IsValidLocation(const std::string& name) {
-  const std::string first_component = name.substr(0, name.find('/'));
-  return ValidateFilePath(name).ok() && HasValidComponents(name) &&
-         !absl::EqualsIgnoreCase(first_component, ToAbslView(kExportMetadataDirectory)) &&
-         !absl::EqualsIgnoreCase(first_component, kRecoveryDirectory);
 }
 
 }  // namespace deed

@@ -3,14 +3,17 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <functional>
+#include <ranges>
 #include <system_error>
 #include <utility>
 #include <vector>
 
 #include "base/errors.h"
 #include "cli/file_io.h"
-#include "cli/migration/source.h"
+#include "cli/migration/sources.h"
 #include "data/extent_reader.h"
+#include "runtime/combinators.h"
 
 namespace deed {
 namespace {
@@ -54,37 +57,48 @@ Result<SourcePiece> ReadPiece(const fs::path& path, uint64_t offset, uint64_t le
                      FormatTime(status.st_mtim)};
 }
 
-class LocalSource final : public Source {
+Result<std::vector<SourcePiece>> ReadPieces(const fs::path& root,
+                                            const std::vector<SourceRange>& ranges) {
+  std::vector<SourcePiece> pieces;
+  for (const SourceRange& range : ranges) {
+    DEED_ASSIGN_OR_RETURN(pieces.emplace_back(),
+                          ReadPiece(root / range.key, range.offset, range.length));
+  }
+  return pieces;
+}
+
+// Lists the files of a directory tree whose keys have a prefix, in byte order.
+class TreeWalker {
  public:
-  explicit LocalSource(fs::path root) : root_(std::move(root)) {}
+  TreeWalker(fs::path root, std::string prefix)
+      : root_(std::move(root)), prefix_(std::move(prefix)) {}
 
-  Status ListFiles(const std::string& prefix, const Visitor& visit) override {
-    return ListDirectory("", prefix, visit);
+  bool IsDone() const { return remaining_keys_.empty(); }
+
+  Result<std::vector<SourceEntry>> ReadPage() {
+    constexpr size_t kMaxEntryCount = 256;
+    std::vector<SourceEntry> entries;
+    while (!IsDone() && entries.size() < kMaxEntryCount) {
+      const std::string key = std::move(remaining_keys_.back());
+      remaining_keys_.pop_back();
+      if (key.empty()) {
+        DEED_RETURN_IF_ERROR(EnterDirectory(key));
+      } else if (!key.ends_with('/')) {
+        entries.push_back(DescribeFile(key));
+      } else if (Status error = EnterDirectory(key); !error.ok()) {
+        entries.push_back({.key = key, .error = std::move(error)});
+      }
+    }
+    return entries;
   }
-
-  std::future<Result<SourcePiece>> StartRead(std::string key, uint64_t offset,
-                                             uint64_t length) override {
-    return std::async(std::launch::deferred, ReadPiece, root_ / key, offset, length);
-  }
-
-  uint64_t GetReadAheadBytes() const override { return 0; }  // The kernel reads ahead.
 
  private:
-  // `directory` is empty or ends with a slash. The limit of a path's length bounds the recursion.
-  // NOLINTNEXTLINE(misc-no-recursion)
-  Status ListDirectory(const std::string& directory, const std::string& prefix,
-                       const Visitor& visit) {
-    const Result<std::vector<std::string>> names = ListSortedNames(root_ / directory);
-    if (!names.ok()) {
-      return directory.empty() ? names.status()
-                               : visit({.key = directory, .error = names.status()});
-    }
-    for (const std::string& name : *names) {
-      const std::string key = directory + name;
-      if (key.ends_with('/') && (key.starts_with(prefix) || prefix.starts_with(key))) {
-        DEED_RETURN_IF_ERROR(ListDirectory(key, prefix, visit));
-      } else if (key.starts_with(prefix)) {
-        DEED_RETURN_IF_ERROR(visit(DescribeFile(key)));
+  Status EnterDirectory(const std::string& directory) {
+    DEED_ASSIGN_OR_RETURN(const std::vector<std::string> names, ListSortedNames(root_ / directory));
+    for (const std::string& name : std::views::reverse(names)) {
+      std::string key = directory + name;
+      if (key.starts_with(prefix_) || (key.ends_with('/') && prefix_.starts_with(key))) {
+        remaining_keys_.push_back(std::move(key));
       }
     }
     return {};
@@ -106,16 +120,46 @@ class LocalSource final : public Source {
   }
 
   const fs::path root_;
+  const std::string prefix_;
+  // In descending order. The empty key is the root, and that of a directory ends with a slash.
+  std::vector<std::string> remaining_keys_ = {""};
+};
+
+// Only workers use the file system.
+class LocalSource final : public Source {
+ public:
+  LocalSource(Runtime& runtime, fs::path root) : runtime_(runtime), root_(std::move(root)) {}
+
+  Task<Status> ListFiles(std::string prefix, PageVisitor visit) override {
+    const auto walker = std::make_shared<TreeWalker>(root_, std::move(prefix));
+    while (!walker->IsDone()) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          std::vector<SourceEntry> page,
+          co_await RunOnWorker(runtime_, [walker] { return walker->ReadPage(); }));
+      DEED_CO_RETURN_IF_ERROR(co_await visit(std::move(page)));
+    }
+    co_return Status();
+  }
+
+  Task<Result<std::vector<SourcePiece>>> ReadRanges(std::vector<SourceRange> ranges) override {
+    return RunOnWorker(runtime_, std::bind_front(ReadPieces, root_, std::move(ranges)));
+  }
+
+  uint64_t GetReadAheadBytes() const override { return 0; }  // The kernel reads ahead.
+
+ private:
+  Runtime& runtime_;
+  const fs::path root_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Source>> OpenLocalSource(const fs::path& directory) {
+Result<std::unique_ptr<Source>> OpenLocalSource(CopyLoop& loop, const fs::path& directory) {
   std::error_code error;
   if (!fs::is_directory(directory, error)) {
     return MakeFileError("read", directory, error ? error.value() : ENOTDIR);
   }
-  return {std::make_unique<LocalSource>(directory)};
+  return {std::make_unique<LocalSource>(loop.loop(), directory)};
 }
 
 }  // namespace deed

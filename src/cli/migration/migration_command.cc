@@ -48,6 +48,8 @@ void AddMigrationOptions(CLI::App& command, MigrationArguments& arguments) {
           "Only the Ith of N equal shares of the parts, for one of N machines")
       ->check([](const std::string& text) { return ParseShare(text).status().message(); })
       ->type_name("I/N");
+  command.add_flag("--allow-empty", arguments.selection.allows_empty,
+                   "Succeed even if no part is selected");
   AddPipelineOptions(command, arguments.pipeline);
 }
 
@@ -97,7 +99,7 @@ Status CheckNoOverlap(const StoreOptions& pool_options, const StoreOptions& seco
   return {};
 }
 
-Json EncodeMigrationReport(const MigrationArguments& arguments, const MigrationReport& report) {
+Json EncodeMigrationReport(const MigrationArguments& arguments, const CopyReport& report) {
   return {{"namespace", arguments.namespace_name},
           {"copied_parts", report.copied_part_count},
           {"copied_bytes", report.copied_bytes},

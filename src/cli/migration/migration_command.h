@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "cli/common_options.h"
-#include "cli/migration/part_pipeline.h"
-#include "cli/migration/selection.h"
+#include "copy/part_pipeline.h"
+#include "migration/selection.h"
 #include "server/json.h"
 
 namespace deed {
@@ -44,6 +44,6 @@ StoreOptions GetSecondStoreOptions(const SecondStoreArguments& arguments,
 Status CheckNoOverlap(const StoreOptions& pool_options, const StoreOptions& second_options,
                       std::string_view role, const std::string& key_prefix = "");
 
-Json EncodeMigrationReport(const MigrationArguments& arguments, const MigrationReport& report);
+Json EncodeMigrationReport(const MigrationArguments& arguments, const CopyReport& report);
 
 }  // namespace deed

@@ -1,17 +1,16 @@
 #include <absl/strings/ascii.h>
 
 #include <array>
-#include <atomic>
 #include <optional>
 #include <utility>
 
 #include "attempt/reader.h"
 #include "base/errors.h"
 #include "base/names.h"
-#include "cli/migration/source.h"
+#include "cli/migration/sources.h"
 #include "data/transfer_queue.h"
 #include "gateway/object_mapping.h"
-#include "library/node_thread.h"
+#include "runtime/combinators.h"
 #include "runtime/timeout.h"
 #include "s3_server/object_headers.h"
 #include "s3_server/s3_call.h"
@@ -38,8 +37,9 @@ class SourceClient {
     }
   }
 
-  Status Open(const StoreOptions& options) {
+  Status Open(CopyLoop& caller, const StoreOptions& options) {
     DEED_ASSIGN_OR_RETURN(loop_, EventLoop::Create());
+    link_ = std::make_unique<RuntimeLink>(caller.CreateLink(*loop_));
     return loop_->Invoke([&]() -> Status {
       DEED_ASSIGN_OR_RETURN(std::unique_ptr<ObjectStore> store, CreateS3Store(*loop_, options));
       state_ = std::make_unique<State>(*loop_, std::move(store));
@@ -50,31 +50,25 @@ class SourceClient {
   // Runs the Task<Result<T>> of `create_task(PoolAccess&, TransferQueue::Entry&)` on the client's
   // thread, until neither it nor an earlier one has made progress for `timeout`. `key` names it.
   template <typename T, typename CreateTask>
-  std::future<Result<T>> StartTask(std::string key, Duration timeout, CreateTask create_task) {
-    std::promise<Result<T>> promise;
-    std::future<Result<T>> future = promise.get_future();
-    loop_->Post([this, key = std::move(key), timeout, create_task = std::move(create_task),
-                 promise = std::move(promise)]() mutable {
-      state_->tasks.Spawn(
-          Fulfill(std::move(key), timeout, std::move(create_task), std::move(promise)));
+  Task<Result<T>> RunTask(std::string key, Duration timeout, CreateTask create_task) {
+    return link_->Run([this, key = std::move(key), timeout, create_task = std::move(create_task)] {
+      return RunUntilStalled<T>(key, timeout, create_task);
     });
-    return future;
   }
 
  private:
   struct State {
     State(EventLoop& loop, std::unique_ptr<ObjectStore> client)
-        : store(std::move(client)), access{loop, *store}, tasks(loop) {}
+        : store(std::move(client)), access{loop, *store} {}
 
     std::unique_ptr<ObjectStore> store;
     PoolAccess access;
     TransferQueue transfers;
-    TaskScope tasks;
   };
 
   template <typename T, typename CreateTask>
-  Task<> Fulfill(std::string key, Duration timeout, CreateTask create_task,
-                 std::promise<Result<T>> promise) {
+  Task<Result<T>> RunUntilStalled(const std::string& key, Duration timeout,
+                                  const CreateTask& create_task) {
     TransferQueue::Entry entry(*loop_, state_->transfers);
     std::optional<Result<T>> result =
         co_await entry.RunUntilStalled(create_task(state_->access, entry), timeout);
@@ -83,10 +77,11 @@ class SourceClient {
     } else if (result->ok()) {
       entry.RecordCompletion();
     }
-    promise.set_value(*std::move(result));
+    co_return *std::move(result);
   }
 
   std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<RuntimeLink> link_;
   std::unique_ptr<State> state_;  // It belongs to the loop's thread.
 };
 
@@ -119,55 +114,72 @@ Task<Result<SourcePiece>> ReadPiece(PoolAccess& access, GetRequest request,
 
 class S3Source final : public Source {
  public:
-  explicit S3Source(std::chrono::milliseconds timeout) : timeout_(ClampTimeout(timeout)) {}
+  S3Source(Runtime& runtime, std::chrono::milliseconds timeout)
+      : runtime_(runtime), timeout_(ClampTimeout(timeout)) {}
 
-  Status Open(const StoreOptions& options) {
+  Status Open(CopyLoop& caller, const StoreOptions& options) {
     for (SourceClient& client : clients_) {
-      DEED_RETURN_IF_ERROR(client.Open(options));
+      DEED_RETURN_IF_ERROR(client.Open(caller, options));
     }
     return {};
   }
 
-  Status ListFiles(const std::string& prefix, const Visitor& visit) override {
-    for (auto next_page = StartListing(prefix, ""); next_page.valid();) {
-      DEED_ASSIGN_OR_RETURN(ListReply page, next_page.get());
-      if (!page.continuation_token.empty()) {
-        next_page = StartListing(prefix, page.continuation_token);
+  Task<Status> ListFiles(std::string prefix, PageVisitor visit) override {
+    TaskScope listings(runtime_);
+    Future<Result<ListReply>> next_page = SpawnFuture(listings, ListObjects(prefix, ""));
+    for (bool is_truncated = true; is_truncated;) {
+      DEED_CO_ASSIGN_OR_RETURN(ListReply page, co_await next_page.Take());
+      is_truncated = !page.continuation_token.empty();
+      if (is_truncated) {
+        next_page = SpawnFuture(listings, ListObjects(prefix, page.continuation_token));
       }
+      std::vector<SourceEntry> entries;
       for (ListedObject& object : page.objects) {
         // Consoles and Hadoop represent a directory as such an object.
         if (object.size > 0 || !object.key.ends_with('/')) {
-          DEED_RETURN_IF_ERROR(visit({.key = std::move(object.key),
-                                      .size = object.size,
-                                      .version = UnquoteEtag(object.token.value),
-                                      .change_time = std::move(object.modification_time)}));
+          entries.push_back({.key = std::move(object.key),
+                             .size = object.size,
+                             .version = UnquoteEtag(object.token.value),
+                             .change_time = std::move(object.modification_time)});
         }
       }
+      DEED_CO_RETURN_IF_ERROR(co_await visit(std::move(entries)));
     }
-    return {};
+    co_return Status();
   }
 
-  std::future<Result<SourcePiece>> StartRead(std::string key, uint64_t offset,
-                                             uint64_t length) override {
-    GetRequest request{
-        .key = key,
-        .range = length > 0 ? std::optional(ByteRange{offset, length}) : std::nullopt,
-        .traffic_class = TrafficClass::kBulk,
-        .returns_headers = true};
-    return GetNextClient().StartTask<SourcePiece>(
-        std::move(key), timeout_,
-        [request = std::move(request)](PoolAccess& access, TransferQueue::Entry& entry) {
-          return ReadPiece(access, request, entry);
-        });
+  Task<Result<std::vector<SourcePiece>>> ReadRanges(std::vector<SourceRange> ranges) override {
+    std::vector<SourcePiece> pieces(ranges.size());
+    const auto read_range = [&](size_t index) -> Task<Status> {
+      DEED_CO_ASSIGN_OR_RETURN(pieces[index], co_await ReadRange(ranges[index]));
+      co_return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunInParallel(runtime_, ranges.size(), ranges.size(), read_range));
+    co_return pieces;
   }
 
   uint64_t GetReadAheadBytes() const override { return kReadAheadBytes; }
 
  private:
-  std::future<Result<ListReply>> StartListing(const std::string& prefix, const std::string& token) {
+  Task<Result<SourcePiece>> ReadRange(const SourceRange& range) {
+    GetRequest request{.key = range.key,
+                       .range = range.length > 0
+                                    ? std::optional(ByteRange{range.offset, range.length})
+                                    : std::nullopt,
+                       .traffic_class = TrafficClass::kBulk,
+                       .returns_headers = true};
+    return GetNextClient().RunTask<SourcePiece>(
+        range.key, timeout_,
+        [request = std::move(request)](PoolAccess& access, TransferQueue::Entry& entry) {
+          return ReadPiece(access, request, entry);
+        });
+  }
+
+  Task<Result<ListReply>> ListObjects(const std::string& prefix, const std::string& token) {
     ListRequest request{.prefix = prefix, .continuation_token = token, .returns_tokens = true};
     // The reads of earlier pages may leave it too little of the link until they end.
-    return GetNextClient().StartTask<ListReply>(
+    return GetNextClient().RunTask<ListReply>(
         prefix + '*', timeout_,
         [request = std::move(request)](PoolAccess& access, TransferQueue::Entry& /*entry*/) {
           return ListPage(access, request, kNoDeadline);
@@ -176,17 +188,18 @@ class S3Source final : public Source {
 
   SourceClient& GetNextClient() { return clients_[request_count_++ % kClientCount]; }
 
+  Runtime& runtime_;
   const std::chrono::milliseconds timeout_;
   std::array<SourceClient, kClientCount> clients_;
-  std::atomic<size_t> request_count_ = 0;
+  size_t request_count_ = 0;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Source>> OpenS3Source(const StoreOptions& options,
+Result<std::unique_ptr<Source>> OpenS3Source(CopyLoop& loop, const StoreOptions& options,
                                              std::chrono::milliseconds timeout) {
-  auto source = std::make_unique<S3Source>(timeout);
-  DEED_RETURN_IF_ERROR(source->Open(options));
+  auto source = std::make_unique<S3Source>(loop.loop(), timeout);
+  DEED_RETURN_IF_ERROR(source->Open(loop, options));
   return {std::move(source)};
 }
 

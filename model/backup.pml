@@ -1,0 +1,95 @@
+/*
+ * Overlapping runs update a backup of two namespaces, each with its own transaction. A run may be
+ * killed at any step, and the recovery may commit the stored transactions at any time.
+ *
+ * Properties (S103):
+ *   - The namespaces have one state of the source, unless enabled transactions remain.
+ *   - No namespace returns to an earlier state.
+ *   - A view has each state that a transaction replaces.
+ *
+ * Bounds: 3 runs, 2 namespaces, 1 recovery.
+ *
+ * Abstractions:
+ *   - The source changes between any two openings of views, which are one step by S85.
+ *   - Staging is omitted, since it changes no namespace. No lease ends.
+ *   - A kill is a run that takes no further step, which the search of all prefixes includes.
+ */
+
+#define NONE 0
+
+byte source_state;
+byte claim;
+byte stored_state[2];
+byte pending_state[2];
+bool is_enabled;
+byte viewed_states[2]; /* one bit for each state */
+
+#ifdef MUTANT_BACKUP_UNFENCED
+#define HAS_CLAIM true
+#else
+#define HAS_CLAIM (claim == _pid + 1)
+#endif
+
+#ifdef MUTANT_BACKUP_ALWAYS_ENABLED
+#define MAY_REPLAY true
+#else
+#define MAY_REPLAY is_enabled
+#endif
+
+inline commit_switch(index, state) {
+    assert(state >= stored_state[index]);
+    assert(stored_state[index] == NONE || (viewed_states[index] >> stored_state[index]) & 1);
+    stored_state[index] = state;
+    pending_state[index] = NONE
+}
+
+inline replay_switch(index) {
+    if
+    :: pending_state[index] != NONE && MAY_REPLAY ->
+#ifdef REACH_BACKUP_REPLAY
+        assert(false);
+#endif
+        commit_switch(index, pending_state[index])
+    :: else
+    fi
+}
+
+/* A run whose claim is lost blocks at its next fenced step. */
+active [3] proctype run_backup() {
+    byte state;
+    byte index;
+#ifdef MUTANT_BACKUP_VIEWS_BEFORE_CLAIM
+    d_step { source_state++; state = source_state };
+#endif
+    claim = _pid + 1;
+#ifndef MUTANT_BACKUP_NO_REPLAY
+    for (index : 0 .. 1) {
+        d_step { HAS_CLAIM; replay_switch(index) }
+    };
+#endif
+    atomic { HAS_CLAIM; pending_state[0] = NONE; pending_state[1] = NONE; is_enabled = false };
+#ifndef MUTANT_BACKUP_VIEWS_BEFORE_CLAIM
+    d_step { source_state++; state = source_state };
+#endif
+    for (index : 0 .. 1) {
+#ifndef MUTANT_BACKUP_NO_UNDO_VIEW
+        viewed_states[index] = viewed_states[index] | 1 << stored_state[index];
+#endif
+        d_step { HAS_CLAIM; pending_state[index] = state }
+    };
+    atomic { HAS_CLAIM; is_enabled = true };
+    for (index : 0 .. 1) {
+        d_step { HAS_CLAIM && pending_state[index] != NONE; commit_switch(index, state) }
+    };
+    skip
+}
+
+active proctype recover_backup() {
+    d_step { replay_switch(0) };
+    d_step { replay_switch(1) }
+}
+
+active proctype check_backup() {
+    assert(stored_state[0] == stored_state[1] ||
+           is_enabled && (pending_state[0] != NONE || pending_state[1] != NONE))
+}

@@ -1,0 +1,70 @@
+/*
+ * Overlapping runs import two parts, while merges replace the imported parts.
+ *
+ * Property (S104): no part is imported twice.
+ *
+ * Bounds: 3 runs, 2 parts. The namespace starts empty, or with parts whose markers are missing.
+ *
+ * Abstractions:
+ *   - The output of a merge stays, so a namespace never becomes empty again.
+ *   - A failed and a skipped part are the same.
+ */
+
+bool is_present[2];
+bool has_marker[2];
+byte import_count[2];
+
+#ifdef MUTANT_IMPORT_MARKER_OVERWRITTEN
+#define MAY_CREATE_MARKER(index) true
+#else
+#define MAY_CREATE_MARKER(index) !has_marker[index]
+#endif
+
+proctype run_import() {
+    bool is_record_complete;
+    bool saw_marker;
+    bool saw_part;
+    byte index;
+    is_record_complete = import_count[0] + import_count[1] == 0;
+    is_record_complete = is_record_complete || has_marker[0] || has_marker[1];
+#ifdef MUTANT_IMPORT_TRUSTS_MISSING_RECORD
+    is_record_complete = true;
+#endif
+    for (index : 0 .. 1) {
+        saw_marker = has_marker[index];
+        saw_part = is_present[index];
+        atomic {
+            if
+            :: !saw_marker && !saw_part && is_record_complete && !is_present[index] &&
+               MAY_CREATE_MARKER(index) ->
+                is_present[index] = true;
+                has_marker[index] = true;
+                import_count[index]++;
+                assert(import_count[index] == 1)
+#ifdef MUTANT_IMPORT_STARTS_PARTIAL_RECORD
+            :: saw_part -> has_marker[index] = true
+#else
+            :: saw_part && is_record_complete -> has_marker[index] = true
+#endif
+            :: else
+            fi
+        }
+    };
+#ifdef REACH_IMPORT_MERGED
+    assert(!(has_marker[0] && has_marker[1] && !is_present[0]))
+#endif
+}
+
+init {
+    atomic {
+        if
+        :: is_present[0] = true; is_present[1] = true; import_count[0] = 1; import_count[1] = 1
+        :: skip
+        fi;
+        run run_import(); run run_import(); run run_import()
+    };
+    do
+    :: is_present[0] -> is_present[0] = false
+    :: is_present[1] -> is_present[1] = false
+    od
+}

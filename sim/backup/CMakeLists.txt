@@ -1,0 +1,1 @@
+deed_add_layer(sim_backup deed_backup deed_sim_cluster)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sim/backup/memory_files.h"
+#include "sim/backup/table_history.h"
+#include "sim/random_source.h"
+#include "sim/reporter.h"
+
+namespace deed::sim {
+
+// The prefixes of the namespaces. No transaction spans two databases, so a backup may select one.
+inline constexpr std::array kDatabases = {"a.", "b."};
+// Imports write the first namespace of a database. Their parts are merged there, or move to the
+// second one. Each imported file has its part's name as its path, so a merge keeps it apart.
+inline constexpr const char* kImportSuffix = "import";
+inline constexpr const char* kArchiveSuffix = "archive";
+
+// The writer of the source pool, and of the sources of imports.
+class BackupWorkload {
+ public:
+  BackupWorkload(RandomSource& random, Reporter& reporter);
+
+  // Commits one transaction after another until Stop.
+  Task<Status> RunTransactions(const NodeClient& node);
+  void Stop() { is_stopped_ = true; }
+
+  const TableHistory& history() const { return history_; }
+  MemorySource& GetImportSource(const std::string& database) { return import_sources_[database]; }
+
+ private:
+  struct PlannedTransaction {
+    std::vector<Mutation> mutations;  // Each Put still lacks its upload.
+    PoolContent changes;
+  };
+
+  std::string CreateName() { return fmt::format("part-{}", ++name_count_); }
+  std::string DrawBytes();
+  PlannedTransaction PlanTransaction(const std::string& database);
+  Task<Status> ChangeTables(const NodeClient& node, const std::string& database);
+  Task<Status> MergeOrMoveImportedParts(const NodeClient& node, const std::string& database);
+  void AddImportablePart(const std::string& database);
+
+  RandomSource& random_;
+  Reporter& reporter_;
+  TableHistory history_;
+  std::map<std::string, MemorySource> import_sources_;  // By database.
+  uint64_t name_count_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace deed::sim

@@ -1,0 +1,1 @@
+deed_add_layer(backup deed_migration absl::time)

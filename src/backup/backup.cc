@@ -1,0 +1,144 @@
+#include "backup/backup.h"
+
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "backup/destination.h"
+#include "backup/namespace_plan.h"
+#include "backup/namespace_switch.h"
+#include "backup/part_staging.h"
+#include "backup/pending_switches.h"
+#include "backup/source_markers.h"
+#include "backup/source_views.h"
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+// One run, between the claim of the destination and the switch of its namespaces.
+class BackupRun {
+ public:
+  BackupRun(const NodeClient& source, Destination& destination, const BackupOptions& options)
+      : source_(source), destination_(destination), options_(options) {}
+
+  // Returns the report.
+  Task<Result<Json>> UpdateDestination() {
+    DEED_CO_RETURN_IF_ERROR(co_await CompletePendingSwitches(destination_));
+    // S103: the views follow the claim, so a later run never stores an earlier state.
+    SourceViews views(source_, options_.lease, options_.pipeline.concurrency);
+    const Status copy_status = co_await CopySource(views);
+    co_await views.ReleaseViews();
+    DEED_CO_RETURN_IF_ERROR(copy_status);
+    DEED_CO_RETURN_IF_ERROR(co_await AdvanceSourceMarker(source_, destination_));
+    DEED_CO_RETURN_IF_ERROR(co_await SwitchNamespaces(destination_, plans_, options_));
+    DEED_CO_RETURN_IF_ERROR(co_await destination_.CompleteRun(FormatJson(report_)));
+    co_return report_;
+  }
+
+ private:
+  std::string FormatCurrentTime() const {
+    const auto time_ms = static_cast<int64_t>(source_.runtime().GetWallTimeMs());
+    return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time_ms),
+                            absl::UTCTimeZone());
+  }
+
+  Task<Status> CopySource(SourceViews& views) {
+    report_ = {{"prefix", options_.prefix}, {"earliest_instant", FormatCurrentTime()}};
+    DEED_CO_RETURN_IF_ERROR(co_await views.OpenViews(options_.prefix));
+    report_["latest_instant"] = FormatCurrentTime();
+    DEED_CO_RETURN_IF_ERROR(co_await CheckNoNamespaceIsMissing(views.views()));
+    DEED_CO_ASSIGN_OR_RETURN(plans_,
+                             co_await PlanNamespaces(source_, views.views(), destination_.pool(),
+                                                     options_.pipeline.concurrency));
+    ReportPlans();
+    std::erase_if(plans_, [](const NamespacePlan& plan) { return !plan.has_changes(); });
+    DEED_CO_ASSIGN_OR_RETURN(const CopyReport copies,
+                             co_await StageParts(source_, destination_, plans_, options_.pipeline));
+    report_.update({{"copied_parts", copies.copied_part_count},
+                    {"copied_bytes", copies.copied_bytes},
+                    {"resumed_parts", copies.skipped_part_count}});
+    co_return Status();
+  }
+
+  // A pool keeps listing a namespace that it has dropped. One that is missing indicates a damaged
+  // or restored source, so the backup may have its only copy.
+  Task<Status> CheckNoNamespaceIsMissing(const std::vector<View>& views) const {
+    std::set<std::string_view> source_names;
+    for (const View& view : views) {
+      source_names.insert(view.namespace_name);
+    }
+    const NodeClient& pool = destination_.pool();
+    DEED_CO_ASSIGN_OR_RETURN(const auto names, co_await pool.ListNamespaces(options_.prefix));
+    for (const std::string& name : names) {
+      if (!IsUserNamespace(name) || source_names.contains(name)) {
+        continue;
+      }
+      DEED_CO_RETURN_IF_ERROR(co_await pool.VisitParts(name, {}, [&](const PartInfo& info) {
+        return CheckBackupOwner(info).ok()
+                   ? MakeError(StatusCode::kPreconditionFailed,
+                               "the backup has the namespace {}, which the source does not list; "
+                               "recover it, or drop it in the backup",
+                               QuoteText(name))
+                   : Status();
+      }));
+    }
+    co_return Status();
+  }
+
+  void ReportPlans() {
+    uint64_t namespace_count = 0;
+    uint64_t part_count = 0;
+    uint64_t size_bytes = 0;
+    uint64_t removed_part_count = 0;
+    for (const NamespacePlan& plan : plans_) {
+      if (!plan.has_import_markers) {
+        ++namespace_count;
+        part_count += plan.kept_parts.size() + plan.added_parts.size();
+        size_bytes += plan.size_bytes;
+        removed_part_count += plan.removed_parts.size();
+      }
+    }
+    report_.update({{"namespaces", namespace_count},
+                    {"parts", part_count},
+                    {"bytes", size_bytes},
+                    {"removed_parts", removed_part_count}});
+  }
+
+  const NodeClient& source_;
+  Destination& destination_;
+  const BackupOptions& options_;
+  std::vector<NamespacePlan> plans_;
+  Json report_;
+};
+
+}  // namespace
+
+Task<Status> CheckPrefixSelectsNamespace(const NodeClient& source, std::string prefix) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto names, co_await source.ListNamespaces(prefix));
+  if (std::ranges::any_of(names, IsUserNamespace)) {
+    co_return Status();
+  }
+  co_return MakeError(StatusCode::kInvalidArgument,
+                      "the pool has no namespace with the prefix {}; --allow-empty accepts that",
+                      QuoteText(prefix));
+}
+
+Task<Result<Json>> WriteBackup(const NodeClient& source, const NodeClient& destination,
+                               BackupOptions options) {
+  Destination target(destination, options.undo_period);
+  DEED_CO_RETURN_IF_ERROR(co_await target.Claim(source, options.source_location, options.adopts));
+  Result<Json> report = co_await BackupRun(source, target, options).UpdateDestination();
+  if (report.ok() || IsTransient(report.code())) {
+    co_return report;
+  }
+  // The changes of a later run can cause any error in this one.
+  const Status claim_status = co_await target.CheckClaim();
+  co_return claim_status.code() == StatusCode::kPreconditionFailed ? claim_status : report.status();
+}
+
+}  // namespace deed

@@ -1,0 +1,229 @@
+#include "backup/namespace_plan.h"
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "backup/parallel_jobs.h"
+#include "base/bytes.h"
+#include "base/errors.h"
+#include "base/names.h"
+#include "migration/import_record.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+constexpr size_t kDigestBytes = 16;
+constexpr const char* kRecordPrefix = "versions/";
+constexpr const char* kRecordPath = "digests";
+
+struct StoredPart {
+  std::string name;
+  std::string version;
+  std::string manifest_id;
+  OperationId operation_id;
+};
+
+std::string ComputeDigest(std::string_view bytes) {
+  return std::string(ViewBytes(ComputeSha256(bytes)).substr(0, kDigestBytes));
+}
+
+// A manifest id alone would miss a change of the attributes.
+std::string ComputeVersionDigest(const std::string& namespace_name, const PartInfo& info) {
+  return ComputeDigest(namespace_name + '\0' + info.name + '\0' + info.version + '\0' +
+                       info.manifest_id);
+}
+
+// An entry also identifies the copy, since a repair may roll back a namespace without its record.
+std::string ComputeRecordEntry(const std::string& version_digest, const OperationId& operation_id) {
+  return ComputeDigest(version_digest + std::string(ViewBytes(operation_id.bytes)));
+}
+
+std::vector<std::string_view> SortDigests(std::string_view digests) {
+  std::vector<std::string_view> sorted_digests;
+  for (size_t offset = 0; offset < digests.size(); offset += kDigestBytes) {
+    sorted_digests.push_back(digests.substr(offset, kDigestBytes));
+  }
+  std::ranges::sort(sorted_digests);
+  return sorted_digests;
+}
+
+// Returns the digest of the names and versions that it has visited.
+Task<Result<Sha256Digest>> VisitStoredParts(const NodeClient& destination,
+                                            const std::string& namespace_name,
+                                            std::function<void(PartInfo)> visit) {
+  Sha256 hash;
+  const auto visit_own_part = [&](PartInfo info) -> Status {
+    DEED_RETURN_IF_ERROR(CheckBackupOwner(info));
+    hash.Update(info.name + '\0' + info.version + '\0');
+    visit(std::move(info));
+    return {};
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await destination.VisitParts(namespace_name, {}, visit_own_part));
+  co_return hash.Finish();
+}
+
+Status MakeChangeError(const NamespacePlan& plan) {
+  return MakeError(StatusCode::kPreconditionFailed,
+                   "namespace {} of the destination has changed during the backup",
+                   QuoteText(plan.namespace_name));
+}
+
+// Merges the listing of a view with that of its namespace in the destination.
+class NamespacePlanner {
+ public:
+  // `marker_prefixes` are those of the import markers of all namespaces that the run updates.
+  NamespacePlanner(const View& view, const std::set<std::string>& marker_prefixes)
+      : view_(view), marker_prefixes_(marker_prefixes) {}
+
+  Task<Result<NamespacePlan>> CreatePlan(const NodeClient& source, const NodeClient& destination) {
+    const std::string& namespace_name = view_.namespace_name;
+    const auto add_stored_part = [this](PartInfo info) {
+      stored_parts_.push_back({std::move(info.name), std::move(info.version),
+                               std::move(info.manifest_id), info.operation_id});
+    };
+    DEED_CO_ASSIGN_OR_RETURN(
+        plan_.stored_digest,
+        co_await VisitStoredParts(destination, namespace_name, add_stored_part));
+    plan_.stored_part_count = stored_parts_.size();
+    DEED_CO_ASSIGN_OR_RETURN(
+        record_, co_await destination.ReadFileOrEmpty(kBackupNamespace,
+                                                      kRecordPrefix + namespace_name, kRecordPath));
+    record_entries_ = SortDigests(record_);
+    const auto plan_part = [this](PartInfo info) {
+      if (IsSelected(info.name)) {
+        PlanSourcePart(std::move(info));
+      }
+      return Status();
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await source.VisitParts(namespace_name, {.revision = view_.revision}, plan_part));
+    while (next_index_ < stored_parts_.size()) {
+      PlanUnmatchedPart(stored_parts_[next_index_++]);
+    }
+    co_return std::move(plan_);
+  }
+
+ private:
+  // The markers of a namespace change only together with its parts. Otherwise an import into the
+  // recovered pool would skip parts that it lacks, or bring back merged ones.
+  bool IsSelected(const std::string& name) const {
+    return !plan_.has_import_markers ||
+           marker_prefixes_.contains(name.substr(0, name.find('/') + 1));
+  }
+
+  void PlanSourcePart(PartInfo info) {
+    const StoredPart* stored = nullptr;
+    while (next_index_ < stored_parts_.size() && stored_parts_[next_index_].name <= info.name) {
+      const StoredPart& next = stored_parts_[next_index_++];
+      if (next.name == info.name) {
+        stored = &next;
+      } else {
+        PlanUnmatchedPart(next);
+      }
+    }
+    std::string digest =
+        ComputeVersionDigest(view_.namespace_name, plan_.has_import_markers ? PartInfo() : info);
+    plan_.size_bytes += info.size;
+    if (stored != nullptr && (plan_.has_import_markers || IsRecordedCopy(*stored, info, digest))) {
+      plan_.kept_parts.push_back({std::move(digest), stored->operation_id});
+      return;
+    }
+    plan_.added_parts.push_back(
+        {.name = std::move(info.name),
+         .version = std::move(info.version),
+         .version_digest = std::move(digest),
+         .size = info.size,
+         .replaced_version = stored != nullptr ? std::optional(stored->version) : std::nullopt});
+  }
+
+  void PlanUnmatchedPart(const StoredPart& stored) {
+    if (IsSelected(stored.name)) {
+      plan_.removed_parts.push_back({stored.name, stored.version});
+    } else {
+      plan_.kept_parts.push_back({.version_digest = "", .operation_id = stored.operation_id});
+    }
+  }
+
+  bool IsRecordedCopy(const StoredPart& stored, const PartInfo& info,
+                      const std::string& version_digest) const {
+    const auto has_entry = [this](std::string_view entry) {
+      return std::ranges::binary_search(record_entries_, entry);
+    };
+    // The entries of version 0.3 are the digests themselves.
+    return has_entry(ComputeRecordEntry(version_digest, stored.operation_id)) ||
+           (has_entry(version_digest) && stored.manifest_id == info.manifest_id);
+  }
+
+  const View& view_;
+  const std::set<std::string>& marker_prefixes_;
+  NamespacePlan plan_{.namespace_name = view_.namespace_name,
+                      .has_import_markers = IsMarkerNamespace(view_.namespace_name)};
+  std::vector<StoredPart> stored_parts_;
+  size_t next_index_ = 0;  // In `stored_parts_`.
+  std::string record_;
+  std::vector<std::string_view> record_entries_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source,
+                                                        const std::vector<View>& views,
+                                                        const NodeClient& destination,
+                                                        size_t concurrency) {
+  std::set<std::string> marker_prefixes;
+  for (const View& view : views) {
+    marker_prefixes.insert(GetImportMarkerPrefix(view.namespace_name));
+  }
+  std::vector<NamespacePlan> plans(views.size());
+  const auto plan_namespace = [&](size_t index) -> Task<Status> {
+    NamespacePlanner planner(views[index], marker_prefixes);
+    Result<NamespacePlan> plan = co_await planner.CreatePlan(source, destination);
+    if (!plan.ok()) {
+      co_return AddContext(plan.status(), "namespace " + QuoteText(views[index].namespace_name));
+    }
+    plans[index] = *std::move(plan);
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunParallelJobs(source.runtime(), views.size(), concurrency, plan_namespace));
+  co_return plans;
+}
+
+Task<Status> CheckPlanIsCurrent(const NodeClient& destination, const NamespacePlan& plan) {
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Sha256Digest digest,
+      co_await VisitStoredParts(destination, plan.namespace_name, [](const PartInfo&) {}));
+  co_return digest == plan.stored_digest ? Status() : MakeChangeError(plan);
+}
+
+// No version returns, so the snapshot has each part that the namespace has before and after it.
+Task<Status> CheckSnapshotOfPlan(const NodeClient& destination, const NamespacePlan& plan,
+                                 const std::string& snapshot_name) {
+  DEED_CO_RETURN_IF_ERROR(co_await CheckPlanIsCurrent(destination, plan));
+  uint64_t part_count = 0;
+  const auto count_part = [&](const PartInfo&) { ++part_count; };
+  DEED_CO_RETURN_IF_ERROR(
+      (co_await VisitStoredParts(destination, snapshot_name, count_part)).status());
+  co_return part_count == plan.stored_part_count ? Status() : MakeChangeError(plan);
+}
+
+Task<Result<Put>> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan,
+                                      const OperationId& operation_id, bool rebinds_kept_parts) {
+  std::string entries;
+  for (const KeptPart& part : plan.kept_parts) {
+    entries += ComputeRecordEntry(part.version_digest,
+                                  rebinds_kept_parts ? operation_id : part.operation_id);
+  }
+  for (const AddedPart& part : plan.added_parts) {
+    entries += ComputeRecordEntry(part.version_digest, operation_id);
+  }
+  return destination.CreateRecord(kRecordPrefix + plan.namespace_name, kRecordPath,
+                                  std::move(entries));
+}
+
+}  // namespace deed

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "backup/destination.h"
+#include "deed/changes.h"
+#include "runtime/hash.h"
+
+namespace deed {
+
+// A version of the source that the previous backup lacks.
+struct AddedPart {
+  std::string name;
+  std::string version;
+  std::string version_digest;  // Binary. It identifies the version within the source's pool.
+  uint64_t size = 0;
+  uint64_t manifest_bytes = 0;  // Of its copy. It is set when the part is staged.
+  std::optional<std::string> replaced_version = {};  // In the destination.
+};
+
+// A part of the previous backup that is the copy of the view's version.
+struct KeptPart {
+  std::string version_digest;
+  OperationId operation_id;  // It has bound the copy.
+};
+
+// The difference between a view of the source and its namespace in the destination.
+struct NamespacePlan {
+  bool has_changes() const { return !added_parts.empty() || !removed_parts.empty(); }
+
+  std::string namespace_name;
+  // The namespace is one of kMarkerNamespaces. Only the names of its parts have a meaning, so they
+  // all have one version digest, and it needs no version record.
+  bool has_import_markers = false;
+  std::vector<AddedPart> added_parts;
+  std::vector<RemovedPart> removed_parts;  // With their versions in the destination.
+  std::vector<KeptPart> kept_parts;
+  uint64_t size_bytes = 0;  // Of all parts of the view.
+  uint64_t stored_part_count = 0;
+  Sha256Digest stored_digest = {};  // Of the names and versions in the destination.
+};
+
+// Returns a plan for each view. Fails with kPreconditionFailed if one of these namespaces of the
+// destination has a part that no backup bound.
+Task<Result<std::vector<NamespacePlan>>> PlanNamespaces(const NodeClient& source,
+                                                        const std::vector<View>& views,
+                                                        const NodeClient& destination,
+                                                        size_t concurrency);
+
+// Fails with kPreconditionFailed if the destination's namespace has changed since `plan` was made.
+Task<Status> CheckPlanIsCurrent(const NodeClient& destination, const NamespacePlan& plan);
+
+// Fails likewise unless `snapshot_name`, a later snapshot of that namespace, has only those parts.
+// The snapshot's own owners cannot show that, since it binds all parts anew.
+Task<Status> CheckSnapshotOfPlan(const NodeClient& destination, const NamespacePlan& plan,
+                                 const std::string& snapshot_name);
+
+// Returns the mutation that tells later runs which versions the namespace has. It must commit
+// together with the changes of `plan`, as `operation_id`. `rebinds_kept_parts` is set if that
+// operation binds all parts anew.
+Task<Result<Put>> CreateVersionRecord(const Destination& destination, const NamespacePlan& plan,
+                                      const OperationId& operation_id, bool rebinds_kept_parts);
+
+}  // namespace deed

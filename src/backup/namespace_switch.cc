@@ -1,0 +1,196 @@
+#include "backup/namespace_switch.h"
+
+#include <algorithm>
+#include <cstdint>
+#include <iterator>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "backup/parallel_jobs.h"
+#include "backup/pending_switches.h"
+#include "base/errors.h"
+#include "base/names.h"
+
+namespace deed {
+namespace {
+
+constexpr uint64_t kMaxBatchManifestBytes = uint64_t{64} << 20;
+// Each may hold kMaxBatchManifestBytes of the node's buffers.
+constexpr size_t kMaxTransactionsInFlight = 8;
+
+// Mutations that must commit together.
+struct Batch {
+  bool CanAppend(const Batch& other, const SwitchLimits& limits) const {
+    return mutations.empty() ||
+           (mutations.size() + other.mutations.size() <= limits.max_mutation_count &&
+            manifest_bytes + other.manifest_bytes <= kMaxBatchManifestBytes &&
+            stored_bytes + other.stored_bytes <= kMaxStoredMutationBytes &&
+            plans.size() + other.plans.size() <= limits.max_namespace_count && !has_snapshot &&
+            !other.has_snapshot);
+  }
+
+  void Append(Batch other) {
+    std::ranges::move(other.mutations, std::back_inserter(mutations));
+    std::ranges::copy(other.plans, std::back_inserter(plans));
+    manifest_bytes += other.manifest_bytes;
+    stored_bytes += other.stored_bytes;
+    has_snapshot = has_snapshot || other.has_snapshot;
+  }
+
+  std::vector<Mutation> mutations = {};
+  std::vector<const NamespacePlan*> plans = {};  // Those that the mutations complete.
+  uint64_t manifest_bytes = 0;
+  size_t stored_bytes = 0;    // As a pending switch.
+  bool has_snapshot = false;  // Its size is unbounded, so it shares no transaction.
+};
+
+// Adds `next` to the last of `batches` if it fits, and otherwise to a new one.
+void AddToBatches(Batch next, const SwitchLimits& limits, std::vector<Batch>& batches) {
+  if (batches.empty() || !batches.back().CanAppend(next, limits)) {
+    batches.emplace_back();
+  }
+  batches.back().Append(std::move(next));
+}
+
+// Returns the mutations that turn the previous state of `plan` in `namespace_name` into the next.
+// In the plan's own namespace, they are refused instead of removing a part of another writer.
+std::vector<Batch> CreateChanges(const NamespacePlan& plan, const std::string& namespace_name,
+                                 const SwitchLimits& limits) {
+  const bool is_conditional = namespace_name == plan.namespace_name;
+  // See AssembleState.
+  const bool has_previous_state = is_conditional || !plan.kept_parts.empty();
+  std::vector<Batch> batches;
+  const auto remove_part = [&](const std::string& name, const std::string& version) {
+    if (!has_previous_state) {
+      return;
+    }
+    const Remove remove{namespace_name, name,
+                        is_conditional ? std::optional(version) : std::nullopt};
+    AddToBatches({.mutations = {remove}, .stored_bytes = CountStoredBytes(remove)}, limits,
+                 batches);
+  };
+  for (const RemovedPart& part : plan.removed_parts) {
+    remove_part(part.name, part.version);
+  }
+  for (const AddedPart& part : plan.added_parts) {
+    if (part.replaced_version) {
+      remove_part(part.name, *part.replaced_version);
+    }
+    const Clone clone{.namespace_name = kBackupNamespace,
+                      .name = GetStagedName(part.version_digest),
+                      .to_name = part.name,
+                      .to_namespace = namespace_name};
+    AddToBatches({.mutations = {clone},
+                  .manifest_bytes = part.manifest_bytes + part.name.size(),
+                  .stored_bytes = CountStoredBytes(clone)},
+                 limits, batches);
+  }
+  return batches;
+}
+
+// Builds the next state in another namespace, and returns a batch that swaps it in.
+Task<Result<Batch>> AssembleState(const Destination& destination, const NamespacePlan& plan,
+                                  const SwitchLimits& limits) {
+  destination.pool().runtime().Count<"backup.assembled_states">();
+  Batch swap{.plans = {&plan}, .has_snapshot = true};
+  if (plan.stored_part_count > 0) {  // Otherwise any part refuses the snapshot.
+    swap.mutations.emplace_back(CreateOwnPartsDrop(plan.namespace_name));
+  }
+  if (plan.kept_parts.empty() && plan.added_parts.empty()) {
+    co_return swap;
+  }
+  const std::string assembly_name = GetAssemblyNamespace(plan.namespace_name);
+  DEED_CO_RETURN_IF_ERROR(
+      co_await destination.CommitFenced({Drop{assembly_name, "", /*is_permanent=*/true}}));
+  if (!plan.kept_parts.empty()) {
+    DEED_CO_RETURN_IF_ERROR(
+        co_await destination.CommitFenced({Snapshot{plan.namespace_name, assembly_name}}));
+    DEED_CO_RETURN_IF_ERROR(co_await CheckSnapshotOfPlan(destination.pool(), plan, assembly_name));
+  }
+  for (Batch& batch : CreateChanges(plan, assembly_name, limits)) {
+    DEED_CO_RETURN_IF_ERROR(co_await destination.CommitFenced(std::move(batch.mutations)));
+  }
+  swap.mutations.emplace_back(Snapshot{assembly_name, plan.namespace_name});
+  co_return swap;
+}
+
+Task<Result<Batch>> PrepareSwitch(const Destination& destination, const NamespacePlan& plan,
+                                  const SwitchLimits& limits) {
+  if (std::vector<Batch> changes = CreateChanges(plan, plan.namespace_name, limits);
+      changes.size() == 1) {
+    changes.front().plans = {&plan};
+    co_return std::move(changes.front());
+  }
+  co_return co_await AssembleState(destination, plan, limits);
+}
+
+// Returns the transactions of the whole update.
+Task<Result<std::vector<Batch>>> PrepareSwitches(const Destination& destination,
+                                                 const std::vector<NamespacePlan>& plans,
+                                                 const SwitchLimits& limits, size_t concurrency) {
+  std::vector<Batch> switches(plans.size());
+  const auto prepare_switch = [&](size_t index) -> Task<Status> {
+    DEED_CO_ASSIGN_OR_RETURN(switches[index],
+                             co_await PrepareSwitch(destination, plans[index], limits));
+    co_return Status();
+  };
+  DEED_CO_RETURN_IF_ERROR(co_await RunParallelJobs(destination.pool().runtime(), plans.size(),
+                                                   concurrency, prepare_switch));
+  std::vector<Batch> batches;
+  for (Batch& next : switches) {
+    AddToBatches(std::move(next), limits, batches);
+  }
+  co_return batches;
+}
+
+Task<Status> CommitSwitch(const Destination& destination, Batch batch) {
+  for (const NamespacePlan* plan : batch.plans) {
+    DEED_CO_RETURN_IF_ERROR(co_await CheckPlanIsCurrent(destination.pool(), *plan));
+  }
+  const OperationId operation_id = destination.pool().CreateOperationId();
+  for (const NamespacePlan* plan : batch.plans) {
+    if (!plan->has_import_markers) {
+      DEED_CO_ASSIGN_OR_RETURN(
+          batch.mutations.emplace_back(),
+          co_await CreateVersionRecord(destination, *plan, operation_id, batch.has_snapshot));
+    }
+  }
+  co_return co_await destination.CommitFenced(std::move(batch.mutations), operation_id);
+}
+
+}  // namespace
+
+Task<Status> SwitchNamespaces(const Destination& destination,
+                              const std::vector<NamespacePlan>& plans,
+                              const BackupOptions& options) {
+  Runtime& runtime = destination.pool().runtime();
+  const size_t concurrency = std::min(options.pipeline.concurrency, kMaxTransactionsInFlight);
+  DEED_CO_ASSIGN_OR_RETURN(
+      std::vector<Batch> batches,
+      co_await PrepareSwitches(destination, plans, options.switch_limits, concurrency));
+  const auto retain_state = [&](size_t index) -> Task<Status> {
+    const NamespacePlan& plan = plans[index];
+    co_return plan.stored_part_count == 0 ? Status()
+                                          : co_await destination.RetainState(plan.namespace_name);
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunParallelJobs(runtime, plans.size(), options.pipeline.concurrency, retain_state));
+  const bool is_atomic = batches.size() <= 1;
+  if (!is_atomic) {
+    const auto store_switch = [&](size_t index) {
+      return StorePendingSwitch(destination, index, batches[index].mutations);
+    };
+    DEED_CO_RETURN_IF_ERROR(
+        co_await RunParallelJobs(runtime, batches.size(), concurrency, store_switch));
+    DEED_CO_RETURN_IF_ERROR(co_await EnablePendingSwitches(destination));
+  }
+  const auto commit_switch = [&](size_t index) {
+    return CommitSwitch(destination, std::move(batches[index]));
+  };
+  DEED_CO_RETURN_IF_ERROR(
+      co_await RunParallelJobs(runtime, batches.size(), concurrency, commit_switch));
+  co_return is_atomic ? Status() : co_await CompletePendingSwitches(destination);
+}
+
+}  // namespace deed

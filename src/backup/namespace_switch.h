@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "backup/destination.h"
+#include "backup/namespace_plan.h"
+
+namespace deed {
+
+// Applies `plans`, whose added parts must be staged. Each namespace changes in one transaction,
+// which it shares with others if they fit. None changes before all transactions are prepared,
+// and stored if there are several.
+Task<Status> SwitchNamespaces(const Destination& destination,
+                              const std::vector<NamespacePlan>& plans,
+                              const BackupOptions& options);
+
+}  // namespace deed

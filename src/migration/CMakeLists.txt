@@ -1,0 +1,1 @@
+deed_add_layer(migration deed_copy deed_server)

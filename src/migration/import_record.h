@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "copy/node_client.h"
+
+namespace deed {
+
+// The markers' namespace sorts after that of the parts, which so is the home of each import (S13).
+// The second one starts with the greatest code point, for names that are not ASCII.
+inline constexpr std::array<std::string_view, 2> kMarkerNamespaces = {"~deed-import",
+                                                                      "\U0010FFFF~deed-import"};
+
+bool IsMarkerNamespace(std::string_view namespace_name);
+// Returns the start of the names of all markers of `namespace_name`. It ends with their only slash.
+std::string GetImportMarkerPrefix(std::string_view namespace_name);
+
+// The names that imports have brought into one namespace. Each has a marker: a part without files
+// in a namespace of markers. It tells a part that a merge has replaced from one that is still to be
+// imported.
+class ImportRecord {
+ public:
+  ImportRecord(const NodeClient& node, std::string namespace_name);
+
+  // Removes all markers if the namespace has no part, as after a drop.
+  Task<Status> ClearIfNamespaceIsEmpty() const;
+
+  Task<Result<std::optional<PartInfo>>> FindFirstMarker() const;
+  // It makes one try.
+  Task<Result<bool>> HasMarker(std::string_view name) const;
+  // Returns a mutation that is refused if the marker exists.
+  Result<Put> CreateMarker(std::string_view name) const;
+
+ private:
+  std::string GetMarkerName(std::string_view name) const;
+
+  const NodeClient& node_;
+  const std::string namespace_name_;
+  const std::string marker_namespace_;
+  const std::string marker_prefix_;
+};
+
+}  // namespace deed

@@ -1,0 +1,195 @@
+#include "migration/part_importer.h"
+
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "base/errors.h"
+#include "copy/part_uploader.h"
+#include "copy/verifying_sink.h"
+#include "migration/export_index.h"
+#include "migration/source_reader.h"
+#include "runtime/hash.h"
+
+namespace deed {
+namespace {
+
+// Hashes the paths, sizes and bytes that it receives.
+class DigestSink final : public FileSink {
+ public:
+  Status BeginFile(std::string_view path, uint64_t size) override {
+    return Append(fmt::format("{} {} {}", path.size(), size, path));
+  }
+
+  Status Append(std::string_view bytes) override {
+    hash_.Update(bytes);
+    return {};
+  }
+
+  Sha256Digest Finish() { return hash_.Finish(); }
+
+ private:
+  Sha256 hash_;
+};
+
+}  // namespace
+
+Task<Status> PartImporter::Start() {
+  if (options_.restarts) {
+    DEED_CO_RETURN_IF_ERROR(co_await record_.ClearIfNamespaceIsEmpty());
+  }
+  // The parts are listed first, so the markers include those of a share that has just started.
+  DEED_CO_ASSIGN_OR_RETURN(const auto part,
+                           co_await node_.FindFirstPart(options_.namespace_name, {}));
+  was_namespace_empty_ = !part;
+  is_record_complete_ = was_namespace_empty_ || options_.is_first_import;
+  if (!is_record_complete_) {
+    DEED_CO_ASSIGN_OR_RETURN(const auto marker, co_await record_.FindFirstMarker());
+    is_record_complete_ = marker.has_value();
+  }
+  co_return Status();
+}
+
+Task<Result<PartResult>> PartImporter::ImportPart(const PlainPart& part) const {
+  // A marker never precedes its part, so a name that is absent after this read was removed.
+  DEED_CO_ASSIGN_OR_RETURN(const bool has_marker, co_await record_.HasMarker(part.name));
+  DEED_CO_ASSIGN_OR_RETURN(const std::optional<Part> stored,
+                           co_await node_.TryFindPart(options_.namespace_name, part.name));
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_skipped, stored ? co_await IsUpToDate(part, *stored)
+                                                         : IsAbsentNameSkipped(has_marker));
+  std::vector<Mutation> mutations;
+  if (!is_skipped) {
+    DEED_CO_ASSIGN_OR_RETURN(Put put, co_await UploadPart(part));
+    put.if_version = stored ? std::optional(stored->info.version) : std::nullopt;
+    mutations.emplace_back(std::move(put));
+  }
+  // S104: the marker refuses the transaction if a concurrent run has imported the name meanwhile.
+  if (!has_marker && is_record_complete_) {
+    DEED_CO_ASSIGN_OR_RETURN(mutations.emplace_back(), record_.CreateMarker(part.name));
+  }
+  if (!mutations.empty()) {
+    DEED_CO_RETURN_IF_ERROR(co_await CommitMutations(part, std::move(mutations)));
+  }
+  co_return PartResult{.is_copied = !is_skipped, .size = part.GetSize()};
+}
+
+Result<bool> PartImporter::IsAbsentNameSkipped(bool has_marker) const {
+  if (options_.removed_part_policy == RemovedPartPolicy::kImport ||
+      (!has_marker && is_record_complete_)) {
+    return false;
+  }
+  if (!has_marker) {
+    return Status(StatusCode::kPreconditionFailed,
+                  "the namespace has parts but no record of an import, so a merge may have "
+                  "replaced this one; pass --first-import if no import has written to the "
+                  "namespace, or --if-removed import to import the part in any case");
+  }
+  if (was_namespace_empty_) {  // Skipping would report the success of an import after a drop.
+    return Status(StatusCode::kPreconditionFailed,
+                  "the namespace was emptied after an earlier import of it; unless it has moved to "
+                  "another namespace, pass --restart or --if-removed import to import it again");
+  }
+  if (options_.removed_part_policy == RemovedPartPolicy::kFail) {
+    return Status(StatusCode::kPreconditionFailed,
+                  "it was removed after an earlier import; pass --if-removed skip if a merge has "
+                  "replaced it, or --if-removed import to bring it back");
+  }
+  return true;
+}
+
+Task<Result<bool>> PartImporter::IsUpToDate(const PlainPart& part, const Part& stored) const {
+  const OperationId id = stored.info.operation_id;
+  if (!options_.verifies && id == CreateOperationId(part, id.GetTimestampMs())) {
+    co_return true;
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const std::string difference, co_await FindDifference(part, stored));
+  if (!difference.empty() && !options_.overwrites) {
+    co_return MakeError(StatusCode::kPreconditionFailed,
+                        "the namespace has it with other content ({}); --overwrite replaces it",
+                        difference);
+  }
+  co_return difference.empty();
+}
+
+// The id is not derived: a part that was dropped after an import must be imported anew, whereas a
+// derived id would find the receipt of the first import.
+OperationId PartImporter::CreateOperationId(const PlainPart& part, uint64_t timestamp_ms) const {
+  Sha256 hash;
+  hash.Update(options_.namespace_name + '\0' + FormatIndexLine(part, /*export_id=*/""));
+  for (const PlainFile& file : part.files) {
+    hash.Update(fmt::format("{} {} {}\n", file.size, file.source_version, file.change_time));
+  }
+  return OperationId::Create(timestamp_ms, CopyBytes<16>(ViewBytes(hash.Finish())));
+}
+
+Task<Result<Attributes>> PartImporter::ReadPart(const PlainPart& part,
+                                                std::vector<BatchConsumer> consumers) const {
+  consumers.push_back(byte_counter_);
+  std::shared_ptr<VerifyingSink> verifier;
+  if (part.has_chunks) {
+    verifier = std::make_shared<VerifyingSink>(part.files);
+    consumers.push_back(CreateSinkConsumer(node_.runtime(), verifier));
+  }
+  const SourceReadOptions reads{options_.pipeline.buffer_limit_bytes, options_.checks_md5};
+  DEED_CO_ASSIGN_OR_RETURN(
+      Attributes metadata,
+      co_await ReadSourcePart(node_.runtime(), source_, part, reads, std::move(consumers)));
+  if (verifier == nullptr) {
+    co_return part.is_file ? std::move(metadata) : Attributes();
+  }
+  DEED_CO_RETURN_IF_ERROR(verifier->Finish());
+  co_return part.attributes;
+}
+
+Task<Result<std::string>> PartImporter::FindDifference(const PlainPart& part,
+                                                       const Part& stored) const {
+  if (part.GetSize() != stored.info.size) {
+    co_return fmt::format("{} bytes instead of {}", stored.info.size, part.GetSize());
+  }
+  std::vector<PlainFile> expected = DescribePlainPart(stored).files;
+  if (part.is_file && !part.has_chunks && expected.size() == 1) {
+    expected.front().path = part.files.front().path;  // An object's file may have any path.
+  }
+  const auto verifier = std::make_shared<VerifyingSink>(std::move(expected));
+  DEED_CO_ASSIGN_OR_RETURN(
+      const Attributes attributes,
+      co_await ReadPart(part, {CreateSinkConsumer(node_.runtime(), verifier)}));
+  co_return attributes == stored.attributes ? verifier->Finish().message()
+                                            : "its attributes differ";
+}
+
+Task<Result<Put>> PartImporter::UploadPart(const PlainPart& part) const {
+  PartUploader uploader(node_);
+  Put put{options_.namespace_name, part.name, nullptr};
+  if (options_.verifies) {
+    const auto first_digest = std::make_shared<DigestSink>();
+    const auto second_digest = std::make_shared<DigestSink>();
+    Runtime& runtime = node_.runtime();
+    DEED_CO_ASSIGN_OR_RETURN(const Attributes first_attributes,
+                             co_await ReadPart(part, {CreateSinkConsumer(runtime, first_digest)}));
+    DEED_CO_ASSIGN_OR_RETURN(put.attributes,
+                             co_await ReadPart(part, {CreateSinkConsumer(runtime, second_digest),
+                                                      uploader.GetConsumer()}));
+    if (first_digest->Finish() != second_digest->Finish() || first_attributes != put.attributes) {
+      co_return Status(StatusCode::kCorrupt, "a second read of the source gave other content");
+    }
+  } else {
+    DEED_CO_ASSIGN_OR_RETURN(put.attributes, co_await ReadPart(part, {uploader.GetConsumer()}));
+  }
+  DEED_CO_ASSIGN_OR_RETURN(put.upload, co_await uploader.Finish());
+  co_return put;
+}
+
+Task<Status> PartImporter::CommitMutations(const PlainPart& part,
+                                           std::vector<Mutation> mutations) const {
+  const OperationId id = CreateOperationId(part, node_.CreateOperationId().GetTimestampMs());
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
+                           co_await node_.TryCommit(std::move(mutations), id));
+  // The puts are conditional, so at most one try takes effect, and the next try resolves the name.
+  co_return outcome.kind == OutcomeKind::kCommitted
+      ? Status()
+      : MakeError(StatusCode::kUnavailable, "operation {} is refused: {}", id.ToString(),
+                  outcome.message);
+}
+
+}  // namespace deed

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "migration/import.h"
+#include "migration/import_record.h"
+
+namespace deed {
+
+// Imports single parts. The operation id of an imported part has a digest of its source's listing
+// in place of random bits, so any later run on any machine recognizes the part without reading it.
+class PartImporter {
+ public:
+  // `byte_counter` receives all bytes that are read. The other arguments must outlive the importer.
+  PartImporter(const NodeClient& node, Source& source, const ImportOptions& options,
+               BatchConsumer byte_counter)
+      : node_(node), source_(source), options_(options), byte_counter_(std::move(byte_counter)) {}
+
+  // Call it before ImportPart.
+  Task<Status> Start();
+
+  // It is safe to repeat. Fails with kPreconditionFailed if the name has other content, or may have
+  // been removed after an import.
+  Task<Result<PartResult>> ImportPart(const PlainPart& part) const;
+
+ private:
+  // Returns true if an absent name is skipped, and false if it is imported.
+  Result<bool> IsAbsentNameSkipped(bool has_marker) const;
+  OperationId CreateOperationId(const PlainPart& part, uint64_t timestamp_ms) const;
+  // Returns the attributes that the part should have.
+  Task<Result<Attributes>> ReadPart(const PlainPart& part,
+                                    std::vector<BatchConsumer> consumers) const;
+  // Returns a description of the first difference, or an empty string.
+  Task<Result<std::string>> FindDifference(const PlainPart& part, const Part& stored) const;
+  // Returns true if `stored` has the content of `part`. Fails if it must not be replaced.
+  Task<Result<bool>> IsUpToDate(const PlainPart& part, const Part& stored) const;
+  Task<Result<Put>> UploadPart(const PlainPart& part) const;
+  Task<Status> CommitMutations(const PlainPart& part, std::vector<Mutation> mutations) const;
+
+  const NodeClient& node_;
+  Source& source_;
+  const ImportOptions& options_;
+  const BatchConsumer byte_counter_;
+  const ImportRecord record_{node_, options_.namespace_name};
+  bool was_namespace_empty_ = false;
+  // Every name that was ever imported has a marker. Otherwise this run writes no markers either,
+  // since they would make a later run trust the record.
+  bool is_record_complete_ = false;
+};
+
+}  // namespace deed

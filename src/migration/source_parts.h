@@ -1,0 +1,25 @@
+// Finds the parts of a source: by the index if it is an export, and otherwise by its directories.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <limits>
+
+#include "copy/plain_part.h"
+#include "migration/selection.h"
+#include "migration/source.h"
+
+namespace deed {
+
+// With this depth, every file is a part.
+inline constexpr size_t kObjectDepth = std::numeric_limits<size_t>::max();
+
+// Unless `error` is ok, it tells why the part cannot be imported, and only its name is valid.
+using PartVisitor = std::function<Task<Status>(PlainPart part, Status error)>;
+
+// Visits the parts of `selection` until `visit` fails. Each directory at `part_depth` is a part,
+// and so is each file above that depth.
+Task<Status> VisitSourceParts(Runtime& runtime, Source& source, size_t part_depth,
+                              const Selection& selection, bool checks_md5, PartVisitor visit);
+
+}  // namespace deed

@@ -1,1 +1,0 @@
-deed_add_test(cli deed_server)

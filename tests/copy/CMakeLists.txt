@@ -1,0 +1,1 @@
+deed_add_test(copy deed_copy deed_sim_world)
