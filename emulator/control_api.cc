@@ -127,7 +127,9 @@ Json EncodeCounters(const StoreCounters& counters) {
                {"uploaded_bytes", counters.uploaded_bytes},
                {"downloaded_bytes", counters.downloaded_bytes}};
   for (size_t index = 0; index < kStoreMethodNames.size(); ++index) {
-    json["requests"][std::string(kStoreMethodNames[index])] = counters.request_counts[index];
+    const std::string method(kStoreMethodNames[index]);
+    json["requests"][method] = counters.request_counts[index];
+    json["server_errors"][method] = counters.server_error_counts[index];
   }
   return json;
 }

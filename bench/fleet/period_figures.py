@@ -86,7 +86,10 @@ def compute_rates(total: Measurements, duration_s: int) -> JsonObject:
 
 def compute_costs(total: Measurements) -> JsonObject:
     counts = total.counts
-    dollars = sum(price * counts[f"emulator.{name}"] for name, price in DOLLARS_PER_MILLION.items())
+    dollars = sum(  # S3 does not bill a request that it answers with a 5xx status.
+        price * (counts[f"emulator.{name}"] - counts[f"emulator.server_errors.{name}"])
+        for name, price in DOLLARS_PER_MILLION.items()
+    )
     dollars += sum(price * counts[name] for name, price in ZONAL_DOLLARS_PER_MILLION.items())
     read_count = max(0, counts["data.client_read_requests"] - counts["zonal.byte_reads"])
     read_dollars = read_count * DOLLARS_PER_MILLION["GET"]

@@ -85,6 +85,7 @@ class StoreHost(HostRun):
     def _sample_emulator(self) -> list[Sample]:
         statistics = self._get_statistics()
         totals = statistics["requests"] | statistics["faults"]
+        totals |= {f"server_errors.{name}": n for name, n in statistics["server_errors"].items()}
         for name in ("delete_key_count", "deleted_object_count", "uploaded_bytes"):
             totals[name] = statistics[name]
         totals = {f"emulator.{name}": total for name, total in totals.items()}

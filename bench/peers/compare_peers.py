@@ -63,10 +63,13 @@ class Emulator:
         url, body = f"{self.endpoint}/_emulator/faults", json.dumps(faults).encode()
         urllib.request.urlopen(urllib.request.Request(url, body, method="PUT"), timeout=10).close()
 
-    def get_request_counts(self, label: str) -> Any:
+    def get_request_counts(self, label: str) -> Json:
+        """Omits the requests that got a 5xx status, which S3 does not bill."""
         url = f"{self.endpoint}/_emulator/stats?prefix={label}/"
         with urllib.request.urlopen(url, timeout=10) as response:
-            return json.load(response)["requests"]
+            statistics = json.load(response)
+        errors = statistics["server_errors"]
+        return {method: count - errors[method] for method, count in statistics["requests"].items()}
 
     def run_program(self, name: str, *arguments: object, check: bool = True) -> str:
         command = [str(argument) for argument in (BIN_DIRECTORY / name, *arguments)]

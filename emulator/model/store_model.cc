@@ -85,6 +85,11 @@ bool HasRequiredEtag(const StoreRequest& request) {
   return object.ok() && object->etag == request.condition.required_etag;
 }
 
+bool IsServerError(StoreOutcome outcome) {
+  return outcome == StoreOutcome::kInternalError || outcome == StoreOutcome::kServiceUnavailable ||
+         outcome == StoreOutcome::kSlowDown;
+}
+
 }  // namespace
 
 StoreModel::StoreModel(const StoreModelOptions& options)
@@ -121,6 +126,11 @@ Task<StoreReply> StoreModel::Execute(Runtime& runtime, StoreRequest& request) {
     }
     reply.throttled_keys = SelectKeys(request, /*is_permitted=*/false);
     InjectReplyFault(decision, request, reply);
+  }
+  if (IsServerError(reply.outcome)) {
+    statistics_.UpdateCounters(request.keys.front(), [&](StoreCounters& counters) {
+      ++counters.server_error_counts[std::to_underlying(request.method)];
+    });
   }
   if (request.method == StoreMethod::kGet) {
     const uint64_t byte_count = reply.object.body.size();

@@ -6,6 +6,8 @@ namespace deed {
 
 StoreCounters& StoreCounters::operator+=(const StoreCounters& other) {
   std::ranges::transform(request_counts, other.request_counts, request_counts.begin(), std::plus());
+  std::ranges::transform(server_error_counts, other.server_error_counts,
+                         server_error_counts.begin(), std::plus());
   std::ranges::transform(fault_counts, other.fault_counts, fault_counts.begin(), std::plus());
   delete_key_count += other.delete_key_count;
   deleted_object_count += other.deleted_object_count;

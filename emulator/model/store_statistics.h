@@ -25,6 +25,8 @@ struct StoreCounters {
   StoreCounters& operator+=(const StoreCounters& other);
 
   std::array<uint64_t, kStoreMethodNames.size()> request_counts{};
+  // Those of `request_counts` that got a 5xx status, which S3 does not bill.
+  std::array<uint64_t, kStoreMethodNames.size()> server_error_counts{};
   std::array<uint64_t, kFaultDescriptions.size()> fault_counts{};
   uint64_t delete_key_count = 0;  // Keys in DELETE requests, whatever their result.
   uint64_t deleted_object_count = 0;

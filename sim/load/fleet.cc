@@ -161,6 +161,10 @@ Metrics Fleet::GetTotals() {
     cpu_time += server.node == nullptr ? Duration::zero() : server.node->runtime().cpu_time();
   }
   const StoreCounters store = cluster_.server().GetCounters();
+  for (size_t method = 0; method < kStoreMethodNames.size(); ++method) {
+    totals[fmt::format("server_errors.{}", kStoreMethodNames[method])] =
+        static_cast<double>(store.server_error_counts[method]);
+  }
   totals["cpu_us"] = static_cast<double>(cpu_time / 1us);
   totals["peer_calls"] = static_cast<double>(cluster_.network().request_count());
   totals["cross_zone_bytes"] = static_cast<double>(cluster_.network().cross_zone_bytes());

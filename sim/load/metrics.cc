@@ -65,15 +65,18 @@ class MetricBuilder {
     return GetPercentiles(measurements_, CallKind::kPublish, callers, period).p99_ms;
   }
 
-  // Per million parts, without the GETs of file bytes for clients.
+  // Per million parts, without the GETs of file bytes for clients. A 5xx reply is free.
   double GetDollars(Period period) const {
-    const auto get = [&](const char* name) { return GetPerPart(name, period); };
+    const auto get = [&](const std::string& name) { return GetPerPart(name, period); };
+    const auto get_billed = [&](const std::string& method) {
+      return get(method) - get("server_errors." + method);
+    };
     const bench::ZonalUsage zonal{get("zonal_puts"), get("zonal_gets"), get("zonal_sent_bytes"),
                                   get("zonal_received_bytes")};
     const double client_reads =
         std::max(0.0, get("data.client_read_requests") - get("zonal.byte_reads"));
-    return (bench::kDollarsPerMillionPuts * (get("PUT") + get("LIST"))) +
-           (bench::kDollarsPerMillionGets * (get("GET") - client_reads)) +
+    return (bench::kDollarsPerMillionPuts * (get_billed("PUT") + get_billed("LIST"))) +
+           (bench::kDollarsPerMillionGets * (get_billed("GET") - client_reads)) +
            zonal.GetDollarsPerMillion();
   }
 

@@ -112,15 +112,17 @@ std::optional<StoreSample> Monitor::SampleStore() {
     return std::nullopt;
   }
   Counts requests = DecodeCounts((*statistics)["requests"]);
+  Counts server_errors = DecodeCounts((*statistics)["server_errors"]);
   Counts totals = DecodeCounts(*statistics);
   for (const auto& [prefix, group] : (*statistics)["prefixes"].items()) {
     // The nodes count the requests to zonal buckets, which have other prices.
     if (prefix.starts_with(kProbeKeyPrefix) || prefix.starts_with(kZonalKeyPrefix)) {
       SubtractCounts(DecodeCounts(group["requests"]), requests);
+      SubtractCounts(DecodeCounts(group["server_errors"]), server_errors);
       SubtractCounts(DecodeCounts(group), totals);
     }
   }
-  return StoreSample{std::move(requests), DecodeCounts((*statistics)["faults"]),
+  return StoreSample{std::move(requests), std::move(server_errors), DecodeCounts((*statistics)["faults"]),
                      totals["object_count"], totals["stored_bytes"], totals["uploaded_bytes"]};
 }
 

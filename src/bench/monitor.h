@@ -26,6 +26,7 @@ struct EmulatorAccess {
 // Excludes the probe, except from `faults`.
 struct StoreSample {
   Counts requests;
+  Counts server_errors;  // The requests that got a 5xx status.
   Counts faults;
   uint64_t object_count = 0;
   uint64_t stored_bytes = 0;

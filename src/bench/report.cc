@@ -65,6 +65,7 @@ std::optional<StoreSample> GetStoreIncrease(const BenchResult& result, size_t fi
                        .uploaded_bytes = after->uploaded_bytes -
                                          std::min(before->uploaded_bytes, after->uploaded_bytes)};
   AddIncrease(before->requests, after->requests, increase.requests);
+  AddIncrease(before->server_errors, after->server_errors, increase.server_errors);
   AddIncrease(before->faults, after->faults, increase.faults);
   return increase;
 }
@@ -77,8 +78,15 @@ double SumCounts(const Counts& counts, std::initializer_list<const char*> names)
   return static_cast<double>(sum);
 }
 
+// Returns the price of a million times `requests`.
+double GetDollarsPerMillion(const Counts& requests) {
+  return (SumCounts(requests, {"PUT", "LIST"}) * kDollarsPerMillionPuts) +
+         (SumCounts(requests, {"GET", "HEAD"}) * kDollarsPerMillionGets);
+}
+
 void AddStoreFields(const std::optional<StoreSample>& store, Json& json) {
   json["store_requests"] = store ? Json(store->requests) : Json();
+  json["store_server_errors"] = store ? Json(store->server_errors) : Json();
   json["store_faults"] = store ? Json(store->faults) : Json();
   json["store_object_count"] = store ? Json(store->object_count) : Json();
   json["stored_bytes"] = store ? Json(store->stored_bytes) : Json();
@@ -94,9 +102,9 @@ void AddCostFields(const BenchResult& result, const Samples& samples, Json& json
   const ZonalUsage zonal{get_count("store.zonal_puts"), get_count("store.zonal_gets"),
                          get_count("store.zonal_bytes_sent"),
                          get_count("store.zonal_bytes_received")};
-  const double dollars = zonal.GetDollarsPerMillion() +
-                         (SumCounts(requests, {"PUT", "LIST"}) * kDollarsPerMillionPuts) +
-                         (SumCounts(requests, {"GET", "HEAD"}) * kDollarsPerMillionGets);
+  // S3 does not bill a request that it answers with a 5xx status.
+  const double dollars = zonal.GetDollarsPerMillion() + GetDollarsPerMillion(requests) -
+                         GetDollarsPerMillion(store ? store->server_errors : Counts());
   const double read_dollars =
       std::max(0.0, get_count("data.client_read_requests") - get_count("zonal.byte_reads")) *
       kDollarsPerMillionGets;

@@ -103,6 +103,19 @@ def test_faults_apply_during_the_load_only(cluster, tmp_path):
     assert json.loads(cluster.run_deed(*load, "--faults=brownout").stdout)["violation_count"] == 0
 
 
+def test_requests_with_a_5xx_reply_cost_nothing(cluster, tmp_path):
+    path = tmp_path / "faults.json"
+    path.write_text('{"error_after_apply": 0.3, "read_error": 0.1, "throttle": 0.05}')
+    load = ("bench", "--json", "--rate=50", "--duration=3", "--faults", path)
+    report = json.loads(cluster.run_deed(*load).stdout)
+    requests, errors = report["store_requests"], report["store_server_errors"]
+    assert 0 < errors["PUT"] < requests["PUT"]
+    prices = {"PUT": 5, "LIST": 5, "GET": 0.4, "HEAD": 0.4}
+    dollars = sum(price * (requests[method] - errors[method]) for method, price in prices.items())
+    part_count = report["parts_per_second"] * report["duration_s"]
+    assert report["dollars_per_million_parts"] == pytest.approx(dollars / part_count, rel=0.001)
+
+
 @pytest.mark.parametrize(
     ("arguments", "content", "message"),
     [
