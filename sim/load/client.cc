@@ -84,6 +84,7 @@ Task<Outcome> Client::Commit(Operation operation) {
     }
   }
   ledger_.RecordStart(transaction.mutations);
+  const bool must_be_refused = ledger_.RequiresReplacedVersion(transaction.mutations);
   Backoff backoff(runtime_, 20ms, 1s);
   for (size_t try_index = 0;; ++try_index) {
     Result<Outcome> outcome =
@@ -94,6 +95,9 @@ Task<Outcome> Client::Commit(Operation operation) {
                              });
     if (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved) {
       ledger_.RecordOutcome(transaction.mutations, *outcome, operation.is_race);
+      if (must_be_refused && outcome->kind == OutcomeKind::kCommitted) {
+        ledger_.AddViolation("an operation that requires a replaced version was committed");
+      }
       if (outcome_observer_) {
         outcome_observer_(*outcome);
       }

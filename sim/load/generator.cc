@@ -61,6 +61,11 @@ Task<> Generator::FillTables() {
         client_.Commit({.mutations = {Drop{kExtraTablePrefix + std::to_string(table_index), "",
                                            /*is_permanent=*/true}}})));
   }
+  if (workload_.guarded_insert_fraction > 0) {
+    for (const bench::TableIndex table : topology_.GetWrittenTables(workload_)) {
+      calls_.Spawn(WriteSchema({table, topology_.GetFirstWriter(table)}));
+    }
+  }
   co_await calls_.Join();
 }
 
@@ -68,6 +73,9 @@ Task<> Generator::RunLoad(TimePoint end_time) {
   end_time_ = end_time;
   for (size_t index = 0; index < parameters_.caller_count; ++index) {
     calls_.Spawn(RunClosedLoop());
+  }
+  if (workload_.schema_changes_per_second > 0) {
+    calls_.Spawn(ChangeSchemas());
   }
   if (parameters_.caller_count == 0) {
     co_await RunArrivals();
@@ -126,12 +134,14 @@ Task<> Generator::RunClosedLoop() {
   }
 }
 
-Generator::GeneratedPart Generator::CreatePart(bench::Target target, std::string_view name_prefix,
-                                               double size) {
+Generator::GeneratedPart Generator::CreatePart(bench::Target target, const std::string& partition,
+                                               std::string_view name_prefix, double size) {
   return {target,
           {topology_.GetNamespace(target.table),
-           std::string(name_prefix) + std::to_string(++name_count_), ""},
-          &payloads_.GetSharedPayload(size)};
+           fmt::format("{}{}{}", partition, name_prefix, ++name_count_), ""},
+          &payloads_.GetSharedPayload(size),
+          partition,
+          ""};
 }
 
 Operation Generator::CreatePut(const GeneratedPart& part) {
@@ -145,16 +155,25 @@ Task<> Generator::PublishNewPart(bench::Target target) {
   const double log_median = std::log(workload_.part_median_bytes);
   std::lognormal_distribution sizes(
       log_median, (std::log(workload_.part_p99_bytes) - log_median) / kStandardNormalP99);
-  GeneratedPart part = CreatePart(target, "all_", sizes(arrival_random_));
+  const std::string partition = bench::DrawPartitionPrefix(workload_, arrival_random_);
+  GeneratedPart part = CreatePart(target, partition, "all_", sizes(arrival_random_));
+  std::string rival_name = part.id.name;
+  if (bench::DrawIsGuarded(workload_, arrival_random_)) {
+    part.marker_name = fmt::format("{}marker_{}", partition, name_count_);
+    rival_name += "_duplicate";  // Only the marker can refuse one of the two.
+  }
   std::optional<Future<std::string>> rival_version;
   if (arrival_random_.DrawBool(workload_.race_fraction)) {
     GeneratedPart rival = part;
+    rival.id.name = rival_name;
     rival.target.node = topology_.DrawOtherWriter(target, arrival_random_);
     rival_version = SpawnFuture(calls_, PublishPart(std::move(rival), /*is_race=*/true));
   }
   part.id.version = co_await PublishPart(part, rival_version.has_value());
   if (rival_version) {
-    part.id.version = std::max(part.id.version, co_await rival_version->Take());
+    if (std::string version = co_await rival_version->Take(); !version.empty()) {
+      part.id = {part.id.namespace_name, std::move(rival_name), std::move(version)};
+    }
   }
   if (part.id.version.empty()) {
     co_return;
@@ -163,7 +182,7 @@ Task<> Generator::PublishNewPart(bench::Target target) {
   if (parameters_.rename_fraction > 0 && random_.DrawBool(parameters_.rename_fraction)) {
     calls_.Spawn(MovePart(std::move(part)));
   } else if (workload_.merge_source_count > 0 && runtime_.GetTime() < end_time_) {
-    std::vector<GeneratedPart>& queue = merge_queues_[std::to_underlying(target.table)];
+    std::vector<GeneratedPart>& queue = merge_queues_[{target.table, partition}];
     queue.push_back(std::move(part));
     if (queue.size() == workload_.merge_source_count) {
       calls_.Spawn(MergeParts(std::exchange(queue, {})));
@@ -175,7 +194,8 @@ Task<std::string> Generator::PublishPart(GeneratedPart part, bool is_race) {
   const TimePoint start_time = runtime_.GetTime();
   Operation operation = CreatePut(part);
   operation.is_race = is_race;
-  Outcome outcome = co_await client_.Commit(std::move(operation));
+  Outcome outcome = co_await (part.marker_name.empty() ? client_.Commit(std::move(operation))
+                                                       : InsertGuarded(std::move(operation), part));
   RecordSample(CallKind::kPublish, part.target, start_time,
                outcome.kind != OutcomeKind::kUnresolved);
   const pb::ShardMap& map = measurements_.shared_map;
@@ -200,10 +220,11 @@ Task<> Generator::MergeParts(std::vector<GeneratedPart> sources) {
   for (const GeneratedPart& source : sources) {
     size += static_cast<double>(source.payload->size);
   }
-  GeneratedPart output = CreatePart(sources.back().target, "merged_", size);
+  GeneratedPart output =
+      CreatePart(sources.back().target, sources.back().partition, "merged_", size);
   Operation operation = CreatePut(output);
   if (random_.DrawBool(workload_.merge_rename_fraction)) {
-    std::get<Put>(operation.mutations.front()).name.insert(0, "tmp_");
+    std::get<Put>(operation.mutations.front()).name.insert(output.partition.size(), "tmp_");
     const Outcome outcome = co_await client_.Commit(operation);
     if (outcome.kind != OutcomeKind::kCommitted) {
       RecordSample(CallKind::kMerge, output.target, start_time, /*is_success=*/false);

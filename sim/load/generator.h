@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "bench/topology.h"
@@ -36,16 +38,27 @@ class Generator {
     bench::Target target;
     BoundName id;  // The version is empty before the commit.
     const Payload* payload = nullptr;
+    std::string partition;    // See DrawPartitionPrefix.
+    std::string marker_name;  // Empty unless its insert is guarded.
+  };
+
+  struct Schema {
+    std::string version;  // The latest that was acknowledged.
+    std::map<size_t, std::string> versions_by_caller;
   };
 
   Task<> FillTable(std::string table, size_t part_count, size_t max_call_count);
+  Task<> WriteSchema(bench::Target target);
+  Task<> ChangeSchemas();
   Task<> RunArrivals();
   Task<> RunClosedLoop();
-  GeneratedPart CreatePart(bench::Target target, std::string_view name_prefix, double size);
+  GeneratedPart CreatePart(bench::Target target, const std::string& partition,
+                           std::string_view name_prefix, double size);
   static Operation CreatePut(const GeneratedPart& part);
   Task<> PublishNewPart(bench::Target target);
   // Returns the version, which is empty unless the part was committed.
   Task<std::string> PublishPart(GeneratedPart part, bool is_race);
+  Task<Outcome> InsertGuarded(Operation operation, const GeneratedPart& part);
   Task<> MergeParts(std::vector<GeneratedPart> sources);
   Task<> MovePart(GeneratedPart part);
   Task<> ExpirePart(GeneratedPart part);
@@ -63,11 +76,15 @@ class Generator {
   bench::Random arrival_random_{bench::CombineSeeds(parameters_.seed, 1)};
   bench::Random random_{bench::CombineSeeds(parameters_.seed, 2)};
   PayloadFactory payloads_;
+  const Payload marker_payload_ =
+      PayloadFactory(/*file_count=*/1, {parameters_.seed, 0}).CreatePayload(bench::kMarkerBytes);
   double rate_factor_ = 1;
   double shared_rate_factor_ = 1;
   TimePoint end_time_;
   uint64_t name_count_ = 0;
-  std::vector<std::vector<GeneratedPart>> merge_queues_{topology_.GetTableCount()};
+  // By table and partition.
+  std::map<std::pair<bench::TableIndex, std::string>, std::vector<GeneratedPart>> merge_queues_;
+  std::map<bench::TableIndex, Schema> schemas_;
   TaskScope calls_{runtime_};
   TaskScope expirations_{runtime_};
 };

@@ -7,7 +7,7 @@
 namespace deed::sim::load {
 namespace {
 
-// Calls `visit(table, name)` for each name that `mutations` unbind.
+// Calls `visit(table, name)` for each name whose version `mutations` remove or replace.
 template <typename Visitor>
 void VisitRemovedNames(const std::vector<Mutation>& mutations, Visitor visit) {
   for (const Mutation& mutation : mutations) {
@@ -15,6 +15,8 @@ void VisitRemovedNames(const std::vector<Mutation>& mutations, Visitor visit) {
       visit(remove->namespace_name, remove->name);
     } else if (const auto* rename = std::get_if<Rename>(&mutation)) {
       visit(rename->namespace_name, rename->name);
+    } else if (const auto* put = std::get_if<Put>(&mutation); put != nullptr && put->if_version) {
+      visit(put->namespace_name, put->name);
     }
   }
 }
@@ -27,10 +29,31 @@ void Ledger::RecordStart(const std::vector<Mutation>& mutations) {
   });
 }
 
+bool Ledger::RequiresReplacedVersion(const std::vector<Mutation>& mutations) {
+  return std::ranges::any_of(mutations, [this](const Mutation& mutation) {
+    const auto* require = std::get_if<Require>(&mutation);
+    return require != nullptr &&
+           require->if_version != tables_[require->namespace_name][require->name].version;
+  });
+}
+
+bool Ledger::IsRefusalPossible(const std::vector<Mutation>& mutations, Reason reason,
+                               bool is_race) {
+  if (reason != Reason::kVersionMismatch) {
+    return is_race && reason == Reason::kAlreadyExists;
+  }
+  return RequiresReplacedVersion(mutations) ||
+         std::ranges::any_of(mutations, [this](const Mutation& mutation) {
+           const auto* require = std::get_if<Require>(&mutation);
+           return require != nullptr &&
+                  tables_[require->namespace_name][require->name].is_uncertain;
+         });
+}
+
 void Ledger::RecordOutcome(const std::vector<Mutation>& mutations, const Outcome& outcome,
                            bool is_race) {
   if (outcome.kind == OutcomeKind::kRefused) {
-    if (!is_race || outcome.reason != Reason::kAlreadyExists) {
+    if (!IsRefusalPossible(mutations, outcome.reason, is_race)) {
       AddViolation(fmt::format("an operation in {} was refused with {}: {}", outcome.home_namespace,
                                GetReasonName(outcome.reason), outcome.message));
     }

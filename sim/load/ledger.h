@@ -12,11 +12,14 @@
 namespace deed::sim::load {
 
 // Checks the answers that clients get against what was acknowledged to them. It relies on the
-// workload: a name is never bound again, and only one operation removes it, after its commit.
+// workload: only one operation removes or replaces a version, after its commit, and a removed name
+// is never bound again.
 class Ledger {
  public:
   // Call it before the first try of an operation.
   void RecordStart(const std::vector<Mutation>& mutations);
+  // Returns true if an operation that starts now must be refused for one of its Requires.
+  bool RequiresReplacedVersion(const std::vector<Mutation>& mutations);
   // `is_race` is true if another operation tries to bind the same name.
   void RecordOutcome(const std::vector<Mutation>& mutations, const Outcome& outcome, bool is_race);
 
@@ -36,6 +39,8 @@ class Ledger {
     bool is_uncertain = false;  // An operation without an outcome binds or removes the name.
   };
   using Table = absl::flat_hash_map<std::string, Entry>;
+
+  bool IsRefusalPossible(const std::vector<Mutation>& mutations, Reason reason, bool is_race);
 
   absl::flat_hash_map<std::string, Table> tables_;
   std::vector<std::string> violations_;

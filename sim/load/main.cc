@@ -57,6 +57,14 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
                  "If positive, a closed loop of this many callers replaces the rate");
   app.add_option("--tables-per-node", workload.tables_per_node)->check(CLI::Range(1, 100'000));
   app.add_option("--shared-fraction", workload.shared_table_fraction)->check(fraction);
+  app.add_option("--partitions", workload.partitions_per_table,
+                 "Of each table; a merge stays in one")
+      ->check(CLI::Range(0, 1'000'000));
+  app.add_option("--guarded-fraction", workload.guarded_insert_fraction,
+                 "Of the new parts: those with a Require of the schema and a deduplication marker")
+      ->check(fraction);
+  app.add_option("--schema-change-rate", workload.schema_changes_per_second, "Per second")
+      ->check(CLI::Range(0.0, 100.0));
   app.add_option("--race-fraction", workload.race_fraction)->check(fraction);
   app.add_option("--rename-fraction", parameters.rename_fraction,
                  "Of the new parts: those that move to a random table instead of being merged")

@@ -114,6 +114,7 @@ GeneratorOptions CreateGeneratorOptions(const BenchOptions& options, const Shard
   const double share = topology.GetLoadShare();
   Workload workload = options.workload;
   workload.listings_per_second *= share;
+  workload.schema_changes_per_second *= share;
   const double total_rate = options.parts_per_second > 0
                                 ? options.parts_per_second
                                 : options.workload.parts_per_second_per_node *

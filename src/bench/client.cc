@@ -45,13 +45,13 @@ Json EncodeMutation(const Mutation& mutation) {
   return json;
 }
 
-Cord EncodeTransaction(const Operation& operation, const std::string& upload_id) {
+Cord EncodeTransaction(const Operation& operation, const std::vector<std::string>& upload_ids) {
   Json mutations = Json::array();
   for (const Mutation& mutation : operation.mutations) {
     mutations.push_back(EncodeMutation(mutation));
   }
-  if (!upload_id.empty()) {
-    mutations[0]["upload_id"] = upload_id;
+  for (size_t index = 0; index < upload_ids.size(); ++index) {
+    mutations[index]["upload_id"] = upload_ids[index];
   }
   if (!operation.removed_paths.empty()) {
     mutations[0]["remove_paths"] = operation.removed_paths;
@@ -111,7 +111,7 @@ bool DecodeOutcome(const HttpResponse& response, history::OperationTry& call) {
 struct Client::PendingOperation {
   Operation operation;
   OperationId id;
-  std::string upload_id;  // On `operation.node`.
+  std::vector<std::string> upload_ids;  // On `operation.node`.
   OperationResult result;
   bool is_rejected = false;  // A node's answer was no outcome, so a retry is pointless.
 };
@@ -139,9 +139,9 @@ Task<OperationResult> Client::Execute(Operation operation) {
     const NodeIndex selected =
         nodes_->SelectNode(try_count % (kTriesPerNode + 1) == 0 ? nodes_->GetNextNode(node) : node);
     if (std::exchange(node, selected) != selected) {
-      pending.upload_id.clear();
+      pending.upload_ids.clear();
     }
-    if (kind != TryKind::kSubmit || co_await StageUpload(pending)) {
+    if (kind != TryKind::kSubmit || co_await StageUploads(pending)) {
       co_await RunTry(pending, kind);
     }
     if (pending.result.outcome != Outcome::kUnresolved) {
@@ -158,25 +158,27 @@ Task<OperationResult> Client::Execute(Operation operation) {
   }
 }
 
-// Returns true if the operation needs no upload, or has one on its current node.
-Task<bool> Client::StageUpload(PendingOperation& pending) {
+// Returns true if the operation's current node has all uploads that it needs.
+Task<bool> Client::StageUploads(PendingOperation& pending) {
   const Operation& operation = pending.operation;
-  if (operation.archive.empty() || IsPublish(operation) || !pending.upload_id.empty()) {
-    co_return true;
-  }
-  const Result<HttpResponse> response =
-      co_await Send(operation.node,
-                    {.method = "POST", .target = GetNamespacePath(GetHome(operation)) + "/uploads"},
-                    operation.archive);
-  if (response.ok() && response->status != 503) {
-    pending.upload_id = GetString(ParseBody(*response), "upload_id");
-    if (pending.upload_id.empty()) {
+  while (!IsPublish(operation) && pending.upload_ids.size() < operation.archives.size()) {
+    const Result<HttpResponse> response = co_await Send(
+        operation.node,
+        {.method = "POST", .target = GetNamespacePath(GetHome(operation)) + "/uploads"},
+        operation.archives[pending.upload_ids.size()]);
+    if (!response.ok() || response->status == 503) {
+      co_return false;
+    }
+    std::string upload_id = GetString(ParseBody(*response), "upload_id");
+    if (upload_id.empty()) {
       pending.is_rejected = true;
       ReportError(fmt::format("an upload got status {} and body {}", response->status,
                               QuoteText(std::string(response->body))));
+      co_return false;
     }
+    pending.upload_ids.push_back(std::move(upload_id));
   }
-  co_return !pending.upload_id.empty();
+  co_return true;
 }
 
 Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
@@ -191,8 +193,8 @@ Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
     if (IsPublish(operation)) {
       head = CreatePublishHead(operation.mutations[0]);
     }
-    body =
-        IsPublish(operation) ? operation.archive : EncodeTransaction(operation, pending.upload_id);
+    body = IsPublish(operation) ? operation.archives[0]
+                                : EncodeTransaction(operation, pending.upload_ids);
     head.headers.emplace_back("Idempotency-Key", pending.id.ToString());
   } else {
     head.method = kind == TryKind::kWait ? "GET" : "DELETE";
@@ -210,7 +212,7 @@ Task<> Client::RunTry(PendingOperation& pending, TryKind kind) {
   if (call.outcome == Outcome::kRefused) {
     statistics_.Count(call.reason == "aborted" ? Counter::kAborted : Counter::kRefused);
   }
-  pending.result = {call.outcome, call.versions.empty() ? "" : call.versions.front()};
+  pending.result = {call.outcome, call.reason, call.versions};
   Record(std::move(call));
 }
 

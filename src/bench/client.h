@@ -20,7 +20,7 @@ inline constexpr uint64_t kMaxSmallPartBytes = 1 << 20;
 struct Operation {
   NodeIndex node;
   std::vector<history::Mutation> mutations;
-  Cord archive;  // Of the first mutation, if it is a put or a derived clone.
+  std::vector<Cord> archives;  // Of the first mutations, which are puts or derived clones.
   std::vector<std::string> removed_paths;  // Of a derived clone.
 };
 
@@ -28,7 +28,8 @@ struct OperationResult {
   bool IsCommitted() const { return outcome == history::Outcome::kCommitted; }
 
   history::Outcome outcome = history::Outcome::kUnresolved;
-  std::string first_version;  // Of the first name that a committed operation bound.
+  std::string reason;                 // Of a refusal.
+  std::vector<std::string> versions;  // Of the names that a committed operation bound.
 };
 
 // What the threads of a run share.
@@ -78,7 +79,7 @@ class Client {
   };
 
   Task<Result<HttpResponse>> Send(NodeIndex node, HttpRequestHead head, Cord body = {});
-  Task<bool> StageUpload(PendingOperation& pending);
+  Task<bool> StageUploads(PendingOperation& pending);
   Task<> RunTry(PendingOperation& pending, history::TryKind kind);
   Task<std::optional<Answer>> Get(NodeIndex node, std::string target, int max_try_count);
   void Record(history::Event event);

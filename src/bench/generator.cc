@@ -49,6 +49,9 @@ Task<> Generator::Run() {
   sources.Spawn(RunArrivals(workload_.listings_per_second, &Generator::ListTable));
   sources.Spawn(RunArrivals(workload_.snapshots_per_second, &Generator::SnapshotTable));
   sources.Spawn(RunArrivals(workload_.drops_per_second, &Generator::DropTable));
+  if (workload_.schema_changes_per_second > 0) {  // Each source advances `random_`.
+    sources.Spawn(RunArrivals(workload_.schema_changes_per_second, &Generator::ChangeSchema));
+  }
   sources.Spawn(RemoveExpiredParts());
   co_await sources.Join();
   co_await SleepUntil(client_.GetSchedule().load_end);
@@ -103,11 +106,14 @@ Task<> Generator::PublishNewPart(TimePoint scheduled_start) {
   const double position = (static_cast<double>(thread_index_) + random_.DrawFraction()) /
                           static_cast<double>(options_.thread_count);
   const bool is_large = random_.DrawBool(workload_.large_part_fraction);
-  std::optional<Part> part =
-      co_await PublishAndMeasure({.target = topology_.GetTarget(position),
-                                  .name = CreateName("all"),
-                                  .spec = is_large ? DrawLargeSpec() : DrawSmallSpec()},
-                                 scheduled_start);
+  const std::string partition = DrawPartitionPrefix(workload_, random_);
+  std::optional<Part> part = co_await PublishAndMeasure(
+      {.target = topology_.GetTarget(position),
+       .name = CreateName("all", partition),
+       .spec = is_large ? DrawLargeSpec() : DrawSmallSpec(),
+       .partition = partition,
+       .marker_name = DrawIsGuarded(workload_, random_) ? CreateName("marker", partition) : ""},
+      scheduled_start);
   if (!part) {
     co_return;
   }
@@ -123,6 +129,7 @@ Task<> Generator::PublishNewPart(TimePoint scheduled_start) {
 }
 
 // Returns the part as its winner committed it. Racers send identical bytes, the harder case.
+// Guarded inserts race with different names, so that only their marker can refuse one.
 Task<std::optional<Generator::Part>> Generator::PublishAndMeasure(Part part,
                                                                   TimePoint scheduled_start) {
   Operation operation = co_await CreatePut(part);
@@ -134,9 +141,13 @@ Task<std::optional<Generator::Part>> Generator::PublishAndMeasure(Part part,
   }
   Part second_part = part;
   second_part.target.node = topology_.DrawOtherWriter(part.target, random_);
+  Operation second_operation = operation;
+  if (!part.marker_name.empty()) {
+    second_operation.mutations[0].name = second_part.name = CreateName("all", part.partition);
+  }
   TaskScope scope(loop_);
-  const auto second_publish =
-      SpawnFuture(scope, PublishOnNode(std::move(second_part), operation, scheduled_start));
+  const auto second_publish = SpawnFuture(
+      scope, PublishOnNode(std::move(second_part), std::move(second_operation), scheduled_start));
   std::optional<Part> result =
       co_await PublishOnNode(std::move(part), std::move(operation), scheduled_start);
   std::optional<Part> second_result = co_await second_publish.Take();
@@ -146,7 +157,9 @@ Task<std::optional<Generator::Part>> Generator::PublishAndMeasure(Part part,
 Task<std::optional<Generator::Part>> Generator::PublishOnNode(Part part, Operation operation,
                                                               TimePoint scheduled_start) {
   operation.node = part.target.node;
-  const bool is_committed = co_await Commit(std::move(operation), part, std::nullopt);
+  const bool is_committed =
+      co_await (part.marker_name.empty() ? Commit(std::move(operation), part, std::nullopt)
+                                         : InsertGuarded(std::move(operation), part));
   statistics_.RecordLatency(Latency::kPublish, scheduled_start);
   statistics_.RecordLatency(
       part.spec.size <= kMaxSmallPartBytes ? Latency::kSmallPublish : Latency::kLargePublish,
@@ -173,25 +186,30 @@ Task<Operation> Generator::CreatePut(const Part& part) {
   PartArchive archive =
       part.spec.size <= kMaxSmallPartBytes ? create() : co_await RunOnWorker(loop_, create);
   pending_bytes_ -= part.spec.size;
-  Operation operation{.node = part.target.node, .archive = std::move(archive.tar)};
+  Operation operation{.node = part.target.node, .archives = {std::move(archive.tar)}};
   operation.mutations.push_back(CreateMutation(MutationType::kPut, part));
   operation.mutations[0].content = archive.digest;
   co_return operation;
+}
+
+Task<OperationResult> Generator::Execute(Operation operation) {
+  const uint64_t byte_count = operation.archives.empty() ? 0 : operation.archives[0].size();
+  pending_bytes_ += byte_count;
+  OperationResult result = co_await client_.Execute(std::move(operation));
+  pending_bytes_ -= byte_count;
+  co_return result;
 }
 
 // If the operation commits, sets the version of `bound_part` to the first one that it bound.
 Task<bool> Generator::Commit(Operation operation, Part& bound_part,
                              std::optional<Latency> latency) {
   const TimePoint start = loop_.GetTime();
-  const uint64_t byte_count = operation.archive.size();
-  pending_bytes_ += byte_count;
-  OperationResult result = co_await client_.Execute(std::move(operation));
-  pending_bytes_ -= byte_count;
+  OperationResult result = co_await Execute(std::move(operation));
   if (latency) {
     statistics_.RecordLatency(*latency, start);
   }
   if (result.IsCommitted()) {
-    bound_part.version = std::move(result.first_version);
+    bound_part.version = result.versions.empty() ? "" : std::move(result.versions[0]);
   }
   co_return result.IsCommitted();
 }
@@ -246,8 +264,9 @@ PartSpec Generator::DrawLargeSpec() {
   return recent_large_specs_.emplace_back(data_random_(), size, workload_.files_per_large_part);
 }
 
-std::string Generator::CreateName(std::string_view prefix) {
-  return fmt::format("{}{}_{}_{}", client_.GetNamePrefix(), prefix, thread_index_, ++name_count_);
+std::string Generator::CreateName(std::string_view prefix, std::string_view partition) {
+  return fmt::format("{}{}{}_{}_{}", client_.GetNamePrefix(), partition, prefix, thread_index_,
+                     ++name_count_);
 }
 
 history::Mutation Generator::CreateMutation(MutationType type, const Part& part) const {

@@ -11,6 +11,7 @@
 #include "bench/client.h"
 #include "bench/topology.h"
 #include "bench/workload.h"
+#include "runtime/condition.h"
 
 namespace deed::bench {
 
@@ -50,6 +51,8 @@ class Generator {
     std::string name;
     std::string version;
     PartSpec spec;
+    std::string partition;    // See DrawPartitionPrefix.
+    std::string marker_name;  // Empty unless its insert is guarded.
   };
 
   // generator.cc
@@ -60,15 +63,23 @@ class Generator {
   Task<std::optional<Part>> PublishOnNode(Part part, Operation operation,
                                           TimePoint scheduled_start);
   Task<Operation> CreatePut(const Part& part);
+  Task<OperationResult> Execute(Operation operation);
   Task<bool> Commit(Operation operation, Part& bound_part, std::optional<Latency> latency);
   void SampleReadBack(const Part& part);
   Task<> ReadBack(Part part);
   PartSpec DrawSmallSpec();
   PartSpec DrawLargeSpec();
-  std::string CreateName(std::string_view prefix);
+  std::string CreateName(std::string_view prefix, std::string_view partition = "");
   history::Mutation CreateMutation(history::MutationType type, const Part& part) const;
   history::Mutation CreateTransfer(history::MutationType type, const Part& source,
                                    const Part& destination) const;
+
+  // guarded_insert.cc
+  Task<bool> InsertGuarded(Operation operation, Part& part);
+  Task<std::string> GetSchemaVersion(Target target, std::string stale_version);
+  Task<std::string> LoadSchemaVersion(Target target);
+  Task<> ChangeSchema(TimePoint scheduled_start);
+  Part CreateSchema(Target target);
 
   // part_removal.cc: merges and expiry.
   void QueueForMerge(Part part);
@@ -99,7 +110,9 @@ class Generator {
   Random data_random_;
   uint64_t name_count_ = 0;
   uint64_t pending_bytes_ = 0;
-  absl::flat_hash_map<TableIndex, std::vector<Part>> merge_queues_;
+  // By table and partition.
+  absl::flat_hash_map<std::pair<TableIndex, std::string>, std::vector<Part>> merge_queues_;
+  absl::flat_hash_map<TableIndex, Future<std::string>> schema_versions_;
   std::deque<std::pair<TimePoint, Part>> expiry_queue_;
   std::deque<PartSpec> recent_large_specs_;
   std::vector<std::string> snapshot_namespaces_;

@@ -51,13 +51,13 @@ Task<> Generator::Overwrite(Part& part) {
 // and drops the last.
 Task<> Generator::Clone(Part source, bool is_derived) {
   Part copy{.target = is_derived ? source.target : topology_.DrawPrivateTarget(random_),
-            .name = CreateName(is_derived ? "derived" : "clone"),
+            .name = CreateName(is_derived ? "derived" : "clone", source.partition),
             .spec = source.spec};
   Operation operation{.node = copy.target.node,
                       .mutations = {CreateTransfer(MutationType::kClone, source, copy)}};
   if (is_derived) {
     const PartSpec replacement{.seed = data_random_(), .size = workload_.part_median_bytes};
-    operation.archive = CreateArchive(replacement).tar;
+    operation.archives = {CreateArchive(replacement).tar};
     operation.removed_paths = {GetFilePath(source.spec.file_count - 1)};
     operation.mutations[0].is_derived = true;
     operation.mutations[0].content = GetDerivedDigest(source.spec, replacement);
@@ -72,8 +72,9 @@ Task<> Generator::Clone(Part source, bool is_derived) {
 
 Task<> Generator::Move(Part& part) {
   Part moved{.target = topology_.DrawPrivateTarget(random_),
-             .name = CreateName("moved"),
-             .spec = part.spec};
+             .name = CreateName("moved", part.partition),
+             .spec = part.spec,
+             .partition = part.partition};
   if (co_await Commit({.node = part.target.node,
                        .mutations = {CreateTransfer(MutationType::kRename, part, moved)}},
                       moved, Latency::kRename)) {

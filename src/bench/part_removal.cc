@@ -12,7 +12,7 @@ void Generator::QueueForMerge(Part part) {
   if (part.version.empty()) {
     return;
   }
-  std::vector<Part>& queue = merge_queues_[part.target.table];
+  std::vector<Part>& queue = merge_queues_[{part.target.table, part.partition}];
   queue.push_back(std::move(part));
   if (queue.size() >= workload_.merge_source_count &&
       loop_.GetTime() < client_.GetSchedule().load_end) {
@@ -22,15 +22,16 @@ void Generator::QueueForMerge(Part part) {
 
 Task<> Generator::Merge(std::vector<Part> sources) {
   const TimePoint start = loop_.GetTime();
+  const std::string partition = sources.back().partition;
   Part output{.target = sources.back().target,
-              .name = CreateName("merged"),
+              .name = CreateName("merged", partition),
               .spec = {data_random_(), 0, workload_.files_per_part}};
   for (const Part& source : sources) {
     output.spec.size = std::min(output.spec.size + source.spec.size, kMaxGeneratedPartBytes);
   }
   const bool is_renamed = random_.DrawBool(workload_.merge_rename_fraction);
   Part written = output;
-  written.name.insert(client_.GetNamePrefix().size(), is_renamed ? "tmp_" : "");
+  written.name.insert(client_.GetNamePrefix().size() + partition.size(), is_renamed ? "tmp_" : "");
   Operation operation = co_await CreatePut(written);
   if (is_renamed) {
     if (!co_await Commit(std::move(operation), written, std::nullopt)) {

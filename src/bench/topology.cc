@@ -98,6 +98,10 @@ Target Topology::DrawPrivateTarget(Random& random) const {
   return {TableIndex{table}, writers_[table][random.DrawBelow(writers_[table].size())]};
 }
 
+NodeIndex Topology::GetFirstWriter(TableIndex table) const {
+  return table == kSharedTable ? NodeIndex{0} : writers_[std::to_underlying(table)].front();
+}
+
 NodeIndex Topology::DrawOtherWriter(Target target, Random& random) const {
   const std::vector<NodeIndex>& writers = writers_[std::to_underlying(target.table)];
   if (writers.size() < 2) {

@@ -46,6 +46,8 @@ class Topology {
   // Returns a table that is not the shared one, and one of its writers.
   Target DrawPrivateTarget(Random& random) const;
 
+  NodeIndex GetFirstWriter(TableIndex table) const;
+
   // Returns a writer of the table, other than `target.node` if there is one. For a table with one
   // writer it returns any other node.
   NodeIndex DrawOtherWriter(Target target, Random& random) const;

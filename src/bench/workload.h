@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
+#include "bench/random.h"
 #include "deed/status.h"
 #include "server/json.h"
 
@@ -18,12 +20,16 @@ struct Workload {
   uint64_t min_writers_per_table = 1;
   uint64_t max_writers_per_table = 4;
   double shared_table_fraction = 0.1;
+  uint64_t partitions_per_table = 0;  // 0 leaves the tables unpartitioned.
 
   uint64_t files_per_part = 10;
   uint64_t part_median_bytes = 10 << 10;
   uint64_t part_p99_bytes = 256 << 10;
   double race_fraction = 0.01;
   double read_back_fraction = 0.1;
+
+  double guarded_insert_fraction = 0;
+  double schema_changes_per_second = 0;
 
   uint64_t merge_source_count = 8;  // 0 disables merges.
   double merge_rename_fraction = 0.5;
@@ -46,6 +52,23 @@ struct Workload {
   double snapshots_per_second = 0;
   double drops_per_second = 0;
 };
+
+// A guarded insert requires a version of the table's schema, and creates a deduplication marker.
+inline constexpr std::string_view kSchemaName = "schema";
+inline constexpr uint64_t kSchemaBytes = 1024;
+inline constexpr uint64_t kMarkerBytes = 32;
+
+// Returns the start of all names in a random partition, or nothing for an unpartitioned table.
+inline std::string DrawPartitionPrefix(const Workload& workload, Random& random) {
+  return workload.partitions_per_table == 0
+             ? ""
+             : "p" + std::to_string(random.DrawBelow(workload.partitions_per_table)) + "/";
+}
+
+// Does not advance `random` in the reference workload, whose runs must stay comparable.
+inline bool DrawIsGuarded(const Workload& workload, Random& random) {
+  return workload.guarded_insert_fraction > 0 && random.DrawBool(workload.guarded_insert_fraction);
+}
 
 // Returns the reference workload with the fields of a JSON object replaced. An unknown field or a
 // value outside its range is an error.

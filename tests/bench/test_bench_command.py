@@ -93,6 +93,42 @@ def test_recorded_history_passes_until_it_is_changed(cluster, tmp_path):
     assert [(v["promise"], v["kind"]) for v in report["violations"]] == [(4, "wrong_bytes")]
 
 
+def test_guarded_inserts_into_partitions_are_checked(cluster, tmp_path):
+    workload = {"shared_table_fraction": 1, "guarded_insert_fraction": 1, "race_fraction": 0.2}
+    workload |= {"partitions_per_table": 3, "merge_source_count": 2, "schema_changes_per_second": 1}
+    (tmp_path / "workload.json").write_text(json.dumps(workload))
+    path = tmp_path / "history.jsonl"
+    load = ("--rate=40", "--duration=5", "--workload", tmp_path / "workload.json")
+    assert b" 0 violations" in cluster.run_deed("bench", *load, "--history", path).stdout
+    events = read_json_lines(path)
+    transactions = [event for event in events if len(event.get("mutations", [])) == 3]
+    inserts = [event for event in transactions if event["mutations"][2]["type"] == "require"]
+    assert {event.get("reason") or event["outcome"] for event in inserts} >= {
+        "committed",
+        "already_exists",
+        "version_mismatch",
+    }
+    assert len(transactions) > len(inserts)  # The others are merges.
+    partitions = [
+        {m["name"].partition("/")[0] for m in event["mutations"] if m["type"] != "require"}
+        for event in transactions
+    ]
+    assert set(map(tuple, partitions)) == {("p0",), ("p1",), ("p2",)}
+
+    # A later insert must not commit with a replaced schema, nor with an existing marker.
+    committed = [event for event in inserts if event["outcome"] == "committed"]
+    stale_insert = next(event for event in inserts if event.get("reason") == "version_mismatch")
+    part, marker, _ = committed[0]["mutations"]
+    end_ns = max(event["end_ns"] for event in events)
+    for guard, versions in ((stale_insert["mutations"][2], ["x"]), (marker, ["x", "y"])):
+        forged = committed[0] | {"start_ns": end_ns + 1, "end_ns": end_ns + 2, "versions": versions}
+        forged["operation_id"] = forged["operation_id"][:-12] + "0" * 12
+        forged["mutations"] = [part | {"name": "forged"}, guard]
+        path.write_text("\n".join(map(json.dumps, [*events, forged])))
+        report = json.loads(run_deed("check-history", path, "--json", exit_code=1).stdout)
+        assert guard["name"] in report["violations"][0]["message"]
+
+
 def test_faults_apply_during_the_load_only(cluster, tmp_path):
     path = tmp_path / "faults.json"
     path.write_text('{"duplicate_apply": 1}')

@@ -32,6 +32,24 @@ TEST(LoadSimulationTest, EveryOperationSettlesAfterFaultsThatEndProcesses) {
   }
 }
 
+TEST(LoadSimulationTest, GuardedInsertsIntoASplitTableSurviveRacesAndSchemaChanges) {
+  const RunResult result = RunSimulation({.node_count = 3,
+                                          .warmup_s = 5,
+                                          .duration_s = 10,
+                                          .workload = {.shared_table_fraction = 1,
+                                                       .partitions_per_table = 4,
+                                                       .race_fraction = 0.2,
+                                                       .guarded_insert_fraction = 0.5,
+                                                       .schema_changes_per_second = 0.5},
+                                          .parts_per_second = 60,
+                                          .split_load = 20});
+  EXPECT_THAT(result.violations, IsEmpty());
+  EXPECT_EQ(result.metrics.at("unresolved"), 0);
+  EXPECT_EQ(result.metrics.at("shared_shards"), 3);
+  EXPECT_GT(result.metrics.at("goodput_fraction"), 0.9);
+  EXPECT_GT(result.metrics.at("merge_p50_ms"), 0);
+}
+
 TEST(LoadMetricsTest, RecoveryEndsWithTheLastSlowPublishesOfHealthyCallers) {
   RunResult result = RunSmallSimulation("none");
   const auto compute_metrics = [&](double slow_start_s, double slow_end_s) {
@@ -82,6 +100,20 @@ TEST_F(LedgerTest, PartMayBeAbsentOnlyOnceItsRemovalHasStarted) {
   }
   EXPECT_THAT(ledger_.violations(),
               ElementsAre(HasSubstr("resolved as absent"), HasSubstr("lacks 1")));
+}
+
+TEST_F(LedgerTest, RequireMayBeRefusedOnlyOnceAReplacementHasStarted) {
+  const std::vector<Mutation> requirement = {Require{"table", "part", "1"}};
+  const std::vector<Mutation> replacement = {Put{"table", "part", nullptr, "1"}};
+  const Outcome refusal{.kind = OutcomeKind::kRefused, .reason = Reason::kVersionMismatch};
+  ledger_.RecordOutcome(requirement, refusal, false);
+  ledger_.RecordStart(replacement);
+  ledger_.RecordOutcome(requirement, refusal, false);
+  EXPECT_FALSE(ledger_.RequiresReplacedVersion(requirement));
+  ledger_.RecordOutcome(
+      replacement, {.kind = OutcomeKind::kCommitted, .parts = {{"table", "part", "2"}}}, false);
+  EXPECT_TRUE(ledger_.RequiresReplacedVersion(requirement));
+  EXPECT_THAT(ledger_.violations(), ElementsAre(HasSubstr("version_mismatch")));
 }
 
 TEST_F(LedgerTest, ReportsARefusedOrUndoneRemoval) {
