@@ -14,8 +14,12 @@ RETENTION_S = 20
 UPLOAD_WINDOW_S = 5
 
 
-def parse_table_index(namespace: str) -> int:
-    """`deed bench` names its tables RUN.shared, which has index 0, and RUN.tINDEX."""
+def parse_table_index(shard_name: str) -> int:
+    """`deed bench` names its tables RUN.shared, which has index 0, and RUN.tINDEX.
+
+    The shards of a split table are NAMESPACE#NUMBER.
+    """
+    namespace = shard_name.partition("#")[0]
     return 0 if namespace.endswith(".shared") else int(namespace.rpartition(".t")[2])
 
 
@@ -42,7 +46,7 @@ class FleetNode:
         return self._uploaded_totals[-1] - min(self._uploaded_totals.copy())
 
     def get_led_tables(self) -> list[int]:
-        return [parse_table_index(namespace) for namespace in self._led_namespaces]
+        return sorted({parse_table_index(name) for name in self._led_namespaces})
 
     def sample_counters(self) -> list[Sample]:
         pid = self.process.description["pid"]

@@ -18,12 +18,12 @@ from generator_output import EventScope, import_calls  # noqa: E402
 from merge_results import format_table, merge_directories  # noqa: E402
 
 
-def run_fleet(tmp_path, *events):
+def run_fleet(tmp_path, *events, arguments=()):
     """Returns the report of a run that passed its checks, and its events by name."""
     command = [sys.executable, SCRIPT_DIRECTORY / "run_local.py", "--events", *events]
     command += ["--output-directory", tmp_path / "run", "--warmup=3", "--duration=3"]
     command += ["--node-host-count=3", "--nodes-per-host=2", "--store-host-count=2"]
-    command += ["--bench-arguments=--rate 60", "--settle-timeout=120"]
+    command += ["--bench-arguments=--rate 60", "--settle-timeout=120", *arguments]
     report = json.loads(subprocess.check_output(command))
     assert report["violation_count"] == report["unresolved_count"] == report["error_count"] == 0
     assert report["errors"] == []
@@ -56,6 +56,15 @@ def test_events_of_the_nodes(tmp_path):
     assert events["slow-cpu"]["affected_table_count"] > 0
     lines = (tmp_path / "run/host-0/server-0.log").read_text().splitlines()
     assert len({json.loads(line)["peer_address"] for line in lines if line.startswith("{")}) == 2
+
+
+def test_killed_leader_of_a_split_table(tmp_path):
+    workload = REPOSITORY_ROOT / "bench/workloads/shared_table.json"
+    arguments = [f"--bench-arguments=--rate 60 --workload {workload}"]
+    arguments += ["--node-arguments=--split-load 10"]
+    report, events = run_fleet(tmp_path, "kill-leader:1:1", arguments=arguments)
+    assert report["healthy"]["counters"]["shard.commits"] > 0
+    assert events["kill-leader"]["affects_shared_table"]
 
 
 def test_report_separates_callers_and_survives_a_missing_host(tmp_path):
