@@ -6,22 +6,19 @@ Needs `perf` and the permission to trace. See docs/performance.md.
 
 import argparse
 import contextlib
-import functools
 import json
-import secrets
 import shlex
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "scripts"))
 
-from cluster_access import ClusterAccess, create_certificate, find_free_ports
-from deed_processes import BINARY_DIRECTORY, create_environment
-from processes import JsonObject, NodeProcess, Process
+from deed_processes import BINARY_DIRECTORY
+from loopback_cluster import LoopbackCluster, get_cpu_time_ns
+from processes import JsonObject, Process
 
 PERF_TRY_COUNT = 3
 RAMP_S = 4
@@ -44,58 +41,21 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def start_nodes(
-    options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack
-) -> tuple[ClusterAccess, list[NodeProcess]]:
-    certificate, key = create_certificate(directory, "store")
-    store_port, *node_ports = find_free_ports(1 + options.nodes)
-    access = ClusterAccess(f"https://127.0.0.1:{store_port}", secrets.token_hex(16), certificate)
-    caller = access.create_caller()
-    arguments = [f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"]
-    emulator = Process(
-        access.describe_emulator(options.bin_directory, f"127.0.0.1:{store_port}", arguments),
-        directory / "emulator.log",
-    )
-    stack.callback(emulator.stop)
-    emulator.wait_until_ready(lambda: caller.get_store_statistics(access.endpoint))
-    nodes = []
-    for index, port in enumerate(node_ports):
-        description = access.describe_node(
-            options.node_bin_directory or options.bin_directory,
-            f"http://127.0.0.1:{port}",
-            {"server-id": f"server-{index}", "listen": f"127.0.0.1:{port}"},
-            options.node_arguments,
-        )
-        nodes.append(NodeProcess(description, directory))
-        stack.callback(nodes[-1].stop)
-        if index in (0, options.nodes - 1):  # The first node creates the pool.
-            for node in nodes:
-                node.wait_until_ready(functools.partial(caller.fetch_json, node.url + "/v1/status"))
-    if options.faults:
-        caller.configure_emulator(access.endpoint, "faults", json.loads(options.faults.read_text()))
-    return access, nodes
-
-
-def build_generator_command(
-    options: argparse.Namespace, directory: Path, nodes: list[NodeProcess]
-) -> list[str]:
-    (directory / "workload.json").write_text(options.workload)
-    command = [str(options.bin_directory / "deed"), "bench", "--json", f"--rate={options.rate}"]
-    command += [f"--duration={options.warmup + 2 * options.duration + 1}", "--verify-parts=100"]
-    command += [f"--workload={directory}/workload.json", f"--publishes={directory}/publish.csv"]
-    command += [f"--resolves={directory}/resolve.csv"]
-    command += ["--settle-timeout=5", "--verify-timeout=5"]
+def build_generator_arguments(options: argparse.Namespace, directory: Path) -> list[str]:
+    arguments = [f"--rate={options.rate}", "--settle-timeout=5", "--verify-timeout=5"]
+    arguments += [f"--duration={options.warmup + 2 * options.duration + 1}", "--verify-parts=100"]
+    arguments += [f"--publishes={directory}/publish.csv", f"--resolves={directory}/resolve.csv"]
     for second in range(RAMP_S):
-        command += ["--rate-change", str(second), "1", str((second + 1) / (RAMP_S + 1))]
-    return command + [f"--node={node.url}" for node in nodes]
+        arguments += ["--rate-change", str(second), "1", str((second + 1) / (RAMP_S + 1))]
+    return arguments
 
 
-def sample_node(access: ClusterAccess, node: NodeProcess) -> Counter[str]:
+def sample_node(node: Process, status: JsonObject) -> Counter[str]:
     pid = node.description["pid"]
-    totals = Counter(access.create_caller().fetch_json(node.url + "/v1/status")["counters"])
+    totals = Counter[str](status["counters"])
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     totals["page_faults"] = int(fields[7])
-    totals["cpu_ns"] = time.clock_gettime_ns((~pid << 3) | 2)  # See clock_getcpuclockid.
+    totals["cpu_ns"] = get_cpu_time_ns(node)
     for thread in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):
             totals[f"thread.{thread.name}"] = int((thread / "schedstat").read_text().split()[0])
@@ -111,7 +71,7 @@ def run_perf(arguments: list[str]) -> str:
     raise RuntimeError(f"perf failed: {result.stderr}")
 
 
-def count_events(options: argparse.Namespace, nodes: list[NodeProcess]) -> dict[str, int]:
+def count_events(options: argparse.Namespace, nodes: list[Process]) -> dict[str, int]:
     """Blocks for `options.duration`. Tracing uses the nodes' CPU time, so it has its own period."""
     target = ["-p", ",".join(str(node.description["pid"]) for node in nodes)]
     target += ["--", "sleep", str(options.duration)]
@@ -132,22 +92,25 @@ def compute_latencies(path: Path, warmup_s: int) -> JsonObject:
     return {f"{path.stem}_p{p}_ms": latencies[len(latencies) * p // 100] for p in percentiles}
 
 
-def measure_nodes(options: argparse.Namespace, directory: Path) -> JsonObject:
-    with contextlib.ExitStack() as stack:
-        access, nodes = start_nodes(options, directory, stack)
-        generator = subprocess.Popen(
-            build_generator_command(options, directory, nodes),
-            env=create_environment(access.get_environment()),
-            stdout=subprocess.PIPE,
-        )
-        stack.callback(generator.kill)
-        time.sleep(options.warmup)
-        before, start_time = [sample_node(access, node) for node in nodes], time.monotonic()
-        time.sleep(options.duration)
-        after, duration_s = [sample_node(access, node) for node in nodes], time.monotonic()
-        duration_s -= start_time
-        events = count_events(options, nodes)
-        report = json.loads(generator.communicate()[0])
+def measure_nodes(options: argparse.Namespace, cluster: LoopbackCluster) -> JsonObject:
+    deed_path = (options.node_bin_directory or options.bin_directory) / "deed"
+    cluster.start_nodes(options.nodes, [deed_path, "node", *options.node_arguments])
+    if options.faults:
+        faults = json.loads(options.faults.read_text())
+        cluster.caller.configure_emulator(cluster.access.endpoint, "faults", faults)
+    nodes, directory = cluster.processes["node"], cluster.directory
+
+    def sample_nodes() -> list[Counter[str]]:
+        statuses = map(cluster.get_status, cluster.node_urls)
+        return [sample_node(*pair) for pair in zip(nodes, statuses, strict=True)]
+
+    cluster.start_load(json.loads(options.workload), build_generator_arguments(options, directory))
+    time.sleep(options.warmup)
+    before, start_time = sample_nodes(), time.monotonic()
+    time.sleep(options.duration)
+    after, duration_s = sample_nodes(), time.monotonic() - start_time
+    events = count_events(options, nodes)
+    report = cluster.wait_for_report()
     total = sum((end - start for start, end in zip(before, after, strict=True)), Counter[str]())
     part_count = options.rate * duration_s
     thread_times_ns = [value for name, value in total.items() if name.startswith("thread.")]
@@ -167,8 +130,9 @@ def measure_nodes(options: argparse.Namespace, directory: Path) -> JsonObject:
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory() as directory:
-        print(json.dumps(measure_nodes(parse_arguments(), Path(directory))))
+    options = parse_arguments()
+    with LoopbackCluster(options.bin_directory, has_tls_store=True) as cluster:
+        print(json.dumps(measure_nodes(options, cluster)))
 
 
 if __name__ == "__main__":
