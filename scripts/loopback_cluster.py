@@ -75,7 +75,10 @@ class LoopbackCluster(contextlib.ExitStack):
         path = self.directory / "workload.json"
         path.write_text(json.dumps(workload))
         command = [self._bin_directory / "deed", "bench", "--json", f"--workload={path}"]
-        command += [f"--node={url}" for url in self.node_urls]
+        command += [
+            f"--endpoint={self.access.endpoint}",
+            *(f"--node={url}" for url in self.node_urls),
+        ]
         self.start_process("generator", [*command, *arguments], self.access.get_environment())
 
     def wait_for_report(self) -> JsonObject:

@@ -19,6 +19,21 @@ constexpr Timeout kHealthProbeTimeout = 1s;  // The Fleet adds 1 s.
 constexpr auto kVerificationTimeout = 2min;
 constexpr size_t kVerifiedPartsPerTable = 3;
 
+Task<Result<std::vector<PartInfo>>> ListAllParts(SimNode& node, std::string table,
+                                                 Timeout timeout) {
+  std::vector<PartInfo> parts;
+  for (bool is_truncated = true; is_truncated;) {
+    const ListOptions options{.start_after = parts.empty() ? "" : parts.back().name,
+                              .limit = kMaxListLimit};
+    DEED_CO_ASSIGN_OR_RETURN(
+        PartPage page,
+        co_await node.core().ListParts(table, options, node.runtime().GetTime() + timeout));
+    std::ranges::move(page.parts, std::back_inserter(parts));
+    is_truncated = page.is_truncated;
+  }
+  co_return parts;
+}
+
 }  // namespace
 
 Client::Client(const Parameters& parameters, Fleet& fleet, Measurements& measurements)
@@ -26,6 +41,8 @@ Client::Client(const Parameters& parameters, Fleet& fleet, Measurements& measure
       runtime_(fleet.runtime()),
       measurements_(measurements),
       request_timeout_(parameters.request_timeout_s * 1s),
+      aligned_id_fraction_(parameters.workload.aligned_id_fraction),
+      random_(bench::CombineSeeds(parameters.seed, 3)),
       is_node_down_(fleet.size()) {}
 
 // Each failover moves to the next machine, so the callers of one machine spread over its nodes.
@@ -70,10 +87,12 @@ Task<> Client::ProbeUntilHealthy(size_t node) {
 
 Task<Outcome> Client::Commit(Operation operation) {
   const TimePoint start_time = runtime_.GetTime();
+  OperationId id = OperationId::Create(runtime_.GetWallTimeMs(), runtime_.GenerateBytes<16>());
+  if (random_.DrawBoolIfEnabled(aligned_id_fraction_)) {
+    id = AlignOperationId(id, operation.mutations);
+  }
   const Transaction transaction{
-      .mutations = std::move(operation.mutations),
-      .operation_id = OperationId::Create(runtime_.GetWallTimeMs(), runtime_.GenerateBytes<16>()),
-      .timeout = request_timeout_};
+      .mutations = std::move(operation.mutations), .operation_id = id, .timeout = request_timeout_};
   // The URL of a transaction names no namespace.
   CallHead head{FlowKey{.kind = RequestKind::kTransaction}, operation.payload_bytes,
                 request_timeout_};
@@ -162,6 +181,16 @@ Task<Status> Client::Read(size_t caller, Part part) {
   co_return files.status();
 }
 
+Task<Status> Client::List(size_t caller, std::string table) {
+  const auto parts = co_await SendRead(caller, table, 0, [table](SimNode& node, Timeout timeout) {
+    return ListAllParts(node, table, timeout);
+  });
+  if (!parts.ok() && !IsTransient(parts.code())) {
+    ledger_.AddViolation("a listing failed: " + parts.status().message());
+  }
+  co_return parts.status();
+}
+
 void Client::RecordSuccess(ProbeMap& probes, const std::string& table, TimePoint start_time) {
   const auto entry = probes.find(table);
   if (entry != probes.end() && measurements_.ToSeconds(start_time) >= entry->second.start_s) {
@@ -185,16 +214,8 @@ Task<> Client::VerifyTables() {
 }
 
 Task<Status> Client::VerifyTable(SimNode& node, std::string table) {
-  std::vector<PartInfo> parts;
-  for (bool is_truncated = true; is_truncated;) {
-    const ListOptions options{.start_after = parts.empty() ? "" : parts.back().name,
-                              .limit = kMaxListLimit};
-    DEED_CO_ASSIGN_OR_RETURN(PartPage page,
-                             co_await node.core().ListParts(
-                                 table, options, node.runtime().GetTime() + kVerificationTimeout));
-    std::ranges::move(page.parts, std::back_inserter(parts));
-    is_truncated = page.is_truncated;
-  }
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts,
+                           co_await ListAllParts(node, table, kVerificationTimeout));
   ledger_.CheckListing(table, parts);
   for (size_t index = 0; index < parts.size(); index += parts.size() / kVerifiedPartsPerTable + 1) {
     const PartRequest request{.namespace_name = table,

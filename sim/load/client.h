@@ -36,6 +36,8 @@ class Client {
   Task<Result<Part>> Resolve(size_t caller, std::string table, std::string name);
   // Reads all files, whose checksums the node verifies.
   Task<Status> Read(size_t caller, Part part);
+  // Reads all pages.
+  Task<Status> List(size_t caller, std::string table);
 
   // Lists every table, and resolves and reads a sample of its parts.
   Task<> VerifyTables();
@@ -58,6 +60,8 @@ class Client {
   SimRuntime& runtime_;
   Measurements& measurements_;
   const std::chrono::milliseconds request_timeout_;
+  const double aligned_id_fraction_;
+  bench::Random random_;
   double& retry_count_ = measurements_.values["retries"];
   double& unresolved_count_ = measurements_.values["unresolved"];
   double& read_timeout_count_ = measurements_.values["read_timeouts"];

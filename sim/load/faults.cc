@@ -13,6 +13,7 @@ namespace deed::sim::load {
 namespace {
 
 constexpr Duration kRestartDelay = 300ms;
+constexpr Duration kBlobReadInterval = 16ms;
 constexpr Duration kMeanChurnFaultDuration = 10s;
 
 using NodeList = std::vector<size_t>;
@@ -49,6 +50,25 @@ class FaultInjection {
     using enum StoreMethod;
     SetStoreFaults({{.methods = {kPut, kDelete, kGet, kList}, .drop_reply = 1}});
     return WaitForEnd();
+  }
+
+  // Every node reads one large file three times as often as its prefix admits. The workload has no
+  // other key under that prefix, and these reads count in no metric.
+  Task<> ThrottleBlobReads() {
+    const Result<Part> part =
+        co_await SpawnFuture(GetNode(0).tasks(), PublishBlob(GetNode(0))).Take();
+    DEED_CHECK(part.ok());
+    SetStoreFaults({{.key_prefix = "blobs/",
+                     .methods = {StoreMethod::kGet},
+                     .max_requests_per_second =
+                         static_cast<double>(fleet_.size()) * 1s / (3 * kBlobReadInterval)}});
+    for (; GetTime() < end_time_; co_await Sleep(fleet_.runtime(), kBlobReadInterval)) {
+      for (const size_t index : ListAllNodes()) {
+        SpawnFuture(GetNode(index).tasks(),
+                    GetNode(index).ReadRanges(*part, {{.path = part->files[0].path, .length = 1}},
+                                              parameters_.request_timeout_s * 1s));
+      }
+    }
   }
 
   Task<> CutOffZonalBucket() {
@@ -139,16 +159,27 @@ class FaultInjection {
 
   Task<> StopMachine() { return RestartGracefully(SelectVictims()); }
 
-  Task<> KillZone() {
-    const size_t zone = fleet_.GetZone(FindVictim());
-    NodeList victims = ListAllNodes();
-    std::erase_if(victims, [&](size_t index) { return fleet_.GetZone(index) != zone; });
-    measurements_.affected_nodes.insert(victims.begin(), victims.end());
-    return KillNodes(ProbeTables(std::move(victims)), end_time_);
+  Task<> KillZone() { return KillNodes(ProbeTables(SelectVictimZone()), end_time_); }
+
+  // Like the event zone-loss of bench/fleet: the machines close no connection, and their callers
+  // are lost with them.
+  Task<> LoseZone() {
+    const NodeList victims = SelectVictimZone();
+    generator_.SetLostCallers(victims);
+    co_await PauseNodes(ProbeTables(victims), end_time_);
+    generator_.SetLostCallers({});
   }
 
   Task<> RestartAllNodes() {
     return KillNodes(ProbeTables(ListAllNodes()), GetTime() + kRestartDelay);
+  }
+
+  // A database server lists its tables when it starts.
+  Task<> RestartAllNodesAndList() {
+    co_await RestartAllNodes();
+    for (const size_t index : ListAllNodes()) {
+      generator_.ListWrittenTables(index);
+    }
   }
 
   Task<> RestartMachinesInTurn() {
@@ -238,6 +269,12 @@ class FaultInjection {
     co_return head->value;
   }
 
+  static Task<Result<Part>> PublishBlob(SimNode& node) {
+    const FileMap files = {{"file", std::string(PoolSettings().pack_threshold_bytes + 1, 'x')}};
+    DEED_CO_RETURN_IF_ERROR((co_await node.Publish({"large", "part", nullptr}, files)).status());
+    co_return co_await node.core().Resolve({.namespace_name = "large", .name = "part"});
+  }
+
   TimePoint GetTime() { return fleet_.runtime().GetTime(); }
   SimNode& GetNode(size_t index) { return *fleet_.FindNode(index); }
 
@@ -276,6 +313,15 @@ class FaultInjection {
         measurements_.affected_shards.insert(number);
       }
     }
+    return victims;
+  }
+
+  // Returns the nodes of the victim's zone, and records them as affected.
+  NodeList SelectVictimZone() {
+    const size_t zone = fleet_.GetZone(FindVictim());
+    NodeList victims = ListAllNodes();
+    std::erase_if(victims, [&](size_t index) { return fleet_.GetZone(index) != zone; });
+    measurements_.affected_nodes.insert(victims.begin(), victims.end());
     return victims;
   }
 
@@ -389,6 +435,7 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"brownout", &FaultInjection::DegradeStore},
     {"lost_read_replies", &FaultInjection::LoseReadReplies},
     {"store_outage", &FaultInjection::LoseAllReplies},
+    {"throttled_prefix", &FaultInjection::ThrottleBlobReads},
     {"zonal_outage", &FaultInjection::CutOffZonalBucket},
     {"double_zonal_outage", &FaultInjection::CutOffTwoZonalBuckets},
     {"zonal_loss", &FaultInjection::LoseZonalBucket},
@@ -405,7 +452,9 @@ constexpr auto kFaults = std::to_array<NamedFault>({
     {"pause", &FaultInjection::PauseMachine},
     {"stop", &FaultInjection::StopMachine},
     {"kill_zone", &FaultInjection::KillZone},
+    {"lose_zone", &FaultInjection::LoseZone},
     {"restart_all", &FaultInjection::RestartAllNodes},
+    {"restart_all_and_list", &FaultInjection::RestartAllNodesAndList},
     {"rolling_restart", &FaultInjection::RestartMachinesInTurn},
     {"partition", &FaultInjection::PartitionPeers},
     {"dead_claimant", &FaultInjection::KillClaimant},

@@ -80,8 +80,6 @@ NodeConfig Fleet::CreateConfig(size_t index) {
   config.tuning.leader.log.repeat_distance = parameters_.repeat_distance;
   config.tuning.sharding = parameters_.sharding;
   config.tuning.leader.log.zonal_flush_wait = parameters_.zonal_flush_wait_ms * 1ms;
-  // A scenario shows the steady state, which a real fleet reaches after a minute.
-  config.tuning.placement.min_uncongested_duration = 2s;
   config.runtime.cpu_costs = kMeasuredCpuCosts;
   config.peer_bytes_per_second = parameters_.link_mib_per_second * kBytesPerMib;
   return config;

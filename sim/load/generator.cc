@@ -96,6 +96,21 @@ void Generator::ProbeResolve(const std::string& table, size_t caller) {
   calls_.Spawn(DiscardResult(client_.Resolve(caller, table, "absent")));
 }
 
+void Generator::ListWrittenTables(size_t caller) {
+  bench::Topology topology = topology_;
+  topology.RestrictTargets({.first_node = caller, .node_count = 1});
+  for (const bench::TableIndex table : topology.GetWrittenTables(workload_)) {
+    calls_.Spawn(ListTable({table, bench::NodeIndex{caller}}));
+  }
+}
+
+Task<> Generator::ListTable(bench::Target target) {
+  const TimePoint start_time = runtime_.GetTime();
+  const Status status =
+      co_await client_.List(std::to_underlying(target.node), topology_.GetNamespace(target.table));
+  RecordSample(CallKind::kListing, target, start_time, status.ok());
+}
+
 Task<> Generator::RunArrivals() {
   const TimePoint start_time = runtime_.GetTime();
   const Duration ramp_duration = parameters_.ramp_s * 1s;
@@ -115,6 +130,9 @@ Task<> Generator::RunArrivals() {
     const bench::Target target = topology_.GetTarget(arrival_random_.DrawFraction());
     if (shared_rate_factor_ > 1 && target.table != bench::kSharedTable &&
         !arrival_random_.DrawBool(1 / shared_rate_factor_)) {
+      continue;
+    }
+    if (std::ranges::count(lost_callers_, std::to_underlying(target.node)) > 0) {
       continue;
     }
     measurements_.arrival_times_s.push_back(measurements_.ToSeconds(runtime_.GetTime()));
@@ -158,7 +176,7 @@ Task<> Generator::PublishNewPart(bench::Target target) {
   const std::string partition = bench::DrawPartitionPrefix(workload_, arrival_random_);
   GeneratedPart part = CreatePart(target, partition, "all_", sizes(arrival_random_));
   std::string rival_name = part.id.name;
-  if (bench::DrawIsGuarded(workload_, arrival_random_)) {
+  if (arrival_random_.DrawBoolIfEnabled(workload_.guarded_insert_fraction)) {
     part.marker_name = fmt::format("{}marker_{}", partition, name_count_);
     rival_name += "_duplicate";  // Only the marker can refuse one of the two.
   }

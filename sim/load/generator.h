@@ -28,10 +28,15 @@ class Generator {
   void SetRateFactor(double factor) { rate_factor_ = factor; }
   // Multiplies only the rate of the shared table.
   void SetSharedRateFactor(double factor) { rate_factor_ = shared_rate_factor_ = factor; }
+  // No new part arrives at these nodes.
+  void SetLostCallers(std::vector<size_t> callers) { lost_callers_ = std::move(callers); }
 
   // Each starts a call, so that the table's recovery time does not depend on its next arrival.
   void ProbeCommit(const std::string& table, size_t caller);
   void ProbeResolve(const std::string& table, size_t caller);
+
+  // Starts a complete listing of each table that the node `caller` writes.
+  void ListWrittenTables(size_t caller);
 
  private:
   struct GeneratedPart {
@@ -64,6 +69,7 @@ class Generator {
   Task<> ExpirePart(GeneratedPart part);
   void SampleReadBack(const GeneratedPart& part);
   Task<> ReadBack(GeneratedPart part);
+  Task<> ListTable(bench::Target target);
   void RecordSample(CallKind kind, bench::Target target, TimePoint start_time, bool is_success);
 
   const Parameters& parameters_;
@@ -80,6 +86,7 @@ class Generator {
       PayloadFactory(/*file_count=*/1, {parameters_.seed, 0}).CreatePayload(bench::kMarkerBytes);
   double rate_factor_ = 1;
   double shared_rate_factor_ = 1;
+  std::vector<size_t> lost_callers_;
   TimePoint end_time_;
   uint64_t name_count_ = 0;
   // By table and partition.

@@ -65,6 +65,9 @@ void AddLoadOptions(CLI::App& app, Parameters& parameters) {
       ->check(fraction);
   app.add_option("--schema-change-rate", workload.schema_changes_per_second, "Per second")
       ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--aligned-id-fraction", workload.aligned_id_fraction,
+                 "Of the operations: those whose id is aligned with their first name")
+      ->check(fraction);
   app.add_option("--race-fraction", workload.race_fraction)->check(fraction);
   app.add_option("--rename-fraction", parameters.rename_fraction,
                  "Of the new parts: those that move to a random table instead of being merged")
@@ -119,6 +122,12 @@ void AddFleetOptions(CLI::App& app, Parameters& parameters) {
       ->check(CLI::Range(0, 1'000'000));
   app.add_option("--log-capacity", parameters.placement.capacity,
                  "The load up to which a leader adopts tables");
+  app.add_flag_callback(
+      "--cold-start",
+      [&parameters] {
+        parameters.placement.min_uncongested_duration = PlacementTuning().min_uncongested_duration;
+      },
+      "Nodes wait as long as real ones before they merge logs, instead of 2 s");
   app.add_option("--repeat-distance", parameters.repeat_distance, "0 repeats no segments")
       ->check(CLI::Range(0U, kMaxRepeatDistance));
   app.add_option("--busy-load", parameters.placement.busy_load,

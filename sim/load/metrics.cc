@@ -41,6 +41,7 @@ class MetricBuilder {
     AddProbes("first_commit", measurements_.commit_probes);
     AddProbes("first_resolve", measurements_.resolve_probes);
     AddRecovery();
+    AddDrainRate();
     AddGoodput();
     AddRequests();
     AddCosts();
@@ -80,6 +81,14 @@ class MetricBuilder {
            zonal.GetDollarsPerMillion();
   }
 
+  double GetWorstPublishP99(int window_s) const {
+    double p99_ms = 0;
+    for (int start_s = 0; start_s < parameters_.duration_s; start_s += window_s) {
+      p99_ms = std::fmax(p99_ms, GetPublishP99({1.0 * start_s, 1.0 * start_s + window_s}));
+    }
+    return p99_ms;
+  }
+
   void AddPercentiles(const std::string& prefix, CallKind kind, Callers callers) {
     const Percentiles percentiles = GetPercentiles(measurements_, kind, callers, whole_);
     metrics_[prefix + "_p50_ms"] = percentiles.p50_ms;
@@ -94,15 +103,19 @@ class MetricBuilder {
       const std::string name(kCallKindNames[kind]);
       AddPercentiles(name, static_cast<CallKind>(kind), Callers::kHealthy);
       AddPercentiles("affected_" + name, static_cast<CallKind>(kind), Callers::kAffected);
+      metrics_[name + "_p99_ratio"] =
+          metrics_[name + "_p99_ms"] / GetPercentiles(measurements_, static_cast<CallKind>(kind),
+                                                      Callers::kHealthy, {baseline_.start_s, -1})
+                                           .p99_ms;
       max_latency_s = std::fmax(max_latency_s, metrics_[name + "_max_ms"] / 1000);
     }
     AddPercentiles("shared_publish", CallKind::kPublish, Callers::kHealthyInSharedTable);
     AddPercentiles("other_publish", CallKind::kPublish, Callers::kHealthyInOtherTables);
-    double& window_p99_ms = metrics_["worst_window_p99_ms"];
-    for (int start_s = 0; start_s < parameters_.duration_s; start_s += kWindowS) {
-      window_p99_ms =
-          std::fmax(window_p99_ms, GetPublishP99({1.0 * start_s, 1.0 * start_s + kWindowS}));
-    }
+    metrics_["worst_window_p99_ms"] = GetWorstPublishP99(kWindowS);
+    metrics_["worst_10_s_p99_ms"] = GetWorstPublishP99(10);
+    metrics_["baseline_p99_ms"] = GetPublishP99({baseline_.start_s, -1});
+    metrics_["failed_calls"] = static_cast<double>(
+        std::ranges::count(GetSamples(measurements_, whole_), kInfinity, &Sample::latency_s));
     metrics_["other_shard_p99_ratio"] =
         GetPublishP99({0, kWindowS}, Callers::kHealthyInOtherShards) /
         GetPublishP99({baseline_.start_s, -1});
@@ -110,6 +123,7 @@ class MetricBuilder {
         GetPublishP99({0, kWindowS}, Callers::kHealthyInIndependentShards) /
         GetPublishP99({baseline_.start_s, -1});
     metrics_["settled_publish_p99_ms"] = GetPublishP99(settled_);
+    metrics_["final_p99_ms"] = GetPublishP99(final_);
     metrics_["final_affected_p99_ms"] = GetPublishP99(final_, Callers::kAffected);
   }
 
@@ -139,6 +153,24 @@ class MetricBuilder {
     for (const Sample& sample : GetSamples(measurements_, fault_)) {
       drain_s = std::max(drain_s, sample.start_s + sample.latency_s - fault_.end_s);
     }
+  }
+
+  // Compares the rate at which the backlog of new parts ends with the rate that the links have left
+  // beside the usual load, at the bytes per part of the warm-up.
+  void AddDrainRate() {
+    double backlog = 0;
+    double drain_s = 0;
+    for (const Sample& sample : GetSamples(measurements_, fault_)) {
+      if (const double excess_s = sample.start_s + sample.latency_s - fault_.end_s;
+          sample.kind == CallKind::kPublish && excess_s > 0) {
+        ++backlog;
+        drain_s = std::max(drain_s, excess_s);
+      }
+    }
+    const double bytes_per_part =
+        GetPerPart("uploaded_bytes", baseline_) + GetPerPart("peer.sent_bytes", baseline_);
+    const double spare_rate = metrics_["link_bytes_per_s"] / bytes_per_part - parameters_.GetRate();
+    metrics_["drain_rate_fraction"] = backlog / drain_s / spare_rate;
   }
 
   void AddGoodput() {

@@ -57,7 +57,8 @@ struct Parameters {
   double link_mib_per_second = 400;
   bool has_shared_links = false;
   int zone_latency_us = 500;
-  PlacementTuning placement;
+  // A scenario shows the steady state, which a real fleet reaches after a minute.
+  PlacementTuning placement{.min_uncongested_duration = 2s};
   uint32_t repeat_distance = LogOptions().repeat_distance;
   ShardingTuning sharding;
   StoreModelOptions store{.latency = kS3Latency};

@@ -53,8 +53,13 @@ class Simulation {
     }
   }
 
+  double CountSharedShards() const {
+    return std::max<double>(1, fleet_.FindSharedShardLeaders().size());
+  }
+
   void RecordInitialState() {
     fleet_.meter().ResetPeaks();
+    measurements_.values["initial_shared_shards"] = CountSharedShards();
     double& led_count = measurements_.values["led_extra_tables"];
     for (size_t index = 0; index < fleet_.size(); ++index) {
       for (const std::string& table : fleet_.ListLedTables(index)) {
@@ -71,7 +76,11 @@ class Simulation {
     values["binding_reads_per_s"] = meter.peaks().binding_read_count;
     values["active_logs"] = static_cast<double>(
         meter.CountLogsWrittenSince(fleet_.runtime().GetTime() - kWindowS * 1s));
-    values["shared_shards"] = std::max<double>(1, fleet_.FindSharedShardLeaders().size());
+    values["shared_shards"] = CountSharedShards();
+    const size_t link_count =
+        parameters_.has_shared_links ? fleet_.GetMachine(fleet_.size() - 1) + 1 : fleet_.size();
+    values["link_bytes_per_s"] =
+        static_cast<double>(link_count) * parameters_.link_mib_per_second * kBytesPerMib;
     values["max_pending_mib"] = static_cast<double>(fleet_.max_pending_bytes()) / kBytesPerMib;
   }
 

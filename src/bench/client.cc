@@ -84,6 +84,14 @@ std::string GetHome(const Operation& operation) {
   return std::ranges::min(namespaces);
 }
 
+// The first mutation of every generated operation is in its home namespace.
+OperationId AlignId(const OperationId& id, const Operation& operation) {
+  const std::string home = GetHome(operation);
+  const Mutation& first = operation.mutations.front();
+  const bool is_source_in_home = first.type != MutationType::kClone && first.namespace_name == home;
+  return id.AlignWith(home, is_source_in_home ? first.name : first.to_name);
+}
+
 // Returns false unless `response` is one of the three outcomes of this operation.
 bool DecodeOutcome(const HttpResponse& response, history::OperationTry& call) {
   if (response.status == 503 || response.status == 504) {
@@ -132,6 +140,9 @@ Task<OperationResult> Client::Execute(Operation operation) {
       std::bit_cast<std::array<uint8_t, 16>>(std::array{id_random_(), id_random_()});
   PendingOperation pending{.operation = std::move(operation),
                            .id = OperationId::Create(loop_.GetWallTimeMs(), id_bytes)};
+  if (id_random_.DrawBoolIfEnabled(context_.aligned_id_fraction)) {
+    pending.id = AlignId(pending.id, pending.operation);
+  }
   Backoff backoff(loop_, 20ms, 1s);
   TryKind kind = TryKind::kSubmit;
   for (int try_count = 1;; ++try_count) {

@@ -39,6 +39,7 @@ struct ClientContext {
   Duration request_timeout;
   Recorder& recorder;
   Shard shard;
+  double aligned_id_fraction = 0;
 };
 
 // Use it on the thread of its loop.

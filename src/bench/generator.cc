@@ -112,7 +112,9 @@ Task<> Generator::PublishNewPart(TimePoint scheduled_start) {
        .name = CreateName("all", partition),
        .spec = is_large ? DrawLargeSpec() : DrawSmallSpec(),
        .partition = partition,
-       .marker_name = DrawIsGuarded(workload_, random_) ? CreateName("marker", partition) : ""},
+       .marker_name = random_.DrawBoolIfEnabled(workload_.guarded_insert_fraction)
+                          ? CreateName("marker", partition)
+                          : ""},
       scheduled_start);
   if (!part) {
     co_return;

@@ -29,6 +29,9 @@ class Random {
 
   bool DrawBool(double probability) { return DrawFraction() < probability; }
 
+  // Draws nothing for a probability of 0, so that a feature that is off changes no seed's run.
+  bool DrawBoolIfEnabled(double probability) { return probability > 0 && DrawBool(probability); }
+
  private:
   uint64_t state_;
 };

@@ -28,6 +28,7 @@ struct Workload {
   double race_fraction = 0.01;
   double read_back_fraction = 0.1;
 
+  double aligned_id_fraction = 0;  // Of all operations.
   double guarded_insert_fraction = 0;
   double schema_changes_per_second = 0;
 
@@ -63,11 +64,6 @@ inline std::string DrawPartitionPrefix(const Workload& workload, Random& random)
   return workload.partitions_per_table == 0
              ? ""
              : "p" + std::to_string(random.DrawBelow(workload.partitions_per_table)) + "/";
-}
-
-// Does not advance `random` in the reference workload, whose runs must stay comparable.
-inline bool DrawIsGuarded(const Workload& workload, Random& random) {
-  return workload.guarded_insert_fraction > 0 && random.DrawBool(workload.guarded_insert_fraction);
 }
 
 // Returns the reference workload with the fields of a JSON object replaced. An unknown field or a

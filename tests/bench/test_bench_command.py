@@ -96,6 +96,7 @@ def test_recorded_history_passes_until_it_is_changed(cluster, tmp_path):
 def test_guarded_inserts_into_partitions_are_checked(cluster, tmp_path):
     workload = {"shared_table_fraction": 1, "guarded_insert_fraction": 1, "race_fraction": 0.2}
     workload |= {"partitions_per_table": 3, "merge_source_count": 2, "schema_changes_per_second": 1}
+    workload |= {"aligned_id_fraction": 0.5}
     (tmp_path / "workload.json").write_text(json.dumps(workload))
     path = tmp_path / "history.jsonl"
     load = ("--rate=40", "--duration=5", "--workload", tmp_path / "workload.json")
