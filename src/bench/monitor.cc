@@ -122,8 +122,9 @@ std::optional<StoreSample> Monitor::SampleStore() {
       SubtractCounts(DecodeCounts(group), totals);
     }
   }
-  return StoreSample{std::move(requests), std::move(server_errors), DecodeCounts((*statistics)["faults"]),
-                     totals["object_count"], totals["stored_bytes"], totals["uploaded_bytes"]};
+  return StoreSample{
+      std::move(requests),    std::move(server_errors), DecodeCounts((*statistics)["faults"]),
+      totals["object_count"], totals["stored_bytes"],   totals["uploaded_bytes"]};
 }
 
 Status Monitor::SetFaults(const std::string& settings) {
