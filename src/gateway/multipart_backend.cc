@@ -48,24 +48,9 @@ Task<Result<bool>> HasRecord(const PoolClient& client, const UploadNames& names)
   co_return record != nullptr;
 }
 
-// A gateway of format 2 built `old_mutations` for the same call. If it has executed an earlier try,
-// only those match the receipt, which then answers them (S13). If that try has lost its upload,
-// they execute as the next generation, as they would have at that gateway.
-Task<Result<Outcome>> CommitOrRepeatOldTry(PoolClient client, std::vector<Mutation> mutations,
-                                           std::vector<Mutation> old_mutations) {
-  Result<Outcome> outcome = co_await client.Commit(std::move(mutations));
-  if (!outcome.ok() && DescribeS3Error(outcome.status()).error == S3ErrorCode::kInvalidRequest) {
-    outcome = co_await client.Commit(std::move(old_mutations));
-  }
-  co_return outcome;
-}
-
-// The same for mutations of which the first needs the record of the upload.
-Task<Result<Outcome>> CommitToUpload(PoolClient client, std::vector<Mutation> mutations,
-                                     std::vector<Mutation> old_mutations) {
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome,
-                           co_await CommitOrRepeatOldTry(std::move(client), std::move(mutations),
-                                                         std::move(old_mutations)));
+// Commits mutations of which the first needs the record of the upload.
+Task<Result<Outcome>> CommitToUpload(PoolClient client, std::vector<Mutation> mutations) {
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await client.Commit(std::move(mutations)));
   if (outcome.mutation_index == 0) {
     co_return MakeNoSuchUploadError();
   }
@@ -148,14 +133,10 @@ Task<Result<S3ObjectInfo>> PoolBackend::UploadPart(const S3Request& request, std
                                   body.GetVerifiedChecksums()};
   DEED_CO_ASSIGN_OR_RETURN(
       const Outcome outcome,
-      co_await CommitToUpload(client, names.BuildPartWrite(reference, part.upload, no_files),
-                              names.BuildOldPartWrite(part_number, part.upload)));
+      co_await CommitToUpload(client, names.BuildPartWrite(reference, part.upload, no_files)));
   DEED_CO_RETURN_IF_ERROR(CheckCommitted(outcome));
-  const bool is_old_try = outcome.parts.size() == 1;  // It has not bound the activity entry.
-  co_return S3ObjectInfo{
-      .etag = is_old_try ? GetCodec(names.namespace_name).FormatEtag(outcome.parts[0].version)
-                         : reference.etag,
-      .modified_time_ms = client.GetRuntime().GetWallTimeMs()};
+  co_return S3ObjectInfo{.etag = reference.etag,
+                         .modified_time_ms = client.GetRuntime().GetWallTimeMs()};
 }
 
 Task<Result<std::optional<S3ObjectInfo>>> PoolBackend::ResolveEarlierPartCopy(
@@ -252,8 +233,6 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
   AppendMatchCondition(request, condition, mutations);
   const size_t concatenate_index = mutations.size();
   mutations.emplace_back(std::move(concatenate));
-  std::vector<Mutation> old_mutations = mutations;
-  old_mutations.emplace_back(Drop{names.namespace_name, names.part_prefix});
   mutations.emplace_back(Drop{names.namespace_name, names.part_prefix, /*is_permanent=*/true});
   const WriteMarker marker(client, request.bucket, DescribeCompletion(request, names, references));
   DEED_CO_RETURN_IF_ERROR(marker.AppendTo(mutations));
@@ -262,9 +241,7 @@ Task<Result<S3ObjectInfo>> PoolBackend::CompleteUpload(const S3Request& request,
   if (content_marker) {
     DEED_CO_RETURN_IF_ERROR(content_marker->AppendTo(mutations));
   }
-  DEED_CO_ASSIGN_OR_RETURN(
-      const Outcome outcome,
-      co_await CommitOrRepeatOldTry(client, std::move(mutations), std::move(old_mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome, co_await client.Commit(std::move(mutations)));
   if (outcome.mutation_index == 0) {
     // An upload is completed once, so its id proves that the marker is of this completion. But a
     // native transaction, such as a snapshot, may have bound the marker again.
@@ -289,8 +266,7 @@ Task<Status> PoolBackend::AbortUpload(const S3Request& request, std::string uplo
   DEED_CO_ASSIGN_OR_RETURN(const UploadNames names,
                            UploadNames::Create(request.bucket, request.key, upload_id));
   DEED_CO_ASSIGN_OR_RETURN(const Outcome outcome,
-                           co_await CommitToUpload(GetClient(request), names.BuildAbort(),
-                                                   names.BuildAbort(/*is_permanent=*/false)));
+                           co_await CommitToUpload(GetClient(request), names.BuildAbort()));
   co_return CheckCommitted(outcome);
 }
 

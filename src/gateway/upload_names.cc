@@ -123,15 +123,9 @@ std::vector<Mutation> UploadNames::BuildPartWrite(const S3PartReference& part,
   return mutations;
 }
 
-std::vector<Mutation> UploadNames::BuildOldPartWrite(uint64_t number, const Upload& content) const {
-  return {Require{namespace_name, record_name}, Put{.namespace_name = namespace_name,
-                                                    .name = GetNumberPrefix(*this, number),
-                                                    .upload = content,
-                                                    .overwrite = true}};
-}
-
-std::vector<Mutation> UploadNames::BuildAbort(bool is_permanent) const {
-  return {Remove{namespace_name, record_name}, Drop{namespace_name, part_prefix, is_permanent}};
+std::vector<Mutation> UploadNames::BuildAbort() const {
+  return {Remove{namespace_name, record_name},
+          Drop{namespace_name, part_prefix, /*is_permanent=*/true}};
 }
 
 std::vector<Mutation> UploadNames::BuildExpiry(std::optional<std::string> activity_version,

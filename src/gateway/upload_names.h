@@ -57,12 +57,8 @@ struct UploadNames {
   std::vector<Mutation> BuildPartWrite(const S3PartReference& part, const Upload& content,
                                        const Upload& no_files) const;
 
-  // The same as a gateway of format 2 built them.
-  std::vector<Mutation> BuildOldPartWrite(uint64_t number, const Upload& content) const;
-
-  // Returns the mutations that remove the record and then the parts. No drop of format 2 was
-  // permanent.
-  std::vector<Mutation> BuildAbort(bool is_permanent = true) const;
+  // Returns the mutations that remove the record and then the parts.
+  std::vector<Mutation> BuildAbort() const;
 
   // Like BuildAbort, but refused if a part was written since the activity entry had
   // `activity_version`, or was absent.

@@ -232,10 +232,6 @@ Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation>
   if (!may_be_retry && has_target_condition) {
     DEED_CO_ASSIGN_OR_RETURN(may_be_retry, co_await IsValueCurrent(client, mutation, write));
   }
-  if (!may_be_retry) {  // Version 0.3 derived this write's operation id from a colliding id too.
-    DEED_CO_ASSIGN_OR_RETURN(const auto commit, co_await client.AbortEarlierTries(write.bucket));
-    may_be_retry = commit.has_value();
-  }
   if (may_be_retry) {
     co_return MakeIdenticalWriteError();
   }
