@@ -5,7 +5,7 @@ add_subdirectory(load)
 add_subdirectory(damage)
 add_subdirectory(backup)
 deed_add_layer(sim deed_sim_backup deed_sim_damage deed_fsck deed_sim_cluster deed_history
-  deed_service)
+  deed_service deed_sim_gateway)
 add_executable(deed-sim main.cc)
 target_link_libraries(deed-sim PRIVATE deed_sim CLI11::CLI11)
 deed_link_allocator(deed-sim)

@@ -8,11 +8,13 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstdio>
+#include <iterator>
 #include <optional>
 
 #include "base/logging.h"
 #include "sim/backup/scenario.h"
 #include "sim/damage/scenario.h"
+#include "sim/gateway/gateway_simulation.h"
 #include "sim/seed_runner.h"
 #include "sim/simulation.h"
 #include "sim/zonal_slot_scenario.h"
@@ -48,6 +50,9 @@ SeedResult RunAllScenarios(uint64_t seed, bool is_tracing) {
     const SeedResult slots = RunZonalSlotScenario(seed, is_tracing);
     result.violations.insert(result.violations.end(), slots.violations.begin(),
                              slots.violations.end());
+  }
+  if (seed % kSeedsPerDamageScenario == 2) {
+    std::ranges::copy(RunGatewaySimulation(seed).violations, std::back_inserter(result.violations));
   }
   return result;
 }

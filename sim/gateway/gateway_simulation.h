@@ -16,6 +16,8 @@ struct GatewayReport {
   // Calls without an invocation id that committed, and whose retry got a 503 instead of a 412.
   uint64_t withheld_refusal_count = 0;
   uint64_t refusal_count = 0;
+  // Pairs of acknowledged calls on one key, of which the later had to prevail.
+  uint64_t checked_sequence_count = 0;
 };
 
 GatewayReport RunGatewaySimulation(uint64_t seed);

@@ -11,12 +11,17 @@
 // 1. They bind the reuse marker, and then abort the shared id. No try is executed under it anymore.
 // 2. An execution binds the commit marker, which stops all retries.
 // 3. A retry binds the retry marker before it gets a final answer, which stops its earlier tries.
+//
+// A write with a condition on its target is acknowledged only by the try that executes it.
+// Otherwise two contenders with equal content would both win.
 #include <algorithm>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/errors.h"
+#include "gateway/object_mapping.h"
 #include "gateway/pool_client.h"
+#include "gateway/unexecuted_writes.h"
 #include "gateway/write_markers.h"
 #include "routing/operation_encoding.h"
 #include "s3_server/authentication.h"
@@ -37,13 +42,6 @@ bool MayBeLaterTry(const OperationId& id, const Invocation& invocation) {
   return invocation.try_number == 1 && id.GetTimestampMs() == invocation.signing_time_ms;
 }
 
-Status MakeAmbiguousRetryError() {
-  return MakeError(StatusCode::kUnavailable,
-                   "an identical request with this amz-sdk-invocation-id was refused, or has "
-                   "committed and the object has changed since; this SDK repeats its ids after "
-                   "fork(), so that request may be of another call; read the object");
-}
-
 WriteMarker CreateMarker(const PoolClient& client, const std::string& home, std::string kind,
                          const Invocation& invocation) {
   return {client, home, {std::move(kind), invocation.key}, MarkerLifetime::kReceiptRetention};
@@ -60,6 +58,11 @@ void AppendRandomMutation(Runtime& runtime, const std::string& home,
 }  // namespace
 
 struct PoolClient::CollidingTry {
+  // The conditions on markers follow `mutations` in a transaction.
+  bool IsRefusedByMarker(const Outcome& outcome) const {
+    return outcome.mutation_index >= mutations.size();
+  }
+
   const Invocation& invocation;
   const std::vector<Mutation>& mutations;
   std::string home;
@@ -74,7 +77,7 @@ Task<Result<std::string>> PoolClient::FormatRequestDigests(
     const std::vector<Mutation>& mutations) const {
   DEED_CO_ASSIGN_OR_RETURN(const EncodedTransaction encoded, EncodeTransaction(mutations));
   std::string digests = fmt::format(" {}", encoded.operation.mutation_digest());
-  if (const auto* put = std::get_if<Put>(&mutations.front())) {
+  if (const auto* put = std::get_if<Put>(&GetObjectMutation(mutations))) {
     DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id, co_await GetManifestId(put->upload));
     digests += ' ' + manifest_id;
   }
@@ -108,30 +111,42 @@ Task<Result<Outcome>> PoolClient::CommitWithCollidingId(
   DEED_CO_ASSIGN_OR_RETURN(const Outcome shared_outcome,
                            co_await Abort({request.home, aborted_try.DeriveOperationId(0)}));
   request.has_shared_commit |= shared_outcome.kind == OutcomeKind::kCommitted;
-  request.is_overtaken =
-      !IsRetryableRefusal(shared_outcome) && MayBeLaterTry(shared_outcome.operation_id, invocation);
+  request.is_overtaken = !IsRetryableRefusal(shared_outcome) &&
+                         !request.IsRefusedByMarker(shared_outcome) &&
+                         MayBeLaterTry(shared_outcome.operation_id, invocation);
   Task<Result<Outcome>> answer =
       invocation.try_number == 1 ? AnswerFirstTry(request) : AnswerRetry(request);
   co_return co_await answer;
 }
 
+// Returns false if the reuse marker is bound. Otherwise ensures that `transaction` is not executed
+// after another try has bound it and has aborted the shared id.
+Task<Result<bool>> PoolClient::RequireUnusedId(const CollidingTry& request,
+                                               Transaction& transaction) const {
+  // A conditional write involves the marker namespace anyway.
+  if (HasCondition(request.mutations)) {
+    co_return co_await request.reuse_marker.RequireNoBindingSince(0, transaction.mutations);
+  }
+  // A try that binds the marker after this read then ensures that the id has a receipt. The commit
+  // finds that receipt, or a higher horizon if it has expired. A condition on the marker would make
+  // every write a transaction across namespaces.
+  transaction.min_try_time_ms = co_await ReadReceiptHorizon(request.home);
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_reused, co_await request.reuse_marker.IsBound());
+  co_return !is_reused;
+}
+
 // Returns nullopt, without an execution, if another request may have used the id.
 Task<Result<std::optional<Outcome>>> PoolClient::CommitWithSharedId(
     const CollidingTry& request) const {
-  // A try that binds the marker after this read then ensures that the id has a receipt. The commit
-  // finds that receipt, or a horizon above `horizon_ms` if it has expired. A condition on the
-  // marker would make every write a transaction across namespaces.
-  const uint64_t horizon_ms = co_await ReadReceiptHorizon(request.home);
-  DEED_CO_ASSIGN_OR_RETURN(const bool is_reused, co_await request.reuse_marker.IsBound());
-  if (is_reused) {
-    co_return std::optional<Outcome>();
-  }
   Transaction transaction{.mutations = request.mutations,
                           .operation_id = request.invocation.DeriveOperationId(0),
-                          .timeout = timeout_,
-                          .min_try_time_ms = horizon_ms};
+                          .timeout = timeout_};
+  DEED_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await RequireUnusedId(request, transaction));
+  if (!is_unused) {
+    co_return std::optional<Outcome>();
+  }
   AppendRandomMutation(GetRuntime(), request.home, transaction.mutations);
-  Result<Outcome> result = co_await service_.Commit(std::move(transaction));
+  Result<Outcome> result = co_await CommitForCaller(std::move(transaction));
   if (result.code() == StatusCode::kOperationIdReused ||
       (result.ok() && result->reason == Reason::kBelowHorizon)) {
     co_return std::optional<Outcome>();
@@ -141,7 +156,8 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitWithSharedId(
     co_return MakeRetryError();
   }
   // A commit without evidence is proven by live parts, which have no digest.
-  const bool is_executed = outcome.evidence && outcome.reason != Reason::kAborted;
+  const bool is_executed =
+      outcome.evidence && outcome.reason != Reason::kAborted && !request.IsRefusedByMarker(outcome);
   co_return is_executed ? std::optional(std::move(outcome)) : std::nullopt;
 }
 
@@ -156,18 +172,17 @@ Task<Result<Outcome>> PoolClient::AnswerFirstTry(const CollidingTry& request) co
   }
   DEED_CO_ASSIGN_OR_RETURN(std::optional<Outcome> outcome,
                            co_await CommitWithSigningTime(request, std::move(mutations)));
-  // A greater index is that of the retry marker.
-  if (may_execute && outcome && outcome->mutation_index.value_or(0) < request.mutations.size()) {
+  if (may_execute && outcome && !request.IsRefusedByMarker(*outcome)) {
     co_return *std::move(outcome);
   }
   DEED_CO_ASSIGN_OR_RETURN(const bool has_commit, co_await request.commit_marker.IsBound());
   if (!has_commit && !request.has_shared_commit) {
-    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await FindMissingSource(request.mutations));
+    DEED_CO_ASSIGN_OR_RETURN(outcome, co_await FindFailedCondition(*this, request.mutations));
     if (outcome) {
       co_return *std::move(outcome);
     }
   }
-  co_return co_await ConfirmEffect(request.mutations);
+  co_return co_await ConfirmEffect(*this, request.mutations);
 }
 
 // A retry is executed, or refused, only while no identical request has committed.
@@ -193,7 +208,7 @@ Task<Result<Outcome>> PoolClient::AnswerRetry(const CollidingTry& request) const
       co_return *std::move(outcome);
     }
   }
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await ConfirmEffect(request.mutations));
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await ConfirmEffect(*this, request.mutations));
   DEED_CO_RETURN_IF_ERROR(co_await request.retry_marker.Bind());
   co_return outcome;
 }
@@ -204,7 +219,7 @@ Task<Result<std::optional<Outcome>>> PoolClient::ExecuteRetry(
   std::vector<Mutation> mutations = request.mutations;
   DEED_CO_ASSIGN_OR_RETURN(const bool may_execute, co_await RequireNoLaterTry(request, mutations));
   if (!may_execute) {
-    co_return co_await FindMissingSource(request.mutations);
+    co_return co_await FindFailedCondition(*this, request.mutations);
   }
   mutations.insert(mutations.end(), binding.begin(), binding.end());
   DEED_CO_RETURN_IF_ERROR(request.commit_marker.AppendTo(mutations));
@@ -216,8 +231,7 @@ Task<Result<std::optional<Outcome>>> PoolClient::ExecuteRetry(
   if (IsRetryableRefusal(outcome)) {
     co_return MakeRetryError();
   }
-  const bool has_marker_changed = outcome.mutation_index >= request.mutations.size();
-  co_return has_marker_changed ? std::nullopt : std::optional(std::move(outcome));
+  co_return request.IsRefusedByMarker(outcome) ? std::nullopt : std::optional(std::move(outcome));
 }
 
 // Returns false if a later try of the call may have been answered. Otherwise appends mutations that
@@ -241,7 +255,7 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitWithSigningTime(
   AppendRandomMutation(GetRuntime(), request.home, transaction.mutations);
   for (uint32_t generation = 0; generation < kMaxGenerationCount; ++generation) {
     transaction.operation_id = invocation.DeriveOperationId(generation);
-    Result<Outcome> result = co_await service_.Commit(transaction);
+    Result<Outcome> result = co_await CommitForCaller(transaction);
     const bool is_of_other_try = result.code() == StatusCode::kOperationIdReused;
     if (is_of_other_try) {
       // That try may only have claimed the id (S48). Without the wait, concurrent calls would abort
@@ -259,29 +273,13 @@ Task<Result<std::optional<Outcome>>> PoolClient::CommitWithSigningTime(
     if (IsRetryableRefusal(outcome)) {
       continue;
     }
-    if (is_of_other_try && outcome.reason == Reason::kNotFound && outcome.mutation_index == 0) {
-      co_return co_await FindMissingSource(request.mutations);
+    if (is_of_other_try && outcome.mutation_index && !request.IsRefusedByMarker(outcome)) {
+      co_return co_await FindFailedCondition(*this, request.mutations);
     }
     const bool is_executed = !is_of_other_try && outcome.evidence;
     co_return is_executed ? std::optional(std::move(outcome)) : std::nullopt;
   }
   co_return MakeRetryError();
-}
-
-// Returns the refusal of a copy whose source is absent.
-Task<Result<std::optional<Outcome>>> PoolClient::FindMissingSource(
-    const std::vector<Mutation>& mutations) const {
-  if (const auto* clone = std::get_if<Clone>(&mutations.front())) {
-    const Result<SharedPart> source = co_await Resolve(clone->namespace_name, clone->name);
-    if (source.code() == StatusCode::kNotFound) {
-      co_return std::optional(Outcome{.kind = OutcomeKind::kRefused,
-                                      .reason = Reason::kNotFound,
-                                      .message = source.status().message(),
-                                      .mutation_index = 0});
-    }
-    DEED_CO_RETURN_IF_ERROR(source.status());
-  }
-  co_return std::optional<Outcome>();
 }
 
 Task<uint64_t> PoolClient::ReadReceiptHorizon(std::string namespace_name) const {
@@ -291,38 +289,6 @@ Task<uint64_t> PoolClient::ReadReceiptHorizon(std::string namespace_name) const 
                                           .operation_id = OperationId::Create(0, {}),
                                           .timeout = std::chrono::milliseconds(0)});
   co_return outcome.ok() ? outcome->horizon_ms : 0;
-}
-
-// Returns a commit if `mutations` would change no content or attribute, and otherwise a transient
-// error.
-Task<Result<Outcome>> PoolClient::ConfirmEffect(const std::vector<Mutation>& mutations) const {
-  Outcome outcome{.kind = OutcomeKind::kCommitted};
-  SharedPart target;
-  bool has_effect = false;
-  if (const auto* put = std::get_if<Put>(&mutations.front())) {
-    DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id, co_await GetManifestId(put->upload));
-    DEED_CO_ASSIGN_OR_RETURN(target, co_await FindPart(put->namespace_name, put->name));
-    has_effect =
-        target && target->info.manifest_id == manifest_id && target->attributes == put->attributes;
-    outcome.parts.push_back({put->namespace_name, put->name, ""});
-  } else if (const auto* clone = std::get_if<Clone>(&mutations.front())) {
-    // Like a Clone, this takes a version of the source that was current during the call.
-    DEED_CO_ASSIGN_OR_RETURN(const auto source,
-                             co_await FindPart(clone->namespace_name, clone->name));
-    DEED_CO_ASSIGN_OR_RETURN(target, co_await FindPart(clone->to_namespace, clone->to_name));
-    has_effect = source && target && target->info.manifest_id == source->info.manifest_id &&
-                 target->attributes == clone->attributes.value_or(source->attributes);
-    outcome.parts.push_back({clone->to_namespace, clone->to_name, ""});
-  } else {
-    DEED_CO_ASSIGN_OR_RETURN(has_effect, co_await AreNamesAbsent(mutations));
-  }
-  if (!has_effect) {
-    co_return MakeAmbiguousRetryError();
-  }
-  if (target) {
-    outcome.parts.front().version = target->info.version;
-  }
-  co_return outcome;
 }
 
 Task<Result<bool>> PoolClient::AreNamesAbsent(const std::vector<Mutation>& removes) const {

@@ -83,6 +83,29 @@ HttpHeaders DecodeMetadata(const Attributes& attributes) {
   return metadata;
 }
 
+bool ObjectValue::IsStoredIn(const Part& object) const {
+  return object.info.manifest_id == manifest_id && object.attributes == attributes;
+}
+
+const Mutation& GetObjectMutation(const std::vector<Mutation>& mutations) {
+  return mutations.at(std::holds_alternative<Require>(mutations.front()) ? 1 : 0);
+}
+
+bool HasTargetCondition(const std::vector<Mutation>& mutations) {
+  if (const auto* put = std::get_if<Put>(&mutations.front())) {
+    return !put->overwrite;
+  }
+  if (const auto* clone = std::get_if<Clone>(&mutations.front())) {
+    return !clone->overwrite;
+  }
+  return std::holds_alternative<Require>(mutations.front());
+}
+
+bool HasCondition(const std::vector<Mutation>& mutations) {
+  const auto* clone = std::get_if<Clone>(&GetObjectMutation(mutations));
+  return HasTargetCondition(mutations) || (clone != nullptr && clone->if_version);
+}
+
 Status CheckCommitted(const Outcome& outcome) {
   switch (outcome.reason) {
     case Reason::kNone:

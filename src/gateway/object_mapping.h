@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "deed/part.h"
 #include "deed/transaction.h"
 #include "s3_server/s3_backend.h"
 
@@ -43,6 +44,24 @@ Attributes EncodeMetadata(const HttpHeaders& metadata);
 
 // Omits the attributes that are not metadata headers, such as those of a native writer.
 HttpHeaders DecodeMetadata(const Attributes& attributes);
+
+// What a write stores under a key.
+struct ObjectValue {
+  bool IsStoredIn(const Part& object) const;
+
+  std::string manifest_id;
+  Attributes attributes;
+};
+
+// The write of an object is a Require for its If-Match, if any, then a Put or a Clone, and then its
+// markers. Returns that Put or Clone, or the first Remove of a deletion.
+const Mutation& GetObjectMutation(const std::vector<Mutation>& mutations);
+
+// Returns true if the write has If-Match or If-None-Match.
+bool HasTargetCondition(const std::vector<Mutation>& mutations);
+
+// Also returns true for x-amz-copy-source-if-match.
+bool HasCondition(const std::vector<Mutation>& mutations);
 
 // Returns the S3 error for a refusal, or OK for a commit.
 Status CheckCommitted(const Outcome& outcome);

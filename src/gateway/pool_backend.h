@@ -64,8 +64,12 @@ class PoolBackend final : public S3Backend {
 
  private:
   PoolClient GetClient(const S3Request& request) {
-    return {service_, request.exchange.GetMemoryAccount(), Invocation::Find(request), retries_,
-            options_.timeout};
+    return {service_,
+            request.exchange.GetMemoryAccount(),
+            Invocation::Find(request),
+            retries_,
+            options_.timeout,
+            request.exchange.GetCaller(HalfClosePolicy::kReject)};
   }
   EtagCodec GetCodec(const std::string& namespace_name) const { return {pool_id_, namespace_name}; }
 

@@ -57,11 +57,12 @@ Result<Outcome> PoolClient::RequireFinalOutcome(Result<Outcome> outcome) {
 
 PoolClient::PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
                        std::optional<Invocation> invocation, RetryTable& retries,
-                       std::chrono::milliseconds timeout)
+                       std::chrono::milliseconds timeout, Caller* caller)
     : service_(service),
       account_(std::move(account)),
       timeout_(timeout),
       retries_(&retries),
+      caller_(caller),
       invocation_(std::move(invocation)) {
   if (invocation_ && !invocation_->may_collide && invocation_->try_number != 1) {
     invocation_->start_time_ms = retries.RecordTry(*invocation_);
@@ -209,7 +210,12 @@ Task<Result<std::optional<OperationId>>> PoolClient::FindEarlierCommit(
 Task<Result<Outcome>> PoolClient::Submit(Transaction transaction) const {
   transaction.timeout = timeout_;
   DEED_CO_ASSIGN_OR_RETURN(transaction.timeout, co_await service_.WaitForUploads(transaction));
-  co_return RequireFinalOutcome(co_await service_.Commit(std::move(transaction)));
+  co_return RequireFinalOutcome(co_await CommitForCaller(std::move(transaction)));
+}
+
+// An S3 client cannot wait for an operation or abort it. After a 503, it sends another one.
+Task<Result<Outcome>> PoolClient::CommitForCaller(Transaction transaction) const {
+  return service_.CommitForCaller(std::move(transaction), caller_, UnresolvedPolicy::kAbort);
 }
 
 Task<Result<Outcome>> PoolClient::Abort(OperationRequest request) const {

@@ -19,10 +19,10 @@ class PoolClient {
   PoolClient(NodeService& service, std::chrono::milliseconds timeout)
       : service_(service), account_(service.account()), timeout_(timeout) {}
 
-  // For the calls of one request.
+  // For the calls of one request. Its writes end when `caller` leaves, which may be null.
   PoolClient(NodeService& service, std::shared_ptr<MemoryAccount> account,
              std::optional<Invocation> invocation, RetryTable& retries,
-             std::chrono::milliseconds timeout);
+             std::chrono::milliseconds timeout, Caller* caller);
 
   Runtime& GetRuntime() const { return service_.runtime(); }
   // Returns true if the request has an invocation id that no other call has.
@@ -39,6 +39,7 @@ class PoolClient {
   Task<Result<SharedPart>> Resolve(std::string namespace_name, std::string name) const;
   // Returns null if the part is proven absent.
   Task<Result<SharedPart>> FindPart(std::string namespace_name, std::string name) const;
+  Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
   Task<Result<PartPage>> ListParts(std::string namespace_name, ListOptions options) const;
   // Returns each bucket for which the namespace `get_namespace(bucket)` was ever written.
   Task<Result<std::vector<std::string>>> ListBuckets(
@@ -48,7 +49,7 @@ class PoolClient {
 
   // Returns an outcome that is kCommitted or kRefused; anything unproven is a transient error.
   // Every try of an invocation must pass equal mutations, and then they execute once. If its id may
-  // collide, they must be one Put, one Clone or only Removes, all without a condition.
+  // collide, they must be the write of one object (see GetObjectMutation), or only Removes.
   Task<Result<Outcome>> Commit(std::vector<Mutation> mutations) const;
 
   // Refuses the operation unless it has an outcome, and returns its outcome as Commit does.
@@ -65,6 +66,7 @@ class PoolClient {
   Task<Result<std::optional<OperationId>>> FindEarlierCommit(
       const Invocation& invocation, const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> Submit(Transaction transaction) const;
+  Task<Result<Outcome>> CommitForCaller(Transaction transaction) const;
   Task<Result<Outcome>> CommitWithoutId(std::vector<Mutation> mutations) const;
   static bool IsRetryableRefusal(const Outcome& outcome);
   static Status MakeRetryError();
@@ -75,6 +77,7 @@ class PoolClient {
   Task<Result<std::string>> FormatRequestDigests(const std::vector<Mutation>& mutations) const;
   Task<Result<Outcome>> CommitWithCollidingId(const Invocation& invocation,
                                               const std::vector<Mutation>& mutations) const;
+  Task<Result<bool>> RequireUnusedId(const CollidingTry& request, Transaction& transaction) const;
   Task<Result<std::optional<Outcome>>> CommitWithSharedId(const CollidingTry& request) const;
   Task<Result<Outcome>> AnswerFirstTry(const CollidingTry& request) const;
   Task<Result<Outcome>> AnswerRetry(const CollidingTry& request) const;
@@ -84,15 +87,12 @@ class PoolClient {
                                               std::vector<Mutation>& mutations);
   Task<Result<std::optional<Outcome>>> CommitWithSigningTime(const CollidingTry& request,
                                                              std::vector<Mutation> mutations) const;
-  Task<Result<std::optional<Outcome>>> FindMissingSource(
-      const std::vector<Mutation>& mutations) const;
-  Task<Result<Outcome>> ConfirmEffect(const std::vector<Mutation>& mutations) const;
-  Task<Result<bool>> AreNamesAbsent(const std::vector<Mutation>& removes) const;
 
   NodeService& service_;
   std::shared_ptr<MemoryAccount> account_;
   std::chrono::milliseconds timeout_;
   RetryTable* retries_ = nullptr;
+  Caller* caller_ = nullptr;
   std::optional<Invocation> invocation_;
 };
 

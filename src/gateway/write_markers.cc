@@ -17,24 +17,17 @@ namespace {
 // It ends the name of a marker with MarkerLifetime::kReceiptRetention.
 constexpr char kRetentionSuffix = '+';
 
-// The timestamp is that of the writer's gateway. Signatures keep the clocks of gateways near those
-// of their clients, whereas nothing bounds the leader's commit time.
-bool IsRecentWrite(const PoolClient& client, const PartInfo& part) {
-  return part.operation_id.GetTimestampMs() + kMarkerLifetime.count() >
-         client.GetRuntime().GetWallTimeMs();
-}
-
 // A derived id has the time of the client, whose clock a signature allows to be behind.
 uint64_t GetMaxWriteTimeMs(const PartInfo& marker) {
   const OperationId& id = marker.operation_id;
   return id.GetTimestampMs() + (id.GetKeyDigest() ? kMaxClockSkewMinutes * 60'000 : 0);
 }
 
-// What a write stores under a key.
-struct ObjectValue {
-  std::string manifest_id;
-  Attributes attributes;
-};
+// The timestamp is that of the writer's gateway or client. Signatures keep those clocks near each
+// other, whereas nothing bounds the leader's commit time.
+bool IsRecentWrite(const PoolClient& client, const PartInfo& part) {
+  return GetMaxWriteTimeMs(part) + kMarkerLifetime.count() > client.GetRuntime().GetWallTimeMs();
+}
 
 // A Put or a Clone of an object.
 struct ObjectWrite {
@@ -87,8 +80,7 @@ Task<Result<bool>> IsValueCurrent(const PoolClient& client, const Mutation& muta
       write.value = {source->info.manifest_id, clone->attributes.value_or(source->attributes)};
     }
   }
-  co_return write.value&& write.value->manifest_id ==
-      object->info.manifest_id&& write.value->attributes == object->attributes;
+  co_return write.value.has_value() && write.value->IsStoredIn(*object);
 }
 
 // A native writer may use the same namespace.
@@ -209,21 +201,15 @@ Task<Result<std::optional<Outcome>>> WriteMarker::FindOutcome() const {
 }
 
 Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation> mutations) {
-  const Mutation mutation = mutations.back();
-  const auto* clone = std::get_if<Clone>(&mutation);
-  const bool has_target_condition =
-      mutations.size() > 1 ||
-      !(clone != nullptr ? clone->overwrite : std::get<Put>(mutation).overwrite);
-  const bool has_source_condition = clone != nullptr && clone->if_version;
-  if (client.HasUniqueInvocationId() || (!has_target_condition && !has_source_condition)) {
+  if (client.HasUniqueInvocationId() || !HasCondition(mutations)) {
     co_return co_await client.Commit(std::move(mutations));
   }
-  // With a colliding id, two contenders with equal content would both get the winner's receipt.
-  const PoolClient plain_client = client.WithoutInvocation();
+  const Mutation mutation = GetObjectMutation(mutations);
+  const bool has_target_condition = HasTargetCondition(mutations);
   DEED_CO_ASSIGN_OR_RETURN(const ObjectWrite write, co_await DescribeObjectWrite(client, mutation));
   const WriteMarker marker(client, write.bucket, write.marker_fields);
   DEED_CO_RETURN_IF_ERROR(marker.AppendTo(mutations));
-  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await plain_client.Commit(std::move(mutations)));
+  DEED_CO_ASSIGN_OR_RETURN(Outcome outcome, co_await client.Commit(std::move(mutations)));
   if (outcome.kind == OutcomeKind::kCommitted) {
     co_return outcome;
   }

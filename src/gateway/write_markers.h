@@ -56,8 +56,8 @@ class WriteMarker {
 };
 
 // Commits `mutations`, the last of which is the Put or the Clone of an object. A conditional write
-// without an invocation id is not reported as refused if it may be the retry of one that committed;
-// the result is then a transient error.
+// without a unique invocation id is not reported as refused if it may be the retry of one that
+// committed; the result is then a transient error.
 Task<Result<Outcome>> CommitObjectWrite(PoolClient client, std::vector<Mutation> mutations);
 
 // The answer to a failed condition if an identical write may be an earlier try.

@@ -16,8 +16,15 @@ struct ssl_ctx_st;
 
 namespace deed {
 
+class Caller;
 class ClientRegistry;
 struct MemoryAccount;
+
+// The treatment of a client that has closed its side of the connection, and may still read.
+enum class HalfClosePolicy : uint8_t {
+  kReject,  // It has left.
+  kProbe,   // It has left unless it accepts the first bytes of the response.
+};
 
 // One request and its response. Use it only on the thread of GetLoop(). If the handler ends
 // without a complete response, the connection is reset.
@@ -50,6 +57,10 @@ class HttpExchange {
 
   // Returns true if the client has closed its side of the connection. It reads no input.
   virtual bool HasClientLeft() { return false; }
+
+  // Returns the client, or null if the exchange has no connection. Use it between the end of the
+  // request body and the start of the response, and pass the same `policy` in each call.
+  virtual Caller* GetCaller(HalfClosePolicy /*policy*/) { return nullptr; }
 
   // Waits until the client closes the connection or `deadline` passes.
   virtual Task<> WaitForDisconnect(TimePoint deadline) = 0;

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/errors.h"
+#include "net/http_caller.h"
 #include "net/http_wire.h"
 #include "runtime/combinators.h"
 
@@ -98,6 +99,7 @@ class ServerExchange final : public HttpExchange {
     is_response_started_ = true;
     is_body_omitted_ = GetRequest().method == "HEAD" || !HasBody(response.status);
     Cord bytes(std::move(head));
+    bytes.RemovePrefix(caller_ ? caller_->probe_bytes() : 0);
     if (!is_body_omitted_) {
       unsent_bytes_ = content_length - response.body.size();
       bytes.Append(std::move(response.body));
@@ -119,6 +121,11 @@ class ServerExchange final : public HttpExchange {
   }
 
   bool HasClientLeft() override { return stream_.IsHungUp(); }
+
+  Caller* GetCaller(HalfClosePolicy policy) override {
+    DEED_CHECK(!is_response_started_);
+    return caller_ ? &*caller_ : &caller_.emplace(loop_, stream_, policy);
+  }
 
   Task<> WaitForDisconnect(TimePoint deadline) override {
     // A bounded amount of input is kept, because the handler may still read it.
@@ -204,6 +211,7 @@ class ServerExchange final : public HttpExchange {
   Stream& stream_;
   MemoryReservation head_reservation_;
   HttpReader<true> reader_;
+  std::optional<HttpCaller> caller_;
   Status malformed_error_;
   uint64_t unsent_bytes_ = 0;
   bool is_continue_pending_ = false;

@@ -1,6 +1,7 @@
 #include "net/socket.h"
 
 #include <linux/sockios.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -130,5 +131,14 @@ Endpoint Socket::GetRemoteEndpoint() const { return GetEndpoint(descriptor_, get
 uint64_t Socket::GetUnreadBytes() const { return GetQueueBytes(descriptor_, SIOCINQ); }
 
 uint64_t Socket::GetUnacknowledgedBytes() const { return GetQueueBytes(descriptor_, SIOCOUTQ); }
+
+PeerState Socket::GetPeerState() const {
+  pollfd entry{.fd = descriptor_, .events = POLLRDHUP, .revents = 0};
+  poll(&entry, 1, /*timeout=*/0);
+  if ((entry.revents & (POLLERR | POLLHUP)) != 0) {
+    return PeerState::kReset;
+  }
+  return (entry.revents & POLLRDHUP) != 0 ? PeerState::kClosed : PeerState::kOpen;
+}
 
 }  // namespace deed

@@ -20,6 +20,12 @@ Result<std::vector<Endpoint>> ResolveAddress(const HostPort& address);
 // Returns kUnavailable with the text of an errno value.
 Status MakeSocketError(int error_number);
 
+enum class PeerState : uint8_t {
+  kOpen,
+  kClosed,  // The peer sends no more, and may still read.
+  kReset,
+};
+
 // Owns a descriptor. Its const methods are thread-safe. In the child, fork() closes the descriptors
 // of Open and AcceptConnection, so the child must neither use nor destroy those objects.
 class Socket {
@@ -49,6 +55,7 @@ class Socket {
   Endpoint GetRemoteEndpoint() const;
   uint64_t GetUnreadBytes() const;
   uint64_t GetUnacknowledgedBytes() const;
+  PeerState GetPeerState() const;
 
  private:
   int descriptor_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "base/errors.h"
 
@@ -148,6 +149,13 @@ Task<Status> Stream::Write(Cord bytes) {
       co_await SleepUntil(TimePoint::min());
     }
   }
+}
+
+size_t Stream::TryWrite(std::string_view bytes) {
+  DEED_CHECK(!shared_->is_offloaded);
+  Cord unsent(ToAbslView(bytes));
+  std::ignore = channel_.TrySend(unsent, kYieldIntervalBytes);
+  return bytes.size() - unsent.size();
 }
 
 Task<Result<Channel::SendResult>> Stream::SendOnTransferThread(Cord& bytes) {

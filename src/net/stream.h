@@ -63,11 +63,15 @@ class Stream {
   bool IsAtEnd() const { return is_at_end_; }
   // Returns true if the loop has seen the peer close its side. Input may still be unread.
   bool IsHungUp() const { return watch_.is_hung_up(); }
+  // Waits for further input, the peer's close or a reset. It reads nothing, and has no timeout.
+  WaitAwaiter WaitForInputEvent() { return watch_.readable().condition.Wait(); }
   // Returns true if the connection is open and the loop has seen no input that is unread.
   // Otherwise the stream can only be closed.
   bool IsOpenAndIdle();
 
   Task<Status> Write(Cord bytes);
+  // Writes what fits without a wait, and returns its size. The next Write reports an error.
+  size_t TryWrite(std::string_view bytes);
 
   // Returns the sum of the bytes that were written to the socket and read from it.
   uint64_t GetByteCount() const { return channel_.GetByteCount(); }

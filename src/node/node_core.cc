@@ -196,8 +196,9 @@ Task<Status> NodeCore::AdmitRequest(FlowKey key, TimePoint deadline,
                                                    std::move(has_caller_left));
 }
 
-Task<Result<Outcome>> NodeCore::Commit(Transaction transaction) {
+Task<Result<Outcome>> NodeCore::Commit(Transaction transaction, Caller* caller) {
   DEED_CO_ASSIGN_OR_RETURN(EncodedTransaction encoded, EncodeTransaction(transaction.mutations));
+  encoded.caller = caller;
   transaction.mutations = std::vector<Mutation>();  // Frees them while they are in the CPU's cache.
   if (transaction.min_try_time_ms) {
     encoded.operation.set_min_try_time_ms(*transaction.min_try_time_ms);
@@ -443,6 +444,10 @@ NodeStatus NodeCore::GetStatus() const {
 bool NodeCore::IsDegraded() const { return !components_->placement.degradation().empty(); }
 
 Task<> NodeCore::WaitForFinishedErasure() { return components_->epochs.WaitForFinishedErasure(); }
+
+const NodeOptions& NodeCore::GetOptions() const { return components_->options; }
+
+const pb::Pool& NodeCore::GetPoolSettings() const { return components_->settings; }
 
 ReferenceSource& NodeCore::GetReferenceSource() { return components_->references; }
 

@@ -17,6 +17,7 @@
 
 namespace deed {
 
+class Caller;
 class MemoryReservation;
 struct EncodedTransaction;
 struct NodeComponents;
@@ -50,9 +51,10 @@ class NodeCore {
   // See AdmissionController::AdmitClientRequest.
   Task<Status> AdmitRequest(FlowKey key, TimePoint deadline, std::function<bool()> has_caller_left);
 
-  Task<Result<Outcome>> Commit(Transaction transaction);
   // For a restore. It is refused without a `mutation_index` if it violates `fence` (S101).
   Task<Result<Outcome>> CommitWithDropFence(Transaction transaction, const pb::DropFence& fence);
+  // If `caller` is set, the operation is sent only while it waits (S92).
+  Task<Result<Outcome>> Commit(Transaction transaction, Caller* caller = nullptr);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   // The same, for a caller that certainly names the home. It searches no other namespace.
@@ -99,6 +101,8 @@ class NodeCore {
   // A cheap form of NodeStatus::degraded_reason.
   bool IsDegraded() const;
 
+  const NodeOptions& GetOptions() const;
+  const pb::Pool& GetPoolSettings() const;
   ReferenceSource& GetReferenceSource();
 
   // For the other parts of this layer; see node/node_components.h.

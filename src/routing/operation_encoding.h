@@ -9,12 +9,15 @@
 
 namespace deed {
 
+class Caller;
+
 struct EncodedTransaction {
   // Has its mutations and their digest, but no contents, id or owner.
   pb::Operation operation;
   std::string home;
   // By mutation index; null where there is none or it was lost.
   std::vector<Upload> uploads;
+  Caller* caller = nullptr;  // See PeerRequest::caller.
 };
 
 // Fails if the mutations are malformed or exceed a limit.

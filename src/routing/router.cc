@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "catalog/queries.h"
 #include "format/shard_name.h"
+#include "runtime/caller.h"
 
 namespace deed {
 namespace {
@@ -16,6 +17,13 @@ constexpr size_t kMinTransitSampleBytes = 4096;
 constexpr Duration kMaxPromptLatency = 500ms;
 // The credits aim at a second in the log and half a second in the network.
 constexpr Duration kMaxCongestedLatency = 2s;
+
+// S92. Call it after the last wait, during which this process may have been paused.
+Task<Status> AdmitSend(const PeerRequest& request) {
+  return request.caller->AdmitSend(
+      {std::string(GetNamespaceOfShard(request.message.namespace_name())),
+       {CopyBytes<16>(request.message.execute().operation_id())}});
+}
 
 FlowKey GetFlow(const PeerRequest& request) {
   std::optional<FlowKey> key = ClassifyRequest(request.message);
@@ -73,6 +81,9 @@ Task<Result<pb::Reply>> Router::Forward(Route route, PeerRequest& request, TimeP
                           QuoteText(key.namespace_name));
     }
   }
+  if (request.caller != nullptr) {
+    DEED_CO_RETURN_IF_ERROR(co_await AdmitSend(request));
+  }
   request.message.set_used_credit_count(window->used_count());
   request.message.set_route_term(route.term);
   const TimePoint send_time = runtime_.GetTime();
@@ -121,6 +132,9 @@ Task<Result<pb::Reply>> Router::ServeLocally(PeerRequest& request, Try serve, Ti
   CreditWindow::Credit credit(window, key.kind);
   if (!credit.IsGranted() && !co_await credit.WaitUntilGranted(deadline)) {
     co_return MakeBacklogReply(key);
+  }
+  if (request.caller != nullptr) {
+    DEED_CO_RETURN_IF_ERROR(co_await AdmitSend(request));
   }
   request.message.set_used_credit_count(window->used_count());
   Result<pb::Reply> reply = co_await serve();

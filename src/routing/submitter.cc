@@ -91,6 +91,7 @@ Task<Result<Outcome>> Submitter::Submit(EncodedTransaction transaction, Operatio
   pb::Operation& operation = *submission.request.message.mutable_execute();
   operation = std::move(transaction.operation);
   operation.set_owner(identity_.server_id);
+  submission.request.caller = transaction.caller;
   if (may_replace_id) {
     AlignIdWithHome(home, operation, id);
   }

@@ -31,7 +31,10 @@ Task<Result<Outcome>> Commit(ApiRequest& request, std::vector<Mutation> mutation
   DEED_CO_ASSIGN_OR_RETURN(transaction.timeout,
                            co_await request.context.service.WaitForUploads(transaction));
   DEED_CO_RETURN_IF_ERROR(CheckMutations(*request.GetCurrentScope(), transaction.mutations));
-  Result<Outcome> outcome = co_await request.context.service.Commit(std::move(transaction));
+  // A client that has left can still retry, wait or abort if the id is its own.
+  Caller* caller = operation_id ? nullptr : request.exchange.GetCaller(HalfClosePolicy::kProbe);
+  Result<Outcome> outcome = co_await request.context.service.CommitForCaller(
+      std::move(transaction), caller, UnresolvedPolicy::kKeep);
   if (has_put && outcome.ok()) {
     request.context.metrics.RecordPublish(request.GetElapsedTime());
     request.GetLoop().RecordStage<"publish.total">(request.GetElapsedTime());

@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "deed/limits.h"
+#include "runtime/caller.h"
 #include "s3_server/object_headers.h"
 #include "server/handlers.h"
 #include "server/request_body.h"
@@ -61,6 +62,9 @@ Task<Status> HandleRestore(ApiRequest& request) {
       co_return AddContext(id.status(), "Idempotency-Key");
     }
     restore.call_id = *id;
+  } else if (Caller* caller = request.exchange.GetCaller(HalfClosePolicy::kProbe);
+             caller != nullptr && !co_await caller->IsWaiting()) {
+    co_return Caller::MakeDepartureError();  // S92: the restore could undo a later drop.
   }
   const SourceAccess source_access = scope->Permits(Permission::kWrite, request.namespace_name)
                                          ? SourceAccess::kWrite

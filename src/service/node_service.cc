@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 #include <utility>
 
 #include "base/errors.h"
@@ -10,6 +11,8 @@
 #include "deed/limits.h"
 #include "gc/control.h"
 #include "node/node_core.h"
+#include "runtime/caller.h"
+#include "runtime/combinators.h"
 #include "runtime/timeout.h"
 
 namespace deed {
@@ -19,6 +22,13 @@ namespace {
 constexpr uint64_t kListEntryBytes = 1536;
 // A decoded part with about ten files.
 constexpr uint64_t kResolvedPartBytes = 6144;
+// Aborts count as pending operations, and must not displace those of waiting callers in an outage.
+constexpr size_t kMaxBackgroundAbortCount = 4096;
+
+Task<Result<Outcome>> FailAtDeparture(Caller& caller) {
+  co_await caller.WaitForDeparture();
+  co_return Caller::MakeDepartureError();
+}
 
 // Appends `bytes`, which start at `offset` of `file`. It keeps the boundaries of the file's
 // extents, on which the manifest id depends.
@@ -91,6 +101,33 @@ Task<Result<std::chrono::milliseconds>> NodeService::WaitForUploads(
 Task<Result<Outcome>> NodeService::Commit(Transaction transaction) {
   DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
   co_return co_await core_.Commit(std::move(transaction));
+}
+
+Task<Result<Outcome>> NodeService::CommitForCaller(Transaction transaction, Caller* caller,
+                                                   UnresolvedPolicy policy) {
+  if (caller == nullptr) {
+    co_return co_await Commit(std::move(transaction));
+  }
+  DEED_CO_RETURN_IF_ERROR(CheckUploadOwner(transaction, *staging_area_));
+  // A given id is also that of the caller's retry, which an abort would refuse.
+  const bool has_generated_id = !transaction.operation_id;
+  Result<Outcome> outcome = co_await Race(runtime(), core_.Commit(std::move(transaction), caller),
+                                          FailAtDeparture(*caller));
+  const std::optional<SentOperation> sent = caller->TakeSentOperation();
+  if (!sent || !has_generated_id || (outcome.ok() && outcome->kind != OutcomeKind::kUnresolved)) {
+    co_return outcome;
+  }
+  const bool is_abandoned = policy == UnresolvedPolicy::kAbort || !co_await caller->IsWaiting();
+  if (is_abandoned && abort_tasks_.size() < kMaxBackgroundAbortCount) {
+    abort_tasks_.Spawn(AbortAbandonedOperation({sent->home_namespace, sent->id}));
+  }
+  co_return outcome;
+}
+
+// A copy of the operation may still be in the network, or in a queue of the leader.
+Task<> NodeService::AbortAbandonedOperation(OperationRequest request) {
+  runtime().Count<"node.operations_abandoned">();
+  std::ignore = co_await core_.AbortInHome(std::move(request));
 }
 
 Task<Result<Outcome>> NodeService::WaitForOperation(OperationRequest request) {
@@ -262,6 +299,14 @@ std::unique_ptr<ReadStream> NodeService::OpenReadStream(PartVersion part, ReadPl
 }
 
 bool NodeService::IsDegraded() const { return core_.IsDegraded(); }
+
+std::chrono::milliseconds NodeService::GetReceiptRetention() const {
+  return std::chrono::milliseconds(core_.GetPoolSettings().receipt_retention_ms());
+}
+
+std::chrono::milliseconds NodeService::GetCollectorRetention() const {
+  return core_.GetOptions().collector.retention;
+}
 
 NodeStatus NodeService::GetStatus() const {
   NodeStatus status = core_.GetStatus();

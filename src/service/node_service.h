@@ -21,6 +21,14 @@
 
 namespace deed {
 
+class Caller;
+
+// What happens to an operation with a generated id whose caller receives kUnresolved.
+enum class UnresolvedPolicy : uint8_t {
+  kKeep,  // The caller can retry, wait or abort with the id.
+  kAbort,
+};
+
 struct ServiceOptions {
   NodeMode mode = NodeMode::kServer;
   uint64_t buffer_limit_bytes = 0;
@@ -62,6 +70,10 @@ class NodeService {
   // Commit.
   Task<Result<std::chrono::milliseconds>> WaitForUploads(const Transaction& transaction);
   Task<Result<Outcome>> Commit(Transaction transaction);
+  // S92. Sends the operation only while `caller` waits, and fails with kUnavailable when it leaves.
+  // If the id is generated, the operation is then aborted in the background. `caller` may be null.
+  Task<Result<Outcome>> CommitForCaller(Transaction transaction, Caller* caller,
+                                        UnresolvedPolicy policy);
   Task<Result<Outcome>> WaitForOperation(OperationRequest request);
   Task<Result<Outcome>> AbortOperation(OperationRequest request);
   Task<Result<Outcome>> AbortInHome(OperationRequest request);
@@ -110,6 +122,9 @@ class NodeService {
 
   NodeStatus GetStatus() const;
   bool IsDegraded() const;
+  std::chrono::milliseconds GetReceiptRetention() const;
+  // Returns the least time for which the revision of a listing stays valid.
+  std::chrono::milliseconds GetCollectorRetention() const;
   Task<Result<std::vector<MemberStatus>>> ListMembers(TimePoint deadline);
   Task<Result<CollectorStatus>> GetCollectorStatus(TimePoint deadline);
 
@@ -118,6 +133,7 @@ class NodeService {
   Task<Result<Upload>> StageCopy(const Part& part, std::chrono::milliseconds timeout);
   Task<Status> ReservePage(const ListOptions& options, MemoryReservation& memory,
                            TimePoint deadline) const;
+  Task<> AbortAbandonedOperation(OperationRequest request);
   PartResolver CreateResolver();
   Task<> ExpireBlocksAfterErasures();
   // The caller has reserved the memory.
@@ -136,6 +152,7 @@ class NodeService {
   size_t total_window_size_ = 0;
   std::shared_ptr<BlockCache> blocks_;  // Null if the cache is disabled.
   TaskScope cache_tasks_{pool_.runtime};
+  TaskScope abort_tasks_{pool_.runtime};
 };
 
 }  // namespace deed

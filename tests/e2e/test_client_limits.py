@@ -90,6 +90,10 @@ def test_abandoned_mutation_gets_no_response(start_cluster):
     with connect(cluster.nodes[0]) as connection:
         connection.sendall(f"DELETE {target} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
         connection.shutdown(socket.SHUT_WR)
+        received = b""
         with contextlib.suppress(ConnectionResetError):
-            assert connection.recv(1000) == b""
+            while piece := connection.recv(1000):
+                received += piece
+        # The node may have tested whether the client still reads.
+        assert received in (b"", b"HTTP/1.1 ")
     cluster.set_faults()

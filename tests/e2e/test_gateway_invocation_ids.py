@@ -212,3 +212,47 @@ def test_colliding_contenders_do_not_both_win(client, tries):
     for headers in tries:
         assert client.request("PUT", "lock", b"equal", headers | IF_ABSENT).status == 503
         assert client.request("PUT", "lock", b"other", headers | IF_ABSENT).status == 412
+
+
+@pytest.mark.parametrize("try_indexes", [(0, 1), (1, 0), (0, 0), (1, 1)])
+@pytest.mark.parametrize("is_id_used", [False, True])
+def test_a_conditional_call_executes_once(client, tries, try_indexes, is_id_used):
+    start_time_s = time.time()
+    first, second = (tries[index] for index in try_indexes)
+    if_source = {"x-amz-copy-source-if-match": client.put("source", b"older")}
+
+    def send_create(headers, signing_time_s):
+        return client.request("PUT", "job", b"1", headers | IF_ABSENT, signing_time_s)
+
+    if is_id_used:  # By the refused calls of another process.
+        client.put("job", b"other")
+        send_create(tries[0], start_time_s - 10).expect(412)
+        client.request("DELETE", "job").expect(204)
+    send_create(first, start_time_s).expect(200)
+    client.request("DELETE", "job").expect(204)
+    send_create(second, start_time_s).expect(503)
+    client.request("GET", "job").expect(404)
+
+    for headers in (first, second):
+        send_copy(client, headers | if_source, start_time_s).expect(200)
+    client.put("copy", b"newer")
+    send_copy(client, second | if_source, start_time_s).expect(503)
+    assert client.get("copy") == b"newer"
+
+
+@pytest.mark.parametrize("condition", [IF_ABSENT, {"If-Match": '"other"'}])
+def test_each_try_of_a_conditional_loser_gets_412(client, tries, condition):
+    client.put("lock", b"winner")
+    start_time_s = time.time()
+    for index in (0, 0, 1, 1):
+        client.request("PUT", "lock", b"loser", tries[index] | condition, start_time_s).expect(412)
+    client.request("DELETE", "lock").expect(204)
+    assert client.request("PUT", "lock", b"loser", tries[0] | condition, start_time_s).status != 200
+    client.request("GET", "lock").expect(404)
+
+
+def test_colliding_calls_take_a_released_lock_in_turn(client, tries):
+    start_time_s = time.time()
+    for age_s in (3, 2, 1):
+        client.request("PUT", "lock", b"1", tries[0] | IF_ABSENT, start_time_s - age_s).expect(200)
+        client.request("DELETE", "lock").expect(204)

@@ -31,7 +31,8 @@ class CollidingCalls {
         marker_leader.Run(marker_leader.Publish({"bucket/s3-writes", "other", {}}, {})).ok());
     EXPECT_TRUE(GetLeader().Run(GetLeader().Publish({"bucket", "other", {}}, {})).ok());
     const uint64_t time_ms = sim::SimRuntime::kStartWallTimeMs - kClockSkewMs;
-    EXPECT_TRUE(GetLeader().Run(gateways_.back()->PutObject(CreateTry(1, time_ms), kTimeout)).ok());
+    EXPECT_TRUE(
+        GetLeader().Run(gateways_.back()->WriteObject(CreateTry(1, time_ms), kTimeout)).ok());
   }
 
   // Starts a try, and pauses its gateway after `delay`.
@@ -53,7 +54,7 @@ class CollidingCalls {
     for (size_t index = 0; index < 4 * gateways_.size(); ++index) {
       sim::SimGateway& gateway = *gateways_[index % gateways_.size()];
       results.push_back(SpawnFuture(gateway.node().tasks(),
-                                    gateway.PutObject(CreateTry(1, signing_time_ms), kTimeout)));
+                                    gateway.WriteObject(CreateTry(1, signing_time_ms), kTimeout)));
     }
     int error_count = 0;
     for (const Future<Result<Outcome>>& result : results) {
@@ -74,8 +75,8 @@ class CollidingCalls {
   }
 
   void PutObject(const std::string& content) {
-    const sim::ObjectPut put{"bucket", "key", content, /*requires_absence=*/false, std::nullopt};
-    EXPECT_TRUE(GetLeader().Run(gateways_.back()->PutObject(put, kTimeout)).ok());
+    const sim::WriteTry put{"bucket", "key", content, /*requires_absence=*/false, std::nullopt};
+    EXPECT_TRUE(GetLeader().Run(gateways_.back()->WriteObject(put, kTimeout)).ok());
   }
 
   std::string GetObject() {
@@ -85,7 +86,7 @@ class CollidingCalls {
  private:
   sim::SimNode& GetLeader() { return gateways_.back()->node(); }
 
-  static sim::ObjectPut CreateTry(uint32_t try_number, uint64_t signing_time_ms) {
+  static sim::WriteTry CreateTry(uint32_t try_number, uint64_t signing_time_ms) {
     return {.bucket = "bucket",
             .key = "key",
             .content = "equal",
@@ -98,7 +99,7 @@ class CollidingCalls {
   Task<> ServeTry(size_t index, uint32_t try_number) {
     const uint64_t time_ms = sim::SimRuntime::kStartWallTimeMs + kClockSkewMs;
     results_.at(index) =
-        co_await gateways_[index]->PutObject(CreateTry(try_number, time_ms), kTimeout);
+        co_await gateways_[index]->WriteObject(CreateTry(try_number, time_ms), kTimeout);
   }
 
   sim::Cluster cluster_;

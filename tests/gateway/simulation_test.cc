@@ -14,10 +14,12 @@ TEST(GatewaySimulationTest, RetriedWritesExecuteOnceAndGetNoFalseAnswer) {
     total.repeated_commit_count += report.repeated_commit_count;
     total.withheld_refusal_count += report.withheld_refusal_count;
     total.refusal_count += report.refusal_count;
+    total.checked_sequence_count += report.checked_sequence_count;
   }
   EXPECT_GT(total.repeated_commit_count, 0);
   EXPECT_GT(total.withheld_refusal_count, 0);
   EXPECT_GT(total.refusal_count, 0);
+  EXPECT_GT(total.checked_sequence_count, 0);
 }
 
 }  // namespace

@@ -1,0 +1,121 @@
+#include "gateway/unexecuted_writes.h"
+
+#include <string>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/names.h"
+#include "gateway/object_mapping.h"
+
+namespace deed {
+namespace {
+
+// What a write requires of one object.
+struct ObjectCondition {
+  std::string bucket;
+  std::string key;
+  std::optional<std::string> if_version = {};
+  bool requires_absence = false;
+};
+
+std::vector<ObjectCondition> ListConditions(const std::vector<Mutation>& mutations) {
+  std::vector<ObjectCondition> conditions;
+  if (const auto* require = std::get_if<Require>(&mutations.front())) {
+    conditions.push_back({require->namespace_name, require->name, require->if_version});
+  }
+  const Mutation& mutation = GetObjectMutation(mutations);
+  if (const auto* clone = std::get_if<Clone>(&mutation)) {
+    conditions.push_back({clone->namespace_name, clone->name, clone->if_version});
+    if (!clone->overwrite) {
+      conditions.push_back(
+          {.bucket = clone->to_namespace, .key = clone->to_name, .requires_absence = true});
+    }
+  } else if (const auto* put = std::get_if<Put>(&mutation); put != nullptr && !put->overwrite) {
+    conditions.push_back(
+        {.bucket = put->namespace_name, .key = put->name, .requires_absence = true});
+  }
+  return conditions;
+}
+
+// `object` is null if it is absent.
+Reason CheckCondition(const ObjectCondition& condition, const SharedPart& object) {
+  if (object == nullptr) {
+    return condition.requires_absence ? Reason::kNone : Reason::kNotFound;
+  }
+  if (condition.requires_absence) {
+    return Reason::kAlreadyExists;
+  }
+  return condition.if_version && condition.if_version != object->info.version
+             ? Reason::kVersionMismatch
+             : Reason::kNone;
+}
+
+Status MakeAmbiguousRetryError() {
+  return MakeError(StatusCode::kUnavailable,
+                   "an identical request with this amz-sdk-invocation-id was refused or has "
+                   "committed; this SDK repeats its ids after fork(), so that request may be of "
+                   "this call or of another; read the object");
+}
+
+Task<Result<Outcome>> ConfirmValue(const PoolClient& client, BoundName target, ObjectValue value) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto object,
+                           co_await client.FindPart(target.namespace_name, target.name));
+  if (object == nullptr || !value.IsStoredIn(*object)) {
+    co_return MakeAmbiguousRetryError();
+  }
+  target.version = object->info.version;
+  co_return Outcome{.kind = OutcomeKind::kCommitted, .parts = {std::move(target)}};
+}
+
+// Like a Clone, this takes a version of the source that was current during the call.
+Task<Result<Outcome>> ConfirmCopy(const PoolClient& client, const Clone& clone) {
+  DEED_CO_ASSIGN_OR_RETURN(const auto source,
+                           co_await client.FindPart(clone.namespace_name, clone.name));
+  if (CheckCondition({clone.namespace_name, clone.name, clone.if_version}, source) !=
+      Reason::kNone) {
+    co_return MakeAmbiguousRetryError();
+  }
+  co_return co_await ConfirmValue(
+      client, {clone.to_namespace, clone.to_name, ""},
+      {source->info.manifest_id, clone.attributes.value_or(source->attributes)});
+}
+
+}  // namespace
+
+Task<Result<std::optional<Outcome>>> FindFailedCondition(const PoolClient& client,
+                                                         const std::vector<Mutation>& mutations) {
+  for (const ObjectCondition& condition : ListConditions(mutations)) {
+    DEED_CO_ASSIGN_OR_RETURN(const auto object,
+                             co_await client.FindPart(condition.bucket, condition.key));
+    if (const Reason reason = CheckCondition(condition, object); reason != Reason::kNone) {
+      co_return std::optional(
+          Outcome{.kind = OutcomeKind::kRefused,
+                  .reason = reason,
+                  .message = fmt::format("the condition on key {} fails: {}",
+                                         QuoteText(condition.key), GetReasonName(reason))});
+    }
+  }
+  co_return std::optional<Outcome>();
+}
+
+Task<Result<Outcome>> ConfirmEffect(const PoolClient& client,
+                                    const std::vector<Mutation>& mutations) {
+  if (HasTargetCondition(mutations)) {
+    co_return MakeAmbiguousRetryError();
+  }
+  if (const auto* put = std::get_if<Put>(&mutations.front())) {
+    DEED_CO_ASSIGN_OR_RETURN(std::string manifest_id, co_await client.GetManifestId(put->upload));
+    co_return co_await ConfirmValue(client, {put->namespace_name, put->name, ""},
+                                    {std::move(manifest_id), put->attributes});
+  }
+  if (const auto* clone = std::get_if<Clone>(&mutations.front())) {
+    co_return co_await ConfirmCopy(client, *clone);
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const bool are_absent, co_await client.AreNamesAbsent(mutations));
+  if (!are_absent) {
+    co_return MakeAmbiguousRetryError();
+  }
+  co_return Outcome{.kind = OutcomeKind::kCommitted};
+}
+
+}  // namespace deed
