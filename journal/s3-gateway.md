@@ -180,3 +180,11 @@ A virtual-host PUT under an unknown domain was read as CreateBucket, and got 200
 | Parse the body of CreateBucket | Built, but the PUT of an empty object is byte for byte a CreateBucket. |
 | Refuse every `Host` that is not configured | Not built: it stops each path-style client behind a DNS name. It is the only way to also catch a key with a slash. |
 | Answer CreateBucket under such a `Host` with 409 `BucketAlreadyOwnedByYou` | Chosen. It is true, and it fails a PutObject. |
+
+## Three hidden effects of the defaults
+
+| Effect | Decision |
+|---|---|
+| A retry after `receipt-retention` executes twice. | No finite state recognizes every late retry. The gateway refuses a retention below an hour. A flag overrides that, because a pool's retention is fixed at its creation. |
+| A continuation token moved to the current instant after any `expired`. | The token has the time of its first page, and an expiry within `gc-retention` is an error. A later one still moves, because S3 clients do not restart a listing. |
+| A client without invocation ids gets 503 for a write that committed. | `x-amz-meta-deed-call-id` names the call. It is not stored, because a tool that copies metadata would repeat the id in another call. |

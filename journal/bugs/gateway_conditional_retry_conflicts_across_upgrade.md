@@ -12,3 +12,5 @@ current object, which missed a replaced one.
 **Cost.** The refusal of a conditional write of the SDKs for C++ and Rust takes one more write for each try of the call so far, and eight with the CRT client.
 
 **Test.** `test_a_conditional_retry_does_not_conflict_with_a_try_that_left_no_marker`.
+
+**Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.

@@ -12,3 +12,5 @@ with its digest. The second one found that claim and failed without asking the h
 **Cost.** One more query of the home when a claim detects a reused id. That reuse is unresolved, instead of a 422, while the home is unavailable.
 
 **Test.** `IdClaimTest.ARejectedReuseDoesNotHideAnOutcomeWithoutClaims`.
+
+**Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.

@@ -1,4 +1,4 @@
-# A retry executed twice across the upgrade (partly open)
+# A retry executed twice across the upgrade
 
 **Found by** the model-run `test_fixes3` test of 2027-01-09, on commit 573b3c9.
 
@@ -16,3 +16,5 @@ what lets 0.3.0 acknowledge the call of a forked process without executing it.
 **Cost.** One more lookup for each retry of those SDKs, and for each write of their CRT client.
 
 **Test.** `test_a_call_executes_once_if_one_try_reaches_version_0_3`, whose second case is expected to fail, and the script of this name, which needs 0.3.0.
+
+**Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.

@@ -14,3 +14,5 @@ receipt's outcome without a comparison was rejected: it would acknowledge anothe
 the retry executes once with the old mutations, whose parts this release still reads.
 
 **Test.** `test_retries_of_multipart_calls_get_their_first_answers` in tests/upgrade.
+
+**Since 0.5.0.** Format 4 fences the older gateways, so the code for their retries was deleted, with its tests and its script.

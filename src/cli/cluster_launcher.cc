@@ -134,7 +134,8 @@ ClusterProcess ClusterLauncher::DescribeNode(size_t index) const {
   node.command = {executable_, "node", "--server-id", node.server_id};
   AppendArguments({"--pool", cluster_.pool, "--endpoint", cluster_.endpoint}, node);
   AppendArguments({"--listen", kAnyLoopbackPort, "--peer-listen", kAnyLoopbackPort}, node);
-  AppendArguments({"--s3-listen", kAnyLoopbackPort}, node);
+  // A local cluster has gateways whether or not they are used.
+  AppendArguments({"--s3-listen", kAnyLoopbackPort, "--s3-allow-short-retention"}, node);
   AppendArguments(plan_.node_arguments, node);
   if (cluster_.emulator) {
     // The suffix is the client name by which the emulator's faults can select this node.

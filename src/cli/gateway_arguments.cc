@@ -19,6 +19,7 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxCredentialsFileBytes = 4096;
+constexpr std::chrono::seconds kMinReceiptRetention = std::chrono::hours(1);
 
 // Returns nullopt if neither the file nor a variable is given.
 Result<std::optional<GatewayCredentials>> ReadCredentials(const std::string& path) {
@@ -91,6 +92,10 @@ void GatewayArguments::AddOptions(CLI::App& command) {
       ->capture_default_str();
   AddSecondsOption(command, "--s3-upload-expiry", upload_expiry,
                    "Idle time after which a multipart upload is aborted; 0 for never");
+  command
+      .add_flag("--s3-allow-short-retention", allows_short_retention,
+                "Start the gateway although the pool's receipt retention is below an hour")
+      ->envname("DEED_S3_ALLOW_SHORT_RETENTION");
 }
 
 Status GatewayArguments::AddKeys(const std::optional<GatewayCredentials>& fallback,
@@ -122,6 +127,19 @@ Status CheckGatewayKeys(const CommonOptions& options, const AccessPolicy& policy
                        "could bypass the pool; choose another for {}",
                        QuoteText(id));
     }
+  }
+  return {};
+}
+
+// An S3 retry does not state when its call began, so only a receipt prevents its second execution.
+Status GatewayArguments::CheckReceiptRetention(std::chrono::milliseconds retention) const {
+  if (retention < kMinReceiptRetention && !allows_short_retention) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the pool's receipt-retention is {} s, and --s3-listen needs {} s: a later "
+                     "retry of an S3 write could execute twice and replace a newer object; pass "
+                     "--s3-allow-short-retention to accept that",
+                     std::chrono::duration<double>(retention).count(),
+                     kMinReceiptRetention.count());
   }
   return {};
 }

@@ -29,10 +29,13 @@ struct GatewayArguments {
   // Returns true if neither a file nor the environment has a key.
   bool LacksKey() const;
 
+  Status CheckReceiptRetention(std::chrono::milliseconds retention) const;
+
   std::string listen_address;  // Empty for no gateway.
   std::string credentials_file;
   std::string domain = S3ServerOptions().domain;
   std::chrono::milliseconds upload_expiry = GatewayOptions().upload_expiry;
+  bool allows_short_retention = false;
 };
 
 // Fails if a gateway key of `policy` has the secret of the store's credentials.

@@ -73,6 +73,8 @@ Result<std::unique_ptr<Node>> OpenNode(const CommonOptions& options, const NodeA
 
 Result<std::unique_ptr<Gateway>> StartGateway(Node& node, const GatewayArguments& arguments,
                                               const ApiServerOptions& api, Metrics& metrics) {
+  DEED_RETURN_IF_ERROR(
+      arguments.CheckReceiptRetention(GetServerHost(node).service.GetReceiptRetention()));
   return Gateway::Start(GetServerHost(node),
                         {.http = {.listen_address = arguments.listen_address, .tls = api.http.tls},
                          .protocol = {.domain = arguments.domain},

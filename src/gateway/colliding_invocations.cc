@@ -21,6 +21,7 @@
 #include "base/errors.h"
 #include "gateway/object_mapping.h"
 #include "gateway/pool_client.h"
+#include "gateway/stored_checksums.h"
 #include "gateway/unexecuted_writes.h"
 #include "gateway/write_markers.h"
 #include "routing/operation_encoding.h"
@@ -73,15 +74,19 @@ struct PoolClient::CollidingTry {
   bool is_overtaken = false;       // The shared id may have the outcome of a later try of the call.
 };
 
-Task<Result<std::string>> PoolClient::FormatRequestDigests(
-    const std::vector<Mutation>& mutations) const {
-  DEED_CO_ASSIGN_OR_RETURN(const EncodedTransaction encoded, EncodeTransaction(mutations));
-  std::string digests = fmt::format(" {}", encoded.operation.mutation_digest());
+Task<Result<std::string>> PoolClient::FormatRequestDigests(std::vector<Mutation> mutations) const {
+  std::string content_digest;
   if (const auto* put = std::get_if<Put>(&GetObjectMutation(mutations))) {
     DEED_CO_ASSIGN_OR_RETURN(const std::string manifest_id, co_await GetManifestId(put->upload));
-    digests += ' ' + manifest_id;
+    content_digest = ' ' + manifest_id;
   }
-  co_return digests;
+  for (Mutation& mutation : mutations) {
+    if (auto* put = std::get_if<Put>(&mutation)) {
+      put->attributes = RemoveChecksums(std::move(put->attributes));
+    }
+  }
+  DEED_CO_ASSIGN_OR_RETURN(const EncodedTransaction encoded, EncodeTransaction(mutations));
+  co_return fmt::format(" {}{}", encoded.operation.mutation_digest(), content_digest);
 }
 
 Task<Result<Outcome>> PoolClient::CommitWithCollidingId(

@@ -36,6 +36,13 @@ std::optional<uint32_t> ParseTryNumber(std::string_view header) {
 
 std::optional<Invocation> Invocation::Find(const S3Request& request) {
   const HttpRequestHead& head = request.exchange.GetRequest();
+  const std::string_view call_id = FindHeader(head.headers, kCallIdHeader).value_or("");
+  if (!call_id.empty() && head.method == "PUT") {
+    // The SDK numbers only its own tries, and the query of a presigned URL differs between tries.
+    return Invocation{.key = fmt::format("CALL {} {}", PercentEncode(request.key), call_id),
+                      .signing_time_ms = request.signing_time_ms.value_or(
+                          request.exchange.GetLoop().GetWallTimeMs())};
+  }
   const std::string_view id = FindHeader(head.headers, "amz-sdk-invocation-id").value_or("");
   if (id.empty() || !request.signing_time_ms || head.method == "GET" || head.method == "HEAD") {
     return std::nullopt;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "deed/transaction.h"
 #include "s3_server/s3_backend.h"
@@ -22,10 +23,14 @@ inline constexpr uint64_t kRetryWindowMs = uint64_t{10} * 60 * 1000;
 // a retry can overcome.
 inline constexpr uint32_t kMaxGenerationCount = 8;
 
+// It identifies the call of a PutObject or a CopyObject. Clients that cannot set other headers can
+// set metadata.
+inline constexpr std::string_view kCallIdHeader = "x-amz-meta-deed-call-id";
+
 // One try of an SDK call that writes. All tries of the call have the same `key`.
 struct Invocation {
-  // Returns nullopt for a read, and unless `request` has an amz-sdk-invocation-id header and a
-  // signing time.
+  // Returns nullopt for a read, and unless `request` has kCallIdHeader, or an amz-sdk-invocation-id
+  // header and a signing time.
   static std::optional<Invocation> Find(const S3Request& request);
 
   bool MayBeRetry() const { return try_number != 1 || !has_verified_try_number; }

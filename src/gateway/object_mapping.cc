@@ -7,6 +7,8 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "deed/limits.h"
+#include "gateway/invocation.h"
+#include "gateway/stored_checksums.h"
 #include "runtime/hash.h"
 #include "s3_server/s3_call.h"
 #include "server/access_policy.h"
@@ -70,6 +72,8 @@ Attributes EncodeMetadata(const HttpHeaders& metadata) {
       entry->second += ',' + value;
     }
   }
+  // A tool that copies the metadata of an object would repeat the id in another call.
+  attributes.erase(std::string(kCallIdHeader));
   return attributes;
 }
 
@@ -84,7 +88,8 @@ HttpHeaders DecodeMetadata(const Attributes& attributes) {
 }
 
 bool ObjectValue::IsStoredIn(const Part& object) const {
-  return object.info.manifest_id == manifest_id && object.attributes == attributes;
+  return object.info.manifest_id == manifest_id &&
+         RemoveChecksums(object.attributes) == RemoveChecksums(attributes);
 }
 
 const Mutation& GetObjectMutation(const std::vector<Mutation>& mutations) {

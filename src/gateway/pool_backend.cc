@@ -5,6 +5,8 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "base/names.h"
+#include "gateway/object_listing.h"
+#include "gateway/stored_checksums.h"
 #include "gateway/write_markers.h"
 #include "server/metrics.h"
 
@@ -115,17 +117,24 @@ Task<Result<S3ObjectInfo>> PoolBackend::PutObject(const S3Request& request, S3Bo
   const PoolClient client = GetClient(request);
   Result<StagedPart> part = co_await StageObjectBody(service_, request.exchange.GetMemoryAccount(),
                                                      body, options_.timeout);
-  if (!part.ok()) {
-    client.RecordFailedRetry();
-    co_return part.status();
+  const HttpHeaders checksums = body.GetVerifiedChecksums();
+  Result<std::string> manifest_id = std::string();
+  if (part.ok() && !checksums.empty()) {
+    manifest_id = co_await client.GetManifestId(part->upload);
   }
+  if (!part.ok() || !manifest_id.ok()) {
+    client.RecordFailedRetry();
+    co_return part.ok() ? manifest_id.status() : part.status();
+  }
+  Attributes attributes = EncodeMetadata(metadata);
+  AddChecksums(checksums, *manifest_id, attributes);
   std::vector<Mutation> mutations;
   AppendMatchCondition(request, condition, mutations);
   mutations.emplace_back(Put{.namespace_name = request.bucket,
                              .name = request.key,
                              .upload = std::move(part->upload),
                              .overwrite = !condition.requires_absence,
-                             .attributes = EncodeMetadata(metadata)});
+                             .attributes = std::move(attributes)});
   const Result<Outcome> outcome = co_await CommitObjectWrite(client, std::move(mutations));
   if (options_.metrics != nullptr) {
     options_.metrics->RecordPublish(service_.runtime().GetTime() - request.arrival_time);
@@ -169,6 +178,7 @@ Task<Result<S3Object>> PoolBackend::GetObject(const S3Request& request,
                   .offset = interval.begin,
                   .length = interval.end - interval.begin};
   object.info.metadata = DecodeMetadata(part->attributes);
+  object.checksums = GetChecksums(*part);
   const bool is_guessed = stream != nullptr && guess->info.version == part->info.version;
   service_.runtime().Count<"gateway.speculative_reads">(is_guessed ? 1 : 0);
   object.body = is_guessed ? std::move(stream) : open_stream(part);
@@ -216,13 +226,10 @@ Task<Result<S3ListPage>> PoolBackend::ListObjects(const S3Request& request, S3Li
   ListOptions options{std::move(query.prefix), std::move(query.start_after), query.max_entry_count,
                       std::move(query.delimiter)};
   options.revision = std::move(query.revision);
-  Result<PartPage> listing = co_await GetClient(request).ListParts(request.bucket, options);
-  // S3 clients do not expect a continuation token to expire.
-  if (listing.code() == StatusCode::kExpired) {
-    options.revision.clear();
-    listing = co_await GetClient(request).ListParts(request.bucket, std::move(options));
-  }
-  DEED_CO_ASSIGN_OR_RETURN(PartPage parts, std::move(listing));
+  DEED_CO_ASSIGN_OR_RETURN(
+      PartPage parts,
+      co_await ListBucketPage(GetClient(request), request.bucket, std::move(options),
+                              service_.GetCollectorRetention()));
   S3ListPage page{.common_prefixes = std::move(parts.common_prefixes),
                   .revision = std::move(parts.revision)};
   const EtagCodec codec = GetCodec(request.bucket);

@@ -43,8 +43,10 @@ Status PoolClient::MakeRetryError() {
 
 Result<Outcome> PoolClient::RequireFinalOutcome(Result<Outcome> outcome) {
   if (outcome.code() == StatusCode::kOperationIdReused) {
-    return MakeS3Error(S3ErrorCode::kInvalidRequest,
-                       "amz-sdk-invocation-id was already used for another request on this key");
+    return MakeS3Error(
+        S3ErrorCode::kInvalidRequest,
+        "amz-sdk-invocation-id or {} was already used for another request on this key",
+        kCallIdHeader);
   }
   if (outcome.ok() && outcome->kind == OutcomeKind::kUnresolved) {
     return MakeError(

@@ -74,7 +74,7 @@ class PoolClient {
 
   // These are in colliding_invocations.cc.
   struct CollidingTry;
-  Task<Result<std::string>> FormatRequestDigests(const std::vector<Mutation>& mutations) const;
+  Task<Result<std::string>> FormatRequestDigests(std::vector<Mutation> mutations) const;
   Task<Result<Outcome>> CommitWithCollidingId(const Invocation& invocation,
                                               const std::vector<Mutation>& mutations) const;
   Task<Result<bool>> RequireUnusedId(const CollidingTry& request, Transaction& transaction) const;

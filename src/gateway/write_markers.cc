@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/errors.h"
 #include "gateway/object_mapping.h"
+#include "gateway/stored_checksums.h"
 #include "runtime/condition.h"
 #include "runtime/hash.h"
 #include "s3_server/authentication.h"
@@ -51,7 +52,7 @@ Task<Result<ObjectWrite>> DescribeObjectWrite(const PoolClient& client, const Mu
                       put->name,
                       {"put", put->name, manifest_id},
                       ObjectValue{manifest_id, put->attributes}};
-    AppendAttributes(put->attributes, write.marker_fields);
+    AppendAttributes(RemoveChecksums(put->attributes), write.marker_fields);
     co_return write;
   }
   // The source may change between tries, so its name identifies a copy.

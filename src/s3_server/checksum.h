@@ -8,6 +8,9 @@
 namespace deed {
 
 inline constexpr std::string_view kAmzChecksumPrefix = "x-amz-checksum-";
+inline constexpr std::string_view kChecksumTypeHeader = "x-amz-checksum-type";
+inline constexpr std::string_view kFullObjectChecksumType = "FULL_OBJECT";
+inline constexpr std::string_view kCompositeChecksumType = "COMPOSITE";
 
 // Returns true if the lowercase `header_name` carries a checksum, of any algorithm.
 bool IsAmzChecksumHeader(std::string_view header_name);

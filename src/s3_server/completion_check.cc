@@ -73,10 +73,12 @@ Task<Status> CheckPart(const S3Call& call, const HttpHeaders& object_headers,
   co_return Status();
 }
 
-// A COMPOSITE checksum is that of the parts' checksums, with an optional "-PART_COUNT". An empty
-// `type` accepts it and FULL_OBJECT.
-Status CheckObjectChecksum(const std::string& header_name, const std::string& declared_checksum,
-                           absl::string_view type, const std::vector<S3Part>& parts) {
+struct ObjectChecksums {
+  std::string composite;  // That of the parts' checksums, without the suffix "-PART_COUNT".
+  std::optional<std::string> full_object;  // Only a CRC can be combined.
+};
+
+ObjectChecksums CombineChecksums(const std::string& header_name, const std::vector<S3Part>& parts) {
   const std::unique_ptr<Checksum> full_object = Checksum::CreateForHeader(header_name);
   const std::unique_ptr<Checksum> composite = Checksum::CreateForHeader(header_name);
   bool is_combinable = true;
@@ -87,11 +89,17 @@ Status CheckObjectChecksum(const std::string& header_name, const std::string& de
     composite->Update(checksum);
     is_combinable = full_object->Combine(checksum, part.info.size);
   }
-  const std::string composite_text = absl::Base64Escape(composite->Finish());
-  const bool is_composite = declared_checksum == composite_text ||
-                            declared_checksum == fmt::format("{}-{}", composite_text, parts.size());
-  const bool is_full_object =
-      is_combinable && declared_checksum == absl::Base64Escape(full_object->Finish());
+  return {absl::Base64Escape(composite->Finish()),
+          is_combinable ? std::optional(absl::Base64Escape(full_object->Finish())) : std::nullopt};
+}
+
+// An empty `type` accepts COMPOSITE and FULL_OBJECT.
+Status CheckObjectChecksum(const std::string& header_name, const std::string& declared_checksum,
+                           absl::string_view type, const std::vector<S3Part>& parts) {
+  const auto [composite, full_object] = CombineChecksums(header_name, parts);
+  const bool is_composite = declared_checksum == composite ||
+                            declared_checksum == fmt::format("{}-{}", composite, parts.size());
+  const bool is_full_object = declared_checksum == full_object;
   if ((is_composite && !absl::EqualsIgnoreCase(type, "FULL_OBJECT")) ||
       (is_full_object && !absl::EqualsIgnoreCase(type, "COMPOSITE"))) {
     return {};
@@ -113,12 +121,12 @@ HttpHeaders SelectObjectHeaders(const HttpHeaders& request_headers) {
   return headers;
 }
 
-Task<Status> CheckCompletedObject(const S3Call& call,
-                                  const std::vector<S3PartReference>& references) {
+Task<Result<std::vector<S3Part>>> CheckCompletedObject(
+    const S3Call& call, const std::vector<S3PartReference>& references) {
   const HttpHeaders headers = SelectObjectHeaders(call.request.exchange.GetRequest().headers);
   const auto has_checksum = [](const S3PartReference& part) { return !part.checksums.empty(); };
   if (headers.empty() && std::ranges::none_of(references, has_checksum)) {
-    co_return Status();
+    co_return std::vector<S3Part>();
   }
   const auto uploaded_parts =
       co_await call.backend.ListParts(call.request, call.GetParameter("uploadId"));
@@ -126,7 +134,7 @@ Task<Status> CheckCompletedObject(const S3Call& call,
     // An earlier try may have ended the upload, and then the backend knows the outcome.
     const bool has_ended =
         DescribeS3Error(uploaded_parts.status()).error == S3ErrorCode::kNoSuchUpload;
-    co_return has_ended ? Status() : uploaded_parts.status();
+    co_return has_ended ? std::vector<S3Part>() : uploaded_parts;
   }
   DEED_CO_ASSIGN_OR_RETURN(auto parts, SelectParts(references, *uploaded_parts));
   DEED_CO_RETURN_IF_ERROR(co_await RunInParallel(
@@ -138,7 +146,48 @@ Task<Status> CheckCompletedObject(const S3Call& call,
                                 ? CheckSize(value, parts)
                                 : CheckObjectChecksum(name, value, type, parts));
   }
-  co_return Status();
+  co_return parts;
+}
+
+std::optional<std::string> FindCommonChecksumHeader(const std::vector<S3Part>& parts) {
+  for (const auto& [name, value] : parts.empty() ? HttpHeaders() : parts.front().checksums) {
+    const auto has_checksum = [&](const S3Part& part) {
+      return FindHeader(part.checksums, name).has_value();
+    };
+    if (std::ranges::all_of(parts, has_checksum) && Checksum::CreateForHeader(name)) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
+CompletedChecksum DescribeCompletedChecksum(const S3Call& call,
+                                            const std::vector<S3PartReference>& references,
+                                            std::vector<S3Part> parts) {
+  const bool has_sizes = !parts.empty();
+  for (size_t index = parts.size(); index < references.size(); ++index) {
+    parts.push_back({.checksums = references[index].checksums});
+  }
+  CompletedChecksum stated{SelectObjectHeaders(call.request.exchange.GetRequest().headers),
+                           call.FindHeader(kChecksumTypeHeader).value_or("")};
+  std::erase_if(stated.headers,
+                [](const auto& header) { return header.first == kObjectSizeHeader; });
+  const std::optional<std::string> name = FindCommonChecksumHeader(parts);
+  if (!name || (!stated.headers.empty() && !call.FindHeader(*name))) {
+    return stated;
+  }
+  const auto [composite, full_object] = CombineChecksums(*name, parts);
+  if (const std::optional<std::string_view> value = call.FindHeader(*name)) {
+    stated.type = value->starts_with(composite) ? kCompositeChecksumType : kFullObjectChecksumType;
+    return stated;
+  }
+  // S3 has no composite form of the 64-bit CRC.
+  if (stated.type != kFullObjectChecksumType && !name->ends_with("crc64nvme")) {
+    return {{{*name, fmt::format("{}-{}", composite, parts.size())}}, kCompositeChecksumType};
+  }
+  return has_sizes && full_object
+             ? CompletedChecksum{{{*name, *full_object}}, kFullObjectChecksumType}
+             : stated;
 }
 
 }  // namespace deed

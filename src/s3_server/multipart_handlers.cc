@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <utility>
@@ -195,11 +196,16 @@ Task<Status> HandleListParts(const S3Call& call) {
                            call.ParseNumberParameter("part-number-marker", 0));
   DEED_CO_ASSIGN_OR_RETURN(const uint64_t max_count, call.ParsePageSize("max-parts"));
   DEED_CO_ASSIGN_OR_RETURN(auto parts, co_await call.backend.ListParts(call.request, upload_id));
+  const std::optional<std::string> checksum_header = FindCommonChecksumHeader(parts);
   std::erase_if(parts, [marker](const S3Part& part) { return part.number <= marker; });
   XmlResponse xml("ListPartsResult");
   AppendBucketAndKey(call, xml);
   xml.Append("UploadId", upload_id);
   AppendUploadDefaults(xml.root());
+  if (checksum_header) {
+    xml.Append("ChecksumAlgorithm", absl::AsciiStrToUpper(absl::StripPrefix(
+                                        *checksum_header, ToAbslView(kAmzChecksumPrefix))));
+  }
   xml.Append("PartNumberMarker", marker);
   xml.Append("MaxParts", max_count);
   xml.Append("IsTruncated", max_count > 0 && parts.size() > max_count);
@@ -222,15 +228,16 @@ Task<Status> HandleCompleteUpload(const S3Call& call) {
       const pugi::xml_node root,
       co_await call.ReadXml("CompleteMultipartUpload", {.ignores_amz_checksums = true}, document));
   DEED_CO_ASSIGN_OR_RETURN(auto references, ParsePartReferences(call, root));
-  Status check = co_await CheckCompletedObject(call, references);
-  if (IsClientError(check)) {
+  Result<std::vector<S3Part>> parts = co_await CheckCompletedObject(call, references);
+  if (IsClientError(parts.status())) {
     DEED_CO_ASSIGN_OR_RETURN(const bool has_committed,
                              co_await call.backend.ResolveEarlierCompletion(call.request));
     if (has_committed) {
-      check = Status();
+      parts = std::vector<S3Part>();
     }
   }
-  DEED_CO_RETURN_IF_ERROR(check);
+  DEED_CO_RETURN_IF_ERROR(parts.status());
+  const CompletedChecksum checksum = DescribeCompletedChecksum(call, references, *std::move(parts));
   DEED_CO_ASSIGN_OR_RETURN(const S3ObjectInfo info,
                            co_await call.backend.CompleteUpload(call.request, upload_id,
                                                                 std::move(references), condition));
@@ -239,9 +246,9 @@ Task<Status> HandleCompleteUpload(const S3Call& call) {
   xml.Append("Location", PercentEncodePath("/" + absl::StrJoin(call.target.segments, "/")));
   AppendBucketAndKey(call, xml);
   xml.Append("ETag", QuoteEtag(info.etag));
-  AppendChecksums(xml.root(), SelectObjectHeaders(call.request.exchange.GetRequest().headers));
-  if (const std::optional<std::string_view> type = call.FindHeader("x-amz-checksum-type")) {
-    xml.Append("ChecksumType", *type);
+  AppendChecksums(xml.root(), checksum.headers);
+  if (!checksum.type.empty()) {
+    xml.Append("ChecksumType", checksum.type);
   }
   co_return co_await call.Respond(xml.Serialize());
 }

@@ -2,10 +2,12 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 #include <vector>
 
 #include "base/errors.h"
+#include "s3_server/checksum.h"
 #include "s3_server/handlers.h"
 #include "s3_server/xml_response.h"
 
@@ -161,6 +163,9 @@ Task<Status> HandleGetObject(const S3Call& call) {
     response.headers.emplace_back(
         "Content-Range",
         FormatContentRange({object.offset, object.offset + object.length}, object.info.size));
+  } else if (call.FindHeader("x-amz-checksum-mode") == "ENABLED" && !object.checksums.empty()) {
+    std::ranges::copy(object.checksums, std::back_inserter(response.headers));
+    response.headers.emplace_back(kChecksumTypeHeader, kFullObjectChecksumType);
   }
   co_return co_await SendObject(call.request.exchange, std::move(response), object);
 }

@@ -63,6 +63,8 @@ struct S3Object {
   uint64_t offset = 0;  // The requested range, limited to the object.
   uint64_t length = 0;
   std::unique_ptr<S3BodyStream> body;
+  HttpHeaders checksums =
+      {};  // The x-amz-checksum-* of the whole object, if the backend keeps them.
 };
 
 // A failed condition is kPreconditionFailed, or kNoSuchKey for `if_match` on a missing key.

@@ -14,6 +14,7 @@
 #include "base/errors.h"
 #include "base/names.h"
 #include "runtime/memory_budget.h"
+#include "s3_server/checksum.h"
 #include "s3_server/s3_error.h"
 #include "s3_server/xml_response.h"
 
@@ -162,6 +163,14 @@ Task<Status> S3Call::Respond(HttpResponse response) const {
 Task<Status> S3Call::RespondToUpload(const S3ObjectInfo& info, const RequestBody& body) const {
   HttpResponse response{.headers = body.GetVerifiedChecksums()};
   response.headers.emplace_back("ETag", QuoteEtag(info.etag));
+  if (!body.GetVerifiedChecksums().empty() && !target.FindParameter("uploadId")) {
+    response.headers.emplace_back(kChecksumTypeHeader, kFullObjectChecksumType);
+  }
+  // The SDKs for Java fail an upload whose ETag is not the MD5 of its body, unless the response has
+  // an encryption header. Any value of this one suffices.
+  if (info.etag.contains('-') && FindHeader("User-Agent").value_or("").contains("aws-sdk-java")) {
+    response.headers.emplace_back("x-amz-server-side-encryption-customer-algorithm", "none");
+  }
   return Respond(std::move(response));
 }
 

@@ -328,6 +328,21 @@ def test_the_gateway_has_its_own_credentials(cluster, clients, tmp_path):
     assert b"also the store's" in get_start_error(*loopback, "--s3-credentials-file", path)
 
 
+def test_a_gateway_does_not_start_with_a_short_receipt_retention(start_cluster):
+    cluster = start_cluster(1, "--in-memory", "--receipt-retention", "3599")
+    command = (
+        "node",
+        "--server-id",
+        "other",
+        "--listen",
+        "127.0.0.1:0",
+        "--s3-listen",
+        "127.0.0.1:0",
+    )
+    error = run_deed(*command, "--dir", cluster.directory, exit_code=2).stderr
+    assert b"3599 s" in error and b"--s3-allow-short-retention" in error
+
+
 def test_list_buckets_omits_names_that_xml_cannot_hold(cluster, namespace):
     for suffix in ("", "\x01", "\ufffe"):
         cluster.nodes[0].publish(namespace + suffix, "part", {"f": b""}).expect(200)

@@ -256,3 +256,21 @@ def test_colliding_calls_take_a_released_lock_in_turn(client, tries):
     for age_s in (3, 2, 1):
         client.request("PUT", "lock", b"1", tries[0] | IF_ABSENT, start_time_s - age_s).expect(200)
         client.request("DELETE", "lock").expect(204)
+
+
+@pytest.mark.parametrize("agent", [None, {"User-Agent": "Botocore/1.40"}, CPP_AGENT])
+def test_a_call_id_in_the_metadata_makes_one_operation_of_all_tries(cluster, client, agent):
+    def send_create(sender, call_id, body=b"1"):
+        sdk_headers = create_tries()[0] | agent if agent else {}
+        headers = sdk_headers | IF_ABSENT | {"x-amz-meta-deed-call-id": call_id}
+        return sender.request("PUT", "commit", body, headers)
+
+    other = BucketClient(cluster, cluster.nodes[1], client.bucket)
+    etag = send_create(client, "first").expect(200).headers["ETag"]
+    assert send_create(other, "first").expect(200).headers["ETag"] == etag
+    assert "x-amz-meta-deed-call-id" not in client.request("HEAD", "commit").headers
+    send_create(other, "second").expect(412)
+    assert get_error(send_create(other, "first", b"2")) == "400 InvalidRequest"
+    client.request("DELETE", "commit").expect(204)
+    assert send_create(other, "first").expect(200).headers["ETag"] == etag
+    client.request("GET", "commit").expect(404)

@@ -74,3 +74,8 @@ def test_continuation_token_outlives_its_revision(start_cluster, namespace):
     response = cluster.nodes[0].request("GET", path, page_token=page_token)
     assert response.expect(410).json["error"] == "expired"
     client.request("GET", list_type=2, continuation_token=token + "A").expect(400)
+    # The same revision, as if it had expired within the retention period.
+    position, time_ms, revision = token.split(".")
+    recent_token = f"{position}.{int(time_ms) + 3_600_000}.{revision}"
+    response = client.request("GET", list_type=2, continuation_token=recent_token)
+    assert b"has expired" in response.expect(400).body

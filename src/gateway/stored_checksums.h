@@ -1,0 +1,23 @@
+// The checksums of a PutObject, as attributes of its part.
+//
+// A native Clone or Concatenate can keep the attributes and change the content. So each value also
+// has a prefix of the manifest id for which it was verified.
+#pragma once
+
+#include <string_view>
+
+#include "deed/part.h"
+#include "net/http_message.h"
+
+namespace deed {
+
+void AddChecksums(const HttpHeaders& checksums, std::string_view manifest_id,
+                  Attributes& attributes);
+
+// Returns the x-amz-checksum-* headers that apply to the content of `object`.
+HttpHeaders GetChecksums(const Part& object);
+
+// Two writes with equal content and metadata are identical, whichever checksums they state.
+Attributes RemoveChecksums(Attributes attributes);
+
+}  // namespace deed
