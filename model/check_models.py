@@ -36,6 +36,7 @@ SCENARIOS: dict[str, list[list[str]]] = {
     "follower.pml": [[]],
     "shard_map.pml": [[]],
     "published_cut.pml": [[]],
+    "abandoned_try.pml": [[]],
     "views.pml": [[]],
     "upgrade.pml": [[]],
     "copy_sources.pml": [[]],
