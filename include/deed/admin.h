@@ -141,6 +141,16 @@ struct EraseRequest {
   // fail with kExpired. If unset, the run waits for that period.
   std::optional<std::chrono::milliseconds> retention = std::chrono::milliseconds(0);
   std::chrono::milliseconds timeout = std::chrono::hours(1);  // Bounds the whole run.
+  // An erasure ends the undo of all drops, and the views of the namespaces that keep removed parts.
+  // Without these two, it fails before that if the pool has such a drop, or any open view.
+  bool ends_undo = false;
+  bool ends_views = false;
+  // Each of these two accepts a cause for which removed bytes may remain. An open upload keeps the
+  // chunks that it shares with a removed file, and a versioned bucket keeps deleted objects.
+  bool keeps_uploads = false;
+  bool accepts_versioning = false;
+  // Omits the listing of the whole pool, which finds the uploads of crashed nodes.
+  bool skips_sweep = false;
 };
 
 struct CollectRequest {
@@ -164,6 +174,9 @@ struct CollectorRunReport {
   // Unreferenced objects that are not deleted yet.
   uint64_t reclaimable_object_count = 0;
   uint64_t reclaimable_bytes = 0;
+  // Only for an erasure: what EraseRequest::keeps_uploads has kept.
+  uint64_t staged_chunk_count = 0;
+  uint64_t multipart_upload_count = 0;
 };
 
 // All methods block and are thread-safe. All are safe while nodes serve traffic.
@@ -184,7 +197,8 @@ class Admin {
   // Makes every leader rewrite the objects that its parts share with removed ones, and deletes
   // them. Returns once the bytes and manifests of the parts that were removed before the call have
   // left the store, except for those that a bound part uses. Fails like RunCollector, and with
-  // kUnavailable and the server that has not finished at the timeout. It may be repeated.
+  // kUnavailable and the server that has not finished at the timeout. Fails with
+  // kPreconditionFailed if it needs an option of `request`. It may be repeated.
   virtual Result<CollectorRunReport> EraseGarbage(const EraseRequest& request) = 0;
 
   // Pauses the rounds, the deletions and the repacking of all nodes, until ResumeCollector.

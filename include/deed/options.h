@@ -27,6 +27,9 @@ struct StoreOptions {
   // "AES256", "aws:kms" or "aws:kms:dsse"; default: DEED_SSE, then the bucket's own setting.
   std::string server_side_encryption = {};
   std::string kms_key_id = {};  // Needs one of the latter two; default: DEED_SSE_KMS_KEY_ID.
+  // Lets a writer start although the store denies it the bucket's lifecycle rules, one of which
+  // might delete live objects. DEED_ACCEPT_UNREADABLE_LIFECYCLE=true also sets it.
+  bool accepts_unreadable_lifecycle = false;
 };
 
 // Fixed when the pool is created. A node that opens an existing pool uses the stored settings.

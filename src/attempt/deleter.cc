@@ -76,7 +76,7 @@ class Deleter {
       keys = RecordFailures(*failures, key_count);
       error = keys.empty() ? Status() : failures->front().error;
     } else {
-      RecordReply(limiter_, static_cast<double>(key_count), error.code());
+      RecordReply(limiter_, static_cast<double>(key_count), error);
       has_timed_out_ = has_timed_out_ || GetStoreErrorKind(error) == StoreErrorKind::kTimeout;
     }
     if (error.ok()) {

@@ -40,7 +40,8 @@ std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& li
   return budget.TryWithdraw(size_bytes) ? limiter.TryAcquireSpare(pool.request_cost) : std::nullopt;
 }
 
-void RecordReply(RequestLimiter& limiter, double cost, StatusCode code) {
+void RecordReply(RequestLimiter& limiter, double cost, const Status& reply) {
+  const StatusCode code = reply.code();
   if (IsAnswer(code) || code == StatusCode::kOverloaded) {
     limiter.RecordReply(cost, IsAnswer(code) ? 0 : 1);
   }
@@ -57,7 +58,7 @@ Task<Result<GetReply>> SendGet(PoolAccess& pool, GetRequest request, Permit perm
   if (reply.ok()) {
     download.RecordCompletion();
   }
-  RecordReply(pool.controller->reads(), permit.cost(), reply.code());
+  RecordReply(pool.controller->reads(), permit.cost(), reply.status());
   RecordAuthorization(pool, /*is_write=*/false, reply.status());
   if (IsAnswer(reply.code())) {
     pool.controller->RecordReadLatency(pool.runtime.GetTime() - start_time,
@@ -83,7 +84,7 @@ Task<Result<VersionToken>> SendPut(PoolAccess& pool, PutRequest request, Permit 
   Result<VersionToken> reply = co_await pool.store.Put(std::move(request), deadline);
   RecordAuthorization(pool, /*is_write=*/true, reply.status());
   if (is_key_idle) {
-    RecordReply(limiter, cost, reply.code());
+    RecordReply(limiter, cost, reply.status());
   }
   if (reply.ok()) {
     pool.controller->RecordWriteLatency(pool.runtime.GetTime() - start_time, size);

@@ -22,7 +22,7 @@ std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& li
 
 // Reports the reply to a request that the store would have throttled only for its total load.
 // A timeout or a server error says nothing about the rate.
-void RecordReply(RequestLimiter& limiter, double cost, StatusCode code);
+void RecordReply(RequestLimiter& limiter, double cost, const Status& reply);
 
 // Returns the class with which a request goes to the store.
 inline TrafficClass SelectTrafficClass(TrafficClass traffic_class, const RequestContext& context) {
@@ -98,7 +98,7 @@ std::invoke_result_t<Send, TimePoint> SendWithRetries(PoolAccess& pool, RequestC
                              co_await AcquirePermit(pool, limiter, context, TrafficClass::kControl,
                                                     retries.GetFirstTryTime()));
     auto reply = co_await send(std::min(context.deadline, pool.runtime.GetTime() + timeout));
-    RecordReply(limiter, permit.cost(), reply.code());
+    RecordReply(limiter, permit.cost(), reply.status());
     if (!co_await retries.WaitAfter(reply.status(), context.deadline)) {
       co_return reply;
     }

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "attempt/pool_access.h"
 #include "deed/admin.h"
@@ -27,6 +29,19 @@ struct CollectorRunOptions {
   Duration max_retention_wait = Duration::zero();
   // Waits for no retention period of a later round.
   uint64_t last_deleted_round = std::numeric_limits<uint64_t>::max();
+  // The sweep runs at full speed until it has completed a pass that started in this round or later.
+  uint64_t min_sweep_round = 0;
+};
+
+// See gc/erasure.h.
+struct ErasureOptions {
+  // If set, runs once the views and drops that the erasure would end all exist. Its error ends the
+  // erasure before it has ended any.
+  std::function<Task<Status>()> check_preconditions = nullptr;
+  // If set, gets the number of chunks that the staged uploads of each server have kept throughout.
+  std::function<void(const std::string& server_id, uint64_t chunk_count)> on_staged_chunks =
+      nullptr;
+  bool skips_sweep = false;
 };
 
 class Collector {

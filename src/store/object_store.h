@@ -99,6 +99,8 @@ struct LifecycleRule {
   std::string id;
   std::string key_prefix;  // Empty if the rule covers the whole pool.
   std::string action;      // For messages.
+  // If set, the rule keeps the objects readable, except in the case that this describes.
+  std::string risk = {};
 };
 
 // The checksums by which a store can reject a body that was damaged in transit.
@@ -113,8 +115,8 @@ inline constexpr uint64_t kMaxGetBytes = uint64_t{1} << 30;
 // Errors: kMissingObject only for a GET of a key that does not exist in an existing bucket;
 // kPreconditionFailed for a PUT answered with 412, 409 or 404 NoSuchKey; kOverloaded for
 // throttling; kPermissionDenied; kMisconfigured for a missing bucket, a wrong region, a rejected
-// certificate, a body that is too large or an unimplemented request; kUnavailable for the rest.
-// The error of a request has a StoreError as its detail.
+// certificate, a body that is too large, or an invalid or unimplemented request; kUnavailable for
+// the rest. The error of a request has a StoreError as its detail.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
@@ -136,7 +138,7 @@ class ObjectStore {
   // Returns true if the bucket keeps noncurrent versions or delete markers of deleted objects.
   virtual Task<Result<bool>> IsVersioningEnabled(TimePoint deadline) = 0;
 
-  // Returns the bucket's lifecycle rules that expire or archive current objects of the pool.
+  // Returns the bucket's lifecycle rules that expire, archive or endanger objects of the pool.
   virtual Task<Result<std::vector<LifecycleRule>>> ListDestructiveRules(TimePoint deadline) = 0;
 
   // Creates the new `key` with a body that does not match `checksum`, and returns true if the store

@@ -30,6 +30,7 @@ struct StoreConfig {
   CredentialSource credentials;
   std::string server_side_encryption = {};
   std::string kms_key_id = {};
+  bool accepts_unreadable_lifecycle = false;
 };
 
 // Returns the location of `directory` of `pool` in a directory bucket. It includes the bucket and
