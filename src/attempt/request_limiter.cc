@@ -72,11 +72,19 @@ void RequestLimiter::Refund(double cost) {
 void RequestLimiter::RecordReply(double cost, double throttled_fraction) {
   const bool was_limited = IsLimited();
   UpdateBalance();
+  for (; ambiguous_reply_count_ > 0; --ambiguous_reply_count_) {
+    controller_.RecordReply(runtime_.GetTime(), cost, /*throttled_fraction=*/1);
+  }
   controller_.RecordReply(runtime_.GetTime(), cost, throttled_fraction);
   if (!was_limited && IsLimited()) {
     runtime_.Count<"attempt.rate_limits_started">();
   }
   NotifyNextRequest();
+}
+
+void RequestLimiter::RecordAmbiguousReply() {
+  constexpr int kMaxCountedReplyCount = 3;  // Too few to start a limit by themselves.
+  ambiguous_reply_count_ = std::min(ambiguous_reply_count_ + 1, kMaxCountedReplyCount);
 }
 
 void RequestLimiter::SetMinLimit(double min_limit) {

@@ -50,6 +50,9 @@ class RequestLimiter {
 
   // See RateController.
   void RecordReply(double cost, double throttled_fraction);
+  // For a reply that may mean throttling or an outage. A limit would only delay the recovery from
+  // an outage, so at most a few such replies count, and only with the next other reply.
+  void RecordAmbiguousReply();
   void SetMinLimit(double min_limit);
   std::optional<double> GetLimit() const { return controller_.GetLimit(runtime_.GetTime()); }
   bool IsAtMinLimit() const { return controller_.IsAtMinLimit(); }
@@ -95,6 +98,7 @@ class RequestLimiter {
   const std::string_view kind_;
   const double log_cost_factor_;
   RateController controller_;
+  int ambiguous_reply_count_ = 0;
   double balance_ = 0;  // A token bucket that the last permit may overdraw.
   TimePoint balance_time_;
   double virtual_time_ = 0;

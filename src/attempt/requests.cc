@@ -44,6 +44,11 @@ void RecordReply(RequestLimiter& limiter, double cost, const Status& reply) {
   const StatusCode code = reply.code();
   if (IsAnswer(code) || code == StatusCode::kOverloaded) {
     limiter.RecordReply(cost, IsAnswer(code) ? 0 : 1);
+  } else if (const auto* error = reply.GetDetail<StoreError>();
+             error != nullptr && error->http_status == 503) {
+    // Some stores and proxies throttle with a 503 of any code. Unlike kOverloaded, such a reply may
+    // also follow a write that was applied, so it stays kUnavailable and causes a read-back.
+    limiter.RecordAmbiguousReply();
   }
 }
 

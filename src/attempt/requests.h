@@ -21,7 +21,7 @@ std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& li
                                             RetryBudget& budget, size_t size_bytes);
 
 // Reports the reply to a request that the store would have throttled only for its total load.
-// A timeout or a server error says nothing about the rate.
+// A timeout, or a server error other than 503, says nothing about the rate.
 void RecordReply(RequestLimiter& limiter, double cost, const Status& reply);
 
 // Returns the class with which a request goes to the store.

@@ -114,6 +114,9 @@ Status ClusterLauncher::RecordStore() {
   if (!config.ca_file.empty()) {
     cluster_.env["AWS_CA_BUNDLE"] = config.ca_file;
   }
+  if (config.accepts_unreadable_lifecycle) {
+    cluster_.env["DEED_ACCEPT_UNREADABLE_LIFECYCLE"] = "true";
+  }
   return {};
 }
 

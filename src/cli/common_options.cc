@@ -44,6 +44,7 @@ Result<StoreOptions> GetStoreOptions(const CommonOptions& options) {
   set_default(store.secret_access_key, env["AWS_SECRET_ACCESS_KEY"]);
   set_default(store.session_token, env["AWS_SESSION_TOKEN"]);
   set_default(store.ca_file, env["AWS_CA_BUNDLE"]);
+  store.accepts_unreadable_lifecycle |= env["DEED_ACCEPT_UNREADABLE_LIFECYCLE"] == "true";
   return store;
 }
 

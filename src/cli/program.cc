@@ -112,6 +112,10 @@ void Program::AddCommonOptions(CLI::App& command) {
            "Server-side encryption: AES256, aws:kms or aws:kms:dsse (default: DEED_SSE)");
   add_text("--sse-kms-key-id", options_.store.kms_key_id, "KEY",
            "Its KMS key (default: DEED_SSE_KMS_KEY_ID)");
+  command
+      .add_flag("--accept-unreadable-lifecycle", options_.store.accepts_unreadable_lifecycle,
+                "Write although the store denies reading the bucket's lifecycle rules")
+      ->group(group);
   const auto set_addressing_style = [this](const std::string& style) {
     options_.store.addressing_style =
         style == "path" ? AddressingStyle::kPath : AddressingStyle::kVirtualHost;

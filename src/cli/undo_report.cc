@@ -46,6 +46,9 @@ std::string FormatUndoCommand(const CommonOptions& options, const Drop& drop,
           fmt::format(" {}{}{}", flag, value->starts_with('-') ? '=' : ' ', QuoteForShell(*value));
     }
   }
+  if (options.store.accepts_unreadable_lifecycle) {
+    flags += " --accept-unreadable-lifecycle";
+  }
   flags += " --keep-existing";
   const std::string name = QuoteForShell(drop.namespace_name);
   return drop.namespace_name.starts_with('-') ? fmt::format("deed restore{} -- {}", flags, name)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <optional>
 #include <string_view>
 #include <utility>
@@ -12,6 +13,7 @@
 #include "base/errors.h"
 #include "base/logging.h"
 #include "format/keys.h"
+#include "pool/bucket_checks.h"
 #include "pool/probe_objects.h"
 #include "pool/store_safety.h"
 #include "runtime/backoff.h"
@@ -224,12 +226,6 @@ class Probe {
   std::string large_key_;
 };
 
-Task<Result<bool>> QueryVersioning(PoolAccess& pool) {
-  return SendWithRetries(
-      pool, pool.runtime.GetTime() + kBestEffortTimeout,
-      [&pool](TimePoint deadline) { return pool.store.IsVersioningEnabled(deadline); });
-}
-
 }  // namespace
 
 Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes,
@@ -237,10 +233,11 @@ Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes,
   ProbeObjects objects(pool);
   Probe probe(pool, objects, deadline);
   TaskScope scope(pool.runtime);
-  const Future<Result<bool>> versioning = SpawnFuture(scope, QueryVersioning(pool));
-  const Future<Result<bool>> lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
+  const Future<Result<bool>> versioning =
+      SpawnFuture(scope, QueryVersioning(pool, pool.runtime.GetTime() + kBestEffortTimeout));
+  const auto lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
   DEED_CO_RETURN_IF_ERROR(co_await CheckConsistency(pool, deadline));
-  DEED_CO_ASSIGN_OR_RETURN(const bool has_read_lifecycle, co_await lifecycle.Take());
+  DEED_CO_ASSIGN_OR_RETURN(const auto lifecycle_warnings, co_await lifecycle.Take());
   if (const Status status = co_await probe.RunChecks(chunk_bytes); !status.ok()) {
     std::ignore = co_await objects.DeleteAll();
     co_return status;
@@ -253,13 +250,10 @@ Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes,
   }
   report.passed_checks.emplace_back(kBodySizeCheck);
   report.passed_checks.emplace_back(kRangeCheck);
-  if (has_read_lifecycle) {
+  if (lifecycle_warnings.empty()) {
     report.passed_checks.emplace_back(kLifecycleCheck);
-  } else {
-    report.warnings.emplace_back(
-        "the bucket's lifecycle rules cannot be read; allow s3:GetLifecycleConfiguration, or make "
-        "sure that no rule expires or archives the pool's objects");
   }
+  std::ranges::copy(lifecycle_warnings, std::back_inserter(report.warnings));
   const Result<bool> is_versioned = co_await versioning.Take();
   if (is_versioned.ok() && *is_versioned) {
     report.warnings.emplace_back(
@@ -268,6 +262,10 @@ Task<Result<ProbeReport>> RunStoreProbe(PoolAccess& pool, uint64_t chunk_bytes,
         "markers");
   } else if (is_versioned.ok()) {
     report.passed_checks.emplace_back("the bucket is not versioned");
+  } else {
+    report.warnings.push_back(
+        "the bucket's versioning cannot be read, and DELETE frees no space if it is enabled: " +
+        is_versioned.status().message());
   }
   co_return report;
 }

@@ -10,7 +10,7 @@
 #include "attempt/requests.h"
 #include "base/errors.h"
 #include "base/logging.h"
-#include "base/names.h"
+#include "pool/bucket_checks.h"
 #include "pool/probe_objects.h"
 #include "runtime/backoff.h"
 #include "runtime/combinators.h"
@@ -20,7 +20,6 @@ namespace {
 
 // A single 412 may be spurious (S2).
 constexpr int kMaxRejectionCount = 16;
-constexpr int kMaxLifecycleTryCount = 3;
 constexpr uint64_t kRoundsPerLifecycleCheck = 10;
 // Finds a defect again even if only one of several proxies has it.
 constexpr int kMaxConfirmationCount = 16;
@@ -238,35 +237,15 @@ Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline) {
   co_return DescribeUndecidedCheck("conditions and reads are consistent", status);
 }
 
-Task<Result<bool>> CheckLifecycleRules(PoolAccess& pool) {
-  const TimePoint deadline = pool.runtime.GetTime() + kBestEffortTimeout;
-  int try_count = 0;
-  const auto rules = co_await SendWithRetries(
-      pool, deadline, [&](TimePoint request_deadline) -> Task<Result<std::vector<LifecycleRule>>> {
-        if (++try_count > kMaxLifecycleTryCount) {
-          co_return Status(StatusCode::kMisconfigured, "the lifecycle rules are unreadable");
-        }
-        co_return co_await pool.store.ListDestructiveRules(request_deadline);
-      });
-  if (!rules.ok()) {
-    co_return false;
-  }
-  for (const LifecycleRule& rule : *rules) {
-    if (!rule.key_prefix.starts_with("probe/")) {
-      co_return MakeStoreDefect(
-          kLifecycleCheck,
-          fmt::format("the rule {} has the action {}; restrict it to another prefix",
-                      QuoteText(rule.id), rule.action));
-    }
-  }
-  co_return true;
-}
-
 Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline) {
   TaskScope scope(pool.runtime);
-  const Future<Result<bool>> lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
+  const auto lifecycle = SpawnFuture(scope, CheckLifecycleRules(pool));
   DEED_CO_RETURN_IF_ERROR(co_await CheckConsistency(pool, deadline));
-  co_return (co_await lifecycle.Take()).status();
+  DEED_CO_ASSIGN_OR_RETURN(const std::vector<std::string> warnings, co_await lifecycle.Take());
+  for (const std::string& warning : warnings) {
+    GetLogger().warn("{}", warning);
+  }
+  co_return Status();
 }
 
 void CheckStoreBeforeWrites(PoolAccess& pool) {

@@ -16,8 +16,6 @@ inline constexpr std::string_view kStaleVersionCheck =
 inline constexpr std::string_view kCurrentVersionCheck =
     "overwrite-if-version-matches accepts the current version";
 inline constexpr std::string_view kChecksumCheck = "a write with a wrong checksum is rejected";
-inline constexpr std::string_view kLifecycleCheck =
-    "no lifecycle rule expires or archives the pool's objects";
 
 // The checks of CheckConsistency.
 inline constexpr std::array kConsistencyChecks = {
@@ -28,10 +26,7 @@ inline constexpr std::array kConsistencyChecks = {
 // kUnavailable if faults leave one undecided at `deadline`.
 Task<Status> CheckConsistency(PoolAccess& pool, TimePoint deadline);
 
-// Fails with kMisconfigured for a harmful rule. Returns false if the rules cannot be read.
-Task<Result<bool>> CheckLifecycleRules(PoolAccess& pool);
-
-// Runs both checks concurrently.
+// Runs CheckConsistency and CheckLifecycleRules concurrently, and logs the warnings.
 Task<Status> CheckStoreSafety(PoolAccess& pool, TimePoint deadline);
 
 // For a read-only process, which runs no monitor, but writes for an operator's command or to decide

@@ -29,6 +29,11 @@ constexpr Duration kMaxHealthyStall = 500ms;
 // The collector intervals until the index includes a change.
 constexpr int kIndexDelayIntervals = 2;
 
+// Without deletions, a repack only adds bytes.
+bool PermitsRepacking(const pb::CollectorState& state) {
+  return !state.is_paused() && state.stop_reason().empty();
+}
+
 // The repacker of one log.
 class LogRepacker {
  public:
@@ -132,8 +137,7 @@ class LogRepacker {
     }
     while ((queue_.HasDueErasures(start_time) || queue_.HasExcessGarbage()) && IsHealthy()) {
       DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
-      // Without deletions, a repack only adds bytes.
-      if (index->state.is_paused() || !index->state.stop_reason().empty()) {
+      if (!PermitsRepacking(index->state)) {
         break;
       }
       co_await table_.SynchronizeNamespaces();
@@ -159,7 +163,8 @@ class LogRepacker {
     }
     DEED_CO_RETURN_IF_ERROR(co_await RefreshIndex(index));
     const auto& hashes = index->root->erasure().unconfirmed().objects();
-    if (hashes.empty() || !table_.AreRetainedPartsErased(request_number_)) {
+    if (hashes.empty() || !PermitsRepacking(index->state) ||
+        !table_.AreRetainedPartsErased(request_number_)) {
       co_return Status();
     }
     co_return co_await RepackObjects(

@@ -17,8 +17,8 @@ constexpr std::string_view kCredentialsHint = "check the access key id and the s
 constexpr std::string_view kTokenHint = "renew the credentials and their session token";
 constexpr std::string_view kPermissionsHint =
     "check the credentials, and that they allow s3:GetObject, s3:ListBucket and, for writers, "
-    "s3:PutObject, s3:DeleteObject and s3:GetBucketVersioning; SSE-KMS also needs kms:Decrypt and "
-    "kms:GenerateDataKey";
+    "s3:PutObject, s3:DeleteObject, s3:GetBucketVersioning and s3:GetLifecycleConfiguration; "
+    "SSE-KMS also needs kms:Decrypt and kms:GenerateDataKey";
 constexpr std::string_view kRegionHint = "check the region (AWS_REGION) and the endpoint";
 constexpr std::string_view kBucketHint = "create the bucket or correct the pool URL";
 constexpr std::string_view kKmsKeyHint = "check that the bucket's KMS key exists and is enabled";
@@ -65,7 +65,9 @@ constexpr auto kCodeDiagnoses = std::to_array<CodeDiagnosis>({
     {"KMS.KMSInvalidStateException", {StatusCode::kMisconfigured, kKmsKeyHint}},
     {"KMS.NotFoundException", {StatusCode::kMisconfigured, kKmsKeyHint}},
     {"KMS.ThrottlingException", kThrottled},
+    {"Throttling", kThrottled},
     {"ThrottlingException", kThrottled},
+    {"RequestThrottled", kThrottled},
     {"SlowDown", kThrottled},
     {"SlowDownRead", kThrottled},
     {"SlowDownWrite", kThrottled},
@@ -73,14 +75,38 @@ constexpr auto kCodeDiagnoses = std::to_array<CodeDiagnosis>({
     {"TooManyRequests", kThrottled},
 });
 
-Diagnosis DiagnoseHttpStatus(int http_status) {
-  switch (http_status) {
+// The codes of a 400 for a request that was delayed, truncated or damaged in transit, or that met a
+// temporary fault of KMS. A 400 without a code comes from an HTTP parser or a proxy, which also
+// answer so on a connection that an earlier request has left with unread bytes.
+constexpr auto kTransientBadRequestCodes = std::to_array<std::string_view>({
+    "",
+    "BadDigest",
+    "IncompleteBody",
+    "InvalidDigest",
+    "KMS.DependencyTimeoutException",
+    "KMS.KMSInternalException",
+    "KMS.KeyUnavailableException",
+    "PriorRequestNotComplete",
+    "RequestTimeout",
+    "RequestTimeoutException",
+    "XAmzContentChecksumMismatch",
+    "XAmzContentSHA256Mismatch",
+});
+
+Diagnosis DiagnoseHttpStatus(const S3Error& error) {
+  switch (error.http_status) {
     case 301:
     case 308:
       return {StatusCode::kMisconfigured, kRegionHint};
     case 302:
     case 307:  // S3 redirects while its DNS records change, so the same endpoint works later.
       return {StatusCode::kUnavailable, kRegionHint};
+    case 400:
+      if (std::ranges::count(kTransientBadRequestCodes, error.code) > 0) {
+        return {StatusCode::kUnavailable, ""};
+      }
+      return {StatusCode::kMisconfigured,
+              "check the store options, the bucket's settings and any proxy"};
     case 401:
     case 403:
       return {StatusCode::kPermissionDenied, kPermissionsHint};
@@ -110,7 +136,7 @@ Diagnosis Diagnose(S3Operation operation, const S3Error& error) {
     return {StatusCode::kPreconditionFailed, ""};
   }
   const auto* found = std::ranges::find(kCodeDiagnoses, error.code, &CodeDiagnosis::first);
-  return found == kCodeDiagnoses.end() ? DiagnoseHttpStatus(error.http_status) : found->second;
+  return found == kCodeDiagnoses.end() ? DiagnoseHttpStatus(error) : found->second;
 }
 
 }  // namespace

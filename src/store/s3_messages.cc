@@ -110,20 +110,28 @@ Result<pugi::xml_node> ParseDocument(S3Operation operation, const HttpResponse& 
   return ConvertS3Error(operation, ParseS3Error(response));
 }
 
-// Returns an empty string if `rule` leaves current objects readable.
-std::string FindDestructiveAction(pugi::xml_node rule) {
+// Returns a rule with only `action` and `risk`, or nullopt if `rule` keeps current objects safe.
+std::optional<LifecycleRule> FindDestructiveAction(pugi::xml_node rule) {
   // An Expiration without a time only removes delete markers.
   if (rule.select_node("Expiration/Days | Expiration/Date")) {
-    return "Expiration";
+    return LifecycleRule{.action = "Expiration"};
   }
+  std::optional<LifecycleRule> found;
   for (const pugi::xml_node transition : rule.children("Transition")) {
     // GLACIER_IR and the classes for infrequent access need no restore.
     const std::string storage_class = absl::AsciiStrToUpper(transition.child_value("StorageClass"));
+    const std::string action = "Transition to " + QuoteText(storage_class);
     if (storage_class == "GLACIER" || storage_class.contains("ARCHIVE")) {
-      return "Transition to " + QuoteText(storage_class);
+      return LifecycleRule{.action = action};
+    }
+    if (storage_class == "INTELLIGENT_TIERING") {
+      found = {.action = action,
+               .risk = "objects become unreadable if the bucket enables an archive access tier"};
+    } else if (storage_class == "ONEZONE_IA") {
+      found = {.action = action, .risk = "the loss of one zone loses objects"};
     }
   }
-  return "";
+  return found;
 }
 
 // Ceph RGW compares the header with the ETag without its quotes, and S3 accepts both forms. An
@@ -380,12 +388,12 @@ Result<std::vector<LifecycleRule>> ParseLifecycleResponse(std::string_view key_p
     const bool covers_pool = key_prefix.starts_with(prefix) || prefix.starts_with(key_prefix);
     const bool requires_tag =
         !rule.select_node("Filter//Tag/Key[text()]").node().empty();  // The pool sets none.
-    std::string action = FindDestructiveAction(rule);
+    std::optional<LifecycleRule> found = FindDestructiveAction(rule);
     if (std::string_view(rule.child_value("Status")) == "Enabled" && covers_pool && !requires_tag &&
-        !action.empty()) {
-      rules.push_back({rule.child_value("ID"),
-                       std::string(prefix.substr(std::min(prefix.size(), key_prefix.size()))),
-                       std::move(action)});
+        found) {
+      found->id = rule.child_value("ID");
+      found->key_prefix = prefix.substr(std::min(prefix.size(), key_prefix.size()));
+      rules.push_back(*std::move(found));
     }
   }
   return rules;

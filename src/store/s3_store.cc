@@ -154,9 +154,14 @@ class S3Store final : public ObjectStore {
     runtime_.Count<"store.get_requests">();
     S3Request get{.operation = S3Operation::kGetBucketLifecycle,
                   .head = {.method = "GET", .target = BuildBucketTarget("lifecycle=")}};
-    co_return co_await Execute(std::move(get), deadline, [&](const HttpResponse& response) {
+    auto rules = co_await Execute(std::move(get), deadline, [&](const HttpResponse& response) {
       return ParseLifecycleResponse(config_.key_prefix, response);
     });
+    if (rules.code() == StatusCode::kPermissionDenied && config_.accepts_unreadable_lifecycle) {
+      // As for a store that cannot report its rules, which stops no writer.
+      co_return Status(StatusCode::kMisconfigured, rules.status().message());
+    }
+    co_return rules;
   }
 
  private:

@@ -138,6 +138,15 @@ Status ResolveEncryption(const StoreOptions& options, const EnvironmentReader& r
   return {};
 }
 
+// Returns the zonal endpoint of AWS that is a FIPS or dual-stack endpoint if that of `pool` is.
+std::string GetZonalEndpoint(const StoreConfig& pool, std::string_view zone_id) {
+  const bool uses_fips = pool.endpoint.contains("s3-fips");
+  const bool is_dual_stack = pool.endpoint.contains(".dualstack.");
+  return GetAwsEndpoint(fmt::format("s3express{}-{}{}", uses_fips ? "-fips" : "", zone_id,
+                                    is_dual_stack ? ".dualstack" : ""),
+                        pool.region);
+}
+
 }  // namespace
 
 std::string StoreConfig::GetPoolUrl() const {
@@ -159,7 +168,7 @@ Result<StoreConfig> LocateZonalDirectory(StoreConfig pool, const std::string& bu
   if (config.endpoint.ends_with(".amazonaws.com") ||
       config.endpoint.ends_with(".amazonaws.com.cn") ||
       config.endpoint == GetAwsEndpoint("s3", config.region)) {
-    config.endpoint = GetAwsEndpoint("s3express-" + zone_id, config.region);
+    config.endpoint = GetZonalEndpoint(config, zone_id);
     config.is_path_style = false;
   }
   config.key_prefix =
@@ -199,6 +208,8 @@ Result<StoreConfig> ResolveStoreConfig(const StoreOptions& options,
   DEED_RETURN_IF_ERROR(
       ResolveEndpoint(endpoint, options.addressing_style, profile["s3.addressing_style"], config));
   DEED_RETURN_IF_ERROR(ResolveEncryption(options, read_variable, config));
+  config.accepts_unreadable_lifecycle = options.accepts_unreadable_lifecycle ||
+                                        read_variable("DEED_ACCEPT_UNREADABLE_LIFECYCLE") == "true";
   config.ca_file =
       SelectFirst({options.ca_file, read_variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
   DEED_ASSIGN_OR_RETURN(

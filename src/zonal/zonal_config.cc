@@ -130,13 +130,17 @@ void AddMissingSets(const pb::ZonalConfig& source, pb::ZonalConfig& config) {
   }
 }
 
-Task<Result<bool>> HoldsSegments(ZonalBucket& bucket, TimePoint deadline) {
-  ListRequest request{.prefix = "logs/"};
+bool IsSegment(const ListedObject& object) {
+  return IsZonalSlotKey(object.key) && object.size > kTrailerBytes;
+}
+
+// Returns true if an object under `prefix` satisfies `matches`.
+Task<Result<bool>> ContainsObject(PoolAccess& pool, std::string prefix,
+                                  bool (*matches)(const ListedObject&), TimePoint deadline) {
+  ListRequest request{.prefix = std::move(prefix)};
   do {
-    DEED_CO_ASSIGN_OR_RETURN(ListReply page, co_await ListPage(bucket.pool(), request, deadline));
-    if (std::ranges::any_of(page.objects, [](const ListedObject& object) {
-          return IsZonalSlotKey(object.key) && object.size > kTrailerBytes;
-        })) {
+    DEED_CO_ASSIGN_OR_RETURN(ListReply page, co_await ListPage(pool, request, deadline));
+    if (std::ranges::any_of(page.objects, matches)) {
       co_return true;
     }
     request.continuation_token = std::move(page.continuation_token);
@@ -155,7 +159,8 @@ Task<Status> DescribeBucket(ZonalStore& store, BucketSet& set, size_t index,
   const Status identity =
       co_await bucket.CheckIdentity(std::min(deadline, set.runtime().GetTime() + kBucketTimeout));
   const Result<bool> holds_segments =
-      identity.ok() ? co_await HoldsSegments(bucket, deadline) : identity;
+      identity.ok() ? co_await ContainsObject(bucket.pool(), "logs/", IsSegment, deadline)
+                    : identity;
   status.error = holds_segments.status().message();
   status.log_count = std::ranges::count(members, number, [](const pb::Member& member) {
     return GetZonalSetNumber({member.log_id()});
@@ -164,11 +169,10 @@ Task<Status> DescribeBucket(ZonalStore& store, BucketSet& set, size_t index,
       !holds_segments.ok() && !IsBucketLoss(holds_segments.status()) && !status.is_forgotten;
   status.holds_segments = (holds_segments.ok() && *holds_segments) ||
                           (!status.is_active && (status.log_count > 0 || may_return));
-  DEED_CO_ASSIGN_OR_RETURN(
-      const ListReply page,
-      co_await ListPage(store.standard(), {.prefix = GetCleanupDirectory(number, index)},
-                        deadline));
-  status.has_pending_cleanups = !page.objects.empty();
+  DEED_CO_ASSIGN_OR_RETURN(status.has_pending_cleanups,
+                           co_await ContainsObject(
+                               store.standard(), GetCleanupDirectory(number, index),
+                               [](const ListedObject&) { return true; }, deadline));
   co_return Status();
 }
 

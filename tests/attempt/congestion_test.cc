@@ -63,6 +63,20 @@ TEST_F(CongestionTest, ThrottledSegmentBringsNoReadBack) {
   EXPECT_EQ(GetRequestCount(StoreMethod::kGet), 0);
 }
 
+TEST_F(CongestionTest, Any503LimitsTheRateAndKeepsTheReadBack) {
+  server_.SetFaults({{.error_before_apply = 0.6}});
+  ASSERT_EQ(WriteObjects(100), 100);
+  EXPECT_GT(first_.GetCounter("attempt.rate_limits_started"), 0);
+  EXPECT_GT(first_.GetCounter("attempt.read_backs"), 0);
+  EXPECT_EQ(first_.GetCounter("attempt.rejected_writes_resent"), 0);
+}
+
+TEST_F(CongestionTest, OutageWith503StartsNoLimit) {
+  server_.SetFaults({{.error_before_apply = 1, .max_fault_count = 100}});
+  ASSERT_EQ(WriteObjects(50), 50);
+  EXPECT_EQ(first_.GetCounter("attempt.rate_limits_started"), 0);
+}
+
 TEST_F(CongestionTest, LimitOfOneKeyDoesNotLimitTheNode) {
   server_.SetLimits({.key_writes_per_second = 1});
   ASSERT_TRUE(first_.runtime.Run(CreateRegister(pool_, "head", pb::Head(), GetDeadline())).ok());

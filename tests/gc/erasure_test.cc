@@ -73,17 +73,18 @@ class ErasureTest : public CollectorFixture {
     ExpectFiles(node, "part", MakeBlobFiles("secret"));
   }
 
-  // Once a second, a mutation passes a part of a full pack from "table" to the leader of "target".
-  void ExpectErasureDuringImports(Mutation (*create_mutation)(const std::string& name)) {
+  // Returns during the last request of an erasure. "table" then has the parts "0" to "199" in a
+  // full pack, and "target" has another leader.
+  auto StartErasureBesideFullPack() {
     cluster_.default_config().tuning.placement.min_tenure = 60min;  // The logs are not merged.
     options().collector.interval = 8s;
     sim::SimNode& node = cluster_.StartNode("node");
     sim::SimNode& target = cluster_.StartNode("target");
-    ASSERT_TRUE(target.Run(target.Publish({"target", "part", {}}, {{"data", "live"}})).ok());
+    EXPECT_TRUE(target.Run(target.Publish({"target", "part", {}}, {{"data", "live"}})).ok());
     for (int index = 0; index < 200; ++index) {
       Publish(node, std::to_string(index), {{"data", fmt::format("live-{}", index)}});
     }
-    ASSERT_TRUE(Erase(node).ok());  // It moves the parts into one pack.
+    EXPECT_TRUE(Erase(node).ok());  // It moves the parts into one pack.
     Publish(node, "part", {{"secret-path", "secret-content"}});
     Commit(node, Remove{"table", "part"});
     const auto report = StartErasure(node, /*retention=*/0s, /*timeout=*/2min);
@@ -93,6 +94,12 @@ class ErasureTest : public CollectorFixture {
       const uint64_t number = epochs.erasure_request_number();
       cluster_.scheduler().RunUntil([&] { return epochs.erasure_request_number() > number; });
     }
+    return std::make_pair(std::ref(node), report);
+  }
+
+  // Once a second, a mutation passes a part of a full pack from "table" to the leader of "target".
+  void ExpectErasureDuringImports(Mutation (*create_mutation)(const std::string& name)) {
+    const auto [node, report] = StartErasureBesideFullPack();
     for (int index = 0; !report.IsReady(); ++index) {
       RunFor(1s);
       Commit(node, create_mutation(std::to_string(index)));
@@ -324,6 +331,27 @@ TEST_F(ErasureTest, FinishesWhilePartsOfAnOldPackAreRenamed) {
 TEST_F(ErasureTest, FinishesWhileAPartOfAnOldPackIsCloned) {
   ExpectErasureDuringImports(
       [](const std::string& name) -> Mutation { return Clone{"table", "0", name, "target"}; });
+}
+
+TEST_F(ErasureTest, PauseStopsTheRepackOfUnconfirmedObjects) {
+  sim::SimNode& node = StartErasureBesideFullPack().first;
+  sim::SimNode& admin = cluster_.StartNode("admin", NodeMode::kTransient);
+  TimePoint rename_time = GetDeadline(1s);
+  for (int index = 0; ReadIndex().root->erasure().unconfirmed().objects().empty();) {
+    if (GetDeadline(0s) >= rename_time) {
+      ASSERT_LT(index, 200);
+      const std::string name = std::to_string(index++);
+      SpawnFuture(node.tasks(), node.core().Commit({{Rename{"table", name, name, "target"}}}));
+      rename_time += 1s;
+    }
+  }
+  // The leader of the pack reads the index only after the pause.
+  node.store().SetInterceptor([](const sim::StoreEvent&) { return Duration(400ms); });
+  EditState(admin, [](pb::CollectorState& state) { state.set_is_paused(true); });
+  node.store().SetInterceptor(nullptr);
+  const auto relocated_count = GetCounter("repack.relocated_parts");
+  RunFor(30s);
+  EXPECT_EQ(GetCounter("repack.relocated_parts"), relocated_count);
 }
 
 // The part shares a segment with removed bytes, and leaves each table before its repack.

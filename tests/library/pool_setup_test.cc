@@ -160,8 +160,24 @@ TEST(ProbeTest, RefusesALifecycleRuleAndWarnsIfRulesAreUnreadable) {
   EXPECT_TRUE(world.Probe().ok());
   world.store.lifecycle_rules->push_back({"old-logs", "logs/", "Expiration"});
   EXPECT_THAT(world.Probe(), FailsWith(StatusCode::kMisconfigured, "old-logs"));
-  world.store.lifecycle_rules = Status(StatusCode::kPermissionDenied, "denied");
+  world.store.lifecycle_rules = Status(StatusCode::kUnavailable, "internal error");
   EXPECT_THAT(world.Probe()->warnings, ElementsAre(HasSubstr("s3:GetLifecycleConfiguration")));
+}
+
+TEST(ProbeTest, WarnsIfVersioningIsUnreadable) {
+  World world;
+  world.store.denies_versioning_query = true;
+  EXPECT_THAT(world.Probe()->warnings, ElementsAre(HasSubstr("versioning cannot be read")));
+}
+
+TEST(StoreSafetyTest, OnlyAReaderStartsIfLifecycleRulesAreDenied) {
+  World world;
+  ASSERT_TRUE(world.Open().ok());
+  world.store.lifecycle_rules = Status(StatusCode::kPermissionDenied, "denied");
+  const auto is_refused = FailsWith(StatusCode::kPermissionDenied, "--accept-unreadable-lifecycle");
+  EXPECT_THAT(world.Probe(), is_refused);
+  EXPECT_THAT(world.Open(), is_refused);
+  EXPECT_TRUE(world.Open({.mode = NodeMode::kReadOnly}).ok());
 }
 
 constexpr std::array kSafetyDefects = {

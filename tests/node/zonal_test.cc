@@ -362,6 +362,17 @@ TEST_F(ZonalTest, ErasureWaitsForABucketThatHasMissedDeletions) {
   EXPECT_FALSE(HoldsText(0, "secret"));
 }
 
+TEST_F(ZonalTest, StatusFindsAPendingCleanupAfterAnEmptyPage) {
+  sim::SimNode& node = cluster_.StartNode("first");
+  EXPECT_THAT(Publish(node, "table", "a"), IsCommitted());
+  CutOff(0);
+  ASSERT_FALSE(node.Run(node.core().EraseGarbage(0s, GetDeadline())).ok());
+  cluster_.server().SetFaults({{.short_list = 0.9}});
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_TRUE(ReadStatus(node).buckets.at(0).has_pending_cleanups);
+  }
+}
+
 TEST_F(ZonalTest, ErasureSkipsAForgottenBucket) {
   sim::SimNode& node = cluster_.StartNode("first");
   const auto forget = [&] {

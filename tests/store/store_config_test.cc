@@ -59,6 +59,19 @@ class StoreConfigTest : public testing::Test {
                                                    {"AWS_SECRET_ACCESS_KEY", "secret"}};
 };
 
+TEST_F(StoreConfigTest, ZonalEndpointKeepsTheVariantOfTheRegionalEndpoint) {
+  for (const auto& [regional, zonal] :
+       {std::pair("s3", "s3express-usw2-az1"),
+        {"s3-fips", "s3express-fips-usw2-az1"},
+        {"s3.dualstack", "s3express-usw2-az1.dualstack"},
+        {"s3-fips.dualstack", "s3express-fips-usw2-az1.dualstack"}}) {
+    const StoreConfig pool{.endpoint = fmt::format("https://{}.us-west-2.amazonaws.com", regional),
+                           .region = "us-west-2"};
+    EXPECT_EQ(GetValue(LocateZonalDirectory(pool, "logs--usw2-az1--x-s3", "1/")).GetBaseUrl(),
+              fmt::format("https://logs--usw2-az1--x-s3.{}.us-west-2.amazonaws.com", zonal));
+  }
+}
+
 TEST_F(StoreConfigTest, ParsesPoolUrls) {
   EXPECT_EQ(GetValue(Resolve()).GetPoolUrl(), "s3://bucket/pool");
   EXPECT_EQ(GetValue(Resolve({.pool_url = "s3://b/a b/%é/"})).key_prefix, "a b/%é/");

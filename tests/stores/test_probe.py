@@ -120,6 +120,51 @@ def test_real_store_passes_until_a_lifecycle_rule_covers_the_pool(tmp_path, star
         assert "has the action Expiration" in json.loads(result.stdout)["message"]
 
 
+class ConfigurationDenyingHandler(ProxyHandler):
+    def forward_request(self, body):
+        if self.path.endswith(("?lifecycle=", "?versioning=")):
+            return 403, [], b"<Error><Code>AccessDenied</Code></Error>"
+        return super().forward_request(body)
+
+
+def test_denied_lifecycle_rules_need_an_option(tmp_path):
+    flag = "--accept-unreadable-lifecycle"
+    (tmp_path / "file").write_bytes(b"1")
+    with start_emulator() as store, start_fault_proxy(store.endpoint, 0) as proxy:
+        proxy.RequestHandlerClass = ConfigurationDenyingHandler
+        env = store.env | POOL
+        run_deed("publish", "events", "first", tmp_path, env=env)
+        endpoint = f"--endpoint={proxy.endpoint}"
+        publish = ["publish", "events", "second", tmp_path]
+        for arguments in (["probe"], publish, ["node", "--server-id=a", "--listen=127.0.0.1:0"]):
+            result = run_deed(*arguments, endpoint, "--json", env=env, exit_code=1)
+            assert flag in json.loads(result.stdout)["message"]
+        run_deed("ls", "events", endpoint, env=env)
+        run_deed(*publish, endpoint, flag, env=env)
+        env["DEED_ACCEPT_UNREADABLE_LIFECYCLE"] = "true"
+        report = run_deed("probe", endpoint, "--json", env=env).stdout
+        assert b"lifecycle rules cannot be read" in report
+        assert b"versioning cannot be read" in report
+
+
+@pytest.mark.parametrize("storage_class", ["INTELLIGENT_TIERING", "ONEZONE_IA"])
+def test_risky_transition_is_reported(storage_class):
+    rules = (
+        f"<LifecycleConfiguration><Rule><Status>Enabled</Status><Transition><StorageClass>"
+        f"{storage_class}</StorageClass></Transition></Rule></LifecycleConfiguration>"
+    )
+
+    class TransitionHandler(ProxyHandler):
+        def forward_request(self, body):
+            is_query = self.path.endswith("?lifecycle=")
+            return (200, [], rules.encode()) if is_query else super().forward_request(body)
+
+    with start_emulator() as store, start_fault_proxy(store.endpoint, 0) as proxy:
+        proxy.RequestHandlerClass = TransitionHandler
+        result = run_deed("probe", "--json", "--endpoint", proxy.endpoint, env=store.env | POOL)
+        assert storage_class in json.loads(result.stdout)["passed"][-1]
+
+
 @pytest.mark.parametrize("arguments", [[], ["--versioned"]])
 def test_versioned_emulator_bucket_is_reported(arguments):
     with start_emulator(*arguments) as store:
