@@ -1,8 +1,10 @@
 #include "cli/commands.h"
 #include "cli/program.h"
+#include "cli/signal_report.h"
 #include "runtime/file_limit.h"
 
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  deed::InstallTerminationHandlers();
   deed::RaiseOpenFileLimit();
 
   deed::Program program;

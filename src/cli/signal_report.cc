@@ -27,20 +27,16 @@ SignalState& GetSignalState() {
 
 void PrintReportAndTerminate(int signal_number) {
   GetSignalState().is_terminating = true;
-  const std::string& text = GetSignalState().report.load()->text;
-  std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  if (const Report* report = GetSignalState().report) {
+    std::ignore = write(STDERR_FILENO, report->text.data(), report->text.size());
+  }
   std::ignore = raise(signal_number);
+  _exit(128 + signal_number);  // Process 1 survives the signal. A shell would report this code.
 }
 
 }  // namespace
 
-void SetSignalReport(const std::string& description) {
-  SignalState& state = GetSignalState();
-  state.report = new Report{"deed: interrupted by a signal; " + description + '\n', state.report};
-  // A handler on another thread may be printing the previous report, which must remain true.
-  while (state.is_terminating) {
-    pause();
-  }
+void InstallTerminationHandlers() {
   for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) {
     struct sigaction action{};
     sigaction(signal_number, nullptr, &action);
@@ -50,6 +46,15 @@ void SetSignalReport(const std::string& description) {
       action.sa_flags = static_cast<int>(SA_RESETHAND | SA_NODEFER);
       sigaction(signal_number, &action, nullptr);
     }
+  }
+}
+
+void SetSignalReport(const std::string& description) {
+  SignalState& state = GetSignalState();
+  state.report = new Report{"deed: interrupted by a signal; " + description + '\n', state.report};
+  // A handler on another thread may be printing the previous report, which must remain true.
+  while (state.is_terminating) {
+    pause();
   }
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
 }
