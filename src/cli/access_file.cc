@@ -13,8 +13,8 @@ namespace deed {
 namespace {
 
 constexpr size_t kMaxAccessFileBytes = size_t{4} << 20;
-// Each request is compared with all prefixes of its credential.
-constexpr size_t kMaxPrefixCount = 256;
+// Each request is compared with all patterns of its credential.
+constexpr size_t kMaxPatternCount = 256;
 
 struct Entry {
   std::string secret;
@@ -25,24 +25,30 @@ Status MakeLineError(const toml::source_region& source, std::string_view message
   return MakeError(StatusCode::kInvalidArgument, "line {}: {}", source.begin.line, message);
 }
 
-Result<std::vector<std::string>> ParsePrefixes(const toml::node& value) {
+Status AddPatterns(const toml::node& value, bool is_exact,
+                   std::vector<NamespacePattern>& patterns) {
   const toml::array* array = value.as_array();
-  if (array == nullptr || array->size() > kMaxPrefixCount) {
+  if (array == nullptr || array->size() > kMaxPatternCount) {
     return MakeLineError(value.source(),
-                         fmt::format("expected an array of at most {} prefixes", kMaxPrefixCount));
+                         fmt::format("expected an array of at most {} {}", kMaxPatternCount,
+                                     is_exact ? "names" : "prefixes"));
   }
-  std::vector<std::string> prefixes;
   for (const toml::node& element : *array) {
-    const std::optional<std::string> prefix = element.value_exact<std::string>();
-    if (!prefix || prefix->size() > kMaxNamespaceBytes || prefix->contains('*')) {
+    const std::optional<std::string> text = element.value_exact<std::string>();
+    // AccessScope::Permits takes the empty name for all namespaces.
+    if (!text || text->size() > kMaxNamespaceBytes || text->contains('*') ||
+        (is_exact && text->empty())) {
       return MakeLineError(
           element.source(),
-          fmt::format(R"(a prefix is a string of at most {} bytes without '*'; "" matches all)",
-                      kMaxNamespaceBytes));
+          is_exact
+              ? fmt::format("a name is a string of 1 to {} bytes without '*'", kMaxNamespaceBytes)
+              : fmt::format(
+                    R"(a prefix is a string of at most {} bytes without '*'; "" matches all)",
+                    kMaxNamespaceBytes));
     }
-    prefixes.push_back(*prefix);
+    patterns.push_back({*text, is_exact});
   }
-  return prefixes;
+  return {};
 }
 
 Result<Entry> ParseEntry(const toml::key& name, const toml::node& node) {
@@ -53,19 +59,30 @@ Result<Entry> ParseEntry(const toml::key& name, const toml::node& node) {
   for (const auto& [key, value] : *node.as_table()) {
     if (key == "secret" && value.is_string()) {
       entry.secret = value.ref<std::string>();
-    } else if (key == "read") {
-      DEED_ASSIGN_OR_RETURN(entry.scope.read_prefixes, ParsePrefixes(value));
-    } else if (key == "write") {
-      DEED_ASSIGN_OR_RETURN(entry.scope.write_prefixes, ParsePrefixes(value));
+    } else if (key == "read" || key == "read-names") {
+      DEED_RETURN_IF_ERROR(AddPatterns(value, key == "read-names", entry.scope.read_patterns));
+    } else if (key == "write" || key == "write-names") {
+      DEED_RETURN_IF_ERROR(AddPatterns(value, key == "write-names", entry.scope.write_patterns));
     } else if (key == "monitor" && value.is_boolean()) {
       entry.scope.may_monitor = value.ref<bool>();
     } else {
       return MakeLineError(key.source(),
-                           "expected secret (a string), read, write or monitor (a boolean); put "
-                           "a name that contains '.' in quotes");
+                           "expected secret (a string), read, write, read-names, write-names or "
+                           "monitor (a boolean); put a name that contains '.' in quotes");
     }
   }
   return entry;
+}
+
+// Returns the parser's description up to its first quotation of the file, which may be a secret.
+std::string_view GetSyntaxErrorCause(std::string_view description) {
+  const size_t quote_offset = description.find('\'');
+  const size_t input_offset = description.find(", saw ");
+  // In "expected X, saw Y", X is the parser's own text.
+  const bool quotes_syntax =
+      description.find(": expected ") < quote_offset && input_offset != std::string_view::npos;
+  description = description.substr(0, quotes_syntax ? input_offset : quote_offset);
+  return description.substr(0, description.find_last_not_of(": ") + 1);
 }
 
 Status ParsePolicy(const std::string& text, AccessPolicy& policy) {
@@ -73,8 +90,9 @@ Status ParsePolicy(const std::string& text, AccessPolicy& policy) {
   try {
     document = toml::parse(text);
   } catch (const toml::parse_error& error) {
-    // The parser's description may quote a secret.
-    return MakeLineError(error.source(), "invalid TOML, or a name that is defined twice");
+    return MakeLineError(error.source(),
+                         fmt::format("invalid TOML at column {}: {}", error.source().begin.column,
+                                     GetSyntaxErrorCause(error.description())));
   }
   for (const auto& [kind, entries] : document) {
     if ((kind != "tokens" && kind != "s3-keys") || !entries.is_table()) {

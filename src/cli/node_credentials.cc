@@ -42,7 +42,8 @@ Result<NodeCredentials> CredentialArguments::Load(
           return {};
         }
         DEED_ASSIGN_OR_RETURN(const std::string token, ReadTokenFile(read_token_file));
-        return source.AddToken(token, {.name = "read-token-file", .read_prefixes = {""}});
+        return source.AddToken(token,
+                               {.name = "read-token-file", .read_patterns = {NamespacePattern()}});
       },
       [&](AccessPolicy& source) {
         return access_file.empty() ? Status() : ReadAccessFile(access_file, source);

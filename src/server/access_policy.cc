@@ -23,9 +23,9 @@ std::string_view GetOwningNamespace(std::string_view name) {
   return name;
 }
 
-bool MatchesAny(const std::vector<std::string>& prefixes, std::string_view name) {
-  return std::ranges::any_of(prefixes,
-                             [&](const std::string& prefix) { return name.starts_with(prefix); });
+bool MatchesAny(const std::vector<NamespacePattern>& patterns, std::string_view name) {
+  return std::ranges::any_of(
+      patterns, [&](const NamespacePattern& pattern) { return pattern.Matches(name); });
 }
 
 Status MakeViolation(const AccessScope& scope, std::string_view action) {
@@ -38,8 +38,8 @@ Status MakeViolation(const AccessScope& scope, std::string_view action) {
 
 bool AccessScope::Permits(Permission permission, std::string_view namespace_name) const {
   const std::string_view owner = GetOwningNamespace(namespace_name);
-  return MatchesAny(write_prefixes, owner) ||
-         (permission == Permission::kRead && MatchesAny(read_prefixes, owner));
+  return MatchesAny(write_patterns, owner) ||
+         (permission == Permission::kRead && MatchesAny(read_patterns, owner));
 }
 
 Status AccessScope::Check(Permission permission, std::string_view namespace_name) const {
@@ -57,20 +57,21 @@ Status AccessScope::CheckMonitoring() const {
                                                        : MakeViolation(*this, "monitoring");
 }
 
-std::vector<std::string> AccessScope::GetReadablePrefixes(std::string_view prefix) const {
-  if (MatchesAny(read_prefixes, prefix) || MatchesAny(write_prefixes, prefix)) {
-    return {std::string(prefix)};
-  }
-  std::vector<std::string> granted = read_prefixes;
-  granted.insert(granted.end(), write_prefixes.begin(), write_prefixes.end());
-  std::ranges::sort(granted);
-  std::vector<std::string> prefixes;
-  for (std::string& entry : granted) {
-    if (entry.starts_with(prefix) && (prefixes.empty() || !entry.starts_with(prefixes.back()))) {
-      prefixes.push_back(std::move(entry));
+std::vector<NamespacePattern> AccessScope::GetReadablePatterns(std::string_view prefix) const {
+  std::vector<NamespacePattern> granted = read_patterns;
+  granted.insert(granted.end(), write_patterns.begin(), write_patterns.end());
+  std::ranges::sort(granted);  // A prefix precedes all patterns that it covers.
+  std::vector<NamespacePattern> patterns;
+  for (NamespacePattern& entry : granted) {
+    if (!entry.is_exact && entry.Matches(prefix)) {
+      return {{.text = std::string(prefix)}};
+    }
+    if (entry.text.starts_with(prefix) &&
+        (patterns.empty() || !patterns.back().Matches(entry.text))) {
+      patterns.push_back(std::move(entry));
     }
   }
-  return prefixes;
+  return patterns;
 }
 
 Status AccessPolicy::AddToken(std::string_view token, AccessScope scope) {

@@ -21,9 +21,23 @@ enum class Permission { kRead, kWrite };
 // The detail of a kPermissionDenied that is about the caller, and not about the store.
 struct ScopeViolation {};
 
+// One namespace, or all whose names start with `text`.
+struct NamespacePattern {
+  auto operator<=>(const NamespacePattern&) const = default;
+
+  bool Matches(std::string_view name) const {
+    return is_exact ? name == text : name.starts_with(text);
+  }
+
+  std::string text;
+  bool is_exact = false;
+};
+
 // What one token or gateway key permits. The empty prefix matches every namespace.
 struct AccessScope {
-  static AccessScope CreateUnrestricted(std::string name) { return {std::move(name), {}, {""}}; }
+  static AccessScope CreateUnrestricted(std::string name) {
+    return {std::move(name), {}, {NamespacePattern()}};
+  }
 
   // Permission to write includes reading. An empty `namespace_name` stands for all namespaces.
   bool Permits(Permission permission, std::string_view namespace_name) const;
@@ -32,12 +46,12 @@ struct AccessScope {
   // For the reports on a node or the pool, which name any namespace.
   Status CheckMonitoring() const;
 
-  // Returns the sorted, disjoint prefixes of the readable namespaces that start with `prefix`.
-  std::vector<std::string> GetReadablePrefixes(std::string_view prefix) const;
+  // Returns the sorted, disjoint patterns of the readable namespaces that start with `prefix`.
+  std::vector<NamespacePattern> GetReadablePatterns(std::string_view prefix) const;
 
   std::string name;  // For messages; not a secret.
-  std::vector<std::string> read_prefixes = {};
-  std::vector<std::string> write_prefixes = {};
+  std::vector<NamespacePattern> read_patterns = {};
+  std::vector<NamespacePattern> write_patterns = {};
   bool may_monitor = false;
 };
 

@@ -190,7 +190,7 @@ Status CheckAccess(const Route& route, const ApiRequest& request) {
       break;
   }
   // A credential that can write nothing must not make the node parse a transaction.
-  return route.inputs.has_body && scope.write_prefixes.empty()
+  return route.inputs.has_body && scope.write_patterns.empty()
              ? scope.Check(Permission::kWrite, request.namespace_name)
              : Status();
 }

@@ -11,15 +11,15 @@ Task<Result<NamespacePage>> ListReadableNamespaces(NodeService& service, const A
                                                    TimePoint deadline) {
   NamespacePage result;
   const std::string start_after = options.start_after;
-  for (const std::string& prefix : scope.GetReadablePrefixes(options.prefix)) {
-    options.prefix = prefix;
+  for (const NamespacePattern& pattern : scope.GetReadablePatterns(options.prefix)) {
+    options.prefix = pattern.text;
     options.start_after = start_after;
     for (bool is_truncated = true; is_truncated;) {
       DEED_CO_ASSIGN_OR_RETURN(NamespacePage page,
                                co_await service.ListNamespaces(options, memory, deadline));
       for (std::string& name : page.namespace_names) {
         options.start_after = name;
-        if (!scope.Permits(Permission::kRead, name)) {
+        if (!pattern.Matches(name) || !scope.Permits(Permission::kRead, name)) {
           continue;
         }
         if (result.namespace_names.size() == options.limit) {
@@ -28,7 +28,8 @@ Task<Result<NamespacePage>> ListReadableNamespaces(NodeService& service, const A
         }
         result.namespace_names.push_back(std::move(name));
       }
-      is_truncated = page.is_truncated;
+      // An exact name is the first with its prefix.
+      is_truncated = page.is_truncated && !pattern.is_exact;
       if (is_truncated && result.namespace_names.size() == options.limit) {
         result.is_truncated = true;
         co_return result;

@@ -1,4 +1,4 @@
-"""Tokens and gateway keys that are limited to namespace prefixes."""
+"""Tokens and gateway keys that are limited to namespaces or their prefixes."""
 
 import json
 import re
@@ -14,6 +14,7 @@ SCOPES = {
     "writer": {"write": ["own"], "read": ["shared"]},
     "reader": {"read": ["own", "own-2", "shared"]},
     "below": {"read": ["own/"]},
+    "exact": {"write-names": ["own"], "read-names": ["own", "priv", "shared"], "read": ["sh"]},
     "monitor": {"monitor": True},
 }
 NAMESPACES = ["hidden", "own", "own-2", "private", "shared"]
@@ -67,6 +68,24 @@ def test_every_route_of_a_namespace_refuses_another_scope(pool):
                 403
             )
     assert get_client(pool, "admin").list_names("hidden") == ["part"]
+
+
+def test_an_exact_name_grants_no_longer_name(pool):
+    client = get_client(pool, "exact")
+    for namespace, status in [("own", 200), ("own-2", 403), ("shared", 403)]:
+        client.request("POST", format_path(namespace, "views")).expect(status)
+        get_bucket(pool, "exact", namespace).request("POST", "key", uploads="").expect(status)
+    for namespace, status in [("own", 200), ("own-2", 403), ("private", 403)]:
+        client.request("GET", format_path(namespace, "parts")).expect(status)
+    for query, expected_names in [
+        ({}, ["own", "shared"]),
+        ({"limit": 1}, ["own"]),
+        ({"limit": 1, "start_after": "own"}, ["shared"]),
+        ({"prefix": "own"}, ["own"]),
+        ({"prefix": "own-"}, []),
+    ]:
+        page = client.request("GET", "/v1/namespaces", **query).expect(200).json
+        assert page["namespaces"] == expected_names
 
 
 def test_a_scope_permits_its_own_namespaces(pool):
@@ -212,6 +231,12 @@ def test_gateway_requests_are_measured_and_rejections_logged(start_cluster):
     ("text", "expected_message"),
     [
         ('[tokens.a]\nsecret = "hunter2', "line 2: invalid TOML"),
+        ('[tokens.a]\nsecret "hunter2"', "line 2: invalid TOML at column 8"),
+        ("[tokens.a]\nsecret: hunter2", "expected '='"),
+        ("[tokens.a]\nsecret = hunter2", "could not determine value type"),
+        ('[tokens.a]\nsecret = "\\hunter2"', "unknown escape sequence"),
+        ("[tokens.hunter2]\n[tokens.hunter2]\n", "cannot redefine existing table"),
+        ('[tokens.a]\nsecret = "hunter2"\nread-names = [""]', "line 3: a name is"),
         ('[token.a]\nsecret = "hunter2"', "line 1: expected a table"),
         ('[tokens.a]\nsecret = "hunter2"\nwrites = []', "line 3: expected secret"),
         ('[tokens.a]\nsecret = "hunter2"\nread = "db"', "line 3: expected an array"),
