@@ -14,6 +14,11 @@ bool IsAnswer(StatusCode code) {
          code == StatusCode::kPreconditionFailed;
 }
 
+bool HasHttpStatus(const Status& reply, int http_status) {
+  const auto* error = reply.GetDetail<StoreError>();
+  return error != nullptr && error->http_status == http_status;
+}
+
 void RecordAuthorization(PoolAccess& pool, bool is_write, const Status& reply) {
   if (IsAnswer(reply.code()) || reply.code() == StatusCode::kPermissionDenied) {
     pool.controller->RecordAuthorization(is_write, reply);
@@ -40,14 +45,18 @@ std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& li
   return budget.TryWithdraw(size_bytes) ? limiter.TryAcquireSpare(pool.request_cost) : std::nullopt;
 }
 
+bool MayBeThrottling(const Status& reply) {
+  return reply.code() == StatusCode::kUnavailable && HasHttpStatus(reply, 503);
+}
+
 void RecordReply(RequestLimiter& limiter, double cost, const Status& reply) {
+  if (HasHttpStatus(reply, 409)) {
+    return;  // The store has not executed the request, so it may still have an outage.
+  }
   const StatusCode code = reply.code();
   if (IsAnswer(code) || code == StatusCode::kOverloaded) {
     limiter.RecordReply(cost, IsAnswer(code) ? 0 : 1);
-  } else if (const auto* error = reply.GetDetail<StoreError>();
-             error != nullptr && error->http_status == 503) {
-    // Some stores and proxies throttle with a 503 of any code. Unlike kOverloaded, such a reply may
-    // also follow a write that was applied, so it stays kUnavailable and causes a read-back.
+  } else if (MayBeThrottling(reply)) {
     limiter.RecordAmbiguousReply();
   }
 }

@@ -20,6 +20,10 @@ Task<Result<Permit>> AcquirePermit(PoolAccess& pool, RequestLimiter& limiter,
 std::optional<Permit> TryAcquireHedgePermit(PoolAccess& pool, RequestLimiter& limiter,
                                             RetryBudget& budget, size_t size_bytes);
 
+// Some stores and proxies throttle with a 503 of any code. Unlike kOverloaded, such a reply may
+// also mean an outage, or follow a write that was applied, so it needs a read-back.
+bool MayBeThrottling(const Status& reply);
+
 // Reports the reply to a request that the store would have throttled only for its total load.
 // A timeout, or a server error other than 503, says nothing about the rate.
 void RecordReply(RequestLimiter& limiter, double cost, const Status& reply);

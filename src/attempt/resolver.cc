@@ -116,6 +116,12 @@ class Resolution {
     if (context_.priority == Priority::kLog && now - start_time_ >= StoreDelay::kMinLateDuration) {
       pool_.controller->repeat_budget().RecordLateSegment(now);
     }
+    if (has_failed && MayBeThrottling(last_error_) && pool_.controller->writes().IsLimited()) {
+      // The limiter bounds these copies, and has no spare permit for those of the retry budget.
+      hedges_.Spawn(ReadBack());
+      runtime_.Count<"attempt.retransmissions">();
+      co_return co_await TransmitWithPermit(start_time_);
+    }
     const bool is_overdue = hedge_schedule_.IsOverdue(now - last_transmission_time_);
     const bool needs_copy = is_overdue && (primary_.size() == 0 || !transfers_.MayWaitForLink());
     if (needs_copy && !co_await WaitForHedgeLimit()) {

@@ -65,7 +65,13 @@ TEST_F(CongestionTest, ThrottledSegmentBringsNoReadBack) {
 
 TEST_F(CongestionTest, Any503LimitsTheRateAndKeepsTheReadBack) {
   server_.SetFaults({{.error_before_apply = 0.6}});
-  ASSERT_EQ(WriteObjects(100), 100);
+  TaskScope scope(first_.runtime);
+  for (int index = 0; index < 200; ++index) {
+    SpawnFuture(scope, ResolveAttemptToEnd(pool_, CreateAttempt(std::to_string(index))));
+    scheduler_.RunFor(10ms);
+  }
+  first_.runtime.Run(scope.Join());
+  EXPECT_EQ(server_.objects().ListKeys().size(), 200);
   EXPECT_GT(first_.GetCounter("attempt.rate_limits_started"), 0);
   EXPECT_GT(first_.GetCounter("attempt.read_backs"), 0);
   EXPECT_EQ(first_.GetCounter("attempt.rejected_writes_resent"), 0);
